@@ -1,0 +1,128 @@
+//! A node's whole view of the world, apart from its disk: real in production, seeded in tests.
+
+use std::fmt::Display;
+use std::pin::Pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_lite::future;
+use tokio::sync::oneshot;
+
+use crate::Instant;
+use crate::network::Network;
+
+/// A boxed future that stays on its thread.
+pub type LocalFuture<'a, T> = Pin<Box<dyn Future<Output = T> + 'a>>;
+
+pub trait Clock {
+    /// Never goes back, but may drift or stop.
+    fn now(&self) -> Instant;
+    /// The time since 1970. May step either way.
+    fn wall_clock(&self) -> Duration;
+    fn sleep_until(&self, deadline: Instant) -> LocalFuture<'static, ()>;
+}
+
+pub trait Scheduler {
+    /// Runs `task` on this thread until it ends or the process does.
+    fn spawn(&self, task: LocalFuture<'static, ()>);
+    /// Resolves once the tasks that are ready to run have had their turn.
+    fn end_of_turn(&self) -> LocalFuture<'static, ()>;
+    /// Runs `job` where it cannot hold up this thread.
+    fn offload(&self, job: Box<dyn FnOnce() + Send>);
+    /// Ends the process at once, saying why.
+    fn halt(&self, reason: &str) -> !;
+}
+
+pub trait Entropy {
+    fn random(&self) -> u64;
+}
+
+/// Everything that a host provides.
+pub trait World: Clock + Scheduler + Entropy + Network {}
+
+impl<T: Clock + Scheduler + Entropy + Network> World for T {}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("timed out")]
+pub struct TimedOut;
+
+/// A handle on the [`World`] of one thread of one process.
+#[derive(Clone)]
+pub struct Host(Rc<dyn World>);
+
+impl Host {
+    pub fn new(world: Rc<dyn World>) -> Self {
+        Self(world)
+    }
+
+    pub fn now(&self) -> Instant {
+        self.0.now()
+    }
+
+    pub fn wall_clock(&self) -> Duration {
+        self.0.wall_clock()
+    }
+
+    pub fn sleep(&self, span: Duration) -> LocalFuture<'static, ()> {
+        self.0.sleep_until(self.now() + span)
+    }
+
+    pub fn sleep_until(&self, deadline: Instant) -> LocalFuture<'static, ()> {
+        self.0.sleep_until(deadline)
+    }
+
+    /// Drops `work` unless it ends within `patience`.
+    pub async fn timeout<F: Future>(
+        &self,
+        patience: Duration,
+        work: F,
+    ) -> Result<F::Output, TimedOut> {
+        let expiry = async {
+            self.sleep(patience).await;
+            Err(TimedOut)
+        };
+        future::or(async { Ok(work.await) }, expiry).await
+    }
+
+    pub fn spawn(&self, task: impl Future<Output = ()> + 'static) {
+        self.0.spawn(Box::pin(task));
+    }
+
+    /// Lets every ready task run first. This is how work gathers into batches without a timer.
+    pub fn end_of_turn(&self) -> LocalFuture<'static, ()> {
+        self.0.end_of_turn()
+    }
+
+    /// Runs `job` off this thread, and resolves to its result.
+    pub fn offload<T, Job>(&self, job: Job) -> impl Future<Output = T> + use<T, Job>
+    where
+        T: Send + 'static,
+        Job: FnOnce() -> T + Send + 'static,
+    {
+        let (done, result) = oneshot::channel();
+        self.0.offload(Box::new(move || drop(done.send(job()))));
+        async { result.await.expect("an offloaded job runs to its end") }
+    }
+
+    pub fn halt(&self, reason: impl Display) -> ! {
+        self.0.halt(&reason.to_string())
+    }
+
+    /// Unwraps a result whose failure, such as a damaged disk's, the node must not outlive.
+    pub fn or_halt<T>(&self, result: Result<T, impl Display>) -> T {
+        result.unwrap_or_else(|error| self.halt(error))
+    }
+
+    pub fn random(&self) -> u64 {
+        self.0.random()
+    }
+
+    /// A span between half of `span` and all of it, so that retries do not march in step.
+    pub fn jitter(&self, span: Duration) -> Duration {
+        span / 2 + span * (self.random() % 512) as u32 / 1024
+    }
+
+    pub fn network(&self) -> &dyn Network {
+        &*self.0
+    }
+}

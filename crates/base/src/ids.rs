@@ -1,0 +1,103 @@
+//! Names for things. Each has its own type, so that none can stand in for another.
+
+use std::fmt;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Timestamp;
+
+macro_rules! id {
+    ($(#[$doc:meta])* $name:ident($inner:ty)) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $name(pub $inner);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(f)
+            }
+        }
+    };
+}
+
+id! {
+    /// Drawn at random when a cluster is founded. Nodes of different clusters refuse each other.
+    ClusterId(u64)
+}
+id! {
+    /// A node's number in the cluster map. Never zero.
+    NodeId(u32)
+}
+id! {
+    /// Drawn at random each time a node starts, to tell its lives apart.
+    BootId(u64)
+}
+id! {
+    /// A share of the rows of every table.
+    ShardId(u32)
+}
+id! {
+    /// A Raft group: the oracle, the cluster map or a shard.
+    GroupId(u32)
+}
+id! {
+    /// A Raft term. A group has at most one leader in each.
+    Term(u64)
+}
+id! {
+    /// A table. Never reused, so a dropped table's rows cannot appear in its namesake.
+    TableId(u64)
+}
+id! {
+    /// A transaction, named by its start timestamp. A rerun is a new transaction.
+    TxnId(Timestamp)
+}
+
+impl GroupId {
+    /// Not a Raft group: the corner of the log where a node keeps its own identity.
+    pub const NODE: Self = Self(0);
+    pub const ORACLE: Self = Self(1);
+    pub const MAP: Self = Self(2);
+    const FIRST_SHARD: u32 = 16;
+
+    /// The shard that this group holds, if it holds one.
+    pub fn shard(self) -> Option<ShardId> {
+        self.0.checked_sub(Self::FIRST_SHARD).map(ShardId)
+    }
+}
+
+impl From<ShardId> for GroupId {
+    fn from(shard: ShardId) -> Self {
+        Self(shard.0 + Self::FIRST_SHARD)
+    }
+}
+
+impl TxnId {
+    /// The snapshot that the transaction reads.
+    pub fn start(self) -> Timestamp {
+        self.0
+    }
+}
+
+/// Where a node listens, as `host:port`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Address(Arc<str>);
+
+impl Address {
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl From<&str> for Address {
+    fn from(address: &str) -> Self {
+        Self(address.into())
+    }
+}
+
+impl fmt::Display for Address {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}

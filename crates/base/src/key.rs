@@ -1,0 +1,152 @@
+//! How a row is named, and where that name puts it.
+//!
+//! A key is `table ++ primary key ++ slot`. The primary key's encoding keeps its order and is
+//! never a prefix of another's, so keys sort by table and primary key. The slot rides at the end,
+//! where it disturbs no order and anyone can read it without knowing the table's columns.
+
+use std::fmt;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use smallvec::SmallVec;
+
+use crate::TableId;
+
+const TABLE_BYTES: usize = size_of::<u64>();
+const SLOT_BYTES: usize = size_of::<u32>();
+
+/// A point in the one hash space of all tables: the hash of a row's first primary-key column.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Slot(pub u32);
+
+/// The slots that a shard holds, both ends included.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlotRange {
+    pub first: Slot,
+    pub last: Slot,
+}
+
+impl SlotRange {
+    pub const ALL: Self = Self {
+        first: Slot(0),
+        last: Slot(u32::MAX),
+    };
+
+    pub fn contains(self, slot: Slot) -> bool {
+        (self.first..=self.last).contains(&slot)
+    }
+}
+
+/// The name of one row.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Key(SmallVec<[u8; 24]>);
+
+impl Key {
+    pub fn new(table: TableId, primary_key: &[u8], slot: Slot) -> Self {
+        let mut bytes = SmallVec::with_capacity(TABLE_BYTES + primary_key.len() + SLOT_BYTES);
+        bytes.extend_from_slice(&table.0.to_be_bytes());
+        bytes.extend_from_slice(primary_key);
+        bytes.extend_from_slice(&slot.0.to_be_bytes());
+        Self(bytes)
+    }
+
+    /// The inverse of [`Key::as_bytes`], or `None` if `bytes` is too short to be a key.
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        (bytes.len() >= TABLE_BYTES + SLOT_BYTES).then(|| Self(SmallVec::from_slice(bytes)))
+    }
+
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.0
+    }
+
+    pub fn table(&self) -> TableId {
+        let bytes = self.0.first_chunk().expect("a key starts with its table");
+        TableId(u64::from_be_bytes(*bytes))
+    }
+
+    pub fn primary_key(&self) -> &[u8] {
+        &self.0[TABLE_BYTES..self.0.len() - SLOT_BYTES]
+    }
+
+    pub fn slot(&self) -> Slot {
+        let bytes = self.0.last_chunk().expect("a key ends with its slot");
+        Slot(u32::from_be_bytes(*bytes))
+    }
+}
+
+impl std::borrow::Borrow<[u8]> for Key {
+    fn borrow(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl fmt::Debug for Key {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}/", self.table())?;
+        let mut bytes = self.primary_key().iter();
+        bytes.try_for_each(|byte| write!(f, "{byte:02x}"))
+    }
+}
+
+impl Serialize for Key {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&self.0)
+    }
+}
+
+impl<'de> Deserialize<'de> for Key {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Self::from_bytes(<&[u8]>::deserialize(deserializer)?)
+            .ok_or_else(|| de::Error::custom("too short for a key"))
+    }
+}
+
+/// The keys from `start`, included, to `end`, excluded.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeySpan {
+    pub start: Vec<u8>,
+    pub end: Vec<u8>,
+}
+
+impl KeySpan {
+    /// Every row of `table`.
+    pub fn table(table: TableId) -> Self {
+        Self::prefix(table, &[])
+    }
+
+    /// The rows of `table` whose encoded primary key starts with `prefix`.
+    pub fn prefix(table: TableId, prefix: &[u8]) -> Self {
+        let start = [&table.0.to_be_bytes(), prefix].concat();
+        let mut end = start.clone();
+        while end.pop_if(|byte| *byte == u8::MAX).is_some() {}
+        *end.last_mut().expect("no table has the largest id") += 1;
+        Self { start, end }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.start >= self.end
+    }
+
+    pub fn contains(&self, key: &[u8]) -> bool {
+        self.start.as_slice() <= key && key < self.end.as_slice()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keys_sort_by_primary_key_whatever_their_slots() {
+        let low = Key::new(TableId(7), &[1], Slot(u32::MAX));
+        let high = Key::new(TableId(7), &[2], Slot(0));
+        assert!(low < high);
+        assert_eq!((low.table(), low.slot()), (TableId(7), Slot(u32::MAX)));
+    }
+
+    #[test]
+    fn a_prefix_ending_in_the_largest_byte_still_bounds_its_span() {
+        let span = KeySpan::prefix(TableId(7), &[1, 0xff]);
+        assert!(span.contains(Key::new(TableId(7), &[1, 0xff, 0xff], Slot(9)).as_bytes()));
+        assert!(!span.contains(Key::new(TableId(7), &[2], Slot(0)).as_bytes()));
+    }
+}

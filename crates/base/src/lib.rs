@@ -1,0 +1,20 @@
+//! The words that every other crate speaks, and the [`Host`] through which they reach the world.
+//!
+//! Only a host touches the real clock, sockets, threads or randomness. That one rule lets the
+//! production code run under the simulator. This crate knows nothing of SQL, Raft or transactions.
+
+pub mod codec;
+pub mod host;
+mod ids;
+mod key;
+pub mod network;
+pub mod probe;
+mod signal;
+mod time;
+
+pub use host::{Host, LocalFuture};
+pub use ids::{Address, BootId, ClusterId, GroupId, NodeId, ShardId, TableId, Term, TxnId};
+pub use key::{Key, KeySpan, Slot, SlotRange};
+pub use rustc_hash::{FxHashMap as HashMap, FxHashSet as HashSet};
+pub use signal::Signal;
+pub use time::{Instant, Timestamp};

@@ -1,0 +1,26 @@
+//! A node's disk as two traits: the [`Log`] that makes writes durable, and the [`Store`] that
+//! holds what the log's entries add up to.
+//!
+//! The log is the only write-ahead log. The store may forget whatever it has not flushed, but only
+//! whole batches, newest first. Neither ever returns damaged bytes. This crate knows nothing of
+//! what the bytes mean, nor of any real file.
+
+mod log;
+mod store;
+
+use std::rc::Rc;
+
+pub use log::{Durability, Entry, Log, LogChange, Recovered};
+pub use store::{Batch, Change, Space, Store, View, Visitor};
+
+/// One node's log and store.
+#[derive(Clone)]
+pub struct Disk {
+    pub log: Rc<dyn Log>,
+    pub store: Rc<dyn Store>,
+}
+
+/// The disk is full, failing or damaged. A node that meets this halts.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("the disk failed: {0}")]
+pub struct DiskError(pub String);

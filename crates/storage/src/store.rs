@@ -1,0 +1,141 @@
+//! One ordered store shared by all the Raft groups of a node, each seeing only its own keys.
+
+use std::ops::{ControlFlow, Range};
+
+use base::{GroupId, LocalFuture};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::DiskError;
+
+/// Keys that are used alike, kept together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Space {
+    /// The newest version of each row.
+    Latest,
+    /// The versions that those replaced.
+    History,
+    /// The rest of a group's replicated state.
+    State,
+    /// What belongs to one replica and not to its group, such as how far it has applied the log.
+    Local,
+}
+
+impl Space {
+    pub const ALL: [Self; 4] = [Self::Latest, Self::History, Self::State, Self::Local];
+    /// The spaces that are the same on every replica of a group.
+    pub const REPLICATED: [Self; 3] = [Self::Latest, Self::History, Self::State];
+}
+
+/// Receives each key and value of a scan, and may end it.
+pub type Visitor<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
+
+/// Reads from the store.
+pub trait View {
+    fn get(&self, group: GroupId, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError>;
+
+    /// Visits keys in order, from `start`, included, to `end`, excluded, or to the space's end.
+    /// The visitor may read from the same view.
+    fn scan(
+        &self,
+        group: GroupId,
+        space: Space,
+        start: &[u8],
+        end: Option<&[u8]>,
+        visitor: &mut Visitor<'_>,
+    ) -> Result<(), DiskError>;
+}
+
+/// As a [`View`], a store shows every batch written so far.
+pub trait Store: View {
+    /// Applies `batch`, all or none. It is visible at once, and durable only after a flush.
+    fn write(&self, batch: &Batch) -> Result<(), DiskError>;
+
+    /// The store as it is now, whatever is written later.
+    fn freeze(&self) -> Box<dyn View + Send + Sync>;
+
+    /// Makes every batch written before this call durable.
+    fn flush(&self) -> LocalFuture<'static, Result<(), DiskError>>;
+}
+
+/// One step of a [`Batch`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Change<'a> {
+    Put {
+        key: &'a [u8],
+        value: &'a [u8],
+    },
+    Delete {
+        key: &'a [u8],
+    },
+    /// Deletes every key that the group has in the space.
+    Clear,
+}
+
+/// Changes to apply together, in order. Its buffers are reused from one batch to the next.
+#[derive(Default)]
+pub struct Batch {
+    bytes: Vec<u8>,
+    steps: Vec<(GroupId, Space, Step)>,
+}
+
+/// A [`Change`] whose slices are places in the batch's bytes.
+enum Step {
+    Put(Range<usize>, Range<usize>),
+    Delete(Range<usize>),
+    Clear,
+}
+
+impl Batch {
+    /// Sets a key to a value. Each is given in pieces, which are joined.
+    pub fn put(&mut self, group: GroupId, space: Space, key: &[&[u8]], value: &[&[u8]]) {
+        let step = Step::Put(self.join(key), self.join(value));
+        self.steps.push((group, space, step));
+    }
+
+    pub fn delete(&mut self, group: GroupId, space: Space, key: &[&[u8]]) {
+        let step = Step::Delete(self.join(key));
+        self.steps.push((group, space, step));
+    }
+
+    pub fn clear_space(&mut self, group: GroupId, space: Space) {
+        self.steps.push((group, space, Step::Clear));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.steps.is_empty()
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
+    /// Empties the batch for its next use.
+    pub fn reset(&mut self) {
+        self.bytes.clear();
+        self.steps.clear();
+    }
+
+    pub fn changes(&self) -> impl Iterator<Item = (GroupId, Space, Change<'_>)> {
+        let at = |range: &Range<usize>| &self.bytes[range.clone()];
+        self.steps.iter().map(move |(group, space, step)| {
+            let change = match step {
+                Step::Put(key, value) => Change::Put {
+                    key: at(key),
+                    value: at(value),
+                },
+                Step::Delete(key) => Change::Delete { key: at(key) },
+                Step::Clear => Change::Clear,
+            };
+            (*group, *space, change)
+        })
+    }
+
+    fn join(&mut self, pieces: &[&[u8]]) -> Range<usize> {
+        let start = self.bytes.len();
+        for piece in pieces {
+            self.bytes.extend_from_slice(piece);
+        }
+        start..self.bytes.len()
+    }
+}

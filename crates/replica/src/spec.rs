@@ -1,0 +1,50 @@
+//! What the owner of a group tells this crate: who its members are, and what its commands mean.
+
+use base::{Address, GroupId, NodeId};
+use storage::{Batch, DiskError, View};
+
+use crate::Leadership;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Member {
+    pub node: NodeId,
+    pub address: Address,
+}
+
+/// What it means if every replica of a group turns out to be empty.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Founding {
+    /// The group is new, and they may start it.
+    Allowed,
+    /// The group is known to have had a leader, so its data is lost, and they wait.
+    Over,
+}
+
+#[derive(Clone, Debug)]
+pub struct GroupSpec {
+    pub id: GroupId,
+    /// The same on every replica, this one included. The first is the preferred leader.
+    pub members: Vec<Member>,
+    pub founding: Founding,
+}
+
+/// What a group's commands add up to.
+///
+/// All of its durable state lives in the store, under the group's id, in
+/// [`Space::REPLICATED`](storage::Space::REPLICATED), so a snapshot is a copy of those keys.
+/// These methods may spawn tasks, but must not call [`Replicas`](crate::Replicas) themselves.
+pub trait StateMachine {
+    /// Replaces whatever is kept in memory with what the store holds. Called when the group opens
+    /// and after each snapshot, but never on a half-installed store.
+    fn load(&mut self, store: &dyn View) -> Result<(), DiskError>;
+
+    /// Applies a committed command without reading the store. The batch is written before any
+    /// other task runs.
+    fn apply(&mut self, command: &[u8], batch: &mut Batch);
+
+    /// This replica leads, and every command of earlier terms is applied and in the store.
+    fn lead(&mut self, leadership: Leadership);
+
+    /// The leadership has ended. Called once after each `lead`, before any later entry is applied.
+    fn follow(&mut self);
+}

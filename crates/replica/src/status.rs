@@ -1,0 +1,85 @@
+//! What a replica says about itself, for programs and in plain words.
+
+use std::fmt;
+
+use base::{GroupId, NodeId, Term};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    pub group: GroupId,
+    pub role: Role,
+    /// Rises with each election, and at no other time.
+    pub term: Term,
+    pub leader: Option<NodeId>,
+    pub applied: u64,
+    /// This replica knows that the group has committed an entry.
+    pub established: bool,
+    /// Why the replica does not yet play its full part.
+    pub waiting: Option<Wait>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    /// Elected, and serving.
+    Leader,
+    /// Standing for election, or elected and not yet serving.
+    Candidate,
+    Follower,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Wait {
+    /// It has restarted, and these members have yet to say how far the log had got.
+    Answers(Vec<NodeId>),
+    /// Its log is behind one that another member reported.
+    CatchingUp,
+    /// Its store is of no use until the leader has sent a whole copy.
+    Snapshot,
+    /// Every replica is empty, though the group once held data.
+    DataLost,
+}
+
+/// Why an operator's word for a disk was not taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum VouchError {
+    #[error("this node holds no replica of that group")]
+    NoSuchReplica,
+    #[error("the replica is empty, so it cannot be up to date; bring back another member")]
+    Empty,
+    #[error("the replica holds only part of its data; bring back another member")]
+    Incomplete,
+}
+
+impl fmt::Display for ReplicaStatus {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match (&self.waiting, self.role, self.leader) {
+            (Some(wait), ..) => return wait.fmt(f),
+            (None, Role::Leader, _) => f.write_str("leads")?,
+            (None, Role::Candidate, _) => f.write_str("stands for election")?,
+            (None, Role::Follower, Some(leader)) => write!(f, "follows node {leader}")?,
+            (None, Role::Follower, None) => f.write_str("knows no leader")?,
+        }
+        write!(f, " in term {}, at entry {}", self.term, self.applied)
+    }
+}
+
+impl fmt::Display for Wait {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Answers(nodes) => {
+                let nodes: Vec<_> = nodes.iter().map(|node| format!("node {node}")).collect();
+                let nodes = nodes.join(" and ");
+                write!(
+                    f,
+                    "restarted, and waits for {nodes} to show that its disk is not old"
+                )
+            }
+            Self::CatchingUp => f.write_str("restarted, and is catching up with the others"),
+            Self::Snapshot => f.write_str("waits for a whole copy of the data from the leader"),
+            Self::DataLost => {
+                f.write_str("waits because every replica is empty, though the group once held data")
+            }
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! What a frame holds: a header that names the sender's cluster, then any number of parcels.
+
+use base::{ClusterId, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::{CallError, Method};
+
+const VERSION: u8 = 1;
+pub const HEADER_BYTES: usize = 2 + size_of::<u64>();
+const LENGTH_BYTES: usize = size_of::<u32>();
+
+/// Pairs a reply with its request, on one link.
+pub type CallId = u64;
+
+/// Says what the body of a parcel is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Label {
+    Message(Method),
+    Request(Method, CallId),
+    Reply(CallId),
+    Refusal(CallId, CallError),
+    Ping,
+    Pong,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadFrame {
+    #[error("the peer speaks version {0} of the node protocol, and this node version {VERSION}")]
+    Version(u8),
+    #[error("the peer sent a malformed frame")]
+    Malformed,
+}
+
+impl From<BadFrame> for std::io::Error {
+    fn from(bad: BadFrame) -> Self {
+        Self::new(std::io::ErrorKind::InvalidData, bad)
+    }
+}
+
+/// Fills in the header, for which `frame` has left room.
+pub fn seal(frame: &mut [u8], cluster: Option<ClusterId>) {
+    frame[0] = VERSION;
+    frame[1] = cluster.is_some().into();
+    frame[2..HEADER_BYTES].copy_from_slice(&cluster.map_or(0, |id| id.0).to_le_bytes());
+}
+
+pub fn append(frame: &mut Vec<u8>, label: Label, body: &impl Serialize) {
+    codec::encode_into(&label, frame);
+    frame.extend_from_slice(&[0; LENGTH_BYTES]);
+    let start = frame.len();
+    codec::encode_into(body, frame);
+    let length = u32::try_from(frame.len() - start).unwrap_or(u32::MAX);
+    frame[start - LENGTH_BYTES..start].copy_from_slice(&length.to_le_bytes());
+}
+
+/// A frame being read.
+pub struct Parcels<'a> {
+    pub cluster: Option<ClusterId>,
+    rest: &'a [u8],
+}
+
+impl<'a> Parcels<'a> {
+    pub fn open(frame: &'a [u8]) -> Result<Self, BadFrame> {
+        let (header, rest) = frame
+            .split_first_chunk::<HEADER_BYTES>()
+            .ok_or(BadFrame::Malformed)?;
+        match *header {
+            [VERSION, known, cluster @ ..] => Ok(Self {
+                cluster: (known != 0).then(|| ClusterId(u64::from_le_bytes(cluster))),
+                rest,
+            }),
+            [version, ..] => Err(BadFrame::Version(version)),
+        }
+    }
+
+    pub fn take(&mut self) -> Result<Option<(Label, &'a [u8])>, BadFrame> {
+        if self.rest.is_empty() {
+            return Ok(None);
+        }
+        let label = codec::take(&mut self.rest).map_err(|_| BadFrame::Malformed)?;
+        let (length, rest) = self.rest.split_first_chunk().ok_or(BadFrame::Malformed)?;
+        let length = u32::from_le_bytes(*length) as usize;
+        let (body, rest) = rest.split_at_checked(length).ok_or(BadFrame::Malformed)?;
+        self.rest = rest;
+        Ok(Some((label, body)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn frame_of_one_request() -> Vec<u8> {
+        let mut frame = vec![0; HEADER_BYTES];
+        append(&mut frame, Label::Request(Method::Init, 9), &"hi");
+        seal(&mut frame, Some(ClusterId(5)));
+        frame
+    }
+
+    #[test]
+    fn the_format_is_what_earlier_builds_wrote() {
+        let header = [1, 1, 5, 0, 0, 0, 0, 0, 0, 0];
+        let parcel = [1, 1, 9, 3, 0, 0, 0, 2, b'h', b'i'];
+        assert_eq!(frame_of_one_request(), [header, parcel].concat());
+    }
+
+    #[test]
+    fn a_frame_cut_short_anywhere_yields_no_parcel() {
+        let frame = frame_of_one_request();
+        for length in 0..frame.len() {
+            let parcel = Parcels::open(&frame[..length]).and_then(|mut parcels| parcels.take());
+            assert!(!matches!(parcel, Ok(Some(_))));
+        }
+    }
+
+    #[test]
+    fn another_version_is_named() {
+        let mut frame = frame_of_one_request();
+        frame[0] = 7;
+        assert_eq!(Parcels::open(&frame).err(), Some(BadFrame::Version(7)));
+    }
+}

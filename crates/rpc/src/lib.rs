@@ -1,0 +1,50 @@
+//! Messages and calls between nodes, over links that batch by themselves.
+//!
+//! Packets are dear and bytes are cheap, so all that one turn of a node's loop sends to a peer
+//! leaves as one frame. A message may be lost, repeated or overtaken, and a call that fails may
+//! still have been carried out: callers make their requests safe to repeat. Replies are matched by
+//! id, never by order. This crate knows nothing of what any message means.
+
+mod frame;
+mod link;
+mod links;
+mod method;
+mod outbox;
+mod server;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+pub use link::Link;
+pub use links::Links;
+pub use method::Method;
+pub use server::{Responder, Server};
+
+/// Something that one node sends to another.
+pub trait Message: Serialize + DeserializeOwned + 'static {
+    const METHOD: Method;
+}
+
+/// A message that is answered.
+pub trait Request: Message {
+    type Reply: Serialize + DeserializeOwned + 'static;
+}
+
+/// Why a call has no reply. The peer may have acted on it all the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum CallError {
+    #[error("the node cannot be reached")]
+    Unreachable,
+    #[error("the node has fallen silent")]
+    Silent,
+    #[error("the node did not answer in time")]
+    TimedOut,
+    #[error("too much is waiting to be sent")]
+    Overloaded,
+    #[error("the node belongs to another cluster")]
+    WrongCluster,
+    #[error("the node does not serve this request: it is starting, or has another role")]
+    NotServed,
+    #[error("the node sent or received something malformed")]
+    Malformed,
+}

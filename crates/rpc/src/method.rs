@@ -1,0 +1,39 @@
+//! The tag of every message in the system. Tags are positions, so new ones go at the end.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Method {
+    // Asked by nodes and operators that may not know the cluster yet.
+    Join,
+    Init,
+    Status,
+    Vouch,
+
+    // Between the replicas of a group.
+    Raft,
+    Snapshot,
+
+    // To the oracle nodes.
+    Timestamps,
+    ChangeCatalog,
+    Heartbeat,
+    Waits,
+
+    // To the leader of a shard.
+    Read,
+    Scan,
+    Ask,
+    Write,
+    Prepare,
+    Decide,
+    Finish,
+    KeepAlive,
+}
+
+impl Method {
+    /// Whether this may pass between a node of a cluster and a process that has no cluster.
+    pub fn admits_strangers(self) -> bool {
+        matches!(self, Self::Join | Self::Init | Self::Status | Self::Vouch)
+    }
+}

@@ -1,0 +1,74 @@
+//! Parcels waiting for one connection, gathered into frames.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::io;
+
+use base::network::{MAX_FRAME_BYTES, Outgoing};
+use base::{ClusterId, Host, Signal};
+use serde::Serialize;
+
+use crate::CallError;
+use crate::frame::{self, HEADER_BYTES, Label};
+
+/// A frame this long takes no more parcels.
+const FULL_FRAME_BYTES: usize = 256 << 10;
+/// With this much unsent, further parcels are refused.
+const MAX_QUEUED_BYTES: usize = 128 << 20;
+const NEW_FRAME_BYTES: usize = 2 << 10;
+
+#[derive(Default)]
+pub struct Outbox {
+    frames: RefCell<VecDeque<Vec<u8>>>,
+    queued_bytes: Cell<usize>,
+    filled: Signal,
+}
+
+impl Outbox {
+    pub fn push(&self, label: Label, body: &impl Serialize) -> Result<(), CallError> {
+        if self.queued_bytes.get() > MAX_QUEUED_BYTES {
+            return Err(CallError::Overloaded);
+        }
+        let mut frames = self.frames.borrow_mut();
+        if frames.back().is_none_or(|f| f.len() >= FULL_FRAME_BYTES) {
+            let mut frame = Vec::with_capacity(NEW_FRAME_BYTES);
+            frame.resize(HEADER_BYTES, 0);
+            frames.push_back(frame);
+        }
+        let frame = frames.back_mut().expect("there is a frame with room");
+        let before = frame.len();
+        frame::append(frame, label, body);
+        if frame.len() > MAX_FRAME_BYTES {
+            frame.truncate(before);
+            return Err(CallError::Overloaded);
+        }
+        self.queued_bytes.update(|sum| sum + frame.len() - before);
+        self.filled.notify();
+        Ok(())
+    }
+
+    pub fn clear(&self) {
+        self.frames.borrow_mut().clear();
+        self.queued_bytes.set(0);
+    }
+
+    /// Sends frames as they fill, until the connection fails.
+    pub async fn pour_into(
+        &self,
+        mut connection: Box<dyn Outgoing>,
+        host: &Host,
+        cluster: &Cell<Option<ClusterId>>,
+    ) -> io::Result<()> {
+        loop {
+            let is_filled = || !self.frames.borrow().is_empty();
+            self.filled.wait_until(is_filled).await;
+            host.end_of_turn().await;
+            for mut frame in self.frames.take() {
+                frame::seal(&mut frame, cluster.get());
+                connection.send(&frame).await?;
+                let sent = frame.len() - HEADER_BYTES;
+                self.queued_bytes.update(|sum| sum - sent);
+            }
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! The receiving side: accepts connections and hands each parcel to its method's handler.
+
+use std::cell::RefCell;
+use std::future::poll_fn;
+use std::io;
+use std::marker::PhantomData;
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use base::codec::{self, Malformed};
+use base::network::{Connection, Incoming, Listener};
+use base::{Address, ClusterId, HashMap};
+use futures_lite::future::or;
+use serde::Serialize;
+
+use crate::frame::{CallId, Label, Parcels};
+use crate::outbox::Outbox;
+use crate::{CallError, Links, Message, Method, Request};
+
+/// The pause after a failure to accept, such as having no file descriptor left.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+
+/// Decodes a body and acts on it. A request comes with the way back to its caller.
+type Handler = dyn Fn(&[u8], Option<Caller>) -> Result<(), Malformed>;
+
+#[derive(Clone)]
+pub struct Server {
+    links: Links,
+    handlers: Rc<RefCell<HashMap<Method, Rc<Handler>>>>,
+}
+
+struct Caller {
+    outbox: Weak<Outbox>,
+    id: CallId,
+}
+
+/// The means to answer one request. If it is dropped, the call times out.
+pub struct Responder<Reply> {
+    caller: Caller,
+    reply: PhantomData<fn(Reply)>,
+}
+
+impl<Reply: Serialize> Responder<Reply> {
+    pub fn reply(self, reply: &Reply) {
+        let Caller { outbox, id } = self.caller;
+        if let Some(outbox) = outbox.upgrade()
+            && let Err(why) = outbox.push(Label::Reply(id), reply)
+        {
+            let _lost = outbox.push(Label::Refusal(id, why), &());
+        }
+    }
+}
+
+impl Server {
+    pub fn listen(links: &Links, address: &Address) -> io::Result<Self> {
+        let listener = links.host.network().listen(address)?;
+        let server = Self {
+            links: links.clone(),
+            handlers: Rc::default(),
+        };
+        links.host.spawn(server.clone().accept(listener));
+        Ok(server)
+    }
+
+    /// Handles each `M` as it is read, in place of any earlier handler.
+    pub fn on_message<M: Message>(&self, handle: impl Fn(M) + 'static) {
+        self.on(M::METHOD, move |body, _| codec::decode(body).map(&handle));
+    }
+
+    /// Handles each `R` as it is read, in place of any earlier handler.
+    pub fn on_request<R: Request>(&self, handle: impl Fn(R, Responder<R::Reply>) + 'static) {
+        self.on(R::METHOD, move |body, caller| {
+            let request = codec::decode(body)?;
+            if let Some(caller) = caller {
+                let reply = PhantomData;
+                handle(request, Responder { caller, reply });
+            }
+            Ok(())
+        });
+    }
+
+    /// Answers each `R` in a task of its own.
+    pub fn serve<R: Request, Work>(&self, answer: impl Fn(R) -> Work + 'static)
+    where
+        Work: Future<Output = R::Reply> + 'static,
+    {
+        let host = self.links.host.clone();
+        self.on_request(move |request: R, responder| {
+            let work = answer(request);
+            host.spawn(async move { responder.reply(&work.await) });
+        });
+    }
+
+    fn on(
+        &self,
+        method: Method,
+        handler: impl Fn(&[u8], Option<Caller>) -> Result<(), Malformed> + 'static,
+    ) {
+        self.handlers.borrow_mut().insert(method, Rc::new(handler));
+    }
+
+    async fn accept(self, mut listener: Box<dyn Listener>) {
+        loop {
+            match listener.accept().await {
+                Ok(connection) => self.links.host.spawn(self.clone().converse(connection)),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    self.links.host.sleep(ACCEPT_PAUSE).await;
+                }
+            }
+        }
+    }
+
+    async fn converse(self, connection: Connection) {
+        let Links { host, cluster, .. } = &self.links;
+        let outbox = Rc::new(Outbox::default());
+        let sending = outbox.pour_into(connection.outgoing, host, cluster);
+        if let Err(error) = or(self.receive(connection.incoming, &outbox), sending).await
+            && error.kind() == io::ErrorKind::InvalidData
+        {
+            tracing::warn!(%error, "closed a connection");
+        }
+    }
+
+    async fn receive(&self, mut from: Box<dyn Incoming>, outbox: &Rc<Outbox>) -> io::Result<()> {
+        loop {
+            let frame = poll_fn(|context| from.poll_receive(context)).await?;
+            let mut parcels = Parcels::open(&frame)?;
+            while let Some((label, body)) = parcels.take()? {
+                if let Some(answer) = self.deliver(parcels.cluster, label, body, outbox) {
+                    let _lost = outbox.push(answer, &());
+                }
+            }
+        }
+    }
+
+    /// Acts on one parcel, and returns any answer that is not a handler's to give.
+    fn deliver(
+        &self,
+        sender: Option<ClusterId>,
+        label: Label,
+        body: &[u8],
+        outbox: &Rc<Outbox>,
+    ) -> Option<Label> {
+        let (method, id) = match label {
+            Label::Message(method) => (method, None),
+            Label::Request(method, id) => (method, Some(id)),
+            Label::Ping => return Some(Label::Pong),
+            Label::Reply(_) | Label::Refusal(..) | Label::Pong => return None,
+        };
+        let caller = id.map(|id| Caller {
+            outbox: Rc::downgrade(outbox),
+            id,
+        });
+        let handled = self
+            .handler(sender, method)
+            .and_then(|handler| handler(body, caller).map_err(|_| CallError::Malformed));
+        Some(Label::Refusal(id?, handled.err()?))
+    }
+
+    fn handler(&self, sender: Option<ClusterId>, method: Method) -> Result<Rc<Handler>, CallError> {
+        match (sender, self.links.cluster.get()) {
+            (theirs, ours) if theirs == ours => {}
+            (Some(_), Some(_)) => return Err(CallError::WrongCluster),
+            _ if method.admits_strangers() => {}
+            _ => return Err(CallError::NotServed),
+        }
+        let handler = self.handlers.borrow().get(&method).cloned();
+        handler.ok_or(CallError::NotServed)
+    }
+}

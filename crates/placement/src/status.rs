@@ -1,0 +1,79 @@
+//! The cluster as an operator sees it.
+
+use std::fmt;
+
+use base::{Address, ClusterId, NodeId, ShardId, SlotRange, Term};
+use serde::{Deserialize, Serialize};
+
+use crate::Role;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    /// `None` until the cluster is founded.
+    pub cluster: Option<ClusterId>,
+    /// Whether founding has finished.
+    pub established: bool,
+    pub nodes: Vec<NodeStatus>,
+    /// The group that issues timestamps. Its leader is the primary.
+    pub oracle: GroupStatus,
+    /// The group that keeps the cluster map.
+    pub map: GroupStatus,
+    pub shards: Vec<ShardStatus>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// `None` until the node is admitted.
+    pub id: Option<NodeId>,
+    pub name: String,
+    pub role: Role,
+    pub address: Address,
+    pub sql_address: Option<Address>,
+    pub state: NodeState,
+    /// What it waits for, in plain words.
+    pub waiting: Option<String>,
+    /// Whether it is the oracle that issues timestamps.
+    pub primary: bool,
+    /// How many shards it holds a replica of.
+    pub replicas: usize,
+    /// How many shards it leads.
+    pub leaders: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum NodeState {
+    Up,
+    /// Running, but it has yet to join, or one of its replicas has yet to take part.
+    Waiting,
+    /// Stopped or out of reach.
+    Down,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardStatus {
+    pub id: ShardId,
+    pub slots: SlotRange,
+    pub group: GroupStatus,
+}
+
+/// One Raft group, with its nodes by name.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupStatus {
+    pub replicas: Vec<String>,
+    pub leader: Option<String>,
+    /// The highest term that any replica reports.
+    pub term: Option<Term>,
+    /// Why it has no leader, and what an operator can do, in plain words.
+    pub waiting: Option<String>,
+}
+
+impl fmt::Display for NodeState {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::Up => "up",
+            Self::Waiting => "waiting",
+            Self::Down => "down",
+        })
+    }
+}

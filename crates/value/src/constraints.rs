@@ -1,0 +1,70 @@
+//! The rules that a row must meet by itself: `NOT NULL` and `CHECK`.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Columns, Expr, SqlError, SqlState, Value, row};
+
+/// An error's detail shows no more of each value than this.
+const MAX_SHOWN_BYTES: usize = 64;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Constraints {
+    pub table: String,
+    pub not_null: Vec<NotNull>,
+    /// Tried in this order. PostgreSQL's is by name.
+    pub checks: Vec<Check>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NotNull {
+    pub column: usize,
+    pub column_name: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Check {
+    pub name: String,
+    pub condition: Expr,
+}
+
+impl Constraints {
+    /// Reports the first rule that an encoded row breaks.
+    pub fn validate(&self, row: &[u8]) -> Result<(), SqlError> {
+        let table = &self.table;
+        for rule in &self.not_null {
+            if row.column(rule.column)?.is_null() {
+                let column = &rule.column_name;
+                let message = format!(
+                    "null value in column \"{column}\" of relation \"{table}\" \
+                     violates not-null constraint"
+                );
+                let error = SqlError::new(SqlState::NOT_NULL_VIOLATION, message);
+                return Err(self.blame(error, row)?.with_column(column));
+            }
+        }
+        for Check { name, condition } in &self.checks {
+            if condition.evaluate(row, &[])?.truth()? == Some(false) {
+                let message = format!(
+                    "new row for relation \"{table}\" violates check constraint \"{name}\""
+                );
+                let error = SqlError::new(SqlState::CHECK_VIOLATION, message);
+                return Err(self.blame(error, row)?.with_constraint(name));
+            }
+        }
+        Ok(())
+    }
+
+    fn blame(&self, error: SqlError, row: &[u8]) -> Result<SqlError, SqlError> {
+        let shown: Vec<String> = row::decode(row)?.iter().map(abridge).collect();
+        let detail = format!("Failing row contains ({}).", shown.join(", "));
+        Ok(error.with_detail(detail).with_table(&self.table))
+    }
+}
+
+fn abridge(value: &Value) -> String {
+    let text = value.to_string();
+    if text.len() <= MAX_SHOWN_BYTES {
+        return text;
+    }
+    format!("{}...", &text[..text.floor_char_boundary(MAX_SHOWN_BYTES)])
+}

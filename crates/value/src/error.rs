@@ -1,0 +1,197 @@
+//! The errors that a client sees, in the shape of PostgreSQL's `ErrorResponse`.
+
+use std::fmt;
+use std::ops::{Deref, DerefMut};
+
+use serde::{Deserialize, Serialize};
+
+/// A five-character SQLSTATE. The constants bear PostgreSQL's condition names.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SqlState([u8; 5]);
+
+impl SqlState {
+    pub const SUCCESSFUL_COMPLETION: Self = Self(*b"00000");
+    pub const PROTOCOL_VIOLATION: Self = Self(*b"08P01");
+    pub const FEATURE_NOT_SUPPORTED: Self = Self(*b"0A000");
+    pub const NUMERIC_VALUE_OUT_OF_RANGE: Self = Self(*b"22003");
+    pub const SUBSTRING_ERROR: Self = Self(*b"22011");
+    pub const DIVISION_BY_ZERO: Self = Self(*b"22012");
+    pub const INVALID_ROW_COUNT_IN_LIMIT_CLAUSE: Self = Self(*b"2201W");
+    pub const INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE: Self = Self(*b"2201X");
+    pub const CHARACTER_NOT_IN_REPERTOIRE: Self = Self(*b"22021");
+    pub const INVALID_PARAMETER_VALUE: Self = Self(*b"22023");
+    pub const INVALID_ESCAPE_SEQUENCE: Self = Self(*b"22025");
+    pub const INVALID_TEXT_REPRESENTATION: Self = Self(*b"22P02");
+    pub const INVALID_BINARY_REPRESENTATION: Self = Self(*b"22P03");
+    pub const BAD_COPY_FILE_FORMAT: Self = Self(*b"22P04");
+    pub const NOT_NULL_VIOLATION: Self = Self(*b"23502");
+    pub const UNIQUE_VIOLATION: Self = Self(*b"23505");
+    pub const CHECK_VIOLATION: Self = Self(*b"23514");
+    pub const ACTIVE_SQL_TRANSACTION: Self = Self(*b"25001");
+    pub const READ_ONLY_SQL_TRANSACTION: Self = Self(*b"25006");
+    pub const NO_ACTIVE_SQL_TRANSACTION: Self = Self(*b"25P01");
+    pub const IN_FAILED_SQL_TRANSACTION: Self = Self(*b"25P02");
+    pub const INVALID_SQL_STATEMENT_NAME: Self = Self(*b"26000");
+    pub const INVALID_AUTHORIZATION_SPECIFICATION: Self = Self(*b"28000");
+    pub const INVALID_CURSOR_NAME: Self = Self(*b"34000");
+    pub const INVALID_SCHEMA_NAME: Self = Self(*b"3F000");
+    pub const SERIALIZATION_FAILURE: Self = Self(*b"40001");
+    pub const STATEMENT_COMPLETION_UNKNOWN: Self = Self(*b"40003");
+    pub const DEADLOCK_DETECTED: Self = Self(*b"40P01");
+    pub const INSUFFICIENT_PRIVILEGE: Self = Self(*b"42501");
+    pub const SYNTAX_ERROR: Self = Self(*b"42601");
+    pub const DUPLICATE_COLUMN: Self = Self(*b"42701");
+    pub const AMBIGUOUS_COLUMN: Self = Self(*b"42702");
+    pub const UNDEFINED_COLUMN: Self = Self(*b"42703");
+    pub const UNDEFINED_OBJECT: Self = Self(*b"42704");
+    pub const DUPLICATE_OBJECT: Self = Self(*b"42710");
+    pub const AMBIGUOUS_FUNCTION: Self = Self(*b"42725");
+    pub const GROUPING_ERROR: Self = Self(*b"42803");
+    pub const DATATYPE_MISMATCH: Self = Self(*b"42804");
+    pub const WRONG_OBJECT_TYPE: Self = Self(*b"42809");
+    pub const CANNOT_COERCE: Self = Self(*b"42846");
+    pub const UNDEFINED_FUNCTION: Self = Self(*b"42883");
+    pub const UNDEFINED_TABLE: Self = Self(*b"42P01");
+    pub const UNDEFINED_PARAMETER: Self = Self(*b"42P02");
+    pub const DUPLICATE_CURSOR: Self = Self(*b"42P03");
+    pub const DUPLICATE_PREPARED_STATEMENT: Self = Self(*b"42P05");
+    pub const DUPLICATE_TABLE: Self = Self(*b"42P07");
+    pub const AMBIGUOUS_PARAMETER: Self = Self(*b"42P08");
+    pub const INVALID_COLUMN_REFERENCE: Self = Self(*b"42P10");
+    pub const INVALID_TABLE_DEFINITION: Self = Self(*b"42P16");
+    pub const INDETERMINATE_DATATYPE: Self = Self(*b"42P18");
+    pub const OUT_OF_MEMORY: Self = Self(*b"53200");
+    pub const TOO_MANY_CONNECTIONS: Self = Self(*b"53300");
+    pub const PROGRAM_LIMIT_EXCEEDED: Self = Self(*b"54000");
+    pub const STATEMENT_TOO_COMPLEX: Self = Self(*b"54001");
+    pub const TOO_MANY_COLUMNS: Self = Self(*b"54011");
+    pub const OBJECT_NOT_IN_PREREQUISITE_STATE: Self = Self(*b"55000");
+    pub const CANT_CHANGE_RUNTIME_PARAM: Self = Self(*b"55P02");
+    pub const QUERY_CANCELED: Self = Self(*b"57014");
+    pub const CANNOT_CONNECT_NOW: Self = Self(*b"57P03");
+    pub const SNAPSHOT_TOO_OLD: Self = Self(*b"72000");
+    pub const INTERNAL_ERROR: Self = Self(*b"XX000");
+
+    pub fn code(&self) -> &str {
+        str::from_utf8(&self.0).unwrap_or("XX000")
+    }
+}
+
+impl fmt::Debug for SqlState {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.code())
+    }
+}
+
+/// What a [`SqlError`] says.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    pub state: SqlState,
+    pub message: String,
+    pub detail: Option<String>,
+    pub hint: Option<String>,
+    /// Where in the statement, in characters counted from 1.
+    pub position: Option<u32>,
+    /// What was being done, such as a line of `COPY`.
+    pub context: Option<String>,
+    pub table: Option<String>,
+    pub column: Option<String>,
+    pub constraint: Option<String>,
+}
+
+/// A boxed [`Report`], so that a `Result` stays small on the path where nothing fails.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SqlError(Box<Report>);
+
+impl SqlError {
+    #[cold]
+    pub fn new(state: SqlState, message: impl Into<String>) -> Self {
+        Self(Box::new(Report {
+            state,
+            message: message.into(),
+            detail: None,
+            hint: None,
+            position: None,
+            context: None,
+            table: None,
+            column: None,
+            constraint: None,
+        }))
+    }
+
+    /// "`feature` is not supported".
+    pub fn unsupported(feature: impl fmt::Display) -> Self {
+        let message = format!("{feature} is not supported");
+        Self::new(SqlState::FEATURE_NOT_SUPPORTED, message)
+    }
+
+    /// Something that only a bug or damaged bytes can cause.
+    pub fn internal(message: impl Into<String>) -> Self {
+        Self::new(SqlState::INTERNAL_ERROR, message)
+    }
+
+    pub(crate) fn ill_typed() -> Self {
+        Self::internal("an expression was given operands of the wrong type or number")
+    }
+
+    pub(crate) fn division_by_zero() -> Self {
+        Self::new(SqlState::DIVISION_BY_ZERO, "division by zero")
+    }
+
+    pub fn with_detail(mut self, detail: impl Into<String>) -> Self {
+        self.detail = Some(detail.into());
+        self
+    }
+
+    pub fn with_hint(mut self, hint: impl Into<String>) -> Self {
+        self.hint = Some(hint.into());
+        self
+    }
+
+    pub fn with_position(mut self, position: u32) -> Self {
+        self.position = Some(position);
+        self
+    }
+
+    pub fn with_context(mut self, context: impl Into<String>) -> Self {
+        self.context = Some(context.into());
+        self
+    }
+
+    pub fn with_table(mut self, table: impl Into<String>) -> Self {
+        self.table = Some(table.into());
+        self
+    }
+
+    pub fn with_column(mut self, column: impl Into<String>) -> Self {
+        self.column = Some(column.into());
+        self
+    }
+
+    pub fn with_constraint(mut self, constraint: impl Into<String>) -> Self {
+        self.constraint = Some(constraint.into());
+        self
+    }
+}
+
+impl Deref for SqlError {
+    type Target = Report;
+
+    fn deref(&self) -> &Report {
+        &self.0
+    }
+}
+
+impl DerefMut for SqlError {
+    fn deref_mut(&mut self) -> &mut Report {
+        &mut self.0
+    }
+}
+
+impl fmt::Display for SqlError {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}: {}", self.state.code(), self.message)
+    }
+}
+
+impl std::error::Error for SqlError {}

@@ -1,0 +1,188 @@
+//! A drive in memory, which forgets in a crash whatever it never promised to keep.
+
+mod log;
+mod store;
+
+use std::cell::{Cell, RefCell};
+use std::future::pending;
+use std::ops::RangeInclusive;
+use std::rc::Rc;
+use std::time::Duration;
+
+use base::LocalFuture;
+use storage::{Disk, DiskError, View};
+use tokio::sync::oneshot;
+
+use self::log::LogState;
+use self::store::StoreState;
+use crate::world::World;
+
+const USUAL_LATENCY: RangeInclusive<Duration> =
+    Duration::from_micros(100)..=Duration::from_micros(600);
+
+/// A way for a drive to fail, until it is mended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskFault {
+    /// Every write fails.
+    Full,
+    /// Syncs and flushes fail, and what they covered may or may not be kept.
+    FailedSync,
+    /// Every read finds a bad checksum.
+    Unreadable,
+}
+
+/// A copy of a drive, as a crash would have left it.
+#[derive(Clone, Default)]
+pub struct DiskImage {
+    log: LogState,
+    store: StoreState,
+}
+
+/// A handle on a machine's storage device.
+#[derive(Clone)]
+pub struct Drive(Rc<Device>);
+
+struct Device {
+    world: Rc<World>,
+    log: RefCell<LogState>,
+    store: RefCell<StoreState>,
+    latency: RefCell<RangeInclusive<Duration>>,
+    fault: Cell<Option<DiskFault>>,
+    /// Counts crashes, to tell the present process's handles from earlier ones.
+    life: Cell<u64>,
+    in_use: Cell<bool>,
+}
+
+impl Drive {
+    pub(crate) fn new(world: &Rc<World>) -> Self {
+        Self(Rc::new(Device {
+            world: world.clone(),
+            log: RefCell::default(),
+            store: RefCell::default(),
+            latency: RefCell::new(USUAL_LATENCY),
+            fault: Cell::default(),
+            life: Cell::default(),
+            in_use: Cell::default(),
+        }))
+    }
+
+    pub(crate) fn open(&self) -> Disk {
+        self.0.in_use.set(true);
+        let handle = Rc::new(Handle {
+            device: self.0.clone(),
+            life: self.0.life.get(),
+        });
+        Disk {
+            log: handle.clone(),
+            store: handle,
+        }
+    }
+
+    pub(crate) fn lose_power(&self) {
+        self.0.life.update(|life| life + 1);
+        if self.0.in_use.replace(false) {
+            self.0.log.borrow_mut().lose_power(&self.0.world.random);
+            self.0.store.borrow_mut().lose_power(&self.0.world.random);
+        }
+    }
+
+    /// How long each sync of the log takes. A flush of the store takes several times that.
+    pub fn set_latency(&self, latency: RangeInclusive<Duration>) {
+        self.0.latency.replace(latency);
+    }
+
+    pub fn fail(&self, fault: DiskFault) {
+        self.0.fault.set(Some(fault));
+    }
+
+    /// Ends any fault or slowness.
+    pub fn mend(&self) {
+        self.0.fault.set(None);
+        self.set_latency(USUAL_LATENCY);
+    }
+
+    /// The store as it is now, whatever faults the drive has.
+    pub fn inspect(&self) -> Box<dyn View + Send + Sync> {
+        Box::new(self.0.store.borrow().contents())
+    }
+
+    pub fn copy(&self) -> DiskImage {
+        let (mut log, mut store) = (self.0.log.borrow().clone(), self.0.store.borrow().clone());
+        log.lose_power(&self.0.world.random);
+        store.lose_power(&self.0.world.random);
+        DiskImage { log, store }
+    }
+
+    /// Puts a copy back. The machine must be down.
+    pub fn restore(&self, image: &DiskImage) {
+        self.assert_idle();
+        self.0.log.replace(image.log.clone());
+        self.0.store.replace(image.store.clone());
+    }
+
+    /// The machine must be down.
+    pub fn wipe(&self) {
+        self.restore(&DiskImage::default());
+    }
+
+    /// Loses the log's last few writes, even if synced. The machine must be down.
+    pub fn tear_log(&self, writes: usize) {
+        self.assert_idle();
+        self.0.log.borrow_mut().tear(writes);
+    }
+
+    fn assert_idle(&self) {
+        assert!(!self.0.in_use.get(), "crash the machine first");
+    }
+}
+
+/// One process's access to a drive.
+#[derive(Clone)]
+struct Handle {
+    device: Rc<Device>,
+    life: u64,
+}
+
+impl Handle {
+    fn is_stale(&self) -> bool {
+        self.life != self.device.life.get()
+    }
+
+    /// Fails if the drive has `fault`.
+    fn check(&self, fault: DiskFault) -> Result<(), DiskError> {
+        if self.device.fault.get() != Some(fault) {
+            return Ok(());
+        }
+        let reason = match fault {
+            DiskFault::Full => "no space is left",
+            DiskFault::FailedSync => "a sync failed",
+            DiskFault::Unreadable => "a checksum does not match",
+        };
+        Err(DiskError(reason.to_owned()))
+    }
+
+    fn latency(&self) -> Duration {
+        let latency = self.device.latency.borrow().clone();
+        self.device.world.random.span(latency)
+    }
+
+    /// Runs `complete` at `due` and resolves to its result, unless the process ends first.
+    fn complete_at(
+        &self,
+        due: Duration,
+        complete: impl FnOnce(&Self) -> Result<(), DiskError> + 'static,
+    ) -> LocalFuture<'static, Result<(), DiskError>> {
+        let (handle, (done, result)) = (self.clone(), oneshot::channel());
+        self.device.world.at(due, move || {
+            if !handle.is_stale() {
+                _ = done.send(complete(&handle));
+            }
+        });
+        Box::pin(async {
+            match result.await {
+                Ok(result) => result,
+                Err(_) => pending().await,
+            }
+        })
+    }
+}

@@ -1,0 +1,135 @@
+//! The store: a crash keeps every flushed batch, and some prefix of the rest.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use base::{GroupId, LocalFuture};
+use bytes::Bytes;
+use imbl::OrdMap;
+use storage::{Batch, Change, DiskError, Space, Store, View, Visitor};
+
+use super::{DiskFault, Handle};
+use crate::Random;
+
+const FLUSH_LATENCY_IN_SYNCS: u32 = 8;
+
+/// The store after some number of batches. Copies share their memory.
+#[derive(Clone, Default)]
+pub(super) struct Contents {
+    batches: u64,
+    spaces: BTreeMap<(GroupId, Space), OrdMap<Bytes, Bytes>>,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct StoreState {
+    current: Contents,
+    flushed: Contents,
+    /// One of the states since the last flush, each as likely as any other.
+    sampled: Contents,
+}
+
+impl StoreState {
+    pub fn contents(&self) -> Contents {
+        self.current.clone()
+    }
+
+    pub fn lose_power(&mut self, random: &Random) {
+        let kept = random.pick(&[&self.flushed, &self.sampled, &self.current]);
+        if kept.batches > self.flushed.batches {
+            self.flushed = kept.clone();
+        }
+        self.current = self.flushed.clone();
+        self.sampled = self.flushed.clone();
+    }
+
+    fn write(&mut self, batch: &Batch, random: &Random) {
+        for (group, space, change) in batch.changes() {
+            let rows = self.current.spaces.entry((group, space)).or_default();
+            match change {
+                Change::Put { key, value } => {
+                    rows.insert(Bytes::copy_from_slice(key), Bytes::copy_from_slice(value));
+                }
+                Change::Delete { key } => drop(rows.remove(key)),
+                Change::Clear => rows.clear(),
+            }
+        }
+        self.current.batches += 1;
+        if random.within(1..=self.current.batches - self.flushed.batches) == 1 {
+            self.sampled = self.current.clone();
+        }
+    }
+}
+
+impl View for Contents {
+    fn get(&self, group: GroupId, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
+        let rows = self.spaces.get(&(group, space));
+        Ok(rows.and_then(|rows| rows.get(key)).cloned())
+    }
+
+    fn scan(
+        &self,
+        group: GroupId,
+        space: Space,
+        start: &[u8],
+        end: Option<&[u8]>,
+        visitor: &mut Visitor<'_>,
+    ) -> Result<(), DiskError> {
+        if let Some(rows) = self.spaces.get(&(group, space)) {
+            _ = rows
+                .range::<_, [u8]>((Bound::Included(start), Bound::Unbounded))
+                .take_while(|(key, _)| end.is_none_or(|end| key[..] < *end))
+                .try_for_each(|(key, value)| visitor(key, value));
+        }
+        Ok(())
+    }
+}
+
+impl View for Handle {
+    fn get(&self, group: GroupId, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
+        self.check(DiskFault::Unreadable)?;
+        self.device.store.borrow().current.get(group, space, key)
+    }
+
+    fn scan(
+        &self,
+        group: GroupId,
+        space: Space,
+        start: &[u8],
+        end: Option<&[u8]>,
+        visitor: &mut Visitor<'_>,
+    ) -> Result<(), DiskError> {
+        self.check(DiskFault::Unreadable)?;
+        // A copy, because a visitor that halts takes the power away under this scan.
+        let contents = self.device.store.borrow().contents();
+        contents.scan(group, space, start, end, visitor)
+    }
+}
+
+impl Store for Handle {
+    fn write(&self, batch: &Batch) -> Result<(), DiskError> {
+        if !self.is_stale() {
+            self.check(DiskFault::Full)?;
+            let random = &self.device.world.random;
+            self.device.store.borrow_mut().write(batch, random);
+        }
+        Ok(())
+    }
+
+    fn freeze(&self) -> Box<dyn View + Send + Sync> {
+        Box::new(self.device.store.borrow().contents())
+    }
+
+    fn flush(&self) -> LocalFuture<'static, Result<(), DiskError>> {
+        let contents = self.device.store.borrow().contents();
+        let due = self.device.world.now() + self.latency() * FLUSH_LATENCY_IN_SYNCS;
+        self.complete_at(due, move |handle| {
+            handle.check(DiskFault::Full)?;
+            handle.check(DiskFault::FailedSync)?;
+            let flushed = &mut handle.device.store.borrow_mut().flushed;
+            if contents.batches > flushed.batches {
+                *flushed = contents;
+            }
+            Ok(())
+        })
+    }
+}

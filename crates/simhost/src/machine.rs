@@ -1,0 +1,160 @@
+//! A machine: a name, clocks and a drive that outlast each of the processes that run on it.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use base::{Address, Host};
+use storage::Disk;
+use tokio::sync::oneshot;
+
+use crate::clock::Clocks;
+use crate::process::{Life, Process};
+use crate::world::World;
+use crate::{Drive, Network};
+
+pub(crate) struct Hardware {
+    pub number: usize,
+    pub name: Rc<str>,
+    pub world: Rc<World>,
+    pub network: Network,
+    pub clocks: Rc<Clocks>,
+    pub drive: Drive,
+    pub has_power: Cell<bool>,
+    pub halts: RefCell<Vec<String>>,
+}
+
+/// A handle on one simulated machine, which runs at most one process at a time.
+#[derive(Clone)]
+pub struct Machine {
+    pub(crate) hardware: Rc<Hardware>,
+    process: Rc<RefCell<Rc<Process>>>,
+}
+
+impl Machine {
+    pub(crate) fn new(world: &Rc<World>, network: &Network, number: usize, name: &str) -> Self {
+        let hardware = Rc::new(Hardware {
+            number,
+            name: name.into(),
+            world: world.clone(),
+            network: network.clone(),
+            clocks: Clocks::new(world),
+            drive: Drive::new(world),
+            has_power: Cell::new(true),
+            halts: RefCell::default(),
+        });
+        let process = Rc::new(RefCell::new(Process::start(&hardware)));
+        Self { hardware, process }
+    }
+
+    pub(crate) fn process(&self) -> Rc<Process> {
+        self.process.borrow().clone()
+    }
+
+    pub fn name(&self) -> &str {
+        &self.hardware.name
+    }
+
+    /// An address for this machine to listen on. Any other unused one would do.
+    pub fn address(&self) -> Address {
+        format!("{}:7400", self.name()).as_str().into()
+    }
+
+    /// The present process's host. It does nothing once that process has ended.
+    pub fn host(&self) -> Host {
+        Host::new(self.process())
+    }
+
+    /// The present process's disk. It writes nothing once that process has ended.
+    pub fn disk(&self) -> Disk {
+        assert!(self.is_up(), "{} is down", self.name());
+        self.hardware.drive.open()
+    }
+
+    /// The device under [`Machine::disk`], to slow, break, copy or wipe.
+    pub fn drive(&self) -> &Drive {
+        &self.hardware.drive
+    }
+
+    /// Starts `work` as a task of the present process. Resolves to `None` if the process ends first.
+    pub fn try_run<F>(&self, work: F) -> impl Future<Output = Option<F::Output>> + use<F>
+    where
+        F: Future + 'static,
+    {
+        let (done, result) = oneshot::channel();
+        self.host().spawn(async { drop(done.send(work.await)) });
+        async { result.await.ok() }
+    }
+
+    /// Like [`Machine::try_run`], for work that the process is meant to outlive.
+    pub fn run<F: Future + 'static>(&self, work: F) -> impl Future<Output = F::Output> + use<F> {
+        let (result, machine) = (self.try_run(work), self.clone());
+        async move {
+            let (result, name) = (result.await, machine.name());
+            result.unwrap_or_else(|| panic!("{name} ended; its halts: {:?}", machine.halts()))
+        }
+    }
+
+    /// True unless the process has crashed or halted. A paused process is up.
+    pub fn is_up(&self) -> bool {
+        !self.process().has_ended()
+    }
+
+    pub fn is_paused(&self) -> bool {
+        self.process().life() == Life::Paused
+    }
+
+    /// The reason for each halt so far, oldest first.
+    pub fn halts(&self) -> Vec<String> {
+        self.hardware.halts.borrow().clone()
+    }
+
+    /// Ends the process, losing unsynced writes. Peers find their connections reset.
+    pub fn crash(&self) {
+        tracing::info!("{} crashes", self.name());
+        self.process().kill();
+    }
+
+    /// Ends the process, losing unsynced writes. Peers hear nothing until the restart.
+    pub fn cut_power(&self) {
+        tracing::info!("{} loses power", self.name());
+        self.hardware.has_power.set(false);
+        self.process().end();
+    }
+
+    /// Begins a new process with no tasks, after crashing the old one if it is still up.
+    pub fn restart(&self) {
+        tracing::info!("{} restarts", self.name());
+        self.process().kill();
+        self.hardware.has_power.set(true);
+        self.process.replace(Process::start(&self.hardware));
+    }
+
+    /// Freezes the process. Its clocks run on, and its connections stay open.
+    pub fn pause(&self) {
+        tracing::info!("{} freezes", self.name());
+        self.process().set_life(Life::Paused);
+    }
+
+    pub fn resume(&self) {
+        tracing::info!("{} wakes", self.name());
+        self.process().set_life(Life::Running);
+    }
+
+    pub fn set_wall_clock_back(&self, span: Duration) {
+        tracing::info!("{}'s wall clock steps back {span:?}", self.name());
+        let clocks = &self.hardware.clocks;
+        clocks.step_wall(|wall| wall.saturating_sub(span));
+    }
+
+    pub fn set_wall_clock_forward(&self, span: Duration) {
+        tracing::info!("{}'s wall clock steps forward {span:?}", self.name());
+        self.hardware.clocks.step_wall(|wall| wall + span);
+    }
+
+    /// Makes both clocks drift. At 100 they keep true time, and at 0 they stop.
+    pub fn set_clock_rate(&self, percent: u32) {
+        tracing::info!("{}'s clocks run at {percent}%", self.name());
+        self.hardware.clocks.set_rate(percent);
+    }
+}

@@ -1,0 +1,317 @@
+//! One life of a machine's program: its tasks, and the turns in which they run.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::rc::{Rc, Weak};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll, Wake, Waker};
+use std::time::Duration;
+use std::{io, mem};
+
+use base::host::{Clock, Entropy, Scheduler};
+use base::network::{Connection, Listener};
+use base::{Address, Instant, LocalFuture};
+
+use crate::machine::Hardware;
+use crate::network::Socket;
+use crate::trace;
+use crate::world::World;
+
+/// A woken process waits up to this long for a core, and meanwhile more may arrive for it.
+const MAX_TURN_DELAY: Duration = Duration::from_micros(60);
+const MAX_OFFLOAD_DELAY: Duration = Duration::from_millis(3);
+/// The odds that the rest of the world gets in between two tasks of one turn.
+const PREEMPTION_ODDS: usize = 32;
+/// A process that polls this many tasks without once falling idle is spinning.
+const MAX_POLLS_WHILE_BUSY: u64 = 2_000_000;
+
+/// The tasks woken since the executor last looked, as numbers of a process and of a task.
+#[derive(Clone, Default)]
+pub(crate) struct Wakeups(Arc<Mutex<VecDeque<(usize, usize)>>>);
+
+impl Wakeups {
+    fn with<T>(&self, visit: impl FnOnce(&mut VecDeque<(usize, usize)>) -> T) -> T {
+        visit(&mut self.0.lock().expect("no holder of this lock panics"))
+    }
+
+    /// Hands each woken task to its process.
+    pub fn deliver(&self, world: &World) {
+        self.with(|woken| {
+            while let Some((process, task)) = woken.pop_front() {
+                if let Some(process) = world.processes.borrow()[process].upgrade() {
+                    process.ready.borrow_mut().push_back(task);
+                    process.ask_for_turn();
+                }
+            }
+        });
+    }
+}
+
+struct Doorbell {
+    wakeups: Wakeups,
+    task: (usize, usize),
+    rung: AtomicBool,
+}
+
+impl Wake for Doorbell {
+    fn wake(self: Arc<Self>) {
+        self.wake_by_ref();
+    }
+
+    fn wake_by_ref(self: &Arc<Self>) {
+        if !self.rung.swap(true, Ordering::Relaxed) {
+            self.wakeups.with(|woken| woken.push_back(self.task));
+        }
+    }
+}
+
+struct Task {
+    future: LocalFuture<'static, ()>,
+    doorbell: Arc<Doorbell>,
+    waker: Waker,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Life {
+    Running,
+    Paused,
+    Ended,
+}
+
+/// What [`Scheduler::halt`] unwinds with.
+pub(crate) struct Halted(pub String);
+
+pub(crate) struct Process {
+    pub hardware: Rc<Hardware>,
+    pub sockets: RefCell<Vec<Weak<Socket>>>,
+    this: Weak<Self>,
+    number: usize,
+    started_at: Duration,
+    life: Cell<Life>,
+    tasks: RefCell<Vec<Option<Task>>>,
+    free_numbers: RefCell<Vec<usize>>,
+    ready: RefCell<VecDeque<usize>>,
+    has_turn: Cell<bool>,
+    turns_ended: Cell<u64>,
+    awaiting_end_of_turn: RefCell<Vec<Waker>>,
+    polls_while_busy: Cell<u64>,
+}
+
+impl Process {
+    pub fn start(hardware: &Rc<Hardware>) -> Rc<Self> {
+        let mut processes = hardware.world.processes.borrow_mut();
+        let process = Rc::new_cyclic(|this| Self {
+            hardware: hardware.clone(),
+            sockets: RefCell::default(),
+            this: this.clone(),
+            number: processes.len(),
+            started_at: hardware.clocks.monotonic(),
+            life: Cell::new(Life::Running),
+            tasks: RefCell::default(),
+            free_numbers: RefCell::default(),
+            ready: RefCell::default(),
+            has_turn: Cell::new(false),
+            turns_ended: Cell::new(0),
+            awaiting_end_of_turn: RefCell::default(),
+            polls_while_busy: Cell::new(0),
+        });
+        processes.push(Rc::downgrade(&process));
+        process
+    }
+
+    pub fn life(&self) -> Life {
+        self.life.get()
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.life() == Life::Ended
+    }
+
+    /// Pauses or resumes. A process that has ended stays so.
+    pub fn set_life(&self, life: Life) {
+        if !self.has_ended() {
+            self.life.set(life);
+            self.ask_for_turn();
+        }
+    }
+
+    /// Ends the process and has its peers told, as the operating system does.
+    pub fn kill(&self) {
+        let sockets = self.sockets.take();
+        let open = sockets.iter().filter_map(Weak::upgrade);
+        open.for_each(|socket| socket.reset());
+        self.end();
+    }
+
+    /// Ends the process without a word. Its drops can no longer spawn, send or write.
+    pub fn end(&self) {
+        if self.life.replace(Life::Ended) != Life::Ended {
+            self.hardware.drive.lose_power();
+            self.sockets.take();
+            drop(self.tasks.take());
+        }
+    }
+
+    fn shared(&self) -> Rc<Self> {
+        self.this.upgrade().expect("a process lives in an Rc")
+    }
+
+    fn world(&self) -> &World {
+        &self.hardware.world
+    }
+
+    fn ask_for_turn(&self) {
+        if self.life() == Life::Running && !self.has_turn.replace(true) {
+            let delay = self.world().random.span(Duration::ZERO..=MAX_TURN_DELAY);
+            let process = self.shared();
+            self.world().after(delay, move || process.take_turn());
+        }
+    }
+
+    fn take_turn(&self) {
+        trace::set_speaker(Some(self.hardware.name.clone()));
+        let outcome = catch_unwind(AssertUnwindSafe(|| self.run_ready_tasks()));
+        trace::set_speaker(None);
+        self.has_turn.set(false);
+        if let Err(panic) = outcome
+            && !panic.is::<Halted>()
+        {
+            resume_unwind(panic);
+        }
+        if !self.ready.borrow().is_empty() {
+            return self.ask_for_turn();
+        }
+        self.turns_ended.set(self.turns_ended.get() + 1);
+        let mut waiters = self.awaiting_end_of_turn.borrow_mut();
+        if waiters.is_empty() {
+            self.polls_while_busy.set(0);
+        }
+        waiters.drain(..).for_each(Waker::wake);
+    }
+
+    fn run_ready_tasks(&self) {
+        while self.life() == Life::Running {
+            let Some(number) = self.ready.borrow_mut().pop_front() else {
+                return;
+            };
+            let polls = self
+                .polls_while_busy
+                .replace(self.polls_while_busy.get() + 1);
+            let name = &self.hardware.name;
+            assert!(polls < MAX_POLLS_WHILE_BUSY, "livelock: {name} never rests");
+            self.poll_task(number);
+            self.world().wakeups.deliver(self.world());
+            if self.world().random.below(PREEMPTION_ODDS) == 0 {
+                return;
+            }
+        }
+    }
+
+    fn poll_task(&self, number: usize) {
+        let Some(mut task) = self.tasks.borrow_mut()[number].take() else {
+            return;
+        };
+        task.doorbell.rung.store(false, Ordering::Relaxed);
+        let mut context = Context::from_waker(&task.waker);
+        if task.future.as_mut().poll(&mut context).is_ready() {
+            // Leftover wakers must not wake the number's next owner.
+            task.doorbell.rung.store(true, Ordering::Relaxed);
+            self.free_numbers.borrow_mut().push(number);
+        } else if !self.has_ended() {
+            self.tasks.borrow_mut()[number] = Some(task);
+        }
+    }
+}
+
+impl Scheduler for Process {
+    fn spawn(&self, future: LocalFuture<'static, ()>) {
+        if self.has_ended() {
+            return;
+        }
+        let mut tasks = self.tasks.borrow_mut();
+        let number = self.free_numbers.borrow_mut().pop().unwrap_or_else(|| {
+            tasks.push(None);
+            tasks.len() - 1
+        });
+        let doorbell = Arc::new(Doorbell {
+            wakeups: self.world().wakeups.clone(),
+            task: (self.number, number),
+            rung: AtomicBool::new(false),
+        });
+        doorbell.wake_by_ref();
+        let waker = Waker::from(doorbell.clone());
+        tasks[number] = Some(Task {
+            future,
+            doorbell,
+            waker,
+        });
+    }
+
+    fn end_of_turn(&self) -> LocalFuture<'static, ()> {
+        let process = self.shared();
+        let mut asked_in = None;
+        Box::pin(poll_fn(move |context| {
+            let turn = process.turns_ended.get();
+            if *asked_in.get_or_insert(turn) < turn {
+                return Poll::Ready(());
+            }
+            let waker = context.waker().clone();
+            process.awaiting_end_of_turn.borrow_mut().push(waker);
+            process.ask_for_turn();
+            Poll::Pending
+        }))
+    }
+
+    fn offload(&self, job: Box<dyn FnOnce() + Send>) {
+        let delay = self.world().random.span(Duration::ZERO..=MAX_OFFLOAD_DELAY);
+        self.world().after(delay, job);
+    }
+
+    fn halt(&self, reason: &str) -> ! {
+        if !self.has_ended() {
+            tracing::error!("halted: {reason}");
+            self.hardware.halts.borrow_mut().push(reason.to_owned());
+        }
+        // The caller may hold borrows that the other tasks' drops need, so those go afterwards.
+        let tasks = mem::take(&mut *self.tasks.borrow_mut());
+        self.world().after(Duration::ZERO, move || drop(tasks));
+        self.kill();
+        resume_unwind(Box::new(Halted(reason.to_owned())))
+    }
+}
+
+impl Clock for Process {
+    fn now(&self) -> Instant {
+        let since_start = self.hardware.clocks.monotonic() - self.started_at;
+        Instant { since_start }
+    }
+
+    fn wall_clock(&self) -> Duration {
+        self.hardware.clocks.wall()
+    }
+
+    fn sleep_until(&self, deadline: Instant) -> LocalFuture<'static, ()> {
+        let deadline = deadline.since_start.saturating_add(self.started_at);
+        Box::pin(self.hardware.clocks.sleep_until(deadline))
+    }
+}
+
+impl Entropy for Process {
+    fn random(&self) -> u64 {
+        self.world().random.bits()
+    }
+}
+
+impl base::network::Network for Process {
+    fn listen(&self, address: &Address) -> io::Result<Box<dyn Listener>> {
+        self.hardware.network.listen(self.shared(), address)
+    }
+
+    fn connect(&self, address: &Address) -> LocalFuture<'static, io::Result<Connection>> {
+        let network = self.hardware.network.clone();
+        Box::pin(network.connect(self.shared(), address.clone()))
+    }
+}

@@ -1,9 +1,33 @@
 //! The cluster map: which nodes there are, and which of them hold each shard.
+//!
+//! The map is a Raft group of its own on the oracle nodes, each of which runs a [`Keeper`]. Every
+//! other node joins through a [`Client`], whose heartbeats keep its copy fresh. How the nodes are
+//! faring is never logged: each has a [`Reporter`], and a [`Survey`] gathers what they say.
+//!
+//! - The map is on no transaction's path.
+//! - Only committed versions leave a keeper, and a copy never goes back to an older one.
+//! - A node joins with a version that was the newest after it asked. So a deposed leader cannot
+//!   tell it that a shard in use is still to be founded.
+//! - A data node or oracle keeps its id, name and address for as long as the cluster lasts.
+//!
+//! This crate knows nothing of rows, transactions or SQL, nor of what a node keeps on its disk.
 
+mod admission;
 mod client;
+mod diagnosis;
+mod keeper;
+mod layout;
 mod map;
+pub mod messages;
+mod report;
 mod status;
+mod survey;
 
-pub use client::{Client, Unavailable};
-pub use map::{ClusterMap, NodeInfo, Role, ShardInfo};
+pub use admission::{Membership, Refusal};
+pub use client::Client;
+pub use keeper::Keeper;
+pub use layout::{MAX_SHARDS, REPLICAS};
+pub use map::{ClusterMap, NodeInfo, Profile, Role, ShardInfo};
+pub use report::{Report, Reporter};
 pub use status::{ClusterStatus, GroupStatus, NodeState, NodeStatus, ShardStatus};
+pub use survey::{Survey, Unavailable};

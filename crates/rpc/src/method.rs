@@ -5,9 +5,12 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Method {
     // Asked by nodes and operators that may not know the cluster yet.
+    Charter,
+    Found,
+    LayOut,
     Join,
-    Init,
-    Status,
+    Report,
+    View,
     Vouch,
 
     // Between the replicas of a group.
@@ -34,6 +37,15 @@ pub enum Method {
 impl Method {
     /// Whether this may pass between a node of a cluster and a process that has no cluster.
     pub fn admits_strangers(self) -> bool {
-        matches!(self, Self::Join | Self::Init | Self::Status | Self::Vouch)
+        matches!(
+            self,
+            Self::Charter
+                | Self::Found
+                | Self::LayOut
+                | Self::Join
+                | Self::Report
+                | Self::View
+                | Self::Vouch
+        )
     }
 }

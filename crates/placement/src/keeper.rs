@@ -1,0 +1,145 @@
+//! An oracle node's part in the map: one replica of it, and the answers to other nodes.
+//!
+//! A keeper listens before the cluster is founded, so that `init` and `status` can see who waits.
+
+mod leader;
+mod machine;
+mod roll;
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use base::{Address, Host, Signal};
+use replica::{GroupSpec, Leadership, Replicas};
+use rpc::{Links, Server};
+
+use self::leader::Leader;
+use self::machine::Machine;
+use self::roll::Roll;
+use crate::messages::{AskView, Heartbeat, Join, JoinReply, LayOut, Setback, View};
+use crate::{ClusterMap, Reporter};
+
+#[derive(Clone)]
+pub struct Keeper(Rc<State>);
+
+struct State {
+    host: Host,
+    links: Links,
+    oracles: Vec<Address>,
+    /// What this replica has applied. `None` until the node knows its cluster.
+    map: RefCell<Option<Rc<ClusterMap>>>,
+    leadership: RefCell<Option<Leadership>>,
+    roll: RefCell<Roll>,
+    /// Notified when the map changes or a heartbeat arrives.
+    news: Signal,
+}
+
+impl Keeper {
+    pub fn serve(
+        host: &Host,
+        links: &Links,
+        server: &Server,
+        reporter: &Reporter,
+        oracles: Vec<Address>,
+    ) -> Self {
+        let state = Rc::new(State {
+            host: host.clone(),
+            links: links.clone(),
+            oracles,
+            map: RefCell::default(),
+            leadership: RefCell::default(),
+            roll: RefCell::default(),
+            news: Signal::default(),
+        });
+        let this = state.clone();
+        server.serve(move |join| this.clone().join(join));
+        let this = state.clone();
+        server.serve(move |request| this.clone().lay_out(request));
+        let this = state.clone();
+        server.on_request(move |beat, responder| responder.reply(&this.heartbeat(beat)));
+        let (this, reporter) = (state.clone(), reporter.clone());
+        server.on_request(move |AskView, responder| responder.reply(&this.view(&reporter)));
+        Self(state)
+    }
+
+    /// Opens this node's replica of the map, whose log starts from the version `first`.
+    pub fn open(&self, replicas: &Replicas, group: GroupSpec, first: ClusterMap) {
+        let machine = Machine::new(self.0.clone(), first);
+        replicas.open(group, Box::new(machine));
+        let establishing = self.0.clone().establish(replicas.clone());
+        self.0.host.spawn(establishing);
+    }
+
+    /// Resolves once this replica knows that the cluster is established.
+    pub async fn established(&self) {
+        self.0.news.wait_until(|| self.0.is_established()).await;
+    }
+}
+
+impl State {
+    fn map(&self) -> Result<Rc<ClusterMap>, Setback> {
+        self.map.borrow().clone().ok_or(Setback::NotFounded)
+    }
+
+    fn is_established(&self) -> bool {
+        self.map().is_ok_and(|map| map.is_established())
+    }
+
+    fn leader(&self) -> Result<Leader<'_>, Setback> {
+        self.map()?;
+        let leadership = self
+            .leadership
+            .borrow()
+            .clone()
+            .filter(Leadership::is_current);
+        Ok(Leader {
+            keeper: self,
+            leadership: leadership.ok_or(Setback::NotLeader)?,
+        })
+    }
+
+    async fn join(self: Rc<Self>, join: Join) -> JoinReply {
+        let outcome = async { self.leader()?.admit(&join).await }.await;
+        if !matches!(outcome, Err(Setback::Refused(_))) {
+            self.roll.borrow_mut().note(join.report, self.host.now());
+        }
+        let oracles = self.oracles.clone();
+        JoinReply { oracles, outcome }
+    }
+
+    async fn lay_out(self: Rc<Self>, request: LayOut) -> Result<usize, Setback> {
+        self.leader()?.lay_out(request).await
+    }
+
+    fn heartbeat(&self, beat: Heartbeat) -> Result<Option<Rc<ClusterMap>>, Setback> {
+        self.leader()?;
+        self.roll.borrow_mut().note(beat.report, self.host.now());
+        self.news.notify();
+        Ok(Some(self.map()?).filter(|map| map.version() > beat.version))
+    }
+
+    fn view(&self, reporter: &Reporter) -> View {
+        let mut reports = vec![(Duration::ZERO, reporter.report())];
+        let roll = self.roll.borrow();
+        let heard = roll.fresh(self.host.now());
+        reports.extend(heard.map(|(age, report)| (age, report.clone())));
+        View {
+            oracles: self.oracles.clone(),
+            map: self.map().ok(),
+            reports,
+        }
+    }
+
+    /// Ends the founding, if this keeper is the one that leads when every group has started.
+    async fn establish(self: Rc<Self>, replicas: Replicas) {
+        while !self.is_established() {
+            let ready = || self.leader().ok().filter(|it| it.may_establish(&replicas));
+            let news = || self.is_established() || ready().is_some();
+            self.news.wait_until(news).await;
+            if let Some(leader) = ready() {
+                leader.establish().await;
+            }
+        }
+    }
+}

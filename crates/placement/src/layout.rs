@@ -1,0 +1,164 @@
+//! Where the shards of a new cluster go.
+//!
+//! The data nodes stand in a ring, with those of one machine as far apart as they can be. Shards
+//! are spaced evenly round it, and each is held by its leader and the next nodes on other machines.
+//! So a node shares shards with only four neighbours, whatever the size of the cluster: its Raft
+//! traffic batches well, and few triples of failed nodes can take a shard with them.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use base::{ShardId, Slot, SlotRange};
+
+use crate::{NodeInfo, ShardInfo};
+
+/// How many replicas each Raft group has.
+pub const REPLICAS: usize = 3;
+pub const MAX_SHARDS: usize = 8192;
+/// Enough to spread a failed node's leaders, and few enough for log entries to fill up.
+pub(crate) const DEFAULT_SHARDS_PER_NODE: usize = 2;
+
+/// Divides the slots among `count` shards on `nodes`, of which there are at least [`REPLICAS`].
+pub(crate) fn lay_out(nodes: &[&NodeInfo], count: usize) -> Vec<ShardInfo> {
+    assert!(nodes.len() >= REPLICAS && (1..=MAX_SHARDS).contains(&count));
+    let ring = ring(nodes);
+    let boundary = |shard: usize| ((shard as u64) << u32::BITS) / count as u64;
+    let shards = (0..count).map(|shard| {
+        let replicas = replica_set(&ring, shard * ring.len() / count);
+        ShardInfo {
+            id: ShardId(shard as u32),
+            slots: SlotRange {
+                first: Slot(boundary(shard) as u32),
+                last: Slot((boundary(shard + 1) - 1) as u32),
+            },
+            replicas: replicas.iter().map(|node| node.id).collect(),
+        }
+    });
+    shards.collect()
+}
+
+/// Deals the nodes like cards, largest machine first, into as many hands as that machine has nodes.
+/// No hand then holds two nodes of a machine, and the ring is one hand after another.
+fn ring<'a>(nodes: &[&'a NodeInfo]) -> Vec<&'a NodeInfo> {
+    let mut machines = BTreeMap::<_, Vec<_>>::new();
+    for &node in nodes {
+        machines.entry(machine(node)).or_default().push(node);
+    }
+    let mut machines: Vec<_> = machines.into_values().collect();
+    machines.sort_by_key(|nodes| Reverse(nodes.len()));
+    let hands = machines[0].len();
+    let deck = machines.concat();
+    let hand = |hand| deck.iter().skip(hand).step_by(hands).copied();
+    (0..hands).flat_map(hand).collect()
+}
+
+fn replica_set<'a>(ring: &[&'a NodeInfo], leader: usize) -> Vec<&'a NodeInfo> {
+    let mut candidates = [&ring[leader..], &ring[..leader]].concat();
+    let mut chosen: Vec<&NodeInfo> = Vec::new();
+    while chosen.len() < REPLICAS {
+        let is_apart = |node: &&NodeInfo| chosen.iter().all(|c| machine(c) != machine(node));
+        let next = candidates.iter().position(is_apart).unwrap_or(0);
+        chosen.push(candidates.remove(next));
+    }
+    chosen
+}
+
+fn machine(node: &NodeInfo) -> &str {
+    let address = node.address.as_str();
+    address.rsplit_once(':').map_or(address, |(host, _)| host)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use base::NodeId;
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::Role;
+
+    /// Lays out `count` shards on machines with these numbers of nodes. A node's id is its index.
+    fn cluster(machines: &[usize], count: usize) -> (Vec<NodeInfo>, Vec<ShardInfo>) {
+        let addresses = machines
+            .iter()
+            .enumerate()
+            .flat_map(|(machine, &nodes)| (0..nodes).map(move |port| format!("m{machine}:{port}")));
+        let nodes = addresses.zip(0..).map(|(address, id)| NodeInfo {
+            id: NodeId(id),
+            role: Role::Data,
+            address: address.as_str().into(),
+            name: address,
+            sql_address: None,
+        });
+        let nodes: Vec<_> = nodes.collect();
+        let shards = lay_out(&nodes.iter().collect::<Vec<_>>(), count);
+        (nodes, shards)
+    }
+
+    fn any_machines() -> impl Strategy<Value = Vec<usize>> {
+        vec(1..6_usize, 1..20).prop_filter("too few nodes", |machines| {
+            machines.iter().sum::<usize>() >= REPLICAS
+        })
+    }
+
+    /// Those on which keeping copies apart does not force any node to hold more than its share.
+    fn balanced_machines() -> impl Strategy<Value = Vec<usize>> {
+        any_machines().prop_filter("one machine dominates", |machines| {
+            let nodes = machines.iter().sum::<usize>();
+            machines.len() == 1 || machines.iter().all(|size| size * REPLICAS <= nodes)
+        })
+    }
+
+    fn is_even(counts: impl Iterator<Item = usize>) -> bool {
+        let counts: BTreeSet<_> = counts.collect();
+        counts.last().unwrap() - counts.first().unwrap() <= 1
+    }
+
+    proptest! {
+        #[test]
+        fn shards_share_the_slots_equally_with_no_gap(count in 1..=MAX_SHARDS) {
+            let (_, shards) = cluster(&[3], count);
+            let mut next = 0;
+            for shard in &shards {
+                prop_assert_eq!(u64::from(shard.slots.first.0), next);
+                next = u64::from(shard.slots.last.0) + 1;
+            }
+            prop_assert_eq!(next, 1 << 32);
+            let sizes = shards.iter().map(|shard| shard.slots.last.0 - shard.slots.first.0);
+            prop_assert!(is_even(sizes.map(|size| size as usize)));
+        }
+
+        #[test]
+        fn copies_are_on_as_many_machines_as_can_be(machines in any_machines(), count in 1..99_usize) {
+            let (nodes, shards) = cluster(&machines, count);
+            for shard in shards {
+                let ids: BTreeSet<_> = shard.replicas.iter().collect();
+                let used: BTreeSet<_> = ids.iter().map(|id| machine(&nodes[id.0 as usize])).collect();
+                prop_assert_eq!((ids.len(), used.len()), (REPLICAS, machines.len().min(REPLICAS)));
+            }
+        }
+
+        #[test]
+        fn leaders_are_even(machines in any_machines(), count in 1..99_usize) {
+            let (nodes, shards) = cluster(&machines, count);
+            let led = |node: &NodeInfo| shards.iter().filter(|s| s.replicas[0] == node.id).count();
+            prop_assert!(is_even(nodes.iter().map(led)));
+        }
+
+        #[test]
+        fn replicas_are_even_and_shared_with_few_neighbours(
+            machines in balanced_machines(),
+            count in 1..99_usize,
+        ) {
+            let (nodes, shards) = cluster(&machines, count);
+            let held = |id: NodeId| shards.iter().filter(move |s| s.replicas.contains(&id));
+            prop_assert!(is_even(nodes.iter().map(|node| held(node.id).count())));
+            for node in &nodes {
+                let peers: BTreeSet<_> = held(node.id).flat_map(|s| &s.replicas).collect();
+                prop_assert!(peers.len() < 2 * REPLICAS);
+            }
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! What nodes and operators ask of the map's keepers and of each other. All are safe to repeat.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use base::{Address, BootId, GroupId, NodeId};
+use replica::VouchError;
+use rpc::{Message, Method, Request};
+use serde::{Deserialize, Serialize};
+
+use crate::{ClusterMap, Membership, Refusal, Report};
+
+/// How long a caller waits for any of these. A keeper may make calls of its own meanwhile.
+pub const PATIENCE: Duration = Duration::from_secs(3);
+
+/// Asks the map's leader for a place in the cluster.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Join {
+    pub report: Report,
+    pub membership: Option<Membership>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct JoinReply {
+    /// All the oracles, since the node may have been told of only one.
+    pub oracles: Vec<Address>,
+    pub outcome: Result<(NodeId, Rc<ClusterMap>), Setback>,
+}
+
+/// Why a keeper did not do as it was asked.
+#[derive(Debug, Serialize, Deserialize, thiserror::Error)]
+pub enum Setback {
+    #[error("the cluster is not founded yet; run `ledgerline init`")]
+    NotFounded,
+    #[error("the cluster map has no leader")]
+    NotLeader,
+    #[error("the oracles cannot reach this node at {0}; check --advertise")]
+    Unreachable(Address),
+    #[error("only {0} data nodes have joined")]
+    TooFewDataNodes(usize),
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+}
+
+impl From<replica::Deposed> for Setback {
+    fn from(_: replica::Deposed) -> Self {
+        Self::NotLeader
+    }
+}
+
+/// Tells the map's leader how a node is. The reply holds the map if it has a newer version.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Heartbeat {
+    pub report: Report,
+    pub version: u64,
+}
+
+/// Asks the map's leader to place the shards, unless that is done. The reply is their number.
+#[derive(Serialize, Deserialize)]
+pub struct LayOut {
+    /// How many data nodes must be up.
+    pub data_nodes: usize,
+    pub shards: Option<usize>,
+}
+
+/// Asks any node how it is.
+#[derive(Serialize, Deserialize)]
+pub struct AskReport;
+
+/// Asks any oracle what it knows, whether or not it leads.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AskView;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct View {
+    pub oracles: Vec<Address>,
+    pub map: Option<Rc<ClusterMap>>,
+    /// The oracle's own report and those it has lately heard, each with its age.
+    pub reports: Vec<(Duration, Report)>,
+}
+
+/// Gives an operator's word that a node's disk is not an old copy.
+///
+/// It names a boot, so a late or repeated message cannot vouch for a disk put in afterwards. The
+/// reply is `None` from any other boot, and otherwise lists the replicas that were waiting.
+#[derive(Serialize, Deserialize)]
+pub struct Vouch {
+    pub boot: BootId,
+}
+
+macro_rules! request {
+    ($name:ident, $method:ident, $reply:ty) => {
+        impl Message for $name {
+            const METHOD: Method = Method::$method;
+        }
+
+        impl Request for $name {
+            type Reply = $reply;
+        }
+    };
+}
+
+request!(Join, Join, JoinReply);
+request!(
+    Heartbeat,
+    Heartbeat,
+    Result<Option<Rc<ClusterMap>>, Setback>
+);
+request!(LayOut, LayOut, Result<usize, Setback>);
+request!(AskReport, Report, Report);
+request!(AskView, View, View);
+request!(Vouch, Vouch, Option<Vec<(GroupId, Result<(), VouchError>)>>);

@@ -1,0 +1,97 @@
+//! How a node speaks for itself, from the moment it listens and whatever it is waiting for.
+
+use std::cell::{OnceCell, RefCell};
+use std::fmt::Display;
+use std::rc::Rc;
+
+use base::{BootId, GroupId, Host};
+use replica::{ReplicaStatus, Replicas, VouchError, Wait};
+use rpc::Server;
+use serde::{Deserialize, Serialize};
+
+use crate::Profile;
+use crate::messages::{AskReport, Vouch};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    pub profile: Profile,
+    pub boot: BootId,
+    /// What the node is waiting for, until it has started.
+    pub starting: Option<String>,
+    pub replicas: Vec<ReplicaStatus>,
+}
+
+impl Report {
+    pub(crate) fn replica(&self, group: GroupId) -> Option<&ReplicaStatus> {
+        self.replicas.iter().find(|replica| replica.group == group)
+    }
+}
+
+#[derive(Clone)]
+pub struct Reporter(Rc<State>);
+
+struct State {
+    profile: Profile,
+    boot: BootId,
+    starting: RefCell<Option<String>>,
+    replicas: OnceCell<Replicas>,
+}
+
+impl Reporter {
+    pub fn serve(host: &Host, server: &Server, profile: Profile) -> Self {
+        let reporter = Self(Rc::new(State {
+            profile,
+            boot: BootId(host.random()),
+            starting: RefCell::new(Some("it is starting".into())),
+            replicas: OnceCell::new(),
+        }));
+        let this = reporter.clone();
+        server.on_request(move |AskReport, responder| responder.reply(&this.report()));
+        let this = reporter.clone();
+        server.on_request(move |Vouch { boot }, responder| {
+            responder.reply(&(boot == this.0.boot).then(|| this.vouch()));
+        });
+        reporter
+    }
+
+    pub fn profile(&self) -> &Profile {
+        &self.0.profile
+    }
+
+    /// Says why the node cannot start yet: to anyone who asks, and once in its log.
+    pub fn waiting(&self, reason: impl Display) {
+        let reason = reason.to_string();
+        if self.0.starting.replace(Some(reason.clone())).as_ref() != Some(&reason) {
+            tracing::info!("waiting: {reason}");
+        }
+    }
+
+    pub fn started(&self, replicas: Option<Replicas>) {
+        self.0.starting.take();
+        if let Some(replicas) = replicas {
+            assert!(self.0.replicas.set(replicas).is_ok(), "a node starts once");
+        }
+        let Profile { name, role, .. } = self.profile();
+        tracing::info!(name, %role, "started");
+    }
+
+    pub fn report(&self) -> Report {
+        let replicas = self.0.replicas.get();
+        Report {
+            profile: self.0.profile.clone(),
+            boot: self.0.boot,
+            starting: self.0.starting.borrow().clone(),
+            replicas: replicas.map(Replicas::statuses).unwrap_or_default(),
+        }
+    }
+
+    fn vouch(&self) -> Vec<(GroupId, Result<(), VouchError>)> {
+        let Some(replicas) = self.0.replicas.get() else {
+            return Vec::new();
+        };
+        let mut doubted = replicas.statuses();
+        doubted.retain(|replica| matches!(replica.waiting, Some(Wait::Answers(_))));
+        let groups = doubted.iter().map(|replica| replica.group);
+        groups.map(|group| (group, replicas.vouch(group))).collect()
+    }
+}

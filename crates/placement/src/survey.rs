@@ -1,0 +1,76 @@
+//! Gathers what can be known about a cluster, with or without a leader of the map.
+//!
+//! Every oracle is asked. The leader, if there is one, passes on the heartbeats it has heard, and
+//! any node that is still unaccounted for is asked directly.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use base::Address;
+use futures_util::future::join_all;
+use rpc::{Links, Request};
+
+use crate::messages::{AskReport, AskView, PATIENCE};
+use crate::{ClusterMap, NodeInfo, Profile, Report, Role};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("no oracle answers; check that one is running, and its address")]
+pub struct Unavailable;
+
+pub struct Survey {
+    pub oracles: Vec<Address>,
+    /// The newest version that any oracle has.
+    pub map: Option<Rc<ClusterMap>>,
+    /// What each node that could be heard says, whether or not it has been admitted.
+    pub reports: BTreeMap<Profile, Report>,
+}
+
+impl Survey {
+    /// Surveys the cluster of the oracles at `seeds`. Any one of them is enough.
+    pub async fn take(links: &Links, seeds: &[Address]) -> Result<Self, Unavailable> {
+        let mut views = ask_each(links, seeds.iter(), &AskView).await;
+        let oracles = views.first().ok_or(Unavailable)?.oracles.clone();
+        let others = oracles.iter().filter(|oracle| !seeds.contains(oracle));
+        views.extend(ask_each(links, others, &AskView).await);
+
+        let maps = views.iter().filter_map(|view| view.map.clone());
+        let map = maps.max_by_key(|map| map.version());
+        let mut heard: Vec<_> = views.into_iter().flat_map(|view| view.reports).collect();
+        heard.sort_by_key(|(age, _)| Reverse(*age));
+        let reports = BTreeMap::new();
+        let mut survey = Self {
+            oracles,
+            map,
+            reports,
+        };
+        survey.note(heard.into_iter().map(|(_, report)| report));
+
+        let nodes = survey.map.iter().flat_map(|map| map.nodes());
+        let silent = nodes.filter(|node| node.role != Role::Oracle && survey.of(node).is_none());
+        let answers = ask_each(links, silent.map(|node| &node.address), &AskReport).await;
+        survey.note(answers);
+        Ok(survey)
+    }
+
+    pub(crate) fn of(&self, node: &NodeInfo) -> Option<&Report> {
+        self.reports.get(&node.profile())
+    }
+
+    /// A later report replaces an earlier one.
+    fn note(&mut self, reports: impl IntoIterator<Item = Report>) {
+        for report in reports {
+            self.reports.insert(report.profile.clone(), report);
+        }
+    }
+}
+
+/// Asks all at once, and returns the answers of those that gave one.
+async fn ask_each<R: Request>(
+    links: &Links,
+    nodes: impl Iterator<Item = &Address>,
+    request: &R,
+) -> Vec<R::Reply> {
+    let calls = nodes.map(|node| links.to(node).call(request, PATIENCE));
+    join_all(calls).await.into_iter().flatten().collect()
+}

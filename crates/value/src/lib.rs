@@ -14,28 +14,29 @@
 //! To add a type, add it to [`Type`] and [`Value`] and follow the compiler through [`wire`],
 //! [`row`] and [`key`]. Then list its casts, operators and functions in [`signature`].
 
-#![allow(unused)]
-
 mod aggregate;
 mod constraints;
 mod error;
 mod expr;
+mod groups;
 pub mod key;
 mod merger;
 mod mutation;
 mod numeric;
 pub mod row;
 mod selection;
+mod shortlist;
 pub mod signature;
 mod sort;
 mod types;
 mod value;
 pub mod wire;
 
-pub use aggregate::{Aggregate, AggregateFunction, Duplicates, Groups};
+pub use aggregate::{Aggregate, AggregateFunction, Duplicates};
 pub use constraints::{Check, Constraints, NotNull};
 pub use error::{Report, SqlError, SqlState};
 pub use expr::{Arithmetic, Columns, Comparison, Expr, Function, Operation};
+pub use groups::Groups;
 pub use merger::Merger;
 pub use mutation::{Action, Assignment, Mutation};
 pub use numeric::{Numeric, Precision};

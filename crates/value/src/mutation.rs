@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::row::{self, RowWriter};
 use crate::{Constraints, Expr, SqlError, Value};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,6 +37,30 @@ impl Mutation {
 
     /// What becomes of a row that [matches](Self::matches): `None` if it is deleted.
     pub fn apply(&self, row: &[u8], parameters: &[Value]) -> Result<Option<Bytes>, SqlError> {
-        todo!()
+        let Action::Update {
+            assignments,
+            constraints,
+        } = &self.action
+        else {
+            return Ok(None);
+        };
+        let mut new_row = RowWriter::default();
+        let mut unused_assignments = assignments.len();
+        for (column, field) in row::fields(row).enumerate() {
+            let field = field?;
+            match assignments.iter().find(|it| it.column == column) {
+                Some(assignment) => {
+                    new_row.push(&assignment.value.evaluate(row, parameters)?);
+                    unused_assignments -= 1;
+                }
+                None => new_row.copy(field),
+            }
+        }
+        if unused_assignments > 0 {
+            return Err(SqlError::internal("an assignment has no column of its own"));
+        }
+        let new_row = new_row.finish();
+        constraints.validate(&new_row)?;
+        Ok(Some(new_row))
     }
 }

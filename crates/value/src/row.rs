@@ -1,14 +1,144 @@
-//! Rows.
-use crate::{Columns, SqlError, Value};
+//! A row as bytes: every column in turn, each a tag and a payload.
+//!
+//! | tag | value | payload |
+//! |---|---|---|
+//! | 0 to 8 | integer | that many bytes, little-endian, zigzag |
+//! | 9, 10, 11 | null, false, true | none |
+//! | 12, 13 | numeric, text | a varint length, then that many bytes |
+//!
+//! A row can be read without its table's definition, and a column skipped without being decoded.
+
 use bytes::Bytes;
+use smallvec::SmallVec;
+
+use crate::{Columns, Numeric, SqlError, Value};
+
+const WIDEST_INTEGER: u8 = 8;
+const NULL: u8 = 9;
+const FALSE: u8 = 10;
+const TRUE: u8 = 11;
+const NUMERIC: u8 = 12;
+const TEXT: u8 = 13;
+
+/// A row up to this size is built on the stack, and costs one allocation.
+const INLINE_BYTES: usize = 256;
+
 pub fn encode(values: &[Value]) -> Bytes {
-    todo!()
+    let mut writer = RowWriter::default();
+    values.iter().for_each(|value| writer.push(value));
+    writer.finish()
 }
+
 pub fn decode(row: &[u8]) -> Result<Vec<Value>, SqlError> {
-    todo!()
+    fields(row).map(|field| field?.value()).collect()
 }
+
 impl Columns for [u8] {
+    #[inline]
     fn column(&self, index: usize) -> Result<Value, SqlError> {
-        todo!()
+        let mut rest = self;
+        for _ in 0..index {
+            Field::take(&mut rest).ok_or_else(malformed)?;
+        }
+        Field::take(&mut rest).ok_or_else(malformed)?.value()
+    }
+}
+
+pub(crate) fn fields(mut row: &[u8]) -> impl Iterator<Item = Result<Field<'_>, SqlError>> {
+    std::iter::from_fn(move || {
+        (!row.is_empty()).then(|| Field::take(&mut row).ok_or_else(malformed))
+    })
+}
+
+fn malformed() -> SqlError {
+    SqlError::internal("a row is malformed, or lacks a column")
+}
+
+/// One column, still encoded.
+#[derive(Clone, Copy)]
+pub(crate) struct Field<'a> {
+    tag: u8,
+    payload: &'a [u8],
+}
+
+impl<'a> Field<'a> {
+    #[inline]
+    fn take(bytes: &mut &'a [u8]) -> Option<Self> {
+        let tag = *bytes.split_off_first()?;
+        let length = match tag {
+            0..=WIDEST_INTEGER => tag.into(),
+            NULL | FALSE | TRUE => 0,
+            _ => take_varint(bytes)?,
+        };
+        let payload = bytes.split_off(..length)?;
+        Some(Self { tag, payload })
+    }
+
+    #[inline]
+    fn value(self) -> Result<Value, SqlError> {
+        let value = match self.tag {
+            0..=WIDEST_INTEGER => {
+                let bytes = self.payload.iter().rev();
+                let zigzag = bytes.fold(0, |high, &low| high << 8 | u64::from(low));
+                Some(Value::Integer(
+                    (zigzag >> 1).cast_signed() ^ -(zigzag & 1).cast_signed(),
+                ))
+            }
+            NULL => Some(Value::Null),
+            FALSE | TRUE => Some(Value::Boolean(self.tag == TRUE)),
+            NUMERIC => Numeric::from_bytes(self.payload).map(Value::Numeric),
+            TEXT => str::from_utf8(self.payload).ok().map(Value::from),
+            _ => None,
+        };
+        value.ok_or_else(malformed)
+    }
+}
+
+fn take_varint(bytes: &mut &[u8]) -> Option<usize> {
+    let mut varint = 0;
+    for shift in (0..usize::BITS).step_by(7) {
+        let byte = *bytes.split_off_first()?;
+        varint |= usize::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Some(varint);
+        }
+    }
+    None
+}
+
+#[derive(Default)]
+pub(crate) struct RowWriter(SmallVec<[u8; INLINE_BYTES]>);
+
+impl RowWriter {
+    pub(crate) fn push(&mut self, value: &Value) {
+        let mut field = |tag, payload: &[u8]| self.copy(Field { tag, payload });
+        match value {
+            Value::Null => field(NULL, &[]),
+            Value::Boolean(truth) => field(if *truth { TRUE } else { FALSE }, &[]),
+            Value::Integer(integer) => {
+                let zigzag = ((integer << 1) ^ (integer >> 63)).cast_unsigned();
+                let length = WIDEST_INTEGER - (zigzag.leading_zeros() / 8) as u8;
+                field(length, &zigzag.to_le_bytes()[..length.into()]);
+            }
+            Value::Numeric(numeric) => field(NUMERIC, &numeric.to_bytes()),
+            Value::Text(text) => field(TEXT, text.as_bytes()),
+        }
+    }
+
+    pub(crate) fn copy(&mut self, field: Field<'_>) {
+        self.0.push(field.tag);
+        if field.tag > TRUE {
+            let mut length = field.payload.len();
+            while length >= 0x80 {
+                self.0.push(length as u8 | 0x80);
+                length >>= 7;
+            }
+            self.0.push(length as u8);
+        }
+        self.0.extend_from_slice(field.payload);
+    }
+
+    pub(crate) fn finish(&self) -> Bytes {
+        Bytes::copy_from_slice(&self.0)
     }
 }

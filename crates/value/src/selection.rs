@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::shortlist::Shortlist;
 use crate::{Aggregate, Expr, Groups, SortKey, SqlError, Value};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,27 +43,113 @@ pub enum Selected {
     Groups(Groups),
 }
 
+/// Runs a [`Selection`] over rows as they are read.
 pub struct Selector<'a> {
     selection: &'a Selection,
     parameters: &'a [Value],
+    kept: Kept<'a>,
+    /// The current row's columns or group keys, so that a row which is not kept allocates nothing.
+    scratch: Vec<Value>,
 }
+
+/// The answer so far, on a shard or at the coordinator.
+pub(crate) enum Kept<'a> {
+    Rows(Shortlist<'a>),
+    Groups(Groups, &'a [Aggregate]),
+}
+
+impl<'a> Kept<'a> {
+    pub(crate) fn new(output: &'a Output, parameters: &[Value]) -> Self {
+        match output {
+            Output::Rows { order, limit, .. } => {
+                let count = limit.as_ref().and_then(|limit| limit.count(parameters));
+                Self::Rows(Shortlist::new(order, count))
+            }
+            Output::Groups { aggregates, .. } => Self::Groups(Groups::default(), aggregates),
+        }
+    }
+
+    pub(crate) fn size_bytes(&self) -> usize {
+        match self {
+            Self::Rows(rows) => rows.size_bytes(),
+            Self::Groups(groups, _) => groups.size_bytes(),
+        }
+    }
+}
+
+impl Limit {
+    fn count(&self, parameters: &[Value]) -> Option<usize> {
+        let (Self::First(count) | Self::Top(count)) = self;
+        match count.evaluate_alone(parameters) {
+            Ok(Value::Integer(count)) => count.try_into().ok(),
+            _ => None,
+        }
+    }
+}
+
 impl<'a> Selector<'a> {
     pub fn new(selection: &'a Selection, parameters: &'a [Value]) -> Self {
         Self {
             selection,
             parameters,
+            kept: Kept::new(&selection.output, parameters),
+            scratch: Vec::new(),
         }
     }
+
+    /// Takes the next encoded row. Rows must come in the order of their keys.
     pub fn feed(&mut self, row: &[u8]) -> Result<(), SqlError> {
-        todo!()
+        if self.is_satisfied() {
+            return Ok(());
+        }
+        if let Some(filter) = &self.selection.filter
+            && !filter.holds(row, self.parameters)?
+        {
+            return Ok(());
+        }
+        let (Output::Rows { columns: exprs, .. } | Output::Groups { keys: exprs, .. }) =
+            &self.selection.output;
+        self.scratch.clear();
+        self.scratch.reserve_exact(exprs.len());
+        for expr in exprs {
+            self.scratch.push(expr.evaluate(row, self.parameters)?);
+        }
+        match &mut self.kept {
+            Kept::Rows(rows) => {
+                if rows.admits(&self.scratch) {
+                    rows.push(std::mem::take(&mut self.scratch));
+                }
+                Ok(())
+            }
+            Kept::Groups(groups, aggregates) => {
+                groups.add(&self.scratch, aggregates, row, self.parameters)
+            }
+        }
     }
+
+    /// Whether no later row could change the answer.
     pub fn is_satisfied(&self) -> bool {
-        todo!()
+        match (&self.selection.output, &self.kept) {
+            (
+                Output::Rows {
+                    limit: Some(Limit::First(_)),
+                    ..
+                },
+                Kept::Rows(rows),
+            ) => rows.is_full(),
+            _ => false,
+        }
     }
+
+    /// Roughly the memory held, by which the caller bounds a page.
     pub fn size_bytes(&self) -> usize {
-        todo!()
+        self.kept.size_bytes()
     }
+
     pub fn finish(self) -> Selected {
-        todo!()
+        match self.kept {
+            Kept::Rows(rows) => Selected::Rows(rows.finish()),
+            Kept::Groups(groups, _) => Selected::Groups(groups),
+        }
     }
 }

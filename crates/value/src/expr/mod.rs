@@ -1,10 +1,20 @@
 //! Expressions, as the binder leaves them: names resolved, types agreed, casts spelled out.
 
+mod arithmetic;
+mod cast;
+mod evaluate;
+mod function;
+mod like;
+mod text;
+mod transport;
+
 use serde::{Deserialize, Serialize};
 
+pub use self::arithmetic::Arithmetic;
+pub use self::function::Function;
 use crate::{Precision, SqlError, Type, Value};
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Expr {
     /// A column of the input row, counted from 0.
     Column(usize),
@@ -57,26 +67,6 @@ pub enum Comparison {
     GreaterOrEqual,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Arithmetic {
-    Add,
-    Subtract,
-    Multiply,
-    Divide,
-    Remainder,
-    BitAnd,
-    BitOr,
-    BitXor,
-    ShiftLeft,
-    ShiftRight,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Function {
-    Negate,
-    Like,
-}
-
 /// A row that an expression can read: a `[Value]`, or the `[u8]` of an encoded row.
 pub trait Columns {
     fn column(&self, index: usize) -> Result<Value, SqlError>;
@@ -115,25 +105,5 @@ impl Expr {
     /// Whether the answer can differ from row to row.
     pub fn reads_columns(&self) -> bool {
         matches!(self, Self::Column(_)) || self.operands().iter().any(Self::reads_columns)
-    }
-
-    pub fn evaluate<R: Columns + ?Sized>(
-        &self,
-        row: &R,
-        parameters: &[Value],
-    ) -> Result<Value, SqlError> {
-        todo!()
-    }
-    /// Evaluates an expression that reads no column.
-    pub fn evaluate_alone(&self, parameters: &[Value]) -> Result<Value, SqlError> {
-        todo!()
-    }
-    /// Whether this condition is true, rather than false or null.
-    pub fn holds<R: Columns + ?Sized>(
-        &self,
-        row: &R,
-        parameters: &[Value],
-    ) -> Result<bool, SqlError> {
-        todo!()
     }
 }

@@ -1,0 +1,65 @@
+//! The patterns of `LIKE`.
+
+use crate::{SqlError, SqlState};
+
+/// Only the latest `%` is ever retried, so the time is at worst the product of the two lengths.
+pub(super) fn matches(text: &str, pattern: &str) -> Result<bool, SqlError> {
+    let (mut text, mut pattern) = (text.chars(), pattern.chars());
+    let mut latest_wildcard = None;
+    loop {
+        let before = text.clone();
+        let Some(character) = text.next() else {
+            return Ok(pattern.all(|wanted| wanted == '%'));
+        };
+        let fits = match pattern.next() {
+            Some('%') if pattern.as_str().is_empty() => return Ok(true),
+            Some('%') => {
+                // It first matches nothing, and one more character at each retry.
+                latest_wildcard = Some((before.clone(), pattern.clone()));
+                text = before;
+                true
+            }
+            Some('_') => true,
+            Some('\\') => pattern.next().ok_or_else(dangling_escape)? == character,
+            wanted => wanted == Some(character),
+        };
+        if !fits {
+            let Some((text_after, pattern_after)) = &mut latest_wildcard else {
+                return Ok(false);
+            };
+            text_after.next();
+            (text, pattern) = (text_after.clone(), pattern_after.clone());
+        }
+    }
+}
+
+pub(super) fn matches_ignoring_case(text: &str, pattern: &str) -> Result<bool, SqlError> {
+    matches(&text.to_ascii_lowercase(), &pattern.to_ascii_lowercase())
+}
+
+/// Rewrites a pattern whose escape character is `escape`, or that has none, into the usual form.
+pub(super) fn escape_with_backslash(pattern: &str, escape: &str) -> Result<String, SqlError> {
+    let mut escapes = escape.chars();
+    let (escape, None) = (escapes.next(), escapes.next()) else {
+        let error = SqlError::new(SqlState::INVALID_ESCAPE_SEQUENCE, "invalid escape string");
+        return Err(error.with_hint("Escape string must be empty or one character."));
+    };
+    let mut rewritten = String::new();
+    let mut characters = pattern.chars();
+    while let Some(character) = characters.next() {
+        if Some(character) == escape {
+            rewritten.push('\\');
+            rewritten.extend(characters.next());
+        } else if character == '\\' {
+            rewritten.push_str("\\\\");
+        } else {
+            rewritten.push(character);
+        }
+    }
+    Ok(rewritten)
+}
+
+fn dangling_escape() -> SqlError {
+    let message = "LIKE pattern must not end with escape character";
+    SqlError::new(SqlState::INVALID_ESCAPE_SEQUENCE, message)
+}

@@ -1,0 +1,93 @@
+//! The groups of `GROUP BY`, each with its partial aggregates.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::aggregate::Partial;
+use crate::{Aggregate, SqlError, Value};
+
+/// Ordered by key, so that an answer does not depend on which shard replied first.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Groups {
+    partials: BTreeMap<Vec<Value>, Vec<Partial>>,
+    #[serde(skip)]
+    size_bytes: usize,
+}
+
+impl Groups {
+    /// Starts an empty group.
+    pub(crate) fn open(&mut self, key: &[Value], aggregates: &[Aggregate]) {
+        let empty = |it: &Aggregate| Partial::new(it.function, it.duplicates);
+        let partials: Vec<_> = aggregates.iter().map(empty).collect();
+        self.size_bytes += size_of::<(Vec<Value>, Vec<Partial>)>()
+            + key.iter().map(Value::size_bytes).sum::<usize>()
+            + size_bytes(&partials);
+        self.partials.insert(key.to_vec(), partials);
+    }
+
+    /// Counts an encoded row into the group `key`.
+    pub(crate) fn add(
+        &mut self,
+        key: &[Value],
+        aggregates: &[Aggregate],
+        row: &[u8],
+        parameters: &[Value],
+    ) -> Result<(), SqlError> {
+        self.update(key, aggregates, |partials| {
+            for (partial, aggregate) in partials.iter_mut().zip(aggregates) {
+                partial.add(aggregate.input(row, parameters)?)?;
+            }
+            Ok(())
+        })
+    }
+
+    pub(crate) fn merge(&mut self, other: Self, aggregates: &[Aggregate]) -> Result<(), SqlError> {
+        for (key, more) in other.partials {
+            if more.len() != aggregates.len() {
+                return Err(SqlError::ill_typed());
+            }
+            self.update(&key, aggregates, |partials| {
+                let mut pairs = partials.iter_mut().zip(more);
+                pairs.try_for_each(|(partial, more)| partial.merge(more))
+            })?;
+        }
+        Ok(())
+    }
+
+    fn update(
+        &mut self,
+        key: &[Value],
+        aggregates: &[Aggregate],
+        change: impl FnOnce(&mut [Partial]) -> Result<(), SqlError>,
+    ) -> Result<(), SqlError> {
+        loop {
+            if let Some(partials) = self.partials.get_mut(key) {
+                self.size_bytes -= size_bytes(partials);
+                let outcome = change(partials);
+                self.size_bytes += size_bytes(partials);
+                return outcome;
+            }
+            self.open(key, aggregates);
+        }
+    }
+
+    pub(crate) fn size_bytes(&self) -> usize {
+        self.size_bytes
+    }
+
+    /// A row for each group: its key, then its aggregates.
+    pub(crate) fn finish(self, aggregates: &[Aggregate]) -> Result<Vec<Vec<Value>>, SqlError> {
+        let finish = |(mut row, partials): (Vec<Value>, Vec<Partial>)| {
+            for (partial, aggregate) in partials.into_iter().zip(aggregates) {
+                row.push(partial.finish(aggregate.function)?);
+            }
+            Ok(row)
+        };
+        self.partials.into_iter().map(finish).collect()
+    }
+}
+
+fn size_bytes(partials: &[Partial]) -> usize {
+    partials.iter().map(Partial::size_bytes).sum()
+}

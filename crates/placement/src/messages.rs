@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{Address, BootId, GroupId, NodeId};
+use base::{Address, BootId, NodeId};
 use replica::VouchError;
 use rpc::{Message, Method, Request};
 use serde::{Deserialize, Serialize};
@@ -82,7 +82,7 @@ pub(crate) struct View {
 /// Gives an operator's word that a node's disk is not an old copy.
 ///
 /// It names a boot, so a late or repeated message cannot vouch for a disk put in afterwards. The
-/// reply is `None` from any other boot, and otherwise lists the replicas that were waiting.
+/// reply is `None` from any other boot, and otherwise has an outcome for each waiting replica.
 #[derive(Serialize, Deserialize)]
 pub struct Vouch {
     pub boot: BootId,
@@ -109,4 +109,4 @@ request!(
 request!(LayOut, LayOut, Result<usize, Setback>);
 request!(AskReport, Report, Report);
 request!(AskView, View, View);
-request!(Vouch, Vouch, Option<Vec<(GroupId, Result<(), VouchError>)>>);
+request!(Vouch, Vouch, Option<Vec<Result<(), VouchError>>>);

@@ -85,13 +85,13 @@ impl Reporter {
         }
     }
 
-    fn vouch(&self) -> Vec<(GroupId, Result<(), VouchError>)> {
+    fn vouch(&self) -> Vec<Result<(), VouchError>> {
         let Some(replicas) = self.0.replicas.get() else {
             return Vec::new();
         };
         let mut doubted = replicas.statuses();
         doubted.retain(|replica| matches!(replica.waiting, Some(Wait::Answers(_))));
         let groups = doubted.iter().map(|replica| replica.group);
-        groups.map(|group| (group, replicas.vouch(group))).collect()
+        groups.map(|group| replicas.vouch(group)).collect()
     }
 }

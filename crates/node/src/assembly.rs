@@ -1,0 +1,166 @@
+//! The parts of each role, in the order in which they start.
+
+use std::rc::Rc;
+
+use base::{GroupId, Host, NodeId};
+use placement::{ClusterMap, Keeper, Membership, Reporter, Role};
+use replica::{GroupSpec, ReplicaStatus, Replicas};
+use rpc::{Links, Server};
+use storage::Disk;
+
+use crate::charter::Stance;
+use crate::founding::Notary;
+use crate::identity::Identity;
+use crate::{Config, StartError};
+
+/// A running node. It runs for as long as its host does, whether or not this is kept.
+#[derive(Clone)]
+pub struct Node {
+    id: NodeId,
+    reporter: Reporter,
+}
+
+impl Node {
+    pub fn id(&self) -> NodeId {
+        self.id
+    }
+
+    pub fn replica_statuses(&self) -> Vec<ReplicaStatus> {
+        self.reporter.report().replicas
+    }
+}
+
+/// Starts a node, and returns once it has joined its cluster and is serving. Before `init`, or
+/// while the oracles are away, it waits. A coordinator needs no disk.
+pub async fn start(host: &Host, config: Config, disk: Option<Disk>) -> Result<Node, StartError> {
+    config.check()?;
+    let profile = config.profile();
+    let identity = match &disk {
+        Some(disk) => Identity::load(&*disk.log, &profile)?,
+        None => None,
+    };
+    let links = Links::new(host);
+    let server = Server::listen(&links, &config.listen).map_err(|error| {
+        let address = config.listen.clone();
+        StartError::Listen { address, error }
+    })?;
+    let assembly = Assembly {
+        host: host.clone(),
+        reporter: Reporter::serve(host, &server, profile),
+        config,
+        links,
+        server,
+    };
+    match (assembly.config.role, disk) {
+        (Role::Oracle, Some(disk)) => assembly.oracle(disk, identity).await,
+        (Role::Data, Some(disk)) => assembly.data(disk, identity).await,
+        (Role::Coordinator, _) => assembly.coordinator().await,
+        (role, None) => Err(StartError::NoDisk(role)),
+    }
+}
+
+/// What every role has.
+struct Assembly {
+    host: Host,
+    config: Config,
+    links: Links,
+    server: Server,
+    reporter: Reporter,
+}
+
+impl Assembly {
+    async fn oracle(self, disk: Disk, identity: Option<Identity>) -> Result<Node, StartError> {
+        let Self {
+            host,
+            config,
+            links,
+            server,
+            reporter,
+        } = &self;
+        let stance = Stance {
+            profile: config.profile(),
+            oracles: config.oracles(),
+            charter: identity.and_then(|identity| identity.charter),
+        };
+        let notary = Notary::serve(host, server, disk.log.clone(), stance)?;
+        let keeper = Keeper::serve(host, links, server, reporter, config.oracles());
+        let charter = notary.settle(links, reporter).await?;
+        links.set_cluster(charter.cluster);
+
+        let (map, founding) = (charter.first_map(), charter.founding());
+        let id = map.recognise(reporter.profile())?;
+        let group = |id| GroupSpec {
+            founding,
+            ..map.oracle_group(id)
+        };
+        let replicas = self.replicas(id, disk);
+        keeper.open(&replicas, group(GroupId::MAP), map.clone());
+        host.spawn(async move {
+            keeper.established().await;
+            notary.note_established(charter).await;
+        });
+        Ok(self.started(id, Some(replicas)))
+    }
+
+    async fn data(self, disk: Disk, identity: Option<Identity>) -> Result<Node, StartError> {
+        let Self { reporter, .. } = &self;
+        let known = identity.map(|identity| identity.membership);
+        let placement = self.join(known).await?;
+        let membership = placement.membership();
+        if known.is_none() {
+            let identity = Identity::new(reporter.profile(), membership, None);
+            identity.save(&*disk.log).await?;
+        }
+        let map = self
+            .await_map(&placement, |map| !map.shards().is_empty())
+            .await;
+
+        let id = membership.node;
+        let replicas = self.replicas(id, disk);
+        for shard in map.shards().iter().filter(|it| it.replicas.contains(&id)) {
+            let _ = map.shard_group(shard);
+        }
+        Ok(self.started(id, Some(replicas)))
+    }
+
+    async fn coordinator(self) -> Result<Node, StartError> {
+        let placement = self.join(None).await?;
+        self.await_map(&placement, ClusterMap::is_established).await;
+        Ok(self.started(placement.membership().node, None))
+    }
+
+    async fn join(&self, known: Option<Membership>) -> Result<placement::Client, StartError> {
+        let Self {
+            host,
+            config,
+            links,
+            reporter,
+            ..
+        } = self;
+        Ok(placement::Client::join(host, links, reporter, &config.join, known).await?)
+    }
+
+    async fn await_map(
+        &self,
+        placement: &placement::Client,
+        is_ready: fn(&ClusterMap) -> bool,
+    ) -> Rc<ClusterMap> {
+        if !is_ready(&placement.map()) {
+            self.reporter.waiting("`ledgerline init` has yet to finish");
+        }
+        placement.map_when(is_ready).await
+    }
+
+    fn replicas(&self, id: NodeId, disk: Disk) -> Replicas {
+        let settings = self.config.settings.replica.clone();
+        todo!("{:?}", (id, disk.log.recover(GroupId::NODE), settings))
+    }
+
+    fn started(self, id: NodeId, replicas: Option<Replicas>) -> Node {
+        self.reporter.started(replicas);
+        Node {
+            id,
+            reporter: self.reporter,
+        }
+    }
+}

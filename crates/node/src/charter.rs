@@ -1,0 +1,114 @@
+//! What three oracles must agree on before they have a Raft group to agree with, and the rule by
+//! which they do.
+//!
+//! Only the first oracle writes a charter, only when `init` asks, and only if both others have
+//! just said that they have none. They copy it, as does any oracle that later loses its disk.
+
+use base::{Address, ClusterId};
+use placement::{ClusterMap, Profile, Refusal};
+use replica::Founding;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Charter {
+    pub cluster: ClusterId,
+    /// In order of address.
+    pub oracles: Vec<Profile>,
+    /// The cluster is known to be established. Once set, this spreads and is never cleared.
+    pub established: bool,
+}
+
+impl Charter {
+    pub fn first_map(&self) -> ClusterMap {
+        ClusterMap::founded(self.cluster, &self.oracles)
+    }
+
+    pub fn founding(&self) -> Founding {
+        if self.established {
+            Founding::Over
+        } else {
+            Founding::Allowed
+        }
+    }
+}
+
+/// Where one oracle stands.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Stance {
+    pub profile: Profile,
+    /// The oracles that it was told to join, in order.
+    pub oracles: Vec<Address>,
+    pub charter: Option<Charter>,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Step {
+    /// Another oracle holds this one's charter too, so it may open its replicas.
+    Proceed(Charter),
+    /// This oracle has no charter, and the others have one.
+    Copy(Charter),
+    /// No oracle has a charter, so these three could be given one.
+    MayFound(Vec<Profile>),
+    Wait(Obstacle),
+    Refuse(Refusal),
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum Obstacle {
+    #[error("the oracle at {0} does not answer")]
+    Silent(Address),
+    #[error("the oracle at {0} was given another --join")]
+    OtherOracles(Address),
+    #[error("two oracles have the same name")]
+    SameName,
+    #[error("the oracles' folders belong to different clusters")]
+    Disagreement,
+    #[error("the other oracles have yet to learn of the cluster")]
+    Unshared,
+}
+
+/// What the oracle `own` does next, given the answers of those of the other two that gave one.
+pub(crate) fn next_step(own: &Stance, others: &[Stance]) -> Step {
+    let theirs: Vec<_> = others.iter().flat_map(|it| &it.charter).collect();
+    if let Some(ours) = &own.charter
+        && theirs.iter().any(|it| it.cluster == ours.cluster)
+    {
+        return Step::Proceed(merged(ours, &theirs));
+    }
+    let all = || others.iter().chain([own]);
+    let has_answered = |oracle: &&Address| all().any(|it| it.profile.address == **oracle);
+    if let Some(silent) = own.oracles.iter().find(|oracle| !has_answered(oracle)) {
+        return Step::Wait(Obstacle::Silent(silent.clone()));
+    }
+    if let Some(odd) = others.iter().find(|it| it.oracles != own.oracles) {
+        return Step::Wait(Obstacle::OtherOracles(odd.profile.address.clone()));
+    }
+    match (&own.charter, &theirs[..]) {
+        (_, [one, other]) if one.cluster != other.cluster => Step::Wait(Obstacle::Disagreement),
+        (Some(ours), [other, _]) => Step::Refuse(Refusal::OtherCluster {
+            folder: ours.cluster,
+            oracles: other.cluster,
+        }),
+        (Some(_), []) => Step::Wait(Obstacle::Unshared),
+        (Some(_), _) => Step::Wait(Obstacle::Disagreement),
+        (None, [charter, ..]) => Step::Copy(merged(charter, &theirs)),
+        (None, []) => {
+            let mut oracles: Vec<_> = all().map(|it| it.profile.clone()).collect();
+            oracles.sort_by(|a, b| a.name.cmp(&b.name));
+            if oracles.windows(2).any(|two| two[0].name == two[1].name) {
+                return Step::Wait(Obstacle::SameName);
+            }
+            oracles.sort_by(|a, b| a.address.cmp(&b.address));
+            Step::MayFound(oracles)
+        }
+    }
+}
+
+/// `charter`, with what any copy of it among `others` knows.
+fn merged(charter: &Charter, others: &[&Charter]) -> Charter {
+    let mut copies = others.iter().filter(|it| it.cluster == charter.cluster);
+    Charter {
+        established: charter.established || copies.any(|it| it.established),
+        ..charter.clone()
+    }
+}

@@ -1,0 +1,90 @@
+//! What a node is told when it starts, and why it may refuse to.
+
+use std::io;
+
+use base::Address;
+use placement::{Profile, REPLICAS, Refusal, Role};
+use storage::DiskError;
+
+const MAX_NAME_BYTES: usize = 255;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub role: Role,
+    /// Unique in the cluster. With its address, this is how a node is known if it loses its disk.
+    pub name: String,
+    pub listen: Address,
+    /// Where other nodes reach this one.
+    pub advertise: Address,
+    /// For an oracle, all three oracles, itself included. For any other node, one or more of them.
+    pub join: Vec<Address>,
+    /// Where clients reach a coordinator. It is only shown: the caller accepts the connections.
+    pub sql_address: Option<Address>,
+    pub settings: Settings,
+}
+
+/// The settings of every part. The defaults are production's.
+#[derive(Clone, Debug, Default)]
+pub struct Settings {
+    pub replica: replica::Settings,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("a node's name must be 1 to {MAX_NAME_BYTES} bytes long, with no control characters")]
+    BadName,
+    #[error("--join must name at least one oracle")]
+    NoOracle,
+    #[error("an oracle's --join must name all three oracles, among them its own address {0}")]
+    NotThreeOracles(Address),
+    #[error("the cluster's oracles are {0}; an oracle's --join must name exactly those")]
+    OtherOracles(String),
+    #[error("a node of the role {0} needs a folder; give it --dir")]
+    NoDisk(Role),
+    #[error("cannot listen on {address}: {error}")]
+    Listen { address: Address, error: io::Error },
+    #[error("this folder belongs to the {role} node {name}; check --dir, --role and --name")]
+    OtherNode { role: Role, name: String },
+    #[error("this folder is in format {0}, which this version of Ledgerline cannot read")]
+    OtherFormat(u32),
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error(transparent)]
+    Disk(#[from] DiskError),
+}
+
+impl Config {
+    pub(crate) fn check(&self) -> Result<(), StartError> {
+        if !(1..=MAX_NAME_BYTES).contains(&self.name.len()) || self.name.contains(char::is_control)
+        {
+            return Err(StartError::BadName);
+        }
+        let oracles = self.oracles();
+        let is_one_of_three = oracles.len() == REPLICAS && oracles.contains(&self.advertise);
+        if self.role == Role::Oracle && !is_one_of_three {
+            return Err(StartError::NotThreeOracles(self.advertise.clone()));
+        }
+        if oracles.is_empty() {
+            return Err(StartError::NoOracle);
+        }
+        Ok(())
+    }
+
+    /// In the same order on every node, however each was told them.
+    pub(crate) fn oracles(&self) -> Vec<Address> {
+        let mut oracles = self.join.clone();
+        oracles.sort();
+        oracles.dedup();
+        oracles
+    }
+
+    pub(crate) fn profile(&self) -> Profile {
+        let is_coordinator = self.role == Role::Coordinator;
+        Profile {
+            name: self.name.clone(),
+            role: self.role,
+            address: self.advertise.clone(),
+            sql_address: self.sql_address.clone().filter(|_| is_coordinator),
+        }
+    }
+}

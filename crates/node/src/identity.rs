@@ -1,0 +1,57 @@
+//! Whose disk this is. The record lives in the log, so it is copied or lost along with the data.
+
+use base::{GroupId, codec};
+use placement::{Membership, Profile, Role};
+use serde::{Deserialize, Serialize};
+use storage::{DiskError, Durability, Log, LogChange};
+
+use crate::StartError;
+use crate::charter::Charter;
+
+/// The version of everything on the disk. It comes first in the record, in every version.
+const FORMAT: u32 = 1;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Identity {
+    pub membership: Membership,
+    role: Role,
+    name: String,
+    /// Only an oracle keeps one.
+    pub charter: Option<Charter>,
+}
+
+impl Identity {
+    pub fn new(profile: &Profile, membership: Membership, charter: Option<Charter>) -> Self {
+        Self {
+            membership,
+            role: profile.role,
+            name: profile.name.clone(),
+            charter,
+        }
+    }
+
+    /// Reads the identity, if the disk has one, and checks that it is that of the node `profile`.
+    pub fn load(log: &dyn Log, profile: &Profile) -> Result<Option<Self>, StartError> {
+        let Some(record) = log.recover(GroupId::NODE)?.record else {
+            return Ok(None);
+        };
+        let damaged = |error| DiskError(format!("the node's identity holds {error}"));
+        let mut record = &record[..];
+        let format = codec::take(&mut record).map_err(damaged)?;
+        if format != FORMAT {
+            return Err(StartError::OtherFormat(format));
+        }
+        let identity: Self = codec::decode(record).map_err(damaged)?;
+        if (identity.role, &identity.name) != (profile.role, &profile.name) {
+            let Self { role, name, .. } = identity;
+            return Err(StartError::OtherNode { role, name });
+        }
+        Ok(Some(identity))
+    }
+
+    pub async fn save(&self, log: &dyn Log) -> Result<(), DiskError> {
+        let record = LogChange::SetRecord(codec::encode(&(FORMAT, self)).into());
+        let changes = vec![(GroupId::NODE, record)];
+        log.write(changes, Durability::Synced).await
+    }
+}

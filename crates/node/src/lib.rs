@@ -1,0 +1,26 @@
+//! Assembles an oracle, a data node or a coordinator, on a real host or a simulated one.
+//!
+//! [`start`] runs a node; [`Admin`] founds a cluster and looks after it. Nodes start in any order,
+//! and each waits for as long as it takes, saying what for.
+//!
+//! - A disk is checked against the node and its cluster before anything is written to it.
+//! - A node's identity is synced before any of its replicas opens.
+//! - A cluster is founded only by `init`, and only if all three oracles say that they have none.
+//! - Coordinators serve only once the cluster is established, and from then on no Raft group may
+//!   start afresh.
+//!
+//! This crate knows how the parts fit together, and nothing of how any of them works.
+
+mod admin;
+mod assembly;
+mod charter;
+mod config;
+mod founding;
+mod identity;
+
+pub use admin::{Admin, InitError, InitOptions, VouchError};
+pub use assembly::{Node, start};
+pub use config::{Config, Settings, StartError};
+pub use placement::{
+    ClusterStatus, GroupStatus, NodeState, NodeStatus, Refusal, Role, ShardStatus, Unavailable,
+};

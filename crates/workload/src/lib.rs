@@ -1,10 +1,25 @@
 //! Load for a database that speaks the PostgreSQL protocol, and checks of what it answers.
+//!
+//! This is an ordinary client. It must not know anything of Ledgerline's insides, so that the
+//! same commands measure and check PostgreSQL.
+//!
+//! - [`connection`] speaks the protocol over any byte stream.
+//! - [`Target`] names the coordinators, and a `Session` moves among them as they fail.
+//! - [`quillpay`] is the payments workload: load, run, verify.
+//!
+//! Invariants: a slow database makes latencies longer, never fewer; and no outcome is guessed.
+//! What cannot be settled is recorded as unknown.
 
-/// The arguments of `ledgerline workload`.
-#[derive(Debug, clap::Args)]
-pub struct Args {}
+mod cli;
+pub mod connection;
+mod histogram;
+mod interrupts;
+pub mod quillpay;
+mod random;
+mod session;
+mod target;
 
-/// Runs `ledgerline workload`, on threads of its own. A wrong answer is an error.
-pub fn main(_: Args) -> anyhow::Result<()> {
-    todo!()
-}
+pub use cli::{Args, main, runtime};
+pub use histogram::Percentiles;
+pub use interrupts::Interrupts;
+pub use target::Target;

@@ -1,0 +1,235 @@
+//! `ledgerline workload`.
+
+use std::fmt::Display;
+use std::fs;
+use std::io::{Write, stdout};
+use std::path::{Path, PathBuf};
+use std::time::Instant;
+
+use anyhow::{Context, bail};
+use indicatif::HumanCount;
+use serde::Serialize;
+
+use crate::connection::Login;
+use crate::quillpay::{self, LoadOptions, Record, Report, Run, RunOptions};
+use crate::{Interrupts, Target};
+
+const DEFAULT_RECORDS: &str = "quillpay-records";
+/// Enough for several hundred thousand transfers a second. More would only take from the database
+/// when the two share a machine.
+const MAX_THREADS: usize = 4;
+
+/// The arguments of `ledgerline workload`.
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    workload: Workload,
+}
+
+#[derive(Debug, clap::Subcommand)]
+enum Workload {
+    /// A payments company: accounts, transfers and audits. It also runs against PostgreSQL
+    #[command(subcommand)]
+    Quillpay(Command),
+}
+
+#[derive(Debug, clap::Subcommand)]
+enum Command {
+    /// Create the tables and open the accounts
+    Load {
+        #[command(flatten)]
+        options: LoadOptions,
+        #[command(flatten)]
+        database: Database,
+    },
+    /// Send transfers, audit the books meanwhile, and report
+    Run {
+        #[command(flatten)]
+        options: RunOptions,
+        /// The folder in which to record what was acknowledged, for `verify`
+        #[arg(long, value_name = "FOLDER", default_value = DEFAULT_RECORDS)]
+        records: PathBuf,
+        #[command(flatten)]
+        output: Output,
+        #[command(flatten)]
+        database: Database,
+    },
+    /// Reconcile every account and every acknowledged transfer with the ledger
+    Verify {
+        /// A folder that holds the records of every load machine, at any depth
+        #[arg(long, value_name = "FOLDER", default_value = DEFAULT_RECORDS)]
+        records: PathBuf,
+        #[command(flatten)]
+        output: Output,
+        #[command(flatten)]
+        database: Database,
+    },
+    /// Combine the JSON reports of load machines that ran at the same time
+    Merge {
+        /// Files that hold the output of `run --json`
+        #[arg(required = true)]
+        reports: Vec<PathBuf>,
+        #[command(flatten)]
+        output: Output,
+    },
+}
+
+#[derive(Debug, clap::Args)]
+#[command(next_help_heading = "Connection (a password is taken from PGPASSWORD)")]
+struct Database {
+    /// The coordinators, as HOST or HOST:PORT, separated by commas
+    #[arg(
+        long,
+        env = "PGHOST",
+        value_delimiter = ',',
+        default_value = "127.0.0.1"
+    )]
+    host: Vec<String>,
+    /// One port for all the hosts, one for each, or several on a single host
+    #[arg(long, env = "PGPORT", value_delimiter = ',', default_value = "5432")]
+    port: Vec<u16>,
+    /// The user to log in as
+    #[arg(long, env = "PGUSER", default_value = "postgres")]
+    user: String,
+    /// The database that holds the tables
+    #[arg(long, env = "PGDATABASE", default_value = "postgres")]
+    database: String,
+}
+
+#[derive(Debug, clap::Args)]
+struct Output {
+    /// Print the result as JSON, and move its text form to standard error
+    #[arg(long)]
+    json: bool,
+}
+
+/// Runs `ledgerline workload`, on threads of its own. A wrong answer is an error.
+pub fn main(args: Args) -> anyhow::Result<()> {
+    let Workload::Quillpay(command) = args.workload;
+    runtime()?.block_on(command.execute())
+}
+
+/// The threads that a load needs.
+pub fn runtime() -> std::io::Result<tokio::runtime::Runtime> {
+    let cores = std::thread::available_parallelism()?.get();
+    tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(cores.min(MAX_THREADS))
+        .enable_all()
+        .build()
+}
+
+impl Command {
+    async fn execute(self) -> anyhow::Result<()> {
+        match self {
+            Self::Load { options, database } => load(&database.target()?, &options).await,
+            Self::Run {
+                options,
+                records,
+                output,
+                database,
+            } => {
+                let report = run(&database.target()?, options, &records).await?;
+                output.print(&report)?;
+                report.check()
+            }
+            Self::Verify {
+                records,
+                output,
+                database,
+            } => {
+                let (target, records) = (database.target()?, read_records(&records)?);
+                let bar = quillpay::progress_bar("Verifying");
+                let found = quillpay::verify(&target, &records, &bar).await?;
+                drop(bar);
+                output.print(&found)?;
+                found.wrong_answers.expect_none()
+            }
+            Self::Merge { reports, output } => {
+                let report = merge(&reports)?;
+                output.print(&report)?;
+                report.check()
+            }
+        }
+    }
+}
+
+async fn load(target: &Target, options: &LoadOptions) -> anyhow::Result<()> {
+    let started = Instant::now();
+    quillpay::load(target, options, &quillpay::progress_bar("Loading")).await?;
+    let seconds = started.elapsed().as_secs_f64();
+    let accounts = HumanCount(options.accounts as u64);
+    let rate = HumanCount((options.accounts as f64 / seconds) as u64);
+    writeln!(
+        stdout(),
+        "Loaded {accounts} accounts in {seconds:.1} s: {rate} rows/s"
+    )?;
+    Ok(())
+}
+
+async fn run(target: &Target, options: RunOptions, records: &Path) -> anyhow::Result<Report> {
+    let run = Run::start(target, options, None).await?;
+    fs::create_dir_all(records).with_context(|| format!("creating {}", records.display()))?;
+    let mut interrupts = Interrupts::catch()?;
+    tokio::select! {
+        () = quillpay::show_progress(&run) => {}
+        () = interrupts.next() => run.stop(),
+    }
+    let (report, record) = tokio::select! {
+        finished = run.finish() => finished,
+        () = interrupts.next() => bail!("interrupted before the last transfers were settled"),
+    };
+    record.save(records)?;
+    Ok(report)
+}
+
+fn read_records(folder: &Path) -> anyhow::Result<Vec<Record>> {
+    // Before the first run there is no folder, and the accounts can still be checked.
+    if folder == Path::new(DEFAULT_RECORDS) && !folder.exists() {
+        return Ok(Vec::new());
+    }
+    Record::read_all(folder)
+}
+
+fn merge(paths: &[PathBuf]) -> anyhow::Result<Report> {
+    let read = |path: &Path| anyhow::Ok(Report::from_json(&fs::read_to_string(path)?)?);
+    let reports = paths
+        .iter()
+        .map(|path| read(path).with_context(|| format!("reading {}", path.display())))
+        .collect::<anyhow::Result<Vec<_>>>()?;
+    reports
+        .into_iter()
+        .reduce(Report::merge)
+        .context("no reports")
+}
+
+impl Database {
+    fn target(self) -> anyhow::Result<Target> {
+        let (hosts, ports) = (self.host.len(), self.port.len());
+        if hosts != ports && hosts.min(ports) != 1 {
+            bail!("cannot match {hosts} hosts with {ports} ports");
+        }
+        let address = |index: usize| match &self.host[index % hosts] {
+            host if host.contains(':') && !host.ends_with(']') => host.clone(),
+            host => format!("{host}:{}", self.port[index % ports]),
+        };
+        let coordinators = (0..hosts.max(ports)).map(address).collect();
+        let login = Login {
+            user: self.user,
+            database: self.database,
+            password: std::env::var("PGPASSWORD").ok(),
+        };
+        Ok(Target::new(coordinators, login))
+    }
+}
+
+impl Output {
+    fn print(&self, result: &(impl Display + Serialize)) -> anyhow::Result<()> {
+        if self.json {
+            eprintln!("{result}");
+            writeln!(stdout(), "{}", serde_json::to_string(result)?)?;
+        } else {
+            writeln!(stdout(), "{result}")?;
+        }
+        Ok(())
+    }
+}

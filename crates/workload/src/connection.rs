@@ -1,0 +1,174 @@
+//! A lean PostgreSQL connection, over any byte stream.
+//!
+//! It exists because the usual drivers follow each statement with a Sync, and a true pipeline has
+//! one Sync for the whole transaction. It has no clock and spawns nothing. Dropping one of its
+//! futures, or any error but [`Error::Server`], leaves the connection unusable.
+
+mod login;
+mod reply;
+#[cfg(test)]
+mod tests;
+
+use std::io;
+
+use bytes::{BufMut, BytesMut};
+use postgres_protocol::message::backend::{Header, Message};
+use postgres_protocol::message::frontend::{self, BindError, CopyData};
+use postgres_protocol::{IsNull, Oid};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+pub use login::Login;
+pub use reply::{Error, Reply, ServerError};
+
+const MAX_MESSAGE_BYTES: i32 = 64 << 20;
+const READ_BYTES: usize = 16 << 10;
+const COPY_MESSAGE_BYTES: usize = 64 << 10;
+const BIGINT: Oid = 20;
+const BINARY_FORMAT: i16 = 1;
+const STATUS_IDLE: u8 = b'I';
+
+/// A statement to prepare. Its parameters are all `bigint`.
+#[derive(Clone, Copy, Debug)]
+pub struct Statement {
+    pub name: &'static str,
+    pub sql: &'static str,
+    pub parameters: usize,
+}
+
+pub struct Connection<S> {
+    stream: S,
+    outgoing: BytesMut,
+    incoming: BytesMut,
+    status: u8,
+}
+
+impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
+    /// Logs in, by trust, password or SCRAM.
+    pub async fn open(stream: S, login: &Login) -> Result<Self, Error> {
+        let mut connection = Self {
+            stream,
+            outgoing: BytesMut::new(),
+            incoming: BytesMut::new(),
+            status: STATUS_IDLE,
+        };
+        connection.authenticate(login).await?;
+        connection.reply().await?;
+        Ok(connection)
+    }
+
+    /// Whether the last reply left a transaction block open, sound or failed.
+    pub fn in_transaction(&self) -> bool {
+        self.status != STATUS_IDLE
+    }
+
+    /// Runs SQL by the simple protocol.
+    pub async fn query(&mut self, sql: &str) -> Result<Reply, Error> {
+        frontend::query(sql, &mut self.outgoing)?;
+        self.reply().await
+    }
+
+    pub async fn prepare(&mut self, statements: &[Statement]) -> Result<(), Error> {
+        for statement in statements {
+            let types = std::iter::repeat_n(BIGINT, statement.parameters);
+            frontend::parse(statement.name, statement.sql, types, &mut self.outgoing)?;
+        }
+        self.sync().await.map(drop)
+    }
+
+    /// Adds a prepared statement to the pipeline that [`sync`](Self::sync) will send.
+    pub fn enqueue(&mut self, statement: &Statement, parameters: &[i64]) -> Result<(), Error> {
+        let encode = |parameter: &i64, buffer: &mut BytesMut| {
+            buffer.put_i64(*parameter);
+            Ok(IsNull::No)
+        };
+        let (formats, out) = ([BINARY_FORMAT], &mut self.outgoing);
+        frontend::bind("", statement.name, formats, parameters, encode, [], out).map_err(
+            |error| match error {
+                BindError::Conversion(error) => io::Error::other(error),
+                BindError::Serialization(error) => error,
+            },
+        )?;
+        Ok(frontend::execute("", 0, out)?)
+    }
+
+    /// Sends the pipeline and one Sync in a single write, and waits for all the results.
+    pub async fn sync(&mut self) -> Result<Reply, Error> {
+        frontend::sync(&mut self.outgoing);
+        self.reply().await
+    }
+
+    /// Runs a `COPY ... FROM STDIN`.
+    pub async fn copy_in(&mut self, sql: &str, data: &[u8]) -> Result<Reply, Error> {
+        // No need to wait for the server's go-ahead: if it refuses the statement, it drops the data.
+        frontend::query(sql, &mut self.outgoing)?;
+        for piece in data.chunks(COPY_MESSAGE_BYTES) {
+            CopyData::new(piece)?.write(&mut self.outgoing);
+        }
+        frontend::copy_done(&mut self.outgoing);
+        self.reply().await
+    }
+
+    /// Starts a `COPY ... TO STDOUT`, which [`copied_row`](Self::copied_row) must read to its end.
+    pub fn copy_out(&mut self, sql: &str) -> Result<(), Error> {
+        Ok(frontend::query(sql, &mut self.outgoing)?)
+    }
+
+    pub async fn copied_row(&mut self) -> Result<Option<bytes::Bytes>, Error> {
+        loop {
+            match self.exchange().await? {
+                Message::CopyData(row) => return Ok(Some(row.into_bytes())),
+                Message::CopyOutResponse(_) | Message::NoticeResponse(_) => {}
+                last => return self.reply_from(last).await.map(|_| None),
+            }
+        }
+    }
+
+    async fn reply(&mut self) -> Result<Reply, Error> {
+        let first = self.exchange().await?;
+        self.reply_from(first).await
+    }
+
+    /// Reads on until the server is ready for the next request.
+    async fn reply_from(&mut self, mut message: Message) -> Result<Reply, Error> {
+        let mut reply = Reply::default();
+        let mut failure = None;
+        loop {
+            match message {
+                Message::DataRow(row) => reply.add_row(&row)?,
+                Message::CommandComplete(done) => reply.tags.push(done.tag()?.to_owned()),
+                Message::ErrorResponse(body) => match Error::decode(&body)? {
+                    Error::Server(error) => failure = failure.or(Some(error)),
+                    fatal => return Err(fatal),
+                },
+                Message::ReadyForQuery(ready) => {
+                    self.status = ready.status();
+                    return failure.map_or(Ok(reply), |error| Err(Error::Server(error)));
+                }
+                _ => {}
+            }
+            message = self.exchange().await?;
+        }
+    }
+
+    /// Sends whatever is waiting to go, and returns the server's next message.
+    async fn exchange(&mut self) -> io::Result<Message> {
+        if !self.outgoing.is_empty() {
+            self.stream.write_all(&self.outgoing).await?;
+            self.stream.flush().await?;
+            self.outgoing.clear();
+        }
+        loop {
+            if Header::parse(&self.incoming)?.is_some_and(|next| next.len() > MAX_MESSAGE_BYTES) {
+                return Err(io::Error::other("this is not the PostgreSQL protocol"));
+            }
+            if let Some(message) = Message::parse(&mut self.incoming)? {
+                return Ok(message);
+            }
+            self.incoming.reserve(READ_BYTES);
+            if self.stream.read_buf(&mut self.incoming).await? == 0 {
+                let closed = "the server closed the connection";
+                return Err(io::Error::new(io::ErrorKind::UnexpectedEof, closed));
+            }
+        }
+    }
+}

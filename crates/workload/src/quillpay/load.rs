@@ -1,0 +1,120 @@
+//! Creates the tables and opens the accounts, by COPY through every coordinator at once.
+//!
+//! Each step is one transaction that fails in a known way if it has already been done, so any
+//! step can be repeated after a fault.
+
+use std::fmt::Write;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
+
+use anyhow::{Context, bail};
+use indicatif::ProgressBar;
+use tokio::task::JoinSet;
+
+use super::bank::{
+    DUPLICATE_TABLE, MAX_ACCOUNTS, OPENING_BALANCE, SETUP_PATIENCE, TABLES, UNDEFINED_TABLE,
+    UNIQUE_VIOLATION, already_done,
+};
+use crate::Target;
+use crate::connection::Error;
+use crate::random::Random;
+use crate::session::Session;
+
+const CHUNK_ROWS: i64 = 20_000;
+const CONNECTIONS_PER_COORDINATOR: usize = 4;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct LoadOptions {
+    /// How many accounts to open
+    #[arg(long, default_value_t = 1_000_000)]
+    #[arg(value_parser = clap::value_parser!(i64).range(2..=MAX_ACCOUNTS))]
+    pub accounts: i64,
+    /// First drop the tables bank, runs, accounts, transfers and cash, with all their rows
+    #[arg(long)]
+    pub replace: bool,
+}
+
+/// Loads a new bank. `progress` counts accounts.
+pub async fn load(
+    target: &Target,
+    options: &LoadOptions,
+    progress: &ProgressBar,
+) -> anyhow::Result<()> {
+    target.expect_reachable().await?;
+    let mut session = Session::new(target, 0, &[]);
+    if options.replace {
+        for (table, _) in TABLES {
+            let drop = format!("DROP TABLE {table}");
+            apply_once(&mut session, &drop, UNDEFINED_TABLE).await?;
+        }
+    }
+    expect_no_tables(&mut session).await?;
+    for (table, columns) in TABLES {
+        let create = format!("CREATE TABLE {table} ({columns})");
+        apply_once(&mut session, &create, DUPLICATE_TABLE).await?;
+    }
+
+    let accounts = options.accounts;
+    progress.set_length(accounts as u64);
+    let next_account = Arc::new(AtomicI64::new(1));
+    let mut loaders = JoinSet::new();
+    for loader in 0..target.coordinators().len() * CONNECTIONS_PER_COORDINATOR {
+        let session = Session::new(target, loader, &[]);
+        let (next_account, progress) = (next_account.clone(), progress.clone());
+        loaders.spawn(copy_chunks(session, next_account, accounts, progress));
+    }
+    while let Some(loaded) = loaders.join_next().await {
+        loaded?.context("loading accounts")?;
+    }
+
+    let id = Random::fresh_seed() >> 1;
+    let finish = format!("INSERT INTO bank (id, accounts) VALUES ({id}, {accounts})");
+    apply_once(&mut session, &finish, UNIQUE_VIOLATION).await
+}
+
+async fn expect_no_tables(session: &mut Session) -> anyhow::Result<()> {
+    for (table, _) in TABLES {
+        let probe = format!("SELECT 1 FROM {table} LIMIT 1");
+        let found = session.persist(SETUP_PATIENCE, async |connection| {
+            connection.query(&probe).await
+        });
+        match found.await {
+            Err(error) if error.has_code(UNDEFINED_TABLE) => {}
+            Err(error) => return Err(error).context(probe),
+            Ok(_) => bail!("the table {table} already exists\nhint: --replace drops it first"),
+        }
+    }
+    Ok(())
+}
+
+async fn apply_once(session: &mut Session, sql: &str, code_if_done: &str) -> anyhow::Result<()> {
+    let applied = session.persist(SETUP_PATIENCE, async |connection| {
+        connection.query(sql).await
+    });
+    already_done(applied.await, code_if_done).with_context(|| sql.to_owned())
+}
+
+async fn copy_chunks(
+    mut session: Session,
+    next_account: Arc<AtomicI64>,
+    accounts: i64,
+    progress: ProgressBar,
+) -> Result<(), Error> {
+    loop {
+        let first = next_account.fetch_add(CHUNK_ROWS, Ordering::Relaxed);
+        let last = accounts.min(first + CHUNK_ROWS - 1);
+        if first > last {
+            return Ok(());
+        }
+        let mut rows = String::new();
+        for id in first..=last {
+            writeln!(rows, "{id}\t{OPENING_BALANCE}").expect("writing to a string cannot fail");
+        }
+        let copied = session.persist(SETUP_PATIENCE, async move |connection| {
+            let copy = "COPY accounts (id, balance) FROM STDIN";
+            connection.copy_in(copy, rows.as_bytes()).await
+        });
+        already_done(copied.await, UNIQUE_VIOLATION)?;
+        progress.inc((last - first + 1) as u64);
+    }
+}

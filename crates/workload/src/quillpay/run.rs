@@ -1,0 +1,227 @@
+//! A run: clients that serve tickets, a prober and an auditor, each on its own connection.
+
+use std::fmt;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::Context;
+use clap::{Parser, value_parser};
+use tokio::task::JoinSet;
+
+use super::bank::{Bank, claim_run_number};
+use super::client::Client;
+use super::schedule::Schedule;
+use super::tally::Tally;
+use super::traffic::{Traffic, split_id};
+use super::{Counts, Event, Operation, Record, Report, SecondReport, Skew, Style};
+use crate::session::Session;
+use crate::{Percentiles, Target};
+
+const MAX_RATE: u64 = 10_000_000;
+
+#[derive(Clone, Debug, Parser)]
+pub struct RunOptions {
+    /// Connections that send transfers, spread evenly over the coordinators
+    #[arg(long, default_value_t = 64, value_parser = value_parser!(u16).range(1..))]
+    pub clients: u16,
+    /// How long to run [default: until interrupted]
+    #[arg(long, value_parser = value_parser!(u32).range(1..))]
+    pub seconds: Option<u32>,
+    /// Start this many transfers a second, however the database is coping: an open loop
+    /// [default: a closed loop, in which each client sends as fast as it is answered]
+    #[arg(long, value_parser = value_parser!(u64).range(1..=MAX_RATE))]
+    pub rate: Option<u64>,
+    /// How a transfer is sent
+    #[arg(long, value_enum, default_value_t = Style::Pipelined)]
+    pub style: Style,
+    /// hot (1% of accounts take 30%), zipf (exponent 0.99), zipf:EXPONENT, or merchant (every
+    /// transfer pays one account)
+    #[arg(long, default_value = "hot")]
+    pub skew: Skew,
+    /// Balance reads to each transfer
+    #[arg(long, default_value_t = 0)]
+    pub reads: u16,
+    /// Seconds from the start of one audit to the start of the next
+    #[arg(long, default_value_t = 1)]
+    pub audit_seconds: u32,
+    /// How long a client waits for an answer before it moves to another coordinator
+    #[arg(long, default_value_t = 5000, value_parser = value_parser!(u32).range(1..))]
+    pub timeout_ms: u32,
+    /// Start at this time, in seconds since 1970, so that several load machines start together
+    #[arg(long, value_name = "UNIX_TIME")]
+    pub start_at: Option<u32>,
+}
+
+impl Default for RunOptions {
+    fn default() -> Self {
+        Self::parse_from(["run"])
+    }
+}
+
+impl RunOptions {
+    pub(super) fn patience(&self) -> Duration {
+        Duration::from_millis(self.timeout_ms.into())
+    }
+
+    pub(super) fn tickets_per_posting(&self) -> u64 {
+        1 + u64::from(self.reads)
+    }
+}
+
+/// Told of every operation as it ends, on the client's own thread.
+pub type Observer = Box<dyn Fn(&Event) + Send + Sync>;
+
+/// A run so far.
+#[derive(Clone, Debug)]
+pub struct Progress {
+    pub elapsed: Duration,
+    pub counts: Counts,
+    /// The last whole second of the wall clock, once the run has covered one.
+    pub last_second: Option<SecondReport>,
+    pub audits: Percentiles,
+    pub wrong_audits: u64,
+    pub wrong_answers: u64,
+}
+
+/// A run under way. Dropping it ends its clients at once, and loses its record.
+pub struct Run {
+    shared: Arc<Shared>,
+    clients: JoinSet<()>,
+}
+
+pub(super) struct Shared {
+    pub options: RunOptions,
+    pub traffic: Traffic,
+    pub schedule: Schedule,
+    observer: Option<Observer>,
+    results: Mutex<Results>,
+}
+
+struct Results {
+    tally: Tally,
+    record: Record,
+}
+
+impl Run {
+    /// Connects the clients and sets them going, on the caller's runtime.
+    pub async fn start(
+        target: &Target,
+        options: RunOptions,
+        observer: Option<Observer>,
+    ) -> anyhow::Result<Self> {
+        target.expect_reachable().await?;
+        let mut session = Session::new(target, 0, &[]);
+        let traffic = Traffic {
+            bank: Bank::read(&mut session).await?,
+            run: claim_run_number(&mut session).await?,
+            skew: options.skew,
+        };
+        let numbers = 0..usize::from(options.clients);
+        let connecting = numbers.map(|number| Client::connect(target.clone(), number));
+        let sessions = JoinSet::from_iter(connecting).join_all().await;
+        let prober = Client::connect(target.clone(), 1).await;
+
+        let shared = Arc::new(Shared::new(options, traffic, observer)?);
+        let client = |session| Client::new(shared.clone(), session);
+        let mut clients = JoinSet::new();
+        clients.spawn(client(session).audit_regularly());
+        clients.spawn(client(prober).probe());
+        for session in sessions {
+            clients.spawn(client(session).serve_tickets());
+        }
+        Ok(Self { shared, clients })
+    }
+
+    pub fn progress(&self) -> Progress {
+        let elapsed = self.shared.schedule.now();
+        let tally = &self.shared.results().tally;
+        let start_ms = tally.window_ms.start;
+        let last = (start_ms + elapsed.as_millis() as u64) / 1000 - 1;
+        Progress {
+            elapsed,
+            counts: tally.counts(),
+            last_second: (last * 1000 >= start_ms).then(|| SecondReport::of(tally, last)),
+            audits: tally.audits.percentiles(),
+            wrong_audits: tally.wrong_audits,
+            wrong_answers: tally.wrong_answers.count,
+        }
+    }
+
+    /// Whether the run has been stopped or its time is up. A backlog may remain.
+    pub fn is_over(&self) -> bool {
+        self.shared.schedule.now() >= self.shared.schedule.end()
+    }
+
+    /// Brings the end forward to now.
+    pub fn stop(&self) {
+        self.shared.schedule.stop();
+        self.shared.close_window();
+    }
+
+    /// Waits for the end, and then for the operations that were due before it.
+    pub async fn finish(self) -> (Report, Record) {
+        self.clients.join_all().await;
+        let shared = Arc::into_inner(self.shared).expect("every client has ended");
+        let results = shared.results.into_inner().expect("no client panicked");
+        (Report::new(results.tally), results.record)
+    }
+}
+
+impl Shared {
+    fn new(
+        options: RunOptions,
+        traffic: Traffic,
+        observer: Option<Observer>,
+    ) -> anyhow::Result<Self> {
+        let (now, unix_now) = (Instant::now(), SystemTime::UNIX_EPOCH.elapsed()?);
+        let unix_start = options.start_at.map_or(unix_now, seconds);
+        let wait = unix_start.checked_sub(unix_now);
+        let wait = wait.context("the time to start at had passed before the clients were ready")?;
+        let ticket_rate = options.rate.map(|it| it * options.tickets_per_posting());
+        let tally = Tally {
+            window_ms: unix_start.as_millis() as u64..u64::MAX,
+            ..Tally::default()
+        };
+        let record = Record::new(traffic);
+        let shared = Self {
+            schedule: Schedule::new(now + wait, options.seconds.map(seconds), ticket_rate),
+            results: Mutex::new(Results { tally, record }),
+            options,
+            traffic,
+            observer,
+        };
+        shared.close_window();
+        Ok(shared)
+    }
+
+    /// Makes the tally's window end when the schedule does.
+    fn close_window(&self) {
+        let window = &mut self.results().tally.window_ms;
+        window.end = window.start + self.schedule.end().as_millis() as u64;
+    }
+
+    pub fn note(&self, event: &Event, wrong_answer: Option<impl fmt::Display>) {
+        if let Some(observer) = &self.observer {
+            observer(event);
+        }
+        let ended = event.ended - self.schedule.instant(Duration::ZERO);
+        let mut results = self.results();
+        results.tally.add(event, ended);
+        if let Operation::Post(posting) = event.operation {
+            let (_, sequence) = split_id(posting.id());
+            results.record.set(sequence, event.outcome);
+        }
+        if let Some(why) = wrong_answer {
+            let description = format_args!("{:?} at {ended:.1?}: {why}", event.operation);
+            results.tally.wrong_answers.add(description);
+        }
+    }
+
+    fn results(&self) -> MutexGuard<'_, Results> {
+        self.results.lock().expect("no client panicked")
+    }
+}
+
+fn seconds(seconds: u32) -> Duration {
+    Duration::from_secs(seconds.into())
+}

@@ -24,3 +24,9 @@ pub struct Disk {
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("the disk failed: {0}")]
 pub struct DiskError(pub String);
+
+impl From<base::codec::Malformed> for DiskError {
+    fn from(malformed: base::codec::Malformed) -> Self {
+        Self(format!("it holds {malformed}"))
+    }
+}

@@ -1,0 +1,132 @@
+//! Gathers a node's requests for timestamps into batches, and finds the primary.
+//!
+//! A request never joins a batch that has left, and nothing is fetched ahead: either would hand out
+//! a timestamp older than the request.
+
+use std::cell::{Cell, OnceCell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use base::{Address, Host, Signal, Timestamp};
+use rpc::{Link, Links, Request};
+
+use crate::Stamp;
+use crate::protocol::{ChangeCatalog, Reply, Timestamps};
+
+const MAX_BATCHES_IN_FLIGHT: usize = 2;
+/// How long one oracle has to answer before the next is tried.
+const CALL_PATIENCE: Duration = Duration::from_millis(500);
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
+/// How long a batch looks for a primary.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the oracle has no primary that this node can reach")]
+pub struct Unavailable;
+
+#[derive(Clone)]
+pub struct Client(Rc<State>);
+
+struct State {
+    host: Host,
+    oracles: Vec<Link>,
+    /// Which of the oracles to ask first.
+    primary: Cell<usize>,
+    /// The batch that new requests join.
+    gathering: RefCell<Option<Rc<Batch>>>,
+    in_flight: Cell<usize>,
+    landed: Signal,
+}
+
+#[derive(Default)]
+struct Batch {
+    count: Cell<u16>,
+    first: OnceCell<Result<Stamp, Unavailable>>,
+    answered: Signal,
+}
+
+impl Client {
+    pub fn new(host: &Host, links: &Links, oracles: Vec<Address>) -> Self {
+        assert!(!oracles.is_empty(), "a cluster has oracles");
+        Self(Rc::new(State {
+            host: host.clone(),
+            oracles: oracles.iter().map(|address| links.to(address)).collect(),
+            primary: Cell::new(0),
+            gathering: RefCell::default(),
+            in_flight: Cell::new(0),
+            landed: Signal::default(),
+        }))
+    }
+
+    /// A timestamp above all that were issued, to anyone, before this call.
+    pub async fn now(&self) -> Result<Stamp, Unavailable> {
+        let batch = self.batch_with_room();
+        let place = batch.count.replace(batch.count.get() + 1);
+        let first = batch.answered.wait_for(|| batch.first.get().copied());
+        first.await.map(|first| Stamp {
+            timestamp: Timestamp(first.timestamp.0 + u64::from(place)),
+            ..first
+        })
+    }
+
+    /// Like [`Client::now`], for the commit of a schema change: it starts a new epoch.
+    pub async fn change_catalog(&self) -> Result<Stamp, Unavailable> {
+        self.0.ask_primary(&ChangeCatalog).await
+    }
+
+    /// The way to each oracle node.
+    pub fn links(&self) -> &[Link] {
+        &self.0.oracles
+    }
+
+    fn batch_with_room(&self) -> Rc<Batch> {
+        let mut gathering = self.0.gathering.borrow_mut();
+        gathering.take_if(|batch| batch.count.get() == u16::MAX);
+        let batch = gathering.get_or_insert_with(|| {
+            let batch = Rc::<Batch>::default();
+            self.0.host.spawn(self.0.clone().dispatch(batch.clone()));
+            batch
+        });
+        batch.clone()
+    }
+}
+
+impl State {
+    async fn dispatch(self: Rc<Self>, batch: Rc<Batch>) {
+        let has_room = || self.in_flight.get() < MAX_BATCHES_IN_FLIGHT;
+        self.landed.wait_until(has_room).await;
+        self.in_flight.update(|count| count + 1);
+        let is_this = |gathering: &mut Rc<Batch>| Rc::ptr_eq(gathering, &batch);
+        self.gathering.borrow_mut().take_if(is_this);
+
+        let count = batch.count.get();
+        let first = self.ask_primary(&Timestamps { count }).await;
+        batch.first.get_or_init(|| first);
+        batch.answered.notify();
+        self.in_flight.update(|count| count - 1);
+        self.landed.notify();
+    }
+
+    async fn ask_primary(
+        &self,
+        request: &impl Request<Reply = Reply>,
+    ) -> Result<Stamp, Unavailable> {
+        let mut deadline = None;
+        loop {
+            let asked = self.primary.get();
+            if let Ok(Ok(stamp)) = self.oracles[asked].call(request, CALL_PATIENCE).await {
+                self.primary.set(asked);
+                return Ok(stamp);
+            }
+            if self.primary.get() == asked {
+                self.primary.set((asked + 1) % self.oracles.len());
+            }
+            let now = self.host.now();
+            if now > *deadline.get_or_insert(now + PATIENCE) {
+                base::rare!("oracle: no primary within a batch's patience");
+                return Err(Unavailable);
+            }
+            self.host.sleep(RETRY_PAUSE).await;
+        }
+    }
+}

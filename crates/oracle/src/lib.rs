@@ -1,0 +1,51 @@
+//! The one source of timestamps: a primary and two standbys, and the client that batches for them.
+//!
+//! Invariants:
+//! - A primary issues only from a window that it reserved through the log, and its successor starts
+//!   above every window. So no timestamp repeats.
+//! - A batch is issued only once a majority has confirmed the primary's term after the request
+//!   arrived. So a timestamp is above all that were issued before it was asked for.
+//! - A schema change commits at the first timestamp of a new [`CatalogEpoch`].
+//!
+//! Clocks only make timestamps readable. This crate knows nothing of what they are used for.
+
+mod client;
+mod machine;
+mod pace;
+mod primary;
+mod protocol;
+
+use std::time::Duration;
+
+use base::Timestamp;
+use serde::{Deserialize, Serialize};
+
+pub use client::{Client, Unavailable};
+pub use machine::serve;
+
+/// A timestamp, and the state of the schema at that time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    pub timestamp: Timestamp,
+    pub catalog: CatalogEpoch,
+}
+
+/// No schema change commits between two timestamps of one epoch.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct CatalogEpoch(pub u64);
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// How far ahead a primary reserves timestamps, and so how far a failover may jump.
+    pub window: Duration,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            window: Duration::from_secs(2),
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! Keeps timestamps near the wall clock without trusting it.
+
+use std::time::Duration;
+
+use base::{Instant, Timestamp};
+
+/// Timestamps run at most one part in this many faster or slower than the monotonic clock.
+const SLEW: u32 = 10;
+/// A new primary follows its wall clock this far ahead at once, to make up for an outage.
+const MAX_LEAP: Duration = Duration::from_secs(60 * 60);
+
+/// A time that advances with the monotonic clock, and leans towards the wall clock.
+pub struct Pace {
+    time: Timestamp,
+    read_at: Instant,
+}
+
+impl Pace {
+    /// Carries on from `earlier`, which is zero in a new cluster.
+    pub fn resume(earlier: Timestamp, now: Instant, wall_clock: Duration) -> Self {
+        let wall = Timestamp::ZERO + wall_clock;
+        let time = match earlier {
+            Timestamp::ZERO => wall,
+            _ => wall.clamp(earlier, earlier + MAX_LEAP),
+        };
+        Self { time, read_at: now }
+    }
+
+    pub fn read(&mut self, now: Instant, wall_clock: Duration) -> Timestamp {
+        let elapsed = now - self.read_at;
+        let steady = self.time + elapsed;
+        let leeway = elapsed / SLEW;
+        self.time = (Timestamp::ZERO + wall_clock).clamp(steady - leeway, steady + leeway);
+        self.read_at = now;
+        self.time
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+    const YEAR: Duration = Duration::from_secs(365 * 24 * 60 * 60);
+
+    /// How far timestamps move in ten seconds, during which the wall clock comes to `wall_clock`.
+    fn advance(wall_clock: Duration) -> Duration {
+        let mut pace = Pace::resume(Timestamp::ZERO, Instant::default(), 50 * YEAR);
+        let time = pace.read(Instant::default() + 10 * SECOND, wall_clock);
+        Duration::from_nanos(time.0) - 50 * YEAR
+    }
+
+    #[test]
+    fn a_sound_clock_is_followed_exactly() {
+        assert_eq!(advance(50 * YEAR + 10 * SECOND), 10 * SECOND);
+    }
+
+    #[test]
+    fn a_stepped_clock_neither_freezes_timestamps_nor_throws_them_ahead() {
+        assert_eq!(advance(49 * YEAR), 9 * SECOND);
+        assert_eq!(advance(51 * YEAR), 11 * SECOND);
+    }
+
+    #[test]
+    fn a_new_primary_never_starts_below_its_predecessor_nor_far_above() {
+        let earlier = Timestamp::ZERO + 50 * YEAR;
+        let start = |wall_clock| Pace::resume(earlier, Instant::default(), wall_clock).time;
+        assert_eq!(start(49 * YEAR), earlier);
+        assert_eq!(start(51 * YEAR), earlier + MAX_LEAP);
+    }
+}

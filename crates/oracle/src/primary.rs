@@ -1,0 +1,105 @@
+//! The oracle that issues timestamps, for the length of one term.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use base::{Host, Signal, Timestamp, codec};
+use replica::Leadership;
+
+use crate::machine::{Command, Limits};
+use crate::pace::Pace;
+use crate::protocol::{NotPrimary, Reply};
+use crate::{CatalogEpoch, Stamp};
+
+pub struct Primary {
+    host: Host,
+    leadership: Leadership,
+    window: Duration,
+    pace: RefCell<Pace>,
+    /// Every timestamp issued so far, by any primary, is at or below this.
+    issued: Cell<Timestamp>,
+    /// The log holds a ceiling at least this high.
+    reserved: Cell<Timestamp>,
+    is_reserving: Cell<bool>,
+    reservation_ended: Signal,
+    /// Never above the log's count of changes, where a successor starts.
+    catalog: Cell<CatalogEpoch>,
+}
+
+impl Primary {
+    pub fn new(host: &Host, leadership: Leadership, mut limits: Limits, window: Duration) -> Self {
+        if base::planted!("oracle-forgets-ceiling") {
+            limits.ceiling = Timestamp::ZERO;
+        }
+        Self {
+            host: host.clone(),
+            leadership,
+            window,
+            pace: Pace::resume(limits.ceiling, host.now(), host.wall_clock()).into(),
+            issued: limits.ceiling.into(),
+            reserved: limits.ceiling.into(),
+            is_reserving: false.into(),
+            reservation_ended: Signal::default(),
+            catalog: limits.catalog.into(),
+        }
+    }
+
+    pub async fn timestamps(self: Rc<Self>, count: u16) -> Reply {
+        if !base::planted!("trust-unconfirmed-oracle-batch") {
+            self.leadership.confirm().await?;
+        }
+        let timestamp = self.issue(count).await?;
+        let catalog = self.catalog.get();
+        Ok(Stamp { timestamp, catalog })
+    }
+
+    pub async fn change_catalog(self: Rc<Self>) -> Reply {
+        // Committing an entry confirms the term as well.
+        let command = codec::encode(&Command::ChangeCatalog);
+        self.leadership.propose(command).await?;
+        let timestamp = self.issue(1).await?;
+        if !base::planted!("schema-change-keeps-epoch") {
+            self.catalog.update(|epoch| CatalogEpoch(epoch.0 + 1));
+        }
+        let catalog = self.catalog.get();
+        Ok(Stamp { timestamp, catalog })
+    }
+
+    /// Returns the first of `count` fresh timestamps, having run no other task since taking them.
+    async fn issue(self: &Rc<Self>, count: u16) -> Result<Timestamp, NotPrimary> {
+        let (now, wall_clock) = (self.host.now(), self.host.wall_clock());
+        let time = self.pace.borrow_mut().read(now, wall_clock);
+        let attempt = || {
+            if !self.leadership.is_current() {
+                return Some(Err(NotPrimary));
+            }
+            let before = self.issued.get().max(time);
+            let last = Timestamp(before.0 + u64::from(count));
+            if last + self.window / 2 > self.reserved.get() {
+                self.reserve(last + self.window);
+            }
+            (last <= self.reserved.get()).then(|| {
+                self.issued.set(last);
+                Ok(Timestamp(before.0 + 1))
+            })
+        };
+        self.reservation_ended.wait_for(attempt).await
+    }
+
+    fn reserve(self: &Rc<Self>, ceiling: Timestamp) {
+        if self.is_reserving.replace(true) {
+            return;
+        }
+        let command = codec::encode(&Command::Reserve(ceiling));
+        let logged = self.leadership.propose(command);
+        let primary = self.clone();
+        self.host.spawn(async move {
+            if logged.await.is_ok() {
+                primary.reserved.set(ceiling);
+            }
+            primary.is_reserving.set(false);
+            primary.reservation_ended.notify();
+        });
+    }
+}

@@ -1,0 +1,43 @@
+//! What clients ask of the primary.
+
+use rpc::{Message, Method, Request};
+use serde::{Deserialize, Serialize};
+
+use crate::Stamp;
+
+/// Asks for `count` consecutive timestamps. The reply is the first.
+#[derive(Serialize, Deserialize)]
+pub struct Timestamps {
+    pub count: u16,
+}
+
+/// Asks for the first timestamp of a new catalog epoch.
+#[derive(Serialize, Deserialize)]
+pub struct ChangeCatalog;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct NotPrimary;
+
+pub type Reply = Result<Stamp, NotPrimary>;
+
+impl From<replica::Deposed> for NotPrimary {
+    fn from(_: replica::Deposed) -> Self {
+        Self
+    }
+}
+
+impl Message for Timestamps {
+    const METHOD: Method = Method::Timestamps;
+}
+
+impl Request for Timestamps {
+    type Reply = Reply;
+}
+
+impl Message for ChangeCatalog {
+    const METHOD: Method = Method::ChangeCatalog;
+}
+
+impl Request for ChangeCatalog {
+    type Reply = Reply;
+}

@@ -1,0 +1,104 @@
+//! Finds cycles among the waits that shards report, and picks the youngest of each to fail.
+//!
+//! A detector remembers nothing for long and saves nothing: waits that last are reported again.
+
+use std::cell::RefCell;
+use std::time::Duration;
+
+use base::{HashMap, HashSet, Host, Instant, ShardId, TxnId};
+use rpc::{Message, Method, Request, Server};
+use serde::{Deserialize, Serialize};
+
+/// How long a shard's report stands, unless a newer one replaces it.
+const REPORT_LIFE: Duration = Duration::from_millis(300);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Wait {
+    pub waiter: TxnId,
+    pub holder: TxnId,
+}
+
+/// All of a shard's lasting waits. The reply is those of them that must be broken.
+#[derive(Serialize, Deserialize)]
+pub struct Waits {
+    pub shard: ShardId,
+    pub waits: Vec<Wait>,
+}
+
+impl Message for Waits {
+    const METHOD: Method = Method::Waits;
+}
+
+impl Request for Waits {
+    type Reply = Vec<Wait>;
+}
+
+pub fn serve_deadlock_detector(host: &Host, server: &Server) {
+    let (host, detector) = (host.clone(), RefCell::new(Detector::default()));
+    server.on_request(move |report: Waits, responder| {
+        responder.reply(&detector.borrow_mut().victims(report, host.now()));
+    });
+}
+
+#[derive(Default)]
+struct Detector {
+    reports: HashMap<ShardId, (Instant, Vec<Wait>)>,
+}
+
+impl Detector {
+    fn victims(&mut self, Waits { shard, waits }: Waits, now: Instant) -> Vec<Wait> {
+        self.reports.retain(|_, (at, _)| now - *at < REPORT_LIFE);
+        self.reports.insert(shard, (now, waits.clone()));
+        let mut holders = HashMap::<_, Vec<_>>::default();
+        for wait in self.reports.values().flat_map(|(_, waits)| waits) {
+            holders.entry(wait.waiter).or_default().push(wait.holder);
+        }
+        let waits = waits.into_iter();
+        waits.filter(|wait| closes_cycle(&holders, *wait)).collect()
+    }
+}
+
+/// Whether the holder waits for the waiter, by way of transactions that are all older than it.
+fn closes_cycle(holders: &HashMap<TxnId, Vec<TxnId>>, wait: Wait) -> bool {
+    let (mut ahead, mut seen) = (vec![wait.holder], HashSet::default());
+    while let Some(txn) = ahead.pop() {
+        if txn == wait.waiter {
+            return true;
+        }
+        if txn < wait.waiter && seen.insert(txn) {
+            ahead.extend(holders.get(&txn).into_iter().flatten());
+        }
+    }
+    false
+}
+
+#[cfg(test)]
+mod tests {
+    use base::Timestamp;
+
+    use super::*;
+
+    /// Reports that `waiter` waits for `holder` at a shard of its own; true if it must fail.
+    fn fails(detector: &mut Detector, waiter: u32, holder: u32, now: Instant) -> bool {
+        let txn = |start: u32| TxnId(Timestamp(start.into()));
+        let shard = ShardId(waiter);
+        let (waiter, holder) = (txn(waiter), txn(holder));
+        let waits = vec![Wait { waiter, holder }];
+        !detector.victims(Waits { shard, waits }, now).is_empty()
+    }
+
+    #[test]
+    fn only_the_youngest_of_a_cycle_fails_and_not_those_queued_behind_it() {
+        let (mut detector, now) = (Detector::default(), Instant::default());
+        let waits = [(1, 2), (2, 3), (3, 1), (4, 1), (1, 2), (2, 3)];
+        let failed = waits.map(|(waiter, holder)| fails(&mut detector, waiter, holder, now));
+        assert_eq!(failed, [false, false, true, false, false, false]);
+    }
+
+    #[test]
+    fn a_wait_that_is_no_longer_reported_closes_no_cycle() {
+        let (mut detector, now) = (Detector::default(), Instant::default());
+        assert!(!fails(&mut detector, 1, 2, now));
+        assert!(!fails(&mut detector, 2, 1, now + REPORT_LIFE));
+    }
+}

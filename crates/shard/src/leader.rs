@@ -1,0 +1,128 @@
+//! A shard's leader, for the length of one term. All that it holds and runs ends with that term.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use base::{GroupId, ShardId, Term, TxnId, codec};
+use futures_lite::future::or;
+use replica::{Deposed, Leadership};
+use tokio::sync::Notify;
+
+use crate::decisions::Undecided;
+use crate::lease::Lease;
+use crate::locks::Locks;
+use crate::machine::{self, Command, Replicated};
+use crate::participant::Participant;
+use crate::protocol::{Caller, Outcome, Progress, Refusal};
+use crate::shards::DataNode;
+use crate::versions::Versions;
+
+pub struct Leader {
+    pub node: Rc<DataNode>,
+    pub shard: ShardId,
+    pub leadership: Leadership,
+    pub lease: Lease,
+    pub locks: RefCell<Locks>,
+    pub undecided: Undecided,
+    ended: Notify,
+}
+
+impl Leader {
+    /// Takes over from earlier leaders, all of whose commands `state` has applied.
+    pub fn start(
+        node: &Rc<DataNode>,
+        shard: ShardId,
+        leadership: Leadership,
+        state: &Replicated,
+    ) -> Rc<Self> {
+        let mut locks = Locks::default();
+        for part in state.parts() {
+            base::rare!("shard: a new leader inherits prepared rows");
+            let (id, part) = node.host.or_halt(part);
+            // News of its outcome has likely gone to the old leader, so it is asked for at once.
+            locks.inherit(id, part).silent_sweeps.set(u32::MAX);
+        }
+        let leader = Rc::new(Self {
+            node: node.clone(),
+            shard,
+            leadership,
+            lease: Lease::inherit(state.lease),
+            locks: locks.into(),
+            undecided: Undecided::above(state.lease),
+            ended: Notify::new(),
+        });
+        leader.spawn(leader.clone().watch_inherited_lease());
+        leader.spawn(leader.clone().sweep());
+        leader
+    }
+
+    pub fn end(&self) {
+        self.ended.notify_waiters();
+    }
+
+    /// Runs `work`, but not one step further once the term has ended.
+    pub async fn within_term<T>(&self, work: impl Future<Output = T>) -> Result<T, Deposed> {
+        let ending = async {
+            if self.leadership.is_current() {
+                self.ended.notified().await;
+            }
+            Err(Deposed)
+        };
+        or(ending, async { Ok(work.await) }).await
+    }
+
+    pub fn spawn(self: &Rc<Self>, task: impl Future<Output = ()> + 'static) {
+        let leader = self.clone();
+        self.node.host.spawn(async move {
+            let _deposed = leader.within_term(task).await;
+        });
+    }
+
+    /// Proposes `command` now, and resolves once it is applied.
+    pub fn log(&self, command: &Command) -> impl Future<Output = Result<(), Deposed>> + use<> {
+        self.leadership.propose(codec::encode(command))
+    }
+
+    pub fn term(&self) -> Term {
+        self.leadership.term()
+    }
+
+    pub fn group(&self) -> GroupId {
+        self.shard.into()
+    }
+
+    pub fn versions(&self) -> Versions<'_> {
+        Versions {
+            store: &*self.node.store,
+            group: self.group(),
+        }
+    }
+
+    pub fn decision(&self, txn: TxnId) -> Option<Outcome> {
+        let decision = machine::logged_decision(&*self.node.store, self.group(), txn);
+        self.node.host.or_halt(decision)
+    }
+
+    /// The participant that has made all of `progress`, if this leader still has it.
+    pub fn resume(&self, txn: TxnId, progress: Progress) -> Result<Rc<Participant>, Refusal> {
+        let locks = self.locks.borrow();
+        let participant = locks.participant(txn).filter(|participant| {
+            progress.term == self.term() && participant.has_completed(progress.writes)
+        });
+        let Some(participant) = participant else {
+            base::rare!("shard: a transaction finds its locks lost");
+            return Err(Refusal::LocksLost);
+        };
+        participant.silent_sweeps.set(0);
+        Ok(participant.clone())
+    }
+
+    /// Waits until `reader` may be answered from this leader's locks and store.
+    pub async fn admit(self: &Rc<Self>, reader: Caller) -> Result<(), Refusal> {
+        self.lease_for(reader.txn.start()).await;
+        if let Some(progress) = reader.progress {
+            self.resume(reader.txn, progress)?.check_writing()?;
+        }
+        Ok(())
+    }
+}

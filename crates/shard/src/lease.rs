@@ -1,0 +1,80 @@
+//! The right to answer at a snapshot without asking anyone, counted in timestamps.
+//!
+//! A leader logs "I may serve snapshots up to L". If it is deposed without knowing, its answers stay
+//! right, because its successor lets nothing commit at or below L. No clock is involved.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use base::{Signal, Timestamp};
+
+use crate::leader::Leader;
+use crate::machine::Command;
+
+/// The longest pause between asking the oracle whether earlier leases have ended.
+const MAX_PAUSE: Duration = Duration::from_millis(100);
+
+pub struct Lease {
+    /// The highest snapshot at which an earlier leader may answer.
+    pub inherited: Timestamp,
+    is_inherited_over: Cell<bool>,
+    logged: Cell<Timestamp>,
+    proposed: Cell<Timestamp>,
+    changed: Signal,
+}
+
+impl Lease {
+    pub fn inherit(until: Timestamp) -> Self {
+        Self {
+            inherited: until,
+            is_inherited_over: false.into(),
+            logged: until.into(),
+            proposed: until.into(),
+            changed: Signal::default(),
+        }
+    }
+
+    /// Waits until every timestamp still to be issued is above every earlier leader's lease.
+    pub async fn outlast_earlier_leaders(&self) {
+        let is_over = || self.is_inherited_over.get();
+        self.changed.wait_until(is_over).await;
+    }
+}
+
+impl Leader {
+    /// Waits until the lease covers `snapshot`. Under steady traffic it is renewed in good time.
+    pub async fn lease_for(self: &Rc<Self>, snapshot: Timestamp) {
+        let (lease, span) = (&self.lease, self.node.settings.lease);
+        if snapshot + span / 2 > lease.proposed.get() {
+            lease.proposed.set(snapshot + span);
+            self.spawn(self.clone().extend_lease(snapshot + span));
+        }
+        let is_covered = || snapshot <= lease.logged.get() || base::planted!("read-past-lease");
+        lease.changed.wait_until(is_covered).await;
+    }
+
+    async fn extend_lease(self: Rc<Self>, until: Timestamp) {
+        if self.log(&Command::Lease(until)).await.is_ok() {
+            self.lease.logged.update(|logged| logged.max(until));
+            self.lease.changed.notify();
+        }
+    }
+
+    /// Asks the oracle until it has passed the inherited lease.
+    pub async fn watch_inherited_lease(self: Rc<Self>) {
+        while !base::planted!("ignore-earlier-lease") {
+            let Ok(now) = self.node.oracle.now().await else {
+                continue;
+            };
+            let Some(left) = self.lease.inherited.0.checked_sub(now.timestamp.0) else {
+                break;
+            };
+            base::rare!("shard: a new leader waits out an earlier lease");
+            let pause = Duration::from_nanos(left).clamp(MAX_PAUSE / 20, MAX_PAUSE);
+            self.node.host.sleep(pause).await;
+        }
+        self.lease.is_inherited_over.set(true);
+        self.lease.changed.notify();
+    }
+}

@@ -1,0 +1,65 @@
+//! A data node's half of a transaction: row versions, locks, prepared rows and decisions.
+//!
+//! A shard's leader judges each request against what it holds in memory and in the store, and logs
+//! only the conclusion. Replicas apply the log blindly. [`protocol`] lists what can be asked, and
+//! `verbs` has a file for each request.
+//!
+//! Invariants:
+//! - A row has at most one uncommitted write, its lock holder's, until that write is finished.
+//! - Nothing is answered at a snapshot above the leader's lease, and no prepare or commit is
+//!   acknowledged until the oracle has passed every earlier leader's lease.
+//! - A transaction has at most one decision, logged at its home. None means undecided.
+//! - Every request may arrive twice, or late.
+//!
+//! This crate knows nothing of tables, SQL or clients.
+
+mod deadlock;
+mod decisions;
+mod leader;
+mod lease;
+mod locks;
+mod machine;
+mod participant;
+pub mod protocol;
+mod router;
+mod shards;
+mod sweeper;
+mod verbs;
+mod versions;
+
+use std::time::Duration;
+
+pub use deadlock::serve_deadlock_detector;
+pub use router::Router;
+pub use shards::Shards;
+pub use versions::{Version, Versions};
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// How far past a snapshot a lease reaches. Shorter than an election, so that a new leader
+    /// seldom has to wait it out.
+    pub lease: Duration,
+    /// A transaction's writes are logged, and finished, in parts of about this size.
+    pub part_bytes: usize,
+    /// The most memory that one transaction may hold at one shard.
+    pub max_transaction_bytes: usize,
+    /// A page of a scan ends when it has examined this many rows,
+    pub page_rows: usize,
+    /// or passed this many locks,
+    pub page_locks: usize,
+    /// or gathered this much.
+    pub page_bytes: usize,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            lease: Duration::from_millis(500),
+            part_bytes: 512 << 10,
+            max_transaction_bytes: 1 << 30,
+            page_rows: 256 << 10,
+            page_locks: 4096,
+            page_bytes: 512 << 10,
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! What a shard's replicas agree on, and the log commands that change it.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+
+use base::codec::{self, Malformed};
+use base::{GroupId, Key, Slot, Timestamp, TxnId};
+use serde::{Deserialize, Serialize};
+use storage::{Batch, DiskError, Space, View};
+
+use crate::protocol::Outcome;
+use crate::versions::RowWrite;
+
+// The first byte of each key in `Space::State`.
+const DECISION: u8 = b'd';
+const LEASE: u8 = b'l';
+const PART: u8 = b'p';
+
+#[derive(Serialize, Deserialize)]
+pub enum Command {
+    /// The leader may serve snapshots up to this timestamp.
+    Lease(Timestamp),
+    /// Followed by the [`Part`], which replicas keep as it came until it is finished.
+    Prepare(PartId),
+    Decide(TxnId, Outcome),
+    Finish(PartId, Outcome),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PartId {
+    pub txn: TxnId,
+    pub number: u32,
+}
+
+/// Some of a transaction's prepared writes: all of them, unless it is large.
+#[derive(Serialize, Deserialize)]
+pub struct Part<Write = (Key, RowWrite)> {
+    pub home: Slot,
+    pub writes: Vec<Write>,
+}
+
+/// The part of a shard's replicated state that is also kept in memory.
+pub struct Replicated {
+    group: GroupId,
+    pub lease: Timestamp,
+    parts: BTreeMap<PartId, Vec<u8>>,
+}
+
+impl Replicated {
+    pub fn new(group: GroupId) -> Self {
+        Self {
+            group,
+            lease: Timestamp::ZERO,
+            parts: BTreeMap::new(),
+        }
+    }
+
+    pub fn load(&mut self, store: &dyn View) -> Result<(), DiskError> {
+        *self = Self::new(self.group);
+        if let Some(lease) = store.get(self.group, Space::State, &[LEASE])? {
+            self.lease = codec::decode(&lease)?;
+        }
+        let mut parts = Vec::new();
+        let mut collect = |key: &[u8], part: &[u8]| {
+            parts.push((codec::decode(&key[1..]), part.to_vec()));
+            ControlFlow::Continue(())
+        };
+        let (start, end) = ([PART], [PART + 1]);
+        store.scan(self.group, Space::State, &start, Some(&end), &mut collect)?;
+        for (id, part) in parts {
+            self.parts.insert(id?, part);
+        }
+        Ok(())
+    }
+
+    pub fn apply(&mut self, mut command: &[u8], batch: &mut Batch) -> Result<(), Malformed> {
+        let group = self.group;
+        match codec::take(&mut command)? {
+            Command::Lease(until) => {
+                self.lease = self.lease.max(until);
+                let lease = codec::encode(&self.lease);
+                batch.put(group, Space::State, &[&[LEASE]], &[&lease]);
+            }
+            Command::Prepare(id) => {
+                let key = codec::encode(&id);
+                batch.put(group, Space::State, &[&[PART], &key], &[command]);
+                self.parts.insert(id, command.to_vec());
+            }
+            Command::Decide(txn, outcome) => {
+                let outcome = codec::encode(&outcome);
+                batch.put(group, Space::State, &[&decision_key(txn)], &[&outcome]);
+            }
+            Command::Finish(id, outcome) => {
+                let part = self.parts.remove(&id).expect("a part is finished once");
+                batch.delete(group, Space::State, &[&[PART], &codec::encode(&id)]);
+                if let Outcome::Committed(at) = outcome {
+                    for (key, write) in codec::decode::<Part>(&part)?.writes {
+                        write.commit(group, &key, at, batch);
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The parts that are prepared and not finished, each transaction's in order.
+    pub fn parts(&self) -> impl Iterator<Item = Result<(PartId, Part), Malformed>> {
+        let parts = self.parts.iter();
+        parts.map(|(id, part)| Ok((*id, codec::decode(part)?)))
+    }
+}
+
+/// How `txn` ended, if `group` is its home and has logged that.
+pub fn logged_decision(
+    store: &dyn View,
+    group: GroupId,
+    txn: TxnId,
+) -> Result<Option<Outcome>, DiskError> {
+    let stored = store.get(group, Space::State, &decision_key(txn))?;
+    Ok(stored.map(|bytes| codec::decode(&bytes)).transpose()?)
+}
+
+/// Decisions sort by age, so that the oldest can be dropped together.
+fn decision_key(txn: TxnId) -> [u8; 9] {
+    let mut key = [DECISION; 9];
+    key[1..].copy_from_slice(&txn.start().0.to_be_bytes());
+    key
+}

@@ -1,0 +1,248 @@
+//! What can be asked of a shard's leader, in the order in which a transaction asks it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use base::{Key, KeySpan, NodeId, ShardId, Slot, Term, Timestamp, TxnId};
+use bytes::Bytes;
+use rpc::{Message, Method, Request};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use value::{Mutation, Selected, Selection, SqlError, Value};
+
+/// How often a coordinator says which of its transactions are still running.
+pub const KEEP_ALIVE_EVERY: Duration = Duration::from_millis(200);
+
+/// One kind of request to a shard.
+pub trait Verb: Serialize + DeserializeOwned + 'static {
+    type Answer: Serialize + DeserializeOwned;
+    const METHOD: Method;
+    /// After this long with no answer, the request is sent again.
+    const PATIENCE: Duration = Duration::from_secs(2);
+    /// Whether a healthy leader may take any time over it.
+    const WAITS_FOR_LOCKS: bool = false;
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ToShard<V> {
+    pub shard: ShardId,
+    pub verb: V,
+}
+
+impl<V: Verb> Message for ToShard<V> {
+    const METHOD: Method = V::METHOD;
+}
+
+impl<V: Verb> Request for ToShard<V> {
+    type Reply = Result<V::Answer, Refusal>;
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Refusal {
+    /// Ask another replica, perhaps this one. The request may have taken effect.
+    NotLeader(Option<NodeId>),
+    /// The transaction's locks went with an earlier leader, or it was taken for abandoned.
+    LocksLost,
+    /// A version newer than the snapshot has committed.
+    Conflict(Key),
+    Duplicate(Key),
+    Deadlock,
+    TooLarge,
+    Sql(SqlError),
+}
+
+impl From<replica::Deposed> for Refusal {
+    fn from(_: replica::Deposed) -> Self {
+        Self::NotLeader(None)
+    }
+}
+
+impl From<SqlError> for Refusal {
+    fn from(error: SqlError) -> Self {
+        Self::Sql(error)
+    }
+}
+
+/// How far a transaction has got at one shard. Locks live in one leader's memory, so each later
+/// request shows this to prove that none has been lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    pub term: Term,
+    pub writes: u32,
+}
+
+/// A transaction, with its progress if it has written at this shard.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Caller {
+    pub txn: TxnId,
+    pub progress: Option<Progress>,
+}
+
+/// A row that another transaction has prepared, which only that writer's home can settle.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Doubt {
+    pub writer: TxnId,
+    pub home: Slot,
+    pub before: Option<Bytes>,
+    pub after: Option<Bytes>,
+}
+
+/// Reads rows by key.
+#[derive(Serialize, Deserialize)]
+pub struct Read {
+    pub caller: Caller,
+    pub keys: Vec<Key>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Found {
+    Certain(Option<Bytes>),
+    InDoubt(Box<Doubt>),
+}
+
+impl Verb for Read {
+    type Answer = Vec<Found>;
+    const METHOD: Method = Method::Read;
+}
+
+/// Runs a selection over the first page of a span.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Scan {
+    pub caller: Caller,
+    pub span: KeySpan,
+    pub selection: Arc<Selection>,
+    pub parameters: Arc<[Value]>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Page {
+    pub selected: Selected,
+    /// Rows of this page that have not been through the selection.
+    pub doubts: Vec<Doubt>,
+    /// Where the next page starts, if there is one.
+    pub resume: Option<Vec<u8>>,
+}
+
+impl Verb for Scan {
+    type Answer = Page;
+    const METHOD: Method = Method::Scan;
+    const PATIENCE: Duration = Duration::from_secs(8);
+}
+
+/// Asks a home, for each writer, whether it committed at or below `snapshot`. A "no" is final.
+#[derive(Serialize, Deserialize)]
+pub struct Ask {
+    pub snapshot: Timestamp,
+    pub writers: Vec<TxnId>,
+}
+
+impl Verb for Ask {
+    type Answer = Vec<bool>;
+    const METHOD: Method = Method::Ask;
+}
+
+/// Locks rows and changes them, in the leader's memory.
+#[derive(Serialize, Deserialize)]
+pub struct Write {
+    pub caller: Caller,
+    pub changes: Vec<(Key, Change)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Change {
+    Insert(Bytes),
+    Mutate(Arc<Mutation>, Arc<[Value]>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Written {
+    /// There is no such row, or it failed the mutation's filter.
+    Unmatched,
+    Inserted,
+    /// The new row.
+    Updated(Bytes),
+    /// The old row.
+    Deleted(Bytes),
+}
+
+impl Verb for Write {
+    type Answer = (Progress, Vec<Written>);
+    const METHOD: Method = Method::Write;
+    const WAITS_FOR_LOCKS: bool = true;
+}
+
+/// Logs a transaction's writes, so that it can commit whatever happens to this leader.
+#[derive(Serialize, Deserialize)]
+pub struct Prepare {
+    pub txn: TxnId,
+    pub progress: Progress,
+    /// A slot rather than a shard, since shards split.
+    pub home: Slot,
+}
+
+impl Verb for Prepare {
+    type Answer = ();
+    const METHOD: Method = Method::Prepare;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    Committed(Timestamp),
+    Aborted,
+}
+
+/// Asks a home to log an outcome. The answer is the one that stands.
+#[derive(Serialize, Deserialize)]
+pub struct Decide {
+    pub txn: TxnId,
+    pub proposal: Outcome,
+    pub reach: Reach,
+}
+
+/// What a transaction changed, which decides how its commit timestamp is taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reach {
+    Rows,
+    Catalog,
+}
+
+impl Reach {
+    pub async fn commit_timestamp(
+        self,
+        oracle: &oracle::Client,
+    ) -> Result<Timestamp, oracle::Unavailable> {
+        let stamp = match self {
+            Self::Rows => oracle.now().await?,
+            Self::Catalog => oracle.change_catalog().await?,
+        };
+        Ok(stamp.timestamp)
+    }
+}
+
+impl Verb for Decide {
+    type Answer = Outcome;
+    const METHOD: Method = Method::Decide;
+}
+
+/// Tells a shard how a transaction ended. If this is lost, the shard asks the home.
+#[derive(Serialize, Deserialize)]
+pub struct Finish {
+    pub txn: TxnId,
+    pub outcome: Outcome,
+}
+
+impl Verb for Finish {
+    type Answer = ();
+    const METHOD: Method = Method::Finish;
+}
+
+/// Says that these transactions' coordinator is still at work on them.
+#[derive(Serialize, Deserialize)]
+pub struct KeepAlive {
+    pub txns: Vec<TxnId>,
+}
+
+impl Verb for KeepAlive {
+    type Answer = ();
+    const METHOD: Method = Method::KeepAlive;
+}

@@ -1,0 +1,112 @@
+//! A leader's rounds: it clears up after silent coordinators, and reports waits that last.
+//!
+//! Silence is counted in sweeps that this node has run, so its own pauses blame nobody. Being wrong
+//! about a coordinator costs it a transaction, never a promise.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use crate::deadlock::{Wait, Waits};
+use crate::leader::Leader;
+use crate::participant::{Participant, Stage};
+use crate::protocol::{Decide, Finish, Outcome, Reach, Refusal};
+use crate::verbs;
+
+const SWEEP_EVERY: Duration = Duration::from_millis(50);
+/// A transaction of which nothing is heard for this long is abandoned.
+const ABANDONED_SWEEPS: u32 = 24;
+/// A wait that lasts this long may be a deadlock.
+const LASTING_SWEEPS: u32 = 2;
+
+impl Leader {
+    pub async fn sweep(self: Rc<Self>) {
+        loop {
+            let participants: Vec<_> = self.locks.borrow().participants().cloned().collect();
+            for participant in &participants {
+                self.check_on(participant);
+            }
+            let waits = participants.iter().filter_map(|p| self.lasting_wait(p));
+            self.report(waits.collect());
+            drop(participants);
+            self.node.host.sleep(SWEEP_EVERY).await;
+        }
+    }
+
+    fn check_on(self: &Rc<Self>, participant: &Rc<Participant>) {
+        let silent_sweeps = &participant.silent_sweeps;
+        silent_sweeps.update(|sweeps| sweeps.saturating_add(1));
+        if silent_sweeps.get() <= ABANDONED_SWEEPS {
+            return;
+        }
+        silent_sweeps.set(0);
+        match participant.stage() {
+            Stage::Writing => {
+                base::rare!("shard: an abandoned transaction loses its locks");
+                let mut locks = self.locks.borrow_mut();
+                locks.dismiss(participant, Refusal::LocksLost);
+            }
+            Stage::Preparing { home } | Stage::Prepared { home } => {
+                self.spawn(self.clone().settle(participant.clone(), home));
+            }
+            Stage::Finishing { .. } | Stage::Gone(_) => {}
+        }
+    }
+
+    /// Asks the home for an abort, which loses to a commit already there, and applies the answer.
+    async fn settle(self: Rc<Self>, participant: Rc<Participant>, home: base::Slot) {
+        let (router, txn) = (&self.node.router, participant.txn);
+        let abort = Decide {
+            txn,
+            proposal: Outcome::Aborted,
+            reach: Reach::Rows,
+        };
+        let outcome = match router.call(router.shard_for(home), abort).await {
+            Ok(_) if base::planted!("abort-without-the-home") => Outcome::Aborted,
+            Ok(outcome) => outcome,
+            Err(_) => return,
+        };
+        if outcome == Outcome::Aborted {
+            base::rare!("shard: an abandoned prepare is aborted");
+        } else {
+            base::rare!("shard: an abandoned prepare turns out committed");
+        }
+        verbs::finish(self, Finish { txn, outcome }).await;
+    }
+
+    fn lasting_wait(&self, participant: &Participant) -> Option<Wait> {
+        let holder = (self.locks.borrow()).holder(participant.awaited.borrow().as_ref()?)?;
+        let sweeps = &participant.waiting_sweeps;
+        sweeps.update(|sweeps| sweeps.saturating_add(1));
+        let waiter = participant.txn;
+        (sweeps.get() >= LASTING_SWEEPS).then_some(Wait { waiter, holder })
+    }
+
+    /// Every oracle node runs a detector. They choose the same victims, so any one will do.
+    fn report(self: &Rc<Self>, waits: Vec<Wait>) {
+        if waits.is_empty() {
+            return;
+        }
+        let shard = self.shard;
+        let waits = Waits { shard, waits };
+        for link in self.node.oracle.links() {
+            let (leader, victims) = (self.clone(), link.call(&waits, SWEEP_EVERY * 4));
+            self.spawn(async move {
+                for victim in victims.await.unwrap_or_default() {
+                    leader.break_deadlock(victim);
+                }
+            });
+        }
+    }
+
+    fn break_deadlock(&self, victim: Wait) {
+        let mut locks = self.locks.borrow_mut();
+        let Some(waiter) = locks.participant(victim.waiter).cloned() else {
+            return;
+        };
+        let awaited = waiter.awaited.borrow().clone();
+        if awaited.and_then(|key| locks.holder(&key)) == Some(victim.holder) {
+            base::rare!("shard: a deadlock is broken");
+            locks.dismiss(&waiter, Refusal::Deadlock);
+        }
+    }
+}

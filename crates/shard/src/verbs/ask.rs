@@ -1,0 +1,23 @@
+//! A home answers a reader that met prepared rows. It never waits for the writers' coordinators.
+
+use std::rc::Rc;
+
+use crate::leader::Leader;
+use crate::protocol::{Ask, Outcome, Refusal};
+
+pub async fn ask(leader: Rc<Leader>, Ask { snapshot, writers }: Ask) -> Result<Vec<bool>, Refusal> {
+    leader.lease_for(snapshot).await;
+    let mut is_visible = Vec::with_capacity(writers.len());
+    for writer in writers {
+        if !base::planted!("answer-while-deciding") {
+            leader.undecided.at_rest(writer).await;
+        }
+        let decision = leader.decision(writer);
+        // The reader will take the older version, so this commit must land above its snapshot.
+        if decision.is_none() && !base::planted!("missing-decision-is-abort") {
+            leader.undecided.note(writer, snapshot);
+        }
+        is_visible.push(matches!(decision, Some(Outcome::Committed(at)) if at <= snapshot));
+    }
+    Ok(is_visible)
+}

@@ -1,0 +1,13 @@
+//! A coordinator keeps its slow transactions from being taken for abandoned.
+
+use std::rc::Rc;
+
+use crate::leader::Leader;
+use crate::protocol::KeepAlive;
+
+pub async fn keep_alive(leader: Rc<Leader>, KeepAlive { txns }: KeepAlive) {
+    let locks = leader.locks.borrow();
+    for participant in txns.into_iter().filter_map(|txn| locks.participant(txn)) {
+        participant.silent_sweeps.set(0);
+    }
+}

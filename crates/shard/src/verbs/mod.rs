@@ -1,0 +1,21 @@
+//! What a leader does for each request of the [`protocol`](crate::protocol).
+//!
+//! Other requests run whenever one of these waits, and none of them runs on after the term ends.
+
+mod ask;
+mod decide;
+mod finish;
+mod keep_alive;
+mod prepare;
+mod read;
+mod scan;
+mod write;
+
+pub use ask::ask;
+pub use decide::decide;
+pub use finish::finish;
+pub use keep_alive::keep_alive;
+pub use prepare::prepare;
+pub use read::read;
+pub use scan::scan;
+pub use write::write;

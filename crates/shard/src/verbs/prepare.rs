@@ -1,0 +1,77 @@
+//! A shard logs a transaction's writes, and gives up its own say in how it ends.
+//!
+//! Only the leader that took the locks acknowledges. One that inherits a prepare refuses, and the
+//! coordinator, which has asked for no decision yet, aborts.
+
+use std::rc::Rc;
+
+use base::{Slot, codec};
+
+use crate::leader::Leader;
+use crate::machine::{Command, Part, PartId};
+use crate::participant::{LoggedPart, Participant, Stage};
+use crate::protocol::{Prepare, Refusal};
+use crate::verbs::write::row_cost;
+
+pub async fn prepare(leader: Rc<Leader>, request: Prepare) -> Result<(), Refusal> {
+    let participant = match leader.resume(request.txn, request.progress) {
+        Err(_) if base::planted!("prepare-without-locks") => return Ok(()),
+        resumed => resumed?,
+    };
+    if let Stage::Writing = participant.stage() {
+        participant.enter(Stage::Preparing { home: request.home });
+        log_writes(&leader, &participant, request.home).await?;
+    }
+    leader.lease.outlast_earlier_leaders().await;
+    let verdict = || match participant.stage() {
+        Stage::Preparing { .. } => None,
+        Stage::Prepared { .. } => Some(Ok(())),
+        _ => Some(Err(Refusal::LocksLost)),
+    };
+    participant.changed.wait_for(verdict).await
+}
+
+/// Logs one part at a time, unless the transaction is aborted meanwhile.
+async fn log_writes(leader: &Leader, participant: &Participant, home: Slot) -> Result<(), Refusal> {
+    let (txn, mut logged_rows) = (participant.txn, 0);
+    for number in 0.. {
+        if !matches!(participant.stage(), Stage::Preparing { .. }) {
+            base::rare!("shard: a transaction is aborted while it prepares");
+            return Err(Refusal::LocksLost);
+        }
+        if logged_rows == participant.keys.borrow().len() {
+            break;
+        }
+        let mut command = codec::encode(&Command::Prepare(PartId { txn, number }));
+        let rows = encode_part(leader, participant, logged_rows, home, &mut command);
+        (participant.parts.borrow_mut()).push_back(LoggedPart { number, rows });
+        logged_rows += rows;
+        leader.leadership.propose(command).await?;
+    }
+    participant.enter(Stage::Prepared { home });
+    Ok(())
+}
+
+/// Appends the part that starts at the participant's row `first`, and returns how many rows it has.
+fn encode_part(
+    leader: &Leader,
+    participant: &Participant,
+    first: usize,
+    home: Slot,
+    command: &mut Vec<u8>,
+) -> usize {
+    let (locks, keys) = (leader.locks.borrow(), participant.keys.borrow());
+    let (mut writes, mut size_bytes) = (Vec::new(), 0);
+    for key in keys.range(first..) {
+        let write = locks.write(key).expect("a lock is kept only for a write");
+        writes.push((key, write));
+        size_bytes += row_cost(key, write);
+        if size_bytes >= leader.node.settings.part_bytes {
+            base::rare!("shard: a transaction fills a part");
+            break;
+        }
+    }
+    let part = Part { home, writes };
+    codec::encode_into(&part, command);
+    part.writes.len()
+}

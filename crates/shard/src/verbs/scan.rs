@@ -1,0 +1,184 @@
+//! Runs a selection over one page of a span, off the node's thread.
+//!
+//! The store and the locks are captured in one instant. Rows in doubt go back to the coordinator
+//! with both their versions, so a scan is never repeated and never waits for a writer.
+
+use std::iter::Peekable;
+use std::ops::ControlFlow::{self, Break, Continue};
+use std::rc::Rc;
+use std::vec;
+
+use base::{Key, Timestamp};
+use bytes::Bytes;
+use storage::{DiskError, Space};
+use value::{Selector, SqlError};
+
+use crate::Settings;
+use crate::leader::Leader;
+use crate::locks::Uncommitted;
+use crate::protocol::{Doubt, Found, Page, Refusal, Scan};
+use crate::versions::{self, Versions};
+
+pub async fn scan(leader: Rc<Leader>, mut request: Scan) -> Result<Page, Refusal> {
+    leader.admit(request.caller).await?;
+    let (uncommitted, cut) = uncommitted_rows(&leader, &request);
+    if let Some(cut) = &cut {
+        base::rare!("shard: locks cut a page short");
+        request.span.end.clone_from(cut);
+    }
+    let (frozen, group) = (leader.node.store.freeze(), leader.group());
+    let settings = leader.node.settings.clone();
+    let page = leader.node.host.offload(move || {
+        let store = &*frozen;
+        let walk = Walk {
+            versions: Versions { store, group },
+            snapshot: request.caller.txn.start(),
+            uncommitted: uncommitted.into_iter().peekable(),
+            selector: Selector::new(&request.selection, &request.parameters),
+            doubts: Vec::new(),
+            doubt_bytes: 0,
+            rows: 0,
+            settings,
+        };
+        walk.page(&request, cut)
+    });
+    Ok(leader.node.host.or_halt(page.await)?)
+}
+
+/// The uncommitted rows that the page must heed, and where it must end if there are many locks.
+fn uncommitted_rows(leader: &Leader, scan: &Scan) -> (Vec<(Key, Uncommitted)>, Option<Vec<u8>>) {
+    if scan.span.is_empty() {
+        return (Vec::new(), None);
+    }
+    let locks = leader.locks.borrow();
+    let mut within = locks.within(&scan.span);
+    let passed = within.by_ref().take(leader.node.settings.page_locks);
+    let rows = passed.filter_map(|(key, lock)| Some((key.clone(), lock.as_seen_by(scan.caller)?)));
+    let rows = rows.collect();
+    (rows, within.next().map(|(key, _)| key.as_bytes().to_vec()))
+}
+
+/// A merge, in key order, of committed and uncommitted rows.
+struct Walk<'a> {
+    versions: Versions<'a>,
+    snapshot: Timestamp,
+    uncommitted: Peekable<vec::IntoIter<(Key, Uncommitted)>>,
+    selector: Selector<'a>,
+    doubts: Vec<Doubt>,
+    doubt_bytes: usize,
+    rows: usize,
+    settings: Settings,
+}
+
+/// Why a walk ended before its span did.
+enum Stop {
+    Satisfied,
+    FullBefore(Vec<u8>),
+    Sql(SqlError),
+    Disk(DiskError),
+}
+
+impl Walk<'_> {
+    fn page(
+        mut self,
+        scan: &Scan,
+        cut: Option<Vec<u8>>,
+    ) -> Result<Result<Page, SqlError>, DiskError> {
+        let resume = match self.walk(scan) {
+            Ok(()) => cut,
+            Err(Stop::Satisfied) => None,
+            Err(Stop::FullBefore(key)) => Some(key),
+            Err(Stop::Sql(error)) => return Ok(Err(error)),
+            Err(Stop::Disk(error)) => return Err(error),
+        };
+        Ok(Ok(Page {
+            selected: self.selector.finish(),
+            doubts: self.doubts,
+            resume,
+        }))
+    }
+
+    fn walk(&mut self, Scan { span, .. }: &Scan) -> Result<(), Stop> {
+        if span.is_empty() {
+            return Ok(());
+        }
+        let Versions { store, group } = self.versions;
+        let mut result = Ok(());
+        let mut visit = |key: &[u8], stored: &[u8]| -> ControlFlow<()> {
+            result = self.committed(key, stored);
+            if result.is_ok() {
+                Continue(())
+            } else {
+                Break(())
+            }
+        };
+        store
+            .scan(
+                group,
+                Space::Latest,
+                &span.start,
+                Some(&span.end),
+                &mut visit,
+            )
+            .map_err(Stop::Disk)?;
+        result?;
+        self.inserted_before(&span.end)
+    }
+
+    fn committed(&mut self, key: &[u8], stored: &[u8]) -> Result<(), Stop> {
+        self.inserted_before(key)?;
+        self.make_room(key)?;
+        let (committed, mut row) = versions::split(stored).map_err(Stop::Disk)?;
+        let earlier;
+        if committed > self.snapshot {
+            earlier = self.versions.earlier_row(key, self.snapshot);
+            row = earlier
+                .as_ref()
+                .map_err(|error| Stop::Disk(error.clone()))?
+                .as_deref();
+        }
+        match self.uncommitted.next_if(|(next, _)| next.as_bytes() == key) {
+            Some((_, uncommitted)) => self.found(uncommitted.over(row.map(Bytes::copy_from_slice))),
+            None => self.feed(row),
+        }
+    }
+
+    /// Takes the uncommitted rows before `key`, none of which has a committed version.
+    fn inserted_before(&mut self, key: &[u8]) -> Result<(), Stop> {
+        while let Some((next, row)) = self.uncommitted.next_if(|(next, _)| next.as_bytes() < key) {
+            self.make_room(next.as_bytes())?;
+            self.found(row.over(None))?;
+        }
+        Ok(())
+    }
+
+    /// Counts the row at `key`, unless the page ends before it. A page has at least one row.
+    fn make_room(&mut self, key: &[u8]) -> Result<(), Stop> {
+        if self.selector.is_satisfied() {
+            return Err(Stop::Satisfied);
+        }
+        let is_full = self.rows >= self.settings.page_rows
+            || self.selector.size_bytes() + self.doubt_bytes >= self.settings.page_bytes;
+        if is_full && self.rows > 0 {
+            return Err(Stop::FullBefore(key.to_vec()));
+        }
+        self.rows += 1;
+        Ok(())
+    }
+
+    fn found(&mut self, found: Found) -> Result<(), Stop> {
+        match found {
+            Found::Certain(row) => self.feed(row.as_deref()),
+            Found::InDoubt(doubt) => {
+                let rows = doubt.before.iter().chain(&doubt.after);
+                self.doubt_bytes += rows.map(Bytes::len).sum::<usize>();
+                self.doubts.push(*doubt);
+                Ok(())
+            }
+        }
+    }
+
+    fn feed(&mut self, row: Option<&[u8]>) -> Result<(), Stop> {
+        row.map_or(Ok(()), |row| self.selector.feed(row).map_err(Stop::Sql))
+    }
+}

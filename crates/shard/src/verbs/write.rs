@@ -1,0 +1,157 @@
+//! Locks rows and works out what becomes of them. Nothing is logged until the prepare.
+//!
+//! A late copy of a request can start a finished transaction afresh, but cannot commit it twice:
+//! its own versions are by then newer than its snapshot, so the copy fails on a conflict.
+
+use std::rc::Rc;
+
+use base::{Key, Timestamp};
+use bytes::Bytes;
+
+use crate::leader::Leader;
+use crate::participant::Participant;
+use crate::protocol::{Change, Progress, Refusal, Write, Written};
+use crate::versions::{RowWrite, Version};
+
+/// About what a lock costs in memory, beyond its key and its rows.
+const LOCK_BYTES: usize = 256;
+
+pub async fn write(
+    leader: Rc<Leader>,
+    request: Write,
+) -> Result<(Progress, Vec<Written>), Refusal> {
+    let Write { caller, changes } = request;
+    let participant = match caller.progress {
+        Some(progress) => leader.resume(caller.txn, progress)?,
+        None => leader.locks.borrow_mut().enlist(caller.txn),
+    };
+    participant.check_writing()?;
+    let earlier_writes = caller.progress.map_or(0, |progress| progress.writes);
+    let progress = Progress {
+        term: leader.term(),
+        writes: earlier_writes.saturating_add(1),
+    };
+    let is_copy = participant.writes.get() > earlier_writes;
+    if is_copy && !base::planted!("repeat-a-repeated-write") {
+        base::rare!("shard: a write arrives twice");
+        return Ok((progress, first_answer(&participant, progress).await?));
+    }
+
+    participant.writes.set(progress.writes);
+    participant.last_written.take();
+    match change_rows(&leader, &participant, changes).await {
+        Ok(written) => {
+            participant.last_written.replace(Some(written.clone()));
+            participant.changed.notify();
+            Ok((progress, written))
+        }
+        Err(refusal) => {
+            (leader.locks.borrow_mut()).dismiss(&participant, refusal.clone());
+            Err(refusal)
+        }
+    }
+}
+
+/// What the first copy of a request answered, or will. Only the newest copy waits for that.
+async fn first_answer(participant: &Participant, copy: Progress) -> Result<Vec<Written>, Refusal> {
+    participant.copies.update(|copies| copies + 1);
+    participant.changed.notify();
+    let copies = participant.copies.get();
+    let answer = || {
+        if participant.writes.get() > copy.writes || participant.copies.get() > copies {
+            // Whoever still wants this answer will ask again.
+            return Some(Err(Refusal::NotLeader(None)));
+        }
+        participant.last_written.borrow().clone().map(Ok)
+    };
+    participant.while_writing(answer).await?
+}
+
+async fn change_rows(
+    leader: &Rc<Leader>,
+    participant: &Rc<Participant>,
+    changes: Vec<(Key, Change)>,
+) -> Result<Vec<Written>, Refusal> {
+    leader.lease_for(participant.txn.start()).await;
+    participant.check_writing()?;
+    let mut written = Vec::with_capacity(changes.len());
+    for (key, change) in changes {
+        if !leader.locks.borrow_mut().acquire(participant, &key) {
+            let is_granted = || participant.awaited.borrow().is_none().then_some(());
+            participant.while_writing(is_granted).await?;
+        }
+        written.push(change_row(leader, participant, &key, change)?);
+    }
+    Ok(written)
+}
+
+/// Changes a row whose lock the participant holds.
+fn change_row(
+    leader: &Leader,
+    participant: &Participant,
+    key: &Key,
+    change: Change,
+) -> Result<Written, Refusal> {
+    let snapshot = participant.txn.start();
+    let own = leader.locks.borrow().write(key).cloned();
+    let is_first_touch = own.is_none();
+    let RowWrite { row, replaces } = own.unwrap_or_else(|| {
+        let replaces = leader.node.host.or_halt(leader.versions().latest(key));
+        let row = replaces.as_ref().and_then(|latest| latest.row.clone());
+        RowWrite { row, replaces }
+    });
+    let is_stale = is_newer(replaces.as_ref(), snapshot);
+
+    let (row, written) = match change {
+        Change::Insert(_) if row.is_some() => return Err(Refusal::Duplicate(key.clone())),
+        Change::Insert(_) if is_stale => return Err(Refusal::Conflict(key.clone())),
+        Change::Insert(new) => (Some(new), Written::Inserted),
+        Change::Mutate(mutation, parameters) => {
+            let seen = if is_stale {
+                row_at(leader, key, snapshot)
+            } else {
+                row
+            };
+            let old = match seen {
+                Some(old) if mutation.matches(&old, &parameters)? => old,
+                _ => {
+                    if is_first_touch {
+                        leader.locks.borrow_mut().release_newest(participant);
+                    }
+                    return Ok(Written::Unmatched);
+                }
+            };
+            if is_stale && !base::planted!("ignore-write-conflict") {
+                return Err(Refusal::Conflict(key.clone()));
+            }
+            match mutation.apply(&old, &parameters)? {
+                Some(new) => (Some(new.clone()), Written::Updated(new)),
+                None => (None, Written::Deleted(old)),
+            }
+        }
+    };
+
+    let write = RowWrite { row, replaces };
+    if is_first_touch {
+        (participant.size_bytes).update(|bytes| bytes + row_cost(key, &write));
+    }
+    if participant.size_bytes.get() > leader.node.settings.max_transaction_bytes {
+        return Err(Refusal::TooLarge);
+    }
+    leader.locks.borrow_mut().set_write(key, write);
+    Ok(written)
+}
+
+fn is_newer(version: Option<&Version>, snapshot: Timestamp) -> bool {
+    version.is_some_and(|version| version.committed > snapshot)
+}
+
+fn row_at(leader: &Leader, key: &Key, snapshot: Timestamp) -> Option<Bytes> {
+    let row = leader.versions().earlier_row(key.as_bytes(), snapshot);
+    leader.node.host.or_halt(row)
+}
+
+/// About how much memory a locked and changed row takes.
+pub fn row_cost(key: &Key, write: &RowWrite) -> usize {
+    LOCK_BYTES + key.as_bytes().len() + write.size_bytes()
+}

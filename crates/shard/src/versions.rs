@@ -1,0 +1,109 @@
+//! Committed rows, as the store holds them.
+//!
+//! ```text
+//! Latest:   key                            ->  commit timestamp ++ row   (no row: deleted)
+//! History:  key ++ when it was replaced    ->  commit timestamp ++ row
+//! ```
+//!
+//! A fresh snapshot needs one lookup in `Latest`, and an old one a single seek more, however long
+//! the row's history. An audit reads `Latest` and never wades through the rest.
+
+use std::ops::ControlFlow;
+
+use base::{GroupId, Key, Timestamp};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use storage::{Batch, DiskError, Space, View};
+
+const TIMESTAMP_BYTES: usize = size_of::<u64>();
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Version {
+    pub committed: Timestamp,
+    /// `None` if the row was deleted.
+    pub row: Option<Bytes>,
+}
+
+impl Version {
+    fn decode(stored: &Bytes) -> Result<Self, DiskError> {
+        let (committed, row) = split(stored)?;
+        let row = row.map(|row| stored.slice_ref(row));
+        Ok(Self { committed, row })
+    }
+}
+
+/// Takes a stored version apart, without copying its row.
+pub fn split(stored: &[u8]) -> Result<(Timestamp, Option<&[u8]>), DiskError> {
+    let too_short = || DiskError("a row version has no timestamp".into());
+    let (committed, row) = stored.split_first_chunk().ok_or_else(too_short)?;
+    let committed = Timestamp(u64::from_be_bytes(*committed));
+    Ok((committed, (!row.is_empty()).then_some(row)))
+}
+
+/// An uncommitted change to one row. It carries the version that it replaces, so that replicas can
+/// commit it without reading.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RowWrite {
+    pub row: Option<Bytes>,
+    pub replaces: Option<Version>,
+}
+
+impl RowWrite {
+    pub fn size_bytes(&self) -> usize {
+        let replaced = self.replaces.iter().flat_map(|version| &version.row);
+        self.row.iter().chain(replaced).map(Bytes::len).sum()
+    }
+
+    pub fn commit(&self, group: GroupId, key: &Key, at: Timestamp, batch: &mut Batch) {
+        let (key, at) = (key.as_bytes(), at.0.to_be_bytes());
+        let row = self.row.as_deref().unwrap_or_default();
+        batch.put(group, Space::Latest, &[key], &[&at, row]);
+        if let Some(old) = &self.replaces {
+            let committed = old.committed.0.to_be_bytes();
+            let row = old.row.as_deref().unwrap_or_default();
+            batch.put(group, Space::History, &[key, &at], &[&committed, row]);
+        }
+    }
+}
+
+/// One shard's committed rows.
+#[derive(Clone, Copy)]
+pub struct Versions<'a> {
+    pub store: &'a dyn View,
+    pub group: GroupId,
+}
+
+impl Versions<'_> {
+    pub fn latest(self, key: &Key) -> Result<Option<Version>, DiskError> {
+        let stored = self.store.get(self.group, Space::Latest, key.as_bytes())?;
+        stored.as_ref().map(Version::decode).transpose()
+    }
+
+    /// The row as it was at `snapshot`.
+    pub fn row_at(self, key: &Key, snapshot: Timestamp) -> Result<Option<Bytes>, DiskError> {
+        match self.latest(key)? {
+            Some(latest) if latest.committed <= snapshot => Ok(latest.row),
+            Some(_) => self.earlier_row(key.as_bytes(), snapshot),
+            None => Ok(None),
+        }
+    }
+
+    /// The row as it was at `snapshot`, given that its latest version is newer than that.
+    pub(crate) fn earlier_row(
+        self,
+        key: &[u8],
+        snapshot: Timestamp,
+    ) -> Result<Option<Bytes>, DiskError> {
+        let start = [key, &snapshot.0.saturating_add(1).to_be_bytes()].concat();
+        let end = [key, &[u8::MAX; TIMESTAMP_BYTES]].concat();
+        let mut first = None;
+        let mut take_first = |_: &[u8], stored: &[u8]| {
+            first = Some(Bytes::copy_from_slice(stored));
+            ControlFlow::Break(())
+        };
+        let Self { store, group } = self;
+        store.scan(group, Space::History, &start, Some(&end), &mut take_first)?;
+        let version = first.as_ref().map(Version::decode).transpose()?;
+        Ok(version.and_then(|version| version.row.filter(|_| version.committed <= snapshot)))
+    }
+}

@@ -1,0 +1,61 @@
+//! How a transaction can fail.
+
+use base::Key;
+use shard::protocol::Refusal;
+use value::SqlError;
+
+/// After every one of these but [`TxnError::OutcomeUnknown`], the transaction has left no trace.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum TxnError {
+    #[error("another transaction changed the row after this one's snapshot")]
+    Conflict(Key),
+    #[error("{0}")]
+    Interrupted(Interruption),
+    #[error("deadlock detected")]
+    Deadlock,
+    #[error("the row already exists")]
+    Duplicate(Key),
+    #[error("the transaction writes too much at one shard")]
+    TooLarge,
+    #[error("the commit was asked for, but its outcome is unknown")]
+    OutcomeUnknown,
+    #[error("{0}")]
+    Sql(SqlError),
+}
+
+/// Something in the cluster ended the transaction. Another try may well succeed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Interruption {
+    #[error("the transaction lost its locks when a node failed or stalled")]
+    LocksLost,
+    #[error("a shard has no leader that this coordinator can reach")]
+    ShardUnavailable,
+    #[error("the oracle has no primary that this coordinator can reach")]
+    OracleUnavailable,
+}
+
+impl From<Refusal> for TxnError {
+    fn from(refusal: Refusal) -> Self {
+        match refusal {
+            Refusal::NotLeader(_) => Self::Interrupted(Interruption::ShardUnavailable),
+            Refusal::LocksLost => Self::Interrupted(Interruption::LocksLost),
+            Refusal::Conflict(key) => Self::Conflict(key),
+            Refusal::Duplicate(key) => Self::Duplicate(key),
+            Refusal::Deadlock => Self::Deadlock,
+            Refusal::TooLarge => Self::TooLarge,
+            Refusal::Sql(error) => Self::Sql(error),
+        }
+    }
+}
+
+impl From<oracle::Unavailable> for TxnError {
+    fn from(_: oracle::Unavailable) -> Self {
+        Self::Interrupted(Interruption::OracleUnavailable)
+    }
+}
+
+impl From<SqlError> for TxnError {
+    fn from(error: SqlError) -> Self {
+        Self::Sql(error)
+    }
+}

@@ -1,0 +1,24 @@
+//! The coordinator's half of a transaction: snapshot isolation, by two-phase commit over shards.
+//!
+//! Invariants:
+//! - The commit timestamp is taken after every shard has prepared.
+//! - Once a decision has been asked for, only the home's answer says how the transaction ended.
+//!   Without one the outcome is unknown, and nothing is rolled back.
+//! - A read settles each prepared row that it meets with the writer's home, and waits for no
+//!   coordinator.
+//!
+//! Nothing here is durable. This crate knows nothing of SQL or tables, and never reruns anything.
+
+mod commit;
+mod coordinator;
+mod doubts;
+mod error;
+mod scan;
+mod transaction;
+
+pub use coordinator::Coordinator;
+pub use error::{Interruption, TxnError};
+pub use oracle::CatalogEpoch;
+pub use scan::{Pages, Scan};
+pub use shard::protocol::{Change, Written};
+pub use transaction::Transaction;

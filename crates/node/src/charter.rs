@@ -112,3 +112,55 @@ fn merged(charter: &Charter, others: &[&Charter]) -> Charter {
         ..charter.clone()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use placement::Role;
+
+    use super::*;
+
+    /// Oracle number `n` of three, with the charter of `cluster` if it has one.
+    fn oracle(n: usize, cluster: Option<u64>) -> Stance {
+        let profiles = ["a:1", "b:1", "c:1"].map(|address| Profile {
+            name: address.into(),
+            role: Role::Oracle,
+            address: address.into(),
+            sql_address: None,
+        });
+        Stance {
+            profile: profiles[n].clone(),
+            oracles: profiles.iter().map(|it| it.address.clone()).collect(),
+            charter: cluster.map(|id| Charter {
+                cluster: ClusterId(id),
+                oracles: profiles.into(),
+                established: false,
+            }),
+        }
+    }
+
+    #[test]
+    fn two_empty_oracles_cannot_found_without_the_third() {
+        let step = next_step(&oracle(0, None), &[oracle(1, None)]);
+        assert_eq!(step, Step::Wait(Obstacle::Silent("c:1".into())));
+    }
+
+    #[test]
+    fn an_empty_oracle_does_not_choose_between_two_clusters() {
+        let step = next_step(&oracle(0, None), &[oracle(1, Some(7)), oracle(2, Some(8))]);
+        assert_eq!(step, Step::Wait(Obstacle::Disagreement));
+    }
+
+    #[test]
+    fn one_foreign_folder_does_not_turn_a_sound_oracle_away() {
+        let step = next_step(&oracle(0, Some(7)), &[oracle(1, Some(8)), oracle(2, None)]);
+        assert_eq!(step, Step::Wait(Obstacle::Disagreement));
+    }
+
+    #[test]
+    fn an_old_charter_learns_from_a_newer_copy_that_founding_is_over() {
+        let mut newer = oracle(1, Some(7));
+        newer.charter.as_mut().unwrap().established = true;
+        let step = next_step(&oracle(0, Some(7)), &[newer]);
+        assert!(matches!(step, Step::Proceed(it) if it.founding() == Founding::Over));
+    }
+}

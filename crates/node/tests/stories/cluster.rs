@@ -1,0 +1,165 @@
+//! A simulated cluster whose nodes are called by name: `oracle-1`, `data-1`, `coordinator-1`.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use base::Address;
+use node::{Admin, ClusterStatus, Config, InitError, InitOptions, Node, NodeState, NodeStatus};
+use node::{Role, Settings, StartError};
+use simhost::{Machine, Sim};
+
+pub const ORACLES: [&str; 3] = ["oracle-1", "oracle-2", "oracle-3"];
+pub const DATA: [&str; 3] = ["data-1", "data-2", "data-3"];
+/// Longer than any recovery takes.
+pub const A_WHILE: Duration = Duration::from_secs(20);
+const SEEDS: u64 = 12;
+const POLL: Duration = Duration::from_millis(100);
+
+pub struct Cluster<'a> {
+    pub sim: &'a Sim,
+    machines: RefCell<BTreeMap<String, Machine>>,
+}
+
+/// Tells `story` under several seeds.
+pub fn tell(story: impl AsyncFn(&Cluster)) {
+    for seed in 0..SEEDS {
+        println!("seed {seed}");
+        let sim = &Sim::new(seed);
+        let machines = RefCell::default();
+        sim.run(story(&Cluster { sim, machines }));
+    }
+}
+
+/// Three oracles, three data nodes and a coordinator.
+pub fn everyone() -> Vec<&'static str> {
+    [&ORACLES[..], &DATA, &["coordinator-1"]].concat()
+}
+
+pub fn node<'a>(status: &'a ClusterStatus, name: &str) -> &'a NodeStatus {
+    let found = status.nodes.iter().find(|node| node.name == name);
+    found.unwrap_or_else(|| panic!("no {name} in {status:#?}"))
+}
+
+pub fn has_leaders(status: &ClusterStatus) -> bool {
+    let shards = status.shards.iter().map(|shard| &shard.group);
+    let mut groups = shards.chain([&status.oracle, &status.map]);
+    status.established && groups.all(|group| group.leader.is_some())
+}
+
+impl Cluster<'_> {
+    pub fn machine(&self, name: &str) -> Machine {
+        let mut machines = self.machines.borrow_mut();
+        let machine = machines.entry(name.into());
+        machine.or_insert_with(|| self.sim.machine(name)).clone()
+    }
+
+    fn oracles(&self) -> Vec<Address> {
+        ORACLES.map(|name| self.machine(name).address()).into()
+    }
+
+    pub fn config(&self, name: &str) -> Config {
+        let address = self.machine(name).address();
+        Config {
+            role: match name.split('-').next() {
+                Some("oracle") => Role::Oracle,
+                Some("data") => Role::Data,
+                _ => Role::Coordinator,
+            },
+            name: name.into(),
+            listen: address.clone(),
+            advertise: address,
+            join: self.oracles(),
+            sql_address: None,
+            settings: Settings::default(),
+        }
+    }
+
+    /// Restarts the machine `name` and runs a node on it, whether or not the result is awaited.
+    pub fn launch(
+        &self,
+        name: &str,
+        config: Config,
+    ) -> impl Future<Output = Result<Node, StartError>> + use<> {
+        let machine = self.machine(name);
+        machine.restart();
+        let (host, disk) = (machine.host(), machine.disk());
+        machine.run(async move { node::start(&host, config, Some(disk)).await })
+    }
+
+    pub async fn refusal(&self, name: &str, config: Config) -> StartError {
+        let started = self
+            .sim
+            .host()
+            .timeout(A_WHILE, self.launch(name, config))
+            .await;
+        started
+            .expect("it neither started nor was refused")
+            .err()
+            .expect("it started")
+    }
+
+    pub fn start(&self, names: &[&str]) {
+        for name in names {
+            drop(self.launch(name, self.config(name)));
+        }
+    }
+
+    pub fn crash(&self, names: &[&str]) {
+        for name in names {
+            self.machine(name).crash();
+        }
+    }
+
+    pub fn wipe(&self, names: &[&str]) {
+        self.crash(names);
+        for name in names {
+            self.machine(name).drive().wipe();
+        }
+    }
+
+    pub fn admin(&self) -> Admin {
+        Admin::new(&self.sim.host(), &self.oracles())
+    }
+
+    pub async fn init(&self) -> Result<ClusterStatus, InitError> {
+        let options = InitOptions {
+            patience: A_WHILE,
+            ..InitOptions::default()
+        };
+        self.admin().init(options).await
+    }
+
+    /// Starts [`everyone`], and founds the cluster.
+    pub async fn found(&self) -> ClusterStatus {
+        self.start(&everyone());
+        self.init().await.unwrap();
+        self.healthy().await
+    }
+
+    pub async fn status_when(&self, holds: impl Fn(&ClusterStatus) -> bool) -> ClusterStatus {
+        let (admin, deadline) = (self.admin(), self.sim.now() + A_WHILE);
+        loop {
+            match admin.status().await {
+                Ok(status) if holds(&status) => return status,
+                other => assert!(self.sim.now() < deadline, "stuck at {other:#?}"),
+            }
+            self.sim.sleep(POLL).await;
+        }
+    }
+
+    /// Waits until every node is up and every group has a leader. What nodes reported before this
+    /// call is first left to expire.
+    pub async fn healthy(&self) -> ClusterStatus {
+        self.sim.sleep(Duration::from_secs(1)).await;
+        let is_up = |node: &NodeStatus| node.state == NodeState::Up;
+        self.status_when(|status| has_leaders(status) && status.nodes.iter().all(is_up))
+            .await
+    }
+
+    /// The status once the cluster has had every chance to change it.
+    pub async fn settled(&self) -> ClusterStatus {
+        self.sim.sleep(A_WHILE).await;
+        self.admin().status().await.unwrap()
+    }
+}

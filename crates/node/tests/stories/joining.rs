@@ -1,0 +1,100 @@
+//! Who is let in, and who is turned away.
+
+use node::{NodeState, Refusal, StartError};
+
+use crate::cluster::{everyone, node, tell};
+
+#[test]
+fn a_whole_cluster_restarts_as_it_was() {
+    tell(async |cluster| {
+        let before = cluster.found().await;
+        for name in everyone() {
+            cluster.machine(name).cut_power();
+        }
+        cluster.start(&everyone());
+        let after = cluster.healthy().await;
+        assert_eq!(after.cluster, before.cluster);
+        for name in everyone() {
+            assert_eq!(node(&after, name).id, node(&before, name).id);
+        }
+    });
+}
+
+#[test]
+fn a_late_data_node_that_knows_one_oracle_joins_and_holds_nothing() {
+    tell(async |cluster| {
+        cluster.found().await;
+        let mut config = cluster.config("data-4");
+        config.join.drain(..2);
+        let late = cluster.launch("data-4", config).await.unwrap();
+        assert_eq!(node(&cluster.healthy().await, "data-4").id, Some(late.id()));
+        assert!(late.replica_statuses().is_empty());
+    });
+}
+
+#[test]
+fn a_data_nodes_name_is_its_own_even_while_it_is_down() {
+    tell(async |cluster| {
+        cluster.found().await;
+        cluster.crash(&["data-1"]);
+        let mut config = cluster.config("data-4");
+        config.name = "data-1".into();
+        let error = cluster.refusal("data-4", config).await;
+        assert!(
+            matches!(error, StartError::Refused(Refusal::NameTaken { .. })),
+            "{error}"
+        );
+    });
+}
+
+#[test]
+fn an_empty_node_cannot_pass_for_a_running_one() {
+    tell(async |cluster| {
+        cluster.found().await;
+        let mut config = cluster.config("data-1");
+        config.listen = cluster.machine("data-4").address();
+        let error = cluster.refusal("data-4", config).await;
+        assert!(
+            matches!(error, StartError::Refused(Refusal::AddressTaken { .. })),
+            "{error}"
+        );
+    });
+}
+
+#[test]
+fn a_coordinators_name_may_move_once_it_has_stopped() {
+    tell(async |cluster| {
+        cluster.found().await;
+        let mut config = cluster.config("coordinator-2");
+        config.name = "coordinator-1".into();
+        let error = cluster.refusal("coordinator-2", config.clone()).await;
+        assert!(
+            matches!(error, StartError::Refused(Refusal::NameTaken { .. })),
+            "{error}"
+        );
+
+        cluster.crash(&["coordinator-1"]);
+        cluster
+            .launch("coordinator-2", config.clone())
+            .await
+            .unwrap();
+        let status = cluster.healthy().await;
+        assert_eq!(node(&status, "coordinator-1").address, config.advertise);
+    });
+}
+
+#[test]
+fn a_node_that_advertises_a_wrong_address_is_told_so() {
+    tell(async |cluster| {
+        cluster.found().await;
+        let mut config = cluster.config("data-4");
+        config.advertise = "nowhere:1".into();
+        drop(cluster.launch("data-4", config));
+        let told = |it: &node::NodeStatus| it.waiting.iter().any(|it| it.contains("--advertise"));
+        let status = cluster
+            .status_when(|status| status.nodes.iter().any(told))
+            .await;
+        let stranger = node(&status, "data-4");
+        assert_eq!((stranger.id, stranger.state), (None, NodeState::Waiting));
+    });
+}

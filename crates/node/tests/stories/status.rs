@@ -1,0 +1,103 @@
+//! What an operator is told when a group waits, and what vouching does about it.
+
+use node::{NodeState, VouchError};
+
+use crate::cluster::{Cluster, has_leaders, node, tell};
+
+/// Leaves `restarted` unable to learn whether its disk is old.
+async fn strand(cluster: &Cluster<'_>, restarted: &str, gone: &str) {
+    cluster.found().await;
+    cluster.crash(&[gone]);
+    cluster.start(&[restarted]);
+}
+
+#[test]
+fn a_shard_with_no_majority_names_the_nodes_to_bring_back() {
+    tell(async |cluster| {
+        cluster.found().await;
+        cluster.crash(&["data-1", "data-3"]);
+        let status = cluster.settled().await;
+        assert_eq!(node(&status, "data-1").state, NodeState::Down);
+        let why = status.shards[0].group.waiting.as_ref().unwrap();
+        assert!(why.ends_with("Bring back data-1 and data-3."), "{why}");
+    });
+}
+
+#[test]
+fn a_restarted_node_waits_and_says_why_until_it_is_vouched_for() {
+    tell(async |cluster| {
+        strand(cluster, "data-2", "data-1").await;
+        let status = cluster.settled().await;
+        assert_eq!(node(&status, "data-2").state, NodeState::Waiting);
+        let why = status.shards[0].group.waiting.as_ref().unwrap();
+        assert!(
+            why.contains("data-2 restarted, and waits for data-1"),
+            "{why}"
+        );
+        assert!(why.contains("`ledgerline vouch data-2`"), "{why}");
+
+        assert_eq!(cluster.admin().vouch("data-2").await, Ok(6));
+        cluster.status_when(has_leaders).await;
+    });
+}
+
+#[test]
+fn status_and_vouch_work_while_the_map_has_no_leader() {
+    tell(async |cluster| {
+        strand(cluster, "oracle-2", "oracle-1").await;
+        let status = cluster.settled().await;
+        assert_eq!((status.map.leader, status.oracle.leader), (None, None));
+        let why = status.oracle.waiting.unwrap();
+        assert!(
+            why.contains("oracle-2 restarted, and waits for oracle-1"),
+            "{why}"
+        );
+        assert!(
+            status
+                .shards
+                .iter()
+                .all(|shard| shard.group.leader.is_some())
+        );
+
+        assert_eq!(cluster.admin().vouch("oracle-2").await, Ok(2));
+        cluster.status_when(has_leaders).await;
+    });
+}
+
+#[test]
+fn an_operators_word_does_not_outlast_the_boot_it_was_given_for() {
+    tell(async |cluster| {
+        strand(cluster, "data-2", "data-1").await;
+        cluster.settled().await;
+        cluster.admin().vouch("data-2").await.unwrap();
+        cluster.start(&["data-2"]);
+        assert!(!has_leaders(&cluster.settled().await));
+    });
+}
+
+#[test]
+fn there_is_no_vouching_for_an_empty_disk_a_sound_node_or_a_stranger() {
+    tell(async |cluster| {
+        cluster.found().await;
+        cluster.wipe(&["data-1", "data-2"]);
+        cluster.start(&["data-2"]);
+        cluster.settled().await;
+        let admin = cluster.admin();
+        assert!(matches!(
+            admin.vouch("data-1").await,
+            Err(VouchError::Unreachable(_))
+        ));
+        assert!(matches!(
+            admin.vouch("data-2").await,
+            Err(VouchError::Unfit(..))
+        ));
+        assert!(matches!(
+            admin.vouch("data-3").await,
+            Err(VouchError::NotWaiting(_))
+        ));
+        assert!(matches!(
+            admin.vouch("data-4").await,
+            Err(VouchError::NoSuchNode(_))
+        ));
+    });
+}

@@ -6,6 +6,7 @@ use base::{GroupId, Host, NodeId};
 use placement::{ClusterMap, Keeper, Membership, Reporter, Role};
 use replica::{GroupSpec, ReplicaStatus, Replicas};
 use rpc::{Links, Server};
+use shard::{Router, Shards};
 use storage::Disk;
 
 use crate::charter::Stance;
@@ -94,6 +95,9 @@ impl Assembly {
             ..map.oracle_group(id)
         };
         let replicas = self.replicas(id, disk);
+        let settings = config.settings.oracle.clone();
+        oracle::serve(host, &replicas, server, group(GroupId::ORACLE), settings);
+        shard::serve_deadlock_detector(host, server);
         keeper.open(&replicas, group(GroupId::MAP), map.clone());
         host.spawn(async move {
             keeper.established().await;
@@ -103,7 +107,13 @@ impl Assembly {
     }
 
     async fn data(self, disk: Disk, identity: Option<Identity>) -> Result<Node, StartError> {
-        let Self { reporter, .. } = &self;
+        let Self {
+            host,
+            config,
+            links,
+            server,
+            reporter,
+        } = &self;
         let known = identity.map(|identity| identity.membership);
         let placement = self.join(known).await?;
         let membership = placement.membership();
@@ -116,9 +126,14 @@ impl Assembly {
             .await;
 
         let id = membership.node;
+        let store = disk.store.clone();
         let replicas = self.replicas(id, disk);
+        let router = Router::new(host, links, placement);
+        let oracle = oracle::Client::new(host, links, map.oracles());
+        let settings = config.settings.shard.clone();
+        let shards = Shards::start(host, &replicas, store, server, router, oracle, settings);
         for shard in map.shards().iter().filter(|it| it.replicas.contains(&id)) {
-            let _ = map.shard_group(shard);
+            shards.open(map.shard_group(shard));
         }
         Ok(self.started(id, Some(replicas)))
     }

@@ -27,6 +27,8 @@ pub struct Config {
 #[derive(Clone, Debug, Default)]
 pub struct Settings {
     pub replica: replica::Settings,
+    pub oracle: oracle::Settings,
+    pub shard: shard::Settings,
 }
 
 #[derive(Debug, thiserror::Error)]

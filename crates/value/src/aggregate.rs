@@ -81,8 +81,8 @@ impl Partial {
             _ if value.is_null() => {}
             Self::Count(count) => *count = count.saturating_add(1),
             Self::Sum(sum) => sum.add(&value)?,
-            Self::Least(least) if least.is_null() || value < *least => *least = value,
-            Self::Greatest(greatest) if value > *greatest => *greatest = value,
+            Self::Least(least) if least.is_null() || value <= *least => *least = value,
+            Self::Greatest(greatest) if value >= *greatest => *greatest = value,
             Self::Least(_) | Self::Greatest(_) => {}
             Self::Distinct { values, size_bytes } => {
                 let value_bytes = value.size_bytes();

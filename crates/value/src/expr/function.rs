@@ -95,9 +95,9 @@ impl Function {
 
     fn on_text(self, text: &str, rest: &[Value]) -> Result<Value, SqlError> {
         use Value::{Integer, Text};
-        let is_trimmed = |c: char| match rest {
-            [Text(characters)] => characters.contains(c),
-            _ => c == ' ',
+        let is_trimmed = || match rest {
+            [Text(characters)] => text::is_one_of(characters),
+            _ => text::is_one_of(" "),
         };
         Ok(match (self, rest) {
             (Self::Like, [Text(pattern)]) => like::matches(text, pattern)?.into(),
@@ -118,9 +118,9 @@ impl Function {
             (Self::Substring, [Integer(start), Integer(count)]) => {
                 text::substring(text, *start, Some(*count))?.into()
             }
-            (Self::Trim, [] | [Text(_)]) => text.trim_matches(is_trimmed).into(),
-            (Self::TrimStart, [] | [Text(_)]) => text.trim_start_matches(is_trimmed).into(),
-            (Self::TrimEnd, [] | [Text(_)]) => text.trim_end_matches(is_trimmed).into(),
+            (Self::Trim, [] | [Text(_)]) => text.trim_matches(is_trimmed()).into(),
+            (Self::TrimStart, [] | [Text(_)]) => text.trim_start_matches(is_trimmed()).into(),
+            (Self::TrimEnd, [] | [Text(_)]) => text.trim_end_matches(is_trimmed()).into(),
             (Self::Replace, [Text(from), Text(to)]) => text::replace(text, from, to)?.into(),
             (Self::Position, [Text(needle)]) => text::position(text, needle).into(),
             (Self::StartsWith, [Text(prefix)]) => text.starts_with(&**prefix).into(),

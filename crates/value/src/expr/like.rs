@@ -2,11 +2,14 @@
 
 use crate::{SqlError, SqlState};
 
+/// A match that takes more steps is refused, rather than left to hold up a shard.
+const MAX_STEPS: usize = 1 << 26;
+
 /// Only the latest `%` is ever retried, so the time is at worst the product of the two lengths.
 pub(super) fn matches(text: &str, pattern: &str) -> Result<bool, SqlError> {
     let (mut text, mut pattern) = (text.chars(), pattern.chars());
     let mut latest_wildcard = None;
-    loop {
+    for _ in 0..MAX_STEPS {
         let before = text.clone();
         let Some(character) = text.next() else {
             return Ok(pattern.all(|wanted| wanted == '%'));
@@ -31,6 +34,8 @@ pub(super) fn matches(text: &str, pattern: &str) -> Result<bool, SqlError> {
             (text, pattern) = (text_after.clone(), pattern_after.clone());
         }
     }
+    let message = "LIKE pattern is too costly to match";
+    Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message))
 }
 
 pub(super) fn matches_ignoring_case(text: &str, pattern: &str) -> Result<bool, SqlError> {

@@ -1,5 +1,7 @@
 //! Cutting and joining text. Positions count characters, from 1.
 
+use std::collections::BTreeSet;
+
 use crate::{SqlError, SqlState, Value};
 
 /// The longest text that an expression may build, so that a short query cannot exhaust a shard.
@@ -71,6 +73,11 @@ pub(super) fn substring(text: &str, start: i64, count: Option<i64>) -> Result<&s
 pub(super) fn position(text: &str, needle: &str) -> i64 {
     text.find(needle)
         .map_or(0, |offset| length(&text[..offset]) + 1)
+}
+
+pub(super) fn is_one_of(characters: &str) -> impl Fn(char) -> bool + use<> {
+    let characters: BTreeSet<char> = characters.chars().collect();
+    move |character| characters.contains(&character)
 }
 
 pub(super) fn replace(text: &str, from: &str, to: &str) -> Result<String, SqlError> {

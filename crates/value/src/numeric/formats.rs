@@ -202,11 +202,9 @@ impl Numeric {
         // Digits beyond the scale are dropped, not rounded.
         let whole_digits = (i32::from(weight.cast_signed()) + 1) * GROUP_DIGITS;
         digits.truncate((whole_digits + i32::from(scale)).max(0) as usize);
-        let magnitude = Self::from_digits(
-            &digits,
-            digits.len() as i64 - i64::from(whole_digits.max(-MAX_SCALE)),
-        )?
-        .round(scale.into(), Rounding::TowardZero)?;
+        let places = digits.len() as i64 - i64::from(whole_digits);
+        let magnitude = Self::from_digits(&digits, places.min(scale.into()))?;
+        let magnitude = magnitude.round(scale.into(), Rounding::TowardZero)?;
         Ok(if sign == NEGATIVE {
             magnitude.negate()
         } else {

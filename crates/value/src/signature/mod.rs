@@ -1,7 +1,7 @@
 //! Which casts, operators, functions and aggregates exist, and which one a call means.
 //!
 //! An argument's type is `None` while it is unknown: a quoted literal, a `NULL` or an undeclared
-//! parameter. The choice among overloads follows the "Type Conversion" chapter of PostgreSQL's manual.
+//! parameter. The choice among overloads follows "Type Conversion" in PostgreSQL's manual.
 
 mod overloads;
 
@@ -138,19 +138,17 @@ fn choose<Callee>(
         });
         candidate.parameters.len() == arguments.len() && accepted == arguments.len()
     });
-    let only_known_type = match arguments {
-        [Some(ty), None] | [None, Some(ty)] => Some(*ty),
-        _ => None,
-    };
-    // Exact matches count most. Then an unknown is taken for text, or for its fellow's type.
+    let first_known = arguments.iter().flatten().next();
+    // Exact matches count most. Then an unknown is taken for text, or for its fellows' type.
     let merit = |candidate: &Signature<Callee>| {
-        [
+        (
             count(candidate, &|from, to| from == Some(to)),
             count(candidate, &|from, to| from.is_none() && to == Type::Text),
-            count(candidate, &|from, to| {
-                from.is_none() && Some(to) == only_known_type
-            }),
-        ]
+            candidate
+                .parameters
+                .iter()
+                .all(|ty| Some(ty) == first_known),
+        )
     };
     let best = candidates.iter().map(merit).max().ok_or(Failure::NoMatch)?;
     candidates.retain(|candidate| merit(candidate) == best);

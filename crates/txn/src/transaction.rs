@@ -58,6 +58,10 @@ impl Transaction {
         self.reach = Reach::Catalog;
     }
 
+    pub fn has_changed_catalog(&self) -> bool {
+        matches!(self.reach, Reach::Catalog)
+    }
+
     /// The row at each key, if there is one.
     pub async fn get(&self, keys: &[Key]) -> Result<Vec<Option<Bytes>>, TxnError> {
         let mut rows = Vec::with_capacity(keys.len());

@@ -1,0 +1,82 @@
+//! Expressions as they were written.
+
+use super::QualifiedName;
+
+#[derive(Clone, Debug)]
+pub enum Expression {
+    Literal(Literal),
+    /// Counted from zero, so `$1` is 0.
+    Parameter(usize),
+    Column(ColumnName),
+    /// The keyword, which means something only as a whole value in INSERT or UPDATE.
+    Default,
+    /// One operand for a prefix operator, otherwise two.
+    Operator(String, Vec<Expression>),
+    Call(Call),
+    Cast(Box<Expression>, TypeName),
+    And(Vec<Expression>),
+    Or(Vec<Expression>),
+    Not(Box<Expression>),
+    IsNull(Box<Expression>),
+    /// IS TRUE, IS FALSE or, with `None`, IS UNKNOWN.
+    IsTruth(Box<Expression>, Option<bool>),
+    IsDistinct(Box<[Expression; 2]>),
+    In(Box<Expression>, Vec<Expression>),
+    /// The subject, then its lower and upper bounds.
+    Between(Box<[Expression; 3]>),
+    /// BETWEEN SYMMETRIC, whose bounds may come in either order.
+    BetweenEither(Box<[Expression; 3]>),
+    Case(Box<Case>),
+    Coalesce(Vec<Expression>),
+    NullIf(Box<[Expression; 2]>),
+    Greatest(Vec<Expression>),
+    Least(Vec<Expression>),
+}
+
+#[derive(Clone, Debug)]
+pub enum Literal {
+    Null,
+    Boolean(bool),
+    Integer(i32),
+    /// Too large for `Integer`, or not whole.
+    Number(String),
+    /// Quoted, so its type depends on where it stands.
+    String(String),
+}
+
+#[derive(Clone, Debug)]
+pub struct ColumnName {
+    pub table: Option<QualifiedName>,
+    pub name: String,
+}
+
+#[derive(Clone, Debug)]
+pub struct Call {
+    pub function: QualifiedName,
+    pub arguments: CallArguments,
+    /// An aggregate's `FILTER (WHERE ...)`.
+    pub filter: Option<Box<Expression>>,
+}
+
+#[derive(Clone, Debug)]
+pub enum CallArguments {
+    Star,
+    All(Vec<Expression>),
+    Distinct(Vec<Expression>),
+}
+
+#[derive(Clone, Debug)]
+pub struct Case {
+    /// If present, each arm's first half is a value to compare with this, not a condition.
+    pub subject: Option<Expression>,
+    pub arms: Vec<(Expression, Expression)>,
+    pub otherwise: Option<Expression>,
+}
+
+#[derive(Clone, Debug)]
+pub struct TypeName {
+    /// As PostgreSQL's catalog spells it: `int8`, not `bigint`.
+    pub name: String,
+    /// The 10 and 2 of `numeric(10, 2)`.
+    pub modifiers: Vec<i32>,
+}

@@ -1,0 +1,70 @@
+//! Statements as they were written: names not yet looked up, expressions not yet typed.
+//!
+//! The tree can say only what Ledgerline can do. Whatever it has no room for was refused by the
+//! parser, so no later stage can overlook a clause.
+
+mod expression;
+mod query;
+mod schema;
+mod session;
+
+pub use expression::{Call, CallArguments, Case, ColumnName, Expression, Literal, TypeName};
+pub use query::{
+    Assignment, Delete, Insert, OrderBy, Output, QualifiedName, Select, TableReference, Update,
+};
+pub use schema::{ColumnDefinition, Constraint, ConstraintKind, CreateTable, DropTable, Upkeep};
+pub use session::{
+    Access, CopyOption, CopyOptionValue, Discard, IsolationLevel, SessionStatement, SetScope,
+    TransactionMode,
+};
+
+#[derive(Debug)]
+pub enum Statement {
+    /// Concerns only the connection, so the engine never runs it.
+    Session(SessionStatement),
+    Select(Box<Select>),
+    Insert(Insert),
+    Update(Update),
+    Delete(Delete),
+    CopyIn(CopyIn),
+    CopyOut(CopyOut),
+    CreateTable(CreateTable),
+    DropTable(DropTable),
+    Vacuum(Vec<Upkeep>),
+    Analyze(Vec<Upkeep>),
+}
+
+impl Statement {
+    /// The statement's name, if a read-only transaction must refuse it.
+    pub fn writes(&self) -> Option<&'static str> {
+        match self {
+            Self::Insert(_) => Some("INSERT"),
+            Self::Update(_) => Some("UPDATE"),
+            Self::Delete(_) => Some("DELETE"),
+            Self::CopyIn(_) => Some("COPY FROM"),
+            Self::CreateTable(_) => Some("CREATE TABLE"),
+            Self::DropTable(_) => Some("DROP TABLE"),
+            Self::Session(_)
+            | Self::Select(_)
+            | Self::CopyOut(_)
+            | Self::Vacuum(_)
+            | Self::Analyze(_) => None,
+        }
+    }
+}
+
+/// `COPY table FROM STDIN`.
+#[derive(Debug)]
+pub struct CopyIn {
+    pub table: QualifiedName,
+    /// Empty for all of them.
+    pub columns: Vec<String>,
+    pub options: Vec<CopyOption>,
+}
+
+/// `COPY ... TO STDOUT`. A table and its columns are held as the query that selects them.
+#[derive(Debug)]
+pub struct CopyOut {
+    pub query: Box<Select>,
+    pub options: Vec<CopyOption>,
+}

@@ -1,0 +1,79 @@
+//! Statements about the connection itself, and the options of COPY.
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum SessionStatement {
+    Begin(Vec<TransactionMode>),
+    /// The same as `Begin`, but for its command tag.
+    StartTransaction(Vec<TransactionMode>),
+    Commit,
+    Rollback,
+    SetTransaction(Vec<TransactionMode>),
+    /// `SET SESSION CHARACTERISTICS AS TRANSACTION ...`
+    SetTransactionDefaults(Vec<TransactionMode>),
+    Set {
+        /// In lower case.
+        name: String,
+        /// The items of the list, as text, or `None` for DEFAULT.
+        values: Option<Vec<String>>,
+        scope: SetScope,
+    },
+    Reset(String),
+    ResetAll,
+    Show(String),
+    ShowAll,
+    Deallocate(String),
+    DeallocateAll,
+    Discard(Discard),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TransactionMode {
+    Isolation(IsolationLevel),
+    Access(Access),
+    Deferrable,
+    NotDeferrable,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum IsolationLevel {
+    ReadUncommitted,
+    ReadCommitted,
+    RepeatableRead,
+    Serializable,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    ReadWrite,
+    ReadOnly,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SetScope {
+    Session,
+    Local,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Discard {
+    All,
+    Plans,
+    Sequences,
+    Temp,
+}
+
+/// One option of COPY, in either syntax. Whoever knows the data formats judges it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CopyOption {
+    pub name: String,
+    pub value: CopyOptionValue,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum CopyOptionValue {
+    Absent,
+    /// A word, string, number or boolean, as text.
+    Text(String),
+    Columns(Vec<String>),
+    AllColumns,
+}

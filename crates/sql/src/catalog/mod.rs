@@ -1,0 +1,118 @@
+//! The tables that exist, kept as ordinary rows of one system table.
+//!
+//! Being rows, definitions are transactional: a transaction sees the schema of its snapshot, plus
+//! its own changes. All transactions of one [`CatalogEpoch`] see the same schema, so they share a
+//! cache that is never invalidated, only outgrown.
+
+mod by_epoch;
+mod table;
+mod view;
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use base::{HashMap, Key, TableId};
+use serde::Deserialize;
+use txn::CatalogEpoch;
+use txn::{Change, Transaction, TxnError};
+use value::{Action, Columns, Mutation, SqlError, Value, key, row};
+
+pub use by_epoch::ByEpoch;
+pub use table::{Column, PrimaryKey, Table};
+pub use view::View;
+
+use crate::Failure;
+
+/// Holds a row `(name, definition)` for each table. Other ids are timestamps, so far above this.
+const TABLES: TableId = TableId(1);
+const DEFINITION_COLUMN: usize = 1;
+
+/// Some of the tables that one transaction sees, by name.
+pub type Tables = HashMap<String, Rc<Table>>;
+
+#[derive(Default)]
+pub struct Catalog {
+    cached: RefCell<ByEpoch<Tables>>,
+}
+
+/// The epoch whose cached tables and plans `txn` may use and add to. A transaction that has
+/// changed the catalog sees a schema that is nobody else's, and has none.
+pub fn shared_epoch(txn: &Transaction) -> Option<CatalogEpoch> {
+    (!txn.has_changed_catalog()).then(|| txn.catalog_epoch())
+}
+
+impl Catalog {
+    /// Those of the named tables that exist.
+    pub async fn tables(&self, txn: &Transaction, names: &[&str]) -> Result<Tables, Failure> {
+        let mut tables = Tables::default();
+        for name in names {
+            if let Some(table) = self.table(txn, name).await? {
+                tables.insert(table.name.clone(), table);
+            }
+        }
+        Ok(tables)
+    }
+
+    async fn table(&self, txn: &Transaction, name: &str) -> Result<Option<Rc<Table>>, Failure> {
+        let epoch = shared_epoch(txn);
+        let cached = epoch.and_then(|epoch| self.cached.borrow().get(epoch)?.get(name).cloned());
+        if cached.is_some() {
+            return Ok(cached);
+        }
+        let Some(row) = txn.get(&[key_of(name)]).await?.pop().flatten() else {
+            return Ok(None);
+        };
+        let table = Rc::new(decode(&row)?);
+        if let Some(epoch) = epoch {
+            let mut cached = self.cached.borrow_mut();
+            let tables = cached.get_or_insert_with(epoch, Tables::default);
+            tables.insert(name.to_owned(), table.clone());
+        }
+        Ok(Some(table))
+    }
+}
+
+/// Records a table whose name `txn` has found to be free.
+pub async fn create(txn: &mut Transaction, table: &Table) -> Result<(), Failure> {
+    let definition = serde_json::to_string(table).map_err(damaged)?;
+    let row = row::encode(&[table.name.as_str().into(), definition.into()]);
+    write(txn, &table.name, Change::Insert(row)).await
+}
+
+/// Forgets a table. Its rows become unreachable, since its id is never used again.
+pub async fn remove(txn: &mut Transaction, table: &Table) -> Result<(), Failure> {
+    let delete = Arc::new(Mutation {
+        filter: None,
+        action: Action::Delete,
+    });
+    write(txn, &table.name, Change::Mutate(delete, Arc::default())).await
+}
+
+async fn write(txn: &mut Transaction, name: &str, change: Change) -> Result<(), Failure> {
+    txn.changes_catalog();
+    match txn.write(vec![(key_of(name), change)]).await {
+        Ok(_) => Ok(()),
+        Err(TxnError::Conflict(_) | TxnError::Duplicate(_)) => {
+            Err(Failure::concurrent_definition(name))
+        }
+        Err(error) => Err(error.into()),
+    }
+}
+
+fn key_of(name: &str) -> Key {
+    key::encode(TABLES, [&Value::from(name)])
+}
+
+/// Definitions are JSON, whose named fields let a later version add to them.
+fn decode(row: &[u8]) -> Result<Table, SqlError> {
+    let definition = row.column(DEFINITION_COLUMN)?.to_string();
+    let mut json = serde_json::Deserializer::from_str(&definition);
+    // The binder bounded the depth of its expressions, at more than JSON allows by default.
+    json.disable_recursion_limit();
+    Table::deserialize(&mut json).map_err(damaged)
+}
+
+fn damaged(error: serde_json::Error) -> SqlError {
+    SqlError::internal(format!("a table's definition is damaged: {error}"))
+}

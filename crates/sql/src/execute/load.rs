@@ -1,0 +1,66 @@
+//! COPY FROM, once its rows have been decoded.
+
+use txn::{Change, Transaction};
+use value::{SqlError, Value};
+
+use super::write::Batch;
+use crate::bind::Load;
+use crate::{CommandTag, Failure, ResultColumn, Settings};
+
+/// Inserts the rows of one COPY FROM.
+pub struct Loader {
+    load: Load,
+    settings: Settings,
+    batch: Batch,
+    count: u64,
+}
+
+impl Loader {
+    pub(crate) fn new(load: Load, settings: Settings) -> Self {
+        Self {
+            load,
+            settings,
+            batch: Batch::default(),
+            count: 0,
+        }
+    }
+
+    pub fn table_name(&self) -> &str {
+        &self.load.table.name
+    }
+
+    /// The columns that each row must have.
+    pub fn columns(&self) -> &[ResultColumn] {
+        &self.load.sent
+    }
+
+    /// Fills in the row's defaults, checks its constraints, and holds it for [`Loader::flush`].
+    pub fn push(&mut self, sent: Vec<Value>) -> Result<(), SqlError> {
+        let values = self
+            .load
+            .stored
+            .iter()
+            .map(|value| value.evaluate(&sent[..], &[]));
+        let values = values.collect::<Result<Vec<_>, _>>()?;
+        let (key, row) = self.load.table.admit(&values)?;
+        self.batch.push(key, Change::Insert(row));
+        self.count += 1;
+        Ok(())
+    }
+
+    /// Whether to flush before pushing more.
+    pub fn is_full(&self) -> bool {
+        self.batch.is_full(&self.settings)
+    }
+
+    pub async fn flush(&mut self, txn: &mut Transaction) -> Result<(), Failure> {
+        let batch = std::mem::take(&mut self.batch);
+        batch.send(&self.load.table, txn).await.map(drop)
+    }
+
+    /// Flushes what is left.
+    pub async fn finish(mut self, txn: &mut Transaction) -> Result<CommandTag, Failure> {
+        self.flush(txn).await?;
+        Ok(CommandTag::Copy(self.count))
+    }
+}

@@ -1,0 +1,126 @@
+//! Why a statement failed, and whether running its transaction again could help.
+//!
+//! This is the one place where a transaction's errors become SQLSTATEs.
+
+use txn::TxnError;
+use value::{SqlError, SqlState};
+
+use crate::catalog::Table;
+
+#[derive(Debug)]
+pub struct Failure {
+    pub error: SqlError,
+    pub cause: Cause,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cause {
+    /// The statement or its data is at fault, and would be again.
+    Refused,
+    /// It lost to another transaction, by conflict or deadlock. A rerun can start at once.
+    Contended,
+    /// Part of the cluster was away. The transaction is certainly aborted, and can be run again.
+    Interrupted,
+    /// It may have committed, so it must never be run again.
+    OutcomeUnknown,
+}
+
+impl From<SqlError> for Failure {
+    fn from(error: SqlError) -> Self {
+        Self {
+            error,
+            cause: Cause::Refused,
+        }
+    }
+}
+
+impl From<TxnError> for Failure {
+    fn from(error: TxnError) -> Self {
+        let reason = error.to_string();
+        let (cause, error) = match error {
+            TxnError::Sql(error) => (Cause::Refused, error),
+            TxnError::Duplicate(_) => (
+                Cause::Refused,
+                SqlError::new(SqlState::UNIQUE_VIOLATION, reason),
+            ),
+            TxnError::TooLarge => (
+                Cause::Refused,
+                SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, reason)
+                    .with_hint("Split it into smaller transactions."),
+            ),
+            TxnError::Conflict(_) => (Cause::Contended, conflict()),
+            TxnError::Deadlock => (
+                Cause::Contended,
+                SqlError::new(SqlState::DEADLOCK_DETECTED, reason).with_hint(
+                    "Run the transaction again. Changing rows in a fixed order avoids deadlocks.",
+                ),
+            ),
+            TxnError::Interrupted(_) => (
+                Cause::Interrupted,
+                SqlError::new(SqlState::SERIALIZATION_FAILURE, reason)
+                    .with_hint("Nothing was committed. Run the transaction again."),
+            ),
+            TxnError::OutcomeUnknown => (
+                Cause::OutcomeUnknown,
+                SqlError::new(SqlState::STATEMENT_COMPLETION_UNKNOWN, reason)
+                    .with_hint("Check whether it took effect before running it again."),
+            ),
+        };
+        Self { error, cause }
+    }
+}
+
+impl From<placement::Unavailable> for Failure {
+    fn from(error: placement::Unavailable) -> Self {
+        Self {
+            error: SqlError::new(SqlState::SERIALIZATION_FAILURE, error.to_string()),
+            cause: Cause::Interrupted,
+        }
+    }
+}
+
+impl Failure {
+    /// The failure of a write to `table`, naming the row at fault.
+    pub(crate) fn in_table(table: &Table, error: TxnError) -> Self {
+        let Table {
+            name, primary_key, ..
+        } = table;
+        match error {
+            TxnError::Conflict(key) => {
+                let key = table.show_key(&key);
+                let detail = format!(
+                    "Key {key} of table \"{name}\" was changed after this transaction began."
+                );
+                Self {
+                    error: conflict().with_detail(detail).with_table(name),
+                    cause: Cause::Contended,
+                }
+            }
+            TxnError::Duplicate(key) => {
+                let constraint = &primary_key.name;
+                let message =
+                    format!("duplicate key value violates unique constraint \"{constraint}\"");
+                SqlError::new(SqlState::UNIQUE_VIOLATION, message)
+                    .with_detail(format!("Key {} already exists.", table.show_key(&key)))
+                    .with_table(name)
+                    .with_constraint(constraint)
+                    .into()
+            }
+            other => other.into(),
+        }
+    }
+
+    pub(crate) fn concurrent_definition(table: &str) -> Self {
+        let detail =
+            format!("Table \"{table}\" was created or dropped after this transaction began.");
+        Self {
+            error: conflict().with_detail(detail).with_table(table),
+            cause: Cause::Contended,
+        }
+    }
+}
+
+fn conflict() -> SqlError {
+    let message = "could not serialize access due to concurrent update";
+    SqlError::new(SqlState::SERIALIZATION_FAILURE, message).with_hint("Run the transaction again.")
+}

@@ -1,0 +1,33 @@
+//! SQL: from a statement's text to the reads and writes of a transaction.
+//!
+//! A statement passes through four stages, each a module that needs only the one before:
+//! `parse` makes an [`ast`], `bind` gives it meaning with the help of the `catalog`, `plan` decides
+//! which keys it touches and what the shards will do, and `execute` carries that out. The
+//! [`Engine`] runs the stages and remembers what they made, so that a statement seen before starts
+//! at the last.
+//!
+//! Invariants:
+//! - Answers, column names, types and SQLSTATEs are PostgreSQL 15's. What is missing is refused
+//!   with 0A000, by name. No clause is ever ignored.
+//! - A plan is used only by transactions that see the schema from which it was made.
+//! - No statement can overflow the stack, or hold more than a bounded amount of rows.
+//!
+//! This crate knows nothing of the client protocol, of any application's tables, or of which node
+//! holds a row.
+
+pub mod ast;
+mod bind;
+mod catalog;
+mod engine;
+mod execute;
+mod failure;
+mod interface;
+mod parse;
+mod plan;
+mod prepared;
+
+pub use engine::{Engine, POSTGRES_VERSION, Settings};
+pub use execute::Loader;
+pub use failure::{Cause, Failure};
+pub use interface::{Caller, CommandTag, Description, Invocation, ResultColumn, RowSink};
+pub use prepared::Prepared;

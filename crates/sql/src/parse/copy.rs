@@ -1,0 +1,77 @@
+//! COPY, to and from the client.
+
+use pg_query::NodeEnum;
+use pg_query::protobuf as pg;
+use value::SqlError;
+
+use super::{Parsed, node, query, refuse};
+use crate::ast::{
+    ColumnName, CopyIn, CopyOption, CopyOptionValue, CopyOut, Expression, Output, Select,
+    Statement, TableReference,
+};
+
+pub fn copy(statement: pg::CopyStmt) -> Parsed<Statement> {
+    let pg::CopyStmt {
+        relation,
+        query,
+        attlist,
+        is_from,
+        is_program,
+        filename,
+        options,
+        where_clause,
+    } = statement;
+    refuse([
+        (is_program, "COPY with a program"),
+        (!filename.is_empty(), "COPY with a file on the server"),
+        (where_clause.is_some(), "COPY ... WHERE"),
+    ])?;
+    let options = node::each(options, option)?;
+    let columns = node::each(attlist, node::word)?;
+    if is_from {
+        let table = node::table(relation)?.name;
+        return Ok(Statement::CopyIn(CopyIn {
+            table,
+            columns,
+            options,
+        }));
+    }
+    let query = Box::new(match query.map(|query| node::open(*query)).transpose()? {
+        None => select_columns(node::table(relation)?, columns),
+        Some(NodeEnum::SelectStmt(select)) => query::select(*select)?,
+        Some(_) => {
+            return Err(SqlError::unsupported(
+                "COPY of a statement other than SELECT",
+            ));
+        }
+    });
+    Ok(Statement::CopyOut(CopyOut { query, options }))
+}
+
+fn select_columns(table: TableReference, columns: Vec<String>) -> Select {
+    let output = |name| Output::Expression {
+        expression: Expression::Column(ColumnName { table: None, name }),
+        alias: None,
+    };
+    let outputs = if columns.is_empty() {
+        vec![Output::Star(None)]
+    } else {
+        columns.into_iter().map(output).collect()
+    };
+    Select {
+        outputs,
+        from: Some(table),
+        ..Select::default()
+    }
+}
+
+fn option(option: NodeEnum) -> Parsed<CopyOption> {
+    let (name, value) = node::option(option)?;
+    let value = match value {
+        None => CopyOptionValue::Absent,
+        Some(NodeEnum::AStar(_)) => CopyOptionValue::AllColumns,
+        Some(NodeEnum::List(list)) => CopyOptionValue::Columns(node::each(list.items, node::word)?),
+        Some(constant) => CopyOptionValue::Text(node::constant_text(constant)?),
+    };
+    Ok(CopyOption { name, value })
+}

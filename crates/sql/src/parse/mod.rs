@@ -1,0 +1,95 @@
+//! From text to [`Statement`]s, by way of PostgreSQL's own grammar.
+//!
+//! Only this module knows `pg_query`. It takes every node apart field by field, never with `..`,
+//! so a clause is either carried into our tree or refused by name; a new field in a later grammar
+//! is a compile error.
+//!
+//! The grammar checks its own stack, and its tree is decoded only to a depth of a hundred nodes.
+//! That bound is what makes recursion safe here and in every later stage. Lists are flat, so
+//! AND, OR, IN and VALUES may be of any length.
+
+mod copy;
+mod expression;
+mod node;
+mod query;
+mod schema;
+mod session;
+
+use pg_query::NodeEnum;
+use pg_query::protobuf as pg;
+use value::{SqlError, SqlState};
+
+use crate::ast::Statement;
+
+/// Each level of an expression is two of the hundred nodes that the decoder will descend.
+pub const MAX_NESTING: usize = 50;
+
+type Parsed<T> = Result<T, SqlError>;
+
+/// Every statement in `text`, or the first reason why one cannot be run.
+pub fn parse(text: &str) -> Parsed<Vec<Statement>> {
+    let tree = pg_query::parse(text, pg_query::ParserOptions::DEFAULT).map_err(grammar_error)?;
+    let statements = tree.protobuf.stmts.into_iter();
+    statements
+        .map(
+            |pg::RawStmt {
+                 stmt,
+                 stmt_location: _,
+                 stmt_len: _,
+             }| statement(node::required(stmt)?),
+        )
+        .collect()
+}
+
+fn grammar_error(error: pg_query::Error) -> SqlError {
+    let too_deep = || {
+        SqlError::new(
+            SqlState::STATEMENT_TOO_COMPLEX,
+            "statement is nested too deeply",
+        )
+        .with_hint("Split the deepest expression into smaller ones.")
+    };
+    match error {
+        pg_query::Error::Decode(_) => too_deep(),
+        pg_query::Error::Parse(message) => {
+            let signs_of_depth = ["stack depth limit exceeded", "memory exhausted"];
+            if signs_of_depth.iter().any(|sign| message.starts_with(sign)) {
+                too_deep()
+            } else {
+                syntax_error(message)
+            }
+        }
+        other => syntax_error(other.to_string()),
+    }
+}
+
+fn statement(node: NodeEnum) -> Parsed<Statement> {
+    Ok(match node {
+        NodeEnum::SelectStmt(select) => Statement::Select(Box::new(query::select(*select)?)),
+        NodeEnum::InsertStmt(insert) => Statement::Insert(query::insert(*insert)?),
+        NodeEnum::UpdateStmt(update) => Statement::Update(query::update(*update)?),
+        NodeEnum::DeleteStmt(delete) => Statement::Delete(query::delete(*delete)?),
+        NodeEnum::CopyStmt(copy) => copy::copy(*copy)?,
+        NodeEnum::CreateStmt(create) => Statement::CreateTable(schema::create_table(create)?),
+        NodeEnum::DropStmt(drop) => Statement::DropTable(schema::drop_table(drop)?),
+        NodeEnum::VacuumStmt(vacuum) => schema::vacuum(vacuum)?,
+        NodeEnum::TransactionStmt(control) => Statement::Session(session::transaction(control)?),
+        NodeEnum::VariableSetStmt(set) => Statement::Session(session::set(set)?),
+        NodeEnum::VariableShowStmt(show) => Statement::Session(session::show(show)),
+        NodeEnum::DeallocateStmt(deallocate) => Statement::Session(session::deallocate(deallocate)),
+        NodeEnum::DiscardStmt(discard) => Statement::Session(session::discard(discard)?),
+        other => return Err(node::unsupported(&other)),
+    })
+}
+
+fn syntax_error(message: impl Into<String>) -> SqlError {
+    SqlError::new(SqlState::SYNTAX_ERROR, message)
+}
+
+/// Refuses the first of these clauses that is present.
+fn refuse<const N: usize>(clauses: [(bool, &str); N]) -> Parsed<()> {
+    match clauses.into_iter().find(|(present, _)| *present) {
+        Some((_, feature)) => Err(SqlError::unsupported(feature)),
+        None => Ok(()),
+    }
+}

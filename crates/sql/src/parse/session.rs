@@ -1,0 +1,129 @@
+//! Transaction control, settings, DEALLOCATE and DISCARD.
+
+use pg_query::NodeEnum;
+use pg_query::protobuf as pg;
+use value::SqlError;
+
+use super::{Parsed, node, refuse};
+use crate::ast::{Access, Discard, IsolationLevel, SessionStatement, SetScope, TransactionMode};
+
+pub fn transaction(statement: pg::TransactionStmt) -> Parsed<SessionStatement> {
+    use pg::TransactionStmtKind as Kind;
+    let kind = statement.kind();
+    let pg::TransactionStmt {
+        kind: _,
+        options,
+        savepoint_name: _,
+        gid: _,
+        chain,
+        location: _,
+    } = statement;
+    refuse([(chain, "AND CHAIN")])?;
+    match kind {
+        Kind::TransStmtBegin => node::each(options, mode).map(SessionStatement::Begin),
+        Kind::TransStmtStart => node::each(options, mode).map(SessionStatement::StartTransaction),
+        Kind::TransStmtCommit => Ok(SessionStatement::Commit),
+        Kind::TransStmtRollback => Ok(SessionStatement::Rollback),
+        Kind::TransStmtSavepoint | Kind::TransStmtRelease | Kind::TransStmtRollbackTo => {
+            Err(SqlError::unsupported("SAVEPOINT"))
+        }
+        Kind::TransStmtPrepare
+        | Kind::TransStmtCommitPrepared
+        | Kind::TransStmtRollbackPrepared
+        | Kind::Undefined => Err(SqlError::unsupported("PREPARE TRANSACTION")),
+    }
+}
+
+fn mode(option: NodeEnum) -> Parsed<TransactionMode> {
+    use TransactionMode::{Deferrable, Isolation, NotDeferrable};
+    let (name, value) = node::option(option)?;
+    let value = node::constant_text(node::present(value)?)?;
+    Ok(match (name.as_str(), value.as_str()) {
+        ("transaction_isolation", "read uncommitted") => Isolation(IsolationLevel::ReadUncommitted),
+        ("transaction_isolation", "read committed") => Isolation(IsolationLevel::ReadCommitted),
+        ("transaction_isolation", "repeatable read") => Isolation(IsolationLevel::RepeatableRead),
+        ("transaction_isolation", "serializable") => Isolation(IsolationLevel::Serializable),
+        ("transaction_read_only", "0") => TransactionMode::Access(Access::ReadWrite),
+        ("transaction_read_only", "1") => TransactionMode::Access(Access::ReadOnly),
+        ("transaction_deferrable", "0") => NotDeferrable,
+        ("transaction_deferrable", "1") => Deferrable,
+        _ => return Err(SqlError::unsupported(name)),
+    })
+}
+
+pub fn set(statement: pg::VariableSetStmt) -> Parsed<SessionStatement> {
+    use pg::VariableSetKind as Kind;
+    let kind = statement.kind();
+    let pg::VariableSetStmt {
+        kind: _,
+        name,
+        args,
+        jumble_args: _,
+        is_local,
+        location: _,
+    } = statement;
+    let name = name.to_ascii_lowercase();
+    let scope = if is_local {
+        SetScope::Local
+    } else {
+        SetScope::Session
+    };
+    match (kind, name.as_str(), scope) {
+        (Kind::VarSetValue, ..) => {
+            let values = Some(node::each(args, node::constant_text)?);
+            Ok(SessionStatement::Set {
+                name,
+                values,
+                scope,
+            })
+        }
+        (Kind::VarSetDefault, ..) => Ok(SessionStatement::Set {
+            name,
+            values: None,
+            scope,
+        }),
+        (Kind::VarSetMulti, "transaction", _) => {
+            node::each(args, mode).map(SessionStatement::SetTransaction)
+        }
+        (Kind::VarSetMulti, "session characteristics", SetScope::Session) => {
+            node::each(args, mode).map(SessionStatement::SetTransactionDefaults)
+        }
+        (Kind::VarReset, ..) => Ok(SessionStatement::Reset(name)),
+        (Kind::VarResetAll, ..) => Ok(SessionStatement::ResetAll),
+        (Kind::VarSetCurrent, ..) => Err(SqlError::unsupported("SET ... FROM CURRENT")),
+        (Kind::VarSetMulti | Kind::Undefined, ..) => Err(SqlError::unsupported(format!(
+            "this form of SET {}",
+            name.to_ascii_uppercase()
+        ))),
+    }
+}
+
+pub fn show(pg::VariableShowStmt { name }: pg::VariableShowStmt) -> SessionStatement {
+    match name.to_ascii_lowercase() {
+        name if name == "all" => SessionStatement::ShowAll,
+        name => SessionStatement::Show(name),
+    }
+}
+
+pub fn deallocate(statement: pg::DeallocateStmt) -> SessionStatement {
+    let pg::DeallocateStmt {
+        name,
+        isall,
+        location: _,
+    } = statement;
+    if isall {
+        SessionStatement::DeallocateAll
+    } else {
+        SessionStatement::Deallocate(name)
+    }
+}
+
+pub fn discard(statement: pg::DiscardStmt) -> Parsed<SessionStatement> {
+    Ok(SessionStatement::Discard(match statement.target() {
+        pg::DiscardMode::DiscardAll => Discard::All,
+        pg::DiscardMode::DiscardPlans => Discard::Plans,
+        pg::DiscardMode::DiscardSequences => Discard::Sequences,
+        pg::DiscardMode::DiscardTemp => Discard::Temp,
+        pg::DiscardMode::Undefined => return Err(SqlError::unsupported("this form of DISCARD")),
+    }))
+}

@@ -1,0 +1,186 @@
+//! Writes, as changes to be sent to the rows' shards.
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use base::Key;
+use txn::{Change, Written};
+use value::{Action, Assignment, Expr, Mutation, SqlError, Value, row};
+
+use super::access::Access;
+use super::query::{Query, key_search};
+use crate::CommandTag;
+use crate::bind::{self, WriteKind};
+use crate::catalog::Table;
+
+pub type Changes = Vec<(Key, Change)>;
+
+pub struct Write {
+    pub table: Rc<Table>,
+    method: Method,
+    /// The assignments of an UPDATE that sets part of the primary key. Its rows may change shard,
+    /// so its mutation only deletes them, and they are inserted again once all have gone.
+    moves: Option<Vec<Assignment>>,
+    returning: Option<Vec<Expr>>,
+    pub tag: fn(u64) -> CommandTag,
+}
+
+/// What came of sending some of a write's changes.
+#[derive(Default)]
+pub struct Effects {
+    pub count: u64,
+    /// The rows of RETURNING.
+    pub returned: Vec<Vec<Value>>,
+    /// Rows that were deleted in order to move, to be sent when all else has been.
+    pub reinsertions: Changes,
+}
+
+enum Method {
+    Insert(Vec<Vec<Expr>>),
+    /// The statement names its keys, so nothing is read first.
+    MutateNamed(Access, Arc<Mutation>),
+    /// The query finds the keys. A row that has changed since is a conflict, so the mutation
+    /// need not filter again.
+    MutateFound(Query, Arc<Mutation>),
+}
+
+pub fn plan(
+    bind::Write {
+        table,
+        kind,
+        returning,
+    }: bind::Write,
+) -> Write {
+    let moves_row =
+        |assignment: &Assignment| table.primary_key.columns.contains(&assignment.column);
+    let (method, moves, tag): (_, _, fn(u64) -> CommandTag) = match kind {
+        WriteKind::Insert(rows) => (Method::Insert(rows), None, CommandTag::Insert),
+        WriteKind::Delete { filter } => (
+            mutate(&table, filter, Action::Delete),
+            None,
+            CommandTag::Delete,
+        ),
+        WriteKind::Update {
+            filter,
+            assignments,
+        } if assignments.iter().any(moves_row) => (
+            mutate(&table, filter, Action::Delete),
+            Some(assignments),
+            CommandTag::Update,
+        ),
+        WriteKind::Update {
+            filter,
+            assignments,
+        } => {
+            let action = Action::Update {
+                assignments,
+                constraints: table.constraints.clone(),
+            };
+            (mutate(&table, filter, action), None, CommandTag::Update)
+        }
+    };
+    Write {
+        table,
+        method,
+        moves,
+        returning,
+        tag,
+    }
+}
+
+fn mutate(table: &Table, filter: Option<Expr>, action: Action) -> Method {
+    let (access, filter) = Access::choose(table, filter);
+    if access.names_whole_keys() {
+        return Method::MutateNamed(access, Arc::new(Mutation { filter, action }));
+    }
+    let mutation = Arc::new(Mutation {
+        filter: None,
+        action,
+    });
+    Method::MutateFound(key_search(table, access, filter), mutation)
+}
+
+impl Write {
+    /// The query that must first find the primary keys to change, if the statement names none.
+    pub fn search(&self) -> Option<&Query> {
+        match &self.method {
+            Method::MutateFound(query, _) => Some(query),
+            Method::Insert(_) | Method::MutateNamed(..) => None,
+        }
+    }
+
+    /// What to send, given the keys that the [search](Self::search) found.
+    pub fn changes(&self, parameters: &Arc<[Value]>, found: Vec<Key>) -> Result<Changes, SqlError> {
+        let (keys, mutation) = match &self.method {
+            Method::Insert(rows) => {
+                let insert = |row: &Vec<Expr>| {
+                    let values = row.iter().map(|value| value.evaluate_alone(parameters));
+                    self.insertion(&values.collect::<Result<Vec<_>, _>>()?)
+                };
+                return rows.iter().map(insert).collect();
+            }
+            Method::MutateNamed(access, mutation) => (access.keys(parameters)?, mutation),
+            Method::MutateFound(_, mutation) => (found, mutation),
+        };
+        let change = |key| (key, Change::Mutate(mutation.clone(), parameters.clone()));
+        Ok(keys.into_iter().map(change).collect())
+    }
+
+    /// Accounts for inserted rows, which a shard does not send back.
+    pub fn note_sending(
+        &self,
+        changes: &Changes,
+        parameters: &[Value],
+        effects: &mut Effects,
+    ) -> Result<(), SqlError> {
+        changes.iter().try_for_each(|(_, change)| match change {
+            Change::Insert(row) => self.note_row(row, parameters, effects),
+            Change::Mutate(..) => Ok(()),
+        })
+    }
+
+    pub fn note_written(
+        &self,
+        written: Vec<Written>,
+        parameters: &[Value],
+        effects: &mut Effects,
+    ) -> Result<(), SqlError> {
+        for written in written {
+            match (written, &self.moves) {
+                (Written::Unmatched | Written::Inserted, _) => {}
+                (Written::Deleted(old), Some(assignments)) => {
+                    let mut values = row::decode(&old)?;
+                    for Assignment { column, value } in assignments {
+                        values[*column] = value.evaluate(&old[..], parameters)?;
+                    }
+                    effects.reinsertions.push(self.insertion(&values)?);
+                }
+                (Written::Deleted(row) | Written::Updated(row), _) => {
+                    self.note_row(&row, parameters, effects)?
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn note_row(
+        &self,
+        row: &[u8],
+        parameters: &[Value],
+        effects: &mut Effects,
+    ) -> Result<(), SqlError> {
+        effects.count += 1;
+        if let Some(returning) = &self.returning {
+            let values = returning
+                .iter()
+                .map(|value| value.evaluate(row, parameters));
+            effects.returned.push(values.collect::<Result<_, _>>()?);
+        }
+        Ok(())
+    }
+
+    fn insertion(&self, values: &[Value]) -> Result<(Key, Change), SqlError> {
+        let (key, row) = self.table.admit(values)?;
+        Ok((key, Change::Insert(row)))
+    }
+}

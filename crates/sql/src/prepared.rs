@@ -1,0 +1,106 @@
+//! Parsed statements and their plans, shared by all of a coordinator's connections.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use base::HashMap;
+use value::{SqlError, Type};
+
+use crate::ast::Statement;
+use crate::catalog::ByEpoch;
+use crate::parse::parse;
+use crate::plan::Plan;
+
+/// Longer texts are mostly data, and seldom come twice.
+const MAX_CACHED_TEXT_BYTES: usize = 8 << 10;
+/// The cache holds two generations, each of about this much text.
+const GENERATION_BYTES: usize = 512 << 10;
+/// What an entry counts for besides its text, which also bounds the number of entries.
+const ENTRY_BYTES: usize = 128;
+
+/// A parsed statement, shared by every connection that sends the same text and parameter types.
+pub struct Prepared {
+    statement: Statement,
+    pub(crate) declared: Vec<Option<Type>>,
+    pub(crate) plans: RefCell<ByEpoch<Rc<Plan>>>,
+}
+
+impl Prepared {
+    pub fn statement(&self) -> &Statement {
+        &self.statement
+    }
+}
+
+type Script = Rc<[Rc<Prepared>]>;
+type Generation = HashMap<(String, Vec<Option<Type>>), Script>;
+
+/// The statements used lately. When the young generation fills it becomes the old one, and
+/// whatever is not used again before that next happens is forgotten.
+#[derive(Default)]
+pub struct StatementCache {
+    young: Generation,
+    young_bytes: usize,
+    old: Generation,
+}
+
+impl StatementCache {
+    pub fn prepare(&mut self, text: &str, declared: &[Option<Type>]) -> Result<Script, SqlError> {
+        if text.len() > MAX_CACHED_TEXT_BYTES {
+            return prepare(text, declared);
+        }
+        let key = (text.to_owned(), declared.to_vec());
+        if let Some(script) = self.young.get(&key) {
+            return Ok(script.clone());
+        }
+        let script = self
+            .old
+            .remove(&key)
+            .map_or_else(|| prepare(text, declared), Ok)?;
+        if self.young_bytes >= GENERATION_BYTES {
+            self.old = std::mem::take(&mut self.young);
+            self.young_bytes = 0;
+        }
+        self.young_bytes += ENTRY_BYTES + text.len() + declared.len();
+        self.young.insert(key, script.clone());
+        Ok(script)
+    }
+}
+
+fn prepare(text: &str, declared: &[Option<Type>]) -> Result<Script, SqlError> {
+    let prepared = |statement| {
+        Rc::new(Prepared {
+            statement,
+            declared: declared.to_vec(),
+            plans: RefCell::default(),
+        })
+    };
+    Ok(parse(text)?.into_iter().map(prepared).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_statement_in_use_outlives_a_flood_of_others() {
+        let mut cache = StatementCache::default();
+        let often = cache.prepare("SELECT 'often'", &[]).unwrap();
+        let once = cache.prepare("SELECT 'once'", &[]).unwrap();
+        for number in 0..3 * GENERATION_BYTES / ENTRY_BYTES {
+            cache.prepare(&format!("SELECT {number}"), &[]).unwrap();
+            assert!(Rc::ptr_eq(
+                &often,
+                &cache.prepare("SELECT 'often'", &[]).unwrap()
+            ));
+        }
+        assert_eq!(Rc::strong_count(&once), 1);
+    }
+
+    #[test]
+    fn declared_types_make_a_statement_another_one() {
+        let mut cache = StatementCache::default();
+        let text = cache.prepare("SELECT $1", &[Some(Type::Text)]).unwrap();
+        let number = cache.prepare("SELECT $1", &[Some(Type::BigInt)]).unwrap();
+        assert!(!Rc::ptr_eq(&text, &number));
+    }
+}

@@ -1,0 +1,28 @@
+//! A node's real folder as a [`storage::Disk`]: the log on raft-engine, the store on RocksDB.
+//!
+//! One process uses a folder at a time. Every byte read has passed a checksum, and after a failed
+//! write or sync the log acknowledges nothing more. No other crate names either engine, and this
+//! one knows nothing of what the bytes mean.
+
+mod failure;
+mod folder;
+mod log;
+mod store;
+mod worker;
+
+use std::rc::Rc;
+
+pub use folder::{Folder, FolderError};
+use storage::{Disk, DiskError};
+
+/// Opens, or creates, the log and the store in `folder`. They size their buffers and caches to
+/// leave a quarter of `memory_bytes` to the rest of the node.
+pub fn open(folder: &Folder, memory_bytes: usize) -> Result<Disk, DiskError> {
+    let log = log::SharedLog::open(&folder.path().join("log"), log::Sizes::PRODUCTION)?;
+    let store = store::RocksStore::open(&folder.path().join("store"), memory_bytes)?;
+    folder.sync()?;
+    Ok(Disk {
+        log: Rc::new(log),
+        store: Rc::new(store),
+    })
+}

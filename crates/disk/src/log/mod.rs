@@ -1,0 +1,134 @@
+//! The shared log, on raft-engine. Reads run on the caller's thread, writes on one of their own.
+//!
+//! A corrupt tail is cut off at opening: to the replicas that is one more old disk. Damage
+//! anywhere else is an error, at opening or when the entry is read.
+
+mod files;
+mod layout;
+#[cfg(test)]
+mod tests;
+mod writer;
+
+use std::fmt::Display;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::{fs, io};
+
+use base::{GroupId, LocalFuture};
+use raft_engine::{Config, ReadableSize, RecoveryMode};
+use storage::{DiskError, Durability, Entry, Log, LogChange, Recovered};
+
+use self::files::Files;
+use self::writer::{Write, Writer};
+use crate::failure::failure;
+use crate::folder;
+use crate::worker::Worker;
+
+type Engine = raft_engine::Engine<Files>;
+
+#[derive(Clone, Copy)]
+pub struct Sizes {
+    file_bytes: u64,
+    /// Files that hold only cut entries are reused once the log is larger than this.
+    purge_above_bytes: u64,
+}
+
+impl Sizes {
+    pub const PRODUCTION: Self = Self {
+        file_bytes: 32 << 20,
+        purge_above_bytes: 256 << 20,
+    };
+}
+
+pub struct SharedLog {
+    shared: Arc<Shared>,
+    writer: Worker<Write>,
+}
+
+/// What the reading and the writing thread both use.
+struct Shared {
+    path: PathBuf,
+    engine: Engine,
+    files: Arc<Files>,
+    /// Keeps reads apart from purges, which would delete files under them.
+    purging: Mutex<()>,
+}
+
+impl Shared {
+    fn failure(&self, error: impl Display) -> DiskError {
+        failure(&self.path, error)
+    }
+
+    fn exclude_purge(&self) -> MutexGuard<'_, ()> {
+        self.purging.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl SharedLog {
+    pub fn open(path: &Path, sizes: Sizes) -> Result<Self, DiskError> {
+        let dir = path.to_str();
+        let dir = dir.ok_or_else(|| DiskError(format!("{path:?} is not a UTF-8 path")))?;
+        let config = Config {
+            dir: dir.to_owned(),
+            recovery_mode: RecoveryMode::TolerateTailCorruption,
+            recovery_threads: 1,
+            batch_compression_threshold: ReadableSize(0),
+            target_file_size: ReadableSize(sizes.file_bytes),
+            purge_threshold: ReadableSize(sizes.purge_above_bytes),
+            ..Config::default()
+        };
+        let files = Arc::new(Files::default());
+        let engine = Engine::open_with_file_system(config, files.clone());
+        let shared = Arc::new(Shared {
+            path: path.to_owned(),
+            engine: engine.map_err(|error| failure(path, error))?,
+            files,
+            purging: Mutex::default(),
+        });
+        let writer = Writer::new(shared.clone(), sizes)?;
+        sync_all(path).map_err(|error| shared.failure(error))?;
+        let writer = Worker::start("log", writer).map_err(|error| shared.failure(error))?;
+        Ok(Self { shared, writer })
+    }
+}
+
+/// A killed process leaves writes that only the kernel's cache holds. They are about to be
+/// reported as recovered, so they must be durable first.
+fn sync_all(path: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(path)? {
+        folder::sync(&entry?.path())?;
+    }
+    folder::sync(path)
+}
+
+impl Log for SharedLog {
+    fn recover(&self, group: GroupId) -> Result<Recovered, DiskError> {
+        Ok(Recovered {
+            record: layout::record(&self.shared.engine, group),
+            indexes: layout::indexes(&self.shared.engine, group),
+        })
+    }
+
+    fn read(
+        &self,
+        group: GroupId,
+        indexes: Range<u64>,
+        max_bytes: usize,
+    ) -> Result<Vec<Entry>, DiskError> {
+        let _no_purge = self.shared.exclude_purge();
+        layout::read(&self.shared.engine, group, indexes, max_bytes)
+            .map_err(|error| self.shared.failure(error))
+    }
+
+    fn write(
+        &self,
+        changes: Vec<(GroupId, LogChange)>,
+        durability: Durability,
+    ) -> LocalFuture<'static, Result<(), DiskError>> {
+        self.writer.submit(Write {
+            changes,
+            durability,
+        })
+    }
+}

@@ -1,0 +1,221 @@
+//! The log against real folders, with files small enough to be rotated, rewritten and purged.
+
+use std::collections::BTreeMap;
+use std::os::unix::fs::FileExt;
+
+use base::Term;
+use bytes::Bytes;
+use futures_lite::future::block_on;
+use proptest::prelude::*;
+use tempfile::TempDir;
+
+use super::*;
+
+const SMALL: Sizes = Sizes {
+    file_bytes: 4 << 10,
+    purge_above_bytes: 8 << 10,
+};
+const GROUP: GroupId = GroupId(16);
+
+fn open(folder: &TempDir) -> Result<SharedLog, DiskError> {
+    SharedLog::open(&folder.path().join("log"), SMALL)
+}
+
+fn entries(indexes: Range<u64>, term: u64) -> Vec<Entry> {
+    let entry = |index| Entry {
+        index,
+        term: Term(term),
+        data: format!("<{index} of {term}>{:300}", "").into(),
+    };
+    indexes.map(entry).collect()
+}
+
+fn write(log: &SharedLog, group: GroupId, change: LogChange) -> Result<(), DiskError> {
+    block_on(log.write(vec![(group, change)], Durability::Buffered))
+}
+
+fn append_singly(log: &SharedLog, indexes: Range<u64>) {
+    for entry in entries(indexes, 1) {
+        write(log, GROUP, LogChange::Append(vec![entry])).unwrap();
+    }
+}
+
+/// Reads on a new thread, since the engine keeps its last block in a thread-local that does not
+/// tell one folder, or one opening, from another.
+fn read_all(log: &SharedLog, group: GroupId) -> Result<Vec<Entry>, DiskError> {
+    let indexes = log.recover(group)?.indexes;
+    if indexes.is_empty() {
+        return Ok(Vec::new());
+    }
+    let read = || log.read(group, indexes, usize::MAX);
+    std::thread::scope(|scope| scope.spawn(read).join().unwrap())
+}
+
+fn files(folder: &TempDir) -> Vec<PathBuf> {
+    let listing = fs::read_dir(folder.path().join("log")).unwrap();
+    listing.map(|entry| entry.unwrap().path()).collect()
+}
+
+fn flip_a_bit_in_entry(folder: &TempDir, index: u64) {
+    let text = format!("<{index} of 1>");
+    for path in files(folder) {
+        let bytes = fs::read(&path).unwrap();
+        let mut windows = bytes.windows(text.len());
+        if let Some(at) = windows.position(|window| window == text.as_bytes()) {
+            let file = fs::File::options().write(true).open(path).unwrap();
+            file.write_all_at(&[bytes[at] ^ 1], at as u64).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_read_returns_at_least_one_entry_and_then_what_fits() {
+    let folder = TempDir::new().unwrap();
+    let log = open(&folder).unwrap();
+    write(&log, GROUP, LogChange::Append(entries(1..9, 1))).unwrap();
+    assert_eq!(log.read(GROUP, 2..9, 0).unwrap(), entries(2..3, 1));
+    assert_eq!(log.read(GROUP, 2..9, 1000).unwrap(), entries(2..5, 1));
+}
+
+#[test]
+fn writes_go_ahead_in_order_though_nobody_waits_for_them() {
+    let folder = TempDir::new().unwrap();
+    let log = open(&folder).unwrap();
+    for term in 1..100 {
+        let change = LogChange::Append(entries(1..3, term));
+        drop(log.write(vec![(GROUP, change)], Durability::Buffered));
+    }
+    block_on(log.write(Vec::new(), Durability::Synced)).unwrap();
+    assert_eq!(read_all(&log, GROUP).unwrap(), entries(1..3, 99));
+}
+
+#[test]
+fn a_log_that_is_cut_stays_small() {
+    let folder = TempDir::new().unwrap();
+    let log = open(&folder).unwrap();
+    for index in 1..1000 {
+        append_singly(&log, index..index + 1);
+        write(&log, GROUP, LogChange::CutBefore(index)).unwrap();
+    }
+    assert!(files(&folder).len() < 15);
+}
+
+#[test]
+fn a_damaged_last_write_is_cut_off() {
+    let folder = TempDir::new().unwrap();
+    append_singly(&open(&folder).unwrap(), 1..4);
+    flip_a_bit_in_entry(&folder, 3);
+    let log = open(&folder).unwrap();
+    assert_eq!(read_all(&log, GROUP).unwrap(), entries(1..3, 1));
+}
+
+#[test]
+fn a_flipped_bit_in_any_earlier_entry_is_an_error_that_says_what_to_do() {
+    for index in 1..15 {
+        let folder = TempDir::new().unwrap();
+        append_singly(&open(&folder).unwrap(), 1..16);
+        flip_a_bit_in_entry(&folder, index);
+        let read = open(&folder).and_then(|log| read_all(&log, GROUP));
+        let error = read.expect_err("the damage is noticed").to_string();
+        assert!(error.contains("refills from its peers"), "{error}");
+    }
+}
+
+#[test]
+fn after_one_failed_fsync_nothing_is_ever_acknowledged() {
+    let folder = TempDir::new().unwrap();
+    let log = open(&folder).unwrap();
+    log.shared.files.fail_next_sync();
+    for _ in 0..3 {
+        let error = block_on(log.write(Vec::new(), Durability::Synced)).unwrap_err();
+        assert!(error.to_string().contains("fsync failed"), "{error}");
+    }
+}
+
+#[derive(Clone, Debug)]
+enum Step {
+    /// Appends `count` entries, starting `back` before the end.
+    Append {
+        back: u64,
+        count: u64,
+    },
+    /// Cuts all but the last `keep` entries.
+    Cut {
+        keep: u64,
+    },
+    Clear,
+    SetRecord,
+    Reopen,
+}
+
+fn step() -> impl Strategy<Value = Step> {
+    prop_oneof![
+        12 => (0..3u64, 1..6u64).prop_map(|(back, count)| Step::Append { back, count }),
+        4 => (0..8u64).prop_map(|keep| Step::Cut { keep }),
+        1 => Just(Step::Clear),
+        2 => Just(Step::SetRecord),
+        2 => Just(Step::Reopen),
+    ]
+}
+
+/// The plain twin of one group's log.
+#[derive(Default)]
+struct Model {
+    entries: Vec<Entry>,
+    record: Option<Bytes>,
+}
+
+impl Model {
+    fn take(&mut self, step: &Step, serial: u64) -> Option<LogChange> {
+        let last = self.entries.last();
+        let end = last.map_or(3 + serial % 20, |entry| entry.index + 1);
+        Some(match *step {
+            Step::Append { back, count } => {
+                let first = end.saturating_sub(back).max(1);
+                self.entries.retain(|entry| entry.index < first);
+                self.entries.extend(entries(first..first + count, serial));
+                LogChange::Append(entries(first..first + count, serial))
+            }
+            Step::Cut { keep } => {
+                let first = end.saturating_sub(keep);
+                self.entries.retain(|entry| entry.index >= first);
+                LogChange::CutBefore(first)
+            }
+            Step::Clear => {
+                self.entries.clear();
+                LogChange::Clear
+            }
+            Step::SetRecord => {
+                LogChange::SetRecord(self.record.insert(serial.to_string().into()).clone())
+            }
+            Step::Reopen => return None,
+        })
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(24))]
+
+    /// One group is busy, so that the quiet ones' entries are copied forward by purges.
+    #[test]
+    fn the_log_matches_a_list_through_purges_and_reopenings(
+        steps in prop::collection::vec((prop_oneof![6 => Just(0), 1 => 1..3u32], step()), 300),
+    ) {
+        let folder = TempDir::new().unwrap();
+        let mut log = open(&folder).unwrap();
+        let mut models = BTreeMap::<GroupId, Model>::new();
+        for (serial, (group, step)) in (1..).zip(steps) {
+            let group = GroupId(group);
+            if let Some(change) = models.entry(group).or_default().take(&step, serial) {
+                write(&log, group, change).unwrap();
+                continue;
+            }
+            drop(log);
+            log = open(&folder).unwrap();
+            for (group, model) in &models {
+                prop_assert_eq!(&log.recover(*group).unwrap().record, &model.record);
+                prop_assert_eq!(&read_all(&log, *group).unwrap(), &model.entries);
+            }
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! The log's one writer. Whatever queued up during the last fsync shares the next.
+
+use std::sync::Arc;
+
+use base::GroupId;
+use raft_engine::LogBatch;
+use storage::{DiskError, Durability, LogChange};
+
+use super::layout::{self, Encoder};
+use super::{Shared, Sizes};
+use crate::worker::Work;
+
+/// A batch takes no further writes past this size. Reading any entry reads its whole batch.
+const MAX_BATCH_BYTES: usize = 1 << 20;
+
+pub struct Write {
+    pub changes: Vec<(GroupId, LogChange)>,
+    pub durability: Durability,
+}
+
+pub struct Writer {
+    shared: Arc<Shared>,
+    encoder: Encoder,
+    batch: LogBatch,
+    file_bytes: u64,
+    bytes_until_purge: u64,
+}
+
+impl Writer {
+    pub fn new(shared: Arc<Shared>, sizes: Sizes) -> Result<Self, DiskError> {
+        let mut batch = LogBatch::default();
+        let mut writer = Self {
+            encoder: Encoder::new(&shared.engine, &mut batch),
+            shared,
+            batch,
+            file_bytes: sizes.file_bytes,
+            bytes_until_purge: 0,
+        };
+        writer.commit(Durability::Synced)?;
+        Ok(writer)
+    }
+
+    fn commit(&mut self, durability: Durability) -> Result<(), DiskError> {
+        let sync = durability == Durability::Synced;
+        if sync && self.batch.is_empty() {
+            layout::add_filler(&mut self.batch);
+        }
+        let written = self.shared.engine.write(&mut self.batch, sync);
+        let written = self.checked(written)?;
+        self.bytes_until_purge = self.bytes_until_purge.saturating_sub(written as u64);
+        Ok(())
+    }
+
+    /// The engine's result, unless a sync failed behind its back.
+    fn checked<T>(&self, result: raft_engine::Result<T>) -> Result<T, DiskError> {
+        let synced = self.shared.files.check();
+        synced.map_err(|error| self.shared.failure(error))?;
+        result.map_err(|error| self.shared.failure(error))
+    }
+}
+
+impl Work for Writer {
+    type Request = Write;
+
+    fn perform(&mut self, writes: &mut dyn Iterator<Item = Write>) -> Result<(), DiskError> {
+        let mut durability = Durability::Buffered;
+        for write in writes {
+            durability = durability.max(write.durability);
+            for (group, change) in write.changes {
+                let added = self.encoder.add(&mut self.batch, group, change);
+                added.map_err(|error| self.shared.failure(error))?;
+            }
+            if self.batch.approximate_size() >= MAX_BATCH_BYTES {
+                break;
+            }
+        }
+        self.commit(durability)
+    }
+
+    /// Frees old files, once for each file's worth of writes.
+    fn tidy(&mut self) -> Result<(), DiskError> {
+        if self.bytes_until_purge > 0 {
+            return Ok(());
+        }
+        // A purge may free the old copy of a record, so the new one must be durable first.
+        self.commit(Durability::Synced)?;
+        self.bytes_until_purge = self.file_bytes;
+        let _no_reads = self.shared.exclude_purge();
+        let purged = self.shared.engine.purge_expired_files();
+        self.checked(purged).map(drop)
+    }
+}

@@ -1,0 +1,132 @@
+//! Groups, spaces and batches in RocksDB's terms. Shared by the live store and its frozen views.
+
+use std::path::{Path, PathBuf};
+
+use base::GroupId;
+use bytes::Bytes;
+use rocksdb::{
+    ColumnFamily, ColumnFamilyDescriptor, DB, FlushOptions, ReadOptions, Snapshot, WriteBatch,
+    WriteOptions,
+};
+use smallvec::SmallVec;
+use storage::{Batch, Change, DiskError, Space, Visitor};
+
+use super::options::Tuning;
+use crate::failure::failure;
+
+const GROUP_BYTES: usize = size_of::<GroupId>();
+
+type StoredKey = SmallVec<[u8; 64]>;
+
+fn stored_key(group: GroupId, key: &[u8]) -> StoredKey {
+    let mut stored = StoredKey::from_slice(&group.0.to_be_bytes());
+    stored.extend_from_slice(key);
+    stored
+}
+
+/// The first stored key above all of `group`'s.
+fn end_of(group: GroupId) -> StoredKey {
+    let next = group.0.checked_add(1).expect("no group has the largest id");
+    stored_key(GroupId(next), &[])
+}
+
+fn family_name(space: Space) -> &'static str {
+    match space {
+        Space::Latest => "latest",
+        Space::History => "history",
+        Space::State => "state",
+        Space::Local => "local",
+    }
+}
+
+pub struct Database {
+    path: PathBuf,
+    rocks: DB,
+}
+
+impl Database {
+    pub fn open(path: &Path, memory_bytes: usize) -> Result<Self, DiskError> {
+        let tuning = Tuning::new(memory_bytes);
+        let families = Space::ALL
+            .map(|space| ColumnFamilyDescriptor::new(family_name(space), tuning.family(space)));
+        let rocks = DB::open_cf_descriptors(&tuning.database(), path, families);
+        Ok(Self {
+            path: path.to_owned(),
+            rocks: rocks.map_err(|error| failure(path, error))?,
+        })
+    }
+
+    pub fn get(
+        &self,
+        options: &ReadOptions,
+        group: GroupId,
+        space: Space,
+        key: &[u8],
+    ) -> Result<Option<Bytes>, DiskError> {
+        let (family, key) = (self.family(space), stored_key(group, key));
+        let value = self.checked(self.rocks.get_pinned_cf_opt(family, key, options))?;
+        Ok(value.map(|value| Bytes::copy_from_slice(&value)))
+    }
+
+    pub fn scan(
+        &self,
+        mut options: ReadOptions,
+        group: GroupId,
+        space: Space,
+        (start, end): (&[u8], Option<&[u8]>),
+        visitor: &mut Visitor<'_>,
+    ) -> Result<(), DiskError> {
+        let end = end.map_or_else(|| end_of(group), |end| stored_key(group, end));
+        options.set_iterate_upper_bound(end.into_vec());
+        // An audit must not push the transfers' rows out of the cache.
+        options.fill_cache(false);
+        let mut cursor = self.rocks.raw_iterator_cf_opt(self.family(space), options);
+        cursor.seek(stored_key(group, start));
+        while let Some((key, value)) = cursor.item() {
+            if visitor(&key[GROUP_BYTES..], value).is_break() {
+                break;
+            }
+            cursor.next();
+        }
+        self.checked(cursor.status())
+    }
+
+    pub fn write(&self, batch: &Batch, options: &WriteOptions) -> Result<(), DiskError> {
+        // Twice the keys and values is ample room for their tags, lengths and prefixes.
+        let mut encoded = WriteBatch::with_capacity_bytes(2 * batch.size_bytes());
+        let families = Space::ALL.map(|space| self.family(space));
+        for (group, space, change) in batch.changes() {
+            let family = families[space as usize];
+            match change {
+                Change::Put { key, value } => encoded.put_cf(family, stored_key(group, key), value),
+                Change::Delete { key } => encoded.delete_cf(family, stored_key(group, key)),
+                // One tombstone, which frozen views do not see and later scans jump over.
+                Change::Clear => {
+                    encoded.delete_range_cf(family, stored_key(group, &[]), end_of(group));
+                }
+            }
+        }
+        self.checked(self.rocks.write_opt(encoded, options))
+    }
+
+    pub fn snapshot(&self) -> Snapshot<'_> {
+        self.rocks.snapshot()
+    }
+
+    /// Blocks until everything written so far is durable.
+    pub fn flush(&self) -> Result<(), DiskError> {
+        let families = Space::ALL.map(|space| self.family(space));
+        let mut options = FlushOptions::default();
+        options.set_wait(true);
+        self.checked(self.rocks.flush_cfs_opt(&families, &options))
+    }
+
+    fn family(&self, space: Space) -> &ColumnFamily {
+        let family = self.rocks.cf_handle(family_name(space));
+        family.expect("every space is opened with the database")
+    }
+
+    fn checked<T>(&self, result: Result<T, rocksdb::Error>) -> Result<T, DiskError> {
+        result.map_err(|error| failure(&self.path, error))
+    }
+}

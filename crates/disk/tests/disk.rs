@@ -1,0 +1,204 @@
+//! The folder and the store, against real files.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::ops::ControlFlow;
+use std::path::Path;
+
+use base::GroupId;
+use disk::{Folder, FolderError};
+use futures_lite::future::block_on;
+use proptest::prelude::*;
+use storage::{Batch, Disk, DiskError, Space, View};
+use tempfile::TempDir;
+
+const GROUP: GroupId = GroupId(16);
+
+fn open(path: &Path) -> Result<Disk, DiskError> {
+    disk::open(&Folder::claim(path).unwrap(), 64 << 20)
+}
+
+fn put(disk: &Disk, space: Space, key: &str, value: &str) {
+    let mut batch = Batch::default();
+    batch.put(GROUP, space, &[key.as_bytes()], &[value.as_bytes()]);
+    disk.store.write(&batch).unwrap();
+}
+
+type Rows = Vec<(Vec<u8>, Vec<u8>)>;
+
+fn scan(view: &dyn View, group: GroupId, space: Space) -> Result<Rows, DiskError> {
+    let mut rows = Vec::new();
+    view.scan(group, space, &[], None, &mut |key, value| {
+        rows.push((key.to_vec(), value.to_vec()));
+        ControlFlow::Continue(())
+    })?;
+    Ok(rows)
+}
+
+/// What a killed process would leave behind.
+fn copy(from: &Path, to: &Path) {
+    fs::create_dir_all(to).unwrap();
+    for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        if entry.path().is_dir() {
+            copy(&entry.path(), &to.join(entry.file_name()));
+        } else {
+            fs::copy(entry.path(), to.join(entry.file_name())).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_folder_in_use_names_its_holder_and_is_free_once_released() {
+    let folder = TempDir::new().unwrap();
+    let claim = Folder::claim(folder.path()).unwrap();
+    let refusal = Folder::claim(folder.path()).unwrap_err().to_string();
+    assert!(refusal.contains(&format!("in use by pid {}\n", std::process::id())));
+    drop(claim);
+    Folder::claim(folder.path()).unwrap();
+}
+
+#[test]
+fn a_folder_of_other_files_is_refused_and_left_alone() {
+    let folder = TempDir::new().unwrap();
+    fs::write(folder.path().join("thesis.tex"), "").unwrap();
+    let refusal = Folder::claim(folder.path());
+    assert!(matches!(refusal, Err(FolderError::Foreign(_))));
+    assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
+}
+
+#[test]
+fn a_folder_of_another_format_is_refused() {
+    let folder = TempDir::new().unwrap();
+    fs::write(folder.path().join("FORMAT"), "ledgerline folder, format 99").unwrap();
+    let refusal = Folder::claim(folder.path());
+    assert!(matches!(refusal, Err(FolderError::Format { .. })));
+}
+
+#[test]
+fn a_crash_keeps_what_was_flushed_in_every_space() {
+    let (folder, remains) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    let disk = open(folder.path()).unwrap();
+    for space in Space::ALL {
+        put(&disk, space, "key", "flushed");
+    }
+    block_on(disk.store.flush()).unwrap();
+    for space in Space::ALL {
+        put(&disk, space, "key", "buffered");
+    }
+    copy(folder.path(), remains.path());
+
+    let disk = open(remains.path()).unwrap();
+    for space in Space::ALL {
+        let value = disk.store.get(GROUP, space, b"key").unwrap();
+        assert_eq!(value.unwrap(), "flushed");
+    }
+}
+
+#[test]
+fn a_scan_keeps_to_its_bounds_and_stops_when_told() {
+    let folder = TempDir::new().unwrap();
+    let disk = open(folder.path()).unwrap();
+    for key in ["a", "b", "c", "d"] {
+        put(&disk, Space::Latest, key, key);
+    }
+    let visit = |start: &str, end: &str, last: &str| {
+        let mut seen = Vec::new();
+        let (start, end) = (start.as_bytes(), Some(end.as_bytes()));
+        let scanned = (disk.store).scan(GROUP, Space::Latest, start, end, &mut |key, _| {
+            seen.extend(disk.store.get(GROUP, Space::Latest, key).unwrap().unwrap());
+            if key == last.as_bytes() {
+                return ControlFlow::Break(());
+            }
+            ControlFlow::Continue(())
+        });
+        scanned.map(|()| seen).unwrap()
+    };
+    assert_eq!(visit("b", "d", "z"), b"bc");
+    assert_eq!(visit("a", "z", "b"), b"ab");
+    assert_eq!(visit("d", "b", "z"), b"");
+}
+
+#[test]
+fn a_flipped_bit_in_the_store_is_an_error_and_never_data() {
+    let folder = TempDir::new().unwrap();
+    let disk = open(folder.path()).unwrap();
+    put(&disk, Space::Latest, "alice", "balance=100");
+    block_on(disk.store.flush()).unwrap();
+    drop(disk);
+    for entry in fs::read_dir(folder.path().join("store")).unwrap() {
+        let path = entry.unwrap().path();
+        let mut bytes = fs::read(&path).unwrap();
+        if let Some(at) = bytes.windows(11).position(|text| text == b"balance=100") {
+            bytes[at + 8] ^= 8;
+            fs::write(path, bytes).unwrap();
+        }
+    }
+
+    let disk = open(folder.path()).unwrap();
+    let error = disk.store.get(GROUP, Space::Latest, b"alice").unwrap_err();
+    assert!(error.to_string().contains("refills from its peers"));
+    assert!(scan(&*disk.store, GROUP, Space::Latest).is_err());
+}
+
+/// The plain twin of the store.
+type Model = BTreeMap<(GroupId, Space, Vec<u8>), Vec<u8>>;
+
+const GROUPS: [GroupId; 2] = [GroupId(255), GroupId(256)];
+const KEYS: [&[u8]; 4] = [&[], &[0], &[7], &[255, 255]];
+
+fn assert_matches(view: &dyn View, model: &Model) {
+    for (group, space) in GROUPS.iter().flat_map(|g| Space::ALL.map(|s| (*g, s))) {
+        let mut rows = Rows::new();
+        for key in KEYS {
+            let expected = model.get(&(group, space, key.to_vec()));
+            let found = view.get(group, space, key).unwrap();
+            assert_eq!(found.as_deref(), expected.map(Vec::as_slice));
+            rows.extend(expected.map(|value| (key.to_vec(), value.clone())));
+        }
+        assert_eq!(scan(view, group, space).unwrap(), rows);
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(16))]
+
+    #[test]
+    fn the_store_and_its_frozen_views_match_a_map(
+        batches in prop::collection::vec(
+            prop::collection::vec((0..2usize, 0..4usize, 0..4usize, any::<u8>()), 0..12),
+            20,
+        ),
+    ) {
+        let folder = TempDir::new().unwrap();
+        let disk = open(folder.path()).unwrap();
+        let (mut model, mut views) = (Model::new(), Vec::new());
+        for changes in batches {
+            let mut batch = Batch::default();
+            for &(group, space, key, action) in &changes {
+                let (group, space, key) = (GROUPS[group], Space::ALL[space], KEYS[key]);
+                if action < 30 {
+                    batch.clear_space(group, space);
+                    model.retain(|(g, s, _), _| (*g, *s) != (group, space));
+                } else if action < 70 {
+                    batch.delete(group, space, &[key]);
+                    model.remove(&(group, space, key.to_vec()));
+                } else {
+                    batch.put(group, space, &[key], &[&[action]]);
+                    model.insert((group, space, key.to_vec()), vec![action]);
+                }
+            }
+            disk.store.write(&batch).unwrap();
+            if changes.len() % 3 == 0 {
+                block_on(disk.store.flush()).unwrap();
+            }
+            assert_matches(&*disk.store, &model);
+            views.push((disk.store.freeze(), model.clone()));
+        }
+        for (view, then) in views {
+            assert_matches(&*view, &then);
+        }
+        block_on(disk.store.flush()).unwrap();
+        drop(disk);
+        assert_matches(&*open(folder.path()).unwrap().store, &model);
+    }
+}

@@ -1,0 +1,127 @@
+//! Frames on a TCP stream: `length ++ checksum ++ payload`, the first two as little-endian `u32`s.
+//!
+//! The checksum covers the length too, so that a run of zeros is not a valid frame.
+
+use std::cell::RefCell;
+use std::future::poll_fn;
+use std::io::{self, ErrorKind, IoSlice};
+use std::pin::{Pin, pin};
+use std::rc::Rc;
+use std::task::{Context, Poll, ready};
+
+use base::LocalFuture;
+use base::network::{Connection, Incoming, MAX_FRAME_BYTES, Outgoing};
+use bytes::{Buf, Bytes, BytesMut};
+use tokio::io::{AsyncReadExt, AsyncWrite};
+use tokio::net::TcpStream;
+
+const HEADER_BYTES: usize = 8;
+/// What one read may bring in, unless a larger frame is arriving.
+const BUFFER_BYTES: usize = 64 << 10;
+/// A buffer with less room than this is not worth a system call.
+const MIN_READ_BYTES: usize = 4 << 10;
+/// A buffer that grew past this for one frame is not kept for the next.
+const MAX_KEPT_BUFFER_BYTES: usize = 1 << 20;
+
+pub fn connection(stream: TcpStream) -> Connection {
+    let stream = Rc::new(RefCell::new(stream));
+    Connection {
+        incoming: Box::new(Reader {
+            stream: stream.clone(),
+            buffer: BytesMut::new(),
+        }),
+        outgoing: Box::new(Writer {
+            stream,
+            mid_frame: false,
+        }),
+    }
+}
+
+fn header(payload: &[u8]) -> [u8; HEADER_BYTES] {
+    let length = payload.len() as u32;
+    let mut checksum = crc32fast::Hasher::new();
+    checksum.update(&length.to_le_bytes());
+    checksum.update(payload);
+    (u64::from(length) | u64::from(checksum.finalize()) << 32).to_le_bytes()
+}
+
+struct Reader {
+    stream: Rc<RefCell<TcpStream>>,
+    buffer: BytesMut,
+}
+
+impl Reader {
+    fn take_frame(&mut self) -> io::Result<Option<Bytes>> {
+        let Some(&claimed) = self.buffer.first_chunk::<HEADER_BYTES>() else {
+            return Ok(None);
+        };
+        let length = (&claimed[..]).get_u32_le() as usize;
+        if length > MAX_FRAME_BYTES {
+            return Err(io::Error::new(ErrorKind::InvalidData, "oversized frame"));
+        }
+        if self.buffer.len() < HEADER_BYTES + length {
+            return Ok(None);
+        }
+        self.buffer.advance(HEADER_BYTES);
+        let payload = self.buffer.split_to(length).freeze();
+        if header(&payload) != claimed {
+            return Err(io::Error::new(ErrorKind::InvalidData, "damaged frame"));
+        }
+        if length > MAX_KEPT_BUFFER_BYTES {
+            self.buffer = BytesMut::from(&self.buffer[..]);
+        }
+        Ok(Some(payload))
+    }
+}
+
+impl Incoming for Reader {
+    fn poll_receive(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Bytes>> {
+        loop {
+            if let Some(frame) = self.take_frame()? {
+                return Poll::Ready(Ok(frame));
+            }
+            // Memory follows the bytes that have come, never the length that a header claims.
+            if self.buffer.capacity() - self.buffer.len() < MIN_READ_BYTES {
+                self.buffer.reserve(self.buffer.len().max(BUFFER_BYTES));
+            }
+            let mut stream = self.stream.borrow_mut();
+            if ready!(pin!(stream.read_buf(&mut self.buffer)).poll(context))? == 0 {
+                return Poll::Ready(Err(ErrorKind::UnexpectedEof.into()));
+            }
+        }
+    }
+}
+
+struct Writer {
+    stream: Rc<RefCell<TcpStream>>,
+    /// Still set at the next send if the last was dropped or failed with its frame half written.
+    mid_frame: bool,
+}
+
+impl Writer {
+    async fn write(&mut self, payload: &[u8]) -> io::Result<()> {
+        if payload.len() > MAX_FRAME_BYTES {
+            return Err(io::Error::new(ErrorKind::InvalidInput, "oversized frame"));
+        }
+        if self.mid_frame {
+            return Err(ErrorKind::BrokenPipe.into());
+        }
+        let header = header(payload);
+        let mut unsent = &mut [IoSlice::new(&header), IoSlice::new(payload)][..];
+        while !unsent.is_empty() {
+            let sent = poll_fn(|context| {
+                Pin::new(&mut *self.stream.borrow_mut()).poll_write_vectored(context, unsent)
+            })
+            .await?;
+            IoSlice::advance_slices(&mut unsent, sent);
+            self.mid_frame = !unsent.is_empty();
+        }
+        Ok(())
+    }
+}
+
+impl Outgoing for Writer {
+    fn send<'a>(&'a mut self, frame: &'a [u8]) -> LocalFuture<'a, io::Result<()>> {
+        Box::pin(self.write(frame))
+    }
+}

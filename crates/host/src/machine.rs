@@ -1,0 +1,118 @@
+//! The node's thread, and the [`World`](base::host::World) that its tasks see.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::{Duration, SystemTime};
+use std::{io, panic, thread};
+
+use base::host::{Clock, Entropy, Scheduler};
+use base::network::{Connection, Listener, Network};
+use base::{Address, Host, Instant, LocalFuture};
+use tokio::runtime::{self, LocalOptions, LocalRuntime};
+use tokio::task;
+
+use crate::turn::Turns;
+use crate::{Acceptor, process, sockets};
+
+/// Parsing and evaluating SQL recurse. Only the pages that are touched cost memory.
+const STACK_BYTES: usize = 64 << 20;
+const MAX_OFFLOAD_THREADS: usize = 4;
+/// The most tasks that run before sockets and timers are looked at, which costs a system call.
+const MAX_TASKS_BETWEEN_POLLS: u32 = 1024;
+
+/// Runs `main`, and the tasks that it spawns, on a thread of their own until `main` returns.
+pub fn run<T: Send + 'static>(main: impl AsyncFnOnce(Host) -> T + Send + 'static) -> io::Result<T> {
+    let thread = thread::Builder::new().name("node".into());
+    let thread = thread.stack_size(STACK_BYTES).spawn(|| run_here(main))?;
+    thread
+        .join()
+        .unwrap_or_else(|reason| panic::resume_unwind(reason))
+}
+
+fn run_here<T: 'static>(main: impl AsyncFnOnce(Host) -> T + 'static) -> io::Result<T> {
+    let runtime = runtime()?;
+    let turns = Rc::new(Turns::default());
+    let host = Host::new(Rc::new(Machine {
+        started: std::time::Instant::now(),
+        random: RefCell::new(fastrand::Rng::with_seed(
+            getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?,
+        )),
+        turns: turns.clone(),
+    }));
+    runtime.spawn_local(turns.clone().keep());
+    let main = runtime.spawn_local(turns.watch(Box::pin(main(host))));
+    let result = runtime.block_on(main);
+    runtime.shutdown_background();
+    Ok(result.unwrap_or_else(|error| panic::resume_unwind(error.into_panic())))
+}
+
+fn runtime() -> io::Result<LocalRuntime> {
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    runtime::Builder::new_current_thread()
+        .enable_all()
+        .event_interval(MAX_TASKS_BETWEEN_POLLS)
+        .max_blocking_threads(cores.min(MAX_OFFLOAD_THREADS))
+        .thread_name("offload")
+        .thread_stack_size(STACK_BYTES)
+        .on_thread_start(process::lower_thread_priority)
+        .build_local(LocalOptions::default())
+}
+
+struct Machine {
+    started: std::time::Instant,
+    random: RefCell<fastrand::Rng>,
+    turns: Rc<Turns>,
+}
+
+impl Clock for Machine {
+    fn now(&self) -> Instant {
+        Instant {
+            since_start: self.started.elapsed(),
+        }
+    }
+
+    fn wall_clock(&self) -> Duration {
+        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+    }
+
+    fn sleep_until(&self, deadline: Instant) -> LocalFuture<'static, ()> {
+        match self.started.checked_add(deadline.since_start) {
+            Some(deadline) => Box::pin(tokio::time::sleep_until(deadline.into())),
+            None => Box::pin(std::future::pending()),
+        }
+    }
+}
+
+impl Scheduler for Machine {
+    fn spawn(&self, task: LocalFuture<'static, ()>) {
+        task::spawn_local(self.turns.clone().watch(task));
+    }
+
+    fn end_of_turn(&self) -> LocalFuture<'static, ()> {
+        Box::pin(self.turns.clone().end())
+    }
+
+    fn offload(&self, job: Box<dyn FnOnce() + Send>) {
+        task::spawn_blocking(job);
+    }
+
+    fn halt(&self, reason: &str) -> ! {
+        process::halt(reason)
+    }
+}
+
+impl Entropy for Machine {
+    fn random(&self) -> u64 {
+        self.random.borrow_mut().u64(..)
+    }
+}
+
+impl Network for Machine {
+    fn listen(&self, address: &Address) -> io::Result<Box<dyn Listener>> {
+        Ok(Box::new(Acceptor::bind(address)?))
+    }
+
+    fn connect(&self, address: &Address) -> LocalFuture<'static, io::Result<Connection>> {
+        Box::pin(sockets::connect(address.clone()))
+    }
+}

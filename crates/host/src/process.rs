@@ -1,0 +1,47 @@
+//! What belongs to the process as a whole: its limits, and how it ends.
+
+use std::io::{self, Write};
+use std::panic;
+
+use rustix::process::{self, Resource};
+
+/// How much lower than the node's own thread an offloaded job runs.
+const OFFLOAD_NICENESS: i32 = 5;
+
+/// Makes a panic in any task or thread end the process, whatever the build's profile.
+pub fn halt_on_panic() {
+    panic::set_hook(Box::new(|panic| {
+        let reason = panic.payload_as_str().unwrap_or("no reason given");
+        let place = panic.location().map(ToString::to_string);
+        halt(&format!(
+            "internal error at {}: {reason}\nhint: this is a bug in Ledgerline; please report it",
+            place.unwrap_or_default()
+        ))
+    }));
+}
+
+/// Allows as many connections as the system will. If it refuses, the old limit stands.
+pub fn raise_open_file_limit() {
+    let mut limit = process::getrlimit(Resource::Nofile);
+    limit.current = limit.maximum;
+    if let Err(error) = process::setrlimit(Resource::Nofile, limit) {
+        tracing::warn!("cannot raise the limit on open files: {error}");
+    }
+}
+
+/// Says why, and ends the process as a crash would.
+#[expect(unsafe_code, reason = "the standard library has no `_exit`")]
+pub fn halt(reason: &str) -> ! {
+    // The disk may be full, and there is nowhere else to say so.
+    let _ = io::stderr().write_all(format!("error: {reason}\n").as_bytes());
+    // `exit` would run the store's static destructors under its running threads.
+    // SAFETY: `_exit` has no preconditions.
+    unsafe { libc::_exit(1) }
+}
+
+pub(crate) fn lower_thread_priority() {
+    // On Linux this affects the calling thread alone.
+    if let Err(error) = process::nice(OFFLOAD_NICENESS) {
+        tracing::debug!("cannot lower a thread's priority: {error}");
+    }
+}

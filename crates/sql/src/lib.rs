@@ -25,9 +25,11 @@ mod interface;
 mod parse;
 mod plan;
 mod prepared;
+mod session;
 
 pub use engine::{Engine, POSTGRES_VERSION, Settings};
 pub use execute::Loader;
 pub use failure::{Cause, Failure};
 pub use interface::{Caller, CommandTag, Description, Invocation, ResultColumn, RowSink};
 pub use prepared::Prepared;
+pub use session::{Block, Checkpoint, Completion, Described, Reported, Session, Severity};

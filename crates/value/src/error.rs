@@ -11,6 +11,7 @@ pub struct SqlState([u8; 5]);
 
 impl SqlState {
     pub const SUCCESSFUL_COMPLETION: Self = Self(*b"00000");
+    pub const CONNECTION_FAILURE: Self = Self(*b"08006");
     pub const PROTOCOL_VIOLATION: Self = Self(*b"08P01");
     pub const FEATURE_NOT_SUPPORTED: Self = Self(*b"0A000");
     pub const NUMERIC_VALUE_OUT_OF_RANGE: Self = Self(*b"22003");

@@ -1,0 +1,226 @@
+//! The statements that concern only the session: BEGIN, COMMIT, SET, SHOW and their kin.
+
+use value::{SqlError, SqlState, Type, Value};
+
+use super::variable::{self, DEFAULT_READ_ONLY, READ_ONLY, Variable};
+use super::{Block, Session};
+use crate::ast::{Access, Discard, IsolationLevel, SessionStatement, SetScope, TransactionMode};
+use crate::{CommandTag, Failure, ResultColumn, RowSink};
+
+/// How a session statement ended.
+pub struct Completion {
+    pub tag: CommandTag,
+    pub warning: Option<SqlError>,
+}
+
+impl Session {
+    /// Runs a session statement. Only COMMIT waits: drop that, and its outcome is unknown.
+    pub async fn control(
+        &mut self,
+        statement: &SessionStatement,
+        sink: &mut impl RowSink,
+    ) -> Result<Completion, Failure> {
+        let warning = misplaced(statement, self.state.block);
+        let tag = match statement {
+            SessionStatement::Commit if self.state.block != Block::Failed => {
+                self.commit().await?;
+                "COMMIT"
+            }
+            SessionStatement::Commit | SessionStatement::Rollback => {
+                self.roll_back();
+                "ROLLBACK"
+            }
+            SessionStatement::Discard(Discard::All) => self.discard_all()?,
+            SessionStatement::Show(_) | SessionStatement::ShowAll => {
+                self.refuse_if_failed()?;
+                self.open_implicit_block();
+                self.show(statement, sink).await?;
+                "SHOW"
+            }
+            _ => {
+                self.refuse_if_failed()?;
+                self.open_implicit_block();
+                self.adjust(statement)?
+            }
+        };
+        let tag = CommandTag::Plain(tag);
+        Ok(Completion { tag, warning })
+    }
+
+    /// Runs a statement that changes the session within its block, and returns its tag.
+    fn adjust(&mut self, statement: &SessionStatement) -> Result<&'static str, SqlError> {
+        use SessionStatement::*;
+        match statement {
+            Begin(modes) => self.begin(modes).map(|()| "BEGIN"),
+            StartTransaction(modes) => self.begin(modes).map(|()| "START TRANSACTION"),
+            SetTransaction(modes) => self.set_modes(modes, &READ_ONLY).map(|()| "SET"),
+            SetTransactionDefaults(modes) => {
+                self.set_modes(modes, &DEFAULT_READ_ONLY).map(|()| "SET")
+            }
+            Set {
+                name,
+                values,
+                scope,
+            } => {
+                let text = values.as_ref().map(|values| values.join(", "));
+                self.set(variable::find(name)?, text.as_deref(), *scope)?;
+                Ok("SET")
+            }
+            Reset(name) => {
+                self.set(variable::find(name)?, None, SetScope::Session)?;
+                Ok("RESET")
+            }
+            ResetAll => {
+                self.state.variables.reset_all();
+                Ok("RESET")
+            }
+            Deallocate(name) => {
+                self.statement(name)?;
+                self.close_statement(name);
+                Ok("DEALLOCATE")
+            }
+            DeallocateAll => {
+                self.state.statements.close_named();
+                Ok("DEALLOCATE ALL")
+            }
+            // A session has no plans, sequences or temporary tables of its own.
+            Discard(self::Discard::Plans) => Ok("DISCARD PLANS"),
+            Discard(self::Discard::Sequences) => Ok("DISCARD SEQUENCES"),
+            Discard(self::Discard::Temp) => Ok("DISCARD TEMP"),
+            Commit | Rollback | Discard(self::Discard::All) | Show(_) | ShowAll => {
+                unreachable!("{statement:?} is no adjustment")
+            }
+        }
+    }
+
+    fn begin(&mut self, modes: &[TransactionMode]) -> Result<(), SqlError> {
+        self.set_modes(modes, &READ_ONLY)?;
+        self.state.block = Block::Explicit;
+        Ok(())
+    }
+
+    /// Applies `modes` to this transaction or to later ones, by which `read_only` is given.
+    fn set_modes(
+        &mut self,
+        modes: &[TransactionMode],
+        read_only: &'static Variable,
+    ) -> Result<(), SqlError> {
+        modes.iter().try_for_each(|mode| match mode {
+            TransactionMode::Isolation(level) => variable::check_isolation(level_name(*level)),
+            TransactionMode::Access(access) => {
+                self.set(read_only, Some(read_only_text(*access)), SetScope::Session)
+            }
+            // As in PostgreSQL, these mean nothing below SERIALIZABLE.
+            TransactionMode::Deferrable | TransactionMode::NotDeferrable => Ok(()),
+        })
+    }
+
+    /// Sets a variable to `text`, or back to the value with which the session started.
+    fn set(
+        &mut self,
+        variable: &'static Variable,
+        text: Option<&str>,
+        scope: SetScope,
+    ) -> Result<(), SqlError> {
+        if variable.name != READ_ONLY.name {
+            return self.state.variables.set(variable, text, scope);
+        }
+        let access = match text {
+            Some(text) => variable::access(&variable.accept(text)?),
+            None => self.state.variables.default_access(),
+        };
+        let is_widened = (self.state.access, access) == (Access::ReadOnly, Access::ReadWrite);
+        if is_widened && self.transaction.is_some() {
+            let message = "transaction read-write mode must be set before any query";
+            return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
+        }
+        self.state.access = access;
+        Ok(())
+    }
+
+    async fn show(
+        &self,
+        statement: &SessionStatement,
+        sink: &mut impl RowSink,
+    ) -> Result<(), SqlError> {
+        sink.columns(&columns(statement)?.unwrap_or_default());
+        let rows = match statement {
+            SessionStatement::Show(name) => vec![vec![self.value_of(variable::find(name)?)]],
+            _ => variable::all()
+                .map(|variable| vec![variable.name.into(), self.value_of(variable), Value::Null])
+                .collect(),
+        };
+        sink.rows(rows).await
+    }
+
+    fn value_of(&self, variable: &'static Variable) -> Value {
+        if variable.name == READ_ONLY.name {
+            return read_only_text(self.state.access).into();
+        }
+        self.state.variables.get(variable).into()
+    }
+
+    fn discard_all(&mut self) -> Result<&'static str, SqlError> {
+        self.refuse_if_failed()?;
+        self.refuse_inside_block("DISCARD ALL")?;
+        self.state.statements.close_named();
+        self.state.variables.reset_all();
+        self.state.variables.commit();
+        self.caller.last_commit = None;
+        Ok("DISCARD ALL")
+    }
+}
+
+/// The columns of the rows that a session statement returns, if it returns any.
+pub fn columns(statement: &SessionStatement) -> Result<Option<Vec<ResultColumn>>, SqlError> {
+    let names = match statement {
+        SessionStatement::Show(name) => vec![variable::find(name)?.name],
+        SessionStatement::ShowAll => vec!["name", "setting", "description"],
+        _ => return Ok(None),
+    };
+    let column = |name: &str| ResultColumn {
+        name: name.to_owned(),
+        ty: Type::Text,
+    };
+    Ok(Some(names.into_iter().map(column).collect()))
+}
+
+/// The warning for a statement that is allowed in `block`, but probably a mistake there.
+fn misplaced(statement: &SessionStatement, block: Block) -> Option<SqlError> {
+    use SessionStatement::*;
+    let outside = SqlState::NO_ACTIVE_SQL_TRANSACTION;
+    let (state, message) = match (statement, block) {
+        (Begin(_) | StartTransaction(_), Block::Explicit) => (
+            SqlState::ACTIVE_SQL_TRANSACTION,
+            "there is already a transaction in progress",
+        ),
+        (Commit | Rollback, Block::Idle | Block::Implicit) => {
+            (outside, "there is no transaction in progress")
+        }
+        (SetTransaction(_), Block::Idle) => (
+            outside,
+            "SET TRANSACTION can only be used in transaction blocks",
+        ),
+        (Set { scope, .. }, Block::Idle) if *scope == SetScope::Local => {
+            (outside, "SET LOCAL can only be used in transaction blocks")
+        }
+        _ => return None,
+    };
+    Some(SqlError::new(state, message))
+}
+
+fn level_name(level: IsolationLevel) -> &'static str {
+    match level {
+        IsolationLevel::ReadUncommitted => "read uncommitted",
+        IsolationLevel::ReadCommitted => "read committed",
+        IsolationLevel::RepeatableRead => "repeatable read",
+        IsolationLevel::Serializable => "serializable",
+    }
+}
+
+fn read_only_text(access: Access) -> &'static str {
+    match access {
+        Access::ReadOnly => "on",
+        Access::ReadWrite => "off",
+    }
+}

@@ -1,0 +1,253 @@
+//! One connection's standing with the engine: its transaction, variables and prepared statements.
+//!
+//! The states of a transaction block are PostgreSQL's. A transaction takes its snapshot at its first
+//! statement that touches data. Until then the session can be saved in a [`Checkpoint`], from which
+//! that transaction may be run afresh. Nothing here knows how the client speaks.
+
+mod control;
+mod statements;
+mod variable;
+mod variables;
+
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use txn::Transaction;
+use value::{SqlError, SqlState, Value};
+
+pub use control::Completion;
+pub use statements::Described;
+pub use variables::{Reported, Severity};
+
+use crate::ast::{Access, SessionStatement, Statement};
+use crate::{
+    Caller, CommandTag, Description, Engine, Failure, Invocation, Loader, Prepared, RowSink,
+};
+use statements::Statements;
+use variables::Variables;
+
+/// Where a session stands in its transaction block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Block {
+    Idle,
+    /// Statements have run without a BEGIN. They commit when the client next waits for an answer.
+    Implicit,
+    Explicit,
+    /// An explicit block has met an error and been rolled back, but the client has yet to end it.
+    Failed,
+}
+
+pub struct Session {
+    engine: Engine,
+    caller: Caller,
+    state: State,
+    /// Present from the block's first statement that touches data. Dropping it rolls it back.
+    transaction: Option<Transaction>,
+}
+
+/// All that running a transaction can change, short of committing it. Cheap to clone.
+#[derive(Clone)]
+struct State {
+    block: Block,
+    /// The open block's. Meaningless while idle.
+    access: Access,
+    variables: Variables,
+    statements: Statements,
+}
+
+/// A session as it was before a transaction took its snapshot.
+pub struct Checkpoint(State);
+
+impl Session {
+    /// A session whose variables start from, and are reset to, `parameters`.
+    pub fn new(
+        engine: Engine,
+        user: &str,
+        database: &str,
+        parameters: &[(String, String)],
+    ) -> Result<Self, SqlError> {
+        let caller = Caller {
+            user: user.to_owned(),
+            database: database.to_owned(),
+            last_commit: None,
+        };
+        let state = State {
+            block: Block::Idle,
+            access: Access::ReadWrite,
+            variables: Variables::new(user, parameters)?,
+            statements: Statements::default(),
+        };
+        Ok(Self {
+            engine,
+            caller,
+            state,
+            transaction: None,
+        })
+    }
+
+    pub fn block(&self) -> Block {
+        self.state.block
+    }
+
+    pub fn statement_timeout(&self) -> Option<Duration> {
+        self.state.variables.statement_timeout()
+    }
+
+    /// The mildest kind of message that the client wants to hear.
+    pub fn least_severity(&self) -> Severity {
+        self.state.variables.least_severity()
+    }
+
+    /// Calls `report` for each variable that the client must know, and `reported` does not have.
+    pub fn report_variables(&self, reported: &mut Reported, report: impl FnMut(&str, &str)) {
+        self.state.variables.report(reported, report);
+    }
+
+    /// `None` once a snapshot has been taken: there is no going back to the middle of a transaction.
+    pub fn checkpoint(&self) -> Option<Checkpoint> {
+        self.transaction
+            .is_none()
+            .then(|| Checkpoint(self.state.clone()))
+    }
+
+    /// Undoes all since the checkpoint. Nothing may have committed since.
+    pub fn rewind(&mut self, Checkpoint(state): Checkpoint) {
+        self.transaction = None;
+        self.state = state;
+    }
+
+    /// The statements of a query, to be run once.
+    pub fn parse(&self, text: &str) -> Result<Rc<[Rc<Prepared>]>, SqlError> {
+        self.engine.prepare(text, &[])
+    }
+
+    /// In a failed block, refuses any statement but one that ends it.
+    pub fn admit(&self, prepared: &Prepared) -> Result<(), SqlError> {
+        match prepared.statement() {
+            Statement::Session(SessionStatement::Commit | SessionStatement::Rollback) => Ok(()),
+            _ => self.refuse_if_failed(),
+        }
+    }
+
+    /// Runs any statement but a session statement or COPY FROM. After an error, or if the future is
+    /// dropped, the session must [`fail`](Self::fail) or [`rewind`](Self::rewind).
+    pub async fn execute(
+        &mut self,
+        prepared: &Prepared,
+        described: Option<&Rc<Description>>,
+        parameters: &Arc<[Value]>,
+        sink: &mut impl RowSink,
+    ) -> Result<CommandTag, Failure> {
+        self.start(prepared.statement())?;
+        let transaction = ongoing(&self.engine, &mut self.transaction).await?;
+        let caller = &self.caller;
+        let invocation = Invocation {
+            prepared,
+            described,
+            parameters,
+            caller,
+        };
+        self.engine.execute(invocation, transaction, sink).await
+    }
+
+    /// Starts a COPY FROM, and lends it the transaction into which it is to flush.
+    pub async fn load(
+        &mut self,
+        prepared: &Prepared,
+    ) -> Result<(Loader, &mut Transaction), Failure> {
+        self.start(prepared.statement())?;
+        let transaction = ongoing(&self.engine, &mut self.transaction).await?;
+        let loader = self.engine.load(prepared, transaction).await?;
+        Ok((loader, transaction))
+    }
+
+    /// Makes the statements that follow one transaction, unless they are in one already.
+    pub fn open_implicit_block(&mut self) {
+        if self.state.block == Block::Idle {
+            self.state.block = Block::Implicit;
+            self.state.access = self.state.variables.default_access();
+        }
+    }
+
+    /// Commits the statements that have run without a BEGIN. Drop this, and the outcome is unknown.
+    pub async fn commit_implicit_block(&mut self) -> Result<(), Failure> {
+        match self.state.block {
+            Block::Implicit => self.commit().await,
+            Block::Idle | Block::Explicit | Block::Failed => Ok(()),
+        }
+    }
+
+    /// Rolls back at once, after an error of which the client is being told.
+    pub fn fail(&mut self) {
+        let was_explicit = matches!(self.state.block, Block::Explicit | Block::Failed);
+        self.roll_back();
+        if was_explicit {
+            self.state.block = Block::Failed;
+        }
+    }
+
+    /// Checks that a statement which touches data may run here.
+    fn start(&mut self, statement: &Statement) -> Result<(), SqlError> {
+        self.refuse_if_failed()?;
+        if let Statement::Vacuum(_) = statement {
+            self.refuse_inside_block("VACUUM")?;
+        }
+        self.open_implicit_block();
+        match statement.writes() {
+            Some(name) if self.state.access == Access::ReadOnly => Err(SqlError::new(
+                SqlState::READ_ONLY_SQL_TRANSACTION,
+                format!("cannot execute {name} in a read-only transaction"),
+            )),
+            _ => Ok(()),
+        }
+    }
+
+    /// Ends the block, even if the commit fails.
+    async fn commit(&mut self) -> Result<(), Failure> {
+        self.state.block = Block::Idle;
+        if let Some(transaction) = self.transaction.take() {
+            let timestamp = self.engine.commit(transaction).await?;
+            self.caller.last_commit = timestamp.or(self.caller.last_commit);
+        }
+        self.state.variables.commit();
+        Ok(())
+    }
+
+    fn roll_back(&mut self) {
+        self.state.block = Block::Idle;
+        self.transaction = None;
+        self.state.variables.roll_back();
+    }
+
+    fn refuse_if_failed(&self) -> Result<(), SqlError> {
+        match self.state.block {
+            Block::Failed => Err(SqlError::new(
+                SqlState::IN_FAILED_SQL_TRANSACTION,
+                "current transaction is aborted, commands ignored until end of transaction block",
+            )),
+            _ => Ok(()),
+        }
+    }
+
+    fn refuse_inside_block(&self, name: &str) -> Result<(), SqlError> {
+        match self.state.block {
+            Block::Idle => Ok(()),
+            _ => Err(SqlError::new(
+                SqlState::ACTIVE_SQL_TRANSACTION,
+                format!("{name} cannot run inside a transaction block"),
+            )),
+        }
+    }
+}
+
+/// The block's transaction, which begins now if this is its first statement.
+async fn ongoing<'a>(
+    engine: &Engine,
+    transaction: &'a mut Option<Transaction>,
+) -> Result<&'a mut Transaction, Failure> {
+    match transaction {
+        Some(transaction) => Ok(transaction),
+        None => Ok(transaction.insert(engine.begin().await?)),
+    }
+}

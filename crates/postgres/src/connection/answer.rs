@@ -1,0 +1,156 @@
+//! Carries a running statement's rows and notices to its client.
+
+use smallvec::SmallVec;
+use sql::{ResultColumn, RowSink, Severity};
+use value::{SqlError, SqlState, Type, Value};
+
+use crate::copy::Encoder;
+use crate::socket::Output;
+use crate::wire::{Formats, Replies};
+
+/// The messages that rows become.
+pub trait Shape {
+    fn columns(&mut self, columns: &[ResultColumn], replies: &mut Replies);
+    fn row(&mut self, row: &[Value], replies: &mut Replies) -> Result<(), SqlError>;
+}
+
+/// Sends rows as they come, so that a slow client slows its own statement and fills no memory.
+pub struct Answer<'a, S> {
+    output: &'a mut Output,
+    least_severity: Severity,
+    shape: &'a mut S,
+}
+
+impl<'a, S> Answer<'a, S> {
+    pub fn new(output: &'a mut Output, least_severity: Severity, shape: &'a mut S) -> Self {
+        Self {
+            output,
+            least_severity,
+            shape,
+        }
+    }
+
+    pub fn tell(&mut self, severity: Severity, notice: &SqlError) {
+        if severity >= self.least_severity {
+            self.output.replies.report(severity, notice);
+        }
+    }
+}
+
+impl<S: Shape> RowSink for Answer<'_, S> {
+    fn columns(&mut self, columns: &[ResultColumn]) {
+        self.shape.columns(columns, &mut self.output.replies);
+    }
+
+    async fn rows(&mut self, rows: Vec<Vec<Value>>) -> Result<(), SqlError> {
+        for row in rows {
+            self.shape.row(&row, &mut self.output.replies)?;
+            self.output.flush_if_full().await.map_err(|error| {
+                let message = format!("could not send data to client: {error}");
+                SqlError::new(SqlState::CONNECTION_FAILURE, message)
+            })?;
+        }
+        Ok(())
+    }
+
+    fn notice(&mut self, message: String) {
+        self.tell(
+            Severity::Notice,
+            &SqlError::new(SqlState::SUCCESSFUL_COMPLETION, message),
+        );
+    }
+}
+
+impl Shape for Encoder {
+    fn columns(&mut self, columns: &[ResultColumn], replies: &mut Replies) {
+        self.start(columns, replies);
+    }
+
+    fn row(&mut self, row: &[Value], replies: &mut Replies) -> Result<(), SqlError> {
+        self.encode(row, replies)
+    }
+}
+
+/// Ordinary rows.
+pub struct Rows<'a> {
+    formats: &'a Formats,
+    types: SmallVec<[Type; 16]>,
+    destination: Destination,
+}
+
+enum Destination {
+    /// To a client that has yet to learn the columns.
+    Undescribed,
+    /// To a portal's client, as far as it has asked for them. The rest are held for later.
+    Portal {
+        wanted: usize,
+        held: Replies,
+        room_bytes: usize,
+    },
+}
+
+impl<'a> Rows<'a> {
+    pub fn undescribed(formats: &'a Formats) -> Self {
+        let destination = Destination::Undescribed;
+        Self {
+            formats,
+            types: SmallVec::new(),
+            destination,
+        }
+    }
+
+    pub fn of_portal(formats: &'a Formats, wanted: usize, room_bytes: usize) -> Self {
+        let destination = Destination::Portal {
+            wanted,
+            held: Replies::default(),
+            room_bytes,
+        };
+        Self {
+            formats,
+            types: SmallVec::new(),
+            destination,
+        }
+    }
+
+    /// The rows that were held back, if the client got as many as it wanted.
+    pub fn into_held(self) -> Option<Replies> {
+        match self.destination {
+            Destination::Portal {
+                wanted: 0, held, ..
+            } => Some(held),
+            _ => None,
+        }
+    }
+}
+
+impl Shape for Rows<'_> {
+    fn columns(&mut self, columns: &[ResultColumn], replies: &mut Replies) {
+        self.types = columns.iter().map(|column| column.ty).collect();
+        if let Destination::Undescribed = self.destination {
+            replies.row_description(columns, self.formats);
+        }
+    }
+
+    fn row(&mut self, row: &[Value], replies: &mut Replies) -> Result<(), SqlError> {
+        let replies = match &mut self.destination {
+            Destination::Undescribed => replies,
+            Destination::Portal {
+                wanted: wanted @ 1..,
+                ..
+            } => {
+                *wanted -= 1;
+                replies
+            }
+            Destination::Portal {
+                held, room_bytes, ..
+            } if held.bytes.len() < *room_bytes => held,
+            Destination::Portal { .. } => {
+                let message = "the rows beyond the row limit are too many to hold";
+                return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
+                    .with_hint("Fetch without a row limit, or use LIMIT or COPY."));
+            }
+        };
+        replies.data_row(row, &self.types, self.formats);
+        Ok(())
+    }
+}

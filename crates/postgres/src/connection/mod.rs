@@ -1,0 +1,164 @@
+//! The loop of one connection: read a batch, run it step by step, answer with one write.
+//!
+//! A step is one message, or one statement of a simple query. When a step fails, its transaction is
+//! either run again unseen (`rerun`), or reported, and all is skipped up to the next Sync.
+
+mod answer;
+mod extended;
+mod portal;
+mod rerun;
+mod simple;
+mod statement;
+
+use std::convert::Infallible;
+
+use sql::{Block, Reported, Session, Severity};
+use value::SqlError;
+
+use crate::error::Error;
+use crate::service::{Seat, Service};
+use crate::socket::{Input, Output};
+use crate::wire::{Batch, Frame, Request};
+use portal::Portals;
+use rerun::Attempt;
+use simple::Query;
+
+pub struct Connection<'a> {
+    service: &'a Service,
+    seat: Seat,
+    input: &'a mut Input,
+    output: &'a mut Output,
+    session: Session,
+    reported: Reported,
+    progress: Progress,
+}
+
+/// All that a step can change besides the session and the output. Cheap to clone.
+#[derive(Clone, Default)]
+struct Progress {
+    /// The messages that have yet to be run.
+    batch: Batch,
+    /// The simple query that is being run, if it has statements left.
+    query: Option<Query>,
+    portals: Portals,
+    /// An error has been reported since the client was last told that we are ready.
+    has_failed: bool,
+    /// The batch ends in a message that is answered by saying so.
+    owes_ready: bool,
+}
+
+impl<'a> Connection<'a> {
+    pub fn new(
+        service: &'a Service,
+        seat: Seat,
+        session: Session,
+        input: &'a mut Input,
+        output: &'a mut Output,
+    ) -> Self {
+        let (reported, progress) = Default::default();
+        Self {
+            service,
+            seat,
+            input,
+            output,
+            session,
+            reported,
+            progress,
+        }
+    }
+
+    /// Serves the client until it leaves. Whatever it has not committed is then rolled back.
+    pub async fn serve(&mut self) -> Result<Infallible, Error> {
+        self.say_ready();
+        loop {
+            self.output.flush().await?;
+            self.output.shrink();
+            self.input.shrink();
+            self.progress.batch = self.input.read_batch().await?;
+            self.seat.ignore_cancellation();
+            // Boxed, so that an idle connection does not hold the state of a running statement.
+            Box::pin(self.run_batch()).await?;
+        }
+    }
+
+    async fn run_batch(&mut self) -> Result<(), Error> {
+        let mut attempt = Attempt::default();
+        while !self.progress.batch.is_empty() || self.progress.query.is_some() {
+            self.output.flush_if_full().await?;
+            self.note_start(&mut attempt);
+            match self.step().await {
+                Ok(()) => {}
+                Err(Error::Statement(failure)) => {
+                    if !self.rerun(&mut attempt, failure.cause).await {
+                        self.fail(&failure.error);
+                    }
+                }
+                Err(ending) => return Err(ending),
+            }
+        }
+        // Even when empty, a batch shares the input's buffer, and would keep it from being reused.
+        self.progress.batch = Batch::default();
+        if self.progress.owes_ready {
+            self.say_ready();
+        }
+        Ok(())
+    }
+
+    async fn step(&mut self) -> Result<(), Error> {
+        if let Some(query) = self.progress.query.take() {
+            return self.continue_query(query).await;
+        }
+        match self.progress.batch.next() {
+            Some(frame) if !self.progress.has_failed || frame.is_heeded_after_error() => {
+                self.answer(&frame).await
+            }
+            _ => Ok(()),
+        }
+    }
+
+    async fn answer(&mut self, frame: &Frame) -> Result<(), Error> {
+        self.progress.owes_ready |= frame.awaits_ready();
+        match Request::decode(frame)? {
+            Request::Query(text) => self.start_query(text).await?,
+            Request::Parse(parse) => self.parse(&parse).await?,
+            Request::Bind(bind) => self.bind(bind)?,
+            Request::Describe(target) => self.describe(&target)?,
+            Request::Execute { portal, row_limit } => self.execute(portal, row_limit).await?,
+            Request::Close(target) => self.close(&target),
+            Request::Sync => self.session.commit_implicit_block().await?,
+            // The output is flushed at the end of every batch.
+            Request::Flush => {}
+            // The rest of a COPY that has failed.
+            Request::CopyData(_) | Request::CopyDone | Request::CopyFail(_) => {}
+            Request::Terminate => return Err(Error::Closed),
+            Request::FunctionCall => {
+                return Err(SqlError::unsupported("the function call message").into());
+            }
+        }
+        Ok(())
+    }
+
+    fn fail(&mut self, error: &SqlError) {
+        self.output.replies.report(Severity::Error, error);
+        self.session.fail();
+        self.progress.query = None;
+        self.progress.has_failed = true;
+    }
+
+    fn say_ready(&mut self) {
+        self.close_portals_if_idle();
+        let replies = &mut self.output.replies;
+        let report = |name: &str, text: &str| replies.parameter_status(name, text);
+        self.session.report_variables(&mut self.reported, report);
+        replies.ready(self.session.block());
+        self.progress.has_failed = false;
+        self.progress.owes_ready = false;
+    }
+
+    /// A portal lasts no longer than its transaction.
+    fn close_portals_if_idle(&mut self) {
+        if self.session.block() == Block::Idle {
+            self.progress.portals.close_all();
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! Portals: prepared statements that have been given their parameters.
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use base::HashMap;
+use bytes::Bytes;
+use sql::{CommandTag, Described};
+use value::{SqlError, SqlState, Value};
+
+use crate::wire::Formats;
+
+/// The most named portals that a transaction may have open. One more is refused with 54000.
+const MAX_NAMED: usize = 1_000;
+/// About the most that a connection's portals may hold, in names, parameters and unfetched rows.
+const MAX_HELD_BYTES: usize = 128 << 20;
+
+#[derive(Clone)]
+pub struct Portal {
+    pub statement: Rc<Described>,
+    pub parameters: Arc<[Value]>,
+    pub formats: Formats,
+    pub stage: Stage,
+}
+
+#[derive(Clone)]
+pub enum Stage {
+    Ready,
+    /// The statement has run to its end. These rows, already encoded, have yet to be fetched.
+    Ran {
+        rows: Bytes,
+        tag: CommandTag,
+    },
+}
+
+impl Portal {
+    fn size_bytes(&self) -> usize {
+        let parameters: usize = self.parameters.iter().map(Value::size_bytes).sum();
+        match &self.stage {
+            Stage::Ready => parameters,
+            Stage::Ran { rows, .. } => parameters + rows.len(),
+        }
+    }
+}
+
+/// Copied on write, so that noting a transaction's start costs nothing.
+#[derive(Clone, Default)]
+pub struct Portals {
+    unnamed: Option<Portal>,
+    named: Rc<HashMap<Rc<str>, Portal>>,
+}
+
+impl Portals {
+    pub fn open(&mut self, name: &str, portal: Portal) -> Result<(), SqlError> {
+        if name.is_empty() {
+            self.unnamed = Some(portal);
+            return Ok(());
+        }
+        if self.named.contains_key(name) {
+            let message = format!("cursor \"{name}\" already exists");
+            return Err(SqlError::new(SqlState::DUPLICATE_CURSOR, message));
+        }
+        if self.named.len() >= MAX_NAMED || self.room_bytes() == 0 {
+            let message = "this transaction has too many open portals";
+            return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
+                .with_hint("Close those that are no longer needed."));
+        }
+        Rc::make_mut(&mut self.named).insert(name.into(), portal);
+        Ok(())
+    }
+
+    pub fn get(&self, name: &str) -> Result<&Portal, SqlError> {
+        let portal = match name {
+            "" => self.unnamed.as_ref(),
+            _ => self.named.get(name),
+        };
+        portal.ok_or_else(|| {
+            let message = format!("portal \"{name}\" does not exist");
+            SqlError::new(SqlState::INVALID_CURSOR_NAME, message)
+        })
+    }
+
+    /// Moves a portal on, unless its own statement has closed it by ending the transaction.
+    pub fn advance(&mut self, name: &str, stage: Stage) {
+        let portal = match name {
+            "" => self.unnamed.as_mut(),
+            _ => Rc::make_mut(&mut self.named).get_mut(name),
+        };
+        if let Some(portal) = portal {
+            portal.stage = stage;
+        }
+    }
+
+    /// How much more may be held.
+    pub fn room_bytes(&self) -> usize {
+        let sizes = self
+            .named
+            .iter()
+            .map(|(name, portal)| name.len() + portal.size_bytes());
+        MAX_HELD_BYTES.saturating_sub(sizes.sum())
+    }
+
+    pub fn close(&mut self, name: &str) {
+        match name {
+            "" => self.unnamed = None,
+            _ => drop(Rc::make_mut(&mut self.named).remove(name)),
+        }
+    }
+
+    pub fn close_all(&mut self) {
+        self.unnamed = None;
+        if !self.named.is_empty() {
+            self.named = Rc::default();
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! Runs a transaction again when it has lost a race, provided that its client cannot tell.
+//!
+//! Before each step that might take a snapshot, the connection notes where it stands. If the
+//! transaction then aborts before any later reply has been sent, all is put back as noted, and the
+//! same messages make a new transaction. The statements are run again; no write is replayed.
+//!
+//! The note is taken anew after each commit, so what has committed is never run again. COPY FROM
+//! sends a reply before it reads any data, so neither is a COPY whose data is gone.
+
+use std::time::Duration;
+
+use base::Instant;
+use sql::Cause;
+
+use super::{Connection, Progress};
+use crate::socket::Mark;
+
+/// About how long to wait for a shard or the oracle to come back. A conflict needs no wait.
+const OUTAGE_PAUSE: Duration = Duration::from_millis(50);
+
+/// The running transaction's way back.
+#[derive(Default)]
+pub struct Attempt {
+    /// `None` if the transaction began in an earlier batch.
+    start: Option<Start>,
+    /// Set on going back, for the next start to inherit.
+    deadline: Option<Instant>,
+}
+
+struct Start {
+    session: sql::Checkpoint,
+    progress: Progress,
+    output: Mark,
+    /// When to give up. `None` until the first failure.
+    deadline: Option<Instant>,
+}
+
+impl Connection<'_> {
+    pub(super) fn note_start(&self, attempt: &mut Attempt) {
+        if let Some(session) = self.session.checkpoint() {
+            attempt.start = Some(Start {
+                session,
+                progress: self.progress.clone(),
+                output: self.output.mark(),
+                deadline: attempt.deadline.take(),
+            });
+        }
+    }
+
+    /// Goes back to the start of the transaction that has just failed, if that is safe and may help.
+    pub(super) async fn rerun(&mut self, attempt: &mut Attempt, cause: Cause) -> bool {
+        let Some(start) = attempt.start.take() else {
+            return false;
+        };
+        if !is_worth_a_rerun(cause) || !self.output.is_unseen_since(start.output) {
+            return false;
+        }
+        let host = &self.service.host;
+        let deadline = start
+            .deadline
+            .unwrap_or_else(|| host.now() + self.rerun_patience());
+        if host.now() >= deadline {
+            return false;
+        }
+        base::rare!("postgres: a transaction was run again");
+        attempt.deadline = Some(deadline);
+        self.session.rewind(start.session);
+        self.progress = start.progress;
+        self.output.rewind(start.output);
+        if cause == Cause::Interrupted {
+            base::rare!("postgres: a transaction waited out an outage");
+            host.sleep(host.jitter(OUTAGE_PAUSE)).await;
+        }
+        true
+    }
+
+    fn rerun_patience(&self) -> Duration {
+        let patience = self.service.settings.rerun_patience;
+        self.session
+            .statement_timeout()
+            .map_or(patience, |timeout| timeout.min(patience))
+    }
+}
+
+fn is_worth_a_rerun(cause: Cause) -> bool {
+    match cause {
+        Cause::Contended | Cause::Interrupted => true,
+        Cause::OutcomeUnknown => base::planted!("rerun-unknown-outcome"),
+        Cause::Refused => false,
+    }
+}

@@ -1,0 +1,60 @@
+//! Simple queries: text that holds any number of statements, which share an implicit transaction.
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use sql::Prepared;
+
+use super::Connection;
+use super::answer::Rows;
+use super::statement::Call;
+use crate::error::Error;
+use crate::wire::{Bare, Formats};
+
+#[derive(Clone)]
+pub struct Query {
+    statements: Rc<[Rc<Prepared>]>,
+    next: usize,
+}
+
+impl Connection<'_> {
+    pub(super) async fn start_query(&mut self, text: &str) -> Result<(), Error> {
+        self.session.close_statement("");
+        self.progress.portals.close("");
+        let statements = self.session.parse(text)?;
+        if statements.is_empty() {
+            self.session.commit_implicit_block().await?;
+            self.output.replies.bare(Bare::EmptyQuery);
+        } else {
+            self.progress.query = Some(Query {
+                statements,
+                next: 0,
+            });
+        }
+        Ok(())
+    }
+
+    pub(super) async fn continue_query(&mut self, query: Query) -> Result<(), Error> {
+        let Query { statements, next } = query;
+        if statements.len() > 1 {
+            self.session.open_implicit_block();
+        }
+        let call = Call {
+            prepared: &statements[next],
+            described: None,
+            parameters: &Arc::default(),
+        };
+        let tag = self
+            .run(call, &mut Rows::undescribed(&Formats::default()))
+            .await?;
+        let next = next + 1;
+        if next < statements.len() {
+            self.progress.query = Some(Query { statements, next });
+        } else {
+            // First, so that the last statement is answered by its tag or an error, never both.
+            self.session.commit_implicit_block().await?;
+        }
+        self.output.replies.command_complete(tag);
+        Ok(())
+    }
+}

@@ -1,0 +1,130 @@
+//! Runs one statement, however it was sent, and decides what may interrupt it.
+
+use std::future::pending;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use base::Host;
+use futures_lite::future::or;
+use sql::ast::{CopyOption, SessionStatement, Statement};
+use sql::{CommandTag, Description, Prepared, Severity};
+use value::{SqlError, SqlState, Value};
+
+use super::Connection;
+use super::answer::{Answer, Rows, Shape};
+use crate::copy::{self, Dialect};
+use crate::error::Error;
+use crate::service::Seat;
+use crate::wire::Direction;
+
+/// A statement with its arguments.
+#[derive(Clone, Copy)]
+pub struct Call<'a> {
+    pub prepared: &'a Prepared,
+    pub described: Option<&'a Rc<Description>>,
+    pub parameters: &'a Arc<[Value]>,
+}
+
+impl Connection<'_> {
+    /// Sends all that the statement has to say, but for its tag.
+    pub(super) async fn run(
+        &mut self,
+        call: Call<'_>,
+        rows: &mut Rows<'_>,
+    ) -> Result<CommandTag, Error> {
+        self.session.admit(call.prepared)?;
+        match call.prepared.statement() {
+            Statement::Session(statement) => self.control(statement, rows).await,
+            // These two are boxed so that they do not swell the future of every other statement.
+            Statement::CopyIn(copy) => Box::pin(self.copy_in(call.prepared, &copy.options)).await,
+            Statement::CopyOut(copy) => Box::pin(self.copy_out(call, &copy.options)).await,
+            _ => self.run_on_data(call, rows).await,
+        }
+    }
+
+    /// Nothing interrupts this, since it may be a COMMIT.
+    async fn control(
+        &mut self,
+        statement: &SessionStatement,
+        rows: &mut Rows<'_>,
+    ) -> Result<CommandTag, Error> {
+        let mut answer = Answer::new(self.output, self.session.least_severity(), rows);
+        let completion = self.session.control(statement, &mut answer).await?;
+        if let Some(warning) = completion.warning {
+            answer.tell(Severity::Warning, &warning);
+        }
+        self.close_portals_if_idle();
+        Ok(completion.tag)
+    }
+
+    async fn run_on_data(
+        &mut self,
+        call: Call<'_>,
+        shape: &mut impl Shape,
+    ) -> Result<CommandTag, Error> {
+        let stop = interruption(
+            &self.service.host,
+            &self.seat,
+            self.session.statement_timeout(),
+        );
+        let mut answer = Answer::new(self.output, self.session.least_severity(), shape);
+        let Call {
+            prepared,
+            described,
+            parameters,
+        } = call;
+        let work = async {
+            Ok(self
+                .session
+                .execute(prepared, described, parameters, &mut answer)
+                .await?)
+        };
+        or(stop, or(work, async { Err(self.input.closed().await) })).await
+    }
+
+    async fn copy_in(
+        &mut self,
+        prepared: &Prepared,
+        options: &[CopyOption],
+    ) -> Result<CommandTag, Error> {
+        let dialect = Dialect::new(options, Direction::In)?;
+        let host = &self.service.host;
+        let stop = interruption(host, &self.seat, self.session.statement_timeout());
+        let work = async {
+            let (loader, transaction) = self.session.load(prepared).await?;
+            let (format, columns) = (dialect.format(), loader.columns().len());
+            let source = copy::Source::new(dialect, &loader, &mut self.progress.batch, self.input)?;
+            self.output
+                .replies
+                .copy_response(Direction::In, format, columns);
+            self.output.flush().await?;
+            source.load(host, loader, transaction).await
+        };
+        or(stop, work).await
+    }
+
+    async fn copy_out(
+        &mut self,
+        call: Call<'_>,
+        options: &[CopyOption],
+    ) -> Result<CommandTag, Error> {
+        let mut encoder = copy::Encoder::new(Dialect::new(options, Direction::Out)?);
+        let tag = self.run_on_data(call, &mut encoder).await?;
+        encoder.finish(&mut self.output.replies)?;
+        Ok(tag)
+    }
+}
+
+/// Resolves when the client cancels its statement, or the statement has run too long.
+async fn interruption<T>(host: &Host, seat: &Seat, timeout: Option<Duration>) -> Result<T, Error> {
+    let expiry = async {
+        match timeout {
+            Some(timeout) => host.sleep(timeout).await,
+            None => pending().await,
+        }
+        let message = "canceling statement due to statement timeout";
+        SqlError::new(SqlState::QUERY_CANCELED, message)
+    };
+    Err(or(seat.cancelled(), expiry).await.into())
+}

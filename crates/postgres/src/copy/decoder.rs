@@ -1,0 +1,218 @@
+//! Turns COPY's bytes, cut anywhere, into rows of values.
+
+use bytes::{Buf, BytesMut};
+use sql::ResultColumn;
+use value::{SqlError, SqlState, Value, wire};
+
+use super::csv::{NullRule, Quoting};
+use super::dialect::{Header, Layout};
+use super::{Dialect, Record, bad_format, binary, csv, text};
+
+/// A longer row is refused with 54000.
+const MAX_ROW_BYTES: usize = 16 << 20;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Header,
+    Rows,
+    /// The data has said that it ends here.
+    Ended,
+}
+
+pub struct Decoder {
+    dialect: Dialect,
+    table: String,
+    columns: Vec<ResultColumn>,
+    null_rules: Vec<NullRule>,
+    stage: Stage,
+    /// Bytes that are not yet part of a row.
+    pending: BytesMut,
+    /// No more will be pushed.
+    is_complete: bool,
+    search: LineSearch,
+    record: Record,
+    lines_read: u64,
+}
+
+/// How far the search for the end of a line has come, so that no byte is searched twice.
+#[derive(Default)]
+struct LineSearch {
+    searched: usize,
+    is_escaped: bool,
+    quoting: Quoting,
+}
+
+pub struct Row {
+    pub line: u64,
+    pub values: Vec<Value>,
+}
+
+impl Decoder {
+    pub fn new(dialect: Dialect, table: &str, columns: &[ResultColumn]) -> Result<Self, SqlError> {
+        let forced = dialect.force_null.resolve(columns)?.into_iter();
+        let null_rules = forced
+            .zip(dialect.force_not_null.resolve(columns)?)
+            .map(|(null, not_null)| NullRule {
+                when_quoted: null,
+                when_bare: !not_null,
+            })
+            .collect();
+        let has_header = dialect.layout == Layout::Binary || dialect.header != Header::Absent;
+        Ok(Self {
+            dialect,
+            table: table.to_owned(),
+            columns: columns.to_vec(),
+            null_rules,
+            stage: if has_header {
+                Stage::Header
+            } else {
+                Stage::Rows
+            },
+            pending: BytesMut::new(),
+            is_complete: false,
+            search: LineSearch::default(),
+            record: Record::default(),
+            lines_read: 0,
+        })
+    }
+
+    pub fn push(&mut self, bytes: &[u8]) {
+        self.pending.extend_from_slice(bytes);
+    }
+
+    /// Says that all the bytes have been pushed.
+    pub fn complete(&mut self) {
+        self.is_complete = true;
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.is_complete
+    }
+
+    /// The next row, if all of it has been pushed.
+    pub fn next_row(&mut self) -> Result<Option<Row>, SqlError> {
+        let found = self.read_record();
+        let line = self.lines_read + 1;
+        if !found.map_err(|error| self.locate(error, line))? {
+            return Ok(None);
+        }
+        self.lines_read = line;
+        let values = self.values(line)?;
+        Ok(Some(Row { line, values }))
+    }
+
+    /// Adds to `error` where in the data it arose.
+    pub fn locate(&self, error: SqlError, line: u64) -> SqlError {
+        error.with_context(format!("COPY {}, line {line}", self.table))
+    }
+
+    /// Fills the record, if there is a row to fill it with.
+    fn read_record(&mut self) -> Result<bool, SqlError> {
+        let found = match self.dialect.layout {
+            Layout::Binary => self.read_binary()?,
+            Layout::Text | Layout::Csv => self.read_lines()?,
+        };
+        if !found && self.pending.len() > MAX_ROW_BYTES {
+            let message = format!("a row of COPY may have at most {MAX_ROW_BYTES} bytes");
+            return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+        }
+        Ok(found)
+    }
+
+    fn read_lines(&mut self) -> Result<bool, SqlError> {
+        while self.stage != Stage::Ended {
+            let Some(length) = self.find_line_end() else {
+                return Ok(false);
+            };
+            let line = &self.pending[..length];
+            self.record.clear();
+            match self.dialect.layout {
+                _ if matches!(line, b"\\." | b"\\.\r") => self.stage = Stage::Ended,
+                _ if self.stage == Stage::Header && self.dialect.header == Header::Present => {}
+                Layout::Csv => csv::split(line, &self.dialect, &self.null_rules, &mut self.record)?,
+                _ => text::split(line, &self.dialect, &mut self.record)?,
+            }
+            self.pending.advance(self.pending.len().min(length + 1));
+            match self.stage {
+                Stage::Header => self.accept_header()?,
+                Stage::Rows => return Ok(true),
+                Stage::Ended => {}
+            }
+        }
+        // As in PostgreSQL, whatever follows the end marker is dropped.
+        self.pending.clear();
+        Ok(false)
+    }
+
+    fn find_line_end(&mut self) -> Option<usize> {
+        let search = &mut self.search;
+        let unsearched = &self.pending[search.searched..];
+        let found = match self.dialect.layout {
+            Layout::Csv => csv::find_line_end(unsearched, &self.dialect, &mut search.quoting),
+            _ => text::find_line_end(unsearched, &mut search.is_escaped),
+        };
+        search.searched += found.unwrap_or(unsearched.len());
+        // The last line needs no newline.
+        let is_whole = found.is_some() || (self.is_complete && !self.pending.is_empty());
+        is_whole.then(|| std::mem::take(search).searched)
+    }
+
+    fn accept_header(&mut self) -> Result<(), SqlError> {
+        let names = self
+            .columns
+            .iter()
+            .map(|column| Some(column.name.as_bytes()));
+        if self.dialect.header == Header::Matching && !self.record.fields().eq(names) {
+            return Err(bad_format("the header line does not match the columns"));
+        }
+        self.stage = Stage::Rows;
+        self.lines_read += 1;
+        Ok(())
+    }
+
+    fn read_binary(&mut self) -> Result<bool, SqlError> {
+        if self.stage == Stage::Header
+            && let Some(length) = binary::read_header(&self.pending)?
+        {
+            self.pending.advance(length);
+            self.stage = Stage::Rows;
+        }
+        if self.stage == Stage::Rows && self.pending.starts_with(binary::TRAILER) {
+            self.pending.advance(binary::TRAILER.len());
+            self.stage = Stage::Ended;
+        }
+        self.record.clear();
+        if self.stage == Stage::Rows
+            && let Some(length) = binary::read_row(&self.pending, &mut self.record)
+        {
+            self.pending.advance(length);
+            return Ok(true);
+        }
+        match self.stage {
+            Stage::Rows | Stage::Ended if self.pending.is_empty() => Ok(false),
+            Stage::Ended => Err(bad_format("received copy data after EOF marker")),
+            _ if self.is_complete => Err(bad_format("unexpected EOF in COPY data")),
+            _ => Ok(false),
+        }
+    }
+
+    fn values(&self, line: u64) -> Result<Vec<Value>, SqlError> {
+        let count = self.record.fields.len();
+        if count != self.columns.len() {
+            let message = match self.columns.get(count) {
+                Some(column) => format!("missing data for column \"{}\"", column.name),
+                None => "extra data after last expected column".to_owned(),
+            };
+            return Err(self.locate(bad_format(message), line));
+        }
+        let mut values = Vec::with_capacity(count);
+        for (field, column) in self.record.fields().zip(&self.columns) {
+            let read = |bytes| wire::read(column.ty, self.dialect.format(), bytes);
+            values.push(field.map_or(Ok(Value::Null), read).map_err(|error| {
+                let (table, column) = (&self.table, &column.name);
+                error.with_context(format!("COPY {table}, line {line}, column {column}"))
+            })?);
+        }
+        Ok(values)
+    }
+}

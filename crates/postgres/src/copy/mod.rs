@@ -1,0 +1,52 @@
+//! COPY's three formats, and the loading of a client's stream of rows.
+//!
+//! Rows may be split anywhere across messages. Only `load` waits; the rest is plain bytes.
+
+mod binary;
+mod csv;
+mod decoder;
+mod dialect;
+mod encoder;
+mod load;
+#[cfg(test)]
+mod tests;
+mod text;
+
+use std::ops::Range;
+
+use value::{SqlError, SqlState};
+
+pub use dialect::Dialect;
+pub use encoder::Encoder;
+pub use load::Source;
+
+fn bad_format(message: impl Into<String>) -> SqlError {
+    SqlError::new(SqlState::BAD_COPY_FILE_FORMAT, message)
+}
+
+/// One row's fields, with quotes and escapes removed. Reused from row to row.
+#[derive(Default)]
+struct Record {
+    bytes: Vec<u8>,
+    /// Where each field is among the bytes, or `None` if it is null.
+    fields: Vec<Option<Range<usize>>>,
+}
+
+impl Record {
+    fn clear(&mut self) {
+        self.bytes.clear();
+        self.fields.clear();
+    }
+
+    /// Ends the field whose bytes began at `start`.
+    fn end_field(&mut self, start: usize, is_null: bool) {
+        self.fields
+            .push((!is_null).then_some(start..self.bytes.len()));
+    }
+
+    fn fields(&self) -> impl Iterator<Item = Option<&[u8]>> {
+        self.fields
+            .iter()
+            .map(|range| Some(&self.bytes[range.clone()?]))
+    }
+}

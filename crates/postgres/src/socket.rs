@@ -1,0 +1,166 @@
+//! The two halves of a client's byte stream: batches of messages in, buffered replies out.
+//!
+//! Any read or write here may be dropped half-way and started again, with nothing lost.
+
+use std::future::{pending, poll_fn};
+use std::io;
+use std::mem::MaybeUninit;
+use std::pin::Pin;
+use std::task::{Poll, ready};
+
+use bytes::Bytes;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf, ReadHalf, WriteHalf};
+
+use crate::error::Error;
+use crate::wire::{Batch, Framer, Replies};
+
+/// The most that one read takes.
+const READ_BYTES: usize = 32 << 10;
+/// How far ahead we read while a statement runs, to learn whether its client has gone.
+const READ_AHEAD_BYTES: usize = 256 << 10;
+/// Replies beyond this much are sent without waiting for the end of their batch.
+const FULL_OUTPUT_BYTES: usize = 128 << 10;
+/// The most that an idle connection keeps in each of its two buffers.
+const IDLE_BUFFER_BYTES: usize = 2 << 10;
+
+pub trait Stream: AsyncRead + AsyncWrite + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Unpin> Stream for T {}
+
+pub fn split(stream: Box<dyn Stream>) -> (Input, Output) {
+    let (reader, writer) = tokio::io::split(stream);
+    let input = Input {
+        reader,
+        framer: Framer::default(),
+    };
+    let output = Output {
+        writer,
+        replies: Replies::default(),
+        sent_bytes: 0,
+        flushes: 0,
+    };
+    (input, output)
+}
+
+pub struct Input {
+    reader: ReadHalf<Box<dyn Stream>>,
+    framer: Framer,
+}
+
+impl Input {
+    /// One of the untagged packets that open a connection.
+    pub async fn read_packet(&mut self) -> Result<Bytes, Error> {
+        loop {
+            match self.framer.take_packet().map_err(Error::Fatal)? {
+                Some(packet) => return Ok(packet),
+                None => self.read().await?,
+            }
+        }
+    }
+
+    pub async fn read_batch(&mut self) -> Result<Batch, Error> {
+        loop {
+            match self.framer.take_batch().map_err(Error::Fatal)? {
+                Some(batch) => return Ok(batch),
+                None => self.read().await?,
+            }
+        }
+    }
+
+    /// Resolves if the client goes away. What it sends meanwhile is kept.
+    pub async fn closed(&mut self) -> Error {
+        while self.framer.buffered_bytes() < READ_AHEAD_BYTES {
+            if let Err(error) = self.read().await {
+                return error;
+            }
+        }
+        pending().await
+    }
+
+    /// Gives back the memory that a large request took.
+    pub fn shrink(&mut self) {
+        self.framer.shrink(IDLE_BUFFER_BYTES);
+    }
+
+    /// Reads through the stack, so that a connection needs no buffer while it waits.
+    async fn read(&mut self) -> Result<(), Error> {
+        poll_fn(|context| {
+            let mut space = [MaybeUninit::uninit(); READ_BYTES];
+            let mut space = ReadBuf::uninit(&mut space);
+            ready!(Pin::new(&mut self.reader).poll_read(context, &mut space))?;
+            if space.filled().is_empty() {
+                return Poll::Ready(Err(Error::Closed));
+            }
+            self.framer.push(space.filled());
+            Poll::Ready(Ok(()))
+        })
+        .await
+    }
+}
+
+pub struct Output {
+    writer: WriteHalf<Box<dyn Stream>>,
+    pub replies: Replies,
+    /// How much of the replies an unfinished flush has sent.
+    sent_bytes: usize,
+    flushes: u64,
+}
+
+/// A place in the output.
+#[derive(Clone, Copy)]
+pub struct Mark {
+    flushes: u64,
+    length: usize,
+}
+
+impl Output {
+    pub fn mark(&self) -> Mark {
+        Mark {
+            flushes: self.flushes,
+            length: self.replies.bytes.len(),
+        }
+    }
+
+    /// Whether the client can have seen nothing of what follows `mark`.
+    pub fn is_unseen_since(&self, mark: Mark) -> bool {
+        self.flushes == mark.flushes
+    }
+
+    /// Takes back what follows `mark`.
+    pub fn rewind(&mut self, mark: Mark) {
+        assert!(
+            self.is_unseen_since(mark),
+            "a reply that was sent cannot be taken back"
+        );
+        self.replies.bytes.truncate(mark.length);
+    }
+
+    pub async fn flush(&mut self) -> io::Result<()> {
+        self.flushes += 1;
+        while self.sent_bytes < self.replies.bytes.len() {
+            match self
+                .writer
+                .write(&self.replies.bytes[self.sent_bytes..])
+                .await?
+            {
+                0 => return Err(io::ErrorKind::WriteZero.into()),
+                written => self.sent_bytes += written,
+            }
+        }
+        self.replies.bytes.clear();
+        self.sent_bytes = 0;
+        self.writer.flush().await
+    }
+
+    pub async fn flush_if_full(&mut self) -> io::Result<()> {
+        if self.replies.bytes.len() >= FULL_OUTPUT_BYTES {
+            self.flush().await?;
+        }
+        Ok(())
+    }
+
+    /// Gives back the memory that a large answer took.
+    pub fn shrink(&mut self) {
+        self.replies.bytes.shrink_to(IDLE_BUFFER_BYTES);
+    }
+}

@@ -1,0 +1,202 @@
+//! Cuts the client's bytes into frames, and the frames into batches.
+//!
+//! A length is checked as soon as it arrives, and nothing is allocated on its word: the buffer
+//! grows only by the bytes that really came.
+
+use bytes::{Buf, Bytes, BytesMut};
+use value::SqlError;
+
+use super::violation;
+
+/// A tag and a length.
+const HEADER_BYTES: usize = 5;
+/// The longest message that may carry SQL or data. A longer one ends the connection.
+const MAX_FRAME_BYTES: usize = 16 << 20;
+/// The longest of any other message, the startup packet included. PostgreSQL's own limit.
+const MAX_SMALL_FRAME_BYTES: usize = 10_000;
+/// A pipeline longer than this is run in several batches, without waiting for its Sync.
+const FULL_BATCH_BYTES: usize = 1 << 20;
+
+/// One message, not yet decoded. It shares the memory into which it was read.
+pub struct Frame {
+    pub tag: u8,
+    pub body: Bytes,
+}
+
+impl Frame {
+    /// Whether the client waits to hear that the server is ready again, even if this is malformed.
+    pub fn awaits_ready(&self) -> bool {
+        matches!(self.tag, b'S' | b'Q' | b'F')
+    }
+
+    /// After an error, all but Sync and Terminate are skipped.
+    pub fn is_heeded_after_error(&self) -> bool {
+        matches!(self.tag, b'S' | b'X')
+    }
+}
+
+/// The messages up to the next one that a client waits on: a Sync, a Flush or a simple query.
+///
+/// The client has seen no answer to any of them, so they may be looked over, and run again.
+#[derive(Clone, Default)]
+pub struct Batch {
+    /// Whole frames, with sound headers.
+    frames: Bytes,
+}
+
+impl Batch {
+    pub fn is_empty(&self) -> bool {
+        self.frames.is_empty()
+    }
+}
+
+impl Iterator for Batch {
+    type Item = Frame;
+
+    fn next(&mut self) -> Option<Frame> {
+        let tag = self.frames.try_get_u8().ok()?;
+        let length = self.frames.get_u32() as usize;
+        let body = self.frames.split_to(length - size_of::<u32>());
+        Some(Frame { tag, body })
+    }
+}
+
+/// The bytes that have arrived and are not yet part of any batch.
+#[derive(Default)]
+pub struct Framer {
+    buffer: BytesMut,
+    /// How much of the buffer is known to be whole frames, none of which ends a batch.
+    scanned: usize,
+}
+
+impl Framer {
+    pub fn push(&mut self, bytes: &[u8]) {
+        self.buffer.extend_from_slice(bytes);
+    }
+
+    pub fn buffered_bytes(&self) -> usize {
+        self.buffer.len()
+    }
+
+    /// The body of a packet of the kind that opens a connection, which has no tag.
+    pub fn take_packet(&mut self) -> Result<Option<Bytes>, SqlError> {
+        let Some(length) = self.buffer.first_chunk() else {
+            return Ok(None);
+        };
+        let length = u32::from_be_bytes(*length) as usize;
+        if !(8..=MAX_SMALL_FRAME_BYTES).contains(&length) {
+            return Err(violation("invalid length of startup packet"));
+        }
+        let is_whole = self.buffer.len() >= length;
+        Ok(is_whole.then(|| self.buffer.split_to(length).freeze().slice(4..)))
+    }
+
+    pub fn take_batch(&mut self) -> Result<Option<Batch>, SqlError> {
+        while let Some(length) = whole_frame_length(&self.buffer[self.scanned..])? {
+            let continues = matches!(self.buffer[self.scanned], b'P' | b'B' | b'D' | b'E' | b'C');
+            self.scanned += length;
+            if !continues || self.scanned >= FULL_BATCH_BYTES {
+                let length = std::mem::take(&mut self.scanned);
+                let frames = self.buffer.split_to(length).freeze();
+                return Ok(Some(Batch { frames }));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Frees the buffer, if it is empty and has grown past `kept_bytes`.
+    pub fn shrink(&mut self, kept_bytes: usize) {
+        if self.buffer.is_empty() && self.buffer.try_reclaim(kept_bytes + 1) {
+            self.buffer = BytesMut::new();
+        }
+    }
+}
+
+/// The length, header included, of the frame that `bytes` start with, once all of it is there.
+fn whole_frame_length(bytes: &[u8]) -> Result<Option<usize>, SqlError> {
+    let Some(&[tag, ref length @ ..]) = bytes.first_chunk::<HEADER_BYTES>() else {
+        return Ok(None);
+    };
+    let limit = match tag {
+        b'Q' | b'P' | b'B' | b'F' | b'd' => MAX_FRAME_BYTES,
+        b'D' | b'E' | b'C' | b'H' | b'S' | b'X' | b'c' | b'f' => MAX_SMALL_FRAME_BYTES,
+        _ => return Err(violation(format!("invalid frontend message type {tag}"))),
+    };
+    let length = u32::from_be_bytes(*length) as usize;
+    if !(size_of::<u32>()..=limit).contains(&length) {
+        let message = format!("invalid message length {length}: the limit is {limit} bytes");
+        return Err(violation(message));
+    }
+    Ok((bytes.len() > length).then_some(length + 1))
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::wire::Request;
+
+    fn frame(tag: u8, body: &[u8]) -> Vec<u8> {
+        [&[tag], &(body.len() as u32 + 4).to_be_bytes()[..], body].concat()
+    }
+
+    fn tags_of_next_batch(framer: &mut Framer) -> Option<String> {
+        let batch = framer.take_batch().unwrap()?;
+        Some(batch.map(|frame| char::from(frame.tag)).collect())
+    }
+
+    #[test]
+    fn a_batch_is_held_back_until_the_last_byte_of_its_sync() {
+        let bytes = [frame(b'B', b"bind"), frame(b'E', b"go"), frame(b'S', b"")].concat();
+        let mut framer = Framer::default();
+        for byte in bytes {
+            assert_eq!(tags_of_next_batch(&mut framer), None);
+            framer.push(&[byte]);
+        }
+        assert_eq!(tags_of_next_batch(&mut framer).unwrap(), "BES");
+    }
+
+    #[test]
+    fn every_message_that_a_client_waits_on_ends_a_batch() {
+        let mut framer = Framer::default();
+        for tag in *b"PHBESQB" {
+            framer.push(&frame(tag, b""));
+        }
+        let batches = std::iter::from_fn(|| tags_of_next_batch(&mut framer));
+        assert_eq!(batches.collect::<Vec<_>>(), ["PH", "BES", "Q"]);
+    }
+
+    #[test]
+    fn a_pipeline_without_end_is_cut_into_batches() {
+        let mut framer = Framer::default();
+        for _ in 0..3 {
+            framer.push(&frame(b'B', &vec![0; FULL_BATCH_BYTES / 2]));
+        }
+        assert_eq!(tags_of_next_batch(&mut framer).unwrap(), "BB");
+    }
+
+    #[test]
+    fn an_impossible_header_is_refused_before_its_body_comes() {
+        for header in [
+            b"Q\x7f\xff\xff\xff",
+            b"Q\0\0\0\x03",
+            b"S\0\x01\0\0",
+            b"GET /",
+        ] {
+            let mut framer = Framer::default();
+            framer.push(header);
+            assert!(framer.take_batch().is_err());
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn no_body_makes_decoding_panic(
+            tag in prop::sample::select(b"QPBDECHSXdcfF".to_vec()),
+            body in prop::collection::vec(prop::sample::select(vec![0, 0, 0, 1, 2, b'S', 255]), 0..40),
+        ) {
+            let _ = Request::decode(&Frame { tag, body: body.into() });
+        }
+    }
+}

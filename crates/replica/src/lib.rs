@@ -1,57 +1,36 @@
 //! Many Raft groups on one log, and the rule by which a restarted replica comes back.
-#![expect(clippy::todo, unused_variables, reason = "only the interface so far")]
+//!
+//! A node starts one [`Replicas`] and opens each of its groups with a [`StateMachine`]. The replica
+//! that is elected hands its machine a [`Leadership`], through which commands are proposed. One
+//! task drives all the groups in turns, so that they share each fsync, store batch and frame.
+//!
+//! # Invariants
+//!
+//! - No vote, acknowledgement or report leaves a replica before what it speaks of is synced.
+//! - Any start may be from an old or empty disk. So a replica takes no part until every other
+//!   member has told it how far the log had got, and then votes as if it had all that.
+//! - Once a replica has heard of a peer's new boot, nothing from an earlier one counts.
+//! - The store holds a prefix of the committed commands and says which, or says that it is half
+//!   installed. The log is cut only up to what the store has flushed.
+//! - Clocks decide only how soon things happen.
+//!
+//! This crate must not know what a command means, nor how groups are placed. A group's members
+//! are fixed.
 
+mod agenda;
+mod context;
+mod driver;
+mod group;
+mod leadership;
+mod log;
+mod message;
+mod peer;
+mod replicas;
 mod spec;
 mod status;
 
-use base::{GroupId, NodeId, Term};
-
+pub use context::Settings;
+pub use leadership::{Deposed, Leadership, MAX_COMMAND_BYTES};
+pub use replicas::Replicas;
 pub use spec::{Founding, GroupSpec, Member, StateMachine};
 pub use status::{ReplicaStatus, Role, VouchError, Wait};
-
-#[derive(Clone, Debug, Default)]
-pub struct Settings {}
-
-/// The leadership ended first. A proposal may or may not commit.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("this replica no longer leads its group")]
-pub struct Deposed;
-
-#[derive(Clone)]
-pub struct Leadership {}
-
-impl Leadership {
-    pub fn term(&self) -> Term {
-        todo!()
-    }
-    pub fn is_current(&self) -> bool {
-        todo!()
-    }
-    pub fn propose(&self, command: Vec<u8>) -> impl Future<Output = Result<(), Deposed>> + use<> {
-        async { todo!() }
-    }
-    pub fn confirm(&self) -> impl Future<Output = Result<(), Deposed>> + use<> {
-        async { todo!() }
-    }
-    pub fn ended(&self) -> impl Future<Output = ()> + use<> {
-        async { todo!() }
-    }
-}
-
-#[derive(Clone)]
-pub struct Replicas {}
-
-impl Replicas {
-    pub fn open(&self, spec: GroupSpec, machine: Box<dyn StateMachine>) {
-        todo!()
-    }
-    pub fn leader(&self, group: GroupId) -> Option<NodeId> {
-        todo!()
-    }
-    pub fn statuses(&self) -> Vec<ReplicaStatus> {
-        todo!()
-    }
-    pub fn vouch(&self, group: GroupId) -> Result<(), VouchError> {
-        todo!()
-    }
-}

@@ -1,0 +1,55 @@
+//! What all the groups of a node share.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use base::{BootId, Host, NodeId};
+use rpc::Links;
+use storage::Disk;
+
+use crate::agenda::Agenda;
+
+/// The unit of all patience. Ticks are counted as they are run, and missed ones are never made up,
+/// so a node that was starved or frozen does not wake up and blame its peers.
+pub const TICK: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// Commands share an entry, and entries a message, up to this size. One command may exceed it.
+    pub max_entry_bytes: usize,
+    /// With this much of a group's log unapplied, further proposals wait in their queue.
+    pub max_unapplied_bytes: usize,
+    /// How much of its log a group applies before other work has a turn.
+    pub apply_bytes_per_turn: usize,
+    /// How much of each group's newest log is also kept in memory.
+    pub cache_bytes: usize,
+    /// The store is flushed, so that logs can be cut, each time the node has applied this much.
+    pub flush_every_bytes: usize,
+    /// How much log a group keeps for a member that lags. One further behind needs a snapshot.
+    pub log_tail_bytes: usize,
+    pub snapshot_chunk_bytes: usize,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            max_entry_bytes: 256 << 10,
+            max_unapplied_bytes: 16 << 20,
+            apply_bytes_per_turn: 256 << 10,
+            cache_bytes: 4 << 20,
+            flush_every_bytes: 128 << 20,
+            log_tail_bytes: 128 << 20,
+            snapshot_chunk_bytes: 512 << 10,
+        }
+    }
+}
+
+pub struct Context {
+    pub host: Host,
+    pub node: NodeId,
+    pub boot: BootId,
+    pub disk: Disk,
+    pub links: Links,
+    pub settings: Settings,
+    pub agenda: Rc<Agenda>,
+}

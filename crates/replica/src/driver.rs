@@ -1,0 +1,189 @@
+//! The one task that moves all of a node's groups, a turn at a time.
+//!
+//! A turn takes in whatever has happened, lets each group that it touched respond, and then makes
+//! one write to the log and one to the store. It never waits for the disk: a write that ends is
+//! one more thing that has happened.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, VecDeque};
+use std::future::poll_fn;
+use std::mem;
+use std::rc::Rc;
+use std::task::{self, Poll};
+
+use base::{GroupId, LocalFuture};
+use storage::{DiskError, Durability};
+
+use crate::agenda::Mail;
+use crate::context::{Context, TICK};
+use crate::group::{Group, Writes};
+
+pub type Groups = BTreeMap<GroupId, Group>;
+
+type DiskWork = LocalFuture<'static, Result<(), DiskError>>;
+
+pub struct Driver {
+    context: Rc<Context>,
+    writes: Writes,
+    /// Log writes under way, oldest first, each with the groups that wait for its sync.
+    log_writes: VecDeque<(DiskWork, Vec<GroupId>)>,
+    flush: Option<DiskWork>,
+    next_tick: LocalFuture<'static, ()>,
+}
+
+/// What the disk and the clock have done since the last turn.
+#[derive(Default)]
+struct Events {
+    synced: Vec<GroupId>,
+    flushed: bool,
+    ticked: bool,
+}
+
+impl Driver {
+    pub fn new(context: &Rc<Context>) -> Self {
+        Self {
+            context: context.clone(),
+            writes: Writes::default(),
+            log_writes: VecDeque::new(),
+            flush: None,
+            next_tick: context.host.sleep(TICK),
+        }
+    }
+
+    pub async fn run(mut self, groups: Rc<RefCell<Groups>>) {
+        loop {
+            let events = poll_fn(|task| self.poll_events(task)).await;
+            self.context.host.end_of_turn().await;
+            let groups = &mut groups.borrow_mut();
+            self.take_in(&events, groups);
+            self.respond(groups);
+        }
+    }
+
+    fn poll_events(&mut self, task: &mut task::Context<'_>) -> Poll<Events> {
+        let host = &self.context.host;
+        let mut events = Events::default();
+        while let Some((write, groups)) = self.log_writes.front_mut()
+            && let Poll::Ready(result) = write.as_mut().poll(task)
+        {
+            host.or_halt(result);
+            events.synced.append(groups);
+            self.log_writes.pop_front();
+        }
+        if let Some(flush) = &mut self.flush
+            && let Poll::Ready(result) = flush.as_mut().poll(task)
+        {
+            host.or_halt(result);
+            events.flushed = true;
+            self.flush = None;
+        }
+        if self.next_tick.as_mut().poll(task).is_ready() {
+            events.ticked = true;
+            self.next_tick = host.sleep(TICK);
+        }
+        let has_work = self.context.agenda.has_work(task.waker());
+        if has_work || events.ticked || events.flushed || !events.synced.is_empty() {
+            return Poll::Ready(events);
+        }
+        Poll::Pending
+    }
+
+    /// The disk's news comes first, while each log is as the last turn left it, and the tick last,
+    /// so that no peer is thought silent while its message lies unread.
+    fn take_in(&mut self, events: &Events, groups: &mut Groups) {
+        let agenda = self.context.agenda.clone();
+        for &id in &events.synced {
+            if let Some(group) = due(&self.context, groups, id) {
+                group.log_synced();
+            }
+        }
+        if events.flushed {
+            for (&id, group) in groups.iter_mut() {
+                group.flush_ended();
+                agenda.add(id);
+            }
+        }
+        for mail in agenda.take_mail() {
+            self.deliver(mail, groups);
+        }
+        if events.ticked {
+            for (&id, group) in groups.iter_mut() {
+                group.tick();
+                agenda.add(id);
+            }
+        }
+    }
+
+    /// Mail for a group that is not open is lost.
+    fn deliver(&mut self, mail: Mail, groups: &mut Groups) {
+        match mail {
+            Mail::Envelope(envelope) => {
+                if let Some(group) = due(&self.context, groups, envelope.group) {
+                    group.receive(envelope);
+                }
+            }
+            Mail::Chunk(chunk, responder) => {
+                if let Some(group) = due(&self.context, groups, chunk.label.group) {
+                    responder.reply(&group.receive_chunk(&chunk, &mut self.writes));
+                }
+            }
+        }
+    }
+
+    fn respond(&mut self, groups: &mut Groups) {
+        let due = self.context.agenda.take_due();
+        for_each(groups, &due, |group| group.write_log(&mut self.writes));
+        self.write_log();
+        for_each(groups, &due, |group| group.apply(&mut self.writes));
+        self.write_store();
+        for_each(groups, &due, Group::end_turn);
+        self.flush_if_due(groups);
+    }
+
+    fn write_log(&mut self) {
+        if self.writes.log.is_empty() {
+            return;
+        }
+        let waiting = mem::take(&mut self.writes.awaiting_sync);
+        let durability = if waiting.is_empty() {
+            Durability::Buffered
+        } else {
+            Durability::Synced
+        };
+        let changes = mem::take(&mut self.writes.log);
+        let write = self.context.disk.log.write(changes, durability);
+        self.log_writes.push_back((write, waiting));
+    }
+
+    fn write_store(&mut self) {
+        let Context { host, disk, .. } = &*self.context;
+        if !self.writes.store.is_empty() {
+            host.or_halt(disk.store.write(&self.writes.store));
+            self.writes.store.reset();
+        }
+    }
+
+    fn flush_if_due(&mut self, groups: &mut Groups) {
+        let writes = &mut self.writes;
+        let has_gathered = writes.unflushed_bytes >= self.context.settings.flush_every_bytes;
+        if self.flush.is_none() && (has_gathered || writes.snapshot_awaits_flush) {
+            writes.unflushed_bytes = 0;
+            writes.snapshot_awaits_flush = false;
+            groups.values_mut().for_each(Group::flush_began);
+            self.flush = Some(self.context.disk.store.flush());
+        }
+    }
+}
+
+/// Finds a group, and gives it a part in the rest of this turn.
+fn due<'a>(context: &Context, groups: &'a mut Groups, id: GroupId) -> Option<&'a mut Group> {
+    groups.get_mut(&id).inspect(|_| context.agenda.add(id))
+}
+
+fn for_each(groups: &mut Groups, ids: &[GroupId], mut act: impl FnMut(&mut Group)) {
+    for id in ids {
+        if let Some(group) = groups.get_mut(id) {
+            act(group);
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! What the store holds of a group, and applying committed entries to it.
+
+use base::{GroupId, codec};
+use serde::{Deserialize, Serialize};
+use storage::{Batch, DiskError, Entry, Space, View};
+
+use super::{Group, Writes};
+use crate::log::GroupLog;
+use crate::message::{Label, Position};
+
+const MARK_KEY: &[u8] = b"applied";
+
+/// The store's own word on what it holds, written in every batch that changes that.
+#[derive(Serialize, Deserialize)]
+pub enum Mark {
+    Applied(Position),
+    HalfInstalled,
+}
+
+impl Mark {
+    pub fn write(&self, group: GroupId, batch: &mut Batch) {
+        batch.put(group, Space::Local, &[MARK_KEY], &[&codec::encode(self)]);
+    }
+
+    fn read(store: &dyn View, group: GroupId) -> Result<Self, DiskError> {
+        let Some(bytes) = store.get(group, Space::Local, MARK_KEY)? else {
+            return Ok(Self::Applied(Position::ORIGIN));
+        };
+        let damaged = |_| DiskError(format!("the store of group {group} is damaged"));
+        codec::decode(&bytes).map_err(damaged)
+    }
+}
+
+#[derive(Clone, Copy)]
+pub enum Contents {
+    /// Every command up to this position, which the log contains, and no other.
+    Whole(Position),
+    /// Nothing that the log could add to.
+    Useless,
+    /// The chunks of a snapshot before the one numbered `next`.
+    Receiving { label: Label, next: u64 },
+    /// All of a snapshot, not yet durable.
+    Received(Position),
+}
+
+impl Contents {
+    /// Finds what the store holds, and fits the log to it if it can.
+    pub fn recover(store: &dyn View, id: GroupId, log: &mut GroupLog) -> Result<Self, DiskError> {
+        let Mark::Applied(applied) = Mark::read(store, id)? else {
+            base::rare!("replica: started with half a snapshot");
+            return Ok(Self::Useless);
+        };
+        if applied.index < log.base().index {
+            tracing::warn!(group = %id, "the store is older than the start of the log");
+            return Ok(Self::Useless);
+        }
+        if !log.contains(applied) {
+            // Whatever of this log was committed, the store has.
+            base::rare!("replica: started with the store ahead of the log");
+            log.restart_at(applied);
+        }
+        Ok(Self::Whole(applied))
+    }
+
+    pub fn applied(&self) -> Option<Position> {
+        match self {
+            Self::Whole(applied) => Some(*applied),
+            Self::Useless | Self::Receiving { .. } | Self::Received(_) => None,
+        }
+    }
+}
+
+impl Group {
+    /// Applies a turn's share of the committed entries.
+    pub fn apply(&mut self, writes: &mut Writes) {
+        let Some(indexes) = self.appliable() else {
+            return;
+        };
+        let before = self.log().bytes_after(indexes.start - 1);
+        let max_bytes = self.context.settings.apply_bytes_per_turn;
+        let entries = self.log().read(indexes, max_bytes);
+        for entry in &entries {
+            let applied = self.apply_entry(entry, &mut writes.store);
+            self.context.host.or_halt(applied);
+        }
+        let last = entries.last().expect("a read returns at least one entry");
+        let applied = Position::new(last.term.0, last.index);
+        Mark::Applied(applied).write(self.id, &mut writes.store);
+        self.set_applied(applied);
+        let data_bytes: usize = entries.iter().map(|entry| entry.data.len()).sum();
+        writes.unflushed_bytes += data_bytes.max(before - self.log().bytes_after(last.index));
+    }
+
+    pub(super) fn has_entries_to_apply(&self) -> bool {
+        self.appliable().is_some()
+    }
+
+    pub(super) fn set_applied(&mut self, applied: Position) {
+        self.contents = Contents::Whole(applied);
+        self.raft.raft_log.applied = applied.index;
+    }
+
+    fn appliable(&self) -> Option<std::ops::Range<u64>> {
+        let log = &self.raft.raft_log;
+        let indexes = self.contents.applied()?.index + 1..log.committed.min(log.persisted) + 1;
+        (!indexes.is_empty()).then_some(indexes)
+    }
+
+    fn apply_entry(&mut self, entry: &Entry, batch: &mut Batch) -> Result<(), DiskError> {
+        let damaged = |_| DiskError(format!("an entry of group {} is damaged", self.id));
+        let mut commands = &entry.data[..];
+        while !commands.is_empty() {
+            let command = codec::take(&mut commands).map_err(damaged)?;
+            self.machine.apply(command, batch);
+        }
+        Ok(())
+    }
+}

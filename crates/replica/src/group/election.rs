@@ -1,0 +1,99 @@
+//! When a replica stands for election.
+//!
+//! Patience grows with rank, so that members seldom stand at once and the preferred one tends to
+//! win. Every candidacy begins with a pre-vote, which a member loyal to a living leader ignores, so
+//! standing too soon does no harm.
+
+use base::Term;
+use raft::{CAMPAIGN_PRE_ELECTION, CAMPAIGN_TRANSFER, INVALID_ID, StateRole};
+
+use super::Group;
+
+/// For this long after hearing from its leader, a follower ignores candidates.
+pub const LOYAL_TICKS: usize = 8;
+/// The least silence after which a follower stands.
+const ELECTION_TICKS: usize = 9;
+/// Each candidacy that comes to nothing makes the next more patient, up to this many times, so
+/// that even very slow disks can finish an election.
+const MAX_BACKOFFS: usize = 4;
+/// A replica with no usable store stands last: all it can do is pass on its log and hand over.
+const RELUCTANT_TICKS: usize = 30;
+
+#[derive(Default)]
+pub struct Ambition {
+    /// A term in which there is reason to think that nobody leads.
+    vacant_term: Option<Term>,
+    /// Elections that this replica has started since it last knew a leader.
+    candidacies: usize,
+}
+
+impl Group {
+    pub(super) fn tick_election(&mut self) {
+        if self.leader().is_some() {
+            self.ambition = Ambition::default();
+        } else if self.syncs.is_pending() {
+            // An election is not failing while it waits for this replica's own disk.
+            return;
+        }
+        self.raft.election_elapsed += 1;
+        let elapsed = self.raft.election_elapsed;
+        if elapsed >= LOYAL_TICKS {
+            self.raft.leader_id = INVALID_ID;
+        }
+        let patience = self.patience();
+        let is_time = elapsed > patience
+            || elapsed == patience && self.context.host.random().is_multiple_of(2);
+        if is_time && self.recovery.is_over() {
+            if self.raft.state == StateRole::Candidate {
+                base::rare!("replica: an election came to nothing");
+                self.ambition.candidacies += 1;
+            }
+            self.hurry();
+            self.stand(CAMPAIGN_PRE_ELECTION);
+        }
+    }
+
+    /// Stands soon, and again soon, unless a leader or a later term is heard of.
+    pub(super) fn hurry(&mut self) {
+        self.ambition.vacant_term = Some(self.term());
+        self.raft.election_elapsed = 0;
+    }
+
+    pub(super) fn take_resignation(&mut self, term: Term) {
+        if term == self.term() && self.raft.state == StateRole::Follower {
+            self.raft.leader_id = INVALID_ID;
+            self.hurry();
+        }
+    }
+
+    pub(super) fn take_over(&mut self, term: Term) {
+        let is_able = self.recovery.is_over() && self.contents.applied().is_some();
+        if is_able && term == self.term() && self.raft.state == StateRole::Follower {
+            self.stand(CAMPAIGN_TRANSFER);
+        }
+    }
+
+    /// Two members that grant each other's pre-votes would split the vote, so one withdraws.
+    pub(super) fn defer_to(&mut self, peer: usize) {
+        if self.raft.state == StateRole::PreCandidate && peer < self.rank {
+            self.raft.become_follower(self.raft.term, INVALID_ID);
+        }
+    }
+
+    fn patience(&self) -> usize {
+        let is_vacant = self.ambition.vacant_term == Some(self.term());
+        if self.contents.applied().is_none() {
+            RELUCTANT_TICKS
+        } else if is_vacant {
+            1 + 2 * self.rank
+        } else {
+            let backoffs = self.ambition.candidacies.min(MAX_BACKOFFS);
+            ELECTION_TICKS * (1 + backoffs) + self.rank * 3 / 2
+        }
+    }
+
+    fn stand(&mut self, campaign: &'static [u8]) {
+        self.raft.campaign(campaign);
+        self.follow_raft();
+    }
+}

@@ -1,0 +1,231 @@
+//! The border between our messages and `raft`'s.
+//!
+//! `raft` panics on input that no sound peer sends, so such input is dropped here. On the way out,
+//! a message that promises something about the disk waits for the sync, and all others leave at
+//! once: a leader's appends travel while its own disk works, and a slow disk delays no heartbeat.
+
+use std::mem;
+
+use base::{NodeId, Term};
+use raft::eraftpb::{self, MessageType};
+use raft::{CAMPAIGN_TRANSFER, StateRole};
+
+use super::Group;
+use crate::log;
+use crate::message::{Ballot, Body, Condition, Envelope, Message, Position};
+
+/// No real term or index comes near this, and no arithmetic on a smaller one overflows.
+const MAX_COUNT: u64 = 1 << 62;
+
+impl Group {
+    pub(super) fn take_message(&mut self, peer: usize, term: Term, message: Message) {
+        if !(1..MAX_COUNT).contains(&term.0) || !self.is_acceptable(term, &message) {
+            return;
+        }
+        if let Some(office) = &mut self.office
+            && office.leadership.term() == term
+        {
+            office.followers[peer].hear(&message);
+        }
+        match message {
+            Message::Confirm { round } => return self.answer_confirmation(peer, term, round),
+            Message::Confirmed { .. } => return self.settle_confirmations(),
+            Message::TakeOver => return self.take_over(term),
+            Message::Resigned => return self.take_resignation(term),
+            Message::Heartbeat { held_by_all, .. } => self.retention.held_by_all = held_by_all,
+            _ => {}
+        }
+        let mut message = to_raft(message);
+        (message.from, message.to, message.term) = (self.raft_id(peer), self.raft.id, term.0);
+        self.raft.step(message).expect("only proposals can fail");
+        self.clamp_progress(peer);
+        self.follow_raft();
+    }
+
+    /// Acts on whatever `raft` has just decided. This follows every call into it, so that each
+    /// message shows the ticket of the boot that it was meant for.
+    pub(super) fn follow_raft(&mut self) {
+        self.match_office_to_role();
+        let mut outgoing = mem::take(&mut self.raft.msgs);
+        for message in outgoing.drain(..) {
+            let peer = self.find_peer(NodeId(message.to as u32));
+            let peer = peer.expect("`raft` speaks only to members");
+            let term = Term(message.term);
+            let message = self.translate(&message);
+            if let Message::Vote { granted: true, .. } = message {
+                self.defer_to(peer);
+            }
+            self.tell(peer, term, message);
+        }
+        self.raft.msgs = outgoing;
+    }
+
+    /// Loses the message if the peer has given us no ticket.
+    pub(super) fn tell(&mut self, peer: usize, term: Term, message: Message) {
+        let Some(ticket) = self.peers[peer].held else {
+            return;
+        };
+        let is_promise = match message {
+            Message::Appended { .. } => !base::planted!("acknowledge-before-fsync"),
+            Message::Canvass(ballot, _) | Message::Vote { ballot, .. } => ballot != Ballot::PreVote,
+            _ => false,
+        };
+        let body = Body::Ticketed(ticket, term, message);
+        if is_promise {
+            self.send_after_sync(peer, body);
+        } else {
+            self.send(peer, body);
+        }
+    }
+
+    pub(super) fn tell_all(&mut self, message: &Message) {
+        for peer in 0..self.peers.len() {
+            self.tell(peer, self.term(), message.clone());
+        }
+    }
+
+    pub(super) fn send(&self, peer: usize, body: Body) {
+        self.peers[peer].link.send(&Envelope {
+            group: self.id,
+            from: self.context.node,
+            body,
+        });
+    }
+
+    fn is_acceptable(&self, term: Term, message: &Message) -> bool {
+        let log = &self.raft.raft_log;
+        match message {
+            Message::Append { after, entries, .. } => {
+                is_sequence(*after, entries, term) && self.has_room_for_entries()
+            }
+            Message::Appended { index } => *index <= log.last_index(),
+            Message::Rejected { index, hint } => hint.index.max(*index) <= log.last_index(),
+            Message::Heartbeat { commit, .. } => *commit <= log.last_index(),
+            Message::Canvass(_, last) => self.recovery.may_vote_for(*last),
+            // A real vote answers a request that left after the log was synced.
+            Message::Vote { .. } if self.raft.state == StateRole::Candidate => {
+                log.persisted == log.last_index()
+            }
+            _ => true,
+        }
+    }
+
+    /// A replica with no usable store acknowledges nothing. So the other follower has every
+    /// committed entry, and never needs to give up its own store meanwhile.
+    fn has_room_for_entries(&self) -> bool {
+        let unsynced = self.log().bytes_after(self.raft.raft_log.persisted);
+        self.contents.applied().is_some() && unsynced <= self.context.settings.max_unapplied_bytes
+    }
+
+    fn condition(&self) -> Condition {
+        let Some(applied) = self.contents.applied() else {
+            return Condition::NeedsSnapshot;
+        };
+        let log = self.log();
+        let backlog =
+            log.bytes_after(applied.index) - log.bytes_after(self.raft.raft_log.committed);
+        if self.recovery.is_over() && backlog <= self.context.settings.max_unapplied_bytes {
+            Condition::Fit
+        } else {
+            Condition::Behind
+        }
+    }
+
+    fn translate(&self, message: &eraftpb::Message) -> Message {
+        let (index, commit) = (message.index, message.commit);
+        let position = Position::new(message.log_term, index);
+        let vote = |ballot| Message::Vote {
+            ballot,
+            granted: !message.reject,
+        };
+        match message.msg_type {
+            MessageType::MsgAppend => Message::Append {
+                after: position,
+                entries: message.entries.iter().map(log::from_raft).collect(),
+                commit,
+            },
+            MessageType::MsgAppendResponse if message.reject => Message::Rejected {
+                index,
+                hint: Position::new(message.log_term, message.reject_hint),
+            },
+            MessageType::MsgAppendResponse => Message::Appended { index },
+            MessageType::MsgHeartbeat => Message::Heartbeat {
+                commit,
+                held_by_all: self.held_by_all(),
+            },
+            MessageType::MsgHeartbeatResponse => Message::Alive(self.condition()),
+            MessageType::MsgRequestPreVote => Message::Canvass(Ballot::PreVote, position),
+            MessageType::MsgRequestVote if message.context == CAMPAIGN_TRANSFER => {
+                Message::Canvass(Ballot::Handover, position)
+            }
+            MessageType::MsgRequestVote => Message::Canvass(Ballot::Election, position),
+            MessageType::MsgRequestPreVoteResponse => vote(Ballot::PreVote),
+            MessageType::MsgRequestVoteResponse => vote(Ballot::Election),
+            other => unreachable!("`raft` is never given cause to send {other:?}"),
+        }
+    }
+}
+
+/// Whether a leader of `term` could have these entries after `after`.
+fn is_sequence(after: Position, entries: &[storage::Entry], term: Term) -> bool {
+    let is_position = after.index < MAX_COUNT && (after.index == 0) == (after.term == Term(0));
+    let last = || {
+        entries.iter().try_fold(after, |before, entry| {
+            let follows = entry.index == before.index + 1 && entry.term >= before.term.max(Term(1));
+            follows.then_some(Position::new(entry.term.0, entry.index))
+        })
+    };
+    is_position && last().is_some_and(|last| last.term <= term)
+}
+
+fn to_raft(message: Message) -> eraftpb::Message {
+    let mut out = eraftpb::Message::default();
+    out.msg_type = match message {
+        Message::Append {
+            after,
+            entries,
+            commit,
+        } => {
+            (out.log_term, out.index, out.commit) = (after.term.0, after.index, commit);
+            out.entries = entries.into_iter().map(log::to_raft).collect();
+            MessageType::MsgAppend
+        }
+        Message::Appended { index } => {
+            out.index = index;
+            MessageType::MsgAppendResponse
+        }
+        Message::Rejected { index, hint } => {
+            (out.reject, out.index) = (true, index);
+            (out.log_term, out.reject_hint) = (hint.term.0, hint.index);
+            MessageType::MsgAppendResponse
+        }
+        Message::Heartbeat { commit, .. } => {
+            out.commit = commit;
+            MessageType::MsgHeartbeat
+        }
+        Message::Alive(_) => MessageType::MsgHeartbeatResponse,
+        Message::Canvass(ballot, last) => {
+            (out.log_term, out.index) = (last.term.0, last.index);
+            if ballot == Ballot::Handover {
+                out.context = CAMPAIGN_TRANSFER.into();
+            }
+            canvass_type(ballot)
+        }
+        Message::Vote { ballot, granted } => {
+            out.reject = !granted;
+            raft::vote_resp_msg_type(canvass_type(ballot))
+        }
+        Message::Confirm { .. }
+        | Message::Confirmed { .. }
+        | Message::TakeOver
+        | Message::Resigned => unreachable!("these are handled without `raft`"),
+    };
+    out
+}
+
+fn canvass_type(ballot: Ballot) -> MessageType {
+    match ballot {
+        Ballot::PreVote => MessageType::MsgRequestPreVote,
+        Ballot::Election | Ballot::Handover => MessageType::MsgRequestVote,
+    }
+}

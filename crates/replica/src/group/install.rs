@@ -1,0 +1,122 @@
+//! Receiving a snapshot, safely against a crash at any point.
+//!
+//! The first batch clears the store and marks it half installed; the last marks it whole. The store
+//! forgets only its newest batches, so a crash leaves the old contents, the mark, or the new
+//! contents. The log is untouched until the new contents are flushed, so the replica goes on voting
+//! by all that it ever acknowledged.
+
+use base::{GroupId, codec};
+use raft::{INVALID_ID, StateRole, eraftpb};
+use storage::{Batch, Space};
+
+use super::apply::{Contents, Mark};
+use super::{Group, Writes};
+use crate::message::{Chunk, Label, Position, Receipt};
+
+impl Group {
+    pub fn receive_chunk(&mut self, chunk: &Chunk, writes: &mut Writes) -> Receipt {
+        if !self.is_from_leader(&chunk.label) {
+            return Receipt::Refused;
+        }
+        let offer = chunk.label;
+        match self.contents {
+            Contents::Received(_) => return Receipt::AskAgain,
+            Contents::Whole(applied) if self.can_follow_log(applied, offer.log_base) => {
+                return Receipt::Done;
+            }
+            Contents::Receiving { label, next } if label == offer && chunk.sequence < next => {
+                return Receipt::SendNext;
+            }
+            Contents::Receiving { label, next } if label == offer && chunk.sequence == next => {}
+            _ if chunk.sequence == 0 && offer.position.index >= self.log().base().index => {
+                self.begin_install(&mut writes.store);
+            }
+            _ => return Receipt::Refused,
+        }
+        self.store_chunk(chunk, writes)
+    }
+
+    /// The snapshot is durable: fits the log to it and puts it to use.
+    pub(super) fn finish_install(&mut self, position: Position) {
+        base::rare!("replica: a snapshot was installed");
+        tracing::info!(group = %self.id, position.index, "installed a snapshot");
+        if self.log().contains(position) {
+            self.raft.raft_log.commit_to(position.index);
+        } else {
+            self.restart_log_at(position);
+        }
+        self.set_applied(position);
+        let loaded = self.machine.load(&*self.context.disk.store);
+        self.context.host.or_halt(loaded);
+    }
+
+    fn is_from_leader(&self, label: &Label) -> bool {
+        let peer = self.find_peer(label.from);
+        peer.is_some_and(|peer| self.admits(peer, label.ticket))
+            && label.term == self.term()
+            && self.raft.state == StateRole::Follower
+            && label.log_base.index <= label.position.index
+            && label.position.term <= label.term
+    }
+
+    /// Whether the entries after `base` are all that this replica lacks.
+    fn can_follow_log(&self, applied: Position, base: Position) -> bool {
+        applied.index >= base.index || self.raft.raft_log.match_term(base.index, base.term.0)
+    }
+
+    fn begin_install(&self, batch: &mut Batch) {
+        if !base::planted!("leave-half-a-snapshot-unmarked") {
+            Mark::HalfInstalled.write(self.id, batch);
+        }
+        for space in Space::REPLICATED {
+            batch.clear_space(self.id, space);
+        }
+    }
+
+    fn store_chunk(&mut self, chunk: &Chunk, writes: &mut Writes) -> Receipt {
+        let label = chunk.label;
+        if put_records(self.id, &chunk.records, &mut writes.store).is_none() {
+            self.contents = Contents::Useless;
+            return Receipt::Refused;
+        }
+        if !chunk.is_last {
+            let next = chunk.sequence + 1;
+            self.contents = Contents::Receiving { label, next };
+            return Receipt::SendNext;
+        }
+        Mark::Applied(label.position).write(self.id, &mut writes.store);
+        self.contents = Contents::Received(label.position);
+        writes.snapshot_awaits_flush = true;
+        Receipt::AskAgain
+    }
+
+    /// The log ends before `position` or disagrees with it, so all of it that is committed is in
+    /// the snapshot.
+    fn restart_log_at(&mut self, position: Position) {
+        if self.raft.state != StateRole::Follower {
+            self.raft.become_follower(self.raft.term, INVALID_ID);
+            self.follow_raft();
+        }
+        let mut snapshot = eraftpb::Snapshot::default();
+        snapshot.mut_metadata().index = position.index;
+        snapshot.mut_metadata().term = position.term.0;
+        let raft_log = &mut self.raft.raft_log;
+        raft_log.restore(snapshot);
+        raft_log.stable_snap(position.index);
+        raft_log.store.restart_at(position);
+        raft_log.persisted = position.index;
+        self.syncs.discount_from(position.index + 1);
+    }
+}
+
+/// Returns nothing if the records are malformed.
+fn put_records(group: GroupId, mut records: &[u8], batch: &mut Batch) -> Option<()> {
+    while !records.is_empty() {
+        let (space, key, value): (Space, &[u8], &[u8]) = codec::take(&mut records).ok()?;
+        if !Space::REPLICATED.contains(&space) {
+            return None;
+        }
+        batch.put(group, space, &[key], &[value]);
+    }
+    Some(())
+}

@@ -1,0 +1,211 @@
+//! One replica of one group: `raft`'s state machine, and all that surrounds it.
+//!
+//! `raft` decides what is in the log, what is committed and who wins an election. The rest is
+//! here, one concern to a module, each adding its methods to [`Group`].
+
+mod apply;
+mod confirm;
+mod election;
+mod exchange;
+mod handover;
+mod install;
+mod office;
+mod persist;
+mod restart;
+mod ship;
+mod truncate;
+
+use std::rc::Rc;
+
+use base::{GroupId, NodeId, Term};
+use raft::{INVALID_ID, Raft, StateRole};
+use storage::{Batch, DiskError, LogChange};
+
+use self::apply::Contents;
+use self::election::Ambition;
+use self::office::Office;
+use self::persist::Syncs;
+use self::restart::Recovery;
+use self::truncate::Retention;
+use crate::context::Context;
+use crate::log::GroupLog;
+use crate::message::{Body, Envelope, Position};
+use crate::peer::Peer;
+use crate::{GroupSpec, ReplicaStatus, Role, StateMachine, Wait};
+
+/// How many appends may be on their way to one follower. Later entries wait and share a message.
+const MAX_APPENDS_IN_FLIGHT: usize = 64;
+
+pub struct Group {
+    context: Rc<Context>,
+    id: GroupId,
+    raft: Raft<GroupLog>,
+    machine: Box<dyn StateMachine>,
+    /// The other members, in order of preference.
+    peers: Vec<Peer>,
+    /// How many members are preferred to this one as leader.
+    rank: usize,
+    recovery: Recovery,
+    contents: Contents,
+    ambition: Ambition,
+    syncs: Syncs,
+    retention: Retention,
+    /// Present exactly while `raft` leads.
+    office: Option<Office>,
+}
+
+/// What the groups want of the disk, gathered over a turn.
+#[derive(Default)]
+pub struct Writes {
+    pub log: Vec<(GroupId, LogChange)>,
+    pub awaiting_sync: Vec<GroupId>,
+    pub store: Batch,
+    /// How much log has been applied since the last flush began.
+    pub unflushed_bytes: usize,
+    pub snapshot_awaits_flush: bool,
+}
+
+impl Group {
+    pub fn open(
+        context: &Rc<Context>,
+        spec: &GroupSpec,
+        mut machine: Box<dyn StateMachine>,
+    ) -> Result<Self, DiskError> {
+        let mut log = GroupLog::recover(context, spec)?;
+        let contents = Contents::recover(&*context.disk.store, spec.id, &mut log)?;
+        let mut raft = new_raft(context, log);
+        if let Contents::Whole(applied) = contents {
+            machine.load(&*context.disk.store)?;
+            raft.raft_log.commit_to(applied.index);
+            raft.raft_log.applied = applied.index;
+        }
+        let others = spec.members.iter().filter(|m| m.node != context.node);
+        let rank = spec.members.iter().position(|m| m.node == context.node);
+        let mut group = Self {
+            context: context.clone(),
+            id: spec.id,
+            raft,
+            machine,
+            peers: others.map(|member| Peer::new(context, member)).collect(),
+            rank: rank.expect("a node opens only groups that it is a member of"),
+            recovery: Recovery::new(spec.founding),
+            contents,
+            ambition: Ambition::default(),
+            syncs: Syncs::default(),
+            retention: Retention::default(),
+            office: None,
+        };
+        group.begin_recovery();
+        Ok(group)
+    }
+
+    pub fn receive(&mut self, envelope: Envelope) {
+        let Some(peer) = self.find_peer(envelope.from) else {
+            return;
+        };
+        match envelope.body {
+            Body::Question(boot, nonce) => self.answer(peer, boot, nonce),
+            Body::Answer(answer) => self.take_answer(peer, &answer),
+            Body::Void(ticket) => self.renew_ticket(peer, ticket),
+            Body::Ticketed(ticket, term, message) => {
+                if self.admits(peer, ticket) {
+                    self.take_message(peer, term, message);
+                }
+            }
+        }
+    }
+
+    pub fn tick(&mut self) {
+        self.tick_recovery();
+        if self.office.is_some() {
+            self.tick_shipments();
+            self.tick_handover();
+            self.repeat_confirmation();
+            self.tick_office();
+        } else {
+            self.tick_election();
+        }
+        self.cut_log();
+    }
+
+    /// The turn's batch is in the store, so what was applied may now be made known.
+    pub fn end_turn(&mut self) {
+        self.check_caught_up();
+        self.report_applied();
+        self.offer_handover();
+        if self.has_entries_to_apply() || self.has_proposals_to_log() {
+            self.context.agenda.add(self.id);
+        }
+    }
+
+    pub fn leader(&self) -> Option<NodeId> {
+        let id = self.raft.leader_id;
+        (id != INVALID_ID).then_some(NodeId(id as u32))
+    }
+
+    pub fn status(&self) -> ReplicaStatus {
+        let role = match &self.office {
+            Some(office) if office.is_serving => Role::Leader,
+            _ if self.raft.state == StateRole::Follower => Role::Follower,
+            _ => Role::Candidate,
+        };
+        let applied = self.contents.applied();
+        let lacks_store = applied.is_none().then_some(Wait::Snapshot);
+        ReplicaStatus {
+            group: self.id,
+            role,
+            term: self.term(),
+            leader: self.leader(),
+            applied: applied.map_or(0, |position| position.index),
+            established: self.raft.raft_log.committed > 0 || applied.is_none(),
+            waiting: self
+                .wait_for_answers()
+                .or(lacks_store)
+                .or(self.wait_for_log()),
+        }
+    }
+
+    fn term(&self) -> Term {
+        Term(self.raft.term)
+    }
+
+    /// The log as of the last write. `raft` may hold newer entries until the next.
+    fn log(&self) -> &GroupLog {
+        self.raft.store()
+    }
+
+    fn last_position(&self) -> Position {
+        let log = &self.raft.raft_log;
+        Position::new(log.last_term(), log.last_index())
+    }
+
+    fn find_peer(&self, node: NodeId) -> Option<usize> {
+        self.peers.iter().position(|peer| peer.node == node)
+    }
+
+    fn raft_id(&self, peer: usize) -> u64 {
+        self.peers[peer].node.0.into()
+    }
+
+    /// How many peers make a majority with this replica.
+    fn peers_needed(&self) -> usize {
+        self.peers.len().div_ceil(2)
+    }
+}
+
+/// `raft` is never ticked. Its timers would draw on ambient randomness, and would take too long to
+/// depose a leader that can speak but not hear.
+fn new_raft(context: &Context, log: GroupLog) -> Raft<GroupLog> {
+    let config = raft::Config {
+        id: context.node.0.into(),
+        election_tick: election::LOYAL_TICKS,
+        check_quorum: true,
+        pre_vote: true,
+        skip_bcast_commit: true,
+        max_size_per_msg: context.settings.max_entry_bytes as u64,
+        max_inflight_msgs: MAX_APPENDS_IN_FLIGHT,
+        ..raft::Config::default()
+    };
+    let logger = slog::Logger::root(slog::Discard, slog::o!());
+    Raft::new(&config, log, &logger).expect("a group's members are valid")
+}

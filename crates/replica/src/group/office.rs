@@ -1,0 +1,193 @@
+//! What a replica keeps only while it leads: its followers, and the proposals in its log.
+
+use std::collections::VecDeque;
+
+use raft::{INVALID_ID, Progress, StateRole, eraftpb};
+
+use super::confirm::Rounds;
+use super::election::Ambition;
+use super::handover::Handover;
+use super::ship::Shipment;
+use super::{Group, MAX_APPENDS_IN_FLIGHT};
+use crate::leadership::Outcome;
+use crate::message::{Condition, Message};
+use crate::{Deposed, Leadership};
+
+/// A follower that has said nothing for this long no longer counts towards a majority.
+const SILENT_TICKS: u32 = 9;
+
+pub struct Office {
+    pub leadership: Leadership,
+    /// Whether the state machine has been given the leadership.
+    pub is_serving: bool,
+    /// One for each peer, in the same order.
+    pub followers: Vec<Follower>,
+    /// Proposals that are in the log and not yet applied, by index.
+    pub proposals: VecDeque<(u64, Outcome)>,
+    pub rounds: Rounds,
+    pub handover: Handover,
+}
+
+/// What the leader knows of one boot of a follower, beyond `raft`'s progress.
+#[derive(Default)]
+pub struct Follower {
+    pub silent_ticks: u32,
+    /// For how long it has been fit without a break.
+    pub steady_ticks: u32,
+    pub condition: Option<Condition>,
+    pub confirmed_round: u64,
+    pub shipment: Option<Shipment>,
+    /// More log than usual to keep for it, while it makes up the time that a snapshot took.
+    pub grace_bytes: usize,
+}
+
+impl Follower {
+    pub fn hear(&mut self, message: &Message) {
+        self.silent_ticks = 0;
+        match *message {
+            Message::Alive(condition) => self.condition = Some(condition),
+            Message::Confirmed { round } => self.confirmed_round = self.confirmed_round.max(round),
+            _ => {}
+        }
+    }
+
+    pub fn is_silent(&self) -> bool {
+        self.silent_ticks >= SILENT_TICKS
+    }
+
+    /// Whether it answered one of the last two heartbeats.
+    pub fn is_prompt(&self) -> bool {
+        self.condition.is_some() && self.silent_ticks <= 2
+    }
+}
+
+impl Group {
+    pub(super) fn match_office_to_role(&mut self) {
+        let leads = self.raft.state == StateRole::Leader;
+        if leads && self.office.is_none() {
+            self.ambition = Ambition::default();
+            self.office = Some(Office {
+                leadership: Leadership::new(&self.context, self.id, self.term()),
+                is_serving: false,
+                followers: self.peers.iter().map(|_| Follower::default()).collect(),
+                proposals: VecDeque::new(),
+                rounds: Rounds::default(),
+                handover: Handover::default(),
+            });
+        } else if let Some(office) = self.office.take_if(|_| !leads) {
+            let term = office.leadership.term();
+            tracing::info!(group = %self.id, %term, "no longer leads");
+            let proposals = office.proposals.into_iter().map(|(_, outcome)| outcome);
+            for outcome in proposals.chain(office.rounds.into_outcomes()) {
+                outcome.settle(Err(Deposed));
+            }
+            office.leadership.end();
+            if office.is_serving {
+                self.machine.follow();
+            }
+        }
+    }
+
+    /// Sends heartbeats, or resigns. Saying so spares followers that can still hear this leader
+    /// from waiting out their own patience after its.
+    pub(super) fn tick_office(&mut self) {
+        let Some(office) = &mut self.office else {
+            return;
+        };
+        for follower in &mut office.followers {
+            follower.silent_ticks = follower.silent_ticks.saturating_add(1);
+        }
+        let heard = office.followers.iter().filter(|f| !f.is_silent()).count();
+        if heard >= self.peers_needed() {
+            self.raft.ping();
+        } else {
+            base::rare!("replica: a leader heard no majority, and resigned");
+            self.tell_all(&Message::Resigned);
+            self.raft.become_follower(self.raft.term, INVALID_ID);
+        }
+        self.follow_raft();
+    }
+
+    pub(super) fn has_proposals_to_log(&self) -> bool {
+        let has_drafts = |office: &Office| office.leadership.has_drafts();
+        self.office.as_ref().is_some_and(has_drafts) && self.room_for_proposals() > 0
+    }
+
+    pub(super) fn log_proposals(&mut self) {
+        let mut room = self.room_for_proposals();
+        while room > 0
+            && let Some(office) = &mut self.office
+            && let Some(draft) = office.leadership.take_draft()
+        {
+            room = room.saturating_sub(draft.commands.len());
+            let entry = eraftpb::Entry {
+                data: draft.commands.into(),
+                ..Default::default()
+            };
+            let is_logged = self.raft.append_entry(&mut [entry]);
+            assert!(is_logged, "`raft` is given no bound of its own");
+            let index = self.raft.raft_log.last_index();
+            office.proposals.push_back((index, draft.outcome));
+            self.raft.bcast_append();
+            self.follow_raft();
+        }
+    }
+
+    /// Tells proposers, and a new leader's state machine, what is now in the store.
+    pub(super) fn report_applied(&mut self) {
+        let (Some(office), Some(applied)) = (&mut self.office, self.contents.applied()) else {
+            return;
+        };
+        let is_applied = |(index, _): &mut (u64, Outcome)| *index <= applied.index;
+        while let Some((_, outcome)) = office.proposals.pop_front_if(is_applied) {
+            outcome.settle(Ok(()));
+        }
+        let has_applied_own_entry = applied.term == office.leadership.term();
+        if !office.is_serving && (has_applied_own_entry || base::planted!("serve-once-elected")) {
+            tracing::info!(group = %self.id, term = self.raft.term, "leads");
+            office.is_serving = true;
+            self.machine.lead(office.leadership.clone());
+        }
+    }
+
+    /// Forgets all that a follower has said. Otherwise the leader could commit an entry that the
+    /// follower no longer has, or tell it to commit one that is not the leader's.
+    pub(super) fn forget_follower(&mut self, peer: usize) {
+        if let Some(office) = &mut self.office {
+            office.followers[peer] = Follower {
+                silent_ticks: office.followers[peer].silent_ticks,
+                ..Follower::default()
+            };
+            let next = self.raft.raft_log.last_index() + 1;
+            *self.progress_mut(peer) = Progress::new(next, MAX_APPENDS_IN_FLIGHT);
+        }
+    }
+
+    /// `raft` 0.7 lets a late rejection send a probe back past what is known to match.
+    pub(super) fn clamp_progress(&mut self, peer: usize) {
+        let progress = self.progress_mut(peer);
+        progress.next_idx = progress.next_idx.max(progress.matched + 1);
+    }
+
+    pub(super) fn progress(&self, peer: usize) -> &Progress {
+        let progress = self.raft.prs().get(self.raft_id(peer));
+        progress.expect("`raft` tracks every member")
+    }
+
+    pub(super) fn progress_mut(&mut self, peer: usize) -> &mut Progress {
+        let id = self.raft_id(peer);
+        let progress = self.raft.mut_prs().get_mut(id);
+        progress.expect("`raft` tracks every member")
+    }
+
+    fn room_for_proposals(&self) -> usize {
+        match (&self.office, self.contents.applied()) {
+            (Some(office), Some(applied)) if !office.handover.is_under_way() => {
+                let unapplied = self.log().bytes_after(applied.index);
+                let bound = self.context.settings.max_unapplied_bytes;
+                bound.saturating_sub(unapplied)
+            }
+            _ => 0,
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! Writing the log, and holding back the messages that must not overtake a write.
+
+use std::collections::VecDeque;
+
+use storage::Durability;
+
+use super::{Group, Writes};
+use crate::log;
+use crate::message::Body;
+
+#[derive(Default)]
+pub struct Syncs {
+    /// The latest term that is known to be synced.
+    pub term: u64,
+    /// Messages that wait for whatever this turn will write, each with its peer.
+    fresh: Vec<(usize, Body)>,
+    /// This group's writes that are under way, oldest first.
+    pending: VecDeque<Write>,
+}
+
+struct Write {
+    term: u64,
+    /// Once this write is synced, the disk holds the present log up to here.
+    last_index: u64,
+    held: Vec<(usize, Body)>,
+}
+
+impl Syncs {
+    pub fn is_pending(&self) -> bool {
+        !self.pending.is_empty()
+    }
+
+    /// The entries from `index` on are being replaced, so earlier writes do not save them.
+    pub fn discount_from(&mut self, index: u64) {
+        for write in &mut self.pending {
+            write.last_index = write.last_index.min(index - 1);
+        }
+    }
+}
+
+impl Group {
+    /// Sends `body` once the term and the log, as they are now, are synced.
+    pub(super) fn send_after_sync(&mut self, peer: usize, body: Body) {
+        self.syncs.fresh.push((peer, body));
+    }
+
+    /// Takes in new requests, and adds all that has changed to the turn's log write.
+    pub fn write_log(&mut self, writes: &mut Writes) {
+        self.start_confirmation();
+        self.log_proposals();
+        self.take_entries_from_raft();
+        let term = self.term();
+        let log = self.raft.mut_store();
+        log.raise_term(term);
+        if log.take_changes(&mut writes.log) == Durability::Synced {
+            writes.awaiting_sync.push(self.id);
+            self.syncs.pending.push_back(Write {
+                term: term.0,
+                last_index: log.last(),
+                held: Vec::new(),
+            });
+        }
+        let fresh = std::mem::take(&mut self.syncs.fresh);
+        match self.syncs.pending.back_mut() {
+            Some(write) => write.held.extend(fresh),
+            None => self.release(fresh),
+        }
+    }
+
+    /// The oldest of this group's pending writes is synced.
+    pub fn log_synced(&mut self) {
+        let write = self.syncs.pending.pop_front().expect("a write was pending");
+        self.syncs.term = write.term;
+        if let Some(last) = self.log().position(write.last_index) {
+            self.raft.on_persist_entries(last.index, last.term.0);
+        }
+        let synced = self.raft.raft_log.persisted;
+        self.raft.mut_store().trim_cache(synced);
+        self.release(write.held);
+        self.follow_raft();
+    }
+
+    fn take_entries_from_raft(&mut self) {
+        let raft_log = &mut self.raft.raft_log;
+        let unstable = raft_log.unstable_entries().iter();
+        let entries: Vec<_> = unstable.map(log::from_raft).collect();
+        if let (Some(first), Some(last)) = (entries.first(), entries.last()) {
+            self.syncs.discount_from(first.index);
+            raft_log.stable_entries(last.index, last.term.0);
+            raft_log.store.append(entries);
+        }
+    }
+
+    fn release(&self, messages: Vec<(usize, Body)>) {
+        for (peer, body) in messages {
+            self.send(peer, body);
+        }
+    }
+}

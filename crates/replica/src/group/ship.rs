@@ -1,0 +1,195 @@
+//! Sending a snapshot to a follower that the log cannot help.
+//!
+//! A task streams a frozen view of the store, reading one chunk while the last is on its way, so
+//! memory is bounded whatever the group's size. The entries after the snapshot are kept meanwhile.
+
+use std::cell::Cell;
+use std::ops::ControlFlow;
+use std::rc::{Rc, Weak};
+use std::sync::Arc;
+use std::time::Duration;
+
+use base::{GroupId, codec};
+use bytes::Bytes;
+use rpc::Link;
+use storage::{DiskError, Space, View};
+
+use super::Group;
+use crate::context::{Context, TICK};
+use crate::message::{Chunk, Condition, Label, Position, Receipt, push_bytes};
+
+/// How often one chunk is sent, a tick apart, before the whole snapshot is given up.
+const MAX_ATTEMPTS: u32 = 600;
+/// How long to wait for a receipt. It grows with each call that fails, to suit a slow link.
+const RECEIPT_PATIENCE: Duration = Duration::from_secs(1);
+
+/// A snapshot on its way. Dropping this stops it.
+pub struct Shipment {
+    pub position: Position,
+    end: Rc<Cell<Option<End>>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum End {
+    Delivered,
+    Failed,
+}
+
+impl Group {
+    pub(super) fn tick_shipments(&mut self) {
+        for peer in 0..self.peers.len() {
+            self.close_shipment(peer);
+            self.open_shipment(peer);
+        }
+    }
+
+    fn open_shipment(&mut self, peer: usize) {
+        let log_base = self.log().base();
+        let needs_cut_entries = self.progress(peer).next_idx <= log_base.index;
+        let (Some(office), Some(position), Some(ticket)) = (
+            &mut self.office,
+            self.contents.applied(),
+            self.peers[peer].held,
+        ) else {
+            return;
+        };
+        let follower = &mut office.followers[peer];
+        let is_needed = needs_cut_entries || follower.condition == Some(Condition::NeedsSnapshot);
+        if !is_needed || !follower.is_prompt() || follower.shipment.is_some() {
+            return;
+        }
+        let to = &self.peers[peer];
+        tracing::info!(group = %self.id, to = %to.node, position.index, "sending a snapshot");
+        let end = Rc::default();
+        let courier = Courier {
+            context: self.context.clone(),
+            link: self.context.links.bulk_to(&to.address),
+            view: self.context.disk.store.freeze().into(),
+            label: Label {
+                group: self.id,
+                from: self.context.node,
+                ticket,
+                term: office.leadership.term(),
+                position,
+                log_base,
+            },
+            end: Rc::downgrade(&end),
+        };
+        follower.shipment = Some(Shipment { position, end });
+        self.context.host.spawn(courier.run());
+    }
+
+    fn close_shipment(&mut self, peer: usize) {
+        let lag_bytes = self.log().bytes_after(self.progress(peer).matched);
+        let Some(office) = &mut self.office else {
+            return;
+        };
+        let follower = &mut office.followers[peer];
+        let is_silent = follower.is_silent();
+        if is_silent || lag_bytes <= self.context.settings.log_tail_bytes {
+            follower.grace_bytes = 0;
+        }
+        let is_over = |shipment: &mut Shipment| is_silent || shipment.end.get().is_some();
+        let Some(Shipment { position, end }) = follower.shipment.take_if(is_over) else {
+            return;
+        };
+        if end.get() != Some(End::Delivered) {
+            base::rare!("replica: a snapshot was given up");
+            return;
+        }
+        follower.condition = Some(Condition::Behind);
+        follower.grace_bytes = 2 * self.raft.store().bytes_after(position.index);
+        let progress = self.progress_mut(peer);
+        progress.become_probe();
+        progress.next_idx = progress.next_idx.max(position.index + 1);
+        self.raft.send_append(self.raft_id(peer));
+        self.follow_raft();
+    }
+}
+
+struct Courier {
+    context: Rc<Context>,
+    link: Link,
+    view: Arc<dyn View + Send + Sync>,
+    label: Label,
+    end: Weak<Cell<Option<End>>>,
+}
+
+/// Where the next chunk begins: a place in [`Space::REPLICATED`], and a key.
+type Cursor = (usize, Vec<u8>);
+/// A chunk's records, and where the next begins unless this is the last.
+type Page = Result<(Bytes, Option<Cursor>), DiskError>;
+
+impl Courier {
+    async fn run(self) {
+        let outcome = self.ship().await;
+        if let Some(end) = self.end.upgrade() {
+            end.set(Some(outcome));
+        }
+    }
+
+    async fn ship(&self) -> End {
+        let mut reading = Some(self.read(Cursor::default()));
+        let mut sequence = 0;
+        while let Some(page) = reading {
+            let (records, rest) = self.context.host.or_halt(page.await);
+            reading = rest.map(|cursor| self.read(cursor));
+            let chunk = Chunk {
+                label: self.label,
+                sequence,
+                records,
+                is_last: reading.is_none(),
+            };
+            if let ControlFlow::Break(end) = self.deliver(&chunk).await {
+                return end;
+            }
+            sequence += 1;
+        }
+        End::Failed
+    }
+
+    async fn deliver(&self, chunk: &Chunk) -> ControlFlow<End> {
+        let mut patience = RECEIPT_PATIENCE;
+        for _ in (0..MAX_ATTEMPTS).take_while(|_| self.end.strong_count() > 0) {
+            match self.link.call(chunk, patience).await {
+                Ok(Receipt::SendNext) => return ControlFlow::Continue(()),
+                Ok(Receipt::Done) => return ControlFlow::Break(End::Delivered),
+                Ok(Receipt::Refused) => break,
+                Ok(Receipt::AskAgain) => {}
+                Err(_) => patience += RECEIPT_PATIENCE,
+            }
+            self.context.host.sleep(TICK).await;
+        }
+        ControlFlow::Break(End::Failed)
+    }
+
+    fn read(&self, from: Cursor) -> impl Future<Output = Page> + use<> {
+        let (view, group) = (self.view.clone(), self.label.group);
+        let max_bytes = self.context.settings.snapshot_chunk_bytes;
+        let job = move || read_page(&*view, group, from, max_bytes);
+        self.context.host.offload(job)
+    }
+}
+
+fn read_page(view: &dyn View, group: GroupId, from: Cursor, max_bytes: usize) -> Page {
+    let (first_space, mut start) = from;
+    let mut records = Vec::new();
+    for (place, space) in Space::REPLICATED.into_iter().enumerate().skip(first_space) {
+        let mut rest = None;
+        view.scan(group, space, &start, None, &mut |key, value| {
+            if !records.is_empty() && records.len() + key.len() + value.len() > max_bytes {
+                rest = Some((place, key.to_vec()));
+                return ControlFlow::Break(());
+            }
+            codec::encode_into(&space, &mut records);
+            push_bytes(&mut records, key);
+            push_bytes(&mut records, value);
+            ControlFlow::Continue(())
+        })?;
+        if rest.is_some() {
+            return Ok((records.into(), rest));
+        }
+        start.clear();
+    }
+    Ok((records.into(), None))
+}

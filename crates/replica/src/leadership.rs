@@ -1,0 +1,155 @@
+//! A state machine's handle on one term of leading, and the queues behind it.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::rc::Rc;
+
+use base::network::MAX_FRAME_BYTES;
+use base::{GroupId, Signal, Term};
+
+use crate::agenda::Agenda;
+use crate::context::Context;
+use crate::message::push_bytes;
+
+/// A command must fit in a frame, with room to spare.
+pub const MAX_COMMAND_BYTES: usize = MAX_FRAME_BYTES / 4 * 3;
+
+/// The leadership ended first. A proposal may or may not commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("this replica no longer leads its group")]
+pub struct Deposed;
+
+/// Good for one term. Once ended, it is ended for ever.
+#[derive(Clone)]
+pub struct Leadership(Rc<Tenure>);
+
+struct Tenure {
+    group: GroupId,
+    term: Term,
+    agenda: Rc<Agenda>,
+    max_entry_bytes: usize,
+    drafts: RefCell<VecDeque<Draft>>,
+    /// Shared by all who have asked for a confirmation since the last round left.
+    next_round: RefCell<Option<Outcome>>,
+    end: Outcome,
+}
+
+/// Commands that will share a log entry.
+#[derive(Default)]
+pub(crate) struct Draft {
+    pub commands: Vec<u8>,
+    pub outcome: Outcome,
+}
+
+/// A result that any number of callers wait for.
+#[derive(Clone, Default)]
+pub(crate) struct Outcome(Rc<Announcement>);
+
+#[derive(Default)]
+struct Announcement {
+    result: Cell<Option<Result<(), Deposed>>>,
+    made: Signal,
+}
+
+impl Leadership {
+    pub fn term(&self) -> Term {
+        self.0.term
+    }
+
+    /// False once this replica knows that it no longer leads. It may be the last to know.
+    pub fn is_current(&self) -> bool {
+        self.0.end.0.result.get().is_none()
+    }
+
+    /// Queues `command` now, behind those of earlier calls, whether or not the future is polled.
+    /// Resolves once it is committed, applied and in the store.
+    ///
+    /// The queue drains only as fast as the group commits, so callers bound what they have
+    /// outstanding, and keep each command within [`MAX_COMMAND_BYTES`].
+    pub fn propose(&self, command: Vec<u8>) -> impl Future<Output = Result<(), Deposed>> + use<> {
+        assert!(command.len() <= MAX_COMMAND_BYTES, "a command is too long");
+        self.request(|tenure| {
+            let mut drafts = tenure.drafts.borrow_mut();
+            let fits = |last: &Draft| last.commands.len() + command.len() <= tenure.max_entry_bytes;
+            if !drafts.back().is_some_and(fits) {
+                drafts.push_back(Draft::default());
+            }
+            let draft = drafts.back_mut().expect("there is a draft with room");
+            push_bytes(&mut draft.commands, &command);
+            draft.outcome.clone()
+        })
+        .wait()
+    }
+
+    /// Resolves once a majority has said, after this call, that it knows of no later term. So no
+    /// successor had been elected when the call was made. It touches no disk.
+    pub fn confirm(&self) -> impl Future<Output = Result<(), Deposed>> + use<> {
+        self.request(|tenure| {
+            let mut round = tenure.next_round.borrow_mut();
+            round.get_or_insert_default().clone()
+        })
+        .wait()
+    }
+
+    pub fn ended(&self) -> impl Future<Output = ()> + use<> {
+        let end = self.0.end.clone();
+        async {
+            let _deposed = end.wait().await;
+        }
+    }
+
+    fn request(&self, queue: impl FnOnce(&Tenure) -> Outcome) -> Outcome {
+        if !self.is_current() {
+            return self.0.end.clone();
+        }
+        self.0.agenda.add(self.0.group);
+        queue(&self.0)
+    }
+}
+
+/// The driver's side.
+impl Leadership {
+    pub(crate) fn new(context: &Context, group: GroupId, term: Term) -> Self {
+        Self(Rc::new(Tenure {
+            group,
+            term,
+            agenda: context.agenda.clone(),
+            max_entry_bytes: context.settings.max_entry_bytes,
+            drafts: RefCell::default(),
+            next_round: RefCell::default(),
+            end: Outcome::default(),
+        }))
+    }
+
+    pub(crate) fn has_drafts(&self) -> bool {
+        !self.0.drafts.borrow().is_empty()
+    }
+
+    pub(crate) fn take_draft(&self) -> Option<Draft> {
+        self.0.drafts.borrow_mut().pop_front()
+    }
+
+    pub(crate) fn take_round(&self) -> Option<Outcome> {
+        self.0.next_round.take()
+    }
+
+    /// Fails every request that the driver has not taken, and all later ones.
+    pub(crate) fn end(&self) {
+        self.0.end.settle(Err(Deposed));
+        let drafts = self.0.drafts.take().into_iter().map(|draft| draft.outcome);
+        for outcome in drafts.chain(self.take_round()) {
+            outcome.settle(Err(Deposed));
+        }
+    }
+}
+
+impl Outcome {
+    pub fn settle(&self, result: Result<(), Deposed>) {
+        self.0.result.set(Some(result));
+        self.0.made.notify();
+    }
+
+    async fn wait(self) -> Result<(), Deposed> {
+        self.0.made.wait_for(|| self.0.result.get()).await
+    }
+}

@@ -1,0 +1,170 @@
+//! What replicas say to each other. These are our own types, so that no byte from the network
+//! reaches the parser behind `raft`'s messages.
+
+use base::{BootId, GroupId, NodeId, Term, codec};
+use bytes::Bytes;
+use rpc::Method;
+use serde::{Deserialize, Serialize};
+use storage::Entry;
+
+/// The place of an entry in a log. Of two logs, the one whose last position is greater is better.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Position {
+    pub term: Term,
+    pub index: u64,
+}
+
+impl Position {
+    /// Before the first entry.
+    pub const ORIGIN: Self = Self::new(0, 0);
+
+    pub const fn new(term: u64, index: u64) -> Self {
+        let term = Term(term);
+        Self { term, index }
+    }
+}
+
+/// A random number that a replica gives to one boot of one peer, to show on all that it sends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ticket(pub u64);
+
+/// A random number that ties an answer to its question.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Nonce(pub u64);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Envelope {
+    pub group: GroupId,
+    pub from: NodeId,
+    pub body: Body,
+}
+
+impl rpc::Message for Envelope {
+    const METHOD: Method = Method::Raft;
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Body {
+    Question(BootId, Nonce),
+    Answer(Answer),
+    /// A message was dropped because it showed this ticket.
+    Void(Ticket),
+    Ticketed(Ticket, Term, Message),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Answer {
+    pub boot: BootId,
+    pub nonce: Nonce,
+    pub ticket: Ticket,
+    pub report: Report,
+}
+
+/// How far a replica had got, durably, at some time after it was asked.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Report {
+    pub term: Term,
+    pub last: Position,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    Append {
+        after: Position,
+        entries: Vec<Entry>,
+        commit: u64,
+    },
+    Appended {
+        index: u64,
+    },
+    Rejected {
+        index: u64,
+        hint: Position,
+    },
+    Heartbeat {
+        commit: u64,
+        /// No member needs the log up to here.
+        held_by_all: u64,
+    },
+    Alive(Condition),
+    Canvass(Ballot, Position),
+    Vote {
+        ballot: Ballot,
+        granted: bool,
+    },
+    Confirm {
+        round: u64,
+    },
+    Confirmed {
+        round: u64,
+    },
+    /// The leader asks a follower that has its whole log to stand for election now.
+    TakeOver,
+    /// The leader cannot hear a majority, and has stepped down.
+    Resigned,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ballot {
+    /// Would the sender win? Nobody's term changes.
+    PreVote,
+    Election,
+    /// An election that the leader asked for, so loyalty to it is no reason to refuse.
+    Handover,
+}
+
+/// What a follower tells its leader about itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Condition {
+    /// It could lead at once.
+    Fit,
+    Behind,
+    NeedsSnapshot,
+}
+
+/// A piece of a snapshot.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Chunk {
+    pub label: Label,
+    pub sequence: u64,
+    /// For each key: its space, then the key and the value as [`push_bytes`] writes them.
+    pub records: Bytes,
+    pub is_last: bool,
+}
+
+/// What all the chunks of one snapshot have in common.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Label {
+    pub group: GroupId,
+    pub from: NodeId,
+    pub ticket: Ticket,
+    pub term: Term,
+    /// The last entry that the snapshot includes.
+    pub position: Position,
+    /// The sender still has the entries after this.
+    pub log_base: Position,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Receipt {
+    SendNext,
+    /// The receiver is making a snapshot durable.
+    AskAgain,
+    /// The receiver can go on from the sender's log.
+    Done,
+    Refused,
+}
+
+impl rpc::Message for Chunk {
+    const METHOD: Method = Method::Snapshot;
+}
+
+impl rpc::Request for Chunk {
+    type Reply = Receipt;
+}
+
+/// Appends `bytes` so that [`codec::take`] reads them back as a slice.
+pub fn push_bytes(buffer: &mut Vec<u8>, bytes: &[u8]) {
+    codec::encode_into(&bytes.len(), buffer);
+    buffer.extend_from_slice(bytes);
+}

@@ -1,0 +1,65 @@
+//! Another member of a group, and the tickets that tell its boots apart.
+//!
+//! Boot ids are random, so they cannot say which of two boots is the later. Instead, whenever a
+//! peer speaks under a boot id other than the last, its ticket is voided and a new one drawn,
+//! which it can learn only from an answer. A dead boot never does, so what it left in flight is
+//! dropped for ever. If a dead boot's late question voids a live boot's ticket, the live one is
+//! told, and asks again.
+
+use base::{Address, BootId, Host, NodeId};
+use rpc::Link;
+
+use crate::Member;
+use crate::context::Context;
+use crate::message::{Nonce, Report, Ticket};
+
+pub struct Peer {
+    pub node: NodeId,
+    pub address: Address,
+    pub link: Link,
+    boot: Option<BootId>,
+    /// What the peer must show us.
+    pub issued: Ticket,
+    /// What we show the peer.
+    pub held: Option<Ticket>,
+    /// Our unanswered question. There is one whenever we hold no ticket.
+    pub question: Option<Nonce>,
+    /// The peer's latest answer to this boot.
+    pub report: Option<Report>,
+}
+
+impl Peer {
+    pub fn new(context: &Context, member: &Member) -> Self {
+        Self {
+            node: member.node,
+            address: member.address.clone(),
+            link: context.links.to(&member.address),
+            boot: None,
+            issued: Ticket(context.host.random()),
+            held: None,
+            question: Some(Nonce(context.host.random())),
+            report: None,
+        }
+    }
+
+    /// Notes that the peer spoke as `boot`. Returns whether that is a change.
+    pub fn meet(&mut self, host: &Host, boot: BootId) -> bool {
+        let is_new = self.boot.replace(boot) != Some(boot);
+        if is_new {
+            if !base::planted!("trust-messages-of-an-earlier-boot") {
+                self.issued = Ticket(host.random());
+            }
+            self.lose_ticket(host);
+        }
+        is_new
+    }
+
+    pub fn lose_ticket(&mut self, host: &Host) {
+        self.held = None;
+        self.raise_question(host);
+    }
+
+    pub fn raise_question(&mut self, host: &Host) {
+        self.question.get_or_insert_with(|| Nonce(host.random()));
+    }
+}

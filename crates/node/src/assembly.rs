@@ -19,11 +19,17 @@ use crate::{Config, StartError};
 pub struct Node {
     id: NodeId,
     reporter: Reporter,
+    sql: Option<postgres::Service>,
 }
 
 impl Node {
     pub fn id(&self) -> NodeId {
         self.id
+    }
+
+    /// What serves a coordinator's clients. The caller accepts their connections.
+    pub fn sql(&self) -> Option<postgres::Service> {
+        self.sql.clone()
     }
 
     pub fn replica_statuses(&self) -> Vec<ReplicaStatus> {
@@ -139,9 +145,21 @@ impl Assembly {
     }
 
     async fn coordinator(self) -> Result<Node, StartError> {
+        let Self { host, links, .. } = &self;
+        let settings = self.config.settings.clone();
         let placement = self.join(None).await?;
-        self.await_map(&placement, ClusterMap::is_established).await;
-        Ok(self.started(placement.membership().node, None))
+        let map = self.await_map(&placement, ClusterMap::is_established).await;
+
+        let id = placement.membership().node;
+        let router = Router::new(host, links, placement.clone());
+        let oracle = oracle::Client::new(host, links, map.oracles());
+        let coordinator = txn::Coordinator::new(host, oracle, router);
+        let engine = sql::Engine::new(coordinator, placement, settings.sql);
+        let sql = Some(postgres::Service::new(host, engine, settings.postgres));
+        Ok(Node {
+            sql,
+            ..self.started(id, None)
+        })
     }
 
     async fn join(&self, known: Option<Membership>) -> Result<placement::Client, StartError> {
@@ -176,6 +194,7 @@ impl Assembly {
         Node {
             id,
             reporter: self.reporter,
+            sql: None,
         }
     }
 }

@@ -29,6 +29,8 @@ pub struct Settings {
     pub replica: replica::Settings,
     pub oracle: oracle::Settings,
     pub shard: shard::Settings,
+    pub sql: sql::Settings,
+    pub postgres: postgres::Settings,
 }
 
 #[derive(Debug, thiserror::Error)]

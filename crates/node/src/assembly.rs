@@ -186,7 +186,7 @@ impl Assembly {
 
     fn replicas(&self, id: NodeId, disk: Disk) -> Replicas {
         let settings = self.config.settings.replica.clone();
-        todo!("{:?}", (id, disk.log.recover(GroupId::NODE), settings))
+        Replicas::start(&self.host, id, disk, &self.links, &self.server, settings)
     }
 
     fn started(self, id: NodeId, replicas: Option<Replicas>) -> Node {

@@ -15,9 +15,6 @@ use crate::quillpay::{self, LoadOptions, Record, Report, Run, RunOptions};
 use crate::{Interrupts, Target};
 
 const DEFAULT_RECORDS: &str = "quillpay-records";
-/// Enough for several hundred thousand transfers a second. More would only take from the database
-/// when the two share a machine.
-const MAX_THREADS: usize = 4;
 
 /// The arguments of `ledgerline workload`.
 #[derive(Debug, clap::Args)]
@@ -106,16 +103,8 @@ struct Output {
 /// Runs `ledgerline workload`, on threads of its own. A wrong answer is an error.
 pub fn main(args: Args) -> anyhow::Result<()> {
     let Workload::Quillpay(command) = args.workload;
-    runtime()?.block_on(command.execute())
-}
-
-/// The threads that a load needs.
-pub fn runtime() -> std::io::Result<tokio::runtime::Runtime> {
-    let cores = std::thread::available_parallelism()?.get();
-    tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(cores.min(MAX_THREADS))
-        .enable_all()
-        .build()
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    builder.enable_all().build()?.block_on(command.execute())
 }
 
 impl Command {

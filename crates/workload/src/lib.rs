@@ -18,8 +18,9 @@ pub mod quillpay;
 mod random;
 mod session;
 mod target;
+mod threads;
 
-pub use cli::{Args, main, runtime};
+pub use cli::{Args, main};
 pub use histogram::Percentiles;
 pub use interrupts::Interrupts;
 pub use target::Target;

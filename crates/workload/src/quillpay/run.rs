@@ -15,6 +15,7 @@ use super::tally::Tally;
 use super::traffic::{Traffic, split_id};
 use super::{Counts, Event, Operation, Record, Report, SecondReport, Skew, Style};
 use crate::session::Session;
+use crate::threads::Threads;
 use crate::{Percentiles, Target};
 
 const MAX_RATE: u64 = 10_000_000;
@@ -87,6 +88,7 @@ pub struct Progress {
 pub struct Run {
     shared: Arc<Shared>,
     clients: JoinSet<()>,
+    _threads: Threads,
 }
 
 pub(super) struct Shared {
@@ -103,7 +105,8 @@ struct Results {
 }
 
 impl Run {
-    /// Connects the clients and sets them going, on the caller's runtime.
+    /// Connects the clients and sets them going, on threads of their own. The auditor and the prober
+    /// run on the caller's runtime.
     pub async fn start(
         target: &Target,
         options: RunOptions,
@@ -116,9 +119,14 @@ impl Run {
             run: claim_run_number(&mut session).await?,
             skew: options.skew,
         };
-        let numbers = 0..usize::from(options.clients);
-        let connecting = numbers.map(|number| Client::connect(target.clone(), number));
-        let sessions = JoinSet::from_iter(connecting).join_all().await;
+        let threads = Threads::for_clients(options.clients.into())?;
+        let mut connecting = JoinSet::new();
+        for number in 0..usize::from(options.clients) {
+            let session = Client::connect(target.clone(), number);
+            let numbered = async move { (number, session.await) };
+            connecting.spawn_on(numbered, threads.of_client(number));
+        }
+        let sessions = connecting.join_all().await;
         let prober = Client::connect(target.clone(), 1).await;
 
         let shared = Arc::new(Shared::new(options, traffic, observer)?);
@@ -126,10 +134,14 @@ impl Run {
         let mut clients = JoinSet::new();
         clients.spawn(client(session).audit_regularly());
         clients.spawn(client(prober).probe());
-        for session in sessions {
-            clients.spawn(client(session).serve_tickets());
+        for (number, session) in sessions {
+            clients.spawn_on(client(session).serve_tickets(), threads.of_client(number));
         }
-        Ok(Self { shared, clients })
+        Ok(Self {
+            shared,
+            clients,
+            _threads: threads,
+        })
     }
 
     pub fn progress(&self) -> Progress {

@@ -19,6 +19,8 @@ pub mod ast;
 mod bind;
 mod catalog;
 mod engine;
+#[cfg(test)]
+mod example;
 mod execute;
 mod failure;
 mod interface;

@@ -13,6 +13,8 @@ mod output;
 mod relation;
 mod scope;
 mod select;
+#[cfg(test)]
+mod tests;
 mod write;
 
 use value::{SqlError, Type};

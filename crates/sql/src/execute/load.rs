@@ -43,7 +43,8 @@ impl Loader {
             .map(|value| value.evaluate(&sent[..], &[]));
         let values = values.collect::<Result<Vec<_>, _>>()?;
         let (key, row) = self.load.table.admit(&values)?;
-        self.batch.push(key, Change::Insert(row));
+        let bytes = row.len();
+        self.batch.push(key, Change::Insert(row), bytes);
         self.count += 1;
         Ok(())
     }

@@ -11,7 +11,7 @@ use crate::catalog::Table;
 use crate::plan::{Changes, Effects, Query, Write};
 use crate::{CommandTag, Failure, RowSink, Settings};
 
-/// A batch is closed once its new rows are this large, so that it fits a frame and a log entry.
+/// A batch is closed once it is this large, so that it fits in a frame.
 const MAX_BATCH_BYTES: usize = 1 << 20;
 
 /// Changes that will be sent together.
@@ -22,11 +22,9 @@ pub struct Batch {
 }
 
 impl Batch {
-    pub fn push(&mut self, key: Key, change: Change) {
-        self.bytes += key.as_bytes().len();
-        if let Change::Insert(row) = &change {
-            self.bytes += row.len();
-        }
+    /// Adds a change that takes about `bytes` to send.
+    pub fn push(&mut self, key: Key, change: Change, bytes: usize) {
+        self.bytes += key.as_bytes().len() + bytes;
         self.changes.push((key, change));
     }
 
@@ -59,7 +57,7 @@ impl Executor {
         while !changes.is_empty() {
             let mut round = changes.into_iter();
             let mut effects = Effects::default();
-            while let Some(batch) = self.next_batch(&mut round) {
+            while let Some(batch) = self.next_batch(write, &mut round) {
                 write.note_sending(&batch.changes, parameters, &mut effects)?;
                 let written = batch.send(&write.table, txn).await?;
                 write.note_written(written, parameters, &mut effects)?;
@@ -95,12 +93,17 @@ impl Executor {
         Ok(keys)
     }
 
-    fn next_batch(&self, changes: &mut impl Iterator<Item = (Key, Change)>) -> Option<Batch> {
+    fn next_batch(
+        &self,
+        write: &Write,
+        changes: &mut impl Iterator<Item = (Key, Change)>,
+    ) -> Option<Batch> {
         let mut batch = Batch::default();
         while !batch.is_full(&self.settings)
             && let Some((key, change)) = changes.next()
         {
-            batch.push(key, change);
+            let bytes = write.size_bytes(&change);
+            batch.push(key, change, bytes);
         }
         (!batch.changes.is_empty()).then_some(batch)
     }

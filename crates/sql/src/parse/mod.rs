@@ -52,7 +52,11 @@ fn grammar_error(error: pg_query::Error) -> SqlError {
     match error {
         pg_query::Error::Decode(_) => too_deep(),
         pg_query::Error::Parse(message) => {
-            let signs_of_depth = ["stack depth limit exceeded", "memory exhausted"];
+            let signs_of_depth = [
+                "stack depth limit",
+                "memory exhausted",
+                "parse tree is nested",
+            ];
             if signs_of_depth.iter().any(|sign| message.starts_with(sign)) {
                 too_deep()
             } else {
@@ -91,5 +95,73 @@ fn refuse<const N: usize>(clauses: [(bool, &str); N]) -> Parsed<()> {
     match clauses.into_iter().find(|(present, _)| *present) {
         Some((_, feature)) => Err(SqlError::unsupported(feature)),
         None => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn refusal(text: &str) -> SqlError {
+        parse(text).expect_err("it parsed")
+    }
+
+    #[test]
+    fn no_depth_of_nesting_overflows_the_stack() {
+        for depth in [200, 1_000, 5_000, 20_000, 100_000] {
+            let chains = [
+                ("1", " + 1"),
+                ("1", "::int"),
+                ("1", " UNION SELECT 1"),
+                ("1 FROM t", " CROSS JOIN t"),
+            ];
+            let chains =
+                chains.map(|(start, link)| format!("SELECT {start}{}", link.repeat(depth)));
+            let nests = [
+                ("abs(", ")"),
+                ("NOT ", ""),
+                ("(SELECT ", ")"),
+                ("CASE WHEN ", " THEN 1 END"),
+            ];
+            let nests = nests.map(|(open, close)| {
+                format!("SELECT {}1{}", open.repeat(depth), close.repeat(depth))
+            });
+            for text in chains.iter().chain(&nests) {
+                let state = refusal(text).state;
+                assert_eq!(
+                    state,
+                    SqlState::STATEMENT_TOO_COMPLEX,
+                    "{depth} of {}",
+                    &text[..40]
+                );
+            }
+        }
+        let parentheses = format!("SELECT {}1{}", "(".repeat(100_000), ")".repeat(100_000));
+        assert_eq!(refusal(&parentheses).state, SqlState::STATEMENT_TOO_COMPLEX);
+    }
+
+    #[test]
+    fn lists_may_be_long() {
+        let lists = [
+            ("SELECT true", " AND true", ""),
+            ("SELECT true", " OR a = 1", ""),
+            ("SELECT 1 IN (1", ", 1", ")"),
+            ("INSERT INTO t VALUES (1)", ", (1)", ""),
+        ];
+        for (start, item, end) in lists {
+            parse(&format!("{start}{}{end}", item.repeat(20_000))).unwrap();
+        }
+    }
+
+    #[test]
+    fn a_refusal_names_what_is_missing() {
+        let refusals = [
+            ("ALTER TABLE t ADD n int", "ALTER TABLE is not supported"),
+            ("DROP INDEX i", "DROP INDEX is not supported"),
+            ("SELECT 1 EXCEPT SELECT 2", "EXCEPT is not supported"),
+        ];
+        for (text, message) in refusals {
+            assert_eq!(refusal(text).message, message);
+        }
     }
 }

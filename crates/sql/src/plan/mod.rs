@@ -6,6 +6,8 @@
 
 mod access;
 mod query;
+#[cfg(test)]
+mod tests;
 mod write;
 
 use std::rc::Rc;

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::sync::Arc;
 
-use base::Key;
+use base::{Key, codec};
 use txn::{Change, Written};
 use value::{Action, Assignment, Expr, Mutation, SqlError, Value, row};
 
@@ -23,6 +23,8 @@ pub struct Write {
     moves: Option<Vec<Assignment>>,
     returning: Option<Vec<Expr>>,
     pub tag: fn(u64) -> CommandTag,
+    /// The size of the mutation, which travels with every key.
+    mutation_bytes: usize,
 }
 
 /// What came of sending some of a write's changes.
@@ -79,12 +81,19 @@ pub fn plan(
             (mutate(&table, filter, action), None, CommandTag::Update)
         }
     };
+    let mutation_bytes = match &method {
+        Method::Insert(_) => 0,
+        Method::MutateNamed(_, mutation) | Method::MutateFound(_, mutation) => {
+            codec::encode(mutation).len()
+        }
+    };
     Write {
         table,
         method,
         moves,
         returning,
         tag,
+        mutation_bytes,
     }
 }
 
@@ -124,6 +133,16 @@ impl Write {
         };
         let change = |key| (key, Change::Mutate(mutation.clone(), parameters.clone()));
         Ok(keys.into_iter().map(change).collect())
+    }
+
+    /// About how many bytes it takes to send one of this write's changes.
+    pub fn size_bytes(&self, change: &Change) -> usize {
+        match change {
+            Change::Insert(row) => row.len(),
+            Change::Mutate(_, parameters) => {
+                self.mutation_bytes + parameters.iter().map(Value::size_bytes).sum::<usize>()
+            }
+        }
     }
 
     /// Accounts for inserted rows, which a shard does not send back.

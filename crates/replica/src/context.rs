@@ -17,7 +17,8 @@ pub const TICK: Duration = Duration::from_millis(100);
 pub struct Settings {
     /// Commands share an entry, and entries a message, up to this size. One command may exceed it.
     pub max_entry_bytes: usize,
-    /// With this much of a group's log unapplied, further proposals wait in their queue.
+    /// With this much of a group's log unapplied, further proposals wait in their queue, and a
+    /// follower takes no more entries.
     pub max_unapplied_bytes: usize,
     /// How much of its log a group applies before other work has a turn.
     pub apply_bytes_per_turn: usize,

@@ -221,7 +221,7 @@ impl GroupLog {
     }
 }
 
-fn size(entry: &Entry) -> usize {
+pub fn size(entry: &Entry) -> usize {
     entry.data.len() + ENTRY_OVERHEAD_BYTES
 }
 

@@ -45,7 +45,7 @@ pub enum Wait {
 pub enum VouchError {
     #[error("this node holds no replica of that group")]
     NoSuchReplica,
-    #[error("the replica is empty, so it cannot be up to date; bring back another member")]
+    #[error("the replica started empty, so it cannot be up to date; bring back another member")]
     Empty,
     #[error("the replica holds only part of its data; bring back another member")]
     Incomplete,

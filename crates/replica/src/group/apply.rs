@@ -1,11 +1,13 @@
 //! What the store holds of a group, and applying committed entries to it.
 
+use std::ops::Range;
+
 use base::{GroupId, codec};
 use serde::{Deserialize, Serialize};
 use storage::{Batch, DiskError, Entry, Space, View};
 
 use super::{Group, Writes};
-use crate::log::GroupLog;
+use crate::log::{self, GroupLog};
 use crate::message::{Label, Position};
 
 const MARK_KEY: &[u8] = b"applied";
@@ -70,25 +72,38 @@ impl Contents {
     }
 }
 
+/// Whether applying keeps within a tick of committing.
+#[derive(Default)]
+pub struct Pace {
+    pub is_keeping_up: bool,
+    committed_at_tick: u64,
+}
+
 impl Group {
+    pub(super) fn tick_pace(&mut self) {
+        let log = &self.raft.raft_log;
+        self.pace = Pace {
+            is_keeping_up: log.applied >= self.pace.committed_at_tick,
+            committed_at_tick: log.committed,
+        };
+    }
+
     /// Applies a turn's share of the committed entries.
     pub fn apply(&mut self, writes: &mut Writes) {
         let Some(indexes) = self.appliable() else {
             return;
         };
-        let before = self.log().bytes_after(indexes.start - 1);
         let max_bytes = self.context.settings.apply_bytes_per_turn;
         let entries = self.log().read(indexes, max_bytes);
         for entry in &entries {
             let applied = self.apply_entry(entry, &mut writes.store);
             self.context.host.or_halt(applied);
+            writes.unflushed_bytes += log::size(entry);
         }
         let last = entries.last().expect("a read returns at least one entry");
         let applied = Position::new(last.term.0, last.index);
         Mark::Applied(applied).write(self.id, &mut writes.store);
         self.set_applied(applied);
-        let data_bytes: usize = entries.iter().map(|entry| entry.data.len()).sum();
-        writes.unflushed_bytes += data_bytes.max(before - self.log().bytes_after(last.index));
     }
 
     pub(super) fn has_entries_to_apply(&self) -> bool {
@@ -100,7 +115,7 @@ impl Group {
         self.raft.raft_log.applied = applied.index;
     }
 
-    fn appliable(&self) -> Option<std::ops::Range<u64>> {
+    fn appliable(&self) -> Option<Range<u64>> {
         let log = &self.raft.raft_log;
         let indexes = self.contents.applied()?.index + 1..log.committed.min(log.persisted) + 1;
         (!indexes.is_empty()).then_some(indexes)

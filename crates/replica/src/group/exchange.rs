@@ -113,18 +113,19 @@ impl Group {
     /// A replica with no usable store acknowledges nothing. So the other follower has every
     /// committed entry, and never needs to give up its own store meanwhile.
     fn has_room_for_entries(&self) -> bool {
-        let unsynced = self.log().bytes_after(self.raft.raft_log.persisted);
-        self.contents.applied().is_some() && unsynced <= self.context.settings.max_unapplied_bytes
+        let Some(applied) = self.contents.applied() else {
+            return false;
+        };
+        let (log, marks) = (self.log(), &self.raft.raft_log);
+        let unsynced = log.bytes_after(marks.persisted);
+        let unapplied = log.bytes_after(applied.index) - log.bytes_after(marks.committed);
+        unsynced.max(unapplied) <= self.context.settings.max_unapplied_bytes
     }
 
     fn condition(&self) -> Condition {
-        let Some(applied) = self.contents.applied() else {
-            return Condition::NeedsSnapshot;
-        };
-        let log = self.log();
-        let backlog =
-            log.bytes_after(applied.index) - log.bytes_after(self.raft.raft_log.committed);
-        if self.recovery.is_over() && backlog <= self.context.settings.max_unapplied_bytes {
+        if self.contents.applied().is_none() {
+            Condition::NeedsSnapshot
+        } else if self.recovery.is_over() && self.pace.is_keeping_up {
             Condition::Fit
         } else {
             Condition::Behind

@@ -21,7 +21,7 @@ use base::{GroupId, NodeId, Term};
 use raft::{INVALID_ID, Raft, StateRole};
 use storage::{Batch, DiskError, LogChange};
 
-use self::apply::Contents;
+use self::apply::{Contents, Pace};
 use self::election::Ambition;
 use self::office::Office;
 use self::persist::Syncs;
@@ -34,7 +34,8 @@ use crate::peer::Peer;
 use crate::{GroupSpec, ReplicaStatus, Role, StateMachine, Wait};
 
 /// How many appends may be on their way to one follower. Later entries wait and share a message.
-const MAX_APPENDS_IN_FLIGHT: usize = 64;
+/// It is also all that a follower that is catching up can put ahead of a heartbeat.
+const MAX_APPENDS_IN_FLIGHT: usize = 16;
 
 pub struct Group {
     context: Rc<Context>,
@@ -47,6 +48,7 @@ pub struct Group {
     rank: usize,
     recovery: Recovery,
     contents: Contents,
+    pace: Pace,
     ambition: Ambition,
     syncs: Syncs,
     retention: Retention,
@@ -73,6 +75,7 @@ impl Group {
     ) -> Result<Self, DiskError> {
         let mut log = GroupLog::recover(context, spec)?;
         let contents = Contents::recover(&*context.disk.store, spec.id, &mut log)?;
+        let recovery = Recovery::new(spec.founding, log.last());
         let mut raft = new_raft(context, log);
         if let Contents::Whole(applied) = contents {
             machine.load(&*context.disk.store)?;
@@ -88,8 +91,9 @@ impl Group {
             machine,
             peers: others.map(|member| Peer::new(context, member)).collect(),
             rank: rank.expect("a node opens only groups that it is a member of"),
-            recovery: Recovery::new(spec.founding),
+            recovery,
             contents,
+            pace: Pace::default(),
             ambition: Ambition::default(),
             syncs: Syncs::default(),
             retention: Retention::default(),
@@ -117,6 +121,7 @@ impl Group {
 
     pub fn tick(&mut self) {
         self.tick_recovery();
+        self.tick_pace();
         if self.office.is_some() {
             self.tick_shipments();
             self.tick_handover();

@@ -1,12 +1,16 @@
 //! Writing the log, and holding back the messages that must not overtake a write.
 
 use std::collections::VecDeque;
+use std::mem;
 
 use storage::Durability;
 
 use super::{Group, Writes};
 use crate::log;
 use crate::message::Body;
+
+/// How many messages may wait for one write. Any more are lost.
+const MAX_HELD_MESSAGES: usize = 1024;
 
 #[derive(Default)]
 pub struct Syncs {
@@ -60,9 +64,12 @@ impl Group {
                 held: Vec::new(),
             });
         }
-        let fresh = std::mem::take(&mut self.syncs.fresh);
+        let fresh = mem::take(&mut self.syncs.fresh);
         match self.syncs.pending.back_mut() {
-            Some(write) => write.held.extend(fresh),
+            Some(write) => {
+                write.held.extend(fresh);
+                write.held.truncate(MAX_HELD_MESSAGES);
+            }
             None => self.release(fresh),
         }
     }

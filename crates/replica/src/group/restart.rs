@@ -25,6 +25,7 @@ const ASK_AGAIN_TICKS: u32 = 10;
 
 pub struct Recovery {
     founding: Founding,
+    began_empty: bool,
     stage: Stage,
     leaderless_ticks: u32,
 }
@@ -37,9 +38,10 @@ enum Stage {
 }
 
 impl Recovery {
-    pub fn new(founding: Founding) -> Self {
+    pub fn new(founding: Founding, last_index: u64) -> Self {
         Self {
             founding,
+            began_empty: last_index == 0,
             stage: Stage::Asking,
             leaderless_ticks: 0,
         }
@@ -148,7 +150,7 @@ impl Group {
         if self.recovery.is_over() {
             return Ok(());
         }
-        if self.last_position() == Position::ORIGIN {
+        if self.recovery.began_empty {
             return Err(VouchError::Empty);
         }
         tracing::warn!(group = %self.id, "an operator vouched for this replica's disk");

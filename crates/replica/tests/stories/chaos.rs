@@ -1,0 +1,211 @@
+//! Random faults under load, from a seed.
+//!
+//! The toy state machine checks that replicas agree and that each leader has every command. The
+//! clients here check acknowledgements and confirmations, and each run ends by demanding recovery.
+//! `SEEDS=1000..50000 cargo test -p replica random_faults` tries others.
+
+use std::ops::Range;
+use std::panic::catch_unwind;
+use std::time::Duration;
+
+use replica::{Leadership, Settings};
+use simhost::{Conditions, DiskImage, Random};
+
+use crate::cluster::{Cluster, NODES, tiny};
+
+const USUAL_SEEDS: Range<u64> = 0..200;
+const FAULTS: usize = 40;
+const MAX_RECOVERY: Duration = Duration::from_secs(30);
+
+#[test]
+fn random_faults_lose_nothing_and_the_groups_recover() {
+    let chosen = std::env::var("SEEDS").ok().map(|range| {
+        let (start, end) = range.split_once("..").expect("SEEDS is like 0..100");
+        start.parse().unwrap()..end.parse().unwrap()
+    });
+    let seeds = chosen.unwrap_or(USUAL_SEEDS);
+    let failed: Vec<_> = seeds.filter(|&seed| fails(seed)).collect();
+    assert!(failed.is_empty(), "these seeds failed: {failed:?}");
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    assert_eq!(run(1), run(1));
+}
+
+fn fails(seed: u64) -> bool {
+    catch_unwind(|| run(seed)).is_err()
+}
+
+fn run(seed: u64) -> u64 {
+    let cluster = Cluster::new(seed, draw_settings(&Random::new(!seed)));
+    cluster.sim.run(async {
+        cluster.found().await;
+        let mut chaos = Chaos {
+            cluster: &cluster,
+            copies: Default::default(),
+            damaged: None,
+        };
+        for _ in 0..FAULTS {
+            chaos.strike().await;
+            chaos.load().await;
+        }
+        chaos.mend();
+        let is_stuck = cluster.is_slower_than(MAX_RECOVERY, cluster.settle()).await;
+        let statuses = NODES.map(|node| cluster.replicas(node).statuses());
+        assert!(!is_stuck, "no recovery: {statuses:#?}");
+    });
+    assert!(cluster.machines.iter().all(|m| m.halts().is_empty()));
+    cluster.sim.fingerprint()
+}
+
+fn draw_settings(random: &Random) -> Settings {
+    let (small, large) = (tiny(), Settings::default());
+    let draw = |bound: fn(&Settings) -> usize| {
+        random.pick(&[1, bound(&small), bound(&small) * 4, bound(&large)])
+    };
+    Settings {
+        max_entry_bytes: draw(|s| s.max_entry_bytes),
+        max_unapplied_bytes: draw(|s| s.max_unapplied_bytes),
+        apply_bytes_per_turn: draw(|s| s.apply_bytes_per_turn),
+        cache_bytes: draw(|s| s.cache_bytes),
+        flush_every_bytes: draw(|s| s.flush_every_bytes),
+        log_tail_bytes: draw(|s| s.log_tail_bytes),
+        snapshot_chunk_bytes: draw(|s| s.snapshot_chunk_bytes),
+    }
+}
+
+struct Chaos<'a> {
+    cluster: &'a Cluster,
+    /// An old copy of each node's disk.
+    copies: [DiskImage; 3],
+    /// The node whose disk last lost what it had synced. No other may until it has recovered.
+    damaged: Option<usize>,
+}
+
+impl Chaos<'_> {
+    async fn strike(&mut self) {
+        let (cluster, sim) = (self.cluster, &self.cluster.sim);
+        let random = sim.random();
+        let node = random.below(3);
+        let machine = &cluster.machines[node];
+        let other = &cluster.machines[(node + 1 + random.below(2)) % 3];
+        match random.below(20) {
+            0 => machine.crash(),
+            1 => machine.cut_power(),
+            2 | 3 => cluster.restart(node),
+            4 => cluster.restart_all(),
+            5 if machine.is_up() => machine.pause(),
+            6 => cluster.isolate(node),
+            7 => sim.network().cut(machine, other),
+            8 => sim.network().cut_one_way(machine, other),
+            9 => sim.network().set_conditions(draw_conditions(random)),
+            10 => cluster.slow_disk(node, Duration::from_millis(random.pick(&[5, 50, 400]))),
+            11 => self.copies[node] = cluster.copy_disk(node),
+            12..=14 => self.damage(node).await,
+            15 => sim.network().heal(),
+            16 => self.revive(),
+            _ => self.mend(),
+        }
+    }
+
+    async fn damage(&mut self, node: usize) {
+        let (cluster, random) = (self.cluster, self.cluster.sim.random());
+        if self
+            .damaged
+            .is_some_and(|d| d != node && !cluster.is_recovered(d))
+        {
+            return;
+        }
+        self.damaged = Some(node);
+        let machine = &cluster.machines[node];
+        machine.cut_power();
+        match random.below(5) {
+            0 => machine.drive().wipe(),
+            1 => machine.drive().tear_log(1 + random.below(10)),
+            2 => cluster.lose_store(node).await,
+            _ => machine.drive().restore(&self.copies[node]),
+        }
+        cluster.restart(node);
+        if random.chance(0.5) {
+            // The worst moment to lose another member is while this one is finding its feet.
+            let moment = Duration::ZERO..=Duration::from_millis(5);
+            cluster.sim.sleep(random.span(moment)).await;
+            cluster.sim.network().heal();
+            cluster.isolate((node + 1 + random.below(2)) % 3);
+        }
+    }
+
+    fn revive(&self) {
+        for (node, machine) in self.cluster.machines.iter().enumerate() {
+            if machine.is_paused() {
+                machine.resume();
+            } else if !machine.is_up() {
+                self.cluster.restart(node);
+            }
+        }
+    }
+
+    fn mend(&self) {
+        let network = self.cluster.sim.network();
+        network.heal();
+        network.set_conditions(Conditions::default());
+        for machine in &self.cluster.machines {
+            machine.drive().mend();
+        }
+        self.revive();
+    }
+
+    /// Sends requests for a while to every replica that believes it leads.
+    async fn load(&self) {
+        let (cluster, random) = (self.cluster, self.cluster.sim.random());
+        let pause = Duration::from_millis(random.pick(&[1, 20, 150, 300]));
+        for _ in 0..random.within(1..=20) {
+            cluster.sim.sleep(random.span(Duration::ZERO..=pause)).await;
+            for (node, place) in NODES.into_iter().flat_map(|node| [(node, 0), (node, 1)]) {
+                if let Some(leadership) = cluster.leadership(node, place) {
+                    self.request(node, place, &leadership);
+                }
+            }
+        }
+    }
+
+    fn request(&self, node: usize, place: usize, leadership: &Leadership) {
+        let cluster = self.cluster;
+        let host = cluster.machines[node].host();
+        let witness = cluster.witnesses[place].clone();
+
+        let is_superseded = witness.borrow().terms_led.last() > Some(&leadership.term());
+        let confirmation = leadership.confirm();
+        host.spawn(async move {
+            let is_confirmed = confirmation.await.is_ok();
+            assert!(!(is_confirmed && is_superseded), "confirmed a past leader");
+        });
+
+        let command = cluster.command();
+        let proposal = leadership.propose(command.clone());
+        host.spawn(async move {
+            if proposal.await.is_ok() {
+                let is_applied = witness
+                    .borrow()
+                    .commands
+                    .iter()
+                    .rev()
+                    .any(|c| *c == command);
+                assert!(is_applied, "acknowledged a command that was not applied");
+            }
+        });
+    }
+}
+
+fn draw_conditions(random: &Random) -> Conditions {
+    let slowest = Duration::from_millis(random.pick(&[1, 10, 100]));
+    Conditions {
+        latency: Duration::from_micros(100)..=slowest,
+        loss: random.pick(&[0.0, 0.02, 0.3]),
+        repetition: random.pick(&[0.0, 0.2]),
+        lateness: random.pick(&[0.0, 0.05, 0.3]),
+        max_lateness: Duration::from_millis(random.pick(&[20, 500, 5000])),
+        reset: random.pick(&[0.0, 0.01]),
+    }
+}

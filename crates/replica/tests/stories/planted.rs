@@ -1,0 +1,53 @@
+//! Proof that the stories can fail: each bug that can be planted is caught by one.
+
+use std::panic::catch_unwind;
+
+use base::probe;
+
+use crate::{disks, restarts, snapshots};
+
+const CATCHERS: [(&str, fn()); 8] = [
+    (
+        "acknowledge-before-fsync",
+        disks::a_follower_acknowledges_only_what_it_has_synced,
+    ),
+    (
+        "cut-log-past-flush",
+        snapshots::the_log_outlasts_whatever_the_store_has_not_flushed,
+    ),
+    (
+        "leave-half-a-snapshot-unmarked",
+        snapshots::a_crash_of_either_end_at_any_point_of_a_snapshot_loses_nothing,
+    ),
+    (
+        "remember-what-an-earlier-boot-held",
+        restarts::a_leader_forgets_what_an_earlier_boot_acknowledged,
+    ),
+    (
+        "serve-once-elected",
+        restarts::replicas_that_all_restart_together_answer_each_other_and_go_on,
+    ),
+    (
+        "trust-messages-of-an-earlier-boot",
+        restarts::an_acknowledgement_from_an_earlier_boot_commits_nothing,
+    ),
+    (
+        "vote-at-once-after-restart",
+        restarts::an_old_disk_waits_for_the_only_other_holder_of_a_write_and_says_so,
+    ),
+    (
+        "vote-by-own-old-log",
+        restarts::a_replica_that_is_behind_votes_as_if_it_had_the_best_log,
+    ),
+];
+
+#[test]
+fn each_planted_bug_fails_the_story_that_is_about_it() {
+    assert_eq!(probe::plantable_bugs(), CATCHERS.map(|(bug, _)| bug));
+    for (bug, story) in CATCHERS {
+        probe::plant(Some(bug));
+        let outcome = catch_unwind(story);
+        probe::plant(None);
+        assert!(outcome.is_err(), "{bug} went unnoticed");
+    }
+}

@@ -1,0 +1,115 @@
+//! Cutting the log, and catching up without it.
+
+use std::time::Duration;
+
+use replica::{Settings, Wait};
+use simhost::Conditions;
+
+use crate::cluster::{A, B, C, Cluster, NODES, tell, tiny};
+
+async fn c_falls_behind_the_log(cluster: &Cluster) {
+    cluster.isolate(C);
+    cluster.commit_among(&[A], 200).await;
+    cluster.sim.wait_until(|| cluster.log_length(A) < 50).await;
+    cluster.sim.network().heal();
+}
+
+#[test]
+fn a_dead_follower_does_not_make_the_log_grow() {
+    tell(&tiny(), async |cluster| {
+        cluster.machines[C].crash();
+        cluster.commit(500).await;
+        let are_short = || cluster.log_length(A) < 50 && cluster.log_length(B) < 50;
+        cluster.sim.wait_until(are_short).await;
+    });
+}
+
+#[test]
+fn a_follower_within_the_tail_catches_up_from_the_log() {
+    let settings = Settings {
+        log_tail_bytes: 1 << 20,
+        ..tiny()
+    };
+    tell(&settings, async |cluster| {
+        cluster.isolate(C);
+        cluster.commit_among(&[A], 200).await;
+        cluster.settle().await;
+        assert_eq!(cluster.window(C, 0).borrow().loads, 1);
+
+        let are_all_short = || NODES.iter().all(|&node| cluster.log_length(node) < 50);
+        cluster.sim.wait_until(are_all_short).await;
+    });
+}
+
+#[test]
+fn a_follower_behind_the_tail_gets_a_snapshot() {
+    tell(&tiny(), async |cluster| {
+        c_falls_behind_the_log(cluster).await;
+        cluster.settle().await;
+        assert_eq!(cluster.window(C, 0).borrow().loads, 2);
+    });
+}
+
+#[test]
+fn the_entries_after_a_slow_snapshot_are_kept_so_that_one_is_enough() {
+    tell(&tiny(), async |cluster| {
+        c_falls_behind_the_log(cluster).await;
+        let latency = Duration::from_millis(5);
+        cluster.sim.network().set_conditions(Conditions {
+            latency: latency..=latency,
+            ..Conditions::default()
+        });
+        cluster.commit_among(&[A], 400).await;
+        cluster.settle().await;
+        assert_eq!(cluster.window(C, 0).borrow().loads, 2);
+    });
+}
+
+#[test]
+pub fn a_crash_of_either_end_at_any_point_of_a_snapshot_loses_nothing() {
+    for (victim, step) in [A, C].into_iter().flat_map(|v| (0..8).map(move |s| (v, s))) {
+        tell(&tiny(), async |cluster| {
+            c_falls_behind_the_log(cluster).await;
+            cluster.wait_until_waiting(C, Wait::Snapshot).await;
+            cluster.sim.sleep(Duration::from_millis(5) * step).await;
+            cluster.restart(victim);
+            cluster.settle().await;
+        });
+    }
+}
+
+#[test]
+fn a_replica_keeps_its_log_and_votes_while_half_of_a_snapshot_is_installed() {
+    tell(&tiny(), async |cluster| {
+        c_falls_behind_the_log(cluster).await;
+        let log_length = cluster.log_length(C);
+        cluster.wait_until_waiting(C, Wait::Snapshot).await;
+        cluster.machines[A].crash();
+        cluster
+            .sim
+            .wait_until(|| cluster.replicas(B).statuses()[0].leader.is_none())
+            .await;
+        assert_eq!(cluster.log_length(C), log_length);
+        cluster.commit_among(&[B], 3).await;
+    });
+}
+
+#[test]
+pub fn the_log_outlasts_whatever_the_store_has_not_flushed() {
+    let settings = Settings {
+        flush_every_bytes: 1 << 20,
+        ..tiny()
+    };
+    tell(&settings, async |cluster| {
+        cluster.commit(100).await;
+        cluster.settle().await;
+        cluster.sim.sleep(Duration::from_secs(1)).await;
+        cluster.restart_all();
+        assert!(
+            NODES
+                .iter()
+                .all(|&node| cluster.window(node, 0).borrow().loads == 1)
+        );
+        cluster.settle().await;
+    });
+}

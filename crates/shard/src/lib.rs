@@ -15,6 +15,7 @@
 
 mod deadlock;
 mod decisions;
+pub mod inspect;
 mod leader;
 mod lease;
 mod locks;

@@ -25,7 +25,7 @@ pub struct Version {
 }
 
 impl Version {
-    fn decode(stored: &Bytes) -> Result<Self, DiskError> {
+    pub(crate) fn decode(stored: &Bytes) -> Result<Self, DiskError> {
         let (committed, row) = split(stored)?;
         let row = row.map(|row| stored.slice_ref(row));
         Ok(Self { committed, row })

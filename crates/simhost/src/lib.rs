@@ -29,7 +29,7 @@ mod sim;
 mod trace;
 mod world;
 
-pub use disk::{DiskFault, DiskImage, Drive};
+pub use disk::{DiskFault, DiskImage, Drive, SIMULATED_FAULT};
 pub use machine::Machine;
 pub use network::{Conditions, Fate, Frame, Network, Stream};
 pub use random::Random;

@@ -20,6 +20,9 @@ use crate::world::World;
 const USUAL_LATENCY: RangeInclusive<Duration> =
     Duration::from_micros(100)..=Duration::from_micros(600);
 
+/// Ends the text of every error that a [`DiskFault`] causes.
+pub const SIMULATED_FAULT: &str = "(simulated)";
+
 /// A way for a drive to fail, until it is mended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DiskFault {
@@ -158,7 +161,7 @@ impl Handle {
             DiskFault::FailedSync => "a sync failed",
             DiskFault::Unreadable => "a checksum does not match",
         };
-        Err(DiskError(reason.to_owned()))
+        Err(DiskError(format!("{reason} {SIMULATED_FAULT}")))
     }
 
     fn latency(&self) -> Duration {

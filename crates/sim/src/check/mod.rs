@@ -1,0 +1,183 @@
+//! Judges a run from what its clients were told and the row versions that it left.
+//!
+//! The committed transactions are replayed in timestamp order on a plain map. Every answer of every
+//! transaction, committed or not, must be the one that the map gives at its snapshot.
+
+mod fates;
+mod model;
+#[cfg(test)]
+mod tests;
+mod timeline;
+
+use std::collections::BTreeSet;
+
+use base::Timestamp;
+
+use self::fates::Fate;
+use self::model::{Key, Model, Twin, Writes};
+use self::timeline::Timeline;
+use crate::workload::{Answer, Record, Row, Shape, Statement, Table};
+
+/// Failures that say nothing of the data: a conflict or outage, an unknown outcome, a deadlock.
+const TRANSIENT: [&str; 3] = ["40001", "40003", "40P01"];
+
+/// A broken promise, in words.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Violation(pub String);
+
+/// A committed version of a row of one of [`Table::LASTING`], as a store holds it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Version {
+    pub table: Table,
+    pub id: i64,
+    pub timestamp: Timestamp,
+    /// `None` for a deletion.
+    pub row: Option<Row>,
+}
+
+pub fn check(history: &[Record], versions: &[Version]) -> Result<(), Violation> {
+    let fates = fates::resolve(history, versions)?;
+    let timeline = Timeline::of(&fates);
+    timeline.check(&fates)?;
+    let (mut committed, others): (Vec<_>, Vec<_>) =
+        fates.iter().partition(|fate| fate.commit.is_some());
+    committed.sort_by_key(|fate| fate.commit);
+    let mut model = Model::default();
+    for fate in &committed {
+        replay_commit(&mut model, fate)?;
+    }
+    let commits: Vec<_> = committed.iter().filter_map(|fate| fate.commit).collect();
+    for fate in others {
+        explain(&model, fate, &timeline, &commits)?;
+    }
+    compare_versions(&model, versions)
+}
+
+/// One that told no snapshot only writes, and must act as if it ran just before its commit.
+fn replay_commit(model: &mut Model, fate: &Fate<'_>) -> Result<(), Violation> {
+    let commit = fate.commit.expect("only commits are replayed");
+    let snapshot = fate.snapshot.unwrap_or(Timestamp(commit.0 - 1));
+    if snapshot >= commit {
+        return Err(fate.violation("it committed below its snapshot"));
+    }
+    let mut twin = replay(model, fate, snapshot)?;
+    for statement in &fate.record.plan.statements[fate.record.answers.len()..] {
+        let failed = |state| fate.violation(format!("it should have failed with {state}"));
+        twin.run(statement).map_err(failed)?;
+    }
+    let writes = twin.writes;
+    for &key in writes.keys() {
+        if let Some((rival, _)) = model.versions_after(key, snapshot).first() {
+            let what = format!("it overwrote {key:?}, committed at {rival} and unseen");
+            return Err(fate.violation(what));
+        }
+    }
+    model.commit(commit, writes);
+    Ok(())
+}
+
+/// Checks a transaction that left nothing. If it told no snapshot, any that real time allows will do.
+fn explain(
+    model: &Model,
+    fate: &Fate<'_>,
+    timeline: &Timeline,
+    commits: &[Timestamp],
+) -> Result<(), Violation> {
+    let record = fate.record;
+    let latest = timeline.oldest_asked_after(record.ended);
+    let explain_at = |snapshot| {
+        let mut twin = replay(model, fate, snapshot)?;
+        let state = record.failure.as_ref().and_then(|failure| failure.state());
+        let Some(state) = state.filter(|state| !TRANSIENT.contains(state)) else {
+            return Ok(());
+        };
+        let failed = record.plan.statements.get(record.answers.len());
+        let justified = failed.is_some_and(|statement| {
+            twin.later_clash(statement, latest) == Some(state) || twin.run(statement) == Err(state)
+        });
+        let unjustified = || fate.violation(format!("nothing at {snapshot} justifies its error"));
+        justified.then_some(()).ok_or_else(unjustified)
+    };
+    if let Some(snapshot) = fate.snapshot {
+        return explain_at(snapshot);
+    }
+    let earliest = timeline.newest_known_at(record.began);
+    explain_at(earliest).or_else(|violation| {
+        let mut meanwhile = commits.iter().filter(|&&at| earliest < at && at < latest);
+        let explained = meanwhile.any(|&snapshot| explain_at(snapshot).is_ok());
+        explained.then_some(()).ok_or(violation)
+    })
+}
+
+/// Runs the statements that were answered, and compares the answers.
+fn replay<'a>(
+    model: &'a Model,
+    fate: &Fate<'_>,
+    snapshot: Timestamp,
+) -> Result<Twin<'a>, Violation> {
+    let mut twin = Twin {
+        model,
+        id: fate.record.plan.id,
+        snapshot,
+        writes: Writes::new(),
+    };
+    for (place, (statement, answer)) in fate.record.steps().enumerate() {
+        let expected = twin.run(statement);
+        let mut answer = answer.clone();
+        match (statement, &mut answer) {
+            (Statement::Now, _) => continue,
+            (Statement::Select(_, _, Shape::Rows) | Statement::CopyOut(_), Answer::Rows(rows)) => {
+                rows.sort();
+            }
+            _ => {}
+        }
+        if expected != Ok(answer) {
+            let number = place + 1;
+            let what = format!("at {snapshot}, statement {number} should give {expected:?}");
+            return Err(fate.violation(what));
+        }
+    }
+    Ok(twin)
+}
+
+/// The store must hold the model's versions and no others: no torn commit, and no stray write.
+fn compare_versions(model: &Model, stored: &[Version]) -> Result<(), Violation> {
+    let mut expected = Vec::new();
+    for (key, versions) in &model.0 {
+        if let &Key::Row {
+            table,
+            creator: 0,
+            id,
+        } = key
+        {
+            expected.extend(versions.iter().cloned().map(|(timestamp, row)| Version {
+                table,
+                id,
+                timestamp,
+                row,
+            }));
+        }
+    }
+    let (expected, stored) = (visible(expected), visible(stored.to_vec()));
+    if let Some(missing) = expected.difference(&stored).next() {
+        return Err(Violation(format!("the store lacks {missing:?}")));
+    }
+    match stored.difference(&expected).next() {
+        Some(stray) => Err(Violation(format!("no commit explains {stray:?}"))),
+        None => Ok(()),
+    }
+}
+
+/// Leaves out deletions of rows that were not there, which a store need not keep.
+fn visible(mut versions: Vec<Version>) -> BTreeSet<Version> {
+    versions.sort();
+    let mut live = None;
+    versions.retain(|version| {
+        let key = Some((version.table, version.id));
+        let was_live = live == key;
+        live = key.filter(|_| version.row.is_some());
+        was_live || version.row.is_some()
+    });
+    versions.into_iter().collect()
+}

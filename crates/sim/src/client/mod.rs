@@ -1,0 +1,193 @@
+//! A PostgreSQL client that shows exactly what was sent and what came back.
+
+mod reply;
+
+use base::HashMap;
+use bytes::{BufMut, BytesMut};
+use postgres_protocol::IsNull;
+use postgres_protocol::message::backend::Message;
+use postgres_protocol::message::frontend;
+use simhost::Stream;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+pub use self::reply::{Failure, Replies, Reply};
+
+const FITS: &str = "the message fits in a frame";
+
+/// A statement with a value for each of `$1`, `$2` and so on.
+#[derive(Clone, Debug)]
+pub struct Request {
+    pub sql: String,
+    pub parameters: Vec<i64>,
+}
+
+impl Request {
+    pub fn new(sql: impl Into<String>, parameters: impl Into<Vec<i64>>) -> Self {
+        let (sql, parameters) = (sql.into(), parameters.into());
+        Self { sql, parameters }
+    }
+
+    /// The statement with its parameters written into it.
+    pub fn inlined(&self) -> String {
+        let parameters = self.parameters.iter().enumerate().rev();
+        parameters.fold(self.sql.clone(), |sql, (place, value)| {
+            sql.replace(&format!("${}", place + 1), &value.to_string())
+        })
+    }
+}
+
+impl From<&str> for Request {
+    fn from(sql: &str) -> Self {
+        Self::new(sql, [])
+    }
+}
+
+/// How statements are put on the wire.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Protocol {
+    /// One Query message.
+    Simple,
+    /// Parse, Bind and Execute for each statement, then one Sync.
+    Extended,
+    /// The same, but each statement is named, and parsed once for the connection.
+    Prepared,
+}
+
+/// One connection. Dropping it hangs up.
+pub struct Client {
+    stream: Stream,
+    outbox: BytesMut,
+    inbox: BytesMut,
+    /// The name of each prepared statement, by its text.
+    prepared: HashMap<String, String>,
+    /// The texts whose Parse has been sent and not yet answered, oldest first.
+    parsing: Vec<String>,
+    names_used: u64,
+    in_transaction: bool,
+}
+
+impl Client {
+    pub async fn connect(stream: Stream) -> Result<Self, Failure> {
+        let mut client = Self {
+            stream,
+            outbox: BytesMut::new(),
+            inbox: BytesMut::new(),
+            prepared: HashMap::default(),
+            parsing: Vec::new(),
+            names_used: 0,
+            in_transaction: false,
+        };
+        let options = [("user", "ledgerline"), ("database", "ledgerline")];
+        frontend::startup_message(options, &mut client.outbox).expect(FITS);
+        match client.exchange("").await.failure {
+            Some(failure) => Err(failure),
+            None => Ok(client),
+        }
+    }
+
+    /// Whether the server last said that a transaction block is open, failed or not.
+    pub fn in_transaction(&self) -> bool {
+        self.in_transaction
+    }
+
+    /// Sends `sql` as one simple query, and returns the reply to its last statement.
+    pub async fn execute(&mut self, sql: &str) -> Result<Reply, Failure> {
+        self.send(&[sql.into()], Protocol::Simple).await.last()
+    }
+
+    /// Runs a query whose answer is one integer.
+    pub async fn integer(&mut self, sql: &str) -> Result<i64, Failure> {
+        Ok(self.execute(sql).await?.integers()[0][0])
+    }
+
+    /// Sends all of `requests` in one write, and waits for their replies.
+    pub async fn send(&mut self, requests: &[Request], protocol: Protocol) -> Replies {
+        if protocol == Protocol::Simple {
+            let statements: Vec<_> = requests.iter().map(Request::inlined).collect();
+            frontend::query(&statements.join("; "), &mut self.outbox).expect(FITS);
+        } else {
+            for request in requests {
+                let name = self.parse(&request.sql, protocol);
+                self.bind_and_execute(&name, &request.parameters);
+            }
+            frontend::sync(&mut self.outbox);
+        }
+        self.exchange("").await
+    }
+
+    /// Runs a `COPY ... FROM STDIN`, giving it `rows` in the text format.
+    pub async fn copy_in(&mut self, sql: &str, rows: &str) -> Replies {
+        frontend::query(sql, &mut self.outbox).expect(FITS);
+        self.exchange(rows).await
+    }
+
+    /// Queues a Parse unless the server has the statement already, and returns its name.
+    fn parse(&mut self, sql: &str, protocol: Protocol) -> String {
+        let mut name = String::new();
+        if protocol == Protocol::Prepared {
+            if let Some(name) = self.prepared.get(sql) {
+                return name.clone();
+            }
+            self.names_used += 1;
+            name = format!("s{}", self.names_used);
+            self.prepared.insert(sql.to_owned(), name.clone());
+            self.parsing.push(sql.to_owned());
+        }
+        frontend::parse(&name, sql, [], &mut self.outbox).expect(FITS);
+        name
+    }
+
+    fn bind_and_execute(&mut self, name: &str, parameters: &[i64]) {
+        let as_text = |value: &i64, bytes: &mut BytesMut| {
+            bytes.put_slice(value.to_string().as_bytes());
+            Ok(IsNull::No)
+        };
+        let bound = frontend::bind("", name, [], parameters, as_text, [], &mut self.outbox);
+        assert!(bound.is_ok(), "{FITS}");
+        frontend::describe(b'P', "", &mut self.outbox).expect(FITS);
+        frontend::execute("", 0, &mut self.outbox).expect(FITS);
+    }
+
+    /// Sends what is queued, and reads until the server is ready for more.
+    async fn exchange(&mut self, copied_rows: &str) -> Replies {
+        let mut replies = Replies::default();
+        loop {
+            match self.next_message().await {
+                None => {
+                    replies.failure = Some(Failure::Disconnected);
+                    return replies;
+                }
+                Some(Message::ReadyForQuery(ready)) => {
+                    self.in_transaction = ready.status() != b'I';
+                    for skipped in self.parsing.drain(..) {
+                        self.prepared.remove(&skipped);
+                    }
+                    return replies;
+                }
+                Some(Message::ParseComplete) if !self.parsing.is_empty() => {
+                    self.parsing.remove(0);
+                }
+                Some(Message::CopyInResponse(_)) => {
+                    let data = frontend::CopyData::new(copied_rows.as_bytes()).expect(FITS);
+                    data.write(&mut self.outbox);
+                    frontend::copy_done(&mut self.outbox);
+                }
+                Some(message) => replies.absorb(message),
+            }
+        }
+    }
+
+    async fn next_message(&mut self) -> Option<Message> {
+        self.stream.write_all_buf(&mut self.outbox).await.ok()?;
+        loop {
+            let parsed = Message::parse(&mut self.inbox).expect("the server's message is sound");
+            if parsed.is_some() {
+                return parsed;
+            }
+            self.inbox.reserve(512);
+            if self.stream.read_buf(&mut self.inbox).await.ok()? == 0 {
+                return None;
+            }
+        }
+    }
+}

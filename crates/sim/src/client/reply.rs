@@ -1,0 +1,106 @@
+//! What a server sends back.
+
+use std::mem;
+
+use fallible_iterator::FallibleIterator;
+use postgres_protocol::message::backend::{DataRowBody, ErrorResponseBody, Message};
+
+const SOUND: &str = "the server's message is sound";
+
+/// The result of one statement.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Reply {
+    /// In the text format, with `None` for NULL.
+    pub rows: Vec<Vec<Option<String>>>,
+    /// Such as `UPDATE 1`.
+    pub tag: String,
+}
+
+impl Reply {
+    /// How many rows the statement returned or changed.
+    pub fn count(&self) -> usize {
+        let last_word = self.tag.rsplit(' ').next();
+        last_word.and_then(|word| word.parse().ok()).unwrap_or(0)
+    }
+
+    /// The rows, whose columns must all be integers. NULLs are left out.
+    pub fn integers(&self) -> Vec<Vec<i64>> {
+        let parse = |text: &String| text.parse().expect("the column is an integer");
+        let rows = self.rows.iter();
+        rows.map(|row| row.iter().flatten().map(parse).collect())
+            .collect()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Failure {
+    #[error("{state}: {message}")]
+    Sql { state: String, message: String },
+    #[error("the connection is lost")]
+    Disconnected,
+}
+
+impl Failure {
+    /// The SQLSTATE, if the server sent one.
+    pub fn state(&self) -> Option<&str> {
+        match self {
+            Self::Sql { state, .. } => Some(state),
+            Self::Disconnected => None,
+        }
+    }
+}
+
+/// The replies to statements sent together: one for each that succeeded, then perhaps a failure.
+#[derive(Debug, Default)]
+pub struct Replies {
+    pub succeeded: Vec<Reply>,
+    pub failure: Option<Failure>,
+    unfinished: Reply,
+}
+
+impl Replies {
+    /// The failure, or else the last statement's reply.
+    pub fn last(mut self) -> Result<Reply, Failure> {
+        match self.failure {
+            Some(failure) => Err(failure),
+            None => Ok(self.succeeded.pop().unwrap_or_default()),
+        }
+    }
+
+    pub(super) fn absorb(&mut self, message: Message) {
+        match message {
+            Message::DataRow(row) => self.unfinished.rows.push(columns(&row)),
+            Message::CopyData(line) => {
+                let line = String::from_utf8_lossy(line.data());
+                let fields = line.trim_end_matches('\n').split('\t');
+                let row = fields.map(|field| (field != "\\N").then(|| field.to_owned()));
+                self.unfinished.rows.push(row.collect());
+            }
+            Message::CommandComplete(complete) => {
+                assert!(self.failure.is_none(), "a statement ran after an error");
+                self.unfinished.tag = complete.tag().expect(SOUND).to_owned();
+                self.succeeded.push(mem::take(&mut self.unfinished));
+            }
+            Message::ErrorResponse(error) => self.failure = Some(failure(&error)),
+            _ => {}
+        }
+    }
+}
+
+fn columns(row: &DataRowBody) -> Vec<Option<String>> {
+    let text = |range| String::from_utf8_lossy(&row.buffer()[range]).into_owned();
+    let columns = row.ranges().map(|range| Ok(range.map(text)));
+    columns.collect().expect(SOUND)
+}
+
+fn failure(error: &ErrorResponseBody) -> Failure {
+    let field = |code| {
+        let found = error.fields().find(|field| Ok(field.type_() == code));
+        let field = found.expect(SOUND).expect("an error has a code and a text");
+        String::from_utf8_lossy(field.value_bytes()).into_owned()
+    };
+    Failure::Sql {
+        state: field(b'C'),
+        message: field(b'M'),
+    }
+}

@@ -1,0 +1,86 @@
+//! One node of a simulated cluster.
+
+use std::cell::{Cell, RefCell};
+use std::ops::Deref;
+use std::rc::Rc;
+
+use base::GroupId;
+use node::{Config, Node, Role};
+use replica::ReplicaStatus;
+use simhost::Machine;
+
+/// A [`Machine`], with every fault that one can have, and the node that runs on it.
+#[derive(Clone)]
+pub struct Member {
+    machine: Machine,
+    config: Rc<Config>,
+    node: Rc<RefCell<Option<Node>>>,
+    starts: Rc<Cell<u64>>,
+}
+
+impl Member {
+    pub(super) fn new(machine: Machine, config: Config) -> Self {
+        Self {
+            machine,
+            config: config.into(),
+            node: Rc::default(),
+            starts: Rc::default(),
+        }
+    }
+
+    pub fn role(&self) -> Role {
+        self.config.role
+    }
+
+    /// Starts the node on whatever its drive now holds, after crashing it if it is up.
+    pub fn start(&self) {
+        self.machine.restart();
+        self.node.take();
+        self.starts.update(|starts| starts + 1);
+        let (host, config, node) = (self.host(), Config::clone(&self.config), self.node.clone());
+        let disk = (self.role() != Role::Coordinator).then(|| self.disk());
+        self.host().spawn(async move {
+            let started = node::start(&host, config, disk).await;
+            node.replace(Some(host.or_halt(started)));
+        });
+    }
+
+    /// How many times it has been started.
+    pub fn starts(&self) -> u64 {
+        self.starts.get()
+    }
+
+    /// Starts the node unless it is up.
+    pub fn revive(&self) {
+        if !self.is_up() {
+            self.start();
+        }
+    }
+
+    /// `None` while it is down, or has yet to join.
+    pub fn node(&self) -> Option<Node> {
+        self.node.borrow().clone().filter(|_| self.is_up())
+    }
+
+    pub fn replicas(&self) -> Vec<ReplicaStatus> {
+        let statuses = self.node().map(|node| node.replica_statuses());
+        statuses.unwrap_or_default()
+    }
+
+    pub fn replica(&self, group: GroupId) -> Option<ReplicaStatus> {
+        self.replicas().into_iter().find(|it| it.group == group)
+    }
+
+    /// Whether it has joined, and each of its replicas plays its full part.
+    pub fn has_caught_up(&self) -> bool {
+        self.node().is_some() && self.replicas().iter().all(|it| it.waiting.is_none())
+    }
+}
+
+impl Deref for Member {
+    type Target = Machine;
+
+    fn deref(&self) -> &Machine {
+        &self.machine
+    }
+}

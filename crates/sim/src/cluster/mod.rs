@@ -1,0 +1,176 @@
+//! A cluster of production nodes on simulated machines.
+
+mod member;
+mod stores;
+
+use std::rc::Rc;
+
+use base::{GroupId, Host};
+use node::{Admin, Config, InitOptions, Role, Settings, ShardStatus};
+use simhost::{Conditions, Machine, Network, Sim};
+
+pub use self::member::Member;
+use crate::client::{Client, Failure};
+
+const ORACLES: usize = 3;
+
+/// A cluster's size and settings.
+#[derive(Clone, Debug)]
+pub struct Layout {
+    pub data_nodes: usize,
+    pub coordinators: usize,
+    pub shards: usize,
+    pub settings: Settings,
+}
+
+impl Default for Layout {
+    fn default() -> Self {
+        Self {
+            data_nodes: 3,
+            coordinators: 2,
+            shards: 3,
+            settings: Settings::default(),
+        }
+    }
+}
+
+/// Its members are named `oracle-1`, `data-1`, `coordinator-1` and so on.
+#[derive(Clone)]
+pub struct Cluster {
+    pub oracles: Rc<[Member]>,
+    pub data_nodes: Rc<[Member]>,
+    pub coordinators: Rc<[Member]>,
+    /// As they were laid out. Ask [`Cluster::leader`] who leads one now.
+    pub shards: Rc<[ShardStatus]>,
+    pub network: Network,
+    /// Where clients and the operator sit.
+    pub outside: Machine,
+}
+
+impl Cluster {
+    /// Starts every node and founds the cluster. Returns once all of them serve.
+    pub async fn start(sim: &Sim, layout: &Layout) -> Self {
+        let machines = |role: Role, count| -> Vec<_> {
+            let machine = |number| sim.machine(&format!("{role}-{number}"));
+            (1..=count).map(machine).collect()
+        };
+        let oracles = machines(Role::Oracle, ORACLES);
+        let join: Vec<_> = oracles.iter().map(Machine::address).collect();
+        let members = |role, machines: Vec<Machine>| {
+            let member = |machine: Machine| {
+                let config = Config {
+                    role,
+                    name: machine.name().to_owned(),
+                    listen: machine.address(),
+                    advertise: machine.address(),
+                    join: join.clone(),
+                    sql_address: None,
+                    settings: layout.settings.clone(),
+                };
+                Member::new(machine, config)
+            };
+            machines.into_iter().map(member).collect()
+        };
+        let coordinators = machines(Role::Coordinator, layout.coordinators);
+        let mut cluster = Self {
+            oracles: members(Role::Oracle, oracles),
+            data_nodes: members(Role::Data, machines(Role::Data, layout.data_nodes)),
+            coordinators: members(Role::Coordinator, coordinators),
+            shards: Rc::default(),
+            network: sim.network().clone(),
+            outside: sim.machine("outside"),
+        };
+        cluster.members().for_each(Member::start);
+        let options = InitOptions {
+            data_nodes: Some(layout.data_nodes),
+            shards: Some(layout.shards),
+            ..InitOptions::default()
+        };
+        let status = cluster.admin().init(options).await;
+        cluster.shards = status.expect("the cluster is founded").shards.into();
+        (sim.wait_until(|| cluster.members().all(Member::has_caught_up))).await;
+        cluster
+    }
+
+    pub fn members(&self) -> impl Iterator<Item = &Member> {
+        let durable = self.oracles.iter().chain(&*self.data_nodes);
+        durable.chain(&*self.coordinators)
+    }
+
+    /// The oracle's group, the map's, and each shard's.
+    pub fn groups(&self) -> impl Iterator<Item = GroupId> {
+        let shards = self.shards.iter().map(|shard| shard.id.into());
+        [GroupId::ORACLE, GroupId::MAP].into_iter().chain(shards)
+    }
+
+    /// The members that hold a replica of `group`, up or not.
+    pub fn holders(&self, group: GroupId) -> Vec<Member> {
+        let Some(shard) = self.shards.iter().find(|it| Some(it.id) == group.shard()) else {
+            return self.oracles.to_vec();
+        };
+        let holds = |node: &&Member| shard.group.replicas.iter().any(|name| name == node.name());
+        self.data_nodes.iter().filter(holds).cloned().collect()
+    }
+
+    /// Of the members that think they lead `group`, the one with the latest term.
+    pub fn leader(&self, group: GroupId) -> Option<Member> {
+        let claims = self.holders(group).into_iter().filter_map(|member| {
+            let status = member.replica(group)?;
+            (status.role == replica::Role::Leader).then_some((status.term, member))
+        });
+        Some(claims.max_by_key(|(term, _)| *term)?.1)
+    }
+
+    /// The host of [`Cluster::outside`].
+    pub fn host(&self) -> Host {
+        self.outside.host()
+    }
+
+    pub fn admin(&self) -> Admin {
+        let oracles: Vec<_> = self.oracles.iter().map(|it| it.address()).collect();
+        Admin::new(&self.host(), &oracles)
+    }
+
+    /// Opens a connection to `self.coordinators[coordinator]`.
+    pub async fn connect(&self, coordinator: usize) -> Result<Client, Failure> {
+        let coordinator = &self.coordinators[coordinator];
+        let service = coordinator.node().and_then(|node| node.sql());
+        let service = service.ok_or(Failure::Disconnected)?;
+        let (near, far) = self.network.stream(&self.outside, coordinator);
+        coordinator.host().spawn(async move { service.serve(far) });
+        Client::connect(near).await
+    }
+
+    /// Cuts `member` off from every other node. Clients still reach it.
+    pub fn isolate(&self, member: &Member) {
+        self.network.isolate(member, self.members().map(|it| &**it));
+    }
+
+    /// Ends every fault, and starts every node that is down. Wall clocks stay as they were set.
+    pub fn heal(&self) {
+        self.network.heal();
+        self.network.release();
+        self.network.set_conditions(Conditions::default());
+        for member in self.members() {
+            member.drive().mend();
+            member.set_clock_rate(100);
+            member.resume();
+            member.revive();
+        }
+    }
+
+    /// What each member is doing, a line for each of its replicas.
+    pub fn describe(&self) -> String {
+        let mut lines = Vec::new();
+        for member in self.members() {
+            let name = member.name();
+            if member.node().is_none() {
+                let halts = member.halts();
+                lines.push(format!("{name} is not serving; its halts: {halts:?}"));
+            }
+            let replicas = member.replicas().into_iter();
+            lines.extend(replicas.map(|it| format!("{name}, group {}: {it}", it.group)));
+        }
+        lines.join("\n")
+    }
+}

@@ -1,0 +1,206 @@
+//! Chooses what goes wrong, to whom and when. `strikes` has what each fault does.
+
+mod strikes;
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use base::{GroupId, Host, Term};
+use futures_util::future::join_all;
+use node::Role;
+use simhost::{DiskImage, Random};
+
+use crate::cluster::{Cluster, Member};
+use crate::workload::Clients;
+
+/// The longest wait for a bad moment to come.
+const MAX_AMBUSH: Duration = Duration::from_millis(1500);
+/// About how long a burst of transactions is in flight.
+const BURST: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    Crash,
+    Freeze,
+    Isolate,
+    CrashAll,
+    Split,
+    CutOneWay,
+    /// A leader is cut off from its group, but some coordinators still reach it.
+    Depose,
+    BadNetwork,
+    StepClock,
+    DriftClock,
+    SlowDisk,
+    BreakDisk,
+    /// A disk is wiped, torn or replaced by an old copy.
+    LoseData,
+    /// The same, just after a commit whose only other holder is then cut off.
+    LoseLastCopy,
+}
+
+/// Which faults a run has.
+#[derive(Clone, Debug)]
+pub struct Faults {
+    pub kinds: Vec<Fault>,
+    pub targets: Targets,
+    /// How many may be under way at once.
+    pub overlap: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Targets {
+    /// Every coordinator but the first, through which reads must then never stall.
+    OtherCoordinators,
+    Everything,
+}
+
+impl Faults {
+    /// A few kinds at a time, since a run with all of them gives none the room to do its worst.
+    pub fn draw(random: &Random) -> Self {
+        use Fault::*;
+        let overlap = random.pick(&[1, 1, 2, 2, 3]);
+        let (targets, mut kinds) = match random.chance(0.12) {
+            true => (Targets::OtherCoordinators, vec![Crash, Freeze, Isolate]),
+            false => (Targets::Everything, Self::ALL.to_vec()),
+        };
+        random.shuffle(&mut kinds);
+        kinds.truncate(random.pick(&[1, 2, 2, 3, 4, 6, Self::ALL.len()]));
+        Self {
+            kinds,
+            targets,
+            overlap,
+        }
+    }
+
+    const ALL: [Fault; 14] = {
+        use Fault::*;
+        [
+            Crash,
+            Freeze,
+            Isolate,
+            CrashAll,
+            Split,
+            CutOneWay,
+            Depose,
+            BadNetwork,
+            StepClock,
+            DriftClock,
+            SlowDisk,
+            BreakDisk,
+            LoseData,
+            LoseLastCopy,
+        ]
+    };
+}
+
+pub struct Saboteur {
+    faults: Faults,
+    cluster: Cluster,
+    clients: Rc<Clients>,
+    host: Host,
+    random: Random,
+    /// For each role, the member that last lost data. No other may until it has caught up.
+    bereaved: RefCell<BTreeMap<Role, Member>>,
+    /// An earlier copy of each member's disk, by its name.
+    old_disks: RefCell<BTreeMap<String, DiskImage>>,
+}
+
+impl Saboteur {
+    pub fn new(cluster: &Cluster, clients: &Rc<Clients>, faults: Faults, random: Random) -> Self {
+        let copy = |member: &Member| (member.name().to_owned(), member.drive().copy());
+        Self {
+            faults,
+            cluster: cluster.clone(),
+            clients: clients.clone(),
+            host: cluster.host(),
+            random,
+            bereaved: RefCell::default(),
+            old_disks: RefCell::new(cluster.members().map(copy).collect()),
+        }
+    }
+
+    /// Strikes again and again. Dropping this leaves the faults under way for the caller to heal.
+    pub async fn rampage(&self) {
+        let strike_for_ever = |_| async {
+            loop {
+                _ = self.host.timeout(MAX_AMBUSH, self.bad_moment()).await;
+                let fault = self.random.pick(&self.faults.kinds);
+                tracing::info!("fault: {fault:?}");
+                self.strike(fault).await;
+                self.idle(self.random.pick(&[0, 0, 300, 1500])).await;
+            }
+        };
+        join_all((0..self.faults.overlap).map(strike_for_ever)).await;
+    }
+
+    async fn bad_moment(&self) {
+        match self.random.below(8) {
+            0 | 1 => self.clients.next_commit().await,
+            2 => self.next_election().await,
+            // Often just after the last fault's restart.
+            3 => self.idle(self.random.pick(&[2, 30])).await,
+            _ => self.mid_burst().await,
+        }
+    }
+
+    async fn mid_burst(&self) {
+        self.clients.next_burst().await;
+        self.idle(BURST.as_millis() as u64).await;
+    }
+
+    async fn next_election(&self) {
+        let terms = || -> Vec<Term> {
+            let replicas = self.cluster.members().flat_map(Member::replicas);
+            let leaders = replicas.filter(|it| it.role == replica::Role::Leader);
+            leaders.map(|leader| leader.term).collect()
+        };
+        let mut before = terms();
+        loop {
+            self.idle(40).await;
+            let now = terms();
+            if now != before && now.len() >= before.len() {
+                return;
+            }
+            before = now;
+        }
+    }
+
+    /// Waits for up to that many milliseconds.
+    async fn idle(&self, most_ms: u64) {
+        let span = Duration::ZERO..=Duration::from_millis(most_ms);
+        self.host.sleep(self.random.span(span)).await;
+    }
+
+    /// Lets a fault last: for a blink, for about an election, or beyond every caller's patience.
+    async fn linger(&self) {
+        let most_ms = [10, 300, 1000, 2000, 2000, 3000, 4000, 30_000];
+        self.idle(self.random.pick(&most_ms)).await;
+    }
+
+    fn victim(&self) -> Member {
+        let cluster = &self.cluster;
+        match (self.faults.targets, self.random.below(6)) {
+            (Targets::OtherCoordinators, _) => self.random.pick(&cluster.coordinators[1..]),
+            (_, 0) => self.random.pick(&cluster.coordinators),
+            _ => self.holder(),
+        }
+    }
+
+    /// A member with a disk: as often as not, a leader.
+    fn holder(&self) -> Member {
+        let group = self.group();
+        let leader = self.cluster.leader(group);
+        let leader = leader.filter(|_| self.random.chance(0.5));
+        leader.unwrap_or_else(|| self.random.pick(&self.cluster.holders(group)))
+    }
+
+    fn group(&self) -> GroupId {
+        match self.random.chance(0.3) {
+            true => GroupId::ORACLE,
+            false => self.random.pick(&self.cluster.shards).id.into(),
+        }
+    }
+}

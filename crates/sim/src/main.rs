@@ -1,0 +1,158 @@
+//! `./dev sim`: searches fresh seeds for a broken promise, or replays one.
+#![expect(
+    clippy::disallowed_methods,
+    reason = "a search is timed by the real clock"
+)]
+
+use std::process::ExitCode;
+use std::time::{Duration, Instant, SystemTime};
+
+use base::probe;
+use clap::Parser;
+use indicatif::{ProgressBar, ProgressStyle};
+use sim::{Finding, Findings, Search};
+use simhost::Sim;
+
+const DEFAULT_SEEDS: u64 = 10_000;
+/// A search of at least this many seeds must reach every rare branch.
+const LONG_RUN_SEEDS: u64 = 10_000;
+
+/// Runs whole clusters under faults, each in one seeded thread, and checks every answer.
+#[derive(Parser)]
+#[command(name = "./dev sim")]
+struct Options {
+    /// How many seeds to run [default: 10000]
+    #[arg(long, conflicts_with = "seconds")]
+    seeds: Option<u64>,
+    /// Run seeds for this long instead
+    #[arg(long)]
+    seconds: Option<u64>,
+    /// The first seed [default: a fresh one]
+    #[arg(long)]
+    from: Option<u64>,
+    /// Replay this one seed
+    #[arg(long, conflicts_with_all = ["seeds", "seconds", "from", "planted"])]
+    seed: Option<u64>,
+    /// Print every event of the replay
+    #[arg(long, requires = "seed")]
+    trace: bool,
+    /// Switch on one planted bug; a search then succeeds if it is caught
+    #[arg(long, value_name = "NAME", value_parser = plantable)]
+    plant: Option<&'static str>,
+    /// Switch on each planted bug in turn, and show how soon it is caught
+    #[arg(long, conflicts_with = "plant")]
+    planted: bool,
+    /// Stop after this many failures
+    #[arg(long, default_value_t = 1)]
+    failures: usize,
+    /// [default: one for each core]
+    #[arg(long)]
+    threads: Option<usize>,
+}
+
+fn plantable(name: &str) -> Result<&'static str, String> {
+    let bugs = probe::plantable_bugs();
+    let found = bugs.iter().find(|bug| **bug == name).copied();
+    found.ok_or_else(|| format!("the bugs are {}", bugs.join(", ")))
+}
+
+fn main() -> ExitCode {
+    let options = Options::parse();
+    let passed = match (options.seed, options.plant) {
+        _ if !cfg!(debug_assertions) => {
+            eprintln!("error: a release build has no checks to run; use `./dev sim`");
+            false
+        }
+        (Some(seed), _) => replay(seed, &options),
+        (None, Some(bug)) => catch(&[bug], &options),
+        (None, None) if options.planted => catch(&probe::plantable_bugs(), &options),
+        (None, None) => hunt(&options),
+    };
+    ExitCode::from(u8::from(!passed))
+}
+
+fn replay(seed: u64, options: &Options) -> bool {
+    probe::plant(options.plant);
+    let sim = Sim::new(seed);
+    if options.trace {
+        sim.print_trace();
+    }
+    let outcome = sim::run_seed(&sim);
+    match &outcome {
+        Ok(summary) => println!("seed {seed} passed: {summary:?}"),
+        Err(violation) => println!("seed {seed} failed: {violation}"),
+    }
+    outcome.is_ok()
+}
+
+fn hunt(options: &Options) -> bool {
+    let started = Instant::now();
+    let findings = search(options, None);
+    for (name, seeds) in &findings.rare_branches {
+        println!("{seeds:9} seeds reached  {name}");
+    }
+    for Finding { seed, what } in &findings.failures {
+        println!("\nseed {seed} failed: {what}\nreplay: ./dev sim --seed {seed} --trace");
+    }
+    println!(
+        "\n{} seeds in {:.0?}, {} failed: {} transactions, {} commits, {:.1} simulated hours",
+        findings.seeds,
+        started.elapsed(),
+        findings.failures.len(),
+        findings.transactions,
+        findings.commits,
+        findings.virtual_time.as_secs_f64() / 3600.0,
+    );
+    let is_long = findings.seeds >= LONG_RUN_SEEDS;
+    let unreached: Vec<_> = findings.unreached().filter(|_| is_long).collect();
+    for name in &unreached {
+        println!("error: no seed reached the rare branch \"{name}\"");
+    }
+    findings.failures.is_empty() && unreached.is_empty()
+}
+
+fn catch(bugs: &[&'static str], options: &Options) -> bool {
+    let escapes = |bug: &&&'static str| {
+        let findings = search(options, Some(bug));
+        let Some(Finding { seed, what }) = findings.failures.first() else {
+            println!("{bug}: NOT CAUGHT in {} seeds", findings.seeds);
+            return true;
+        };
+        let (failed, seeds) = (findings.failures.len(), findings.seeds);
+        let what = what.lines().next().unwrap_or_default();
+        println!("{bug}: caught by {failed} of {seeds} seeds\n    {what:.110}");
+        println!("    replay: ./dev sim --seed {seed} --plant {bug}");
+        false
+    };
+    bugs.iter().filter(escapes).count() == 0
+}
+
+fn search(options: &Options, planted: Option<&'static str>) -> Findings {
+    // A failure is reported with its seed, and its replay shows where it panicked.
+    std::panic::set_hook(Box::new(|_| {}));
+    let first = options.from.unwrap_or_else(fresh_seed);
+    let (count, limit) = match options.seconds {
+        Some(seconds) => (u64::MAX, Duration::from_secs(seconds)),
+        None => (options.seeds.unwrap_or(DEFAULT_SEEDS), Duration::MAX),
+    };
+    let mut search = Search::of(first..first.saturating_add(count));
+    search.planted = planted;
+    search.threads = options.threads.unwrap_or(search.threads).max(1);
+    let style = ProgressStyle::with_template("{bar:40} {msg}, {eta} left");
+    let bar = ProgressBar::new(options.seconds.unwrap_or(count));
+    bar.set_style(style.expect("the template is sound"));
+    let findings = search.run(|findings| {
+        let (seeds, failed) = (findings.seeds, findings.failures.len());
+        bar.set_position(options.seconds.map_or(seeds, |_| bar.elapsed().as_secs()));
+        bar.set_message(format!("{seeds} seeds, {failed} failed"));
+        failed < options.failures && bar.elapsed() < limit
+    });
+    bar.finish_and_clear();
+    findings
+}
+
+/// Microseconds since 1970, which grow faster than any search uses them up.
+fn fresh_seed() -> u64 {
+    let now = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH);
+    now.unwrap_or_default().as_micros() as u64
+}

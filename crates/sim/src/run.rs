@@ -1,0 +1,187 @@
+//! One run: load, faults, healing, a demand for progress, and the verdict.
+
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use base::{Key, TableId};
+use simhost::Sim;
+use value::Value;
+
+use crate::check::{self, Version, Violation};
+use crate::cluster::{Cluster, Layout};
+use crate::faults::{Saboteur, Targets};
+use crate::scenario::Scenario;
+use crate::workload::{Clients, Filter, Load, Shape, Statement, Table};
+
+/// How long a healed cluster has for each thing that is then demanded of it.
+const MAX_RECOVERY: Duration = Duration::from_secs(20);
+/// The longest that a read may take while only other coordinators fail.
+const MAX_AUDIT: Duration = Duration::from_millis(100);
+const SETTLE_POLL: Duration = Duration::from_millis(100);
+
+/// The size of a run that passed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Summary {
+    pub transactions: usize,
+    pub commits: u64,
+    pub virtual_time: Duration,
+    /// Of every event in the run.
+    pub fingerprint: u64,
+}
+
+/// Plays the scenario that a seed draws. A node's failed assertion comes out as a panic.
+pub fn run_seed(sim: &Sim) -> Result<Summary, Violation> {
+    let scenario = Scenario::draw(sim.random());
+    tracing::info!("{scenario:#?}");
+    sim.run(async {
+        let trial = Trial::begin(sim, &scenario.layout, scenario.load).await;
+        let (faults, random) = (scenario.faults, sim.random().fork());
+        let saboteur = Saboteur::new(&trial.cluster, &trial.clients, faults.clone(), random);
+        _ = (sim.host().timeout(scenario.span, saboteur.rampage())).await;
+        let summary = trial.conclude().await;
+        trial.check_halts()?;
+        let summary = summary?;
+        if faults.targets == Targets::OtherCoordinators {
+            trial.check_audits_never_stalled()?;
+        }
+        Ok(summary)
+    })
+}
+
+/// A cluster under a recorded load. A story does what harm it likes, and then calls `conclude`.
+pub struct Trial<'a> {
+    pub cluster: Cluster,
+    sim: &'a Sim,
+    clients: Rc<Clients>,
+    /// A table's id is a timestamp taken as it is created, so it lies between two of the client's.
+    table_ids: Vec<(Table, Range<TableId>)>,
+}
+
+impl<'a> Trial<'a> {
+    pub async fn begin(sim: &'a Sim, layout: &Layout, load: Load) -> Self {
+        const HEALTHY: &str = "a healthy cluster serves";
+        let cluster = Cluster::start(sim, layout).await;
+        let mut client = cluster.connect(0).await.expect(HEALTHY);
+        let mut table_ids = Vec::new();
+        for table in Table::LASTING {
+            let now = "SELECT ledgerline.now()";
+            let before = client.integer(now).await.expect(HEALTHY);
+            client.execute(&table.definition()).await.expect(HEALTHY);
+            let after = client.integer(now).await.expect(HEALTHY);
+            table_ids.push((table, TableId(before as u64)..TableId(after as u64)));
+        }
+        let clients = Clients::new(&cluster, load, sim.random().fork());
+        let trial = Self {
+            cluster,
+            sim,
+            clients,
+            table_ids,
+        };
+        let mix = &trial.clients.load.mix;
+        let opening = trial.clients.insist(0, |_| mix.opening_accounts());
+        trial
+            .demand("open the accounts", opening)
+            .await
+            .expect(HEALTHY);
+        trial.clients.start();
+        trial
+    }
+
+    /// Waits until clients have had `count` more writing transactions acknowledged.
+    pub async fn await_commits(&self, count: u64) {
+        let goal = self.clients.commits() + count;
+        self.sim.wait_until(|| self.clients.commits() >= goal).await;
+    }
+
+    /// Heals everything, demands progress on every row, and checks the whole history.
+    pub async fn conclude(&self) -> Result<Summary, Violation> {
+        let (cluster, clients) = (&self.cluster, &self.clients);
+        cluster.heal();
+        self.demand("answer its clients", clients.stop()).await?;
+        let touch = clients.insist(0, |id| clients.load.mix.touch_every_row(id));
+        self.demand("write every row", touch).await?;
+        let read = |table| Statement::Select(table, Filter::All, Shape::Rows);
+        for coordinator in 0..cluster.coordinators.len() {
+            let reads = clients.insist(coordinator, |_| Table::LASTING.map(read).into());
+            self.demand("read every row", reads).await?;
+        }
+        self.settle().await?;
+        let versions = cluster.versions().into_iter();
+        let versions: Vec<_> = versions.filter_map(|it| self.decode(it)).collect();
+        check::check(&clients.history(), &versions)?;
+        Ok(Summary {
+            transactions: clients.history().len(),
+            commits: clients.commits(),
+            virtual_time: self.sim.now(),
+            fingerprint: self.sim.fingerprint(),
+        })
+    }
+
+    async fn demand(&self, what: &str, work: impl Future<Output = ()>) -> Result<(), Violation> {
+        let outcome = self.sim.host().timeout(MAX_RECOVERY, work).await;
+        outcome.map_err(|_| {
+            let last = self.clients.history().last().map(ToString::to_string);
+            self.stuck(&format!("does not {what}\n{}", last.unwrap_or_default()))
+        })
+    }
+
+    async fn settle(&self) -> Result<(), Violation> {
+        let deadline = self.sim.now() + MAX_RECOVERY;
+        loop {
+            self.sim.sleep(SETTLE_POLL).await;
+            match self.cluster.check_settled() {
+                Ok(()) => return Ok(()),
+                Err(why) if self.sim.now() > deadline => {
+                    return Err(self.stuck(&format!("does not settle: {why}")));
+                }
+                Err(_) => {}
+            }
+        }
+    }
+
+    fn stuck(&self, how: &str) -> Violation {
+        let state = self.cluster.describe();
+        Violation(format!("the healed cluster {how}\n{state}"))
+    }
+
+    /// `None` for a row of the catalog or of a scratch table.
+    fn decode(&self, (key, version): (Key, shard::Version)) -> Option<Version> {
+        let mut tables = self.table_ids.iter();
+        let (table, _) = tables.find(|(_, ids)| ids.contains(&key.table()))?;
+        let integers = |values: Result<Vec<Value>, _>| -> Vec<i64> {
+            let integer = |value| match value {
+                Value::Integer(integer) => integer,
+                other => panic!("{key:?} holds {other:?}"),
+            };
+            let values = values.unwrap_or_else(|_: value::SqlError| panic!("{key:?} is damaged"));
+            values.into_iter().map(integer).collect()
+        };
+        Some(Version {
+            table: *table,
+            id: integers(value::key::decode(&key))[0],
+            timestamp: version.committed,
+            row: version.row.map(|row| integers(value::row::decode(&row))),
+        })
+    }
+
+    /// A node may halt only for a disk that really failed.
+    fn check_halts(&self) -> Result<(), Violation> {
+        for member in self.cluster.members() {
+            let is_excused = |why: &String| why.contains(simhost::SIMULATED_FAULT);
+            if let Some(why) = member.halts().into_iter().find(|why| !is_excused(why)) {
+                return Err(Violation(format!("{} halted: {why}", member.name())));
+            }
+        }
+        Ok(())
+    }
+
+    fn check_audits_never_stalled(&self) -> Result<(), Violation> {
+        match self.clients.slowest_audit() {
+            Some(audit) if audit.ended - audit.began > MAX_AUDIT => Err(Violation(format!(
+                "a read stalled, though only other coordinators failed\n{audit}"
+            ))),
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! Everything about a run that its seed decides in advance.
+
+use std::time::Duration;
+
+use node::Settings;
+use simhost::Random;
+
+use crate::cluster::Layout;
+use crate::faults::Faults;
+use crate::workload::Load;
+
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    pub layout: Layout,
+    pub load: Load,
+    pub faults: Faults,
+    /// How long the faults go on.
+    pub span: Duration,
+}
+
+impl Scenario {
+    pub fn draw(random: &Random) -> Self {
+        Self {
+            layout: Layout {
+                data_nodes: random.pick(&[3, 3, 3, 4, 5]),
+                coordinators: random.pick(&[2, 2, 3]),
+                shards: random.pick(&[1, 2, 2, 3, 3, 5]),
+                settings: draw_settings(random),
+            },
+            load: Load::draw(random),
+            faults: Faults::draw(random),
+            span: Duration::from_secs(random.pick(&[3, 4, 6, 6, 8, 14])),
+        }
+    }
+}
+
+/// Each setting is production's, or small enough for a short run to reach.
+fn draw_settings(random: &Random) -> Settings {
+    fn vary<T: Clone>(random: &Random, setting: &mut T, others: &[T]) {
+        if random.chance(0.6) {
+            *setting = random.pick(others);
+        }
+    }
+    let ms = Duration::from_millis;
+    let mut settings = Settings::default();
+    let Settings {
+        replica,
+        oracle,
+        shard,
+        sql,
+        postgres,
+    } = &mut settings;
+    vary(random, &mut replica.max_entry_bytes, &[1, 300]);
+    vary(random, &mut replica.max_unapplied_bytes, &[500, 4000]);
+    vary(random, &mut replica.apply_bytes_per_turn, &[1, 500]);
+    vary(random, &mut replica.cache_bytes, &[1, 1000]);
+    vary(random, &mut replica.flush_every_bytes, &[1, 1000, 5000]);
+    vary(random, &mut replica.log_tail_bytes, &[1, 500, 3000]);
+    vary(random, &mut replica.snapshot_chunk_bytes, &[100, 1000]);
+    vary(random, &mut oracle.window, &[ms(200), ms(10_000)]);
+    vary(random, &mut shard.lease, &[ms(20), ms(2000), ms(5000)]);
+    vary(random, &mut shard.part_bytes, &[1, 700]);
+    vary(random, &mut shard.page_rows, &[3, 10]);
+    vary(random, &mut shard.page_locks, &[1, 3]);
+    vary(random, &mut shard.page_bytes, &[100, 400]);
+    vary(random, &mut sql.max_batch_rows, &[1, 3]);
+    vary(random, &mut postgres.rerun_patience, &[ms(0), ms(500)]);
+    settings
+}

@@ -1,0 +1,113 @@
+//! Runs many seeds on many threads, and gathers what they find.
+
+use std::any::Any;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::panic::catch_unwind;
+use std::sync::Mutex;
+use std::thread;
+use std::time::Duration;
+
+use base::probe;
+use simhost::Sim;
+
+use crate::run::{Summary, run_seed};
+
+/// Deep futures in an unoptimised build need more than a thread's usual stack.
+const STACK_BYTES: usize = 16 << 20;
+
+/// A seed that failed, and how.
+#[derive(Clone, Debug)]
+pub struct Finding {
+    pub seed: u64,
+    pub what: String,
+}
+
+#[derive(Debug, Default)]
+pub struct Findings {
+    /// In order of seed.
+    pub failures: Vec<Finding>,
+    pub seeds: u64,
+    pub transactions: u64,
+    pub commits: u64,
+    pub virtual_time: Duration,
+    /// How many seeds reached each rare branch.
+    pub rare_branches: BTreeMap<&'static str, u64>,
+}
+
+impl Findings {
+    pub fn unreached(&self) -> impl Iterator<Item = &'static str> {
+        let branches = self.rare_branches.iter();
+        branches.filter_map(|(name, seeds)| (*seeds == 0).then_some(*name))
+    }
+
+    fn add(&mut self, seed: u64, outcome: Result<Summary, String>) {
+        self.seeds += 1;
+        for (name, visits) in probe::take_rare_counts() {
+            *self.rare_branches.entry(name).or_default() += visits.min(1);
+        }
+        match outcome {
+            Ok(summary) => {
+                self.transactions += summary.transactions as u64;
+                self.commits += summary.commits;
+                self.virtual_time += summary.virtual_time;
+            }
+            Err(what) => {
+                let place = self.failures.partition_point(|other| other.seed < seed);
+                self.failures.insert(place, Finding { seed, what });
+            }
+        }
+    }
+}
+
+pub struct Search {
+    pub seeds: Range<u64>,
+    /// The name of a [`base::planted!`] bug to switch on.
+    pub planted: Option<&'static str>,
+    pub threads: usize,
+}
+
+impl Search {
+    /// Searches `seeds` on every core, with no bug planted.
+    pub fn of(seeds: Range<u64>) -> Self {
+        Self {
+            seeds,
+            planted: None,
+            threads: thread::available_parallelism().map_or(1, usize::from),
+        }
+    }
+
+    /// Runs the seeds in order, asking after each whether to go on.
+    pub fn run(&self, go_on: impl Fn(&Findings) -> bool + Sync) -> Findings {
+        const POISONED: &str = "no thread panics while it holds this lock";
+        let shared = Mutex::new((self.seeds.clone(), Findings::default()));
+        let next_seed = || shared.lock().expect(POISONED).0.next();
+        let work = || {
+            probe::plant(self.planted);
+            while let Some(seed) = next_seed() {
+                let outcome = catch_unwind(|| run_seed(&Sim::new(seed)));
+                let outcome = outcome
+                    .map_err(panic_text)
+                    .and_then(|it| it.map_err(|it| it.0));
+                let (seeds, findings) = &mut *shared.lock().expect(POISONED);
+                findings.add(seed, outcome);
+                if !go_on(findings) {
+                    seeds.end = seeds.start;
+                }
+            }
+        };
+        thread::scope(|scope| {
+            for _ in 0..self.threads {
+                let thread = thread::Builder::new().stack_size(STACK_BYTES);
+                thread.spawn_scoped(scope, work).expect("a thread starts");
+            }
+        });
+        shared.into_inner().expect(POISONED).1
+    }
+}
+
+fn panic_text(panic: Box<dyn Any + Send>) -> String {
+    let text = panic.downcast_ref::<String>().map(String::as_str);
+    let text = text.or(panic.downcast_ref::<&str>().copied());
+    format!("panic: {}", text.unwrap_or("with no message"))
+}

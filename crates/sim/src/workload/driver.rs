@@ -1,0 +1,243 @@
+//! The clients of a run: when they act, when they give up, and the history that they write.
+
+use std::cell::{Cell, Ref, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use base::{Host, Signal};
+use futures_lite::future::or;
+use simhost::Random;
+
+use super::session::{HungUp, Session};
+use super::{Delivery, Ending, Mix, Outcome, Plan, Record, Statement};
+use crate::client::{Client, Protocol};
+use crate::cluster::Cluster;
+
+/// A client's start within a burst is spread over about the length of a transaction.
+const BURST_SPREAD: Duration = Duration::from_millis(5);
+const AUDITS_IN_A_BURST: usize = 2;
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+
+/// Clients act in bursts, so that a few hundred transactions both collide and span many seconds.
+#[derive(Clone, Debug)]
+pub struct Load {
+    pub mix: Mix,
+    pub clients: usize,
+    pub burst_every: Duration,
+    /// How many transactions each client may run in one burst.
+    pub burst_length: u64,
+    /// After this long without an answer, a client may hang up and try another coordinator.
+    pub patience: Duration,
+}
+
+impl Load {
+    pub fn draw(random: &Random) -> Self {
+        Self {
+            mix: Mix::draw(random),
+            clients: random.pick(&[2, 3, 4, 6]),
+            burst_every: Duration::from_millis(random.pick(&[100, 200, 350])),
+            burst_length: random.pick(&[1, 2, 3]),
+            patience: Duration::from_millis(random.pick(&[150, 500, 2000, 30_000])),
+        }
+    }
+}
+
+pub struct Clients {
+    pub load: Load,
+    cluster: Cluster,
+    host: Host,
+    random: Random,
+    history: RefCell<Vec<Record>>,
+    /// The ids of the auditor's transactions.
+    audits: RefCell<Vec<i64>>,
+    last_id: Cell<i64>,
+    commits: Cell<u64>,
+    running: Cell<usize>,
+    stopping: Cell<bool>,
+    changed: Signal,
+}
+
+/// A connection, and the life of the coordinator that it leads to.
+struct Line {
+    client: Client,
+    coordinator: usize,
+    life: u64,
+}
+
+impl Clients {
+    pub fn new(cluster: &Cluster, load: Load, random: Random) -> Rc<Self> {
+        Rc::new(Self {
+            load,
+            cluster: cluster.clone(),
+            host: cluster.host(),
+            random,
+            history: RefCell::default(),
+            audits: RefCell::default(),
+            last_id: Cell::default(),
+            commits: Cell::default(),
+            running: Cell::default(),
+            stopping: Cell::default(),
+            changed: Signal::default(),
+        })
+    }
+
+    /// Starts the clients, and an auditor that reads only through the first coordinator.
+    pub fn start(self: &Rc<Self>) {
+        self.running.set(self.load.clients + 1);
+        for _ in 0..self.load.clients {
+            self.host.spawn(self.clone().work());
+        }
+        self.host.spawn(self.clone().audit());
+    }
+
+    /// Waits for the transactions in flight. From now on no client gives up on a live coordinator.
+    pub async fn stop(&self) {
+        self.stopping.set(true);
+        self.changed.wait_until(|| self.running.get() == 0).await;
+    }
+
+    pub fn history(&self) -> Ref<'_, Vec<Record>> {
+        self.history.borrow()
+    }
+
+    pub fn slowest_audit(&self) -> Option<Record> {
+        let (history, audits) = (self.history(), self.audits.borrow());
+        let records = history.iter().filter(|it| audits.contains(&it.plan.id));
+        records.max_by_key(|it| it.ended - it.began).cloned()
+    }
+
+    /// How many writing transactions have been acknowledged.
+    pub fn commits(&self) -> u64 {
+        self.commits.get()
+    }
+
+    pub async fn next_commit(&self) {
+        let seen = self.commits();
+        self.changed.wait_until(|| self.commits() > seen).await;
+    }
+
+    pub async fn next_burst(&self) {
+        let period = self.load.burst_every;
+        let into_period = self.now().as_nanos() % period.as_nanos();
+        let wait = period - Duration::from_nanos(into_period as u64);
+        self.host.sleep(wait).await;
+    }
+
+    /// Runs a transaction, made afresh from each try's id, until it commits.
+    pub async fn insist(&self, coordinator: usize, statements: impl Fn(i64) -> Vec<Statement>) {
+        loop {
+            let id = self.next_id();
+            let plan = Plan {
+                id,
+                statements: [vec![Statement::Snapshot], statements(id)].concat(),
+                delivery: Delivery::Interactive,
+                protocol: Protocol::Simple,
+                ending: Ending::Commit,
+            };
+            if self.run(&mut None, coordinator, plan).await == Some(Outcome::Committed) {
+                return;
+            }
+            self.host.sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    async fn work(self: Rc<Self>) {
+        let mut line = None;
+        while self.await_turn().await {
+            for _ in 0..self.random.within(1..=self.load.burst_length) {
+                let plan = self.load.mix.plan(self.next_id(), &self.random);
+                let coordinator = self.random.below(self.cluster.coordinators.len());
+                self.run(&mut line, coordinator, plan).await;
+            }
+        }
+    }
+
+    async fn audit(self: Rc<Self>) {
+        let mut line = None;
+        while self.await_turn().await {
+            for _ in 0..self.random.below(AUDITS_IN_A_BURST + 1) {
+                let plan = self.load.mix.audit(self.next_id(), &self.random);
+                self.audits.borrow_mut().push(plan.id);
+                self.run(&mut line, 0, plan).await;
+            }
+        }
+    }
+
+    /// Waits for a client's place in the next burst. False if it is to stop instead.
+    async fn await_turn(&self) -> bool {
+        self.next_burst().await;
+        let offset = self.random.span(Duration::ZERO..=BURST_SPREAD);
+        self.host.sleep(offset).await;
+        if self.stopping.get() {
+            self.running.update(|running| running - 1);
+            self.changed.notify();
+        }
+        !self.stopping.get()
+    }
+
+    /// Runs `plan` on `line`, or else on a new one to `coordinator`. `None` if none can be had.
+    async fn run(
+        &self,
+        line: &mut Option<Line>,
+        coordinator: usize,
+        plan: Plan,
+    ) -> Option<Outcome> {
+        let mut open = match line.take() {
+            Some(open) => open,
+            None => self.dial(coordinator).await?,
+        };
+        let mut record = Record::begin(plan, open.coordinator, self.now());
+        let session = Session {
+            host: &self.host,
+            client: &mut open.client,
+            record: &mut record,
+        };
+        let give_up = async { Err(self.lose_patience(open.coordinator, open.life).await) };
+        match or(session.run(), give_up).await {
+            Ok(()) => *line = Some(open),
+            Err(HungUp) => record.ended = self.now(),
+        }
+        tracing::debug!("{record}");
+        let outcome = record.outcome;
+        if outcome == Outcome::Committed && record.wrote() {
+            self.commits.update(|commits| commits + 1);
+            self.changed.notify();
+        }
+        self.history.borrow_mut().push(record);
+        Some(outcome)
+    }
+
+    async fn dial(&self, coordinator: usize) -> Option<Line> {
+        let life = self.cluster.coordinators[coordinator].starts();
+        let connect = async { self.cluster.connect(coordinator).await.or(Err(HungUp)) };
+        let give_up = async { Err(self.lose_patience(coordinator, life).await) };
+        Some(Line {
+            client: or(connect, give_up).await.ok()?,
+            coordinator,
+            life,
+        })
+    }
+
+    async fn lose_patience(&self, coordinator: usize, life: u64) -> HungUp {
+        const LOOK_EVERY: Duration = Duration::from_millis(150);
+        let deadline = self.now() + self.load.patience;
+        loop {
+            self.host.sleep(LOOK_EVERY).await;
+            // A machine that lost its power never said goodbye. TCP's keep-alives would find out.
+            let is_gone = self.cluster.coordinators[coordinator].starts() != life;
+            let may_give_up = self.now() >= deadline && !self.stopping.get();
+            if is_gone || (may_give_up && self.random.chance(0.5)) {
+                return HungUp;
+            }
+        }
+    }
+
+    fn next_id(&self) -> i64 {
+        self.last_id.update(|id| id + 1);
+        self.last_id.get()
+    }
+
+    fn now(&self) -> Duration {
+        self.host.now().since_start
+    }
+}

@@ -1,0 +1,310 @@
+//! Draws transactions.
+//!
+//! Whatever a client fails to hear, the store must show whether its transaction committed. So each
+//! writer leaves a row that names it, and if its effect could depend on its snapshot, that too.
+
+use simhost::Random;
+
+use super::{Delivery, Ending, Filter, Plan, Row, Shape, Statement, Table};
+use crate::client::Protocol;
+
+pub const OPENING_BALANCE: i64 = 100;
+const MERCHANT: i64 = 1;
+const SCRATCH_TABLES: usize = 2;
+
+#[derive(Clone, Copy, Debug)]
+enum Skew {
+    Uniform,
+    /// One account takes 30% of the choices.
+    Hot,
+    Zipf,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Kind {
+    /// Write-only, in id order, in one round trip.
+    PipelinedTransfer,
+    /// The same, always to one merchant.
+    Sale,
+    /// Reads as well as writes, and takes its rows in any order.
+    CarelessTransfer,
+    Audit,
+    /// Any few reads.
+    Report,
+    /// Any few reads and writes.
+    Medley,
+    /// One statement, committed by itself.
+    Single,
+    /// Creates, uses or drops a scratch table.
+    Schema,
+}
+
+/// The kinds of transaction in one run, and the rows that they favour.
+#[derive(Clone, Debug)]
+pub struct Mix {
+    pub accounts: i64,
+    pub items: i64,
+    skew: Skew,
+    /// Each as many times as its weight.
+    kinds: Vec<Kind>,
+}
+
+impl Mix {
+    pub fn draw(random: &Random) -> Self {
+        use Kind::*;
+        let mut kinds = vec![PipelinedTransfer, Audit];
+        for kind in [
+            PipelinedTransfer,
+            Sale,
+            CarelessTransfer,
+            Audit,
+            Report,
+            Medley,
+            Single,
+            Schema,
+        ] {
+            kinds.extend(vec![kind; random.pick(&[0, 0, 1, 2, 5])]);
+        }
+        Self {
+            accounts: random.pick(&[2, 4, 8, 16, 32]),
+            items: random.pick(&[2, 6, 20]),
+            skew: random.pick(&[Skew::Uniform, Skew::Hot, Skew::Zipf]),
+            kinds,
+        }
+    }
+
+    pub fn plan(&self, id: i64, random: &Random) -> Plan {
+        let draw = Draw {
+            mix: self,
+            id,
+            random,
+        };
+        match random.pick(&self.kinds) {
+            Kind::PipelinedTransfer => draw.pipelined_transfer(),
+            Kind::Sale => draw.sale(),
+            Kind::CarelessTransfer => draw.careless_transfer(),
+            Kind::Audit => self.audit(id, random),
+            Kind::Report => draw.block(draw.several(Draw::read)),
+            Kind::Medley => draw.block(draw.several(Draw::read_or_write)),
+            Kind::Single => draw.single(),
+            Kind::Schema => draw.schema(),
+        }
+    }
+
+    /// Reads every balance.
+    pub fn audit(&self, id: i64, random: &Random) -> Plan {
+        let shape = random.pick(&[Shape::Rows, Shape::Totals]);
+        let select = Statement::Select(Table::Accounts, Filter::All, shape);
+        Plan {
+            id,
+            statements: vec![Statement::Snapshot, select],
+            delivery: random.pick(&[Delivery::Interactive, Delivery::Pipelined]),
+            protocol: Protocol::Prepared,
+            ending: Ending::Commit,
+        }
+    }
+
+    pub fn opening_accounts(&self) -> Vec<Statement> {
+        let rows = (1..=self.accounts).map(|id| vec![id, OPENING_BALANCE]);
+        let copy = Statement::CopyIn(Table::Accounts, rows.collect());
+        vec![copy, Statement::Receipt]
+    }
+
+    /// Writes every row that any client may have locked, whether or not it exists.
+    pub fn touch_every_row(&self, id: i64) -> Vec<Statement> {
+        let items = (1..=self.items).map(|item| vec![item, 0, id]);
+        vec![
+            Statement::Add(Table::Accounts, Filter::All, 1),
+            Statement::Delete(Table::Items, Filter::All),
+            Statement::Insert(Table::Items, items.collect()),
+            Statement::Receipt,
+        ]
+    }
+}
+
+/// The drawing of one transaction.
+struct Draw<'a> {
+    mix: &'a Mix,
+    id: i64,
+    random: &'a Random,
+}
+
+impl Draw<'_> {
+    fn pipelined_transfer(&self) -> Plan {
+        let (payer, amount) = (self.row_id(Table::Accounts), self.up_to(100));
+        let payee = self.account_other_than(payer);
+        let mut changes = [(payer, -amount), (payee, amount)];
+        changes.sort_unstable();
+        let add = |(id, change)| Statement::Add(Table::Accounts, Filter::Id(id), change);
+        let [low, high] = changes.map(add);
+        self.write_only(vec![low, high, self.log_transfer(payer, payee, amount)])
+    }
+
+    fn sale(&self) -> Plan {
+        let (payer, amount) = (self.account_other_than(MERCHANT), self.up_to(10));
+        self.write_only(vec![
+            Statement::Take(Table::Accounts, Filter::Id(payer), amount),
+            self.log_transfer(payer, MERCHANT, amount),
+            Statement::Add(Table::Accounts, Filter::Id(MERCHANT), amount),
+        ])
+    }
+
+    fn careless_transfer(&self) -> Plan {
+        let (payer, amount) = (self.row_id(Table::Accounts), self.up_to(100));
+        let payee = self.account_other_than(payer);
+        let mut statements = vec![
+            Statement::Select(Table::Accounts, Filter::Either(payer, payee), Shape::Rows),
+            Statement::Take(Table::Accounts, Filter::Id(payer), amount),
+            Statement::Add(Table::Accounts, Filter::Id(payee), amount),
+            self.log_transfer(payer, payee, amount),
+        ];
+        self.random.shuffle(&mut statements);
+        self.block(statements)
+    }
+
+    fn single(&self) -> Plan {
+        let item = Filter::Id(self.row_id(Table::Items));
+        let statement = match self.random.below(8) {
+            0 => Statement::Now,
+            1 => Statement::Add(Table::Items, item, self.up_to(9)),
+            2 => Statement::Delete(Table::Items, item),
+            3 => Statement::Insert(Table::Items, self.new_rows()),
+            4 => Statement::CopyIn(Table::Items, self.new_rows()),
+            _ => self.read(),
+        };
+        self.plan(vec![statement], Delivery::Implicit, Ending::Commit)
+    }
+
+    fn schema(&self) -> Plan {
+        let table = Table::Scratch(self.random.below(SCRATCH_TABLES) as i64);
+        let read = Statement::Select(table, Filter::All, Shape::Rows);
+        let insert = Statement::Insert(table, self.new_rows());
+        let (create, drop) = (Statement::Create(table), Statement::Drop(table));
+        self.block(match self.random.below(8) {
+            0 => vec![create],
+            1 => vec![create, insert, read],
+            2 => vec![drop],
+            3 => vec![drop, create, read],
+            4 | 5 => vec![insert, read],
+            _ => vec![read],
+        })
+    }
+
+    fn write_only(&self, statements: Vec<Statement>) -> Plan {
+        self.plan(statements, Delivery::Pipelined, Ending::Commit)
+    }
+
+    /// A transaction that tells its snapshot, both to its client and in its receipt.
+    fn block(&self, mut statements: Vec<Statement>) -> Plan {
+        use {Delivery::*, Ending::*};
+        if statements.iter().any(Statement::writes) {
+            let place = self.random.below(statements.len() + 1);
+            statements.insert(place, Statement::Receipt);
+        }
+        statements.insert(0, Statement::Snapshot);
+        let copies = |statement| matches!(statement, &Statement::CopyIn(..));
+        let delivery = match statements.iter().any(copies) {
+            true => Interactive,
+            false => (self.random).pick(&[Interactive, Interactive, Pipelined, Implicit]),
+        };
+        let ending = match self.random.below(16) {
+            0 if delivery != Implicit => Rollback,
+            1 if delivery != Implicit => Abandon,
+            _ => Commit,
+        };
+        self.plan(statements, delivery, ending)
+    }
+
+    fn plan(&self, statements: Vec<Statement>, delivery: Delivery, ending: Ending) -> Plan {
+        use Protocol::*;
+        Plan {
+            id: self.id,
+            statements,
+            delivery,
+            protocol: self.random.pick(&[Simple, Extended, Prepared, Prepared]),
+            ending,
+        }
+    }
+
+    fn several(&self, one: fn(&Self) -> Statement) -> Vec<Statement> {
+        (0..self.up_to(4)).map(|_| one(self)).collect()
+    }
+
+    fn read(&self) -> Statement {
+        let table = self.table();
+        let shape = match self.random.below(12) {
+            0 => return Statement::CopyOut(table),
+            1 => return Statement::Select(Table::Transfers, Filter::All, Shape::Totals),
+            2 | 3 => Shape::First(self.up_to(5)),
+            4 => Shape::Largest(self.up_to(3)),
+            5 | 6 => Shape::Totals,
+            _ => Shape::Rows,
+        };
+        Statement::Select(table, self.filter(table), shape)
+    }
+
+    fn read_or_write(&self) -> Statement {
+        let table = self.table();
+        match self.random.below(16) {
+            0..=2 => Statement::Add(table, self.filter(table), self.up_to(20)),
+            3 | 4 => Statement::Take(table, self.filter(table), self.up_to(20)),
+            5 | 6 => Statement::Delete(Table::Items, self.filter(Table::Items)),
+            7 | 8 => Statement::Insert(Table::Items, self.new_rows()),
+            9 => Statement::CopyIn(Table::Items, self.new_rows()),
+            10 => Statement::Now,
+            _ => self.read(),
+        }
+    }
+
+    fn table(&self) -> Table {
+        self.random.pick(&[Table::Accounts, Table::Items])
+    }
+
+    fn filter(&self, table: Table) -> Filter {
+        let id = self.row_id(table);
+        match self.random.below(8) {
+            0 => Filter::All,
+            1 => Filter::AtLeast(self.up_to(OPENING_BALANCE)),
+            2 => Filter::Either(id, self.row_id(table)),
+            3 | 4 => Filter::Between(id..=id + self.up_to(6)),
+            _ => Filter::Id(id),
+        }
+    }
+
+    fn new_rows(&self) -> Vec<Row> {
+        let row = |_| vec![self.up_to(self.mix.items), self.up_to(150), self.id];
+        (0..self.random.pick(&[1, 1, 2, 4])).map(row).collect()
+    }
+
+    fn log_transfer(&self, payer: i64, payee: i64, amount: i64) -> Statement {
+        Statement::Insert(Table::Transfers, vec![vec![self.id, payer, payee, amount]])
+    }
+
+    fn row_id(&self, table: Table) -> i64 {
+        let rows = match table {
+            Table::Accounts => self.mix.accounts,
+            _ => self.mix.items,
+        };
+        match self.mix.skew {
+            Skew::Hot if self.random.chance(0.3) => rows,
+            Skew::Uniform | Skew::Hot => self.up_to(rows),
+            Skew::Zipf => loop {
+                let rank = self.up_to(rows);
+                if self.up_to(rank) == 1 {
+                    break rank;
+                }
+            },
+        }
+    }
+
+    fn account_other_than(&self, taken: i64) -> i64 {
+        match self.row_id(Table::Accounts) {
+            id if id == taken => 1 + taken % self.mix.accounts,
+            id => id,
+        }
+    }
+
+    fn up_to(&self, most: i64) -> i64 {
+        self.random.within(1..=most as u64) as i64
+    }
+}

@@ -1,0 +1,56 @@
+//! The simulator's fixed seeds, and the proof that its checks can fail.
+
+use base::probe;
+use sim::{Finding, Search};
+use simhost::Sim;
+
+const FIXED_SEEDS: u64 = 200;
+/// Each planted bug must be caught by one of this many seeds, however the code changes.
+const MAX_SEEDS_TO_CATCH: u64 = 5000;
+
+fn assert_passes(search: &Search) {
+    let findings = search.run(|findings| findings.failures.is_empty());
+    if let Some(Finding { seed, what }) = findings.failures.first() {
+        panic!("seed {seed} failed: {what}\nreplay: ./dev sim --seed {seed} --trace");
+    }
+}
+
+#[test]
+fn the_fixed_seeds_pass() {
+    assert_passes(&Search::of(0..FIXED_SEEDS));
+}
+
+#[test]
+fn every_seed_that_ever_failed_passes() {
+    let lines = include_str!("failed-seeds.txt").lines();
+    for line in lines.filter(|line| !line.starts_with('#')) {
+        let seed: u64 = line.split(' ').next().unwrap().parse().unwrap();
+        assert_passes(&Search::of(seed..seed + 1));
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let run = |seed| sim::run_seed(&Sim::new(seed)).unwrap();
+    let first: Vec<_> = (0..8).map(run).collect();
+    for seed in (0..8).rev() {
+        assert_eq!(run(seed), first[seed as usize]);
+    }
+    assert_ne!(first[0].fingerprint, first[1].fingerprint);
+}
+
+#[test]
+fn each_planted_bug_is_caught() {
+    let escapes = |bug: &&'static str| {
+        let search = Search {
+            planted: Some(bug),
+            ..Search::of(0..MAX_SEEDS_TO_CATCH)
+        };
+        let findings = search.run(|findings| findings.failures.is_empty());
+        findings.failures.is_empty()
+    };
+    let bugs = probe::plantable_bugs();
+    assert!(bugs.len() >= 10);
+    let escaped: Vec<_> = bugs.into_iter().filter(escapes).collect();
+    assert!(escaped.is_empty(), "never caught: {escaped:?}");
+}

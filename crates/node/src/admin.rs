@@ -4,7 +4,7 @@ mod init;
 
 use base::{Address, Host};
 use placement::messages::{AskReport, PATIENCE, Vouch};
-use placement::{ClusterStatus, Survey, Unavailable};
+use placement::{ClusterStatus, Report, Survey, Unavailable};
 use rpc::Links;
 
 pub use self::init::{InitError, InitOptions};
@@ -49,6 +49,11 @@ impl Admin {
         Ok(self.survey().await?.status())
     }
 
+    /// What the node at `address` says of itself right now, if it answers.
+    pub async fn report(&self, address: &Address) -> Option<Report> {
+        self.links.to(address).call(&AskReport, PATIENCE).await.ok()
+    }
+
     /// Gives the operator's word that the disk of the node `name` is not an old copy, and returns
     /// how many of its replicas that frees. The word holds only until the node restarts.
     ///
@@ -60,7 +65,7 @@ impl Admin {
 
         let link = self.links.to(&node.address);
         let unreachable = || VouchError::Unreachable(name.into());
-        let report = link.call(&AskReport, PATIENCE).await.ok();
+        let report = self.report(&node.address).await;
         let report = report.filter(|report| report.profile.name == name);
         let report = report.ok_or_else(unreachable)?;
         if let Some(reason) = report.starting {

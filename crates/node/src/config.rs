@@ -58,7 +58,8 @@ pub enum StartError {
 }
 
 impl Config {
-    pub(crate) fn check(&self) -> Result<(), StartError> {
+    /// Refuses a configuration that could never work, before anything is opened.
+    pub fn check(&self) -> Result<(), StartError> {
         if !(1..=MAX_NAME_BYTES).contains(&self.name.len()) || self.name.contains(char::is_control)
         {
             return Err(StartError::BadName);

@@ -1,0 +1,93 @@
+//! `ledgerline init`, `status` and `vouch`: an operator's requests to a running cluster.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use base::Address;
+use node::{Admin, InitOptions};
+
+use crate::output::say;
+use crate::{address, status};
+
+/// Which cluster a command is for.
+#[derive(clap::Args)]
+struct Target {
+    /// One or more of the cluster's oracles, separated by commas
+    #[arg(long, value_name = "HOST:PORT", env = "LEDGERLINE_JOIN", default_value = address::DEFAULT, value_delimiter = ',', value_parser = address::parse)]
+    join: Vec<Address>,
+    /// The folder of a local cluster, instead of --join
+    #[arg(long)]
+    dir: Option<PathBuf>,
+}
+
+impl Target {
+    fn ask<T: Send + 'static>(
+        self,
+        request: impl AsyncFnOnce(Admin) -> anyhow::Result<T> + Send + 'static,
+    ) -> anyhow::Result<T> {
+        let oracles = match &self.dir {
+            Some(dir) => crate::local::open(dir)?.oracle_addresses(),
+            None => self.join,
+        };
+        host::run(async move |host| request(Admin::new(&host, &oracles)).await)?
+    }
+}
+
+#[derive(clap::Args)]
+pub struct InitArgs {
+    #[command(flatten)]
+    target: Target,
+    /// Wait for this many data nodes [default: those that are asking to join]
+    #[arg(long, value_name = "N")]
+    data_nodes: Option<usize>,
+    /// How many shards to spread over them [default: two for each]
+    #[arg(long, value_name = "N")]
+    shards: Option<usize>,
+    /// How long to wait for the nodes
+    #[arg(long, value_name = "SECONDS", default_value_t = 60)]
+    wait: u32,
+}
+
+pub fn init(args: InitArgs) -> anyhow::Result<()> {
+    let options = InitOptions {
+        data_nodes: args.data_nodes,
+        shards: args.shards,
+        patience: Duration::from_secs(args.wait.into()),
+    };
+    let founded = (args.target).ask(async move |admin| Ok(admin.init(options).await?))?;
+    say(status::render(&founded))
+}
+
+#[derive(clap::Args)]
+pub struct StatusArgs {
+    #[command(flatten)]
+    target: Target,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn status(args: StatusArgs) -> anyhow::Result<()> {
+    let status = args.target.ask(async |admin| Ok(admin.status().await?))?;
+    if args.json {
+        return say(serde_json::to_string_pretty(&status)?);
+    }
+    say(status::render(&status))
+}
+
+#[derive(clap::Args)]
+pub struct VouchArgs {
+    #[command(flatten)]
+    target: Target,
+    /// The node, as `ledgerline status` names it
+    name: String,
+}
+
+pub fn vouch(VouchArgs { target, name }: VouchArgs) -> anyhow::Result<()> {
+    say(target.ask(async move |admin| {
+        let freed = admin.vouch(&name).await?;
+        Ok(format!(
+            "vouched for {name}: {freed} of its replicas may go on"
+        ))
+    })?)
+}

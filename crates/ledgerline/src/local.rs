@@ -1,0 +1,201 @@
+//! `ledgerline local`: a whole cluster on this machine.
+
+use std::env;
+use std::path::{Path, PathBuf};
+
+use anyhow::bail;
+use local::{Cluster, LocalNode, Shape};
+use node::{ClusterStatus, NodeStatus};
+use serde_json::json;
+
+use crate::address::DEFAULT_SQL_PORT;
+use crate::output::{cell, say, table};
+use crate::status;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Start a new cluster, or whatever is not running of an existing one, and wait until it serves
+    Start(StartArgs),
+    /// Show each node's process, folder and ports
+    Status {
+        #[command(flatten)]
+        place: Place,
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Start one node again, on whatever its folder now holds
+    Restart {
+        #[command(flatten)]
+        place: Place,
+        /// The node, such as data-2
+        name: String,
+    },
+    /// Print the settings with which psql reaches the cluster, for `eval`
+    Env(Place),
+    /// End every node, keeping its folder
+    Stop(Place),
+}
+
+#[derive(clap::Args)]
+pub struct Place {
+    /// The cluster's folder
+    #[arg(long)]
+    dir: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct StartArgs {
+    #[command(flatten)]
+    place: Place,
+    /// How many data nodes [default: 3]
+    #[arg(long, value_name = "N")]
+    data_nodes: Option<usize>,
+    /// How many coordinators [default: 1]
+    #[arg(long, value_name = "M")]
+    coordinators: Option<usize>,
+    /// The first coordinator's SQL port. The others' follow it [default: 5433]
+    #[arg(long, value_name = "P")]
+    port: Option<u16>,
+}
+
+impl StartArgs {
+    fn shape(&self, default: Shape) -> Shape {
+        Shape {
+            data_nodes: self.data_nodes.unwrap_or(default.data_nodes),
+            coordinators: self.coordinators.unwrap_or(default.coordinators),
+            sql_port: self.port.or(default.sql_port).or(Some(DEFAULT_SQL_PORT)),
+            wiring: default.wiring,
+        }
+    }
+}
+
+pub fn run(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Start(args) => start(&args),
+        Command::Status { place, json: true } => say(status_json(&open(&place.dir)?)),
+        Command::Status { place, .. } => say(status_text(&open(&place.dir)?)),
+        Command::Restart { place, name } => match open(&place.dir)?.restart(&name)? {
+            None => say(format_args!("{name} is up")),
+            Some(reason) => say(format_args!(
+                "{name} is running, and waits for now\n{reason}"
+            )),
+        },
+        Command::Env(place) => say(exports(&open(&place.dir)?)),
+        Command::Stop(place) => {
+            open(&place.dir)?.stop()?;
+            say("stopped")
+        }
+    }
+}
+
+pub fn open(dir: &Path) -> Result<Cluster, local::Error> {
+    Cluster::open(&env::current_exe()?, dir)
+}
+
+fn start(args: &StartArgs) -> anyhow::Result<()> {
+    let dir = &args.place.dir;
+    let cluster = match open(dir) {
+        Err(local::Error::NoCluster(_)) => {
+            Cluster::create(&env::current_exe()?, dir, args.shape(Shape::default()))?
+        }
+        existing => existing?,
+    };
+    let (dir, shape) = (dir.display(), cluster.shape());
+    if args.shape(shape) != shape {
+        bail!(
+            "{dir} holds a cluster with --data-nodes {} --coordinators {} --port {}\n\
+             hint: leave those flags out to restart it, or give a new cluster another --dir",
+            shape.data_nodes,
+            shape.coordinators,
+            cell(shape.sql_port),
+        );
+    }
+    cluster.start()?;
+    say(format_args!(
+        "serving SQL on {}\n\n  \
+         connect:  eval \"$(ledgerline local env --dir {dir})\" && psql\n  \
+         inspect:  ledgerline status --dir {dir}\n  \
+         stop:     ledgerline local stop --dir {dir}",
+        cluster.sql_addresses().join(" and "),
+    ))
+}
+
+fn exports(cluster: &Cluster) -> String {
+    let port = cell(cluster.shape().sql_port);
+    let settings = [
+        ("PGHOST", "127.0.0.1"),
+        ("PGPORT", &port),
+        ("PGUSER", "ledgerline"),
+        ("PGDATABASE", "ledgerline"),
+    ];
+    let lines = settings.map(|(name, value)| format!("export {name}={value}"));
+    lines.join("\n")
+}
+
+/// One node, as the machine and as the oracles see it.
+struct Seen<'a> {
+    node: &'a LocalNode,
+    pid: Option<u32>,
+    /// Absent if the node is not running, whatever the oracles remember of it.
+    status: Option<&'a NodeStatus>,
+}
+
+impl<'a> Seen<'a> {
+    fn all(cluster: &'a Cluster, status: Option<&'a ClusterStatus>) -> impl Iterator<Item = Self> {
+        cluster.nodes().iter().map(move |node| {
+            let pid = cluster.pid(&node.name);
+            let mut statuses = status.iter().flat_map(|status| &status.nodes);
+            let status = pid.and(statuses.find(|status| status.name == node.name));
+            Self { node, pid, status }
+        })
+    }
+
+    fn is_primary(&self) -> bool {
+        self.status.is_some_and(|status| status.primary)
+    }
+}
+
+fn status_json(cluster: &Cluster) -> String {
+    let status = cluster.status().ok();
+    let nodes = Seen::all(cluster, status.as_ref()).map(|seen| {
+        json!({
+            "name": seen.node.name,
+            "role": seen.node.role,
+            "pid": seen.pid,
+            "dir": seen.node.dir.to_string_lossy(),
+            "ports": seen.node.ports(),
+            "sql_address": seen.node.sql_address(),
+            "primary": seen.is_primary(),
+        })
+    });
+    format!("{:#}", json!({ "nodes": nodes.collect::<Vec<_>>() }))
+}
+
+fn status_text(cluster: &Cluster) -> String {
+    let status = cluster.status().ok();
+    let rows = Seen::all(cluster, status.as_ref()).map(|seen| {
+        let primary = if seen.is_primary() { " (primary)" } else { "" };
+        let state = match (seen.pid, seen.status) {
+            (None, _) => "stopped".to_owned(),
+            (_, None) => "running".to_owned(),
+            (_, Some(status)) => status.state.to_string(),
+        };
+        [
+            seen.node.name.clone(),
+            format!("{}{primary}", seen.node.role),
+            state,
+            cell(seen.pid),
+            seen.node.address().to_string(),
+            cell(seen.node.sql_address()),
+        ]
+    });
+    let header = ["NODE", "ROLE", "STATE", "PID", "ADDRESS", "SQL"];
+    let mut parts = vec![table(header, rows)];
+    parts.extend(status.as_ref().and_then(status::waits));
+    parts.push(format!(
+        "logs are in {}",
+        cluster.dir().join("logs").display()
+    ));
+    parts.join("\n\n")
+}

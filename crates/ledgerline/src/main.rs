@@ -1,0 +1,61 @@
+//! The one binary: a node of any role, and the commands that operate and exercise a cluster.
+//!
+//! This crate parses arguments, hands the real host and disk to the crates that do the work, and
+//! prints. Every failure ends as an `error:` line, usually a `hint:`, and a status other than zero.
+
+mod address;
+mod admin;
+mod local;
+mod output;
+mod start;
+mod status;
+
+use std::io::{self, Write};
+use std::process::ExitCode;
+
+use clap::Parser;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A sharded, replicated database that speaks PostgreSQL's protocol.
+#[derive(Parser)]
+#[command(name = "ledgerline", version)]
+enum Command {
+    /// Run one node, in the foreground
+    Start(start::Args),
+    /// Found a cluster, once, when its oracles and data nodes are running
+    Init(admin::InitArgs),
+    /// Show a cluster's nodes and shards, and what any of them is waiting for
+    Status(admin::StatusArgs),
+    /// Give your word that a restarted node's disk is not an old copy
+    ///
+    /// A restarted replica takes no part until it has heard from both of its peers, in case its
+    /// disk has been rolled back. If one of them is gone for good, this lets it go on. If the disk
+    /// is in fact old, acknowledged transactions may be lost.
+    Vouch(admin::VouchArgs),
+    /// Run a whole cluster on this machine, in the background
+    #[command(subcommand)]
+    Local(local::Command),
+    /// Put load on any PostgreSQL-compatible database, and check its answers
+    Workload(workload::Args),
+}
+
+fn main() -> ExitCode {
+    host::process::halt_on_panic();
+    host::process::raise_open_file_limit();
+    let outcome = match Command::parse() {
+        Command::Start(args) => start::run(args),
+        Command::Init(args) => admin::init(args),
+        Command::Status(args) => admin::status(args),
+        Command::Vouch(args) => admin::vouch(args),
+        Command::Local(command) => local::run(command),
+        Command::Workload(args) => workload::main(args),
+    };
+    let Err(error) = outcome else {
+        return ExitCode::SUCCESS;
+    };
+    // If even this fails, the status still tells.
+    let _ = writeln!(io::stderr(), "error: {error:#}");
+    ExitCode::FAILURE
+}

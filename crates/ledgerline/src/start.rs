@@ -1,0 +1,173 @@
+//! `ledgerline start`: one node, on the real host and a real folder.
+
+use std::convert::Infallible;
+use std::io::{self, ErrorKind};
+use std::path::PathBuf;
+
+use anyhow::{anyhow, bail};
+use base::{Address, Host};
+use bytesize::ByteSize;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use disk::Folder;
+use host::Acceptor;
+use node::{Config, Role, StartError};
+use tracing::level_filters::LevelFilter;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
+
+use crate::address::{self, DEFAULT_SQL_PORT};
+
+const MIN_MEMORY: ByteSize = ByteSize::mib(64);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// What this node does
+    #[arg(long, value_parser = role_parser())]
+    role: Role,
+    /// The node's own folder. A coordinator keeps nothing, and needs none
+    #[arg(long, required_if_eq_any([("role", "oracle"), ("role", "data")]))]
+    dir: Option<PathBuf>,
+    /// Where to listen for other nodes
+    #[arg(long, value_name = "HOST:PORT", default_value = address::DEFAULT, value_parser = address::parse)]
+    listen: Address,
+    /// Where other nodes reach this one [default: --listen]
+    #[arg(long, value_name = "HOST:PORT", value_parser = address::parse)]
+    advertise: Option<Address>,
+    /// The oracles, separated by commas. An oracle needs all three, itself included
+    #[arg(long, value_name = "HOST:PORT", required = true, value_delimiter = ',', num_args = 1.., value_parser = address::parse)]
+    join: Vec<Address>,
+    /// A name that no other node of the cluster has [default: ROLE-HOST:PORT]
+    #[arg(long)]
+    name: Option<String>,
+    /// Where a coordinator listens for SQL clients [default: port 5433 of --listen's host]
+    #[arg(long, value_name = "HOST:PORT", value_parser = address::parse)]
+    sql_listen: Option<Address>,
+    /// The memory from which caches and write buffers are sized
+    #[arg(long, value_name = "SIZE", env = "LEDGERLINE_MEMORY", default_value = "1GiB", value_parser = parse_memory)]
+    memory: usize,
+    /// How much to log: error, warn, info, debug or trace
+    #[arg(
+        long,
+        value_name = "LEVEL",
+        env = "LEDGERLINE_LOG",
+        default_value = "info"
+    )]
+    log_level: LevelFilter,
+}
+
+fn role_parser() -> impl TypedValueParser<Value = Role> {
+    let names = PossibleValuesParser::new(["oracle", "data", "coordinator"]);
+    names.map(|name| match name.as_str() {
+        "oracle" => Role::Oracle,
+        "data" => Role::Data,
+        _ => Role::Coordinator,
+    })
+}
+
+fn parse_memory(text: &str) -> Result<usize, String> {
+    match text.parse::<ByteSize>() {
+        Ok(size) if size >= MIN_MEMORY => Ok(size.as_u64() as usize),
+        _ => Err(format!(
+            "expected a size of at least {MIN_MEMORY}, such as 4GiB"
+        )),
+    }
+}
+
+impl Args {
+    fn sql_listen(&self) -> Option<Address> {
+        let host = address::split(&self.listen).0;
+        let default = || format!("{host}:{DEFAULT_SQL_PORT}").as_str().into();
+        (self.role == Role::Coordinator).then(|| self.sql_listen.clone().unwrap_or_else(default))
+    }
+
+    fn config(&self) -> anyhow::Result<Config> {
+        let role = self.role;
+        let advertise = self.advertise.as_ref().unwrap_or(&self.listen);
+        if address::is_wildcard(advertise) {
+            bail!(
+                "other nodes cannot reach this one at {advertise}\n\
+                 hint: say where they can, with --advertise HOST:PORT"
+            );
+        }
+        if self.sql_listen.is_some() && role != Role::Coordinator {
+            bail!("only a coordinator serves SQL\nhint: leave out --sql-listen");
+        }
+        let reachable = |sql: Address| match address::is_wildcard(&sql) {
+            true => {
+                let (host, port) = (address::split(advertise).0, address::split(&sql).1);
+                format!("{host}:{port}").as_str().into()
+            }
+            false => sql,
+        };
+        Ok(Config {
+            role,
+            name: (self.name.clone()).unwrap_or_else(|| format!("{role}-{advertise}")),
+            listen: self.listen.clone(),
+            advertise: advertise.clone(),
+            join: self.join.clone(),
+            sql_address: self.sql_listen().map(reachable),
+            settings: node::Settings::default(),
+        })
+    }
+}
+
+/// Runs until the node is killed or fails.
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let config = args.config()?;
+    config.check()?;
+    log_to_stderr(args.log_level);
+    host::run(async move |host| {
+        let Err(error) = serve(&host, config, &args).await;
+        host.halt(format_args!("{error:#}"))
+    })?
+}
+
+async fn serve(host: &Host, config: Config, args: &Args) -> anyhow::Result<Infallible> {
+    let (name, role) = (config.name.clone(), config.role);
+    tracing::info!(%name, %role, listen = %config.listen, pid = std::process::id(), "starting");
+    let folder = args.dir.as_deref().map(Folder::claim).transpose()?;
+    let bind_sql = |address: Address| {
+        Acceptor::bind(&address).map_err(|error| cannot_listen(&address, &error, "--sql-listen"))
+    };
+    // Try the port now, but refuse clients rather than keep them waiting until the node serves.
+    drop(args.sql_listen().map(bind_sql).transpose()?);
+    let disk = match &folder {
+        Some(folder) if role != Role::Coordinator => Some(disk::open(folder, args.memory)?),
+        _ => None,
+    };
+    let node = match node::start(host, config, disk).await {
+        Err(StartError::Listen { address, error }) => {
+            return Err(cannot_listen(&address, &error, "--listen"));
+        }
+        started => started?,
+    };
+    let (Some(service), Some(address)) = (node.sql(), args.sql_listen()) else {
+        tracing::info!("started");
+        return std::future::pending().await;
+    };
+    let clients = bind_sql(address.clone())?;
+    tracing::info!(%address, "serving SQL");
+    loop {
+        service.serve(clients.next().await);
+    }
+}
+
+fn cannot_listen(address: &Address, error: &io::Error, flag: &str) -> anyhow::Error {
+    let hint = match error.kind() {
+        ErrorKind::AddrInUse => format!("stop what uses that port, or pick another with {flag}"),
+        _ => format!("give {flag} an address of this machine, and a port that this user may use"),
+    };
+    anyhow!("cannot listen on {address}: {error}\nhint: {hint}")
+}
+
+fn log_to_stderr(level: LevelFilter) {
+    let engine_level = level.min(LevelFilter::WARN);
+    let filter = Targets::new().with_default(level);
+    let lines = tracing_subscriber::fmt::layer().with_writer(io::stderr);
+    // With a full disk, complaining that the log cannot be written would itself fail, and panic.
+    let lines = lines.log_internal_errors(false);
+    tracing_subscriber::registry()
+        .with(filter.with_target("raft_engine", engine_level))
+        .with(lines)
+        .init();
+}

@@ -1,0 +1,211 @@
+//! A local cluster's folder, and what can be done to each of its processes.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use base::{Address, Host};
+use node::{Admin, ClusterStatus, Role};
+use rustix::process::Signal;
+
+use crate::plan::Plan;
+use crate::ports::Reservation;
+use crate::process::{Process, State};
+use crate::{Error, LocalNode, Shape};
+
+/// How long a killed process may take to end.
+const KILL_PATIENCE: Duration = Duration::from_secs(30);
+const KILL_POLL: Duration = Duration::from_millis(5);
+
+/// A handle on a local cluster. Dropping it leaves the nodes running.
+#[derive(Clone)]
+pub struct Cluster {
+    binary: PathBuf,
+    dir: PathBuf,
+    shape: Shape,
+    nodes: Vec<LocalNode>,
+    /// Keeps a new cluster's ports its own, even while one of its nodes is down.
+    _reservation: Option<Arc<Reservation>>,
+}
+
+impl Cluster {
+    /// Plans a cluster in `dir`, which must be empty or absent, and starts nothing. Its nodes will
+    /// be run from `binary`.
+    pub fn create(binary: &Path, dir: &Path, shape: Shape) -> Result<Self, Error> {
+        let (plan, reservation) = Plan::draw(shape)?;
+        fs::create_dir_all(dir).map_err(Error::at(dir))?;
+        let _lock = lock(dir)?;
+        let mut contents = fs::read_dir(dir).map_err(Error::at(dir))?.flatten();
+        if contents.any(|entry| entry.file_name() != "lost+found") {
+            return Err(Error::Occupied(dir.to_owned()));
+        }
+        plan.save(dir)?;
+        Ok(Self {
+            _reservation: Some(Arc::new(reservation)),
+            ..Self::open(binary, dir)?
+        })
+    }
+
+    pub fn open(binary: &Path, dir: &Path) -> Result<Self, Error> {
+        let plan = Plan::load(dir)?;
+        let dir = dir.canonicalize().map_err(Error::at(dir))?;
+        Ok(Self {
+            binary: binary.to_owned(),
+            shape: Shape {
+                data_nodes: plan.data_nodes,
+                coordinators: plan.coordinators,
+                sql_port: Some(plan.sql_port),
+                wiring: plan.wiring,
+            },
+            nodes: plan.nodes(&dir),
+            dir,
+            _reservation: None,
+        })
+    }
+
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    pub fn shape(&self) -> Shape {
+        self.shape
+    }
+
+    /// The oracles, then the data nodes, then the coordinators.
+    pub fn nodes(&self) -> &[LocalNode] {
+        &self.nodes
+    }
+
+    pub fn node(&self, name: &str) -> Result<&LocalNode, Error> {
+        let found = self.nodes.iter().find(|node| node.name == name);
+        found.ok_or_else(|| {
+            let known: Vec<_> = self.nodes.iter().map(|node| node.name.as_str()).collect();
+            let (name, known) = (name.to_owned(), known.join(", "));
+            Error::NoSuchNode { name, known }
+        })
+    }
+
+    pub fn oracle_addresses(&self) -> Vec<Address> {
+        self.oracles().map(LocalNode::address).collect()
+    }
+
+    /// One `host:port` for each coordinator.
+    pub fn sql_addresses(&self) -> Vec<String> {
+        let addresses = self.nodes.iter().filter_map(LocalNode::sql_address);
+        addresses.map(|address| address.to_string()).collect()
+    }
+
+    /// The node's pid, if it is running or frozen.
+    pub fn pid(&self, name: &str) -> Option<u32> {
+        let process = self.process(name).filter(|it| it.state() == State::Running);
+        process.map(|process| process.pid)
+    }
+
+    /// What the oracles know of the cluster.
+    pub fn status(&self) -> Result<ClusterStatus, Error> {
+        self.administer(async |_, _, admin| Ok(admin.status().await?))
+    }
+
+    /// Starts a node that is not running, on whatever its folder holds, and does not wait for it.
+    pub fn launch(&self, name: &str) -> Result<(), Error> {
+        let node = self.node(name)?;
+        let _lock = lock(&self.dir)?;
+        if self.pid(name).is_some() {
+            return Ok(());
+        }
+        self.await_end(name)?;
+        let record = self.record(name);
+        for folder in [&node.log, &record].iter().filter_map(|it| it.parent()) {
+            fs::create_dir_all(folder).map_err(Error::at(folder))?;
+        }
+        let log = File::options().create(true).append(true).open(&node.log);
+        let log = log.map_err(Error::at(&node.log))?;
+        Process::spawn(self.command(node), log, &record).map_err(Error::at(&self.binary))?;
+        Ok(())
+    }
+
+    /// Does nothing to a node that is not running.
+    pub fn signal(&self, name: &str, signal: Signal) -> Result<(), Error> {
+        self.node(name)?;
+        Ok(self.process(name).map_or(Ok(()), |it| it.signal(signal))?)
+    }
+
+    /// Ends a node, even a frozen one, and waits until its ports and its folder are free.
+    pub fn kill(&self, name: &str) -> Result<(), Error> {
+        self.signal(name, Signal::KILL)?;
+        self.await_end(name)
+    }
+
+    /// Ends every node. They are killed: whatever was acknowledged is already on their disks.
+    pub fn stop(&self) -> Result<(), Error> {
+        self.kill_all(&self.nodes)
+    }
+
+    pub(crate) fn kill_all(&self, nodes: &[LocalNode]) -> Result<(), Error> {
+        let signal = |node: &LocalNode| self.signal(&node.name, Signal::KILL);
+        let signalled: Vec<_> = nodes.iter().map(signal).collect();
+        signalled.into_iter().collect::<Result<(), _>>()?;
+        nodes.iter().try_for_each(|node| self.await_end(&node.name))
+    }
+
+    pub(crate) fn oracles(&self) -> impl Iterator<Item = &LocalNode> {
+        self.nodes.iter().filter(|node| node.role == Role::Oracle)
+    }
+
+    /// Runs `work` on a host of its own, with a line to the oracles.
+    pub(crate) fn administer<T: Send + 'static>(
+        &self,
+        work: impl AsyncFnOnce(&Self, &Host, &Admin) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        let cluster = self.clone();
+        host::run(async move |host| {
+            let admin = Admin::new(&host, &cluster.oracle_addresses());
+            work(&cluster, &host, &admin).await
+        })?
+    }
+
+    fn command(&self, node: &LocalNode) -> Command {
+        let join = self.oracles().map(|it| it.advertised_address().to_string());
+        let mut command = Command::new(&self.binary);
+        command.args(["start", "--role", &node.role.to_string()]);
+        command
+            .args(["--name", &node.name])
+            .arg("--dir")
+            .arg(&node.dir);
+        command.args(["--listen", node.address().as_str()]);
+        command.args(["--advertise", node.advertised_address().as_str()]);
+        command.args(["--join", &join.collect::<Vec<_>>().join(",")]);
+        if let Some(address) = node.sql_address() {
+            command.args(["--sql-listen", address.as_str()]);
+        }
+        command
+    }
+
+    fn await_end(&self, name: &str) -> Result<(), Error> {
+        let (process, deadline) = (self.process(name), Instant::now() + KILL_PATIENCE);
+        while process.is_some_and(|process| process.state() != State::Ended) {
+            if Instant::now() > deadline {
+                return Err(Error::Unkillable(name.to_owned()));
+            }
+            thread::sleep(KILL_POLL);
+        }
+        Ok(())
+    }
+
+    fn process(&self, name: &str) -> Option<Process> {
+        Process::recorded(&self.record(name))
+    }
+
+    fn record(&self, name: &str) -> PathBuf {
+        self.dir.join("pids").join(name)
+    }
+}
+
+/// Waits for, and then keeps out, anyone else who is planning this cluster or launching a node.
+fn lock(dir: &Path) -> Result<File, Error> {
+    let locked = File::open(dir).and_then(|folder| folder.lock().map(|()| folder));
+    locked.map_err(Error::at(dir))
+}

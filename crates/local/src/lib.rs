@@ -1,0 +1,25 @@
+//! A whole cluster on this machine, each node a background process on loopback. It serves
+//! `ledgerline local`, the demo, the drill and the tests.
+//!
+//! ```text
+//! cluster.json    the plan: each node's name, role and ports
+//! logs/NAME.log   what each node has printed, in all its lives
+//! pids/NAME       its latest process
+//! NAME/           its own folder, which may be emptied or replaced while it is down
+//! ```
+//!
+//! Nothing here watches the nodes or restarts one unasked, and no process but a node of this
+//! folder is ever signalled. Calls block. Processes are found through `/proc`, so this is for Linux.
+
+mod cluster;
+mod error;
+mod plan;
+mod ports;
+mod process;
+mod startup;
+
+pub use cluster::Cluster;
+pub use error::Error;
+pub use node::{ClusterStatus, Role};
+pub use plan::{LocalNode, Shape, Wiring};
+pub use rustix::process::Signal;

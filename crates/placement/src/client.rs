@@ -7,7 +7,7 @@ use std::time::Duration;
 use base::{Address, Host, NodeId, Signal};
 use rpc::Links;
 
-use crate::messages::{Heartbeat, Join, PATIENCE, Setback};
+use crate::messages::{Heartbeat, JOIN_PATIENCE, Join, PATIENCE, Setback};
 use crate::{ClusterMap, ClusterStatus, Membership, Refusal, Reporter, Survey, Unavailable};
 
 pub(crate) const HEARTBEAT: Duration = Duration::from_millis(500);
@@ -113,7 +113,7 @@ async fn apply(
 ) -> Result<(NodeId, Rc<ClusterMap>), Option<Setback>> {
     let mut best = None;
     for oracle in oracles.clone() {
-        let Ok(reply) = links.to(&oracle).call(join, PATIENCE).await else {
+        let Ok(reply) = links.to(&oracle).call(join, JOIN_PATIENCE).await else {
             continue;
         };
         *oracles = reply.oracles;

@@ -10,8 +10,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ClusterMap, Membership, Refusal, Report};
 
-/// How long a caller waits for any of these. A keeper may make calls of its own meanwhile.
-pub const PATIENCE: Duration = Duration::from_secs(3);
+/// How long a caller waits for an answer. Short, so that one lost heartbeat is soon made good.
+pub const PATIENCE: Duration = Duration::from_millis(600);
+/// Before it answers a [`Join`], the leader makes calls of its own.
+pub(crate) const JOIN_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Asks the map's leader for a place in the cluster.
 #[derive(Serialize, Deserialize)]

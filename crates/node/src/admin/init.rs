@@ -126,14 +126,14 @@ impl Admin {
                 _ => {}
             }
         }
-        let status = self.status().await?;
-        let mut oracles = status
-            .nodes
-            .into_iter()
-            .filter(|it| it.role == Role::Oracle);
+        let ClusterStatus { nodes, map, .. } = self.status().await?;
+        let mut oracles = nodes.into_iter().filter(|node| node.role == Role::Oracle);
         let reason = oracles.find_map(|it| Some(format!("{}: {}", it.name, it.waiting?)));
-        Err(Hitch::NotYet(
-            reason.or(status.map.waiting).unwrap_or_default(),
+        let reason = reason.or(map.waiting);
+        Err(Hitch::not_yet(
+            reason
+                .as_deref()
+                .unwrap_or("the cluster map's leader does not answer"),
         ))
     }
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures_util::future::join;
 use node::{Admin, InitError, InitOptions, NodeState};
+use simhost::Conditions;
 
 use crate::cluster::{DATA, ORACLES, everyone, has_leaders, node, tell};
 
@@ -58,6 +59,21 @@ fn nodes_and_init_may_start_in_any_order() {
         };
         join(cluster.init(), starting).await.0.unwrap();
         assert_eq!(cluster.healthy().await.nodes.len(), 7);
+    });
+}
+
+#[test]
+fn a_cluster_is_founded_over_a_network_that_loses_repeats_and_reorders() {
+    tell(async |cluster| {
+        cluster.sim.network().set_conditions(Conditions {
+            loss: 0.02,
+            repetition: 0.05,
+            lateness: 0.05,
+            reset: 0.005,
+            ..Conditions::default()
+        });
+        cluster.start(&everyone());
+        cluster.admin().init(InitOptions::default()).await.unwrap();
     });
 }
 

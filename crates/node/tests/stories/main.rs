@@ -4,4 +4,5 @@ mod cluster;
 mod disks;
 mod founding;
 mod joining;
+mod serving;
 mod status;

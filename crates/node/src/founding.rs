@@ -100,6 +100,9 @@ impl Notary {
                 // this oracle's word that it has none.
                 Step::Copy(_) if self.has_told_founder.get() => {}
                 Step::Copy(charter) => {
+                    if charter.established {
+                        base::rare!("node: an empty oracle learns its cluster from the others");
+                    }
                     check(&charter, &own)?;
                     self.stance.borrow_mut().charter = Some(charter.clone());
                     self.keep(&charter).await?;

@@ -1,5 +1,7 @@
 //! Who is let in, and who is turned away.
 
+use std::rc::Rc;
+
 use node::{NodeState, Refusal, StartError};
 
 use crate::cluster::{everyone, node, tell};
@@ -96,5 +98,24 @@ fn a_node_that_advertises_a_wrong_address_is_told_so() {
             .await;
         let stranger = node(&status, "data-4");
         assert_eq!((stranger.id, stranger.state), (None, NodeState::Waiting));
+    });
+}
+
+#[test]
+fn a_crashed_node_leaves_nothing_in_memory() {
+    tell(async |cluster| {
+        cluster.found().await;
+        for name in everyone() {
+            let machine = cluster.machine(name);
+            machine.restart();
+            let (host, config, disk) = (machine.host(), cluster.config(name), machine.disk());
+            let log = Rc::downgrade(&disk.log);
+            let starting = async move { node::start(&host, config, Some(disk)).await.is_ok() };
+            assert!(machine.run(starting).await);
+            cluster.healthy().await;
+            machine.restart();
+            cluster.sim.wait_until(|| log.strong_count() == 0).await;
+            cluster.start(&[name]);
+        }
     });
 }

@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use node::{NodeState, Refusal, StartError};
 
-use crate::cluster::{everyone, node, tell};
+use crate::cluster::{ORACLES, everyone, node, tell};
 
 #[test]
 fn a_whole_cluster_restarts_as_it_was() {
@@ -117,5 +117,26 @@ fn a_crashed_node_leaves_nothing_in_memory() {
             cluster.sim.wait_until(|| log.strong_count() == 0).await;
             cluster.start(&[name]);
         }
+    });
+}
+
+#[test]
+fn a_leader_of_the_map_that_is_cut_off_lets_nobody_back_in() {
+    tell(async |cluster| {
+        let leader = cluster.found().await.map.leader.unwrap();
+        let network = cluster.sim.network();
+        for other in ORACLES.into_iter().filter(|name| *name != leader) {
+            network.cut(&cluster.machine(other), &cluster.machine(&leader));
+            network.cut(&cluster.machine(other), &cluster.machine("data-1"));
+        }
+        let mut config = cluster.config("data-1");
+        config.join = vec![cluster.machine(&leader).address()];
+        drop(cluster.launch("data-1", config));
+        let status = cluster.settled().await;
+        let why = node(&status, "data-1").waiting.as_deref();
+        assert_eq!(why, Some("the cluster map has no leader"));
+
+        network.heal();
+        cluster.healthy().await;
     });
 }

@@ -51,9 +51,9 @@ over a third of the nodes, replicas too differ by at most one, and a node has at
 ## What failed
 
 Every call first had three seconds' patience. With 2% of frames lost, 5% repeated, 5% late and 0.5%
-reset, `init` often did not finish in 20 s: one lost heartbeat silenced a node for three times as long as
-its last report stood, and the layout needs every data node's report at once. With 600 ms, that
-network founds a cluster within `init`'s default minute on 500 seeds of 500.
+reset, `init` did not finish in 20 s on 190 seeds of 500: one lost heartbeat silenced a node for three
+times as long as its last report stood, and the layout needs every data node's report at once. With
+600 ms (2 s for a join), it finishes on all 500.
 
 ## Figures
 

@@ -142,7 +142,6 @@ async fn serve(host: &Host, config: Config, args: &Args) -> anyhow::Result<Infal
         started => started?,
     };
     let (Some(service), Some(address)) = (node.sql(), args.sql_listen()) else {
-        tracing::info!("started");
         return std::future::pending().await;
     };
     let clients = bind_sql(address.clone())?;

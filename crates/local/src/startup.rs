@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use base::Host;
 use futures_lite::future;
-use node::{Admin, InitError, InitOptions};
+use node::{Admin, InitError, InitOptions, NodeState};
 
 use crate::plan::Plan;
 use crate::{Cluster, Error, LocalNode};
@@ -113,14 +113,10 @@ impl<'a> Startup<'a> {
         self.found().await?;
         let served = self.persist(PATIENCE, async || self.check_serving().await);
         served.await.map_err(|reason| self.not_serving(reason))?;
-        let all_take_part = async || {
-            for node in self.cluster.nodes() {
-                self.check_taking_part(node).await?;
-            }
-            Ok(())
-        };
         // The cluster serves, whether or not its last replicas catch up in time.
-        let _ = self.persist(GRACE, all_take_part).await;
+        let _ = self
+            .persist(GRACE, async || self.check_healthy().await)
+            .await;
         Ok(())
     }
 
@@ -180,6 +176,17 @@ impl<'a> Startup<'a> {
             self.check_taking_part(node).await?;
         }
         Ok(())
+    }
+
+    async fn check_healthy(&self) -> Result<(), String> {
+        for node in self.cluster.nodes() {
+            self.check_taking_part(node).await?;
+        }
+        let status = self.admin.status().await.map_err(|it| it.to_string())?;
+        match status.nodes.iter().find(|it| it.state != NodeState::Up) {
+            Some(node) => Err(format!("{} is {}", node.name, node.state)),
+            None => Ok(()),
+        }
     }
 
     /// Asks the node itself, since the oracles may still remember its last life.

@@ -1,0 +1,144 @@
+//! A real local cluster on free ports, which ends with its test however that does.
+
+use std::ops::Deref;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::{Child, Command, Output, Stdio};
+use std::sync::LazyLock;
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use local::{Cluster, Shape};
+use node::NodeState;
+use tempfile::TempDir;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio_postgres::{Client, NoTls};
+
+pub const BINARY: &str = env!("CARGO_BIN_EXE_ledgerline");
+/// Reached only by a test that is failing.
+const PATIENCE: Duration = Duration::from_secs(120);
+const CORES_PER_CLUSTER: usize = 4;
+const LOG_LINES_SHOWN: usize = 15;
+
+static ROOM: LazyLock<Semaphore> = LazyLock::new(|| {
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    Semaphore::new(cores.div_ceil(CORES_PER_CLUSTER))
+});
+
+pub struct TestCluster {
+    cluster: Cluster,
+    /// Stops the cluster when its input closes, which happens even if the tests are killed.
+    undertaker: Child,
+    _folder: TempDir,
+    _room: SemaphorePermit<'static>,
+}
+
+impl TestCluster {
+    /// Three data nodes and two coordinators, serving.
+    pub async fn start() -> Self {
+        let cluster = Self::plan(3).await;
+        cluster.cluster.start().unwrap();
+        cluster
+    }
+
+    /// A cluster with two coordinators, none of whose nodes has been started.
+    pub async fn plan(data_nodes: usize) -> Self {
+        let room = ROOM.acquire().await.unwrap();
+        let folder = TempDir::new().unwrap();
+        let shape = Shape {
+            data_nodes,
+            coordinators: 2,
+            ..Shape::default()
+        };
+        Self {
+            cluster: Cluster::create(Path::new(BINARY), folder.path(), shape).unwrap(),
+            undertaker: undertaker(folder.path()),
+            _folder: folder,
+            _room: room,
+        }
+    }
+
+    pub fn sql_port(&self, coordinator: usize) -> u16 {
+        self.shape().sql_port.unwrap() + coordinator as u16
+    }
+
+    pub async fn connect(&self, coordinator: usize) -> Client {
+        let port = self.sql_port(coordinator);
+        let settings = format!("host=127.0.0.1 port={port} user=ledgerline");
+        let (client, connection) = tokio_postgres::connect(&settings, NoTls).await.unwrap();
+        tokio::spawn(connection);
+        client
+    }
+
+    /// Runs `ledgerline WORDS --dir` on this cluster.
+    pub fn command(&self, words: &str) -> Output {
+        ledgerline(&format!("{words} --dir {}", self.dir().display()))
+    }
+
+    /// The name of the oracle that issues timestamps, once there is one.
+    pub async fn primary(&self) -> String {
+        eventually("an oracle leads", || self.status().ok()?.oracle.leader).await
+    }
+
+    /// Waits until every replica takes its full part, so that any one node may be lost.
+    pub async fn heal(&self) {
+        self.cluster.start().unwrap();
+        let is_up = |node: &node::NodeStatus| node.state == NodeState::Up;
+        let all_up = || self.status().ok()?.nodes.iter().all(is_up).then_some(());
+        eventually("every node is up", all_up).await;
+    }
+}
+
+impl Deref for TestCluster {
+    type Target = Cluster;
+
+    fn deref(&self) -> &Cluster {
+        &self.cluster
+    }
+}
+
+impl Drop for TestCluster {
+    fn drop(&mut self) {
+        drop(self.undertaker.wait());
+        if thread::panicking() {
+            for node in self.nodes() {
+                let log = fs::read_to_string(&node.log).unwrap_or_default();
+                let lines: Vec<_> = log.lines().collect();
+                let last = &lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..];
+                eprintln!("--- {}\n{}", node.name, last.join("\n"));
+            }
+        }
+    }
+}
+
+/// A process that stops the local cluster in `dir` once it is waited for, or we are gone.
+fn undertaker(dir: &Path) -> Child {
+    let mut shell = Command::new("sh");
+    shell.args([
+        "-c",
+        r#"read -r _; exec "$0" local stop --dir "$1""#,
+        BINARY,
+    ]);
+    shell.arg(dir).process_group(0).stdin(Stdio::piped());
+    let shell = shell.stdout(Stdio::null()).stderr(Stdio::null());
+    shell.spawn().unwrap()
+}
+
+/// Runs the binary to its end.
+pub fn ledgerline(words: &str) -> Output {
+    let mut command = Command::new(BINARY);
+    let command = command.args(words.split(' ')).env("RUST_BACKTRACE", "1");
+    command.output().unwrap()
+}
+
+/// Waits until `found` returns something.
+pub async fn eventually<T>(what: &str, mut found: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        if let Some(value) = found() {
+            return value;
+        }
+        assert!(Instant::now() < deadline, "gave up waiting until {what}");
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}

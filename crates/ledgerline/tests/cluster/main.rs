@@ -1,0 +1,7 @@
+//! Stories about real processes, sockets and folders. One binary, so that it is linked once.
+
+mod bad_input;
+mod bank;
+mod commands;
+mod crashes;
+mod fixture;

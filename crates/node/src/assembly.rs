@@ -154,7 +154,7 @@ impl Assembly {
         let router = Router::new(host, links, placement.clone());
         let oracle = oracle::Client::new(host, links, map.oracles());
         let coordinator = txn::Coordinator::new(host, oracle, router);
-        let engine = sql::Engine::new(coordinator, placement, settings.sql);
+        let engine = sql::Engine::new(host, coordinator, placement, settings.sql);
         let sql = Some(postgres::Service::new(host, engine, settings.postgres));
         Ok(Node {
             sql,

@@ -3,19 +3,24 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use base::Timestamp;
+use base::{Host, Timestamp};
 use txn::{Coordinator, Transaction};
 use value::{SqlError, SqlState, Type};
 
 use crate::ast::Statement;
 use crate::catalog::{Catalog, shared_epoch};
 use crate::execute::Executor;
+use crate::parse::parse;
 use crate::plan::{Plan, plan};
-use crate::prepared::StatementCache;
+use crate::prepared::{StatementCache, script};
 use crate::{CommandTag, Description, Failure, Invocation, Loader, Prepared, RowSink, bind};
 
 /// The version of PostgreSQL whose behaviour Ledgerline follows.
 pub const POSTGRES_VERSION: &str = "15.0";
+
+/// A longer text is mostly data. It seldom comes twice, so it is not cached, and parsing it could
+/// hold up every other connection, so that is done on another thread.
+const MAX_SHORT_TEXT_BYTES: usize = 8 << 10;
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -37,14 +42,21 @@ impl Default for Settings {
 /// Runs statements for all of one coordinator's connections.
 #[derive(Clone)]
 pub struct Engine {
+    host: Host,
     executor: Rc<Executor>,
     statements: Rc<RefCell<StatementCache>>,
 }
 
 impl Engine {
-    pub fn new(coordinator: Coordinator, placement: placement::Client, settings: Settings) -> Self {
+    pub fn new(
+        host: &Host,
+        coordinator: Coordinator,
+        placement: placement::Client,
+        settings: Settings,
+    ) -> Self {
         let catalog = Catalog::default();
         Self {
+            host: host.clone(),
             executor: Rc::new(Executor {
                 coordinator,
                 placement,
@@ -57,12 +69,17 @@ impl Engine {
 
     /// The statements in `text`: none if it is empty. `declared` gives the types of the leading
     /// parameters, with `None` for any that is to be inferred.
-    pub fn prepare(
+    pub async fn prepare(
         &self,
         text: &str,
         declared: &[Option<Type>],
     ) -> Result<Rc<[Rc<Prepared>]>, SqlError> {
-        self.statements.borrow_mut().prepare(text, declared)
+        if text.len() <= MAX_SHORT_TEXT_BYTES {
+            return self.statements.borrow_mut().prepare(text, declared);
+        }
+        let text = text.to_owned();
+        let statements = self.host.offload(move || parse(&text)).await?;
+        Ok(script(statements, declared))
     }
 
     pub async fn begin(&self) -> Result<Transaction, Failure> {

@@ -11,8 +11,6 @@ use crate::catalog::ByEpoch;
 use crate::parse::parse;
 use crate::plan::Plan;
 
-/// Longer texts are mostly data, and seldom come twice.
-const MAX_CACHED_TEXT_BYTES: usize = 8 << 10;
 /// The cache holds two generations, each of about this much text.
 const GENERATION_BYTES: usize = 512 << 10;
 /// What an entry counts for besides its text, which also bounds the number of entries.
@@ -45,17 +43,14 @@ pub struct StatementCache {
 
 impl StatementCache {
     pub fn prepare(&mut self, text: &str, declared: &[Option<Type>]) -> Result<Script, SqlError> {
-        if text.len() > MAX_CACHED_TEXT_BYTES {
-            return prepare(text, declared);
-        }
         let key = (text.to_owned(), declared.to_vec());
         if let Some(script) = self.young.get(&key) {
             return Ok(script.clone());
         }
-        let script = self
-            .old
-            .remove(&key)
-            .map_or_else(|| prepare(text, declared), Ok)?;
+        let script = match self.old.remove(&key) {
+            Some(script) => script,
+            None => script(parse(text)?, declared),
+        };
         if self.young_bytes >= GENERATION_BYTES {
             self.old = std::mem::take(&mut self.young);
             self.young_bytes = 0;
@@ -66,7 +61,7 @@ impl StatementCache {
     }
 }
 
-fn prepare(text: &str, declared: &[Option<Type>]) -> Result<Script, SqlError> {
+pub fn script(statements: Vec<Statement>, declared: &[Option<Type>]) -> Script {
     let prepared = |statement| {
         Rc::new(Prepared {
             statement,
@@ -74,7 +69,7 @@ fn prepare(text: &str, declared: &[Option<Type>]) -> Result<Script, SqlError> {
             plans: RefCell::default(),
         })
     };
-    Ok(parse(text)?.into_iter().map(prepared).collect())
+    statements.into_iter().map(prepared).collect()
 }
 
 #[cfg(test)]

@@ -21,7 +21,7 @@ impl Connection<'_> {
     pub(super) async fn start_query(&mut self, text: &str) -> Result<(), Error> {
         self.session.close_statement("");
         self.progress.portals.close("");
-        let statements = self.session.parse(text)?;
+        let statements = self.session.parse(text).await?;
         if statements.is_empty() {
             self.session.commit_implicit_block().await?;
             self.output.replies.bare(Bare::EmptyQuery);

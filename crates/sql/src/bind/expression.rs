@@ -120,10 +120,12 @@ impl Scope<'_> {
     fn comparable(&mut self, pair: &[Expression; 2]) -> Bound<(Vec<Expr>, Type)> {
         let operands = self.bind_all(pair)?;
         let signature = signature::operator("=", &types_of(&operands))?;
-        Ok((
-            self.convert_arguments(operands, &signature)?,
-            signature.parameters[0],
-        ))
+        // Integers are compared across widths, with no conversion.
+        let ty = match (operands[0].ty, signature.parameters[0]) {
+            (Some(own), common) if own.is_integer() && common.is_integer() => own,
+            (_, common) => common,
+        };
+        Ok((self.convert_arguments(operands, &signature)?, ty))
     }
 
     fn connective(
@@ -172,17 +174,10 @@ impl Scope<'_> {
         Ok(Typed::new(Expr::Apply(operation, operands), ty))
     }
 
-    fn case(
-        &mut self,
-        Case {
-            subject,
-            arms,
-            otherwise,
-        }: &Case,
-    ) -> Bound<Typed> {
+    fn case(&mut self, case: &Case) -> Bound<Typed> {
         let (mut conditions, mut results) = (Vec::new(), Vec::new());
-        for (when, then) in arms {
-            conditions.push(match subject {
+        for (when, then) in &case.arms {
+            conditions.push(match &case.subject {
                 None => self.condition("CASE/WHEN", when)?,
                 Some(subject) => {
                     let subject = self.bind(subject)?;
@@ -193,13 +188,8 @@ impl Scope<'_> {
             });
             results.push(self.bind(then)?);
         }
-        results.push(
-            self.bind(
-                otherwise
-                    .as_ref()
-                    .unwrap_or(&Expression::Literal(Literal::Null)),
-            )?,
-        );
+        let null = Expression::Literal(Literal::Null);
+        results.push(self.bind(case.otherwise.as_ref().unwrap_or(&null))?);
         let (mut results, ty) = self.unify("CASE", results)?;
         let otherwise = results.pop();
         let arms = conditions

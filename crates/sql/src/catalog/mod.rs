@@ -13,7 +13,6 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use base::{HashMap, Key, TableId};
-use serde::Deserialize;
 use txn::CatalogEpoch;
 use txn::{Change, Transaction, TxnError};
 use value::{Action, Columns, Mutation, SqlError, Value, key, row};
@@ -107,10 +106,7 @@ fn key_of(name: &str) -> Key {
 /// Definitions are JSON, whose named fields let a later version add to them.
 fn decode(row: &[u8]) -> Result<Table, SqlError> {
     let definition = row.column(DEFINITION_COLUMN)?.to_string();
-    let mut json = serde_json::Deserializer::from_str(&definition);
-    // The binder bounded the depth of its expressions, at more than JSON allows by default.
-    json.disable_recursion_limit();
-    Table::deserialize(&mut json).map_err(damaged)
+    serde_json::from_str(&definition).map_err(damaged)
 }
 
 fn damaged(error: serde_json::Error) -> SqlError {

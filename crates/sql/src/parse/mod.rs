@@ -6,7 +6,7 @@
 //!
 //! The grammar checks its own stack, and its tree is decoded only to a depth of a hundred nodes.
 //! That bound is what makes recursion safe here and in every later stage. Lists are flat, so
-//! AND, OR, IN and VALUES may be of any length.
+//! AND, OR, IN and VALUES may be very long.
 
 mod copy;
 mod expression;
@@ -24,10 +24,14 @@ use crate::ast::Statement;
 /// Each level of an expression is two of the hundred nodes that the decoder will descend.
 pub const MAX_NESTING: usize = 50;
 
+/// While it is being parsed, a text takes some hundreds of bytes for each of its tokens.
+const MAX_TOKENS: usize = 2_000_000;
+
 type Parsed<T> = Result<T, SqlError>;
 
 /// Every statement in `text`, or the first reason why one cannot be run.
 pub fn parse(text: &str) -> Parsed<Vec<Statement>> {
+    check_length(text)?;
     let tree = pg_query::parse(text, pg_query::ParserOptions::DEFAULT).map_err(grammar_error)?;
     let statements = tree.protobuf.stmts.into_iter();
     statements
@@ -39,6 +43,16 @@ pub fn parse(text: &str) -> Parsed<Vec<Statement>> {
              }| statement(node::required(stmt)?),
         )
         .collect()
+}
+
+fn check_length(text: &str) -> Parsed<()> {
+    let too_many = |scanned: pg::ScanResult| scanned.tokens.len() > MAX_TOKENS;
+    if text.len() <= MAX_TOKENS || !pg_query::scan(text).is_ok_and(too_many) {
+        return Ok(());
+    }
+    let message = format!("statement has more than {MAX_TOKENS} tokens");
+    Err(SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, message)
+        .with_hint("Use COPY for bulk data."))
 }
 
 fn grammar_error(error: pg_query::Error) -> SqlError {

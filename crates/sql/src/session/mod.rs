@@ -118,8 +118,8 @@ impl Session {
     }
 
     /// The statements of a query, to be run once.
-    pub fn parse(&self, text: &str) -> Result<Rc<[Rc<Prepared>]>, SqlError> {
-        self.engine.prepare(text, &[])
+    pub async fn parse(&self, text: &str) -> Result<Rc<[Rc<Prepared>]>, SqlError> {
+        self.engine.prepare(text, &[]).await
     }
 
     /// In a failed block, refuses any statement but one that ends it.

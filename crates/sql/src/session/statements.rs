@@ -71,7 +71,7 @@ impl Session {
         if name.is_empty() {
             self.close_statement(name);
         }
-        let (prepared, description) = match &*self.engine.prepare(text, declared)? {
+        let (prepared, description) = match &*self.engine.prepare(text, declared).await? {
             [] => (None, describe_unbound(declared, None)),
             [prepared] => {
                 self.admit(prepared)?;

@@ -8,10 +8,12 @@ use bytes::Bytes;
 use rpc::{Message, Method, Request};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use value::{Mutation, Selected, Selection, SqlError, Value};
+use value::{Mutation, Selected, Selection, SqlError, SqlState, Value};
 
 /// How often a coordinator says which of its transactions are still running.
 pub const KEEP_ALIVE_EVERY: Duration = Duration::from_millis(200);
+
+const MAX_REPLY_BYTES: usize = base::network::MAX_FRAME_BYTES / 2;
 
 /// One kind of request to a shard.
 pub trait Verb: Serialize + DeserializeOwned + 'static {
@@ -51,6 +53,15 @@ pub enum Refusal {
     Sql(SqlError),
 }
 
+/// Refuses a reply whose rows would not fit in a frame.
+pub(crate) fn check_reply(row_bytes: usize) -> Result<(), SqlError> {
+    if row_bytes <= MAX_REPLY_BYTES {
+        return Ok(());
+    }
+    let message = format!("a shard cannot return more than {MAX_REPLY_BYTES} bytes at once");
+    Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message))
+}
+
 impl From<replica::Deposed> for Refusal {
     fn from(_: replica::Deposed) -> Self {
         Self::NotLeader(None)
@@ -87,7 +98,7 @@ pub struct Doubt {
     pub after: Option<Bytes>,
 }
 
-/// Reads rows by key.
+/// Reads rows by key: of as many of the leading keys as fill a page, and at least of one.
 #[derive(Serialize, Deserialize)]
 pub struct Read {
     pub caller: Caller,
@@ -159,6 +170,8 @@ pub enum Written {
     /// There is no such row, or it failed the mutation's filter.
     Unmatched,
     Inserted,
+    /// Updated or deleted, by a mutation that wants no echo.
+    Mutated,
     /// The new row.
     Updated(Bytes),
     /// The old row.

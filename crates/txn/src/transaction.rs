@@ -67,10 +67,7 @@ impl Transaction {
         let mut rows = Vec::with_capacity(keys.len());
         for keys in keys.chunks(MAX_READ_KEYS) {
             let (shares, order) = self.by_shard(keys.iter().cloned(), Key::slot);
-            let reads = shares.into_iter().map(|(shard, keys)| {
-                let caller = self.caller(shard);
-                self.shared.router.call(shard, Read { caller, keys })
-            });
+            let reads = shares.iter().map(|(shard, keys)| self.read(*shard, keys));
             let found = in_order(try_join_all(reads).await?, &order);
             let doubts = found.iter().filter_map(|found| match found {
                 Found::Certain(_) => None,
@@ -83,6 +80,20 @@ impl Transaction {
             }));
         }
         Ok(rows)
+    }
+
+    async fn read(&self, shard: ShardId, keys: &[Key]) -> Result<Vec<Found>, TxnError> {
+        let mut found = Vec::new();
+        while found.len() < keys.len() {
+            let (caller, keys) = (self.caller(shard), keys[found.len()..].to_vec());
+            found.extend(
+                self.shared
+                    .router
+                    .call(shard, Read { caller, keys })
+                    .await?,
+            );
+        }
+        Ok(found)
     }
 
     pub fn scan(&self, scan: Scan) -> Pages {

@@ -31,6 +31,14 @@ impl Constraints {
     /// Reports the first rule that an encoded row breaks.
     pub fn validate(&self, row: &[u8]) -> Result<(), SqlError> {
         let table = &self.table;
+        if row.len() > row::MAX_BYTES {
+            let message = format!(
+                "row is too big: size {}, maximum size {}",
+                row.len(),
+                row::MAX_BYTES
+            );
+            return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).with_table(table));
+        }
         for rule in &self.not_null {
             if row.column(rule.column)?.is_null() {
                 let column = &rule.column_name;

@@ -38,7 +38,7 @@ pub use error::{Report, SqlError, SqlState};
 pub use expr::{Arithmetic, Columns, Comparison, Expr, Function, Operation};
 pub use groups::Groups;
 pub use merger::Merger;
-pub use mutation::{Action, Assignment, Mutation};
+pub use mutation::{Action, Assignment, Echo, Mutation};
 pub use numeric::{Numeric, Precision};
 pub use selection::{Limit, Output, Selected, Selection, Selector};
 pub use sort::{Direction, Nulls, SortKey, compare_rows};

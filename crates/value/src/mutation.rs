@@ -10,6 +10,14 @@ use crate::{Constraints, Expr, SqlError, Value};
 pub struct Mutation {
     pub filter: Option<Expr>,
     pub action: Action,
+    pub echo: Echo,
+}
+
+/// What the sender of a mutation wants back for each row that it changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Echo {
+    Nothing,
+    Row,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

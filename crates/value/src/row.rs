@@ -23,6 +23,9 @@ const TEXT: u8 = 13;
 /// A row up to this size is built on the stack, and costs one allocation.
 const INLINE_BYTES: usize = 256;
 
+/// Small enough that a row, with the version that it replaces, fits in one frame or log entry.
+pub const MAX_BYTES: usize = 16 << 20;
+
 pub fn encode(values: &[Value]) -> Bytes {
     let mut writer = RowWriter::default();
     values.iter().for_each(|value| writer.push(value));

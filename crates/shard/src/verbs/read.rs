@@ -19,7 +19,26 @@ pub async fn read(leader: Rc<Leader>, Read { caller, keys }: Read) -> Result<Vec
             None => Found::Certain(committed),
         }
     });
-    Ok(found.collect())
+    let mut page = Vec::with_capacity(keys.len());
+    let mut bytes = 0;
+    for found in found {
+        bytes += found.size_bytes();
+        page.push(found);
+        if bytes >= leader.node.settings.page_bytes {
+            break;
+        }
+    }
+    Ok(page)
+}
+
+impl Found {
+    fn size_bytes(&self) -> usize {
+        let size = |row: &Option<Bytes>| row.as_ref().map_or(0, Bytes::len);
+        match self {
+            Self::Certain(row) => size(row),
+            Self::InDoubt(doubt) => size(&doubt.before) + size(&doubt.after),
+        }
+    }
 }
 
 impl Uncommitted {

@@ -16,7 +16,7 @@ use value::{Selector, SqlError};
 use crate::Settings;
 use crate::leader::Leader;
 use crate::locks::Uncommitted;
-use crate::protocol::{Doubt, Found, Page, Refusal, Scan};
+use crate::protocol::{Doubt, Found, Page, Refusal, Scan, check_reply};
 use crate::versions::{self, Versions};
 
 pub async fn scan(leader: Rc<Leader>, mut request: Scan) -> Result<Page, Refusal> {
@@ -91,7 +91,7 @@ impl Walk<'_> {
             Err(Stop::Sql(error)) => return Ok(Err(error)),
             Err(Stop::Disk(error)) => return Err(error),
         };
-        Ok(Ok(Page {
+        Ok(check_reply(self.selector.size_bytes()).map(|()| Page {
             selected: self.selector.finish(),
             doubts: self.doubts,
             resume,

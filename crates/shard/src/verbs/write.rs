@@ -7,10 +7,11 @@ use std::rc::Rc;
 
 use base::{Key, Timestamp};
 use bytes::Bytes;
+use value::Echo;
 
 use crate::leader::Leader;
 use crate::participant::Participant;
-use crate::protocol::{Change, Progress, Refusal, Write, Written};
+use crate::protocol::{Change, Progress, Refusal, Write, Written, check_reply};
 use crate::versions::{RowWrite, Version};
 
 /// About what a lock costs in memory, beyond its key and its rows.
@@ -75,12 +76,17 @@ async fn change_rows(
     leader.lease_for(participant.txn.start()).await;
     participant.check_writing()?;
     let mut written = Vec::with_capacity(changes.len());
+    let mut echoed_bytes = 0;
     for (key, change) in changes {
         if !leader.locks.borrow_mut().acquire(participant, &key) {
             let is_granted = || participant.awaited.borrow().is_none().then_some(());
             participant.while_writing(is_granted).await?;
         }
         written.push(change_row(leader, participant, &key, change)?);
+        if let Some(Written::Updated(row) | Written::Deleted(row)) = written.last() {
+            echoed_bytes += row.len();
+            check_reply(echoed_bytes)?;
+        }
     }
     Ok(written)
 }
@@ -124,9 +130,10 @@ fn change_row(
             if is_stale && !base::planted!("ignore-write-conflict") {
                 return Err(Refusal::Conflict(key.clone()));
             }
-            match mutation.apply(&old, &parameters)? {
-                Some(new) => (Some(new.clone()), Written::Updated(new)),
-                None => (None, Written::Deleted(old)),
+            match (mutation.apply(&old, &parameters)?, mutation.echo) {
+                (new, Echo::Nothing) => (new, Written::Mutated),
+                (Some(new), Echo::Row) => (Some(new.clone()), Written::Updated(new)),
+                (None, Echo::Row) => (None, Written::Deleted(old)),
             }
         }
     };

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use base::{HashMap, Key, TableId};
 use txn::CatalogEpoch;
 use txn::{Change, Transaction, TxnError};
-use value::{Action, Columns, Mutation, SqlError, Value, key, row};
+use value::{Action, Columns, Echo, Mutation, SqlError, Value, key, row};
 
 pub use by_epoch::ByEpoch;
 pub use table::{Column, PrimaryKey, Table};
@@ -84,6 +84,7 @@ pub async fn remove(txn: &mut Transaction, table: &Table) -> Result<(), Failure>
     let delete = Arc::new(Mutation {
         filter: None,
         action: Action::Delete,
+        echo: Echo::Nothing,
     });
     write(txn, &table.name, Change::Mutate(delete, Arc::default())).await
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use base::{Key, codec};
 use txn::{Change, Written};
-use value::{Action, Assignment, Expr, Mutation, SqlError, Value, row};
+use value::{Action, Assignment, Echo, Expr, Mutation, SqlError, Value, row};
 
 use super::access::Access;
 use super::query::{Query, key_search};
@@ -46,29 +46,32 @@ enum Method {
     MutateFound(Query, Arc<Mutation>),
 }
 
-pub fn plan(
-    bind::Write {
+pub fn plan(write: bind::Write) -> Write {
+    let bind::Write {
         table,
         kind,
         returning,
-    }: bind::Write,
-) -> Write {
-    let moves_row =
-        |assignment: &Assignment| table.primary_key.columns.contains(&assignment.column);
-    let (method, moves, tag): (_, _, fn(u64) -> CommandTag) = match kind {
-        WriteKind::Insert(rows) => (Method::Insert(rows), None, CommandTag::Insert),
-        WriteKind::Delete { filter } => (
-            mutate(&table, filter, Action::Delete),
-            None,
-            CommandTag::Delete,
-        ),
+    } = write;
+    let tag = match kind {
+        WriteKind::Insert(_) => CommandTag::Insert,
+        WriteKind::Update { .. } => CommandTag::Update,
+        WriteKind::Delete { .. } => CommandTag::Delete,
+    };
+    let echo = if returning.is_some() {
+        Echo::Row
+    } else {
+        Echo::Nothing
+    };
+    let sets_key = |assignment: &Assignment| table.primary_key.columns.contains(&assignment.column);
+    let (method, moves) = match kind {
+        WriteKind::Insert(rows) => (Method::Insert(rows), None),
+        WriteKind::Delete { filter } => (mutate(&table, filter, Action::Delete, echo), None),
         WriteKind::Update {
             filter,
             assignments,
-        } if assignments.iter().any(moves_row) => (
-            mutate(&table, filter, Action::Delete),
+        } if assignments.iter().any(sets_key) => (
+            mutate(&table, filter, Action::Delete, Echo::Row),
             Some(assignments),
-            CommandTag::Update,
         ),
         WriteKind::Update {
             filter,
@@ -78,35 +81,44 @@ pub fn plan(
                 assignments,
                 constraints: table.constraints.clone(),
             };
-            (mutate(&table, filter, action), None, CommandTag::Update)
-        }
-    };
-    let mutation_bytes = match &method {
-        Method::Insert(_) => 0,
-        Method::MutateNamed(_, mutation) | Method::MutateFound(_, mutation) => {
-            codec::encode(mutation).len()
+            (mutate(&table, filter, action, echo), None)
         }
     };
     Write {
+        mutation_bytes: method.mutation_bytes(),
         table,
         method,
         moves,
         returning,
         tag,
-        mutation_bytes,
     }
 }
 
-fn mutate(table: &Table, filter: Option<Expr>, action: Action) -> Method {
+fn mutate(table: &Table, filter: Option<Expr>, action: Action, echo: Echo) -> Method {
     let (access, filter) = Access::choose(table, filter);
+    let mutation = |filter| {
+        Arc::new(Mutation {
+            filter,
+            action,
+            echo,
+        })
+    };
     if access.names_whole_keys() {
-        return Method::MutateNamed(access, Arc::new(Mutation { filter, action }));
+        Method::MutateNamed(access, mutation(filter))
+    } else {
+        Method::MutateFound(key_search(table, access, filter), mutation(None))
     }
-    let mutation = Arc::new(Mutation {
-        filter: None,
-        action,
-    });
-    Method::MutateFound(key_search(table, access, filter), mutation)
+}
+
+impl Method {
+    fn mutation_bytes(&self) -> usize {
+        match self {
+            Self::Insert(_) => 0,
+            Self::MutateNamed(_, mutation) | Self::MutateFound(_, mutation) => {
+                codec::encode(mutation).len()
+            }
+        }
+    }
 }
 
 impl Write {
@@ -167,6 +179,7 @@ impl Write {
         for written in written {
             match (written, &self.moves) {
                 (Written::Unmatched | Written::Inserted, _) => {}
+                (Written::Mutated, _) => effects.count += 1,
                 (Written::Deleted(old), Some(assignments)) => {
                     let mut values = row::decode(&old)?;
                     for Assignment { column, value } in assignments {

@@ -83,5 +83,6 @@ fn credit() -> Mutation {
             assignments,
             constraints,
         },
+        echo: value::Echo::Nothing,
     }
 }

@@ -61,6 +61,7 @@ fn every_assignment_reads_the_old_row() {
     let swap = Mutation {
         filter: None,
         action,
+        echo: value::Echo::Nothing,
     };
     assert_eq!(
         swap.apply(&account(1, "alice", 100), &[]),
@@ -74,6 +75,7 @@ fn a_filter_that_is_null_matches_nothing() {
     let delete = Mutation {
         filter,
         action: Action::Delete,
+        echo: value::Echo::Nothing,
     };
     assert_eq!(
         delete.matches(&account(1, "alice", Value::Null), &[]),

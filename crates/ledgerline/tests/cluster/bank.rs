@@ -51,7 +51,7 @@ impl Bank {
     /// Fails if any audit was torn, or any acknowledged transfer is missing.
     pub async fn close(self) {
         self.run.stop();
-        let (report, record) = self.run.finish().await.unwrap();
+        let (report, record) = self.run.finish().await;
         report.check().unwrap();
         let bar = ProgressBar::hidden();
         let books = quillpay::verify(&self.target, &[record], &bar).await;

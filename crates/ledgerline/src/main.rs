@@ -5,6 +5,7 @@
 
 mod address;
 mod admin;
+mod demo;
 mod local;
 mod output;
 mod start;
@@ -22,6 +23,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Parser)]
 #[command(name = "ledgerline", version)]
 enum Command {
+    /// Start a throwaway cluster, and watch it carry a payments company's transfers
+    Demo(demo::Args),
     /// Run one node, in the foreground
     Start(start::Args),
     /// Found a cluster, once, when its oracles and data nodes are running
@@ -45,6 +48,7 @@ fn main() -> ExitCode {
     host::process::halt_on_panic();
     host::process::raise_open_file_limit();
     let outcome = match Command::parse() {
+        Command::Demo(args) => demo::run(args),
         Command::Start(args) => start::run(args),
         Command::Init(args) => admin::init(args),
         Command::Status(args) => admin::status(args),

@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 use std::fs;
-use std::io::{Write, stdout};
+use std::io::{Write, stderr, stdout};
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
@@ -159,14 +159,14 @@ async fn run(target: &Target, options: RunOptions, records: &Path) -> anyhow::Re
     let run = Run::start(target, options, None).await?;
     fs::create_dir_all(records).with_context(|| format!("creating {}", records.display()))?;
     let mut interrupts = Interrupts::catch()?;
-    tokio::select! {
-        () = quillpay::show_progress(&run) => {}
-        () = interrupts.next() => run.stop(),
+    // If nobody is left to show progress to, the record is still worth having.
+    let shown = interrupts.race(quillpay::show_progress(&run)).await;
+    if !matches!(shown, Some(Ok(()))) {
+        run.stop();
     }
-    let (report, record) = tokio::select! {
-        finished = run.finish() => finished,
-        () = interrupts.next() => bail!("interrupted before the last transfers were settled"),
-    };
+    let finished = interrupts.race(run.finish()).await;
+    let (report, record) =
+        finished.context("interrupted before the last transfers were settled")?;
     record.save(records)?;
     Ok(report)
 }
@@ -214,7 +214,7 @@ impl Database {
 impl Output {
     fn print(&self, result: &(impl Display + Serialize)) -> anyhow::Result<()> {
         if self.json {
-            eprintln!("{result}");
+            writeln!(stderr(), "{result}")?;
             writeln!(stdout(), "{}", serde_json::to_string(result)?)?;
         } else {
             writeln!(stdout(), "{result}")?;

@@ -4,6 +4,13 @@ use std::io;
 
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
+#[derive(Clone, Copy, Debug)]
+pub enum Interrupt {
+    /// From a person, who is there to see a result.
+    CtrlC,
+    Termination,
+}
+
 pub struct Interrupts([Signal; 3]);
 
 impl Interrupts {
@@ -16,12 +23,20 @@ impl Interrupts {
         ]))
     }
 
-    pub async fn next(&mut self) {
+    pub async fn next(&mut self) -> Interrupt {
         let [interrupt, terminate, hangup] = &mut self.0;
         tokio::select! {
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
-            _ = hangup.recv() => {}
+            _ = interrupt.recv() => Interrupt::CtrlC,
+            _ = terminate.recv() => Interrupt::Termination,
+            _ = hangup.recv() => Interrupt::Termination,
+        }
+    }
+
+    /// Does `work`, unless an interrupt comes first.
+    pub async fn race<T>(&mut self, work: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            done = work => Some(done),
+            _ = self.next() => None,
         }
     }
 }

@@ -22,5 +22,5 @@ mod threads;
 
 pub use cli::{Args, main};
 pub use histogram::Percentiles;
-pub use interrupts::Interrupts;
+pub use interrupts::{Interrupt, Interrupts};
 pub use target::Target;

@@ -1,6 +1,7 @@
 //! Progress on standard error: redrawn in place on a terminal, and as plain lines anywhere else.
 
 use std::collections::VecDeque;
+use std::io::{self, Write};
 use std::time::Duration;
 
 use indicatif::{HumanCount, ProgressBar, ProgressFinish, ProgressStyle};
@@ -13,17 +14,18 @@ const CHART_LEVELS: [char; 9] = [' ', '▁', '▂', '▃', '▄', '▅', '▆', 
 
 /// A bar for [`load`](super::load) or [`verify`](super::verify), which clears itself when dropped.
 pub fn progress_bar(activity: &'static str) -> ProgressBar {
-    let style = style("{msg} {bar:30.cyan/blue} {human_pos} of {human_len} rows, {eta} left");
+    let style = style("{msg} {wide_bar.cyan/blue} {human_pos} of {human_len} rows, {eta} left");
     let bar = ProgressBar::no_length().with_style(style.progress_chars("━╸─"));
     if bar.is_hidden() {
-        eprintln!("{activity}...");
+        // The work goes on even if nobody is listening.
+        let _ = writeln!(io::stderr(), "{activity}...");
     }
     bar.with_message(activity)
         .with_finish(ProgressFinish::AndClear)
 }
 
 /// Shows each second of `run`, until it is over.
-pub async fn show_progress(run: &Run) {
+pub async fn show_progress(run: &Run) -> io::Result<()> {
     let panel = ProgressBar::new_spinner().with_style(style("{msg}"));
     let mut history = VecDeque::<SecondReport>::new();
     while !run.is_over() {
@@ -38,11 +40,12 @@ pub async fn show_progress(run: &Run) {
         }
         history.push_back(second);
         if panel.is_hidden() {
-            eprintln!("{}", line(&progress, &second));
+            writeln!(io::stderr(), "{}", line(&progress, &second))?;
         } else {
             panel.set_message(summary(&progress, &second, &chart(&history)));
         }
     }
+    Ok(())
 }
 
 fn style(template: &str) -> ProgressStyle {

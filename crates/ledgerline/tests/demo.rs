@@ -1,0 +1,77 @@
+//! `ledgerline demo`, as somebody at a terminal would meet it.
+
+use std::fs;
+use std::io::{BufRead, BufReader, Lines};
+use std::process::{Child, ChildStdout, Command, Stdio};
+
+use tempfile::TempDir;
+
+struct Demo {
+    process: Child,
+    output: Lines<BufReader<ChildStdout>>,
+    temporary: TempDir,
+}
+
+impl Demo {
+    fn start(arguments: &[&str]) -> Self {
+        let temporary = TempDir::new().unwrap();
+        let mut command = Command::new(env!("CARGO_BIN_EXE_ledgerline"));
+        command.arg("demo").args(arguments);
+        command.env("TMPDIR", temporary.path());
+        let mut process = command.stdout(Stdio::piped()).spawn().unwrap();
+        let output = BufReader::new(process.stdout.take().unwrap()).lines();
+        Self {
+            process,
+            output,
+            temporary,
+        }
+    }
+
+    #[track_caller]
+    fn expect_line(&mut self, text: &str) {
+        let found = self.output.any(|line| line.unwrap().contains(text));
+        assert!(found, "the demo ended without saying {text:?}");
+    }
+
+    fn signal(&self, signal: &str) {
+        let kill = format!("kill -{signal} {}", self.process.id());
+        let status = Command::new("sh").args(["-c", &kill]).status();
+        assert!(status.unwrap().success());
+    }
+
+    fn expect_clean_end(mut self) {
+        self.expect_line("The cluster is stopped");
+        assert!(self.process.wait().unwrap().success());
+        let folder = self.temporary.path();
+        assert_eq!(fs::read_dir(folder).unwrap().count(), 0);
+        for process in fs::read_dir("/proc").unwrap().flatten() {
+            let command = fs::read_to_string(process.path().join("cmdline")).unwrap_or_default();
+            assert!(!command.contains(folder.to_str().unwrap()), "{command}");
+        }
+    }
+}
+
+#[test]
+fn a_timed_demo_verifies_its_transfers_and_leaves_nothing_behind() {
+    let mut demo = Demo::start(&["--seconds", "2"]);
+    demo.expect_line("psql -h 127.0.0.1");
+    demo.expect_line("commits/s");
+    demo.expect_line("found unaltered");
+    demo.expect_clean_end();
+}
+
+#[test]
+fn ctrl_c_while_the_cluster_starts_leaves_nothing_behind() {
+    let mut demo = Demo::start(&[]);
+    demo.expect_line("Starting");
+    demo.signal("INT");
+    demo.expect_clean_end();
+}
+
+#[test]
+fn termination_once_the_accounts_are_loaded_leaves_nothing_behind() {
+    let mut demo = Demo::start(&[]);
+    demo.expect_line("sending transfers");
+    demo.signal("TERM");
+    demo.expect_clean_end();
+}

@@ -58,3 +58,8 @@ its CPU is the kernel's. An open loop also waits on timers that tick once a mill
 counted as latency.
 
 Against PostgreSQL, 40 million accounts loaded in 41 s and were verified in 6.6 s.
+
+Against Ledgerline, with 4 million accounts, one run saw a coordinator frozen and woken, a data node
+killed, and that coordinator killed and restarted: 181 retries, a longest gap of 830 ms, every audit
+exact, and every acknowledged transfer found. With a timeout of 1 s and audits that needed more, it also
+showed each audit wasting its first attempt, so the auditor now allows for how long the last one took.

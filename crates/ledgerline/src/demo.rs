@@ -106,7 +106,7 @@ async fn open(cluster: &mut Throwaway, cores: usize, seconds: Option<u32>) -> an
 async fn close(target: &Target, run: Run) -> anyhow::Result<()> {
     let (report, record) = run.finish().await;
     say(format_args!("\n{report}\n"))?;
-    let bar = quillpay::progress_bar("Reconciling every account and every transfer");
+    let bar = quillpay::progress_bar("Reconciling the books");
     let found = quillpay::verify(target, &[record], &bar).await?;
     drop(bar);
     say(&found)?;

@@ -4,4 +4,6 @@ mod bad_input;
 mod bank;
 mod commands;
 mod crashes;
+mod demo;
 mod fixture;
+mod quillpay;

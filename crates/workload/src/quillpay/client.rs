@@ -45,6 +45,8 @@ pub struct Client {
     random: Random,
     /// Made so far at the current operation.
     attempts: u32,
+    /// How long the last audit took, without its retries.
+    audit_time: Duration,
 }
 
 impl Client {
@@ -60,6 +62,7 @@ impl Client {
             session,
             random: Random::new(Random::fresh_seed(), 0),
             attempts: 0,
+            audit_time: Duration::ZERO,
         }
     }
 
@@ -165,11 +168,12 @@ impl Client {
     }
 
     async fn audit(&mut self) -> Ending {
-        let mut patience = self.run.options.patience();
+        let mut patience = self.run.options.patience() + 2 * self.audit_time;
         while self.may_attempt() {
             let started = Instant::now();
             match self.session.attempt(patience, Audit::take).await {
                 Ok(audit) => {
+                    self.audit_time = started.elapsed();
                     audit.check(self.run.traffic.bank)?;
                     return Ok(Outcome::Acknowledged);
                 }

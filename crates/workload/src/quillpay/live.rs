@@ -14,7 +14,7 @@ const CHART_LEVELS: [char; 9] = [' ', '▁', '▂', '▃', '▄', '▅', '▆', 
 
 /// A bar for [`load`](super::load) or [`verify`](super::verify), which clears itself when dropped.
 pub fn progress_bar(activity: &'static str) -> ProgressBar {
-    let style = style("{msg} {wide_bar.cyan/blue} {human_pos} of {human_len} rows, {eta} left");
+    let style = style("{msg} {wide_bar:.cyan/blue} {human_pos} of {human_len} rows, {eta} left");
     let bar = ProgressBar::no_length().with_style(style.progress_chars("━╸─"));
     if bar.is_hidden() {
         // The work goes on even if nobody is listening.

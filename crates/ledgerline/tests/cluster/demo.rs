@@ -5,17 +5,22 @@ use std::io::{BufRead, BufReader, Lines};
 use std::process::{Child, ChildStdout, Command, Stdio};
 
 use tempfile::TempDir;
+use tokio::sync::SemaphorePermit;
+
+use crate::fixture::{BINARY, ROOM};
 
 struct Demo {
     process: Child,
     output: Lines<BufReader<ChildStdout>>,
     temporary: TempDir,
+    _room: SemaphorePermit<'static>,
 }
 
 impl Demo {
-    fn start(arguments: &[&str]) -> Self {
+    async fn start(arguments: &[&str]) -> Self {
+        let room = ROOM.acquire().await.unwrap();
         let temporary = TempDir::new().unwrap();
-        let mut command = Command::new(env!("CARGO_BIN_EXE_ledgerline"));
+        let mut command = Command::new(BINARY);
         command.arg("demo").args(arguments);
         command.env("TMPDIR", temporary.path());
         let mut process = command.stdout(Stdio::piped()).spawn().unwrap();
@@ -24,6 +29,7 @@ impl Demo {
             process,
             output,
             temporary,
+            _room: room,
         }
     }
 
@@ -51,26 +57,26 @@ impl Demo {
     }
 }
 
-#[test]
-fn a_timed_demo_verifies_its_transfers_and_leaves_nothing_behind() {
-    let mut demo = Demo::start(&["--seconds", "2"]);
+#[tokio::test]
+async fn a_timed_demo_verifies_its_transfers_and_leaves_nothing_behind() {
+    let mut demo = Demo::start(&["--seconds", "2"]).await;
     demo.expect_line("psql -h 127.0.0.1");
     demo.expect_line("commits/s");
     demo.expect_line("found unaltered");
     demo.expect_clean_end();
 }
 
-#[test]
-fn ctrl_c_while_the_cluster_starts_leaves_nothing_behind() {
-    let mut demo = Demo::start(&[]);
+#[tokio::test]
+async fn ctrl_c_while_the_cluster_starts_leaves_nothing_behind() {
+    let mut demo = Demo::start(&[]).await;
     demo.expect_line("Starting");
     demo.signal("INT");
     demo.expect_clean_end();
 }
 
-#[test]
-fn termination_once_the_accounts_are_loaded_leaves_nothing_behind() {
-    let mut demo = Demo::start(&[]);
+#[tokio::test]
+async fn termination_once_the_accounts_are_loaded_leaves_nothing_behind() {
+    let mut demo = Demo::start(&[]).await;
     demo.expect_line("sending transfers");
     demo.signal("TERM");
     demo.expect_clean_end();

@@ -1,0 +1,34 @@
+//! `ledgerline workload quillpay`, from the command line.
+
+use serde_json::Value;
+
+use crate::fixture::{TestCluster, ledgerline};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_workload_passes_honest_books_and_fails_doctored_ones() {
+    let cluster = TestCluster::start().await;
+    let hosts = cluster.sql_addresses().join(",");
+    let quillpay = |words: &str| ledgerline(&format!("workload quillpay {words} --host {hosts}"));
+    let judge = |words: &str| {
+        let records = cluster.dir().join("records");
+        let output = quillpay(&format!("{words} --json --records {}", records.display()));
+        let result: Value = serde_json::from_slice(&output.stdout).unwrap();
+        assert_eq!(result["right"], output.status.success());
+        result
+    };
+
+    assert!(quillpay("load --accounts 1000").status.success());
+    assert!(!quillpay("load --accounts 1000").status.success());
+    let report = judge("run --seconds 2 --rate 50 --reads 1 --clients 4 --style interactive");
+    assert_eq!(report["right"], true, "{report}");
+    assert_eq!(report["latency"]["count"], 100);
+    let found = judge("verify");
+    assert_eq!(found["right"], true, "{found}");
+    assert_eq!(found["acknowledged"], report["commits"]);
+
+    let embezzler = cluster.connect(0).await;
+    let theft = "UPDATE accounts SET balance = balance + 1 WHERE id = 7";
+    embezzler.batch_execute(theft).await.unwrap();
+    assert_eq!(judge("verify")["wrong_answers"]["count"], 1);
+    assert_ne!(judge("run --seconds 2 --clients 1")["wrong_audits"], 0);
+}

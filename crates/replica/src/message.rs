@@ -100,7 +100,7 @@ pub enum Message {
     },
     /// The leader asks a follower that has its whole log to stand for election now.
     TakeOver,
-    /// The leader cannot hear a majority, and has stepped down.
+    /// The leader can commit nothing, and has stepped down.
     Resigned,
 }
 

@@ -122,6 +122,7 @@ impl Group {
     pub fn tick(&mut self) {
         self.tick_recovery();
         self.tick_pace();
+        self.tick_syncs();
         if self.office.is_some() {
             self.tick_shipments();
             self.tick_handover();

@@ -88,8 +88,8 @@ impl Group {
         }
     }
 
-    /// Sends heartbeats, or resigns. Saying so spares followers that can still hear this leader
-    /// from waiting out their own patience after its.
+    /// Sends heartbeats, or resigns if this leader can commit nothing. Saying so spares followers
+    /// that can still hear it from waiting out their own patience after its.
     pub(super) fn tick_office(&mut self) {
         let Some(office) = &mut self.office else {
             return;
@@ -98,10 +98,10 @@ impl Group {
             follower.silent_ticks = follower.silent_ticks.saturating_add(1);
         }
         let heard = office.followers.iter().filter(|f| !f.is_silent()).count();
-        if heard >= self.peers_needed() {
+        if heard >= self.peers_needed() && !self.is_disk_stuck() {
             self.raft.ping();
         } else {
-            base::rare!("replica: a leader heard no majority, and resigned");
+            base::rare!("replica: a leader resigned");
             self.tell_all(&Message::Resigned);
             self.raft.become_follower(self.raft.term, INVALID_ID);
         }

@@ -11,6 +11,8 @@ use crate::message::Body;
 
 /// How many messages may wait for one write. Any more are lost.
 const MAX_HELD_MESSAGES: usize = 1024;
+/// A disk that syncs nothing for this long, when the others' have, is stuck rather than slow.
+const STUCK_TICKS: u32 = 30;
 
 #[derive(Default)]
 pub struct Syncs {
@@ -20,6 +22,8 @@ pub struct Syncs {
     fresh: Vec<(usize, Body)>,
     /// This group's writes that are under way, oldest first.
     pending: VecDeque<Write>,
+    /// Ticks since the last sync in which the others had committed more than is synced here.
+    overtaken_ticks: u32,
 }
 
 struct Write {
@@ -78,6 +82,7 @@ impl Group {
     pub fn log_synced(&mut self) {
         let write = self.syncs.pending.pop_front().expect("a write was pending");
         self.syncs.term = write.term;
+        self.syncs.overtaken_ticks = 0;
         if let Some(last) = self.log().position(write.last_index) {
             self.raft.on_persist_entries(last.index, last.term.0);
         }
@@ -85,6 +90,16 @@ impl Group {
         self.raft.mut_store().trim_cache(synced);
         self.release(write.held);
         self.follow_raft();
+    }
+
+    pub(super) fn tick_syncs(&mut self) {
+        if self.raft.raft_log.committed > self.raft.raft_log.persisted {
+            self.syncs.overtaken_ticks = self.syncs.overtaken_ticks.saturating_add(1);
+        }
+    }
+
+    pub(super) fn is_disk_stuck(&self) -> bool {
+        self.syncs.overtaken_ticks >= STUCK_TICKS
     }
 
     fn take_entries_from_raft(&mut self) {

@@ -4,6 +4,7 @@
 //! clients here check acknowledgements and confirmations, and each run ends by demanding recovery.
 //! `SEEDS=1000..50000 cargo test -p replica random_faults` tries others.
 
+use std::mem;
 use std::ops::Range;
 use std::panic::catch_unwind;
 use std::time::Duration;
@@ -14,7 +15,10 @@ use simhost::{Conditions, DiskImage, Random};
 use crate::cluster::{Cluster, NODES, tiny};
 
 const USUAL_SEEDS: Range<u64> = 0..200;
+const SEEDS_THAT_ONCE_FAILED: [u64; 2] = [300_531, 301_122];
 const FAULTS: usize = 40;
+/// How many syncs' time the simulated store takes to flush.
+const SYNCS_IN_A_FLUSH: u32 = 8;
 const MAX_RECOVERY: Duration = Duration::from_secs(30);
 
 #[test]
@@ -23,7 +27,7 @@ fn random_faults_lose_nothing_and_the_groups_recover() {
         let (start, end) = range.split_once("..").expect("SEEDS is like 0..100");
         start.parse().unwrap()..end.parse().unwrap()
     });
-    let seeds = chosen.unwrap_or(USUAL_SEEDS);
+    let seeds = chosen.unwrap_or(USUAL_SEEDS).chain(SEEDS_THAT_ONCE_FAILED);
     let failed: Vec<_> = seeds.filter(|&seed| fails(seed)).collect();
     assert!(failed.is_empty(), "these seeds failed: {failed:?}");
 }
@@ -45,12 +49,16 @@ fn run(seed: u64) -> u64 {
             cluster: &cluster,
             copies: Default::default(),
             damaged: None,
+            sync_latencies: Default::default(),
+            disks_free_at: Duration::ZERO,
         };
         for _ in 0..FAULTS {
             chaos.strike().await;
             chaos.load().await;
         }
         chaos.mend();
+        let faults_left = chaos.disks_free_at.saturating_sub(cluster.sim.now());
+        cluster.sim.sleep(faults_left).await;
         let is_stuck = cluster.is_slower_than(MAX_RECOVERY, cluster.settle()).await;
         let statuses = NODES.map(|node| cluster.replicas(node).statuses());
         assert!(!is_stuck, "no recovery: {statuses:#?}");
@@ -81,6 +89,9 @@ struct Chaos<'a> {
     copies: [DiskImage; 3],
     /// The node whose disk last lost what it had synced. No other may until it has recovered.
     damaged: Option<usize>,
+    sync_latencies: [Duration; 3],
+    /// Mending a disk does not hasten a flush that it has begun, so a fault can last until then.
+    disks_free_at: Duration,
 }
 
 impl Chaos<'_> {
@@ -100,7 +111,7 @@ impl Chaos<'_> {
             7 => sim.network().cut(machine, other),
             8 => sim.network().cut_one_way(machine, other),
             9 => sim.network().set_conditions(draw_conditions(random)),
-            10 => cluster.slow_disk(node, Duration::from_millis(random.pick(&[5, 50, 400]))),
+            10 => self.slow_down(node),
             11 => self.copies[node] = cluster.copy_disk(node),
             12..=14 => self.damage(node).await,
             15 => sim.network().heal(),
@@ -136,6 +147,12 @@ impl Chaos<'_> {
         }
     }
 
+    fn slow_down(&mut self, node: usize) {
+        let latency = Duration::from_millis(self.cluster.sim.random().pick(&[5, 50, 400, 4000]));
+        self.cluster.slow_disk(node, latency);
+        self.sync_latencies[node] = self.sync_latencies[node].max(latency);
+    }
+
     fn revive(&self) {
         for (node, machine) in self.cluster.machines.iter().enumerate() {
             if machine.is_paused() {
@@ -146,12 +163,16 @@ impl Chaos<'_> {
         }
     }
 
-    fn mend(&self) {
+    fn mend(&mut self) {
         let network = self.cluster.sim.network();
         network.heal();
         network.set_conditions(Conditions::default());
         for machine in &self.cluster.machines {
             machine.drive().mend();
+        }
+        for latency in mem::take(&mut self.sync_latencies) {
+            let free_at = self.cluster.sim.now() + latency * SYNCS_IN_A_FLUSH;
+            self.disks_free_at = self.disks_free_at.max(free_at);
         }
         self.revive();
     }

@@ -108,6 +108,19 @@ fn slow_disks_cause_no_election_and_delay_no_confirmation() {
 }
 
 #[test]
+fn a_leader_whose_disk_alone_is_stuck_makes_way() {
+    tell(&Settings::default(), async |cluster| {
+        cluster.slow_disk(A, A_LONG_TIME);
+        let a_few_seconds = Duration::from_secs(5);
+        assert!(
+            !cluster
+                .is_slower_than(a_few_seconds, cluster.commit(1))
+                .await
+        );
+    });
+}
+
+#[test]
 fn an_election_ends_even_if_a_sync_outlasts_the_first_patience() {
     tell(&Settings::default(), async |cluster| {
         cluster.slow_disk(B, Duration::from_secs(2));

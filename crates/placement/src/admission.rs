@@ -29,7 +29,9 @@ pub enum Refusal {
         folder: ClusterId,
         oracles: ClusterId,
     },
-    #[error("the name {name} belongs to the {role} node at {address}; check --name")]
+    #[error(
+        "the name {name} belongs to the {role} node at {address}; check --name and --advertise"
+    )]
     NameTaken {
         name: String,
         role: Role,

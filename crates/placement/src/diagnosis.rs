@@ -34,7 +34,7 @@ impl Survey {
         });
         let mut status = ClusterStatus {
             cluster: Some(map.cluster()),
-            established: map.is_established(),
+            established: self.established,
             nodes: self.nodes(map.nodes()),
             oracle: self.group(map, GroupId::ORACLE, oracles()),
             map: self.group(map, GroupId::MAP, oracles()),

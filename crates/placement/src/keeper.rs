@@ -6,12 +6,12 @@ mod leader;
 mod machine;
 mod roll;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
 use base::{Address, Host, Signal};
-use replica::{GroupSpec, Leadership, Replicas};
+use replica::{Founding, GroupSpec, Leadership, Replicas};
 use rpc::{Links, Server};
 
 use self::leader::Leader;
@@ -29,6 +29,8 @@ struct State {
     oracles: Vec<Address>,
     /// What this replica has applied. `None` until the node knows its cluster.
     map: RefCell<Option<Rc<ClusterMap>>>,
+    /// As it stood when the replica opened.
+    founding: Cell<Founding>,
     leadership: RefCell<Option<Leadership>>,
     roll: RefCell<Roll>,
     /// Notified when the map changes or a heartbeat arrives.
@@ -48,6 +50,7 @@ impl Keeper {
             links: links.clone(),
             oracles,
             map: RefCell::default(),
+            founding: Cell::new(Founding::Allowed),
             leadership: RefCell::default(),
             roll: RefCell::default(),
             news: Signal::default(),
@@ -65,6 +68,7 @@ impl Keeper {
 
     /// Opens this node's replica of the map, whose log starts from the version `first`.
     pub fn open(&self, replicas: &Replicas, group: GroupSpec, first: ClusterMap) {
+        self.0.founding.set(group.founding);
         let machine = Machine::new(self.0.clone(), first);
         replicas.open(group, Box::new(machine));
         let establishing = self.0.clone().establish(replicas.clone());
@@ -127,6 +131,7 @@ impl State {
         View {
             oracles: self.oracles.clone(),
             map: self.map().ok(),
+            established: self.is_established() || self.founding.get() == Founding::Over,
             reports,
         }
     }

@@ -77,6 +77,8 @@ pub(crate) struct AskView;
 pub(crate) struct View {
     pub oracles: Vec<Address>,
     pub map: Option<Rc<ClusterMap>>,
+    /// An oracle may know this before its replica of the map has caught up.
+    pub established: bool,
     /// The oracle's own report and those it has lately heard, each with its age.
     pub reports: Vec<(Duration, Report)>,
 }

@@ -72,7 +72,7 @@ impl Reporter {
             assert!(self.0.replicas.set(replicas).is_ok(), "a node starts once");
         }
         let Profile { name, role, .. } = self.profile();
-        tracing::info!(name, %role, "started");
+        tracing::debug!(name, %role, "started");
     }
 
     pub fn report(&self) -> Report {

@@ -22,6 +22,7 @@ pub struct Survey {
     pub oracles: Vec<Address>,
     /// The newest version that any oracle has.
     pub map: Option<Rc<ClusterMap>>,
+    pub established: bool,
     /// What each node that could be heard says, whether or not it has been admitted.
     pub reports: BTreeMap<Profile, Report>,
 }
@@ -36,12 +37,14 @@ impl Survey {
 
         let maps = views.iter().filter_map(|view| view.map.clone());
         let map = maps.max_by_key(|map| map.version());
+        let established = views.iter().any(|view| view.established);
         let mut heard: Vec<_> = views.into_iter().flat_map(|view| view.reports).collect();
         heard.sort_by_key(|(age, _)| Reverse(*age));
         let reports = BTreeMap::new();
         let mut survey = Self {
             oracles,
             map,
+            established,
             reports,
         };
         survey.note(heard.into_iter().map(|(_, report)| report));

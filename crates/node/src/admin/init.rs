@@ -99,7 +99,7 @@ impl Admin {
         let stances = founding::ask(&self.links, survey.oracles.iter(), AskStance::ToKnow).await;
         let mut charters = stances.iter().flat_map(|stance| &stance.charter);
         let map = survey.map.as_ref();
-        if charters.any(|it| it.established) || map.is_some_and(|map| map.is_established()) {
+        if charters.any(|it| it.established) || survey.established {
             return Err(Hitch::Fatal(InitError::AlreadyFounded));
         }
         let is_silent = |oracle: &&Address| stances.iter().all(|it| it.profile.address != **oracle);
@@ -144,13 +144,11 @@ impl Admin {
         if let Some(reason) = groups.find_map(|group| group.waiting.as_ref()) {
             return Err(Hitch::not_yet(reason));
         }
-        // Until each replica has heard from its peers, its group could not bear to lose one.
-        let mut holders = status
-            .nodes
-            .iter()
-            .filter(|it| it.role == Role::Oracle || it.replicas > 0);
-        if !status.established || holders.any(|node| node.state == NodeState::Waiting) {
-            return Err(Hitch::not_yet("the shards are starting"));
+        // Until each replica has heard from its peers, its group could not bear to lose one. And
+        // whoever runs `init` expects to connect to a coordinator next.
+        let mut members = status.nodes.iter().filter(|node| node.id.is_some());
+        if !status.established || members.any(|node| node.state == NodeState::Waiting) {
+            return Err(Hitch::not_yet("the nodes are starting"));
         }
         Ok(status)
     }

@@ -2,7 +2,7 @@
 
 use node::{NodeState, VouchError};
 
-use crate::cluster::{Cluster, has_leaders, node, tell};
+use crate::cluster::{Cluster, ORACLES, has_leaders, node, tell};
 
 /// Leaves `restarted` unable to learn whether its disk is old.
 async fn strand(cluster: &Cluster<'_>, restarted: &str, gone: &str) {
@@ -61,6 +61,17 @@ fn status_and_vouch_work_while_the_map_has_no_leader() {
 
         assert_eq!(cluster.admin().vouch("oracle-2").await, Ok(2));
         cluster.status_when(has_leaders).await;
+    });
+}
+
+#[test]
+fn a_cluster_whose_oracles_are_all_waiting_still_shows_as_established() {
+    tell(async |cluster| {
+        cluster.found().await;
+        cluster.crash(&ORACLES);
+        cluster.start(&ORACLES[1..]);
+        let status = cluster.settled().await;
+        assert!(status.established && status.map.leader.is_none());
     });
 }
 

@@ -11,7 +11,7 @@ use value::Value;
 use crate::check::{self, Version, Violation};
 use crate::cluster::{Cluster, Layout};
 use crate::faults::{Saboteur, Targets};
-use crate::scenario::Scenario;
+use crate::scenario::{self, Scenario};
 use crate::workload::{Clients, Filter, Load, Shape, Statement, Table};
 
 /// How long a healed cluster has for each thing that is then demanded of it.
@@ -35,7 +35,9 @@ pub fn run_seed(sim: &Sim) -> Result<Summary, Violation> {
     let scenario = Scenario::draw(sim.random());
     tracing::info!("{scenario:#?}");
     sim.run(async {
-        let trial = Trial::begin(sim, &scenario.layout, scenario.load).await;
+        let vary = |settings: &mut _| scenario::vary_node(sim.random(), settings);
+        let cluster = Cluster::start_with(sim, &scenario.layout, vary).await;
+        let trial = Trial::on(sim, cluster, scenario.load).await;
         let (faults, random) = (scenario.faults, sim.random().fork());
         let saboteur = Saboteur::new(&trial.cluster, &trial.clients, faults.clone(), random);
         _ = (sim.host().timeout(scenario.span, saboteur.rampage())).await;
@@ -60,8 +62,12 @@ pub struct Trial<'a> {
 
 impl<'a> Trial<'a> {
     pub async fn begin(sim: &'a Sim, layout: &Layout, load: Load) -> Self {
+        Self::on(sim, Cluster::start(sim, layout).await, load).await
+    }
+
+    /// Creates the tables on a healthy cluster, and starts the load.
+    pub async fn on(sim: &'a Sim, cluster: Cluster, load: Load) -> Self {
         const HEALTHY: &str = "a healthy cluster serves";
-        let cluster = Cluster::start(sim, layout).await;
         let mut client = cluster.connect(0).await.expect(HEALTHY);
         let mut table_ids = Vec::new();
         for table in Table::LASTING {

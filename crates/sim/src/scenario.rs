@@ -34,6 +34,13 @@ impl Scenario {
     }
 }
 
+/// Now and then a node keeps its whole log, though its peers cut theirs.
+pub fn vary_node(random: &Random, settings: &mut Settings) {
+    if random.chance(0.25) {
+        settings.replica = replica::Settings::default();
+    }
+}
+
 /// Each setting is production's, or small enough for a short run to reach.
 fn draw_settings(random: &Random) -> Settings {
     fn vary<T: Clone>(random: &Random, setting: &mut T, others: &[T]) {
@@ -64,6 +71,10 @@ fn draw_settings(random: &Random) -> Settings {
     vary(random, &mut shard.page_locks, &[1, 3]);
     vary(random, &mut shard.page_bytes, &[100, 400]);
     vary(random, &mut sql.max_batch_rows, &[1, 3]);
-    vary(random, &mut postgres.rerun_patience, &[ms(0), ms(500)]);
+    vary(
+        random,
+        &mut postgres.rerun_patience,
+        &[ms(0), ms(500), ms(60_000)],
+    );
     settings
 }

@@ -50,6 +50,11 @@ pub struct Cluster {
 impl Cluster {
     /// Starts every node and founds the cluster. Returns once all of them serve.
     pub async fn start(sim: &Sim, layout: &Layout) -> Self {
+        Self::start_with(sim, layout, |_| {}).await
+    }
+
+    /// Like [`Cluster::start`], but `vary` first has its way with each node's settings.
+    pub async fn start_with(sim: &Sim, layout: &Layout, vary: impl Fn(&mut Settings)) -> Self {
         let machines = |role: Role, count| -> Vec<_> {
             let machine = |number| sim.machine(&format!("{role}-{number}"));
             (1..=count).map(machine).collect()
@@ -58,7 +63,7 @@ impl Cluster {
         let join: Vec<_> = oracles.iter().map(Machine::address).collect();
         let members = |role, machines: Vec<Machine>| {
             let member = |machine: Machine| {
-                let config = Config {
+                let mut config = Config {
                     role,
                     name: machine.name().to_owned(),
                     listen: machine.address(),
@@ -67,6 +72,7 @@ impl Cluster {
                     sql_address: None,
                     settings: layout.settings.clone(),
                 };
+                vary(&mut config.settings);
                 Member::new(machine, config)
             };
             machines.into_iter().map(member).collect()

@@ -1,8 +1,11 @@
-//! Chooses what goes wrong, to whom and when. `strikes` has what each fault does.
+//! Chooses what goes wrong, to whom and when.
+//!
+//! Faults overlap, so each takes things as it finds them, and may be ended early by another.
 
-mod strikes;
+mod disks;
+mod outages;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
@@ -30,6 +33,8 @@ pub enum Fault {
     CutOneWay,
     /// A leader is cut off from its group, but some coordinators still reach it.
     Depose,
+    /// A coordinator's requests are carried out, but it hears no answers.
+    Maroon,
     BadNetwork,
     StepClock,
     DriftClock,
@@ -39,6 +44,14 @@ pub enum Fault {
     LoseData,
     /// The same, just after a commit whose only other holder is then cut off.
     LoseLastCopy,
+    /// The same, for a leader, as its slow followers lose power.
+    LoseLeaderInBlackout,
+    /// The same, with messages from before the loss arriving after it.
+    Haunt,
+    /// A replica falls behind, and crashes while it is being sent a snapshot.
+    InterruptSnapshot,
+    /// Two replicas crash, and an operator vouches, truthfully, for the one that comes back.
+    Vouch,
 }
 
 /// Which faults a run has.
@@ -75,7 +88,7 @@ impl Faults {
         }
     }
 
-    const ALL: [Fault; 14] = {
+    const ALL: [Fault; 19] = {
         use Fault::*;
         [
             Crash,
@@ -85,6 +98,7 @@ impl Faults {
             Split,
             CutOneWay,
             Depose,
+            Maroon,
             BadNetwork,
             StepClock,
             DriftClock,
@@ -92,6 +106,10 @@ impl Faults {
             BreakDisk,
             LoseData,
             LoseLastCopy,
+            LoseLeaderInBlackout,
+            Haunt,
+            InterruptSnapshot,
+            Vouch,
         ]
     };
 }
@@ -104,6 +122,8 @@ pub struct Saboteur {
     random: Random,
     /// For each role, the member that last lost data. No other may until it has caught up.
     bereaved: RefCell<BTreeMap<Role, Member>>,
+    /// How many operators are vouching. No disk is swapped under their eyes.
+    vouching: Cell<usize>,
     /// An earlier copy of each member's disk, by its name.
     old_disks: RefCell<BTreeMap<String, DiskImage>>,
 }
@@ -118,6 +138,7 @@ impl Saboteur {
             host: cluster.host(),
             random,
             bereaved: RefCell::default(),
+            vouching: Cell::default(),
             old_disks: RefCell::new(cluster.members().map(copy).collect()),
         }
     }
@@ -136,6 +157,30 @@ impl Saboteur {
         join_all((0..self.faults.overlap).map(strike_for_ever)).await;
     }
 
+    async fn strike(&self, fault: Fault) {
+        match fault {
+            Fault::Crash => self.crash(&[self.victim()]).await,
+            Fault::Freeze => self.freeze().await,
+            Fault::Isolate => self.isolate().await,
+            Fault::CrashAll => self.crash_all().await,
+            Fault::Split => self.split().await,
+            Fault::CutOneWay => self.cut_one_way().await,
+            Fault::Depose => self.depose().await,
+            Fault::Maroon => self.maroon().await,
+            Fault::BadNetwork => self.spoil_network().await,
+            Fault::StepClock => self.step_clock(&self.victim()),
+            Fault::DriftClock => self.drift_clock().await,
+            Fault::SlowDisk => self.slow_disk().await,
+            Fault::BreakDisk => self.break_disk().await,
+            Fault::LoseData => self.lose_data().await,
+            Fault::LoseLastCopy => self.lose_last_copy().await,
+            Fault::LoseLeaderInBlackout => self.lose_leader_in_blackout().await,
+            Fault::Haunt => self.haunt().await,
+            Fault::InterruptSnapshot => self.interrupt_snapshot().await,
+            Fault::Vouch => self.vouch().await,
+        }
+    }
+
     async fn bad_moment(&self) {
         match self.random.below(8) {
             0 | 1 => self.clients.next_commit().await,
@@ -149,6 +194,12 @@ impl Saboteur {
     async fn mid_burst(&self) {
         self.clients.next_burst().await;
         self.idle(BURST.as_millis() as u64).await;
+    }
+
+    async fn some_commits(&self, most: u64) {
+        for _ in 0..self.random.within(1..=most) {
+            _ = (self.host.timeout(MAX_AMBUSH, self.clients.next_commit())).await;
+        }
     }
 
     async fn next_election(&self) {
@@ -197,10 +248,24 @@ impl Saboteur {
         leader.unwrap_or_else(|| self.random.pick(&self.cluster.holders(group)))
     }
 
+    /// Some group's replicas: its leader, if it has one, and then the others in any order.
+    fn trio(&self) -> (GroupId, [Member; 3]) {
+        let group = self.group();
+        let (mut holders, leader) = (self.cluster.holders(group), self.cluster.leader(group));
+        self.random.shuffle(&mut holders);
+        holders.sort_by_key(|it| {
+            leader
+                .as_ref()
+                .is_none_or(|leader| leader.name() != it.name())
+        });
+        (group, [0, 1, 2].map(|place| holders[place].clone()))
+    }
+
     fn group(&self) -> GroupId {
-        match self.random.chance(0.3) {
-            true => GroupId::ORACLE,
-            false => self.random.pick(&self.cluster.shards).id.into(),
+        match self.random.below(16) {
+            0 => GroupId::MAP,
+            1..=4 => GroupId::ORACLE,
+            _ => self.random.pick(&self.cluster.shards).id.into(),
         }
     }
 }

@@ -1,0 +1,139 @@
+//! Faults of processes, the network and clocks.
+
+use std::time::Duration;
+
+use simhost::Conditions;
+
+use super::Saboteur;
+use crate::cluster::Member;
+
+const HOUR: Duration = Duration::from_secs(3600);
+
+impl Saboteur {
+    pub(super) fn kill(&self, member: &Member) {
+        match self.random.chance(0.5) {
+            true => member.crash(),
+            false => member.cut_power(),
+        }
+    }
+
+    pub(super) async fn crash(&self, members: &[Member]) {
+        members.iter().for_each(|member| self.kill(member));
+        self.linger().await;
+        for member in members {
+            member.revive();
+            self.idle(20).await;
+        }
+    }
+
+    pub(super) async fn crash_all(&self) {
+        let mut members = match self.random.below(3) {
+            0 => self.cluster.holders(self.group()),
+            _ => self.cluster.members().cloned().collect(),
+        };
+        if self.random.chance(0.5) {
+            (members.iter()).for_each(|member| member.set_wall_clock_back(HOUR));
+        }
+        self.random.shuffle(&mut members);
+        self.crash(&members).await;
+    }
+
+    pub(super) async fn freeze(&self) {
+        let victim = self.victim();
+        victim.pause();
+        self.linger().await;
+        victim.resume();
+    }
+
+    pub(super) async fn isolate(&self) {
+        self.cluster.isolate(&self.victim());
+        self.heal_later().await;
+    }
+
+    pub(super) async fn split(&self) {
+        let members = self.cluster.members();
+        let (left, right): (Vec<_>, Vec<_>) = members.partition(|_| self.random.chance(0.35));
+        for member in left {
+            (self.cluster.network).isolate(member, right.iter().map(|it| &***it));
+        }
+        self.heal_later().await;
+    }
+
+    pub(super) async fn cut_one_way(&self) {
+        let (victim, is_deaf) = (self.victim(), self.random.chance(0.5));
+        for other in self.cluster.members().filter(|_| self.random.chance(0.7)) {
+            let (from, to) = match is_deaf {
+                true => (other, &victim),
+                false => (&victim, other),
+            };
+            self.cluster.network.cut_one_way(from, to);
+        }
+        self.heal_later().await;
+    }
+
+    /// With its clock stopped too, the leader never learns that it has been replaced.
+    pub(super) async fn depose(&self) {
+        let group = self.group();
+        let Some(leader) = self.cluster.leader(group) else {
+            return;
+        };
+        let loyal = self.random.pick(&self.cluster.coordinators);
+        let holders = self.cluster.holders(group);
+        let others = holders.iter().chain(&*self.cluster.coordinators);
+        let others = others.filter(|other| other.name() != loyal.name());
+        (self.cluster.network).isolate(&leader, others.map(|it| &**it));
+        leader.set_clock_rate(self.random.pick(&[0, 0, 100]));
+        self.idle(1500).await;
+        self.heal_later().await;
+        leader.set_clock_rate(100);
+    }
+
+    /// A coordinator stops hearing from the shards in the middle of its commits. Its clock races,
+    /// so that its patience runs out within the run.
+    pub(super) async fn maroon(&self) {
+        let victim = self.random.pick(&self.cluster.coordinators);
+        self.mid_burst().await;
+        for node in self.cluster.data_nodes.iter() {
+            self.cluster.network.cut_one_way(node, &victim);
+        }
+        victim.set_clock_rate(2000);
+        self.idle(1500).await;
+        victim.set_clock_rate(100);
+        self.cluster.network.heal();
+    }
+
+    pub(super) async fn heal_later(&self) {
+        self.linger().await;
+        self.cluster.network.heal();
+    }
+
+    pub(super) async fn spoil_network(&self) {
+        let rate = || self.random.pick(&[0.0, 0.0, 0.01, 0.05, 0.2]);
+        let slowest = Duration::from_millis(self.random.pick(&[1, 1, 5, 40]));
+        self.cluster.network.set_conditions(Conditions {
+            latency: Duration::from_micros(50)..=slowest,
+            loss: rate(),
+            repetition: rate() * 2.0,
+            lateness: rate(),
+            max_lateness: Duration::from_millis(self.random.pick(&[5, 50, 500, 5000])),
+            reset: rate() / 4.0,
+        });
+        self.linger().await;
+        self.cluster.network.set_conditions(Conditions::default());
+    }
+
+    pub(super) fn step_clock(&self, member: &Member) {
+        let step = self.random.pick(&[HOUR / 3600, HOUR, HOUR * 24 * 365]);
+        match self.random.chance(0.5) {
+            true => member.set_wall_clock_back(step),
+            false => member.set_wall_clock_forward(step),
+        }
+    }
+
+    pub(super) async fn drift_clock(&self) {
+        let victim = self.victim();
+        victim.set_clock_rate(self.random.pick(&[0, 10, 80, 130, 400]));
+        self.linger().await;
+        victim.set_clock_rate(100);
+    }
+}

@@ -44,7 +44,7 @@ pub fn vary_node(random: &Random, settings: &mut Settings) {
 /// Each setting is production's, or small enough for a short run to reach.
 fn draw_settings(random: &Random) -> Settings {
     fn vary<T: Clone>(random: &Random, setting: &mut T, others: &[T]) {
-        if random.chance(0.6) {
+        if random.chance(0.7) {
             *setting = random.pick(others);
         }
     }
@@ -63,7 +63,7 @@ fn draw_settings(random: &Random) -> Settings {
     vary(random, &mut replica.cache_bytes, &[1, 1000]);
     vary(random, &mut replica.flush_every_bytes, &[1, 1000, 5000]);
     vary(random, &mut replica.log_tail_bytes, &[1, 500, 3000]);
-    vary(random, &mut replica.snapshot_chunk_bytes, &[100, 1000]);
+    vary(random, &mut replica.snapshot_chunk_bytes, &[1, 100, 1000]);
     vary(random, &mut oracle.window, &[ms(200), ms(10_000)]);
     vary(random, &mut shard.lease, &[ms(20), ms(2000), ms(5000)]);
     vary(random, &mut shard.part_bytes, &[1, 700]);

@@ -109,11 +109,16 @@ impl Saboteur {
         };
         _ = self.host.timeout(MAX_AMBUSH / 2, install_begins).await;
         self.idle(self.random.pick(&[0, 5])).await;
-        match self.random.below(4) {
-            0 => self.crash(&[victim]).await,
-            1 => self.crash(&[leader]).await,
-            _ => self.crash(&[victim, leader]).await,
+        if self.random.chance(0.2) {
+            return self.crash(&[leader]).await;
         }
+        self.kill(&victim);
+        victim.revive();
+        // The next leader may still have the log, and so send no snapshot.
+        self.idle(30).await;
+        self.cluster.isolate(&leader);
+        self.host.sleep(MAX_AMBUSH).await;
+        self.cluster.network.heal();
     }
 
     pub(super) async fn vouch(&self) {

@@ -88,12 +88,13 @@ impl Saboteur {
         leader.set_clock_rate(100);
     }
 
-    /// A coordinator stops hearing from the shards in the middle of its commits. Its clock races,
+    /// A coordinator stops hearing from some shards in the middle of its commits. Its clock races,
     /// so that its patience runs out within the run.
     pub(super) async fn maroon(&self) {
         let victim = self.random.pick(&self.cluster.coordinators);
         self.mid_burst().await;
-        for node in self.cluster.data_nodes.iter() {
+        let nodes = self.cluster.data_nodes.iter();
+        for node in nodes.filter(|_| self.random.chance(0.5)) {
             self.cluster.network.cut_one_way(node, &victim);
         }
         victim.set_clock_rate(2000);

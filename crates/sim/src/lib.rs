@@ -21,6 +21,7 @@ mod workload;
 pub use check::Violation;
 pub use client::{Client, Failure, Protocol, Replies, Reply, Request};
 pub use cluster::{Cluster, Layout, Member};
+pub use faults::Fault;
 pub use run::{Summary, Trial, run_seed};
 pub use scenario::Scenario;
 pub use search::{Finding, Findings, Search};

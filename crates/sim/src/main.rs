@@ -10,8 +10,11 @@ use std::time::{Duration, Instant, SystemTime};
 use base::probe;
 use clap::Parser;
 use indicatif::{ProgressBar, ProgressStyle};
-use sim::{Finding, Findings, Search};
+use sim::{Fault, Finding, Findings, Search};
 use simhost::Sim;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const DEFAULT_SEEDS: u64 = 10_000;
 /// A search of at least this many seeds must reach every rare branch.
@@ -36,6 +39,9 @@ struct Options {
     /// Print every event of the replay
     #[arg(long, requires = "seed")]
     trace: bool,
+    /// Use only this kind of fault
+    #[arg(long)]
+    fault: Option<Fault>,
     /// Switch on one planted bug; a search then succeeds if it is caught
     #[arg(long, value_name = "NAME", value_parser = plantable)]
     plant: Option<&'static str>,
@@ -77,7 +83,7 @@ fn replay(seed: u64, options: &Options) -> bool {
     if options.trace {
         sim.print_trace();
     }
-    let outcome = sim::run_seed(&sim);
+    let outcome = sim::run_seed(&sim, options.fault);
     match &outcome {
         Ok(summary) => println!("seed {seed} passed: {summary:?}"),
         Err(violation) => println!("seed {seed} failed: {violation}"),
@@ -87,12 +93,13 @@ fn replay(seed: u64, options: &Options) -> bool {
 
 fn hunt(options: &Options) -> bool {
     let started = Instant::now();
-    let findings = search(options, None);
+    let (search, findings) = search(options, None);
     for (name, seeds) in &findings.rare_branches {
         println!("{seeds:9} seeds reached  {name}");
     }
     for Finding { seed, what } in &findings.failures {
-        println!("\nseed {seed} failed: {what}\nreplay: ./dev sim --seed {seed} --trace");
+        println!("\nseed {seed} failed: {what}");
+        println!("replay: {}", search.replay_command(*seed));
     }
     println!(
         "\n{} seeds in {:.0?}, {} failed: {} transactions, {} commits, {:.1} simulated hours",
@@ -103,7 +110,7 @@ fn hunt(options: &Options) -> bool {
         findings.commits,
         findings.virtual_time.as_secs_f64() / 3600.0,
     );
-    let is_long = findings.seeds >= LONG_RUN_SEEDS;
+    let is_long = findings.seeds >= LONG_RUN_SEEDS && options.fault.is_none();
     let unreached: Vec<_> = findings.unreached().filter(|_| is_long).collect();
     for name in &unreached {
         println!("error: no seed reached the rare branch \"{name}\"");
@@ -113,7 +120,7 @@ fn hunt(options: &Options) -> bool {
 
 fn catch(bugs: &[&'static str], options: &Options) -> bool {
     let escapes = |bug: &&&'static str| {
-        let findings = search(options, Some(bug));
+        let (search, findings) = search(options, Some(bug));
         let Some(Finding { seed, what }) = findings.failures.first() else {
             println!("{bug}: NOT CAUGHT in {} seeds", findings.seeds);
             return true;
@@ -121,13 +128,13 @@ fn catch(bugs: &[&'static str], options: &Options) -> bool {
         let (failed, seeds) = (findings.failures.len(), findings.seeds);
         let what = what.lines().next().unwrap_or_default();
         println!("{bug}: caught by {failed} of {seeds} seeds\n    {what:.110}");
-        println!("    replay: ./dev sim --seed {seed} --plant {bug}");
+        println!("    replay: {}", search.replay_command(*seed));
         false
     };
     bugs.iter().filter(escapes).count() == 0
 }
 
-fn search(options: &Options, planted: Option<&'static str>) -> Findings {
+fn search(options: &Options, planted: Option<&'static str>) -> (Search, Findings) {
     // A failure is reported with its seed, and its replay shows where it panicked.
     std::panic::set_hook(Box::new(|_| {}));
     let first = options.from.unwrap_or_else(fresh_seed);
@@ -136,7 +143,7 @@ fn search(options: &Options, planted: Option<&'static str>) -> Findings {
         None => (options.seeds.unwrap_or(DEFAULT_SEEDS), Duration::MAX),
     };
     let mut search = Search::of(first..first.saturating_add(count));
-    search.planted = planted;
+    (search.planted, search.fault) = (planted, options.fault);
     search.threads = options.threads.unwrap_or(search.threads).max(1);
     let style = ProgressStyle::with_template("{bar:40} {msg}, {eta} left");
     let bar = ProgressBar::new(options.seconds.unwrap_or(count));
@@ -148,7 +155,7 @@ fn search(options: &Options, planted: Option<&'static str>) -> Findings {
         failed < options.failures && bar.elapsed() < limit
     });
     bar.finish_and_clear();
-    findings
+    (search, findings)
 }
 
 /// Microseconds since 1970, which grow faster than any search uses them up.

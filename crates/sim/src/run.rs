@@ -5,12 +5,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use base::{Key, TableId};
+use futures_util::future::join;
 use simhost::Sim;
 use value::Value;
 
 use crate::check::{self, Version, Violation};
 use crate::cluster::{Cluster, Layout};
-use crate::faults::{Saboteur, Targets};
+use crate::faults::{Fault, Faults, Saboteur, Targets, trouble_founding};
 use crate::scenario::{self, Scenario};
 use crate::workload::{Clients, Filter, Load, Shape, Statement, Table};
 
@@ -30,25 +31,39 @@ pub struct Summary {
     pub fingerprint: u64,
 }
 
-/// Plays the scenario that a seed draws. A node's failed assertion comes out as a panic.
-pub fn run_seed(sim: &Sim) -> Result<Summary, Violation> {
-    let scenario = Scenario::draw(sim.random());
+/// Plays the scenario that a seed draws, or the same with only one kind of fault.
+///
+/// A node's failed assertion comes out as a panic.
+pub fn run_seed(sim: &Sim, only: Option<Fault>) -> Result<Summary, Violation> {
+    let mut scenario = Scenario::draw(sim.random());
+    scenario.faults = only.map_or(scenario.faults, Faults::only);
     tracing::info!("{scenario:#?}");
     sim.run(async {
-        let vary = |settings: &mut _| scenario::vary_node(sim.random(), settings);
-        let cluster = Cluster::start_with(sim, &scenario.layout, vary).await;
-        let trial = Trial::on(sim, cluster, scenario.load).await;
-        let (faults, random) = (scenario.faults, sim.random().fork());
-        let saboteur = Saboteur::new(&trial.cluster, &trial.clients, faults.clone(), random);
-        _ = (sim.host().timeout(scenario.span, saboteur.rampage())).await;
-        let summary = trial.conclude().await;
+        let cluster = found(sim, &scenario).await;
+        let trial = Trial::on(sim, cluster, scenario.load.clone()).await;
+        let summary = trial.endure(&scenario).await;
+        // A halt is often the cause of whatever else went wrong.
         trial.check_halts()?;
-        let summary = summary?;
-        if faults.targets == Targets::OtherCoordinators {
-            trial.check_audits_never_stalled()?;
-        }
-        Ok(summary)
+        summary
     })
+}
+
+async fn found(sim: &Sim, Scenario { layout, faults, .. }: &Scenario) -> Cluster {
+    let vary = |settings: &mut _| scenario::vary_node(sim.random(), settings);
+    let cluster = Cluster::assemble(sim, layout, vary);
+    let trouble = async {
+        if faults.at_founding {
+            trouble_founding(&cluster, sim.random()).await;
+        }
+    };
+    let (cluster, ()) = join(cluster.clone().found(layout), trouble).await;
+    let caught_up = sim.host().timeout(MAX_RECOVERY, cluster.caught_up()).await;
+    assert!(
+        caught_up.is_ok(),
+        "founding is stuck\n{}",
+        cluster.describe()
+    );
+    cluster
 }
 
 /// A cluster under a recorded load. A story does what harm it likes, and then calls `conclude`.
@@ -66,7 +81,7 @@ impl<'a> Trial<'a> {
     }
 
     /// Creates the tables on a healthy cluster, and starts the load.
-    pub async fn on(sim: &'a Sim, cluster: Cluster, load: Load) -> Self {
+    async fn on(sim: &'a Sim, cluster: Cluster, load: Load) -> Self {
         const HEALTHY: &str = "a healthy cluster serves";
         let mut client = cluster.connect(0).await.expect(HEALTHY);
         let mut table_ids = Vec::new();
@@ -104,9 +119,7 @@ impl<'a> Trial<'a> {
     pub async fn conclude(&self) -> Result<Summary, Violation> {
         let (cluster, clients) = (&self.cluster, &self.clients);
         cluster.heal();
-        self.demand("answer its clients", clients.stop()).await?;
-        let touch = clients.insist(0, |id| clients.load.mix.touch_every_row(id));
-        self.demand("write every row", touch).await?;
+        self.demand_progress().await?;
         let read = |table| Statement::Select(table, Filter::All, Shape::Rows);
         for coordinator in 0..cluster.coordinators.len() {
             let reads = clients.insist(coordinator, |_| Table::LASTING.map(read).into());
@@ -122,6 +135,30 @@ impl<'a> Trial<'a> {
             virtual_time: self.sim.now(),
             fingerprint: self.sim.fingerprint(),
         })
+    }
+
+    async fn endure(&self, Scenario { faults, span, .. }: &Scenario) -> Result<Summary, Violation> {
+        let (cluster, random) = (&self.cluster, self.sim.random().fork());
+        let saboteur = Saboteur::new(cluster, &self.clients, faults.clone(), random);
+        _ = self.sim.host().timeout(*span, saboteur.rampage()).await;
+        if faults.lasting {
+            cluster.heal();
+            self.demand("catch up", cluster.caught_up()).await?;
+            saboteur.disable_minority().await;
+            self.demand_progress().await?;
+        }
+        let summary = self.conclude().await?;
+        if faults.targets == Targets::OtherCoordinators {
+            self.check_audits_never_stalled()?;
+        }
+        Ok(summary)
+    }
+
+    async fn demand_progress(&self) -> Result<(), Violation> {
+        let clients = &self.clients;
+        self.demand("answer its clients", clients.stop()).await?;
+        let touch = clients.insist(0, |id| clients.load.mix.touch_every_row(id));
+        self.demand("write every row", touch).await
     }
 
     async fn demand(&self, what: &str, work: impl Future<Output = ()>) -> Result<(), Violation> {

@@ -9,8 +9,10 @@ use std::thread;
 use std::time::Duration;
 
 use base::probe;
+use clap::ValueEnum;
 use simhost::Sim;
 
+use crate::faults::Fault;
 use crate::run::{Summary, run_seed};
 
 /// Deep futures in an unoptimised build need more than a thread's usual stack.
@@ -64,6 +66,8 @@ pub struct Search {
     pub seeds: Range<u64>,
     /// The name of a [`base::planted!`] bug to switch on.
     pub planted: Option<&'static str>,
+    /// The one kind of fault to use, in place of those that each seed draws.
+    pub fault: Option<Fault>,
     pub threads: usize,
 }
 
@@ -73,8 +77,21 @@ impl Search {
         Self {
             seeds,
             planted: None,
+            fault: None,
             threads: thread::available_parallelism().map_or(1, usize::from),
         }
+    }
+
+    /// The command that runs one of this search's seeds again.
+    pub fn replay_command(&self, seed: u64) -> String {
+        let mut command = format!("./dev sim --seed {seed}");
+        if let Some(fault) = self.fault.and_then(|fault| fault.to_possible_value()) {
+            command += &format!(" --fault {}", fault.get_name());
+        }
+        if let Some(bug) = self.planted {
+            command += &format!(" --plant {bug}");
+        }
+        command + " --trace"
     }
 
     /// Runs the seeds in order, asking after each whether to go on.
@@ -85,7 +102,7 @@ impl Search {
         let work = || {
             probe::plant(self.planted);
             while let Some(seed) = next_seed() {
-                let outcome = catch_unwind(|| run_seed(&Sim::new(seed)));
+                let outcome = catch_unwind(|| run_seed(&Sim::new(seed), self.fault));
                 let outcome = outcome
                     .map_err(panic_text)
                     .and_then(|it| it.map_err(|it| it.0));

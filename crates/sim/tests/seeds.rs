@@ -1,7 +1,7 @@
 //! The simulator's fixed seeds, and the proof that its checks can fail.
 
 use base::probe;
-use sim::{Finding, Search};
+use sim::{Fault, Finding, Search};
 use simhost::Sim;
 
 const FIXED_SEEDS: u64 = 200;
@@ -11,7 +11,8 @@ const MAX_SEEDS_TO_CATCH: u64 = 5000;
 fn assert_passes(search: &Search) {
     let findings = search.run(|findings| findings.failures.is_empty());
     if let Some(Finding { seed, what }) = findings.failures.first() {
-        panic!("seed {seed} failed: {what}\nreplay: ./dev sim --seed {seed} --trace");
+        let replay = search.replay_command(*seed);
+        panic!("seed {seed} failed: {what}\nreplay: {replay}");
     }
 }
 
@@ -31,7 +32,7 @@ fn every_seed_that_ever_failed_passes() {
 
 #[test]
 fn a_seed_replays_exactly() {
-    let run = |seed| sim::run_seed(&Sim::new(seed)).unwrap();
+    let run = |seed| sim::run_seed(&Sim::new(seed), None).unwrap();
     let first: Vec<_> = (0..8).map(run).collect();
     for seed in (0..8).rev() {
         assert_eq!(run(seed), first[seed as usize]);
@@ -39,11 +40,26 @@ fn a_seed_replays_exactly() {
     assert_ne!(first[0].fingerprint, first[1].fingerprint);
 }
 
+/// The fault that exposes a bug which hundreds of ordinary seeds may miss. It only saves time.
+fn shortcut(bug: &str) -> Option<Fault> {
+    Some(match bug {
+        "acknowledge-before-fsync" => Fault::LoseLeaderInBlackout,
+        "ignore-earlier-lease" | "read-past-lease" | "trust-unconfirmed-oracle-batch" => {
+            Fault::Depose
+        }
+        "leave-half-a-snapshot-unmarked" => Fault::InterruptSnapshot,
+        "rerun-unknown-outcome" | "roll-back-unknown-outcome" => Fault::Maroon,
+        "trust-messages-of-an-earlier-boot" => Fault::Haunt,
+        _ => return None,
+    })
+}
+
 #[test]
 fn each_planted_bug_is_caught() {
     let escapes = |bug: &&'static str| {
         let search = Search {
             planted: Some(bug),
+            fault: shortcut(bug),
             ..Search::of(0..MAX_SEEDS_TO_CATCH)
         };
         let findings = search.run(|findings| findings.failures.is_empty());

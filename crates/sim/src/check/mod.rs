@@ -18,8 +18,9 @@ use self::model::{Key, Model, Twin, Writes};
 use self::timeline::Timeline;
 use crate::workload::{Answer, Record, Row, Shape, Statement, Table};
 
-/// Failures that say nothing of the data: a conflict or outage, an unknown outcome, a deadlock.
-const TRANSIENT: [&str; 3] = ["40001", "40003", "40P01"];
+/// Failures that say nothing of the data: a conflict or outage, an unknown outcome, a deadlock, a
+/// statement timeout.
+const TRANSIENT: [&str; 4] = ["40001", "40003", "40P01", "57014"];
 
 /// A broken promise, in words.
 #[derive(Debug, thiserror::Error)]

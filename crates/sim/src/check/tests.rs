@@ -33,6 +33,7 @@ impl History {
                 delivery: Delivery::Pipelined,
                 protocol: Protocol::Simple,
                 ending: Ending::Commit,
+                thinking: Duration::ZERO,
             },
             coordinator: 0,
             began,

@@ -4,6 +4,7 @@ mod member;
 mod stores;
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use base::{GroupId, Host};
 use node::{Admin, Config, InitOptions, Role, Settings, ShardStatus};
@@ -13,6 +14,7 @@ pub use self::member::Member;
 use crate::client::{Client, Failure};
 
 const ORACLES: usize = 3;
+const CATCH_UP_POLL: Duration = Duration::from_millis(20);
 
 /// A cluster's size and settings.
 #[derive(Clone, Debug)]
@@ -50,11 +52,13 @@ pub struct Cluster {
 impl Cluster {
     /// Starts every node and founds the cluster. Returns once all of them serve.
     pub async fn start(sim: &Sim, layout: &Layout) -> Self {
-        Self::start_with(sim, layout, |_| {}).await
+        let cluster = Self::assemble(sim, layout, |_| {}).found(layout).await;
+        cluster.caught_up().await;
+        cluster
     }
 
-    /// Like [`Cluster::start`], but `vary` first has its way with each node's settings.
-    pub async fn start_with(sim: &Sim, layout: &Layout, vary: impl Fn(&mut Settings)) -> Self {
+    /// Starts every node, each with what `vary` makes of the settings.
+    pub(crate) fn assemble(sim: &Sim, layout: &Layout, vary: impl Fn(&mut Settings)) -> Self {
         let machines = |role: Role, count| -> Vec<_> {
             let machine = |number| sim.machine(&format!("{role}-{number}"));
             (1..=count).map(machine).collect()
@@ -78,7 +82,7 @@ impl Cluster {
             machines.into_iter().map(member).collect()
         };
         let coordinators = machines(Role::Coordinator, layout.coordinators);
-        let mut cluster = Self {
+        let cluster = Self {
             oracles: members(Role::Oracle, oracles),
             data_nodes: members(Role::Data, machines(Role::Data, layout.data_nodes)),
             coordinators: members(Role::Coordinator, coordinators),
@@ -87,15 +91,25 @@ impl Cluster {
             outside: sim.machine("outside"),
         };
         cluster.members().for_each(Member::start);
+        cluster
+    }
+
+    pub(crate) async fn found(mut self, layout: &Layout) -> Self {
         let options = InitOptions {
             data_nodes: Some(layout.data_nodes),
             shards: Some(layout.shards),
             ..InitOptions::default()
         };
-        let status = cluster.admin().init(options).await;
-        cluster.shards = status.expect("the cluster is founded").shards.into();
-        (sim.wait_until(|| cluster.members().all(Member::has_caught_up))).await;
-        cluster
+        let status = self.admin().init(options).await;
+        self.shards = status.expect("the cluster is founded").shards.into();
+        self
+    }
+
+    /// Waits until every member is up and has caught up.
+    pub async fn caught_up(&self) {
+        while !self.members().all(Member::has_caught_up) {
+            self.host().sleep(CATCH_UP_POLL).await;
+        }
     }
 
     pub fn members(&self) -> impl Iterator<Item = &Member> {

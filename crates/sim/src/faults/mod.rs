@@ -3,6 +3,7 @@
 //! Faults overlap, so each takes things as it finds them, and may be ended early by another.
 
 mod disks;
+mod founding;
 mod outages;
 
 use std::cell::{Cell, RefCell};
@@ -11,10 +12,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use base::{GroupId, Host, Term};
+use clap::ValueEnum;
 use futures_util::future::join_all;
 use node::Role;
 use simhost::{DiskImage, Random};
 
+pub use self::founding::trouble_founding;
 use crate::cluster::{Cluster, Member};
 use crate::workload::Clients;
 
@@ -23,7 +26,7 @@ const MAX_AMBUSH: Duration = Duration::from_millis(1500);
 /// About how long a burst of transactions is in flight.
 const BURST: Duration = Duration::from_millis(20);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Fault {
     Crash,
     Freeze,
@@ -61,6 +64,10 @@ pub struct Faults {
     pub targets: Targets,
     /// How many may be under way at once.
     pub overlap: usize,
+    /// Whether nodes also fail while the cluster is being founded.
+    pub at_founding: bool,
+    /// Whether, after the rest, an oracle and a data node fail and the others must go on without them.
+    pub lasting: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,41 +84,29 @@ impl Faults {
         let overlap = random.pick(&[1, 1, 2, 2, 3]);
         let (targets, mut kinds) = match random.chance(0.12) {
             true => (Targets::OtherCoordinators, vec![Crash, Freeze, Isolate]),
-            false => (Targets::Everything, Self::ALL.to_vec()),
+            false => (Targets::Everything, Fault::value_variants().to_vec()),
         };
         random.shuffle(&mut kinds);
-        kinds.truncate(random.pick(&[1, 2, 2, 3, 4, 6, Self::ALL.len()]));
+        kinds.truncate(random.pick(&[1, 2, 2, 3, 4, 6, kinds.len()]));
         Self {
             kinds,
             targets,
             overlap,
+            at_founding: targets == Targets::Everything && random.chance(0.15),
+            lasting: targets == Targets::Everything && random.chance(0.25),
         }
     }
 
-    const ALL: [Fault; 19] = {
-        use Fault::*;
-        [
-            Crash,
-            Freeze,
-            Isolate,
-            CrashAll,
-            Split,
-            CutOneWay,
-            Depose,
-            Maroon,
-            BadNetwork,
-            StepClock,
-            DriftClock,
-            SlowDisk,
-            BreakDisk,
-            LoseData,
-            LoseLastCopy,
-            LoseLeaderInBlackout,
-            Haunt,
-            InterruptSnapshot,
-            Vouch,
-        ]
-    };
+    /// One kind, again and again.
+    pub fn only(kind: Fault) -> Self {
+        Self {
+            kinds: vec![kind],
+            targets: Targets::Everything,
+            overlap: 1,
+            at_founding: false,
+            lasting: false,
+        }
+    }
 }
 
 pub struct Saboteur {

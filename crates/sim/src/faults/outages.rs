@@ -103,6 +103,22 @@ impl Saboteur {
         self.cluster.network.heal();
     }
 
+    /// Puts one oracle and one data node out of action, and leaves them so.
+    pub async fn disable_minority(&self) {
+        let (cluster, network) = (&self.cluster, &self.cluster.network);
+        self.mid_burst().await;
+        for role in [&cluster.oracles, &cluster.data_nodes] {
+            let (victim, others) = (self.random.pick(role), cluster.members());
+            match self.random.below(5) {
+                0 => self.kill(&victim),
+                1 => victim.pause(),
+                2 => cluster.isolate(&victim),
+                3 => others.for_each(|other| network.cut_one_way(other, &victim)),
+                _ => others.for_each(|other| network.cut_one_way(&victim, other)),
+            }
+        }
+    }
+
     pub(super) async fn heal_later(&self) {
         self.linger().await;
         self.cluster.network.heal();

@@ -28,6 +28,8 @@ pub struct Load {
     pub burst_length: u64,
     /// After this long without an answer, a client may hang up and try another coordinator.
     pub patience: Duration,
+    /// The chance that a transaction is interrupted on purpose, by a hang-up or a statement timeout.
+    pub interruptions: f64,
 }
 
 impl Load {
@@ -38,6 +40,7 @@ impl Load {
             burst_every: Duration::from_millis(random.pick(&[100, 200, 350])),
             burst_length: random.pick(&[1, 2, 3]),
             patience: Duration::from_millis(random.pick(&[150, 500, 2000, 30_000])),
+            interruptions: random.pick(&[0.0, 0.0, 0.05, 0.2]),
         }
     }
 }
@@ -62,6 +65,13 @@ struct Line {
     client: Client,
     coordinator: usize,
     life: u64,
+}
+
+/// How a client cuts its own transaction short, and how soon.
+#[derive(Clone, Copy)]
+enum Interruption {
+    HangUp(Duration),
+    Timeout(Duration),
 }
 
 impl Clients {
@@ -133,8 +143,9 @@ impl Clients {
                 delivery: Delivery::Interactive,
                 protocol: Protocol::Simple,
                 ending: Ending::Commit,
+                thinking: Duration::ZERO,
             };
-            if self.run(&mut None, coordinator, plan).await == Some(Outcome::Committed) {
+            if self.run(&mut None, coordinator, plan, None).await == Some(Outcome::Committed) {
                 return;
             }
             self.host.sleep(RETRY_PAUSE).await;
@@ -147,7 +158,8 @@ impl Clients {
             for _ in 0..self.random.within(1..=self.load.burst_length) {
                 let plan = self.load.mix.plan(self.next_id(), &self.random);
                 let coordinator = self.random.below(self.cluster.coordinators.len());
-                self.run(&mut line, coordinator, plan).await;
+                let interruption = self.draw_interruption();
+                self.run(&mut line, coordinator, plan, interruption).await;
             }
         }
     }
@@ -158,9 +170,15 @@ impl Clients {
             for _ in 0..self.random.below(AUDITS_IN_A_BURST + 1) {
                 let plan = self.load.mix.audit(self.next_id(), &self.random);
                 self.audits.borrow_mut().push(plan.id);
-                self.run(&mut line, 0, plan).await;
+                self.run(&mut line, 0, plan, None).await;
             }
         }
+    }
+
+    fn draw_interruption(&self) -> Option<Interruption> {
+        let span = self.random.span(Duration::ZERO..=2 * BURST_SPREAD);
+        let either = [Interruption::HangUp(span), Interruption::Timeout(span)];
+        (self.random.chance(self.load.interruptions)).then(|| self.random.pick(&either))
     }
 
     /// Waits for a client's place in the next burst. False if it is to stop instead.
@@ -181,20 +199,33 @@ impl Clients {
         line: &mut Option<Line>,
         coordinator: usize,
         plan: Plan,
+        interruption: Option<Interruption>,
     ) -> Option<Outcome> {
         let mut open = match line.take() {
             Some(open) => open,
             None => self.dial(coordinator).await?,
         };
+        if let Some(Interruption::Timeout(span)) = interruption {
+            let set = format!("SET statement_timeout = {}", span.as_millis() + 1);
+            let set = async { open.client.execute(&set).await.or(Err(HungUp)) };
+            let give_up = async { Err(self.lose_patience(open.coordinator, open.life).await) };
+            or(set, give_up).await.ok()?;
+        }
         let mut record = Record::begin(plan, open.coordinator, self.now());
         let session = Session {
             host: &self.host,
             client: &mut open.client,
             record: &mut record,
         };
-        let give_up = async { Err(self.lose_patience(open.coordinator, open.life).await) };
+        let give_up = async {
+            match interruption {
+                Some(Interruption::HangUp(span)) => self.host.sleep(span).await,
+                _ => return Err(self.lose_patience(open.coordinator, open.life).await),
+            }
+            Err(HungUp)
+        };
         match or(session.run(), give_up).await {
-            Ok(()) => *line = Some(open),
+            Ok(()) => *line = interruption.is_none().then_some(open),
             Err(HungUp) => record.ended = self.now(),
         }
         tracing::debug!("{record}");

@@ -3,6 +3,8 @@
 //! Whatever a client fails to hear, the store must show whether its transaction committed. So each
 //! writer leaves a row that names it, and if its effect could depend on its snapshot, that too.
 
+use std::time::Duration;
+
 use simhost::Random;
 
 use super::{Delivery, Ending, Filter, Plan, Row, Shape, Statement, Table};
@@ -101,6 +103,7 @@ impl Mix {
             delivery: random.pick(&[Delivery::Interactive, Delivery::Pipelined]),
             protocol: Protocol::Prepared,
             ending: Ending::Commit,
+            thinking: Duration::ZERO,
         }
     }
 
@@ -223,6 +226,11 @@ impl Draw<'_> {
             delivery,
             protocol: self.random.pick(&[Simple, Extended, Prepared, Prepared]),
             ending,
+            thinking: Duration::from_millis(match self.random.below(20) {
+                0 => 400,
+                1..=3 => 3,
+                _ => 0,
+            }),
         }
     }
 

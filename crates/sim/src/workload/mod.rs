@@ -24,6 +24,8 @@ pub struct Plan {
     pub delivery: Delivery,
     pub protocol: Protocol,
     pub ending: Ending,
+    /// How long an interactive client thinks before each round trip.
+    pub thinking: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

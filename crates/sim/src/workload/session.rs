@@ -67,6 +67,7 @@ impl Session<'_> {
         for statement in &plan.statements {
             let reply = self.send_one(statement).await.last()?;
             self.record.answers.push(answer(statement, &reply));
+            self.host.sleep(plan.thinking).await;
         }
         let Some(ending) = self.ask_to_end() else {
             return Ok(());

@@ -7,3 +7,4 @@ mod crashes;
 mod demo;
 mod fixture;
 mod quillpay;
+mod sql;

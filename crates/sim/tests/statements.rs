@@ -1,0 +1,137 @@
+//! Statements at the edges: larger than their bounds, and racing with changes to the schema.
+
+use node::Settings;
+use sim::{Client, Cluster, Failure, Layout, Protocol, Reply, Request};
+use simhost::Sim;
+
+/// Tells a story of two clients, each on its own coordinator.
+fn tell(settings: Settings, story: impl AsyncFnOnce(&mut Client, &mut Client)) {
+    let sim = Sim::new(0);
+    sim.run(async {
+        let cluster = Cluster::start(
+            &sim,
+            &Layout {
+                settings,
+                ..Layout::default()
+            },
+        )
+        .await;
+        let mut first = cluster.connect(0).await.unwrap();
+        let mut second = cluster.connect(1).await.unwrap();
+        story(&mut first, &mut second).await;
+    });
+}
+
+async fn run(client: &mut Client, sql: &str) -> Vec<Vec<i64>> {
+    client.execute(sql).await.unwrap().integers()
+}
+
+async fn run_prepared(client: &mut Client, sql: &str, parameter: i64) -> Result<Reply, Failure> {
+    let request = Request::new(sql, [parameter]);
+    client.send(&[request], Protocol::Prepared).await.last()
+}
+
+fn state(result: Result<Reply, Failure>) -> String {
+    result.unwrap_err().state().unwrap().to_owned()
+}
+
+/// Creates the table `t`, with the ids from 1 to 100.
+async fn fill(client: &mut Client) {
+    let rows: Vec<_> = (1..=100).map(|id| format!("({id}, 0)")).collect();
+    run(client, "CREATE TABLE t (id bigint PRIMARY KEY, n bigint)").await;
+    run(client, &format!("INSERT INTO t VALUES {}", rows.join(", "))).await;
+}
+
+#[test]
+fn answers_do_not_depend_on_where_batches_and_pages_end() {
+    let mut settings = Settings::default();
+    settings.sql.max_batch_rows = 7;
+    settings.shard.page_bytes = 1;
+    tell(settings, async |db, _| {
+        fill(db).await;
+        let moved = run(db, "UPDATE t SET id = id + 1, n = id RETURNING n").await;
+        assert_eq!(moved, Vec::from_iter((1..=100).map(|n| vec![n])));
+        let by_key = "SELECT sum(n) FROM t WHERE id IN (1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11)";
+        assert_eq!(run(db, by_key).await, [[55]]);
+        let sorted = "SELECT n FROM t ORDER BY n DESC LIMIT 3 OFFSET 13";
+        assert_eq!(run(db, sorted).await, [[87], [86], [85]]);
+        assert_eq!(
+            run(db, "SELECT n FROM t LIMIT 30 OFFSET 80").await.len(),
+            20
+        );
+    });
+}
+
+#[test]
+fn a_statement_that_must_hold_too_much_fails_alone() {
+    let mut settings = Settings::default();
+    settings.sql.max_held_bytes = 2_000;
+    tell(settings, async |db, _| {
+        fill(db).await;
+        for sql in [
+            "SELECT id FROM t ORDER BY n",
+            "SELECT DISTINCT id FROM t",
+            "DELETE FROM t",
+        ] {
+            assert_eq!(state(db.execute(sql).await), "53200", "{sql}");
+        }
+        assert_eq!(run(db, "SELECT id FROM t").await.len(), 100);
+        assert_eq!(
+            run(db, "SELECT id FROM t ORDER BY -id LIMIT 1").await,
+            [[100]]
+        );
+    });
+}
+
+#[test]
+fn a_prepared_statement_follows_its_table_until_its_result_would_change() {
+    tell(Settings::default(), async |db, other| {
+        let query = "SELECT n FROM t WHERE id = $1";
+        fill(db).await;
+        assert_eq!(run_prepared(db, query, 1).await.unwrap().integers(), [[0]]);
+
+        run(
+            other,
+            "DROP TABLE t; CREATE TABLE t (n bigint, id numeric PRIMARY KEY)",
+        )
+        .await;
+        run(other, "INSERT INTO t VALUES (7, 1)").await;
+        assert_eq!(run_prepared(db, query, 1).await.unwrap().integers(), [[7]]);
+
+        run(
+            other,
+            "DROP TABLE t; CREATE TABLE t (id bigint PRIMARY KEY, n text)",
+        )
+        .await;
+        assert_eq!(state(run_prepared(db, query, 1).await), "0A000");
+    });
+}
+
+#[test]
+fn a_transaction_keeps_the_schema_of_its_snapshot() {
+    tell(Settings::default(), async |db, other| {
+        fill(db).await;
+        run(db, "BEGIN; SELECT 1").await;
+        run(
+            other,
+            "DROP TABLE t; CREATE TABLE t (id bigint PRIMARY KEY)",
+        )
+        .await;
+        assert_eq!(run(db, "SELECT count(n) FROM t").await, [[100]]);
+        assert_eq!(state(db.execute("DROP TABLE t").await), "40001");
+        run(db, "ROLLBACK").await;
+        assert_eq!(state(db.execute("SELECT count(n) FROM t").await), "42703");
+    });
+}
+
+#[test]
+fn of_two_who_create_a_table_at_once_one_finds_that_it_exists() {
+    tell(Settings::default(), async |db, other| {
+        let create = "CREATE TABLE t (id bigint PRIMARY KEY)";
+        let results = futures_lite::future::zip(db.execute(create), other.execute(create)).await;
+        let ((Ok(_), lost) | (lost, Ok(_))) = results else {
+            panic!("both failed: {results:?}")
+        };
+        assert_eq!(state(lost), "42P07");
+    });
+}

@@ -44,3 +44,8 @@ Wide rows broke a bound that narrow ones hid. Shards sent back every row that th
 deleting 4,000 rows of 100 KB overflowed a frame and failed after 20 s as "no leader". Rows now come
 back only for RETURNING or a change of key, reads by key are paged, and a reply that still would not
 fit is refused with 54000.
+
+A throwaway generator of filters, groupings, sorts and writes over a composite key then ran about
+7,800 statements on both. No rows differed. In twelve, PostgreSQL raised an error and we did not: it
+folds constants while planning, so `SET n = <too large> WHERE false` fails there, and it finds
+`ORDER BY a` ambiguous between `a` and `a::bigint`, which to us are the same expression.

@@ -4,7 +4,7 @@
 //! same commands measure and check PostgreSQL.
 //!
 //! - [`connection`] speaks the protocol over any byte stream.
-//! - [`Target`] names the coordinators, and a `Session` moves among them as they fail.
+//! - [`Target`] names the coordinators, and a [`Session`] moves among them as they fail.
 //! - [`quillpay`] is the payments workload: load, run, verify.
 //!
 //! Invariants: a slow database makes latencies longer, never fewer; and no outcome is guessed.
@@ -21,6 +21,7 @@ mod target;
 mod threads;
 
 pub use cli::{Args, main};
-pub use histogram::Percentiles;
+pub use histogram::{Histogram, Percentiles};
 pub use interrupts::{Interrupt, Interrupts};
-pub use target::Target;
+pub use session::{Failure, Session};
+pub use target::{Target, TcpConnection};

@@ -101,6 +101,9 @@ impl Session {
         let result = timeout(patience, work(&mut connection))
             .await
             .unwrap_or_else(|elapsed| Err(io::Error::from(elapsed).into()));
+        if let Err(error) = &result {
+            self.target.report(self.current, error);
+        }
 
         let mut is_sound = matches!(result, Ok(_) | Err(Error::Server(_)));
         if is_sound && connection.in_transaction() {
@@ -158,6 +161,7 @@ impl Session {
         }
         let connected = self.target.connect(self.current, self.statements).await;
         connected.map_err(|error| {
+            self.target.report(self.current, &error);
             self.move_on();
             match Failure::from(error) {
                 Failure::InDoubt(error) => Failure::Aborted(error),

@@ -1,6 +1,7 @@
 //! The database under load: the addresses of its coordinators, and how to log in.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::anyhow;
@@ -10,12 +11,14 @@ use crate::connection::{Connection, Error, Login, Statement};
 
 const CONNECT_PATIENCE: Duration = Duration::from_secs(3);
 
-pub(crate) type TcpConnection = Connection<TcpStream>;
+pub type TcpConnection = Connection<TcpStream>;
+type Watcher = dyn Fn(&str, &Error) + Send + Sync;
 
 #[derive(Clone)]
 pub struct Target {
     coordinators: Vec<String>,
     login: Login,
+    watcher: Option<Arc<Watcher>>,
 }
 
 impl Target {
@@ -25,6 +28,27 @@ impl Target {
         Self {
             coordinators,
             login,
+            watcher: None,
+        }
+    }
+
+    /// Tells `watcher` of every attempt that fails, and at which coordinator.
+    pub fn watched_by(mut self, watcher: impl Fn(&str, &Error) + Send + Sync + 'static) -> Self {
+        self.watcher = Some(Arc::new(watcher));
+        self
+    }
+
+    /// The same database, for a client that never leaves one coordinator.
+    pub fn only(&self, coordinator: usize) -> Self {
+        Self {
+            coordinators: vec![self.coordinators[coordinator].clone()],
+            ..self.clone()
+        }
+    }
+
+    pub(crate) fn report(&self, coordinator: usize, error: &Error) {
+        if let Some(watcher) = &self.watcher {
+            watcher(&self.coordinators[coordinator], error);
         }
     }
 

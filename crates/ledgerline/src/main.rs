@@ -42,6 +42,8 @@ enum Command {
     Local(local::Command),
     /// Put load on any PostgreSQL-compatible database, and check its answers
     Workload(workload::Args),
+    /// Harm a local cluster under load, and check that it keeps every promise
+    Drill(drill::Args),
 }
 
 fn main() -> ExitCode {
@@ -55,6 +57,7 @@ fn main() -> ExitCode {
         Command::Vouch(args) => admin::vouch(args),
         Command::Local(command) => local::run(command),
         Command::Workload(args) => workload::main(args),
+        Command::Drill(args) => drill::main(args),
     };
     let Err(error) = outcome else {
         return ExitCode::SUCCESS;

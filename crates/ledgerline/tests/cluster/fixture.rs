@@ -43,7 +43,7 @@ impl TestCluster {
 
     /// A cluster with two coordinators, none of whose nodes has been started.
     pub async fn plan(data_nodes: usize) -> Self {
-        let room = ROOM.acquire().await.unwrap();
+        let room = room().await;
         let folder = TempDir::new().unwrap();
         let shape = Shape {
             data_nodes,
@@ -109,6 +109,11 @@ impl Drop for TestCluster {
             }
         }
     }
+}
+
+/// Waits until the machine has room for one more cluster.
+pub async fn room() -> SemaphorePermit<'static> {
+    ROOM.acquire().await.unwrap()
 }
 
 /// A process that stops the local cluster in `dir` once it is waited for, or we are gone.

@@ -5,6 +5,7 @@ mod bank;
 mod commands;
 mod crashes;
 mod demo;
+mod drills;
 mod fixture;
 mod quillpay;
 mod sql;

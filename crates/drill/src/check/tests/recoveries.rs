@@ -1,0 +1,66 @@
+use std::time::Duration;
+
+use super::*;
+
+/// Shard 0 commits every second, and a fault lasts from 10 s to 20 s.
+fn recover(harm: Harm, victim: Victim, doctor: impl FnOnce(&mut Record)) -> Recovery {
+    let mut record = sound();
+    let commits = (0..100).map(|at| probe(seconds(at, at), Did::Commit { shard: 0 }));
+    record.probes.extend(commits);
+    record
+        .faults
+        .push(Fault::new(harm, victim, seconds(10, 20)));
+    doctor(&mut record);
+    let mut findings = check(&record);
+    assert!(findings.broken().is_empty());
+    findings.recoveries.remove(0)
+}
+
+#[test]
+fn a_shard_that_never_resumes_has_a_gap_to_the_end_though_the_others_commit() {
+    let recovery = recover(Harm::Kill, Victim::Data, |record| {
+        record.opening.shards.push(1);
+        record
+            .probes
+            .push(probe(seconds(9, 10), Did::Commit { shard: 1 }));
+    });
+    let seconds = Duration::from_secs;
+    assert_eq!(recovery.gaps, [(0, seconds(1)), (1, seconds(90))]);
+    assert_eq!(recovery.missed_targets(), 1);
+}
+
+#[test]
+fn a_slow_read_and_a_long_blocked_writer_miss_their_targets() {
+    let recovery = recover(Harm::Freeze, Victim::Coordinator, |record| {
+        record.probes[0].span = seconds(10, 11);
+        record.probes.push(probe(seconds(10, 13), Did::Contend));
+    });
+    assert!(recovery.longest_read.misses_target && recovery.longest_blocked.misses_target);
+}
+
+#[test]
+fn only_the_struck_coordinator_may_break_its_connections() {
+    let misses = |coordinator, code: &str| {
+        let recovery = recover(Harm::Kill, Victim::Coordinator, |record| {
+            record.faults[0].coordinators = vec!["two".into()];
+            record.ticks[0].errors.push(Errors {
+                coordinator,
+                code: code.into(),
+                count: 1,
+            });
+        });
+        recovery.missed_targets() > 0
+    };
+    assert!(!misses(1, BROKEN) && !misses(0, "40001") && !misses(0, "40003"));
+    assert!(misses(0, BROKEN) && misses(0, "58000"));
+}
+
+#[test]
+fn an_election_under_overload_is_needless() {
+    let elect = |record: &mut Record| record.faults[0].elections = Some(1);
+    assert_eq!(
+        recover(Harm::Overload, Victim::All, elect).missed_targets(),
+        1
+    );
+    assert_eq!(recover(Harm::Kill, Victim::Data, elect).missed_targets(), 0);
+}

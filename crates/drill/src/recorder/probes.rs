@@ -1,0 +1,124 @@
+//! The witnesses that time a recovery, and the one that asks for timestamps.
+//!
+//! Each coordinator moves money within a pair of rows without a pause, so whenever it is struck it
+//! is very likely in the middle of a commit. The others read those rows and contend for them.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use tokio::task::LocalSet;
+use workload::TcpConnection;
+use workload::connection::{Error, Statement};
+
+use super::tables::{COUNT, MOVE, NOW, TOTAL};
+use super::{Scene, Witness};
+use crate::record::{Did, Entry, Moment, Probe, Stamp};
+
+const COMMIT_PAUSE: Duration = Duration::from_millis(20);
+const CONTEND_PAUSE: Duration = Duration::from_millis(20);
+const READ_PAUSE: Duration = Duration::from_millis(5);
+const STAMP_PAUSE: Duration = Duration::from_millis(3);
+
+pub fn start(scene: &Arc<Scene>, tasks: &LocalSet) {
+    let witness = |number| Witness::new(scene, number);
+    for (index, shard) in scene.layout.shards.iter().enumerate() {
+        for (number, row) in (index..).zip(shard.counters) {
+            tasks.spawn_local(witness(number).commit_on_shard(index, row));
+        }
+    }
+    for (number, &pair) in scene.layout.pairs.iter().enumerate() {
+        tasks.spawn_local(witness(number).keep_busy(pair));
+        tasks.spawn_local(witness(number + 1).contend(pair));
+        tasks.spawn_local(witness(number).read_pairs());
+        tasks.spawn_local(witness(number).ask_the_time());
+    }
+}
+
+impl Witness {
+    async fn commit_on_shard(mut self, index: usize, row: i64) {
+        let shard = self.scene.layout.shards[index].id;
+        while self.scene.goes_on_after(COMMIT_PAUSE).await {
+            let began = self.scene.clock.now();
+            let counted = self.attempt(async |connection| {
+                connection.enqueue(&COUNT, &[row])?;
+                expect_updates(connection).await
+            });
+            if counted.await.is_ok() {
+                self.note(began, Did::Commit { shard });
+                self.scene.commits[index].fetch_add(1, Ordering::Relaxed);
+            }
+        }
+    }
+
+    async fn keep_busy(mut self, pair: [i64; 2]) {
+        while self.scene.goes_on() {
+            self.move_money(pair).await;
+        }
+    }
+
+    async fn contend(mut self, pair: [i64; 2]) {
+        while self.scene.goes_on_after(CONTEND_PAUSE).await {
+            let began = self.scene.clock.now();
+            while self.scene.goes_on() && !self.move_money(pair).await {}
+            self.note(began, Did::Contend);
+        }
+    }
+
+    async fn read_pairs(mut self) {
+        while self.scene.goes_on_after(READ_PAUSE).await {
+            let began = self.scene.clock.now();
+            let mut total = None;
+            while self.scene.goes_on() && total.is_none() {
+                total = self.ask(&TOTAL).await;
+            }
+            self.note(began, Did::Read { total });
+        }
+    }
+
+    async fn ask_the_time(mut self) {
+        while self.scene.goes_on_after(STAMP_PAUSE).await {
+            let began = self.scene.clock.now();
+            if let Some(timestamp) = self.ask(&NOW).await {
+                let (span, timestamp) = (self.scene.clock.since(began), timestamp as u64);
+                let stamp = Stamp { span, timestamp };
+                self.scene.entries.add(Entry::Stamp(stamp));
+            }
+        }
+    }
+
+    /// Whether it committed.
+    async fn move_money(&mut self, [payee, payer]: [i64; 2]) -> bool {
+        let moved = self.attempt(async |connection| {
+            connection.enqueue(&MOVE, &[1, payee])?;
+            connection.enqueue(&MOVE, &[-1, payer])?;
+            expect_updates(connection).await
+        });
+        moved.await.is_ok()
+    }
+
+    async fn ask(&mut self, question: &Statement) -> Option<i64> {
+        let answer = self.attempt(async |connection| {
+            connection.enqueue(question, &[])?;
+            connection.sync().await?.integers()
+        });
+        answer.await.ok().map(|[answer]| answer)
+    }
+
+    fn note(&self, began: Moment, did: Did) {
+        self.scene.entries.add(Entry::Probe(Probe {
+            span: self.scene.clock.since(began),
+            coordinator: self.coordinator,
+            did,
+        }));
+    }
+}
+
+/// Sends the pipeline, in which every statement must update one row.
+async fn expect_updates(connection: &mut TcpConnection) -> Result<(), Error> {
+    let tags = connection.sync().await?.tags;
+    if tags.iter().all(|tag| tag == "UPDATE 1") {
+        return Ok(());
+    }
+    Err(Error::Unexpected(format!("{tags:?} for rows that exist")))
+}

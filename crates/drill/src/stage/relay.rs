@@ -1,0 +1,204 @@
+//! A network that can be cut, without root: a TCP relay in front of each node.
+//!
+//! A cut is silent. Nothing is reset, not even a close gets through, and what was sent meanwhile
+//! arrives after the healing, as TCP's retransmissions would bring it.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{ReadHalf, WriteHalf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Runtime;
+use tokio::sync::watch;
+
+use super::caller;
+
+const BUFFER_BYTES: usize = 64 << 10;
+const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+
+/// Some nodes, set apart from all else. The default sets none apart.
+#[derive(Clone, Debug, Default)]
+pub struct Cut {
+    pub nodes: Vec<String>,
+    pub direction: Direction,
+}
+
+/// Which of their traffic is stopped.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Direction {
+    #[default]
+    Both,
+    Outgoing,
+    Incoming,
+}
+
+pub struct Network {
+    runtime: Runtime,
+    shared: Arc<Shared>,
+}
+
+/// The name and the pid of each node that is running.
+type Processes = Vec<(String, u32)>;
+
+struct Shared {
+    cut: watch::Sender<Cut>,
+    processes: Box<dyn Fn() -> Processes + Send + Sync>,
+}
+
+impl Network {
+    pub fn new(processes: impl Fn() -> Processes + Send + Sync + 'static) -> std::io::Result<Self> {
+        Ok(Self {
+            runtime: crate::threads::runtime()?,
+            shared: Arc::new(Shared {
+                cut: watch::Sender::default(),
+                processes: Box::new(processes),
+            }),
+        })
+    }
+
+    /// Passes connections from `front` to the node `name`, which listens on `back`.
+    pub fn relay(&self, name: &str, front: &str, back: &str) -> anyhow::Result<SocketAddr> {
+        let listener = self.runtime.block_on(TcpListener::bind(front));
+        let listener = listener.with_context(|| format!("cannot listen on {front}"))?;
+        let bound = listener.local_addr()?;
+        let accept = self
+            .shared
+            .clone()
+            .accept(listener, name.into(), back.parse()?);
+        self.runtime.spawn(accept);
+        Ok(bound)
+    }
+
+    /// Replaces any earlier cut.
+    pub fn cut(&self, cut: Cut) {
+        self.shared.cut.send_replace(cut);
+    }
+
+    pub fn heal(&self) {
+        self.cut(Cut::default());
+    }
+}
+
+impl Shared {
+    async fn accept(self: Arc<Self>, listener: TcpListener, callee: Arc<str>, back: SocketAddr) {
+        loop {
+            match listener.accept().await {
+                Ok((front, _)) => {
+                    drop(tokio::spawn(self.clone().join(front, callee.clone(), back)))
+                }
+                Err(_) => tokio::time::sleep(ACCEPT_PAUSE).await,
+            }
+        }
+    }
+
+    async fn join(
+        self: Arc<Self>,
+        mut front: TcpStream,
+        callee: Arc<str>,
+        back: SocketAddr,
+    ) -> std::io::Result<()> {
+        let mut back = TcpStream::connect(back).await?;
+        front.set_nodelay(true)?;
+        back.set_nodelay(true)?;
+        let (shared, ends) = (self.clone(), (front.peer_addr()?, front.local_addr()?));
+        let caller = tokio::task::spawn_blocking(move || shared.caller(ends)).await??;
+        let (caller, callee) = (caller.as_deref(), Some(&*callee));
+
+        let (from_caller, to_caller) = front.split();
+        let (from_callee, to_callee) = back.split();
+        tokio::join!(
+            self.pump(from_caller, to_callee, |cut| cut.stops(caller, callee)),
+            self.pump(from_callee, to_caller, |cut| cut.stops(callee, caller)),
+        );
+        Ok(())
+    }
+
+    /// `None` if it is no node: an operator's command, for instance.
+    fn caller(&self, (from, to): (SocketAddr, SocketAddr)) -> std::io::Result<Option<String>> {
+        let socket = caller::Socket::find(from, to)?;
+        let holder = (self.processes)()
+            .into_iter()
+            .find(|(_, pid)| socket.is_held_by(*pid));
+        Ok(holder.map(|(name, _)| name))
+    }
+
+    async fn pump(
+        &self,
+        mut from: ReadHalf<'_>,
+        mut to: WriteHalf<'_>,
+        stops: impl Fn(&Cut) -> bool,
+    ) {
+        let mut cut = self.cut.subscribe();
+        let mut buffer = vec![0; BUFFER_BYTES];
+        loop {
+            let length = from.read(&mut buffer).await.unwrap_or(0);
+            drop(cut.wait_for(|cut| !stops(cut)).await);
+            if length == 0 || to.write_all(&buffer[..length]).await.is_err() {
+                let _closed_already = to.shutdown().await;
+                return;
+            }
+        }
+    }
+}
+
+impl Cut {
+    fn stops(&self, sender: Option<&str>, receiver: Option<&str>) -> bool {
+        let is_apart = |name| self.nodes.iter().any(|node| Some(node.as_str()) == name);
+        match (is_apart(sender), is_apart(receiver)) {
+            (true, false) => self.direction != Direction::Incoming,
+            (false, true) => self.direction != Direction::Outgoing,
+            _ => false,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+    use std::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    /// A connection from the node "caller" to another node, through its relay.
+    fn connect(network: &Network) -> (TcpStream, TcpStream) {
+        let back = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = back.local_addr().unwrap().to_string();
+        let front = network.relay("callee", "127.0.0.1:0", &address).unwrap();
+        (TcpStream::connect(front).unwrap(), back.accept().unwrap().0)
+    }
+
+    fn receive(stream: &mut TcpStream, patience: Option<Duration>) -> Option<u8> {
+        let mut byte = [0];
+        stream.set_read_timeout(patience).unwrap();
+        stream.read_exact(&mut byte).ok().map(|()| byte[0])
+    }
+
+    #[test]
+    fn a_muted_caller_still_hears_and_is_heard_late_once_healed() {
+        let network = Network::new(|| vec![("caller".into(), std::process::id())]).unwrap();
+        let (mut caller, mut callee) = connect(&network);
+        network.cut(Cut {
+            nodes: vec!["caller".into()],
+            direction: Direction::Outgoing,
+        });
+        caller.write_all(&[1]).unwrap();
+        callee.write_all(&[2]).unwrap();
+        assert_eq!(receive(&mut caller, None), Some(2));
+        assert_eq!(receive(&mut callee, Some(Duration::from_millis(100))), None);
+
+        network.heal();
+        assert_eq!(receive(&mut callee, None), Some(1));
+    }
+
+    #[test]
+    fn nodes_that_are_cut_off_together_still_reach_each_other() {
+        let nodes = vec!["a".into(), "b".into()];
+        let direction = Direction::Both;
+        let cut = Cut { nodes, direction };
+        assert!(!cut.stops(Some("a"), Some("b")) && !cut.stops(Some("c"), None));
+        assert!(cut.stops(Some("a"), Some("c")) && cut.stops(None, Some("b")));
+    }
+}

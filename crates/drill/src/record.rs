@@ -212,7 +212,31 @@ impl Record {
     }
 }
 
+impl Closing {
+    /// The last read of all the lists.
+    pub fn as_transaction(&self) -> Transaction {
+        let lists = (0..).zip(self.lists.iter().cloned());
+        let reads = lists.map(|(list, elements)| Step::Read { list, elements });
+        Transaction {
+            span: self.span,
+            coordinator: 0,
+            steps: reads.collect(),
+            ending: Ending::Committed,
+            snapshot: None,
+            commit: None,
+        }
+    }
+}
+
 impl Transaction {
+    /// Each list that it read, with what it saw.
+    pub fn reads(&self) -> impl Iterator<Item = (i64, &[i64])> {
+        self.steps.iter().filter_map(|step| match step {
+            Step::Read { list, elements } => Some((*list, &elements[..])),
+            Step::Append { .. } => None,
+        })
+    }
+
     /// Each list that it appends to, with the element.
     pub fn appends(&self) -> impl Iterator<Item = (i64, i64)> {
         self.steps.iter().filter_map(|step| match *step {

@@ -14,7 +14,7 @@ const MODEL: &str = "strong-snapshot-isolation";
 const REMARKS: [&str; 2] = ["empty-transaction-graph", "cycle-search-timeout"];
 
 pub fn check(record: &Record) -> Vec<Violation> {
-    let last_read = record.closing.as_ref().map(read_of_everything);
+    let last_read = record.closing.as_ref().map(Closing::as_transaction);
     let all: Vec<_> = record.transactions.iter().chain(&last_read).collect();
     let history = history(&all);
     let options = Opts {
@@ -40,19 +40,6 @@ pub fn check(record: &Record) -> Vec<Violation> {
         promise.broken(during, format!("{}: {}", anomaly.kind, anomaly.explanation))
     });
     violations.collect()
-}
-
-fn read_of_everything(closing: &Closing) -> Transaction {
-    let lists = (0..).zip(closing.lists.iter().cloned());
-    let reads = lists.map(|(list, elements)| Step::Read { list, elements });
-    Transaction {
-        span: closing.span,
-        coordinator: 0,
-        steps: reads.collect(),
-        ending: Ending::Committed,
-        snapshot: None,
-        commit: None,
-    }
 }
 
 /// Each transaction is a process of its own, with one operation as it begins and one as it ends.

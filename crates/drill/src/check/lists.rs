@@ -1,13 +1,13 @@
 //! Holds each list transaction against the lists as they ended, and each read against the
 //! timestamps that the database itself gave out.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use super::{Promise, Violation};
-use crate::record::{Closing, Ending, Record, Step, Transaction};
+use crate::record::{Closing, Ending, Record, Transaction};
 
 pub fn check(record: &Record) -> Vec<Violation> {
-    let mut found = Vec::new();
+    let mut found = inventions(record);
     let mut writers = HashMap::<i64, Vec<_>>::new();
     for transaction in &record.transactions {
         let closing = record.closing.as_ref();
@@ -22,22 +22,39 @@ pub fn check(record: &Record) -> Vec<Violation> {
         }
     }
     for reader in &record.transactions {
-        for step in &reader.steps {
-            let Step::Read { list, elements } = step else {
-                continue;
-            };
-            for &(element, writer) in writers.get(list).into_iter().flatten() {
+        for (list, elements) in reader.reads() {
+            for &(element, writer) in writers.get(&list).into_iter().flatten() {
                 if !std::ptr::eq(reader, writer) {
                     let sight = Sight {
                         reader,
                         writer,
-                        list: *list,
+                        list,
                         element,
                         is_seen: elements.contains(&element),
                     };
                     found.extend(sight.against_timestamps());
                     found.extend(sight.against_real_time());
                 }
+            }
+        }
+    }
+    found
+}
+
+/// Elements that were read, though nobody appended them. The anomaly search passes over these.
+fn inventions(record: &Record) -> Vec<Violation> {
+    let appended: HashSet<_> = record
+        .transactions
+        .iter()
+        .flat_map(Transaction::appends)
+        .collect();
+    let last_read = record.closing.as_ref().map(Closing::as_transaction);
+    let mut found = Vec::new();
+    for reader in record.transactions.iter().chain(&last_read) {
+        for (list, elements) in reader.reads() {
+            if let Some(element) = elements.iter().find(|it| !appended.contains(&(list, **it))) {
+                let what = format!("list {list} held {element}, which nobody appended to it");
+                found.push(Promise::Whole.broken(reader.span, what));
             }
         }
     }

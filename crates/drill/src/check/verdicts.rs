@@ -5,7 +5,7 @@ use std::time::Duration;
 use indicatif::HumanCount;
 
 use super::{Promise, Violation, timestamps};
-use crate::record::{Did, Ending, Fault, Harm, Record, Step, Victim, Wear};
+use crate::record::{Did, Ending, Fault, Harm, Record, Transaction, Victim, Wear};
 
 /// With fewer versions, a read that waded through them all might not show it.
 const MIN_VERSIONS: u64 = 2000;
@@ -212,8 +212,11 @@ impl Court<'_> {
     }
 
     fn list_reads(&self) -> usize {
-        let steps = self.record.transactions.iter().flat_map(|it| &it.steps);
-        steps.filter(|it| matches!(it, Step::Read { .. })).count()
+        self.record
+            .transactions
+            .iter()
+            .flat_map(Transaction::reads)
+            .count()
     }
 
     fn endings_during(&self, faults: &[&Fault]) -> Vec<Ending> {

@@ -89,11 +89,6 @@ fn two_orders_of_one_list_are_found() {
 }
 
 #[test]
-fn an_element_that_nobody_appended_is_found() {
-    assert_ne!(anomalies(&[&[append(A, 1)]], &[1, 7], &[]), "");
-}
-
-#[test]
 fn a_stale_read_is_found_only_if_it_began_after_the_write_was_acknowledged() {
     let reading = |span| {
         let writer = committed(seconds(1, 2), &[append(A, 1)]);

@@ -50,6 +50,13 @@ fn a_refused_transaction_that_took_effect_breaks_whole() {
 }
 
 #[test]
+fn an_element_that_nobody_appended_breaks_whole() {
+    assert_eq!(broken_by(|it| closing(it).lists[0].push(7)), [Whole]);
+    let invent = |it: &mut Record| it.transactions[1].steps[0] = read(A, &[1, 7]);
+    assert_eq!(broken_by(invent), [Whole]);
+}
+
+#[test]
 fn a_transaction_in_doubt_may_be_all_there_or_not_at_all_but_not_half() {
     let broken = |a: &[i64], b: &[i64]| {
         let mut doubtful = committed(seconds(1, 2), &[append(A, 1), append(B, 2)]);

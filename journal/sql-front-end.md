@@ -8,7 +8,7 @@ with no `..`, and our own tree has no room for what we cannot do.
 
 ## Depth and size
 
-The library checks its own C stack, and `prost` decodes only a hundred nested messages: about 47
+The library checks its own C stack, and `prost` decodes only a hundred nested messages: about 46
 levels of expression. That limit can be lifted, but then a bound is needed *before* decoding, and
 one guessed from tokens is hard to make sound (`UNION`, `JOIN` and `CASE` nest with no parentheses).
 We kept the limit. The price is that `a + b + ...` with 50 terms gets 54001, where PostgreSQL takes

@@ -135,3 +135,27 @@ fn of_two_who_create_a_table_at_once_one_finds_that_it_exists() {
         assert_eq!(state(lost), "42P07");
     });
 }
+
+#[test]
+fn rows_that_together_overflow_a_frame_can_be_deleted_but_not_returned() {
+    tell(Settings::default(), async |db, _| {
+        run(
+            db,
+            "CREATE TABLE t (a int, b int, c text, PRIMARY KEY (a, b))",
+        )
+        .await;
+        for b in 0..9 {
+            run(
+                db,
+                &format!("INSERT INTO t VALUES (1, {b}, repeat('x', 8000000))"),
+            )
+            .await;
+        }
+        assert_eq!(
+            state(db.execute("DELETE FROM t RETURNING c").await),
+            "54000"
+        );
+        run(db, "BEGIN; DELETE FROM t").await;
+        assert_eq!(run(db, "SELECT count(*) FROM t").await, [[0]]);
+    });
+}

@@ -12,14 +12,15 @@ pub(super) const NUMBERS: &[Type] = &[SmallInt, Integer, BigInt, Numeric];
 /// misspelling does not exist.
 const MISSING_FUNCTIONS: &str = "
     age array_agg array_length array_to_string ascii bit_and bit_length bit_or bit_xor bool cbrt
-    chr clock_timestamp concat_ws cos currval date_part date_trunc decode dense_rank encode exp
-    extract factorial format gcd gen_random_uuid generate_series initcap int2 int4 int8 json_agg
-    json_build_object jsonb_agg jsonb_build_object lag lcm lead ln log log10 lpad md5 min_scale
-    nextval now num_nonnulls num_nulls overlay pg_sleep pg_typeof pi pow power quote_ident
-    quote_literal random rank regexp_match regexp_matches regexp_replace row_number rpad setval
-    sha256 similar_to_escape sin split_part sqrt stddev stddev_pop stddev_samp string_agg
-    string_to_array tan text to_char to_date to_hex to_json to_jsonb to_number to_timestamp
-    translate trim_scale unnest var_pop var_samp variance width_bucket";
+    chr clock_timestamp concat_ws cos current_schemas current_setting currval date_part
+    date_trunc decode dense_rank encode exp extract factorial format format_type gcd
+    gen_random_uuid generate_series initcap int2 int4 int8 json_agg json_build_object jsonb_agg
+    jsonb_build_object lag lcm lead ln log log10 lpad md5 min_scale nextval now num_nonnulls
+    num_nulls overlay pi pow power quote_ident quote_literal random rank regexp_match
+    regexp_matches regexp_replace row_number rpad set_config setval sha256 similar_to_escape sin
+    split_part sqrt stddev stddev_pop stddev_samp string_agg string_to_array tan text to_char
+    to_date to_hex to_json to_jsonb to_number to_regclass to_timestamp translate trim_scale
+    txid_current unnest var_pop var_samp variance width_bucket";
 
 pub(super) fn is_missing_function(name: &str, arguments: &[Option<Type>]) -> bool {
     match (name, arguments) {
@@ -32,7 +33,7 @@ pub(super) fn is_missing_function(name: &str, arguments: &[Option<Type>]) -> boo
         ("substring", [_, rest @ ..]) if !rest.is_empty() => {
             rest.iter().all(|ty| ty.is_none_or(|ty| ty == Text))
         }
-        _ => MISSING_FUNCTIONS.split_whitespace().any(|it| it == name),
+        _ => name.starts_with("pg_") || MISSING_FUNCTIONS.split_whitespace().any(|it| it == name),
     }
 }
 

@@ -97,7 +97,9 @@ fn start(args: &StartArgs) -> anyhow::Result<()> {
     let dir = &args.place.dir;
     let cluster = match open(dir) {
         Err(local::Error::NoCluster(_)) => {
-            Cluster::create(&env::current_exe()?, dir, args.shape(Shape::default()))?
+            let created = Cluster::create(&env::current_exe()?, dir, args.shape(Shape::default()));
+            // Another `local start` may have created it meanwhile.
+            created.or_else(|error| open(dir).map_err(|_| error))?
         }
         existing => existing?,
     };

@@ -160,7 +160,11 @@ fn cannot_listen(address: &Address, error: &io::Error, flag: &str) -> anyhow::Er
 }
 
 fn log_to_stderr(level: LevelFilter) {
-    let engine_level = level.min(LevelFilter::WARN);
+    // The log's engine warns of "corruption" at the unwritten end of its file on every restart.
+    let engine_level = match level {
+        LevelFilter::INFO | LevelFilter::WARN => LevelFilter::ERROR,
+        _ => level,
+    };
     let filter = Targets::new().with_default(level);
     let lines = tracing_subscriber::fmt::layer().with_writer(io::stderr);
     // With a full disk, complaining that the log cannot be written would itself fail, and panic.

@@ -4,6 +4,7 @@ mod bad_input;
 mod bank;
 mod commands;
 mod crashes;
+mod damage;
 mod demo;
 mod drills;
 mod fixture;

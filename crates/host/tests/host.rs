@@ -83,6 +83,15 @@ fn a_turn_ends_after_every_ready_task_however_many() {
     host::run(story).unwrap();
 }
 
+/// Handles a request by way of a chain of tasks, each spawned by the one before.
+fn hand_on(host: &Host, tasks: u32, handled: Rc<Cell<u32>>) {
+    if tasks == 0 {
+        return handled.set(handled.get() + 1);
+    }
+    let next = host.clone();
+    host.spawn(async move { hand_on(&next, tasks - 1, handled) });
+}
+
 #[test]
 fn a_turn_ends_after_the_work_that_arrived_frames_set_off() {
     let story = async |host: Host| {
@@ -91,8 +100,7 @@ fn a_turn_ends_after_the_work_that_arrived_frames_set_off() {
         let (reader_host, reader_handled) = (host.clone(), handled.clone());
         host.spawn(async move {
             while receive(&mut far).await.is_ok() {
-                let handled = reader_handled.clone();
-                reader_host.spawn(async move { handled.set(handled.get() + 1) });
+                hand_on(&reader_host, 4, reader_handled.clone());
             }
         });
         host.end_of_turn().await;

@@ -114,19 +114,8 @@ impl Variable {
         }
     }
 
-    pub fn check_changeable(&self) -> Result<(), SqlError> {
-        match self.rule {
-            Rule::Fact => Err(SqlError::new(
-                SqlState::CANT_CHANGE_RUNTIME_PARAM,
-                format!("parameter \"{}\" cannot be changed", self.name),
-            )),
-            _ => Ok(()),
-        }
-    }
-
     /// `text` as SHOW is to print it, if it can be honoured.
     pub fn accept(&self, text: &str) -> Result<String, SqlError> {
-        self.check_changeable()?;
         let name = self.name;
         let invalid = || {
             let message = format!("invalid value for parameter \"{name}\": \"{text}\"");
@@ -141,7 +130,11 @@ impl Variable {
         }
         let lower = text.to_ascii_lowercase();
         match self.rule {
-            Rule::Fact | Rule::Default => (lower == self.default)
+            Rule::Fact => Err(SqlError::new(
+                SqlState::CANT_CHANGE_RUNTIME_PARAM,
+                format!("parameter \"{name}\" cannot be changed"),
+            )),
+            Rule::Default => (lower == self.default)
                 .then_some(lower)
                 .ok_or_else(unsupported),
             Rule::Text => Ok(text.to_owned()),

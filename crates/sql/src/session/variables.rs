@@ -107,7 +107,6 @@ impl Variables {
         text: Option<&str>,
         scope: SetScope,
     ) -> Result<(), SqlError> {
-        variable.check_changeable()?;
         let text = match text {
             Some(text) => variable.accept(text)?,
             None => self.initial.get(variable).to_owned(),

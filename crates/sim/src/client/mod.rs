@@ -154,7 +154,7 @@ impl Client {
         loop {
             match self.next_message().await {
                 None => {
-                    replies.failure = Some(Failure::Disconnected);
+                    replies.failure.get_or_insert(Failure::Disconnected);
                     return replies;
                 }
                 Some(Message::ReadyForQuery(ready)) => {

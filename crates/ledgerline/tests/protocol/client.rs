@@ -1,0 +1,264 @@
+//! A client that sends exactly the messages it is told to, and puts the replies into words.
+
+use std::ffi::CStr;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpStream;
+use std::time::Duration;
+
+use bytes::{Buf, BufMut};
+
+pub const VERSION_3_0: u32 = 3 << 16;
+const CANCEL_REQUEST: u32 = 1234 << 16 | 5678;
+pub const SSL_REQUEST: u32 = 1234 << 16 | 5679;
+/// Only so that a broken server fails its test instead of hanging it.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+pub struct Client {
+    stream: BufReader<TcpStream>,
+    /// Sent in one write, when a reply is next wanted.
+    unsent: Vec<u8>,
+    key: Vec<u8>,
+}
+
+impl Client {
+    /// Opens a socket, and says nothing.
+    pub fn dial(address: &str) -> Self {
+        let stream = TcpStream::connect(address).unwrap();
+        stream.set_read_timeout(Some(PATIENCE)).unwrap();
+        Self {
+            stream: BufReader::new(stream),
+            unsent: Vec::new(),
+            key: Vec::new(),
+        }
+    }
+
+    pub fn connect(address: &str) -> Self {
+        let mut client = Self::dial(address);
+        let isolation = ["default_transaction_isolation", "repeatable read"];
+        let greeting = client.log_in(VERSION_3_0, &isolation).replies();
+        assert!(greeting.ends_with("idle"), "{greeting}");
+        client
+    }
+
+    pub fn log_in(&mut self, version: u32, parameters: &[&str]) -> &mut Self {
+        self.packet(
+            version,
+            &strings(&[&["user", "postgres"], parameters, &[""]].concat()),
+        )
+    }
+
+    pub fn packet(&mut self, code: u32, body: &[u8]) -> &mut Self {
+        self.unsent.put_u32(body.len() as u32 + 8);
+        self.unsent.put_u32(code);
+        self.raw(body)
+    }
+
+    pub fn message(&mut self, tag: u8, body: &[u8]) -> &mut Self {
+        self.unsent.push(tag);
+        self.unsent.put_u32(body.len() as u32 + 4);
+        self.raw(body)
+    }
+
+    pub fn raw(&mut self, bytes: &[u8]) -> &mut Self {
+        self.unsent.extend_from_slice(bytes);
+        self
+    }
+
+    pub fn simple(&mut self, text: &str) -> &mut Self {
+        self.message(b'Q', &strings(&[text]))
+    }
+
+    pub fn parse(&mut self, name: &str, text: &str) -> &mut Self {
+        self.message(b'P', &[strings(&[name, text]), vec![0, 0]].concat())
+    }
+
+    pub fn bind(&mut self, portal: &str, statement: &str, parameters: &[&str]) -> &mut Self {
+        let mut body = strings(&[portal, statement]);
+        body.put_u16(0);
+        body.put_u16(parameters.len() as u16);
+        for parameter in parameters {
+            body.put_u32(parameter.len() as u32);
+            body.put_slice(parameter.as_bytes());
+        }
+        body.put_u16(0);
+        self.message(b'B', &body)
+    }
+
+    pub fn describe_statement(&mut self, name: &str) -> &mut Self {
+        self.message(b'D', &strings(&[&format!("S{name}")]))
+    }
+
+    pub fn close_statement(&mut self, name: &str) -> &mut Self {
+        self.message(b'C', &strings(&[&format!("S{name}")]))
+    }
+
+    pub fn execute(&mut self, portal: &str, row_limit: u32) -> &mut Self {
+        let mut body = strings(&[portal]);
+        body.put_u32(row_limit);
+        self.message(b'E', &body)
+    }
+
+    /// Parse, Bind and Execute.
+    pub fn statement(&mut self, text: &str) -> &mut Self {
+        self.parse("", text).bind("", "", &[]).execute("", 0)
+    }
+
+    pub fn sync(&mut self) -> &mut Self {
+        self.message(b'S', b"")
+    }
+
+    pub fn flush(&mut self) -> &mut Self {
+        self.message(b'H', b"")
+    }
+
+    pub fn copy_data(&mut self, data: &str) -> &mut Self {
+        self.message(b'd', data.as_bytes())
+    }
+
+    pub fn copy_done(&mut self) -> &mut Self {
+        self.message(b'c', b"")
+    }
+
+    pub fn send(&mut self) {
+        let unsent = std::mem::take(&mut self.unsent);
+        self.stream.get_mut().write_all(&unsent).unwrap();
+    }
+
+    pub fn query(&mut self, text: &str) -> String {
+        self.simple(text).replies()
+    }
+
+    /// Runs a query that must not fail.
+    pub fn run(&mut self, text: &str) {
+        let replies = self.query(text);
+        assert!(!replies.contains("ERROR"), "{text}: {replies}");
+    }
+
+    /// The balances in `table`, in the order of their accounts.
+    pub fn balances(&mut self, table: &str) -> String {
+        let replies = self.query(&format!("SELECT balance FROM {table} ORDER BY id"));
+        let rows = replies.split(", ").filter(|reply| reply.starts_with('('));
+        rows.map(|row| row.trim_matches(['(', ')']))
+            .collect::<Vec<_>>()
+            .join(" ")
+    }
+
+    /// The replies up to the one that says that the server is ready, or its hanging up.
+    pub fn replies(&mut self) -> String {
+        let mut replies = vec![self.reply()];
+        while !["idle", "in block", "failed", "closed"].contains(&&*replies[replies.len() - 1]) {
+            replies.push(self.reply());
+        }
+        replies.join(", ")
+    }
+
+    /// Like [`Self::replies`], but without those that only acknowledge a Parse or a Bind.
+    pub fn outcomes(&mut self) -> String {
+        self.replies()
+            .replace("parsed, ", "")
+            .replace("bound, ", "")
+    }
+
+    pub fn reply(&mut self) -> String {
+        let Some(tag) = self.byte() else {
+            return "closed".to_owned();
+        };
+        let mut length = [0; 4];
+        self.stream.read_exact(&mut length).unwrap();
+        let mut body = vec![0; u32::from_be_bytes(length) as usize - 4];
+        self.stream.read_exact(&mut body).unwrap();
+        if tag == b'K' {
+            self.key.clone_from(&body);
+        }
+        in_words(tag, &body)
+    }
+
+    /// `None` if the server has hung up.
+    pub fn byte(&mut self) -> Option<u8> {
+        self.send();
+        match self.stream.by_ref().bytes().next()? {
+            Err(error) if error.kind() == std::io::ErrorKind::ConnectionReset => None,
+            byte => Some(byte.unwrap()),
+        }
+    }
+
+    /// Asks to cancel, and waits until the server has heard.
+    pub fn cancel(&self) {
+        let address = self.stream.get_ref().peer_addr().unwrap().to_string();
+        let heard = Self::dial(&address)
+            .packet(CANCEL_REQUEST, &self.key)
+            .reply();
+        assert_eq!(heard, "closed");
+    }
+
+    /// Cancels until there is a reply, since a request that overtakes its statement is ignored.
+    pub fn cancel_until_answered(&mut self) -> String {
+        self.send();
+        self.stream.get_ref().set_nonblocking(true).unwrap();
+        while self.stream.fill_buf().is_err() {
+            self.cancel();
+        }
+        self.stream.get_ref().set_nonblocking(false).unwrap();
+        self.outcomes()
+    }
+}
+
+fn strings(texts: &[&str]) -> Vec<u8> {
+    texts
+        .iter()
+        .flat_map(|text| text.bytes().chain([0]))
+        .collect()
+}
+
+fn in_words(tag: u8, mut body: &[u8]) -> String {
+    let text = String::from_utf8_lossy(body).into_owned();
+    let field = |code| {
+        text.split('\0')
+            .find_map(|field| field.strip_prefix(code))
+            .unwrap()
+    };
+    match (tag, body) {
+        (b'R', _) => "welcome".to_owned(),
+        (b'K', _) => "key".to_owned(),
+        (b'v', _) => format!("version 3.{}", body.get_u32() & 0xffff),
+        (b'1', _) => "parsed".to_owned(),
+        (b'2', _) => "bound".to_owned(),
+        (b'3', _) => "forgotten".to_owned(),
+        (b'n', _) => "no rows".to_owned(),
+        (b's', _) => "suspended".to_owned(),
+        (b'I', _) => "empty".to_owned(),
+        (b'G', _) => "copy in".to_owned(),
+        (b'H', _) => "copy out".to_owned(),
+        (b'c', _) => "copy done".to_owned(),
+        (b'Z', b"I") => "idle".to_owned(),
+        (b'Z', b"T") => "in block".to_owned(),
+        (b'Z', b"E") => "failed".to_owned(),
+        (b'C' | b'd', _) => text.trim_end_matches(['\0', '\n']).to_owned(),
+        (b'S', _) => text[..text.len() - 1].replace('\0', "="),
+        (b'E' | b'N', _) => format!("{} {}", field('V'), field('C')),
+        (b't', _) => format!("takes [{}]", list(body, |body| body.get_u32().to_string())),
+        (b'T', _) => format!("[{}]", list(body, column_name)),
+        (b'D', _) => format!("({})", list(body, value)),
+        _ => panic!("unexpected reply {}", char::from(tag)),
+    }
+}
+
+fn list(mut body: &[u8], item: fn(&mut &[u8]) -> String) -> String {
+    let items: Vec<_> = (0..body.get_u16()).map(|_| item(&mut body)).collect();
+    assert!(body.is_empty());
+    items.join(" ")
+}
+
+fn column_name(body: &mut &[u8]) -> String {
+    const TYPE_AND_FORMAT_BYTES: usize = 18;
+    let name = CStr::from_bytes_until_nul(body).unwrap().to_str().unwrap();
+    body.advance(name.len() + 1 + TYPE_AND_FORMAT_BYTES);
+    name.to_owned()
+}
+
+fn value(body: &mut &[u8]) -> String {
+    match usize::try_from(body.get_i32()) {
+        Ok(length) => String::from_utf8(body.copy_to_bytes(length).to_vec()).unwrap(),
+        Err(_) => "null".to_owned(),
+    }
+}

@@ -1,0 +1,136 @@
+//! Where Ledgerline differs from PostgreSQL on purpose.
+
+use crate::client::Client;
+use crate::server::Server;
+
+fn credit(table: &str, id: u32) -> String {
+    format!("UPDATE {table} SET balance = balance + 1 WHERE id = {id}")
+}
+
+/// Sends `loser`'s messages, which must credit account 2 and then account 1. Once they have their
+/// snapshot, commits a credit to account 1 that they cannot see.
+fn overtake(server: &Server, table: &str, loser: &mut Client) {
+    let mut winner = server.connect();
+    winner.run(&format!("BEGIN; {}", credit(table, 1)));
+    loser.send();
+    server.wait_until_locked(table, 2);
+    winner.run("COMMIT");
+}
+
+#[test]
+fn a_pipeline_that_loses_a_race_is_run_again_unseen() {
+    let server = Server::shared();
+    let mut client = server.with_accounts("rerun");
+    client.parse("old", "SELECT 1").sync().replies();
+    // This transaction commits first, and must not be run again with the next.
+    client
+        .statement("BEGIN")
+        .statement(&credit("rerun", 3))
+        .statement("COMMIT");
+    client.statement("BEGIN").statement(&credit("rerun", 2));
+    client
+        .bind("", "old", &[])
+        .execute("", 0)
+        .close_statement("old");
+    client
+        .parse("new", &credit("rerun", 1))
+        .bind("p", "new", &[])
+        .execute("p", 0);
+    client.statement("COMMIT").sync();
+    overtake(&server, "rerun", &mut client);
+    assert_eq!(
+        client.outcomes(),
+        "BEGIN, UPDATE 1, COMMIT, BEGIN, UPDATE 1, (1), SELECT 1, forgotten, UPDATE 1, COMMIT, idle"
+    );
+    assert_eq!(client.balances("rerun"), "102 101 101");
+}
+
+#[test]
+fn a_client_that_has_seen_only_begin_gets_a_new_snapshot() {
+    let server = Server::shared();
+    let mut client = server.with_accounts("begun");
+    client.run("BEGIN");
+    client.simple(&format!("{}; {}", credit("begun", 2), credit("begun", 1)));
+    overtake(&server, "begun", &mut client);
+    assert_eq!(client.replies(), "UPDATE 1, UPDATE 1, in block");
+    assert_eq!(client.balances("begun"), "102 101 100");
+}
+
+#[test]
+fn a_pipeline_whose_replies_were_flushed_is_not_run_again() {
+    let server = Server::shared();
+    let mut client = server.with_accounts("seen");
+    client.statement(&credit("seen", 2)).flush();
+    assert_eq!(
+        [(); 3].map(|()| client.reply()),
+        ["parsed", "bound", "UPDATE 1"]
+    );
+    server.connect().run(&credit("seen", 1));
+    client.statement(&credit("seen", 1)).sync();
+    assert_eq!(client.outcomes(), "ERROR 40001, idle");
+}
+
+#[test]
+fn a_client_that_leaves_while_it_waits_gives_up_its_locks() {
+    let server = Server::shared();
+    let (mut holder, mut leaver) = (server.with_accounts("deserted"), server.connect());
+    holder.run("BEGIN; DELETE FROM deserted WHERE id = 1");
+    leaver.run("BEGIN; DELETE FROM deserted WHERE id = 2");
+    leaver.simple("DELETE FROM deserted WHERE id = 1").send();
+    drop(leaver);
+    assert_eq!(
+        server.connect().query("DELETE FROM deserted WHERE id = 2"),
+        "DELETE 1, idle"
+    );
+}
+
+#[test]
+fn parsing_does_not_fix_the_snapshot() {
+    let server = Server::shared();
+    let (mut reader, mut writer) = (server.with_accounts("unfixed"), server.connect());
+    reader.run("BEGIN");
+    reader.parse("", "SELECT * FROM unfixed").sync().replies();
+    writer.run("UPDATE unfixed SET balance = 1");
+    assert_eq!(reader.balances("unfixed"), "1 1 1");
+}
+
+#[test]
+fn what_would_not_be_honoured_is_refused() {
+    let server = Server::shared();
+    let mut client = server.connect();
+    for request in [
+        "BEGIN ISOLATION LEVEL SERIALIZABLE",
+        "BEGIN ISOLATION LEVEL READ COMMITTED",
+        "SET default_transaction_isolation = 'read uncommitted'",
+        "SET client_encoding = latin1",
+        "SET standard_conforming_strings = off",
+        "SET search_path = other",
+        "SET lock_timeout = '1s'",
+    ] {
+        assert_eq!(client.query(request), "ERROR 0A000, idle", "{request}");
+    }
+}
+
+#[test]
+fn a_connection_remembers_its_own_last_commit() {
+    let server = Server::shared();
+    let mut client = server.with_accounts("stamped");
+    let ask = "SELECT ledgerline.last_commit_timestamp()";
+    let first = client.query(ask);
+    assert!(server.connect().query(ask).contains("(null)"));
+    client.run("BEGIN; DELETE FROM stamped; ROLLBACK");
+    assert_eq!(client.query(ask), first);
+    client.run("DELETE FROM stamped");
+    assert!(client.query(ask) > first);
+}
+
+#[test]
+fn a_transaction_may_open_only_so_many_portals() {
+    let server = Server::shared();
+    let mut client = server.connect();
+    client.parse("", "SELECT 1");
+    for portal in 0..=1_000 {
+        client.bind(&portal.to_string(), "", &[]);
+    }
+    assert_eq!(client.sync().outcomes(), "ERROR 54000, idle");
+}

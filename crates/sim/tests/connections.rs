@@ -1,0 +1,45 @@
+//! What a client's connection shows of a cluster that is full or in trouble.
+
+use base::GroupId;
+use sim::{Cluster, Layout};
+use simhost::Sim;
+
+#[test]
+fn a_client_beyond_the_limit_is_refused_until_another_leaves() {
+    let sim = Sim::new(0);
+    sim.run(async {
+        let mut layout = Layout::default();
+        layout.settings.postgres.max_connections = 1;
+        let cluster = Cluster::start(&sim, &layout).await;
+        let first = cluster.connect(0).await.unwrap();
+        let refusal = cluster.connect(0).await.err().unwrap();
+        assert_eq!(refusal.state(), Some("53300"));
+        drop(first);
+        while cluster.connect(0).await.is_err() {}
+    });
+}
+
+#[test]
+fn a_statement_waits_out_the_loss_of_the_primary_oracle() {
+    let sim = Sim::new(0);
+    sim.run(async {
+        let cluster = Cluster::start(&sim, &Layout::default()).await;
+        let mut client = cluster.connect(0).await.unwrap();
+        cluster.leader(GroupId::ORACLE).unwrap().crash();
+        assert_eq!(client.integer("SELECT 1").await.unwrap(), 1);
+    });
+}
+
+#[test]
+fn an_outage_that_outlasts_the_reruns_is_reported_and_the_connection_survives_it() {
+    let sim = Sim::new(0);
+    sim.run(async {
+        let cluster = Cluster::start(&sim, &Layout::default()).await;
+        let mut client = cluster.connect(0).await.unwrap();
+        cluster.isolate(&cluster.coordinators[0]);
+        let failure = client.integer("SELECT 1").await.unwrap_err();
+        assert_eq!(failure.state(), Some("40001"));
+        cluster.heal();
+        assert_eq!(client.integer("SELECT 1").await.unwrap(), 1);
+    });
+}

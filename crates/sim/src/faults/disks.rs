@@ -129,7 +129,7 @@ impl Saboteur {
         self.some_commits(3).await;
         self.kill(returning);
         returning.revive();
-        self.idle(500).await;
+        self.idle(1500).await;
         if self.bereaved(returning).as_deref() != Some(returning.name()) {
             self.vouching.update(|count| count + 1);
             let outcome = self.cluster.admin().vouch(returning.name()).await;

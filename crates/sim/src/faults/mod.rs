@@ -24,7 +24,8 @@ use crate::workload::Clients;
 /// The longest wait for a bad moment to come.
 const MAX_AMBUSH: Duration = Duration::from_millis(1500);
 /// About how long a burst of transactions is in flight.
-const BURST: Duration = Duration::from_millis(20);
+const BURST_MS: u64 = 20;
+const LONGEST_MS: u64 = 30_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Fault {
@@ -39,6 +40,8 @@ pub enum Fault {
     /// A coordinator's requests are carried out, but it hears no answers.
     Maroon,
     BadNetwork,
+    /// A group's clocks race on a bad network, so that elections trip over each other.
+    Frenzy,
     StepClock,
     DriftClock,
     SlowDisk,
@@ -64,6 +67,8 @@ pub struct Faults {
     pub targets: Targets,
     /// How many may be under way at once.
     pub overlap: usize,
+    /// The longest that one lingers. Short ones leave time for many.
+    pub longest_ms: u64,
     /// Whether nodes also fail while the cluster is being founded.
     pub at_founding: bool,
     /// Whether, after the rest, an oracle and a data node fail and the others must go on without them.
@@ -81,7 +86,7 @@ impl Faults {
     /// A few kinds at a time, since a run with all of them gives none the room to do its worst.
     pub fn draw(random: &Random) -> Self {
         use Fault::*;
-        let overlap = random.pick(&[1, 1, 2, 2, 3]);
+        let overlap = random.pick(&[1, 1, 2, 2, 3, 5]);
         let (targets, mut kinds) = match random.chance(0.12) {
             true => (Targets::OtherCoordinators, vec![Crash, Freeze, Isolate]),
             false => (Targets::Everything, Fault::value_variants().to_vec()),
@@ -92,6 +97,7 @@ impl Faults {
             kinds,
             targets,
             overlap,
+            longest_ms: random.pick(&[200, 1500, LONGEST_MS, LONGEST_MS]),
             at_founding: targets == Targets::Everything && random.chance(0.15),
             lasting: targets == Targets::Everything && random.chance(0.25),
         }
@@ -103,6 +109,7 @@ impl Faults {
             kinds: vec![kind],
             targets: Targets::Everything,
             overlap: 1,
+            longest_ms: 4000,
             at_founding: false,
             lasting: false,
         }
@@ -146,7 +153,8 @@ impl Saboteur {
                 let fault = self.random.pick(&self.faults.kinds);
                 tracing::info!("fault: {fault:?}");
                 self.strike(fault).await;
-                self.idle(self.random.pick(&[0, 0, 300, 1500])).await;
+                let rest_ms = self.random.pick(&[0, 0, 300, 1500]);
+                self.idle(rest_ms.min(self.faults.longest_ms)).await;
             }
         };
         join_all((0..self.faults.overlap).map(strike_for_ever)).await;
@@ -163,6 +171,7 @@ impl Saboteur {
             Fault::Depose => self.depose().await,
             Fault::Maroon => self.maroon().await,
             Fault::BadNetwork => self.spoil_network().await,
+            Fault::Frenzy => self.frenzy().await,
             Fault::StepClock => self.step_clock(&self.victim()),
             Fault::DriftClock => self.drift_clock().await,
             Fault::SlowDisk => self.slow_disk().await,
@@ -188,7 +197,7 @@ impl Saboteur {
 
     async fn mid_burst(&self) {
         self.clients.next_burst().await;
-        self.idle(BURST.as_millis() as u64).await;
+        self.idle(BURST_MS).await;
     }
 
     async fn some_commits(&self, most: u64) {
@@ -222,8 +231,9 @@ impl Saboteur {
 
     /// Lets a fault last: for a blink, for about an election, or beyond every caller's patience.
     async fn linger(&self) {
-        let most_ms = [10, 300, 1000, 2000, 2000, 3000, 4000, 30_000];
-        self.idle(self.random.pick(&most_ms)).await;
+        let most_ms = [10, 300, 1000, 2000, 2000, 3000, 4000, LONGEST_MS];
+        let most_ms = self.random.pick(&most_ms);
+        self.idle(most_ms.min(self.faults.longest_ms)).await;
     }
 
     fn victim(&self) -> Member {

@@ -139,6 +139,24 @@ impl Saboteur {
         self.cluster.network.set_conditions(Conditions::default());
     }
 
+    pub(super) async fn frenzy(&self) {
+        let holders = self.cluster.holders(self.group());
+        for member in &holders {
+            member.set_clock_rate(self.random.pick(&[100, 1000, 3000]));
+        }
+        let slowest = Duration::from_millis(self.random.pick(&[10, 30, 60]));
+        self.cluster.network.set_conditions(Conditions {
+            loss: self.random.pick(&[0.0, 0.1]),
+            repetition: self.random.pick(&[0.0, 0.1]),
+            lateness: self.random.pick(&[0.3, 0.9]),
+            max_lateness: slowest,
+            ..Conditions::default()
+        });
+        self.idle(1500).await;
+        self.cluster.network.set_conditions(Conditions::default());
+        holders.iter().for_each(|member| member.set_clock_rate(100));
+    }
+
     pub(super) fn step_clock(&self, member: &Member) {
         let step = self.random.pick(&[HOUR / 3600, HOUR, HOUR * 24 * 365]);
         match self.random.chance(0.5) {

@@ -92,7 +92,7 @@ mod tests {
 
     fn frame_of_one_request() -> Vec<u8> {
         let mut frame = vec![0; HEADER_BYTES];
-        append(&mut frame, Label::Request(Method::Init, 9), &"hi");
+        append(&mut frame, Label::Request(Method::Found, 9), &"hi");
         seal(&mut frame, Some(ClusterId(5)));
         frame
     }

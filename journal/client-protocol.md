@@ -55,6 +55,6 @@ transaction with the statements that run meanwhile. Without a limit, rows stream
 
 ## How it is checked
 
-The stories in `crates/ledgerline/tests/protocol` compare transcripts of replies. All but those in
+The stories in `crates/ledgerline/tests/cluster/protocol` compare transcripts of replies. All but those in
 `unlike_postgres.rs` also pass against PostgreSQL 15 (`PROTOCOL_TWIN=host:port`), which is how we know
 that the transcripts are right. Ten thousand idle connections took 2.6 KB of resident memory each.

@@ -8,5 +8,6 @@ mod damage;
 mod demo;
 mod drills;
 mod fixture;
+mod protocol;
 mod quillpay;
 mod sql;

@@ -7,7 +7,7 @@ use tokio_postgres::binary_copy::{BinaryCopyInWriter, BinaryCopyOutStream};
 use tokio_postgres::types::Type;
 use tokio_postgres::{Client, NoTls};
 
-use crate::server::Server;
+use super::server::Server;
 
 async fn connect(server: &Server) -> Client {
     let url = format!("postgresql://postgres@{}", server.address);

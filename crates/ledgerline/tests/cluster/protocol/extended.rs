@@ -1,6 +1,6 @@
 //! Prepared statements, portals and pipelines.
 
-use crate::server::Server;
+use super::server::Server;
 
 #[test]
 fn a_transfer_is_one_pipeline() {

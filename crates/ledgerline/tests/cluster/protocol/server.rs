@@ -1,25 +1,17 @@
 //! The server under test, which the tests that run at the same time share.
 
-use std::path::Path;
 use std::sync::{Arc, Mutex, PoisonError, Weak};
+use std::thread;
 
-use local::{Cluster, Shape};
-use tempfile::TempDir;
+use tokio::runtime::Runtime;
 
-use crate::client::Client;
+use super::client::Client;
+use crate::fixture::TestCluster;
 
 pub struct Server {
     pub address: String,
     /// `None` for the twin.
-    cluster: Option<(Cluster, TempDir)>,
-}
-
-impl Drop for Server {
-    fn drop(&mut self) {
-        if let Some((cluster, _)) = &self.cluster {
-            cluster.stop().unwrap();
-        }
-    }
+    _cluster: Option<TestCluster>,
 }
 
 impl Server {
@@ -36,21 +28,15 @@ impl Server {
         if let Ok(address) = std::env::var("PROTOCOL_TWIN") {
             return Self {
                 address,
-                cluster: None,
+                _cluster: None,
             };
         }
-        let (binary, dir) = (env!("CARGO_BIN_EXE_ledgerline"), TempDir::new().unwrap());
-        let shape = Shape {
-            data_nodes: 3,
-            coordinators: 1,
-            ..Shape::default()
-        };
-        let cluster = Cluster::create(Path::new(binary), dir.path(), shape).unwrap();
-        cluster.start().unwrap();
-        let address = cluster.sql_addresses().remove(0);
+        // On a thread of its own, since the caller may be inside a runtime or not.
+        let start = || Runtime::new().unwrap().block_on(TestCluster::start());
+        let cluster = thread::spawn(start).join().unwrap();
         Self {
-            address,
-            cluster: Some((cluster, dir)),
+            address: cluster.sql_addresses().remove(0),
+            _cluster: Some(cluster),
         }
     }
 

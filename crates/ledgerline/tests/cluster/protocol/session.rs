@@ -1,6 +1,6 @@
 //! Transaction blocks and variables, through simple queries.
 
-use crate::server::Server;
+use super::server::Server;
 
 #[test]
 fn the_statements_of_one_query_commit_or_fail_together() {

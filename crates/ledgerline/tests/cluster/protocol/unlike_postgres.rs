@@ -1,7 +1,7 @@
 //! Where Ledgerline differs from PostgreSQL on purpose.
 
-use crate::client::Client;
-use crate::server::Server;
+use super::client::Client;
+use super::server::Server;
 
 fn credit(table: &str, id: u32) -> String {
     format!("UPDATE {table} SET balance = balance + 1 WHERE id = {id}")

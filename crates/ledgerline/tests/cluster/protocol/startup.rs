@@ -1,7 +1,7 @@
 //! Logging in, and what becomes of a client that does not speak the protocol.
 
-use crate::client::{Client, SSL_REQUEST, VERSION_3_0};
-use crate::server::Server;
+use super::client::{Client, SSL_REQUEST, VERSION_3_0};
+use super::server::Server;
 
 #[test]
 fn encryption_is_declined_and_the_login_goes_on() {

@@ -1,6 +1,6 @@
 //! Transactions in each other's way, and the ways out.
 
-use crate::server::Server;
+use super::server::Server;
 
 #[test]
 fn a_write_over_a_newer_version_fails_once_the_client_has_seen_its_snapshot() {

@@ -1,6 +1,6 @@
 //! COPY, message by message. The formats themselves are tested beside their code.
 
-use crate::server::Server;
+use super::server::Server;
 
 #[test]
 fn rows_may_be_split_anywhere_and_come_out_as_they_went_in() {

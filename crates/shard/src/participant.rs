@@ -37,6 +37,8 @@ pub struct Participant {
 pub enum Stage {
     /// Its writes are only in memory. It has no commit timestamp yet, so readers ignore them.
     Writing,
+    /// It will never prepare, and keeps its locks only for its rerun. Its requests get this refusal.
+    Failed(Refusal),
     /// From here on only its home can say how it ends. Its writes are being logged.
     Preparing { home: Slot },
     /// Its writes are all in the log.
@@ -100,7 +102,7 @@ impl Participant {
             Stage::Preparing { home } | Stage::Prepared { home } | Stage::Finishing { home } => {
                 home
             }
-            Stage::Writing | Stage::Gone(_) => return None,
+            Stage::Writing | Stage::Failed(_) | Stage::Gone(_) => return None,
         };
         (self.txn < reader && !base::planted!("skip-prepared-row")).then(|| Edit {
             writer: self.txn,
@@ -119,7 +121,7 @@ impl Participant {
     pub fn check_writing(&self) -> Result<(), Refusal> {
         match &*self.stage.borrow() {
             Stage::Writing => Ok(()),
-            Stage::Gone(why) => Err(why.clone()),
+            Stage::Failed(why) | Stage::Gone(why) => Err(why.clone()),
             _ => Err(Refusal::LocksLost),
         }
     }

@@ -46,7 +46,7 @@ pub enum Refusal {
     NotLeader(Option<NodeId>),
     /// The transaction's locks went with an earlier leader, or it was taken for abandoned.
     LocksLost,
-    /// A version newer than the snapshot has committed.
+    /// A version newer than the snapshot has committed. The locks are kept, for a rerun.
     Conflict(Key),
     Duplicate(Key),
     Deadlock,
@@ -193,6 +193,8 @@ impl Verb for Ask {
 pub struct Write {
     pub caller: Caller,
     pub footing: Footing,
+    /// The transaction of which this is a rerun, whose locks it may take over.
+    pub predecessor: Option<TxnId>,
     pub changes: Vec<(Key, Change)>,
 }
 

@@ -45,7 +45,7 @@ impl Leader {
         }
         silent_sweeps.set(0);
         match participant.stage() {
-            Stage::Writing => {
+            Stage::Writing | Stage::Failed(_) => {
                 base::rare!("shard: an abandoned transaction loses its locks");
                 let mut locks = self.locks.borrow_mut();
                 locks.dismiss(participant, Refusal::LocksLost);

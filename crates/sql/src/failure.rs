@@ -17,8 +17,10 @@ pub struct Failure {
 pub enum Cause {
     /// The statement or its data is at fault, and would be again.
     Refused,
-    /// It lost to another transaction, by conflict or deadlock. A rerun can start at once.
-    Contended,
+    /// Another transaction changed one of its rows first. A rerun can start at once.
+    Conflict,
+    /// It was chosen to break a deadlock. A rerun can start at once.
+    Deadlock,
     /// Part of the cluster was away. The transaction is certainly aborted, and can be run again.
     Interrupted,
     /// It may have committed, so it must never be run again.
@@ -48,9 +50,9 @@ impl From<TxnError> for Failure {
                 SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, reason)
                     .with_hint("Split it into smaller transactions."),
             ),
-            TxnError::Conflict(_) => (Cause::Contended, conflict()),
+            TxnError::Conflict(_) => (Cause::Conflict, conflict()),
             TxnError::Deadlock => (
-                Cause::Contended,
+                Cause::Deadlock,
                 SqlError::new(SqlState::DEADLOCK_DETECTED, reason).with_hint(
                     "Run the transaction again. Changing rows in a fixed order avoids deadlocks.",
                 ),
@@ -93,7 +95,7 @@ impl Failure {
                 );
                 Self {
                     error: conflict().with_detail(detail).with_table(name),
-                    cause: Cause::Contended,
+                    cause: Cause::Conflict,
                 }
             }
             TxnError::Duplicate(key) => {
@@ -115,7 +117,7 @@ impl Failure {
             format!("Table \"{table}\" was created or dropped after this transaction began.");
         Self {
             error: conflict().with_detail(detail).with_table(table),
-            cause: Cause::Contended,
+            cause: Cause::Conflict,
         }
     }
 }

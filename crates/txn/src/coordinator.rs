@@ -3,12 +3,18 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::time::Duration;
 
 use base::{HashMap, Host, ShardId, Timestamp, TxnId};
 use shard::Router;
 use shard::protocol::{Footing, KEEP_ALIVE_EVERY, KeepAlive};
+use tokio::sync::oneshot;
 
 use crate::{Transaction, TxnError};
+
+/// How long a rerun has to take over its predecessor's locks. If it goes another way it may wait for
+/// someone who waits for them, and no deadlock detector would see that.
+const BEQUEST_LIFE: Duration = Duration::from_millis(250);
 
 #[derive(Clone)]
 pub struct Coordinator(pub(crate) Rc<Shared>);
@@ -37,6 +43,20 @@ impl Coordinator {
     pub async fn begin(&self) -> Result<Transaction, TxnError> {
         let start = self.0.oracle.now().await?;
         Ok(Transaction::new(&self.0, start, Footing::Snapshot))
+    }
+
+    /// Starts the rerun of a transaction that has met a conflict. That one keeps its locks while
+    /// the new snapshot is taken, so the rerun cannot lose the same race again.
+    pub async fn begin_again(&self, failed: Transaction) -> Result<Transaction, TxnError> {
+        let mut rerun = self.begin().await?;
+        let (line, dropped) = oneshot::channel();
+        rerun.predecessor = Some((failed.id, line));
+        let host = self.0.host.clone();
+        self.0.host.spawn(async move {
+            let _either_way = host.timeout(BEQUEST_LIFE, dropped).await;
+            drop(failed);
+        });
+        Ok(rerun)
     }
 
     pub async fn now(&self) -> Result<Timestamp, TxnError> {

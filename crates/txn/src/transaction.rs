@@ -11,6 +11,8 @@ use shard::protocol::{
     Caller, Change, Finish, Footing, Found, Outcome, Progress, Reach, Read, Write, Written,
 };
 
+use tokio::sync::oneshot;
+
 use crate::coordinator::Shared;
 use crate::doubts::Verdicts;
 use crate::{Pages, Scan, TxnError};
@@ -30,6 +32,8 @@ pub struct Transaction {
     pub(crate) home: Option<Slot>,
     pub(crate) reach: Reach,
     pub(crate) rows_written: usize,
+    /// The transaction of which this is a rerun, and a line whose dropping ends that one.
+    pub(crate) predecessor: Option<(TxnId, oneshot::Sender<()>)>,
     /// What its shards are told when it is dropped. `None` while that is for the home to say.
     pub(crate) outcome: Option<Outcome>,
 }
@@ -45,6 +49,7 @@ impl Transaction {
             home: None,
             reach: Reach::Rows,
             rows_written: 0,
+            predecessor: None,
             outcome: Some(Outcome::Aborted),
         }
     }
@@ -119,6 +124,7 @@ impl Transaction {
                 Write {
                     caller,
                     footing,
+                    predecessor: self.predecessor.as_ref().map(|(txn, _)| *txn),
                     changes,
                 },
             )

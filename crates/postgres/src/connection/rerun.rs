@@ -64,7 +64,7 @@ impl Connection<'_> {
         }
         base::rare!("postgres: a transaction was run again");
         attempt.deadline = Some(deadline);
-        self.go_back(start);
+        self.go_back(start, cause);
         if cause == Cause::Interrupted {
             base::rare!("postgres: a transaction waited out an outage");
             host.sleep(host.jitter(OUTAGE_PAUSE)).await;
@@ -77,11 +77,11 @@ impl Connection<'_> {
         let start = attempt.start.take();
         let start = start.expect("provisional answers never outlast their batch");
         attempt.deadline = start.deadline;
-        self.go_back(start);
+        self.go_back(start, Cause::Interrupted);
     }
 
-    fn go_back(&mut self, start: Start) {
-        self.session.rewind(start.session);
+    fn go_back(&mut self, start: Start, cause: Cause) {
+        self.session.rewind(start.session, cause);
         self.progress = start.progress;
         self.output.rewind(start.output);
     }
@@ -96,7 +96,7 @@ impl Connection<'_> {
 
 fn is_worth_a_rerun(cause: Cause) -> bool {
     match cause {
-        Cause::Contended | Cause::Interrupted => true,
+        Cause::Conflict | Cause::Deadlock | Cause::Interrupted => true,
         Cause::OutcomeUnknown => base::planted!("rerun-unknown-outcome"),
         Cause::Refused => false,
     }

@@ -125,6 +125,21 @@ impl Locks {
         matches!(&lock.hold, Hold::Exclusive(holder, _) if Rc::ptr_eq(holder, participant))
     }
 
+    /// Gives `heir` the lock, ahead of the queue, if its predecessor has it. That one has failed
+    /// before it prepared, and a rerun that queued afresh could fail the same way for ever.
+    pub fn bequeath(&mut self, key: &Key, predecessor: TxnId, heir: &Rc<Participant>) {
+        if let Some(Lock { hold, .. }) = self.rows.get_mut(key)
+            && let Hold::Exclusive(holder, _) = hold
+            && holder.txn == predecessor
+            && matches!(holder.stage(), Stage::Writing | Stage::Failed(_))
+        {
+            base::rare!("shard: a rerun takes over a lock");
+            holder.enter(Stage::Failed(Refusal::LocksLost));
+            *hold = Hold::Exclusive(heir.clone(), None);
+            heir.keys.borrow_mut().push_back(key.clone());
+        }
+    }
+
     /// Queues for a lock that another has. `participant.awaited` is cleared when its turn comes.
     pub fn queue(&mut self, participant: &Rc<Participant>, key: &Key) {
         self.lock(key).queue.push_back(participant.clone());
@@ -156,7 +171,9 @@ impl Locks {
             lock.nudge();
         }
         for key in participant.keys.take() {
-            self.pass_on(key);
+            if self.holder(&key) == Some(participant.txn) {
+                self.pass_on(key);
+            }
         }
         for addition in participant.additions.take() {
             assert!(addition.part.is_none());

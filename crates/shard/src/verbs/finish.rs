@@ -16,7 +16,7 @@ pub async fn finish(leader: Rc<Leader>, Finish { txn, outcome }: Finish) {
         return;
     };
     match participant.stage() {
-        Stage::Writing => {}
+        Stage::Writing | Stage::Failed(_) => {}
         Stage::Preparing { home } | Stage::Prepared { home } => {
             participant.enter(Stage::Finishing { home });
         }

@@ -14,6 +14,7 @@ pub async fn fused(leader: Rc<Leader>, Fused { txn, home, changes }: Fused) -> R
             progress: None,
         },
         footing: Footing::Latest,
+        predecessor: None,
         changes,
     };
     let (progress, _) = write_rows(&leader, write, IfLocked::Refuse).await?;

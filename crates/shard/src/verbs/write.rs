@@ -11,7 +11,7 @@ use bytes::Bytes;
 use value::{Echo, Mutation, Reservation, Value};
 
 use crate::leader::Leader;
-use crate::participant::Participant;
+use crate::participant::{Participant, Stage};
 use crate::protocol::{Caller, Change, Footing, Progress, Refusal, Write, Written, check_reply};
 use crate::versions::{RowWrite, Version};
 
@@ -57,6 +57,10 @@ pub async fn write_rows(
             participant.last_written.replace(Some(written.clone()));
             participant.changed.notify();
             Ok((progress, written))
+        }
+        Err(conflict @ Refusal::Conflict(_)) => {
+            participant.enter(Stage::Failed(conflict.clone()));
+            Err(conflict)
         }
         Err(refusal) => {
             (leader.locks.borrow_mut()).dismiss(&participant, refusal.clone());
@@ -104,7 +108,10 @@ async fn change_rows(
     leader: &Rc<Leader>,
     participant: &Rc<Participant>,
     Write {
-        footing, changes, ..
+        footing,
+        predecessor,
+        changes,
+        ..
     }: Write,
     if_locked: IfLocked,
 ) -> Result<Vec<Written>, Refusal> {
@@ -113,6 +120,9 @@ async fn change_rows(
     let mut written = Vec::with_capacity(changes.len());
     let mut echoed_bytes = 0;
     for (key, change) in changes {
+        if let Some(predecessor) = predecessor {
+            (leader.locks.borrow_mut()).bequeath(&key, predecessor, participant);
+        }
         let addition = as_addition(footing, &change);
         let outcome = match claim(leader, participant, &key, addition, if_locked).await? {
             Claim::Added => Written::Mutated,

@@ -23,7 +23,7 @@ pub use variables::{Reported, Severity};
 
 use crate::ast::{Access, SessionStatement, Statement};
 use crate::{
-    Caller, CommandTag, Description, Engine, Failure, Invocation, Loader, Prepared, RowSink,
+    Caller, Cause, CommandTag, Description, Engine, Failure, Invocation, Loader, Prepared, RowSink,
 };
 use course::Course;
 use statements::Statements;
@@ -47,6 +47,8 @@ pub struct Session {
     /// Present from the block's first statement that touches data. Dropping it rolls it back.
     transaction: Option<Transaction>,
     course: Course,
+    /// A transaction that has met a conflict, until its rerun begins.
+    predecessor: Option<Transaction>,
 }
 
 /// All that running a transaction can change, short of committing it. Cheap to clone.
@@ -87,6 +89,7 @@ impl Session {
             state,
             transaction: None,
             course: Course::Open,
+            predecessor: None,
         })
     }
 
@@ -121,8 +124,9 @@ impl Session {
     }
 
     /// Undoes all since the checkpoint. Nothing may have committed since.
-    pub fn rewind(&mut self, Checkpoint(state): Checkpoint) {
-        self.transaction = None;
+    pub fn rewind(&mut self, Checkpoint(state): Checkpoint, cause: Cause) {
+        let failed = self.transaction.take();
+        self.predecessor = failed.filter(|_| cause == Cause::Conflict);
         self.course.rewind();
         self.state = state;
     }
@@ -160,7 +164,8 @@ impl Session {
         if let Some(tag) = self.course.answer(&self.engine, invocation)? {
             return Ok(tag);
         }
-        let transaction = ongoing(&self.engine, &mut self.transaction).await?;
+        let predecessor = self.predecessor.take();
+        let transaction = ongoing(&self.engine, &mut self.transaction, predecessor).await?;
         self.engine.execute(invocation, transaction, sink).await
     }
 
@@ -171,7 +176,8 @@ impl Session {
     ) -> Result<(Loader, &mut Transaction), Failure> {
         self.start(prepared.statement())?;
         self.course.turn_ordinary()?;
-        let transaction = ongoing(&self.engine, &mut self.transaction).await?;
+        let predecessor = self.predecessor.take();
+        let transaction = ongoing(&self.engine, &mut self.transaction, predecessor).await?;
         let loader = self.engine.load(prepared, transaction).await?;
         Ok((loader, transaction))
     }
@@ -233,6 +239,7 @@ impl Session {
     fn roll_back(&mut self) {
         self.state.block = Block::Idle;
         self.transaction = None;
+        self.predecessor = None;
         self.course = Course::Open;
         self.state.variables.roll_back();
     }
@@ -262,9 +269,11 @@ impl Session {
 async fn ongoing<'a>(
     engine: &Engine,
     transaction: &'a mut Option<Transaction>,
+    predecessor: Option<Transaction>,
 ) -> Result<&'a mut Transaction, Failure> {
-    match transaction {
-        Some(transaction) => Ok(transaction),
-        None => Ok(transaction.insert(engine.begin().await?)),
+    match (transaction, predecessor) {
+        (Some(transaction), _) => Ok(transaction),
+        (none, Some(failed)) => Ok(none.insert(engine.coordinator().begin_again(failed).await?)),
+        (none, None) => Ok(none.insert(engine.begin().await?)),
     }
 }

@@ -139,7 +139,7 @@ impl fmt::Display for Fault {
             Harm::Split => format!("split off {victim}"),
             Harm::Wipe => format!("wipe {victim}"),
             Harm::Rollback => format!("roll back {victim}"),
-            Harm::Standoff => format!("roll back and cut off {victim}"),
+            Harm::Standoff => format!("standoff on {victim}"),
             Harm::FlipLog => format!("damage {victim}'s log"),
             Harm::FlipStore => format!("damage {victim}'s store"),
             Harm::Clock => format!("step the clock of {victim}"),

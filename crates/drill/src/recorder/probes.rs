@@ -53,14 +53,24 @@ impl Witness {
 
     async fn keep_busy(mut self, pair: [i64; 2]) {
         while self.scene.goes_on() {
-            self.move_money(pair).await;
+            let moved = self.attempt(async |connection| move_money(connection, pair).await);
+            let _may_lose = moved.await;
         }
     }
 
+    /// Times one wait for the rows, however it ends. The snapshot is shown first, so that the
+    /// coordinator cannot add the waits of unseen reruns to it.
     async fn contend(mut self, pair: [i64; 2]) {
         while self.scene.goes_on_after(CONTEND_PAUSE).await {
             let began = self.scene.clock.now();
-            while self.scene.goes_on() && !self.move_money(pair).await {}
+            let moved = self.attempt(async |connection| {
+                connection
+                    .query("BEGIN; SELECT ledgerline.snapshot_timestamp()")
+                    .await?;
+                move_money(connection, pair).await?;
+                connection.query("COMMIT").await
+            });
+            let _may_lose = moved.await;
             self.note(began, Did::Contend);
         }
     }
@@ -87,16 +97,6 @@ impl Witness {
         }
     }
 
-    /// Whether it committed.
-    async fn move_money(&mut self, [payee, payer]: [i64; 2]) -> bool {
-        let moved = self.attempt(async |connection| {
-            connection.enqueue(&MOVE, &[1, payee])?;
-            connection.enqueue(&MOVE, &[-1, payer])?;
-            expect_updates(connection).await
-        });
-        moved.await.is_ok()
-    }
-
     async fn ask(&mut self, question: &Statement) -> Option<i64> {
         let answer = self.attempt(async |connection| {
             connection.enqueue(question, &[])?;
@@ -112,6 +112,12 @@ impl Witness {
             did,
         }));
     }
+}
+
+async fn move_money(connection: &mut TcpConnection, [payee, payer]: [i64; 2]) -> Result<(), Error> {
+    connection.enqueue(&MOVE, &[1, payee])?;
+    connection.enqueue(&MOVE, &[-1, payer])?;
+    expect_updates(connection).await
 }
 
 /// Sends the pipeline, in which every statement must update one row.

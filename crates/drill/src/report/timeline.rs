@@ -59,7 +59,7 @@ impl Drawing<'_> {
         let nodes = escape(&fault.nodes.join(", "));
         self.shapes.push(format!(
             "<g class='{kind}'><title>{fault}: {nodes}</title>{band}<text class='label' \
-             transform='translate({x:.1} {y}) rotate(-42)'>{number} {fault}</text></g>"
+             transform='translate({x:.1} {y}) rotate(-38)'>{number} {fault}</text></g>"
         ));
     }
 
@@ -72,7 +72,9 @@ impl Drawing<'_> {
             let label = HumanCount(line * step as u64).to_string();
             self.grid_line(THROUGHPUT.y(line as f64 / steps), &label);
         }
-        let points = self.points(|tick| Some(THROUGHPUT.y(rate(tick) / (steps * step))));
+        let points = self.points(&self.record.ticks, |tick| {
+            THROUGHPUT.y(rate(tick) / (steps * step))
+        });
         let base = THROUGHPUT.bottom;
         self.line("commits", &format!("{LEFT},{base} {points} {RIGHT},{base}"));
         self.title(THROUGHPUT, "Commits a second");
@@ -87,14 +89,14 @@ impl Drawing<'_> {
             };
             self.grid_line(y(ms), &label);
         }
-        self.line(
-            "p99",
-            &self.points(|it| (it.commits > 0).then(|| y(it.p99_ms))),
-        );
-        self.line(
-            "p50",
-            &self.points(|it| (it.commits > 0).then(|| y(it.p50_ms))),
-        );
+        let ticks = &self.record.ticks;
+        let stretches = ticks
+            .split(|it| it.commits == 0)
+            .filter(|it| !it.is_empty());
+        for ticks in stretches {
+            self.line("p99", &self.points(ticks, |tick| y(tick.p99_ms)));
+            self.line("p50", &self.points(ticks, |tick| y(tick.p50_ms)));
+        }
         let title = "Latency from each transfer's intended start: \
                      <tspan class='p50'>median</tspan> and <tspan class='p99'>99th percentile</tspan>";
         self.title(LATENCY, title);
@@ -152,9 +154,9 @@ impl Drawing<'_> {
             .push(format!("<polyline class='{class}' points='{points}'/>"));
     }
 
-    fn points(&self, y: impl Fn(&Tick) -> Option<f64>) -> String {
-        let point = |tick: &Tick| Some(format!("{:.1},{:.1} ", self.x(tick.span.ended), y(tick)?));
-        self.record.ticks.iter().filter_map(point).collect()
+    fn points(&self, ticks: &[Tick], y: impl Fn(&Tick) -> f64) -> String {
+        let point = |tick: &Tick| format!("{:.1},{:.1} ", self.x(tick.span.ended), y(tick));
+        ticks.iter().map(point).collect()
     }
 
     fn rectangle(&self, class: &str, span: Span, panel: Panel) -> String {

@@ -21,10 +21,10 @@ use anyhow::Context;
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::LocalSet;
 use workload::connection::{Error, Login};
-use workload::quillpay::{self, Run};
+use workload::quillpay::{self, Report, Run};
 use workload::{Failure, Session, Target, TcpConnection};
 
-pub use self::load::Load;
+pub use self::load::{Load, SURGE_CLIENTS};
 use self::meter::Meter;
 use self::tables::Layout;
 use crate::record::{CLIENTS_FILE, Clock, Entry, Lines, Opening, Wrong};
@@ -105,12 +105,12 @@ impl Recording {
     }
 
     /// Adds a crowd of clients that send as fast as they can, for as long as `during` takes.
-    pub fn surge(&mut self, during: impl FnOnce() -> anyhow::Result<()>) -> anyhow::Result<()> {
+    pub fn surge(&mut self, during: impl FnOnce() -> anyhow::Result<()>) -> anyhow::Result<Report> {
         let run = self.scene.start_run(self.load.surge());
         let run = self.runtime.block_on(run)?;
         let waited = during();
-        self.finish_run(run);
-        waited
+        let report = self.finish_run(run);
+        waited.map(|()| report)
     }
 
     /// Stops the clients, and records what the database holds in the end.
@@ -128,13 +128,14 @@ impl Recording {
         closed.context("reading what the database holds in the end")
     }
 
-    fn finish_run(&mut self, run: Run) {
+    fn finish_run(&mut self, run: Run) -> Report {
         run.stop();
         let (report, postings) = self.runtime.block_on(run.finish());
-        for what in report.wrong_answers.examples {
-            self.scene.note_wrong(what);
+        for what in &report.wrong_answers.examples {
+            self.scene.note_wrong(what.clone());
         }
         self.postings.push(postings);
+        report
     }
 }
 

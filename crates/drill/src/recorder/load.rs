@@ -7,7 +7,7 @@ use workload::Target;
 use workload::quillpay::{self, LoadOptions, Run, RunOptions, Skew, Style};
 
 const PEAK_SECONDS: u32 = 4;
-const SURGE_CLIENTS: u16 = 2000;
+pub const SURGE_CLIENTS: u16 = 2000;
 
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Load")]

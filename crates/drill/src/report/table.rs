@@ -47,8 +47,11 @@ pub fn rows(record: &Record, recoveries: &[Recovery]) -> Vec<Row> {
 
 fn row(record: &Record, number: usize, fault: &Fault, recovery: &Recovery) -> Row {
     let plain = |text| cell(text, false);
-    let time =
-        |it: Figure<Duration>| cell(format!("{} ms", it.value.as_millis()), it.misses_target);
+    // With every coordinator struck, there was nobody to time.
+    let time = |it: Figure<Duration>| match it.value {
+        Duration::ZERO => plain("-".into()),
+        time => cell(format!("{} ms", time.as_millis()), it.misses_target),
+    };
     let gaps = recovery
         .gaps
         .iter()

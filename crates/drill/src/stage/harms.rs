@@ -7,6 +7,7 @@ use placement::{ClusterStatus, GroupStatus};
 use super::relay::{Cut, Direction};
 use super::{Stage, folders, trouble};
 use crate::record::{Fault, Harm, Standoff, Victim};
+use crate::recorder::SURGE_CLIENTS;
 
 impl Stage<'_> {
     pub(super) fn harm(&mut self, fault: &mut Fault, status: &ClusterStatus) -> Result<()> {
@@ -28,10 +29,7 @@ impl Stage<'_> {
             Harm::Standoff => self.stand_off(fault, status),
             Harm::FlipLog => self.flip(fault, "log", &[".raftlog"]),
             Harm::FlipStore => self.flip(fault, "store", &[".sst", "MANIFEST"]),
-            Harm::Overload => {
-                fault.nodes.clear();
-                self.recording.surge(|| self.stop.sleep(self.hold * 2))
-            }
+            Harm::Overload => self.overload(fault),
             Harm::Clock => unreachable!("no schedule names it"),
         }
     }
@@ -137,6 +135,16 @@ impl Stage<'_> {
         let file = file.file_name().unwrap_or_default().display();
         fault.remark = Some(format!("with a bit flipped in {file}, {outcome}"));
         self.wipe(node)
+    }
+
+    fn overload(&mut self, fault: &mut Fault) -> Result<()> {
+        fault.nodes.clear();
+        let report = self.recording.surge(|| self.stop.sleep(self.hold * 2))?;
+        let (rate, latency) = (report.commits_per_second, report.latency);
+        fault.remark = Some(format!(
+            "{SURGE_CLIENTS} more clients got {rate:.0} commits/s: {latency}"
+        ));
+        Ok(())
     }
 
     /// A frozen node's folder is as a crash would leave it.

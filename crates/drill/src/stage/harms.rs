@@ -27,8 +27,8 @@ impl Stage<'_> {
             Harm::Wipe => self.wipe(node),
             Harm::Rollback => self.roll_back(node),
             Harm::Standoff => self.stand_off(fault, status),
-            Harm::FlipLog => self.flip(fault, "log", &[".raftlog"]),
-            Harm::FlipStore => self.flip(fault, "store", &[".sst", "MANIFEST"]),
+            Harm::FlipLog => self.flip(fault, &folders::TO_LOG),
+            Harm::FlipStore => self.flip(fault, &folders::TO_STORE),
             Harm::Overload => self.overload(fault),
             Harm::Clock => unreachable!("no schedule names it"),
         }
@@ -118,13 +118,14 @@ impl Stage<'_> {
 
     /// The node may stop, or repair itself. Either way its folder is then emptied, as an operator
     /// would: damage that it has yet to read would otherwise be a second fault later.
-    fn flip(&mut self, fault: &mut Fault, part: &str, marks: &[&str]) -> Result<()> {
+    fn flip(&mut self, fault: &mut Fault, damage: &folders::Damage) -> Result<()> {
         let node = &fault.nodes[0];
         self.cluster.kill(&[node])?;
-        let folder = self.cluster.folder(node)?.join(part);
-        let file = folders::flip_bit(&folder, marks, &mut self.random)?;
+        let folder = self.cluster.folder(node)?;
+        let file = folders::flip_bits(&folder, damage, &mut self.random)?;
         self.cluster.launch(node)?;
-        self.stop.sleep(self.hold)?;
+        // Long enough for it to lead its shards again, and to be audited.
+        self.stop.sleep(self.hold * 2)?;
         let served = self
             .await_status(trouble)
             .and_then(|_| self.await_commits());
@@ -133,7 +134,7 @@ impl Stage<'_> {
             None => served.map(|()| "it caught up and served".into())?,
         };
         let file = file.file_name().unwrap_or_default().display();
-        fault.remark = Some(format!("with a bit flipped in {file}, {outcome}"));
+        fault.remark = Some(format!("with {file} damaged, {outcome}"));
         self.wipe(node)
     }
 

@@ -63,7 +63,17 @@ taken before 4 s syncs joined the faults, show how much that means. Every plante
 | bug | found by |
 |---|---|
 | A disk that began empty could be vouched for once it had received its first entry | reading the code again; now a story |
-| In the test: with 4 s syncs, 64 of 30,000 seeds missed the 30 s limit for recovery, because a snapshot waited on a 32 s flush begun before the disk was mended. The limit now runs from when that flush ends | the random-fault test; two of the seeds are kept |
+| In the test: with 4 s syncs, 64 of 30,000 seeds missed the 30 s limit for recovery, because a snapshot waited on a 32 s flush begun before the disk was mended. Mending a simulated disk now ends that flush too | the random-fault test; two of the seeds are kept |
+
+## A second opinion on that repair
+
+The test was at fault: its limit is for recovery once every fault is over, and a flush with up to 32 s
+still to run is a fault that is not over. But the first repair was weaker than it had to be. It
+started the 30 s only after the longest flush that *could* have been under way, whether or not one
+was, so any seed with a 4 s disk near its end had up to 62 s. That could have hidden a slow recovery.
+
+`Drive::mend` now completes whatever the drive has begun within 5 ms, and the limit again runs from
+the moment of mending. The 4 s syncs stay. The two kept seeds pass, and so do the 2,000 around them.
 
 ## Not covered
 

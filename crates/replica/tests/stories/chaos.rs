@@ -4,7 +4,6 @@
 //! clients here check acknowledgements and confirmations, and each run ends by demanding recovery.
 //! `SEEDS=1000..50000 cargo test -p replica random_faults` tries others.
 
-use std::mem;
 use std::ops::Range;
 use std::panic::catch_unwind;
 use std::time::Duration;
@@ -17,8 +16,6 @@ use crate::cluster::{Cluster, NODES, tiny};
 const USUAL_SEEDS: Range<u64> = 0..200;
 const SEEDS_THAT_ONCE_FAILED: [u64; 2] = [300_531, 301_122];
 const FAULTS: usize = 40;
-/// How many syncs' time the simulated store takes to flush.
-const SYNCS_IN_A_FLUSH: u32 = 8;
 const MAX_RECOVERY: Duration = Duration::from_secs(30);
 
 #[test]
@@ -49,16 +46,12 @@ fn run(seed: u64) -> u64 {
             cluster: &cluster,
             copies: Default::default(),
             damaged: None,
-            sync_latencies: Default::default(),
-            disks_free_at: Duration::ZERO,
         };
         for _ in 0..FAULTS {
             chaos.strike().await;
             chaos.load().await;
         }
         chaos.mend();
-        let faults_left = chaos.disks_free_at.saturating_sub(cluster.sim.now());
-        cluster.sim.sleep(faults_left).await;
         let is_stuck = cluster.is_slower_than(MAX_RECOVERY, cluster.settle()).await;
         let statuses = NODES.map(|node| cluster.replicas(node).statuses());
         assert!(!is_stuck, "no recovery: {statuses:#?}");
@@ -89,9 +82,6 @@ struct Chaos<'a> {
     copies: [DiskImage; 3],
     /// The node whose disk last lost what it had synced. No other may until it has recovered.
     damaged: Option<usize>,
-    sync_latencies: [Duration; 3],
-    /// Mending a disk does not hasten a flush that it has begun, so a fault can last until then.
-    disks_free_at: Duration,
 }
 
 impl Chaos<'_> {
@@ -147,10 +137,9 @@ impl Chaos<'_> {
         }
     }
 
-    fn slow_down(&mut self, node: usize) {
+    fn slow_down(&self, node: usize) {
         let latency = Duration::from_millis(self.cluster.sim.random().pick(&[5, 50, 400, 4000]));
         self.cluster.slow_disk(node, latency);
-        self.sync_latencies[node] = self.sync_latencies[node].max(latency);
     }
 
     fn revive(&self) {
@@ -163,16 +152,12 @@ impl Chaos<'_> {
         }
     }
 
-    fn mend(&mut self) {
+    fn mend(&self) {
         let network = self.cluster.sim.network();
         network.heal();
         network.set_conditions(Conditions::default());
         for machine in &self.cluster.machines {
             machine.drive().mend();
-        }
-        for latency in mem::take(&mut self.sync_latencies) {
-            let free_at = self.cluster.sim.now() + latency * SYNCS_IN_A_FLUSH;
-            self.disks_free_at = self.disks_free_at.max(free_at);
         }
         self.revive();
     }

@@ -51,6 +51,11 @@ impl LogState {
         (self.busy_until, self.failure) = (Duration::ZERO, None);
     }
 
+    /// Notes that every write under way will have completed by `time`.
+    pub fn free_by(&mut self, time: Duration) {
+        self.busy_until = self.busy_until.min(time);
+    }
+
     fn complete_oldest(&mut self, durability: Durability) {
         let place = self.recent.len() - self.incomplete;
         apply(&mut self.visible, &self.recent[place]);

@@ -4,9 +4,12 @@ mod log;
 mod store;
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::future::pending;
 use std::ops::RangeInclusive;
 use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use base::LocalFuture;
@@ -19,6 +22,8 @@ use crate::world::World;
 
 const USUAL_LATENCY: RangeInclusive<Duration> =
     Duration::from_micros(100)..=Duration::from_micros(600);
+
+const FLUSH_LATENCY_IN_SYNCS: u32 = 8;
 
 /// Ends the text of every error that a [`DiskFault`] causes.
 pub const SIMULATED_FAULT: &str = "(simulated)";
@@ -54,6 +59,26 @@ struct Device {
     /// Counts crashes, to tell the present process's handles from earlier ones.
     life: Cell<u64>,
     in_use: Cell<bool>,
+    /// What is under way, in the order in which it will complete.
+    operations: RefCell<BTreeMap<Slot, Box<dyn FnOnce()>>>,
+    operations_begun: Cell<u64>,
+    store_reads: Arc<AtomicU64>,
+}
+
+/// When an operation is due, and how many began before it.
+type Slot = (Duration, u64);
+
+impl Device {
+    /// Completes the operation in `slot` at `time`, unless it has completed by then.
+    fn schedule(self: &Rc<Self>, slot: Slot, time: Duration) {
+        let device = self.clone();
+        self.world.at(time, move || {
+            let complete = device.operations.borrow_mut().remove(&slot);
+            if let Some(complete) = complete {
+                complete();
+            }
+        });
+    }
 }
 
 impl Drive {
@@ -66,6 +91,9 @@ impl Drive {
             fault: Cell::default(),
             life: Cell::default(),
             in_use: Cell::default(),
+            operations: RefCell::default(),
+            operations_begun: Cell::default(),
+            store_reads: Arc::default(),
         }))
     }
 
@@ -83,6 +111,7 @@ impl Drive {
 
     pub(crate) fn lose_power(&self) {
         self.0.life.update(|life| life + 1);
+        self.0.operations.take();
         if self.0.in_use.replace(false) {
             self.0.log.borrow_mut().lose_power(&self.0.world.random);
             self.0.store.borrow_mut().lose_power(&self.0.world.random);
@@ -98,10 +127,20 @@ impl Drive {
         self.0.fault.set(Some(fault));
     }
 
-    /// Ends any fault or slowness.
+    /// Ends any fault or slowness, even for the syncs and flushes that have begun.
     pub fn mend(&self) {
         self.0.fault.set(None);
         self.set_latency(USUAL_LATENCY);
+        let soon = self.0.world.now() + *USUAL_LATENCY.end() * FLUSH_LATENCY_IN_SYNCS;
+        self.0.log.borrow_mut().free_by(soon);
+        for (slot, _) in self.0.operations.borrow().range((soon, 0)..) {
+            self.0.schedule(*slot, soon);
+        }
+    }
+
+    /// How many lookups and seeks the store has served, plus the entries that scans have visited.
+    pub fn store_reads(&self) -> u64 {
+        self.0.store_reads.load(Ordering::Relaxed)
     }
 
     /// The store as it is now, whatever faults the drive has.
@@ -176,11 +215,14 @@ impl Handle {
         complete: impl FnOnce(&Self) -> Result<(), DiskError> + 'static,
     ) -> LocalFuture<'static, Result<(), DiskError>> {
         let (handle, (done, result)) = (self.clone(), oneshot::channel());
-        self.device.world.at(due, move || {
-            if !handle.is_stale() {
-                _ = done.send(complete(&handle));
-            }
-        });
+        if !self.is_stale() {
+            let device = &self.device;
+            device.operations_begun.update(|count| count + 1);
+            let slot = (due, device.operations_begun.get());
+            let complete = Box::new(move || _ = done.send(complete(&handle)));
+            device.operations.borrow_mut().insert(slot, complete);
+            device.schedule(slot, due);
+        }
         Box::pin(async {
             match result.await {
                 Ok(result) => result,

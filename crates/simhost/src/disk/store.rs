@@ -2,16 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use base::{GroupId, LocalFuture};
 use bytes::Bytes;
 use imbl::OrdMap;
 use storage::{Batch, Change, DiskError, Space, Store, View, Visitor};
 
-use super::{DiskFault, Handle};
+use super::{DiskFault, FLUSH_LATENCY_IN_SYNCS, Handle};
 use crate::Random;
-
-const FLUSH_LATENCY_IN_SYNCS: u32 = 8;
 
 /// The store after some number of batches. Copies share their memory.
 #[derive(Clone, Default)]
@@ -84,9 +84,35 @@ impl View for Contents {
     }
 }
 
+/// Contents whose reads are added to their drive's count.
+struct Counted(Contents, Arc<AtomicU64>);
+
+impl View for Counted {
+    fn get(&self, group: GroupId, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
+        self.1.fetch_add(1, Ordering::Relaxed);
+        self.0.get(group, space, key)
+    }
+
+    fn scan(
+        &self,
+        group: GroupId,
+        space: Space,
+        start: &[u8],
+        end: Option<&[u8]>,
+        visitor: &mut Visitor<'_>,
+    ) -> Result<(), DiskError> {
+        self.1.fetch_add(1, Ordering::Relaxed);
+        self.0.scan(group, space, start, end, &mut |key, value| {
+            self.1.fetch_add(1, Ordering::Relaxed);
+            visitor(key, value)
+        })
+    }
+}
+
 impl View for Handle {
     fn get(&self, group: GroupId, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
         self.check(DiskFault::Unreadable)?;
+        self.device.store_reads.fetch_add(1, Ordering::Relaxed);
         self.device.store.borrow().current.get(group, space, key)
     }
 
@@ -100,8 +126,7 @@ impl View for Handle {
     ) -> Result<(), DiskError> {
         self.check(DiskFault::Unreadable)?;
         // A copy, because a visitor that halts takes the power away under this scan.
-        let contents = self.device.store.borrow().contents();
-        contents.scan(group, space, start, end, visitor)
+        self.freeze().scan(group, space, start, end, visitor)
     }
 }
 
@@ -116,7 +141,8 @@ impl Store for Handle {
     }
 
     fn freeze(&self) -> Box<dyn View + Send + Sync> {
-        Box::new(self.device.store.borrow().contents())
+        let contents = self.device.store.borrow().contents();
+        Box::new(Counted(contents, self.device.store_reads.clone()))
     }
 
     fn flush(&self) -> LocalFuture<'static, Result<(), DiskError>> {

@@ -53,6 +53,12 @@ pub fn append(frame: &mut Vec<u8>, label: Label, body: &impl Serialize) {
     frame[start - LENGTH_BYTES..start].copy_from_slice(&length.to_le_bytes());
 }
 
+/// What a frame carries, up to any malformed parcel, for whoever watches a wire.
+pub fn labels(frame: &[u8]) -> impl Iterator<Item = Label> {
+    let mut parcels = Parcels::open(frame).ok();
+    std::iter::from_fn(move || Some(parcels.as_mut()?.take().ok()??.0))
+}
+
 /// A frame being read.
 pub struct Parcels<'a> {
     pub cluster: Option<ClusterId>,

@@ -15,6 +15,7 @@ mod server;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub use frame::{Label, labels};
 pub use link::Link;
 pub use links::Links;
 pub use method::Method;

@@ -25,4 +25,4 @@ pub use faults::Fault;
 pub use run::{Summary, Trial, run_seed};
 pub use scenario::Scenario;
 pub use search::{Finding, Findings, Search};
-pub use workload::{Load, Mix};
+pub use workload::{Load, Mix, Skew};

@@ -14,8 +14,9 @@ pub const OPENING_BALANCE: i64 = 100;
 const MERCHANT: i64 = 1;
 const SCRATCH_TABLES: usize = 2;
 
+/// How accounts are chosen.
 #[derive(Clone, Copy, Debug)]
-enum Skew {
+pub enum Skew {
     Uniform,
     /// One account takes 30% of the choices.
     Hot,
@@ -72,6 +73,16 @@ impl Mix {
             items: random.pick(&[2, 6, 20]),
             skew: random.pick(&[Skew::Uniform, Skew::Hot, Skew::Zipf]),
             kinds,
+        }
+    }
+
+    /// Nothing but transfers, of both kinds, among 100 accounts: so a hot one is 1% of them.
+    pub fn transfers(skew: Skew) -> Self {
+        Self {
+            accounts: 100,
+            items: 2,
+            skew,
+            kinds: vec![Kind::PipelinedTransfer, Kind::CarelessTransfer],
         }
     }
 

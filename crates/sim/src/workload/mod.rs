@@ -11,7 +11,7 @@ use std::time::Duration;
 use base::Timestamp;
 
 pub use self::driver::{Clients, Load};
-pub use self::mix::Mix;
+pub use self::mix::{Mix, Skew};
 pub use self::statement::{Filter, Row, Shape, Statement, Table};
 use crate::client::{Failure, Protocol};
 

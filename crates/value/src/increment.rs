@@ -11,8 +11,8 @@ use smallvec::SmallVec;
 
 use crate::row::{self, RowWriter};
 use crate::{
-    Action, Arithmetic, Assignment, Columns, Comparison, Expr, Mutation, Operation, SqlError, Type,
-    Value,
+    Action, Arithmetic, Assignment, Check, Columns, Comparison, Expr, Mutation, Operation,
+    SqlError, Type, Value,
 };
 
 /// Amounts to add to some columns of a row.
@@ -34,7 +34,7 @@ pub struct Bounds {
 pub enum Reservation {
     /// It succeeds, and lets every earlier one succeed, whatever commits before it.
     Granted(Increment),
-    /// It fails, whatever commits before it.
+    /// It fails for this reason, whatever commits before it.
     Doomed(SqlError),
     /// It must wait for the row to settle.
     Uncertain,
@@ -45,13 +45,19 @@ impl Increment {
         self.shift(row, Arithmetic::Add, |_| true)
     }
 
-    /// What `mutation` adds to `row`, or `None` if that is not an amount, as with `NULL`.
+    /// What `mutation` adds to `row`, or `None` if that is not a fixed amount: `NULL` is not, nor is
+    /// one that has to be rounded, since which way a half goes depends on the sign of the sum.
     fn of(mutation: &Mutation, row: &[u8], parameters: &[Value]) -> Result<Option<Self>, SqlError> {
         let Some(new) = mutation.apply(row, parameters)? else {
             return Ok(None);
         };
-        let term = |&Assignment { column, .. }: &Assignment| {
+        let term = |assignment: &Assignment| {
+            let column = assignment.column;
             let (old, new) = (row.column(column).ok()?, new.column(column).ok()?);
+            let may_round = assignment.target.1.is_some();
+            if may_round && assignment.unfitted().evaluate(row, parameters).ok()? != new {
+                return None;
+            }
             let amount = Arithmetic::Subtract.apply(Type::BigInt, &new, &old).ok()?;
             (!amount.is_null()).then_some(Term { column, amount })
         };
@@ -110,14 +116,14 @@ impl Bounds {
             .filter(|bound| **bound != row)
             .map(|bound| Increment::of(mutation, bound, parameters));
         match here {
-            // The amounts differ only if rounding does.
-            Ok(Some(increment))
-                if elsewhere.all(|it| it.is_ok_and(|it| it.as_ref() == Some(&increment))) =>
-            {
+            Ok(Some(increment)) if elsewhere.all(|it| matches!(it, Ok(Some(_)))) => {
                 Reservation::Granted(increment)
             }
             // With two columns, each bound could fail for a column of its own.
-            Err(error) if mutation.assignments().len() == 1 && elsewhere.all(|it| it.is_err()) => {
+            Err(error)
+                if mutation.assignments().len() == 1
+                    && elsewhere.all(|it| it.is_err_and(|it| it.message == error.message)) =>
+            {
                 Reservation::Doomed(error)
             }
             _ => Reservation::Uncertain,
@@ -164,12 +170,10 @@ impl Mutation {
         let (None, Action::Update { constraints, .. }) = (&self.filter, &self.action) else {
             return false;
         };
-        self.assignments()
-            .iter()
-            .all(|Assignment { column, value }| {
-                let mut checks = constraints.checks.iter();
-                adds_to(*column, value) && checks.all(|it| allows_one_range(*column, &it.condition))
-            })
+        self.assignments().iter().all(|assignment| {
+            let allows = |check: &Check| allows_one_range(assignment.column, &check.condition);
+            assignment.only_adds() && constraints.checks.iter().all(allows)
+        })
     }
 
     fn assignments(&self) -> &[Assignment] {
@@ -180,18 +184,32 @@ impl Mutation {
     }
 }
 
-fn adds_to(column: usize, value: &Expr) -> bool {
-    let Expr::Apply(operation, operands) = value else {
-        return false;
-    };
-    let is_offset =
-        |own: &Expr, amount: &Expr| *own == Expr::Column(column) && !amount.reads_columns();
-    match (operation, &operands[..]) {
-        (Operation::Arithmetic(Arithmetic::Add, _), [a, b]) => is_offset(a, b) || is_offset(b, a),
-        (Operation::Arithmetic(Arithmetic::Subtract, _), [a, b]) => is_offset(a, b),
-        (Operation::Fit(_), [sum]) => adds_to(column, sum),
-        (Operation::Cast(narrower), [sum]) => narrower.is_integer() && adds_to(column, sum),
-        _ => false,
+impl Assignment {
+    /// Its value before that is made to fit the column.
+    fn unfitted(&self) -> &Expr {
+        let fitting = match self.target {
+            (_, Some(precision)) => Operation::Fit(precision),
+            (ty, None) => Operation::Cast(ty),
+        };
+        match (&self.value, self.value.operands()) {
+            (Expr::Apply(operation, _), [inner]) if *operation == fitting => inner,
+            (value, _) => value,
+        }
+    }
+
+    /// A cast of the statement's own would be a limit that other mutations know nothing of.
+    fn only_adds(&self) -> bool {
+        let Expr::Apply(Operation::Arithmetic(operator, _), operands) = self.unfitted() else {
+            return false;
+        };
+        let is_offset = |own: &Expr, amount: &Expr| {
+            *own == Expr::Column(self.column) && !amount.reads_columns()
+        };
+        match (operator, &operands[..]) {
+            (Arithmetic::Add, [a, b]) => is_offset(a, b) || is_offset(b, a),
+            (Arithmetic::Subtract, [a, b]) => is_offset(a, b),
+            _ => false,
+        }
     }
 }
 

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::row::{self, RowWriter};
-use crate::{Constraints, Expr, SqlError, Value};
+use crate::{Constraints, Expr, Precision, SqlError, Type, Value};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mutation {
@@ -35,6 +35,8 @@ pub struct Assignment {
     pub column: usize,
     /// Already cast to the column's type.
     pub value: Expr,
+    /// The column's type and precision, by which that cast is told from one that the statement made.
+    pub target: (Type, Option<Precision>),
 }
 
 impl Mutation {

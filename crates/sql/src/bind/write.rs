@@ -96,8 +96,12 @@ pub fn update(update: &ast::Update, tables: &Tables, inputs: &mut Inputs) -> Bou
             let message = format!("multiple assignments to same column \"{name}\"");
             return Err(SqlError::new(SqlState::SYNTAX_ERROR, message));
         }
-        let value = scope.assigned(value, &table.columns[column])?;
-        assignments.push(Assignment { column, value });
+        let target = &table.columns[column];
+        assignments.push(Assignment {
+            column,
+            value: scope.assigned(value, target)?,
+            target: (target.ty, target.precision),
+        });
     }
     let kind = WriteKind::Update {
         filter,

@@ -187,7 +187,7 @@ impl Write {
                 (Written::Mutated, _) => effects.count += 1,
                 (Written::Deleted(old), Some(assignments)) => {
                     let mut values = row::decode(&old)?;
-                    for Assignment { column, value } in assignments {
+                    for Assignment { column, value, .. } in assignments {
                         values[*column] = value.evaluate(&old[..], parameters)?;
                     }
                     effects.reinsertions.push(self.insertion(&values)?);

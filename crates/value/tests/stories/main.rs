@@ -4,6 +4,7 @@ mod allocations;
 mod encodings;
 mod expressions;
 mod hostile;
+mod increments;
 mod mutations;
 mod selections;
 
@@ -37,6 +38,15 @@ fn arithmetic(left: Expr, arithmetic: Arithmetic, right: Expr) -> Expr {
         Operation::Arithmetic(arithmetic, Type::BigInt),
         vec![left, right],
     )
+}
+
+/// To a `bigint` column.
+fn assign(column: usize, value: Expr) -> Assignment {
+    Assignment {
+        column,
+        value,
+        target: (Type::BigInt, None),
+    }
 }
 
 fn aggregate(function: AggregateFunction, argument: Option<Expr>) -> Aggregate {
@@ -76,7 +86,7 @@ fn credit() -> Mutation {
         }],
     };
     let value = arithmetic(BALANCE, Arithmetic::Add, Expr::Parameter(0));
-    let assignments = vec![Assignment { column: 2, value }];
+    let assignments = vec![assign(2, value)];
     Mutation {
         filter: None,
         action: Action::Update {

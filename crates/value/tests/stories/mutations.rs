@@ -1,8 +1,8 @@
 //! One row, changed on its shard.
 
-use value::{Action, Assignment, Comparison, Constraints, Mutation, SqlState, Value};
+use value::{Action, Comparison, Constraints, Mutation, SqlState, Value};
 
-use crate::{BALANCE, ID, account, compare, constant, credit};
+use crate::{BALANCE, ID, account, assign, compare, constant, credit};
 
 #[test]
 fn a_credit_changes_only_the_balance() {
@@ -53,7 +53,7 @@ fn a_null_passes_a_check_but_not_not_null() {
 
 #[test]
 fn every_assignment_reads_the_old_row() {
-    let assignments = [(0, BALANCE), (2, ID)].map(|(column, value)| Assignment { column, value });
+    let assignments = [assign(0, BALANCE), assign(2, ID)];
     let action = Action::Update {
         assignments: assignments.into(),
         constraints: Constraints::default(),

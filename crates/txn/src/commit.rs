@@ -46,7 +46,8 @@ impl Transaction {
     /// Commits a transaction that is prepared at all of its shards.
     pub(crate) async fn decide(mut self, home: Slot) -> Result<Timestamp, TxnError> {
         let (router, txn, reach) = (&self.shared.router, self.id, self.reach);
-        let stamp = reach.commit_stamp(&self.shared.oracle).await?;
+        let stamp = reach.commit_stamp(&self.shared.oracle);
+        let stamp = self.shared.while_holding_locks(stamp).await?;
         // A blind transaction was planned on a guess at the schema, which is checked only now.
         if self.footing == Footing::Latest
             && stamp.catalog != self.catalog

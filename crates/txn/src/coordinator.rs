@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use base::{HashMap, Host, ShardId, Timestamp, TxnId};
+use oracle::{Stamp, Unavailable};
 use shard::Router;
 use shard::protocol::{Footing, KEEP_ALIVE_EVERY, KeepAlive};
 use tokio::sync::oneshot;
@@ -15,6 +16,8 @@ use crate::{Transaction, TxnError};
 /// How long a rerun has to take over its predecessor's locks. If it goes another way it may wait for
 /// someone who waits for them, and no deadlock detector would see that.
 const BEQUEST_LIFE: Duration = Duration::from_millis(250);
+/// How long a transaction that holds locks waits for the oracle: time enough for a failover.
+const LOCKED_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub struct Coordinator(pub(crate) Rc<Shared>);
@@ -48,7 +51,8 @@ impl Coordinator {
     /// Starts the rerun of a transaction that has met a conflict. That one keeps its locks while
     /// the new snapshot is taken, so the rerun cannot lose the same race again.
     pub async fn begin_again(&self, failed: Transaction) -> Result<Transaction, TxnError> {
-        let mut rerun = self.begin().await?;
+        let start = self.0.while_holding_locks(self.0.oracle.now()).await?;
+        let mut rerun = Transaction::new(&self.0, start, Footing::Snapshot);
         let (line, dropped) = oneshot::channel();
         rerun.predecessor = Some((failed.id, line));
         let host = self.0.host.clone();
@@ -65,6 +69,16 @@ impl Coordinator {
 }
 
 impl Shared {
+    /// Waits for the oracle, but not for long. It may be only this coordinator that cannot reach it,
+    /// and then other coordinators' writers are waiting too.
+    pub async fn while_holding_locks(
+        &self,
+        stamp: impl Future<Output = Result<Stamp, Unavailable>>,
+    ) -> Result<Stamp, Unavailable> {
+        let stamp = self.host.timeout(LOCKED_PATIENCE, stamp).await;
+        stamp.unwrap_or(Err(Unavailable))
+    }
+
     async fn keep_writers_alive(self: Rc<Self>) {
         loop {
             self.host.sleep(KEEP_ALIVE_EVERY).await;

@@ -115,14 +115,26 @@ impl<'a> Trial<'a> {
         self.sim.wait_until(|| self.clients.commits() >= goal).await;
     }
 
+    /// Tries until one transaction has read every row, and puts it on the record.
+    pub async fn read_every_row(&self, coordinator: usize) {
+        let read = |table| Statement::Select(table, Filter::All, Shape::Rows);
+        let reads = |_| Table::LASTING.map(read).into();
+        self.clients.insist(coordinator, reads).await;
+    }
+
+    /// Tries until one transaction has written every row, and puts it on the record.
+    pub async fn write_every_row(&self, coordinator: usize) {
+        let touch = |id| self.clients.load.mix.touch_every_row(id);
+        self.clients.insist(coordinator, touch).await;
+    }
+
     /// Heals everything, demands progress on every row, and checks the whole history.
     pub async fn conclude(&self) -> Result<Summary, Violation> {
         let (cluster, clients) = (&self.cluster, &self.clients);
         cluster.heal();
         self.demand_progress().await?;
-        let read = |table| Statement::Select(table, Filter::All, Shape::Rows);
         for coordinator in 0..cluster.coordinators.len() {
-            let reads = clients.insist(coordinator, |_| Table::LASTING.map(read).into());
+            let reads = self.read_every_row(coordinator);
             self.demand("read every row", reads).await?;
         }
         self.settle().await?;
@@ -155,10 +167,10 @@ impl<'a> Trial<'a> {
     }
 
     async fn demand_progress(&self) -> Result<(), Violation> {
-        let clients = &self.clients;
-        self.demand("answer its clients", clients.stop()).await?;
-        let touch = clients.insist(0, |id| clients.load.mix.touch_every_row(id));
-        self.demand("write every row", touch).await
+        let stop = self.clients.stop();
+        self.demand("answer its clients", stop).await?;
+        self.demand("write every row", self.write_every_row(0))
+            .await
     }
 
     async fn demand(&self, what: &str, work: impl Future<Output = ()>) -> Result<(), Violation> {
@@ -219,7 +231,8 @@ impl<'a> Trial<'a> {
         Ok(())
     }
 
-    fn check_audits_never_stalled(&self) -> Result<(), Violation> {
+    /// For runs in which nothing has failed but coordinators other than the auditor's.
+    pub fn check_audits_never_stalled(&self) -> Result<(), Violation> {
         match self.clients.slowest_audit() {
             Some(audit) if audit.ended - audit.began > MAX_AUDIT => Err(Violation(format!(
                 "a read stalled, though only other coordinators failed\n{audit}"

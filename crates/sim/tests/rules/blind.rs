@@ -1,0 +1,191 @@
+//! Transactions that arrive whole and read nothing, and so are run without a snapshot.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use futures_lite::future::zip;
+use futures_util::future::join_all;
+use rpc::Method;
+use shard::protocol::{Outcome, Refusal};
+use sim::{Protocol, Request};
+use simhost::Fate;
+
+use crate::stage::{
+    Alice, Bank, Bob, Carol, MILLISECOND, Passage, SECOND, Teller, divert, state, tap, tell,
+    tell_catching,
+};
+
+/// Starts a record of what the first coordinator sends, and returns a way to count in it.
+fn count_sent(bank: &Bank) -> impl Fn(Method) -> usize + use<> {
+    let record = Rc::new(RefCell::new(Vec::new()));
+    let pen = record.clone();
+    tap(&bank.cluster, &bank.cluster.coordinators[0], move |seen| {
+        pen.borrow_mut().extend_from_slice(seen);
+        Fate::Deliver
+    });
+    move |method| {
+        let record = record.borrow();
+        record
+            .iter()
+            .filter(|it| **it == Passage::Sent(method))
+            .count()
+    }
+}
+
+#[test]
+fn a_whole_transfer_is_one_message_to_each_shard_and_one_decision() {
+    tell(async |bank| {
+        let (mut teller, sent) = (bank.teller().await, count_sent(bank));
+        teller.transfer(&[(Alice, -10), (Bob, 10)]).await.unwrap();
+        let methods = [
+            Method::Fused,
+            Method::Decide,
+            Method::Write,
+            Method::Prepare,
+        ];
+        assert_eq!(methods.map(sent), [2, 1, 0, 0]);
+        assert_eq!(bank.balances().await, [90, 110]);
+    });
+}
+
+#[test]
+fn errors_appear_as_if_the_statements_had_run_in_order() {
+    const OVERDRAFT: i64 = -101;
+    const OVERFLOW: i64 = i64::MAX;
+    tell(async |bank| {
+        let mut teller = bank.teller().await;
+        for (amounts, ending, succeeded, expected) in [
+            ([OVERDRAFT, OVERFLOW], "COMMIT", 0, "23514"),
+            ([OVERFLOW, OVERDRAFT], "COMMIT", 0, "22003"),
+            ([10, OVERDRAFT], "COMMIT", 1, "23514"),
+            ([10, OVERDRAFT], "ROLLBACK", 1, "23514"),
+            ([10, OVERDRAFT], "SELECT 1 / 0", 1, "23514"),
+            ([10, OVERDRAFT], "no such statement", 1, "23514"),
+            ([10, 10], "no such statement", 2, "42601"),
+        ] {
+            let additions = [(Alice, amounts[0]), (Bob, amounts[1])];
+            let replies = teller.pipeline(&additions, ending).await;
+            let tags = Vec::from_iter(replies.succeeded.iter().map(|it| it.tag.clone()));
+            assert_eq!(tags, ["BEGIN", "UPDATE 1", "UPDATE 1"][..=succeeded]);
+            assert_eq!(state(replies.last()), expected, "{amounts:?}, {ending}");
+            assert_eq!(teller.run("COMMIT").await.unwrap().tag, "ROLLBACK");
+        }
+        assert_eq!(bank.balances().await, [100, 100]);
+    });
+}
+
+#[test]
+fn a_statement_that_finds_no_row_says_so() {
+    tell(async |bank| {
+        let mut teller = bank.teller().await;
+        teller
+            .run("DELETE FROM accounts WHERE id = carol")
+            .await
+            .unwrap();
+        let replies = teller.pipeline(&[(Carol, -10), (Bob, 10)], "COMMIT").await;
+        let tags = Vec::from_iter(replies.succeeded.iter().map(|it| &it.tag));
+        assert_eq!(tags, ["BEGIN", "UPDATE 0", "UPDATE 1", "COMMIT"]);
+        assert_eq!(bank.balances().await, [100, 110]);
+    });
+}
+
+#[test]
+fn a_message_sent_to_all_shards_at_once_never_waits_for_a_lock() {
+    tell(async |bank| {
+        let _holder = bank.locked_transfer().await;
+        let refusal = bank.prepared_addition(1).await.err();
+        assert!(matches!(refusal, Some(Refusal::Busy)));
+    });
+}
+
+#[test]
+fn transactions_that_take_their_rows_in_one_order_never_deadlock() {
+    tell(async |bank| {
+        let ids = [Alice, Bob].map(|it| value::key::decode(&bank.key(it)).unwrap()[0].to_string());
+        let set = |id| format!("UPDATE accounts SET balance = $1 WHERE id = {id}");
+        let client = async |number: i64| {
+            let mut db = bank.cluster.connect(number as usize % 2).await.unwrap();
+            let requests = ids.each_ref().map(|id| Request::new(set(id), [number]));
+            for _ in 0..20 {
+                db.send(&requests, Protocol::Prepared).await.last().unwrap();
+            }
+        };
+        base::probe::take_rare_counts();
+        join_all((0..6).map(client)).await;
+        let reached = base::probe::take_rare_counts();
+        assert!(reached["txn: a blind transaction is run in order"] > 0);
+        assert_eq!(reached["shard: a deadlock is broken"], 0);
+        let [alice, bob] = bank.balances().await;
+        assert_eq!(alice, bob);
+    });
+}
+
+#[test]
+fn a_late_copy_is_never_applied_twice_however_late_and_whoever_leads() {
+    tell_catching(&["admit-a-blind-write-twice"], async |bank| {
+        let credit = bank.prepared_addition(10).await.unwrap();
+        credit
+            .finish(Outcome::Committed(credit.commit().await))
+            .await;
+        let is_refused = async || {
+            let answer = bank.call(Bob, credit.fused(Bob, 10)).await;
+            matches!(answer, Err(Refusal::LocksLost))
+        };
+        assert!(is_refused().await);
+        bank.sim.sleep(10 * SECOND).await;
+        assert!(is_refused().await);
+        bank.kill_leader(Bob).await;
+        assert!(is_refused().await);
+        assert_eq!(bank.balances().await, [100, 110]);
+    });
+}
+
+#[test]
+fn a_transfer_whose_leader_dies_before_answering_is_applied_once() {
+    tell(async |bank| {
+        let cluster = &bank.cluster;
+        let message = Passage::Answered(Method::Fused);
+        divert(cluster, &cluster.coordinators[0], message, Fate::Hold);
+        let kill = async {
+            bank.sim
+                .wait_until(|| cluster.network.frames_held() == 2)
+                .await;
+            bank.leader(Bob).crash();
+            bank.sim.sleep(10 * MILLISECOND).await;
+            cluster.network.release();
+        };
+        let mut teller = bank.teller().await;
+        let transfer = teller.transfer(&[(Alice, -10), (Bob, 10)]);
+        zip(transfer, kill).await.0.unwrap();
+        assert_eq!(bank.balances().await, [90, 110]);
+    });
+}
+
+/// A client whose coordinator has not heard that the table was dropped and made anew.
+async fn teller_of_a_replaced_table(bank: &Bank<'_>) -> Teller {
+    let (mut teller, mut other) = (bank.teller().await, bank.reader().await);
+    teller.transfer(&[(Alice, 0)]).await.unwrap();
+    other.run("DROP TABLE accounts; COMMIT").await.unwrap();
+    other.open_accounts().await;
+    teller
+}
+
+#[test]
+fn a_transaction_planned_on_a_stale_schema_does_not_commit() {
+    tell_catching(&["trust-a-guessed-schema"], async |bank| {
+        let mut teller = teller_of_a_replaced_table(bank).await;
+        teller.transfer(&[(Alice, -10), (Bob, 10)]).await.unwrap();
+        assert_eq!(bank.balances().await, [90, 110]);
+    });
+}
+
+#[test]
+fn an_error_never_comes_from_a_stale_schema() {
+    tell(async |bank| {
+        let mut teller = teller_of_a_replaced_table(bank).await;
+        let raise = "UPDATE accounts SET balance = 1100 WHERE id = alice; COMMIT";
+        bank.reader().await.run(raise).await.unwrap();
+        teller.transfer(&[(Alice, -500), (Bob, 500)]).await.unwrap();
+        assert_eq!(bank.balances().await, [600, 600]);
+    });
+}

@@ -1,0 +1,42 @@
+//! The worst moments for each role to fail, under a skewed load whose every answer is checked.
+
+mod coordinators;
+mod disks;
+mod oracles;
+
+use base::probe;
+use sim::{Layout, Load, Mix, Skew, Trial};
+use simhost::Sim;
+
+use crate::stage::{MILLISECOND, SECOND, prove};
+
+/// How many commits show that the cluster is serving.
+const SOME_COMMITS: u64 = 20;
+
+/// Tells the story with 30% of the load on one account in a hundred, and again under Zipf's law.
+/// Each time it ends with everything healed and checked, and must fail with any of `bugs` planted.
+fn under_load(bugs: &[&'static str], story: impl AsyncFn(&Sim, &Trial)) {
+    for skew in [Skew::Hot, Skew::Zipf] {
+        println!("under the skew {skew:?}");
+        prove(bugs, |bug| {
+            let sim = Sim::new(0);
+            let load = Load {
+                mix: Mix::transfers(skew),
+                clients: 6,
+                burst_every: 100 * MILLISECOND,
+                burst_length: 3,
+                patience: SECOND / 2,
+                interruptions: 0.0,
+            };
+            sim.run(async {
+                let trial = Trial::begin(&sim, &Layout::default(), load).await;
+                trial.await_commits(SOME_COMMITS).await;
+                probe::plant(bug);
+                story(&sim, &trial).await;
+                if let Err(violation) = trial.conclude().await {
+                    panic!("{violation}");
+                }
+            });
+        });
+    }
+}

@@ -1,0 +1,44 @@
+//! The oracle fails over in the ways most likely to turn time back.
+
+use base::GroupId;
+
+use super::{SOME_COMMITS, under_load};
+use crate::stage::SECOND;
+
+#[test]
+fn a_primary_is_frozen_replaced_and_woken_with_clients_on_both_sides() {
+    under_load(&["trust-unconfirmed-oracle-batch"], async |sim, trial| {
+        let (cluster, host) = (&trial.cluster, sim.host());
+        let old = cluster.leader(GroupId::ORACLE).unwrap();
+        old.pause();
+        old.set_clock_rate(0);
+        for other in cluster.oracles.iter().filter(|it| it.name() != old.name()) {
+            cluster.network.cut(other, &old);
+            cluster.network.cut(other, &cluster.coordinators[1]);
+        }
+        for node in cluster.data_nodes.iter().chain([&cluster.coordinators[0]]) {
+            cluster.network.cut(node, &old);
+        }
+        let resumed = host.timeout(2 * SECOND, trial.read_every_row(0)).await;
+        resumed.expect("a standby takes over");
+        let write = host.timeout(2 * SECOND, trial.write_every_row(0)).await;
+        write.expect("a coordinator without an oracle gives up its locks");
+
+        old.resume();
+        let read = host.timeout(3 * SECOND, trial.read_every_row(1)).await;
+        assert!(read.is_err(), "the old primary issued a snapshot");
+        trial.write_every_row(0).await;
+    });
+}
+
+#[test]
+fn all_three_oracles_restart_with_their_clocks_set_back_an_hour() {
+    under_load(&["oracle-forgets-ceiling"], async |_, trial| {
+        for oracle in &*trial.cluster.oracles {
+            oracle.cut_power();
+            oracle.set_wall_clock_back(3600 * SECOND);
+        }
+        trial.cluster.heal();
+        trial.await_commits(SOME_COMMITS).await;
+    });
+}

@@ -1,0 +1,17 @@
+//! A story for each rule of the protocol, and for each trap that other databases have fallen into.
+//!
+//! Most are told at a small [`Bank`](stage::Bank), where the story itself can play a coordinator,
+//! one message at a time. Those in `hard_cases` strike a cluster under load, and the checker judges.
+//! A story that names planted bugs is told again with each of them, and must then fail.
+//! `docs/guarantees.md` says which story shows what.
+
+mod additions;
+mod blind;
+mod decisions;
+mod flat;
+mod hard_cases;
+mod leases;
+mod reads;
+mod stage;
+mod timestamps;
+mod writes;

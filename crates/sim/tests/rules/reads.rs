@@ -1,0 +1,133 @@
+//! What a reader makes of rows that others are changing.
+
+use futures_lite::future::{or, zip};
+use node::Settings;
+
+use crate::stage::{Alice, Bob, Carol, MILLISECOND, tell, tell_catching, tell_with};
+
+#[test]
+fn a_reader_ignores_a_row_that_is_only_locked() {
+    tell(async |bank| {
+        let _transfer = bank.locked_transfer().await;
+        let (reader, leader) = (bank.begin().await, bank.leader(Bob));
+        assert_eq!(reader.certain_balance(&leader, Bob).await, Some(100));
+        assert_eq!(bank.balances().await, [100, 100]);
+    });
+}
+
+#[test]
+fn a_reader_passes_a_prepared_row_unasked_only_if_its_writer_started_later() {
+    tell_catching(&["skip-prepared-row"], async |bank| {
+        let earlier = bank.begin().await;
+        let _transfer = bank.prepared_transfer().await;
+        let (later, leader) = (bank.begin().await, bank.leader(Bob));
+        assert_eq!(earlier.certain_balance(&leader, Bob).await, Some(100));
+        assert_eq!(later.certain_balance(&leader, Bob).await, None);
+    });
+}
+
+#[test]
+fn a_reader_sees_a_commit_whose_rows_are_still_prepared() {
+    tell_catching(&["skip-prepared-row"], async |bank| {
+        let transfer = bank.prepared_transfer().await;
+        let mut before = bank.reader().await;
+        transfer.commit().await;
+        assert_eq!(bank.balances().await, [90, 110]);
+        assert_eq!(before.balances().await, [100, 100]);
+    });
+}
+
+#[test]
+fn a_reader_passes_a_transfer_whose_coordinator_has_died_without_waiting() {
+    tell(async |bank| {
+        bank.prepared_transfer().await.fall_silent();
+        let began = bank.sim.now();
+        assert_eq!(bank.balances().await, [100, 100]);
+        assert!(bank.sim.now() - began < 100 * MILLISECOND);
+    });
+}
+
+#[test]
+fn a_writer_that_a_reader_has_passed_commits_above_that_snapshot() {
+    tell_catching(&["missing-decision-is-abort"], async |bank| {
+        let transfer = bank.prepared_transfer().await;
+        let too_low = bank.now().await;
+        let mut reader = bank.reader().await;
+        assert_eq!(reader.balances().await, [100, 100]);
+        transfer.commit_at(too_low).await;
+        assert_eq!(reader.balances().await, [100, 100]);
+    });
+}
+
+#[test]
+fn the_answer_undecided_holds_for_no_later_snapshot() {
+    tell(async |bank| {
+        let transfer = bank.prepared_transfer().await;
+        assert_eq!(bank.balances().await, [100, 100]);
+        transfer.commit().await;
+        assert_eq!(bank.balances().await, [90, 110]);
+    });
+}
+
+#[test]
+fn a_question_waits_for_a_decision_that_is_being_logged() {
+    tell_catching(&["answer-while-deciding"], async |bank| {
+        let transfer = bank.prepared_transfer().await;
+        let at = bank.now().await;
+        let mut reader = bank.reader().await;
+        bank.slow_down_disks(50 * MILLISECOND);
+        let meanwhile = async {
+            bank.sim.sleep(10 * MILLISECOND).await;
+            reader.balances().await
+        };
+        let (logged, seen) = zip(transfer.commit_at(at), meanwhile).await;
+        assert_eq!((logged, seen), (at, [90, 110]));
+    });
+}
+
+#[test]
+fn a_stream_of_readers_cannot_starve_a_writer() {
+    tell_catching(&["answer-while-deciding"], async |bank| {
+        let transfer = bank.prepared_transfer().await;
+        let too_low = bank.now().await;
+        bank.balances().await;
+        bank.slow_down_disks(50 * MILLISECOND);
+        let mut answers = Vec::new();
+        let readers = async {
+            loop {
+                let reader = bank.begin().await;
+                let question = bank.call(Alice, reader.ask_about(&transfer));
+                answers.push((reader.snapshot(), question.await.unwrap()[0]));
+            }
+        };
+        let at = or(transfer.commit_at(too_low), readers).await;
+        assert!(
+            answers
+                .iter()
+                .all(|&(snapshot, sees)| sees == (at <= snapshot))
+        );
+    });
+}
+
+#[test]
+fn a_scan_of_many_pages_misses_no_row_that_is_locked_or_prepared() {
+    let mut settings = Settings::default();
+    (settings.shard.page_rows, settings.shard.page_locks) = (1, 1);
+    tell_with(settings, &["skip-prepared-row"], async |bank| {
+        let mut inserter = bank.teller().await;
+        let rows: Vec<_> = (100..120).map(|id| format!("({id}, 1)")).collect();
+        let insert = format!("BEGIN; INSERT INTO accounts VALUES {}", rows.join(", "));
+        inserter.run(&insert).await.unwrap();
+        let (committed, undecided) = (bank.begin().await, bank.begin().await);
+        committed.add(Carol, 7).await.unwrap();
+        committed.prepare(Carol).await.unwrap();
+        committed.commit().await;
+        undecided.add(Bob, 1000).await.unwrap();
+        undecided.prepare(Bob).await.unwrap();
+
+        let audit = "SELECT count(*), sum(balance) FROM accounts";
+        let mut auditor = bank.reader().await;
+        assert_eq!(auditor.run(audit).await.unwrap().integers(), [[3, 307]]);
+        assert_eq!(inserter.run(audit).await.unwrap().integers(), [[23, 320]]);
+    });
+}

@@ -1,0 +1,54 @@
+//! What the stories are told with.
+
+mod bank;
+mod puppet;
+mod teller;
+mod wiretap;
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
+
+use base::probe;
+use node::Settings;
+use simhost::Sim;
+
+pub use self::bank::Account::{Alice, Bob, Carol};
+pub use self::bank::{Bank, LEASE};
+pub use self::puppet::Puppet;
+pub use self::teller::{Teller, state};
+pub use self::wiretap::{Passage, divert, tap};
+
+pub const MILLISECOND: Duration = Duration::from_millis(1);
+pub const SECOND: Duration = Duration::from_secs(1);
+
+pub fn tell(story: impl AsyncFn(&Bank)) {
+    tell_catching(&[], story);
+}
+
+/// The story must pass, and must fail with any one of `bugs` planted.
+pub fn tell_catching(bugs: &[&'static str], story: impl AsyncFn(&Bank)) {
+    tell_with(Settings::default(), bugs, story);
+}
+
+pub fn tell_with(settings: Settings, bugs: &[&'static str], story: impl AsyncFn(&Bank)) {
+    prove(bugs, |bug| {
+        let sim = Sim::new(0);
+        sim.run(async {
+            let bank = Bank::open(&sim, settings.clone()).await;
+            probe::plant(bug);
+            story(&bank).await;
+        });
+    });
+}
+
+/// Calls `run` with no bug, and then with each. It plants the bug once its scene is set.
+pub fn prove(bugs: &[&'static str], run: impl Fn(Option<&'static str>)) {
+    run(None);
+    for &bug in bugs {
+        assert!(probe::plantable_bugs().contains(&bug), "no bug is {bug}");
+        println!("planting {bug}, so the story should now fail");
+        let outcome = catch_unwind(AssertUnwindSafe(|| run(Some(bug))));
+        probe::plant(None);
+        assert!(outcome.is_err(), "{bug} went unnoticed");
+    }
+}

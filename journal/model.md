@@ -1,0 +1,41 @@
+# A model of the commit protocol
+
+## The problem
+
+The design was argued by hand, with small models of one writer. Nothing had checked a second writer,
+the clean-up, or additions side by side. Random faults reach deep states only by luck.
+
+## Decisions
+
+**A model beside the code, not the code under a checker.** A node's state holds tasks, sockets and
+Raft, so it cannot be cloned or hashed. The price is that the two can drift apart. Each rule of the
+model therefore also has a story that runs the real code (`docs/guarantees.md`).
+
+**One read, judged against the decisions.** A reader of both rows would only show that they agree.
+Comparing a single read with what the homes have logged, in every later state too, is stricter and
+smaller.
+
+**Death is not a step.** A coordinator that dies is one that is never scheduled again, and the
+clean-up may strike at any time. That things then end is an invariant: in every state, either some
+step needs no coordinator, or the read is answered and every row is free.
+
+**Making it fit.** The first version had 26 million states for two blind writers, and took over two
+minutes. Three changes brought that down. Writers of one kind start in a fixed order, since they are
+mirror images. A blind writer's name is the oldest possible. And it locks and prepares in one step,
+so the model leaves out a blind transaction that is run in order.
+
+| writers | states, at first | now |
+|---|---|---|
+| both with a snapshot | 3,032,191 | 1,516,109 |
+| one of each | 3,672,395 | 1,039,684 |
+| both blind | 25,880,427 | 3,766,954 |
+
+All three, and the 14 variants that each leave out a rule, take 20 s on two cores of a busy machine.
+
+## What it found
+
+No fault in the protocol. Each variant fails, so none of those rules is spare. A new leader needs all
+three of its defences against the old one's lease: holding back prepares, holding back decisions,
+and taking the lease as a floor for commit timestamps.
+
+Values and constraints are outside the model, and that is where the bugs were (`bugs.md`).

@@ -1,0 +1,36 @@
+# Bugs, and what found them
+
+## An addition that rounds could give a wrong value
+
+On a `numeric(5, 2)` column at 1.00, `n + 0.005` was reserved as +0.01. If `n - 5` then committed
+first, the row came to -3.99, where running them in that order gives -4.00: a half rounds away from
+zero, so the amount depends on the sign. Each addition was checked against those before it, but
+nothing checked the earlier ones again. An addition that has to be rounded now takes the lock.
+
+Found by reading `value::increment`. Test: `an_addition_that_rounds_takes_its_turn`.
+
+## An addition could pass a cast that should have failed
+
+`SET n = (n + 1)::smallint` on a `bigint` column counted as a plain addition, because its cast
+looked like the one that fits a value to its column. After `n + 50000` overtook it, it committed
+where it should have failed with 22003. An assignment now carries its column's type, and any other
+cast makes it take the lock.
+
+Found by the same reading. Test: `an_addition_with_a_cast_of_its_own_takes_its_turn`.
+
+## An addition that was sure to fail could fail with the wrong error
+
+It was refused at once if it failed at both of its row's bounds, even when that was for a check
+(23514) at one and an overflow (22003) at the other. It now waits unless the reason is the same.
+
+Found by the same reading, and the first thing that the property test
+`granted_additions_equal_running_them_one_by_one_in_any_order` showed.
+
+## A coordinator cut off from the oracle blocked other writers for 20 s
+
+It could still reach the shards, so it kept its prepared rows alive while it waited for a commit
+timestamp, through two batches' patience of 10 s each. No answer was wrong. A transaction that holds
+locks now waits 2 s for the oracle, and then fails with 40001 or is run again.
+
+Found by `a_primary_is_frozen_replaced_and_woken_with_clients_on_both_sides`, under Zipf. Test:
+`a_coordinator_that_alone_cannot_reach_the_oracle_gives_up_its_locks`.

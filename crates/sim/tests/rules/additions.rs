@@ -78,10 +78,11 @@ fn a_debit_never_counts_on_an_unfinished_credit() {
     tell(async |bank| {
         let credit = bank.prepared_addition(50).await.unwrap();
         assert!(is_busy(bank.prepared_addition(-120).await));
-        let _debit = bank.prepared_addition(-60).await.unwrap();
+        let debit = bank.prepared_addition(-60).await.unwrap();
         assert!(is_busy(bank.prepared_addition(-60).await));
+        debit.finish(Aborted).await;
         credit.finish(Committed(credit.commit().await)).await;
-        bank.prepared_addition(-90).await.unwrap();
+        bank.prepared_addition(-120).await.unwrap();
     });
 }
 

@@ -16,6 +16,7 @@ use crate::stop::Stop;
 
 const DEFAULT_FOLDER: &str = "drill-record";
 const CLUSTER_FOLDER: &str = "cluster";
+const LOGS_FOLDER: &str = "logs";
 const PAGE_FILE: &str = "drill.html";
 
 /// The arguments of `ledgerline drill`.
@@ -142,7 +143,10 @@ impl Drill {
         let judged = self.judging.judge(&self.dir);
         let outcome = finished.and(performed).and(judged);
         match outcome {
-            Ok(()) => fs::remove_dir_all(cluster_folder)?,
+            Ok(()) => {
+                fs::rename(cluster_folder.join(LOGS_FOLDER), self.dir.join(LOGS_FOLDER))?;
+                fs::remove_dir_all(cluster_folder)?;
+            }
             Err(_) => eprintln!(
                 "The nodes' logs and disks are in {}",
                 cluster_folder.display()

@@ -34,3 +34,12 @@ locks now waits 2 s for the oracle, and then fails with 40001 or is run again.
 
 Found by `a_primary_is_frozen_replaced_and_woken_with_clients_on_both_sides`, under Zipf. Test:
 `a_coordinator_that_alone_cannot_reach_the_oracle_gives_up_its_locks`.
+
+## Of two busy writers of a row, one starved
+
+The winner heard of its commit before the waiter heard of its conflict, so the winner's next
+transaction was always first in the queue again. At 40 ms a commit, the loser took up to 10.8 s. No
+answer was wrong. A rerun now takes over its predecessor's locks. With that, and with additions that
+commute, the same clients took at most 17 ms, at 2 ms a commit.
+
+Found by the first run of the [drill](drill.md).

@@ -1,0 +1,69 @@
+# The drill
+
+The simulator replaces the clock, the network and the disk, so it cannot see a bug in the real ones,
+nor say how long a recovery takes. `ledgerline drill` does both, from outside, through SQL.
+
+## Choices
+
+**Partitions need no root.** Each node advertises the port of a relay. A relay in front of the callee
+cannot tell who is calling, and cutting only the way in would leave a "cut off" node still talking. So
+the relay finds the caller's process through `/proc`. A cut holds bytes and closes back, in one
+direction or both, and delivers them after the healing. Every figure below includes the relays' cost.
+
+**The anomaly search is `adya`, with our own checks beside it.** We gave it doctored histories first.
+It found interleaved writes, aborted and intermediate reads, circular reads, read skew, a lost update,
+a long fork, a missed own write, a repeated append, two orders of one list and a stale read, and it
+allowed write skew. It passed over an element that nobody had appended, so we check that ourselves. We
+also hold each read against the commit timestamps, which a graph of dependencies cannot do.
+
+**The drill catches a real loss.** During a standoff we vouched, falsely, for the old disk. The shards
+went on without 7 s of acknowledged writes, and Saved, Whole, In order, Partitions and Old disks were
+all reported broken. The node that held those writes stopped on an assertion when it came back.
+
+**A blocked writer is timed for one wait.** At first it was timed until it had committed, and took up to
+10.8 s whatever the fault. That was a real bug, but another one: see [bugs.md](bugs.md).
+
+**One flipped bit in a store proves little.** Three times out of three the node did not read it. With 64
+bits, it stopped on a checksum four times out of four. With one bit in its log it either stops, or
+catches up and serves.
+
+## Recovery
+
+A release build: three oracles, three data nodes, six shards, three coordinators, 100,000 accounts,
+half of the transfers pipelined and half interactive. The 32 cores were busy with other work (a load
+average near 60), so the peaks are low and the 100 ms target has less room than it would. Each cell is
+one fault of 4 s, in `--schedule recovery`.
+
+| fault | measure | target | 1%/30%, half of 19,771/s | Zipf, half of 2,244/s |
+|---|---|---|---|---|
+| coordinator killed | longest read | 100 ms | 94 ms | 29 ms |
+| | writer blocked | 2 s | 1.36 s | 1.33 s |
+| coordinator frozen | longest read | 100 ms | 93 ms | 35 ms |
+| | writer blocked | 2 s | 1.26 s | 1.26 s |
+| data node killed | longest gap, any shard | 2 s | 1.20 s | 1.02 s |
+| data node frozen | | 2 s | 1.19 s | 1.14 s |
+| data node cut off | | 2 s | 1.22 s | 1.21 s |
+| primary killed | | 2 s | 1.13 s | 1.07 s |
+| primary frozen | | 2 s | 0.94 s | 0.94 s |
+| primary cut off | | 2 s | 1.18 s | 1.13 s |
+
+The only SQLSTATE was 40001, and only a killed coordinator broke connections.
+
+The whole tour of 26 faults kept every promise under both skews (at half of 2,392/s and of 401/s, on a
+busier machine). So did 24 random faults on five data nodes. In the tours, one-way cuts, splits, wipes and
+rollbacks cost 0.9 to 1.4 s, and killing everything cost 1.1 to 1.4 s beyond the 4 s for which it stayed
+down. A row with 25,433 versions read in 0.28 ms, and a fresh one in 0.29 ms.
+
+**Overload**, by 2,000 more clients in a closed loop, caused no election under either skew. Under
+1%/30% they got 16,974 commits/s, and the slowest waited 0.9 s.
+
+## Targets that were missed
+
+- Under Zipf, clients pass their own limit of 5 s: up to 30 times after a failover, and 13,153 times
+  in the overload, where the 99th percentile was 40 s. Nothing was refused, since the only bound at the
+  time was 20,000 connections. Every shard went on committing, so we take these to be queues at hot rows.
+- A read took 111 ms with a coordinator killed, and one took 138 ms with one cut off, on the busier
+  machine. The second came with two elections, most likely the oracle going back to its preferred
+  node after the fault before. The drill does not wait for leaders to go home.
+- Once, two shards had a gap of 2.27 s when a node was restarted on a damaged store. Reads came back
+  after 1.1 s and stalled again, which fits the node being elected and then stopping.

@@ -1,6 +1,7 @@
 //! A home answers a reader that met prepared rows. It never waits for the writers' coordinators.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use crate::leader::Leader;
 use crate::protocol::{Ask, Outcome, Refusal};
@@ -9,6 +10,9 @@ pub async fn ask(leader: Rc<Leader>, Ask { snapshot, writers }: Ask) -> Result<V
     leader.lease_for(snapshot).await;
     let mut is_visible = Vec::with_capacity(writers.len());
     for writer in writers {
+        while base::planted!("wait-for-the-coordinator") && leader.decision(writer).is_none() {
+            leader.node.host.sleep(Duration::from_millis(1)).await;
+        }
         if !base::planted!("answer-while-deciding") {
             leader.undecided.at_rest(writer).await;
         }

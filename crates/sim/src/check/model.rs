@@ -78,8 +78,11 @@ impl Twin<'_> {
                 self.insert(*table, rows)?
             }
             Statement::Receipt => self.insert(Table::Receipts, &[vec![self.id, snapshot]])?,
-            Statement::Add(table, filter, amount) => self.add(*table, filter, *amount)?,
-            Statement::Take(table, filter, amount) => self.add(*table, filter, -amount)?,
+            Statement::Add(table, filter, amount) => self.update(*table, filter, |n| n + amount)?,
+            Statement::Take(table, filter, amount) => {
+                self.update(*table, filter, |n| n - amount)?
+            }
+            Statement::Set(table, filter, value) => self.update(*table, filter, |_| *value)?,
             Statement::Delete(table, filter) => self.change(*table, filter, |_| Ok(None))?,
             Statement::Create(table) => {
                 self.locate(*table).err().ok_or(DUPLICATE_TABLE)?;
@@ -160,10 +163,15 @@ impl Twin<'_> {
         Ok(Answer::Changed(rows.len()))
     }
 
-    fn add(&mut self, table: Table, filter: &Filter, amount: i64) -> Result<Answer, &'static str> {
+    fn update(
+        &mut self,
+        table: Table,
+        filter: &Filter,
+        new: impl Fn(i64) -> i64,
+    ) -> Result<Answer, &'static str> {
         let writer = self.id;
         self.change(table, filter, |mut row| {
-            row[1] += amount;
+            row[1] = new(row[1]);
             if let Some(column) = table.writer_column() {
                 row[column] = writer;
             }

@@ -36,7 +36,7 @@ impl Load {
     pub fn draw(random: &Random) -> Self {
         Self {
             mix: Mix::draw(random),
-            clients: random.pick(&[2, 3, 4, 6]),
+            clients: random.pick(&[2, 3, 4, 6, 10]),
             burst_every: Duration::from_millis(random.pick(&[100, 200, 350])),
             burst_length: random.pick(&[1, 2, 3]),
             patience: Duration::from_millis(random.pick(&[150, 500, 2000, 30_000])),

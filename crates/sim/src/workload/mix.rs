@@ -29,6 +29,8 @@ enum Kind {
     PipelinedTransfer,
     /// The same, always to one merchant.
     Sale,
+    /// Any few writes whose rows are sure to be found, in any order, in one round trip.
+    BlindMedley,
     /// Reads as well as writes, and takes its rows in any order.
     CarelessTransfer,
     Audit,
@@ -59,6 +61,7 @@ impl Mix {
         for kind in [
             PipelinedTransfer,
             Sale,
+            BlindMedley,
             CarelessTransfer,
             Audit,
             Report,
@@ -67,6 +70,9 @@ impl Mix {
             Schema,
         ] {
             kinds.extend(vec![kind; random.pick(&[0, 0, 1, 2, 5])]);
+        }
+        if random.chance(0.25) {
+            kinds.extend([random.pick(&[PipelinedTransfer, Sale, BlindMedley]); 20]);
         }
         Self {
             accounts: random.pick(&[2, 4, 8, 16, 32]),
@@ -95,6 +101,7 @@ impl Mix {
         match random.pick(&self.kinds) {
             Kind::PipelinedTransfer => draw.pipelined_transfer(),
             Kind::Sale => draw.sale(),
+            Kind::BlindMedley => draw.blind_medley(),
             Kind::CarelessTransfer => draw.careless_transfer(),
             Kind::Audit => self.audit(id, random),
             Kind::Report => draw.block(draw.several(Draw::read)),
@@ -163,6 +170,17 @@ impl Draw<'_> {
         ])
     }
 
+    fn blind_medley(&self) -> Plan {
+        let mut statements = self.several(Self::blind_write);
+        statements.push(self.log_transfer(0, 0, 1));
+        self.random.shuffle(&mut statements);
+        let delivery = self.random.pick(&[Delivery::Pipelined, Delivery::Implicit]);
+        Plan {
+            delivery,
+            ..self.write_only(statements)
+        }
+    }
+
     fn careless_transfer(&self) -> Plan {
         let (payer, amount) = (self.row_id(Table::Accounts), self.up_to(100));
         let payee = self.account_other_than(payer);
@@ -205,7 +223,11 @@ impl Draw<'_> {
     }
 
     fn write_only(&self, statements: Vec<Statement>) -> Plan {
-        self.plan(statements, Delivery::Pipelined, Ending::Commit)
+        let mut plan = self.plan(statements, Delivery::Pipelined, Ending::Commit);
+        if self.random.chance(0.5) {
+            plan.protocol = Protocol::Prepared;
+        }
+        plan
     }
 
     /// A transaction that tells its snapshot, both to its client and in its receipt.
@@ -272,6 +294,18 @@ impl Draw<'_> {
             9 => Statement::CopyIn(Table::Items, self.new_rows()),
             10 => Statement::Now,
             _ => self.read(),
+        }
+    }
+
+    fn blind_write(&self) -> Statement {
+        let (accounts, amount) = (Table::Accounts, self.up_to(80));
+        let id = self.row_id(accounts);
+        match self.random.below(12) {
+            0 => Statement::Insert(Table::Items, self.new_rows()),
+            1 => Statement::Set(accounts, Filter::Id(id), amount),
+            2 => Statement::Add(accounts, Filter::Either(id, self.row_id(accounts)), amount),
+            3..=6 => Statement::Add(accounts, Filter::Id(id), amount),
+            _ => Statement::Take(accounts, Filter::Id(id), amount),
         }
     }
 

@@ -106,6 +106,8 @@ pub enum Statement {
     Add(Table, Filter, i64),
     /// Subtracts from the second column.
     Take(Table, Filter, i64),
+    /// Replaces the second column.
+    Set(Table, Filter, i64),
     Delete(Table, Filter),
     /// Inserts the transaction's row of [`Table::Receipts`].
     Receipt,
@@ -129,8 +131,13 @@ impl Statement {
             Self::CopyOut(table) => format!("COPY {table} TO STDOUT"),
             Self::CopyIn(table, _) => format!("COPY {table} FROM STDIN"),
             Self::Insert(table, rows) => values.insert(*table, rows),
-            Self::Add(table, filter, amount) => values.update(*table, filter, ('+', *amount), id),
-            Self::Take(table, filter, amount) => values.update(*table, filter, ('-', *amount), id),
+            Self::Add(table, filter, amount) => {
+                values.update(*table, filter, Some('+'), *amount, id)
+            }
+            Self::Take(table, filter, amount) => {
+                values.update(*table, filter, Some('-'), *amount, id)
+            }
+            Self::Set(table, filter, value) => values.update(*table, filter, None, *value, id),
             Self::Delete(table, filter) => {
                 format!("DELETE FROM {table}{}", values.filter(*table, filter))
             }
@@ -194,9 +201,22 @@ impl Parameters {
         format!("INSERT INTO {table} ({columns}) VALUES {tuples}")
     }
 
-    fn update(&mut self, table: Table, filter: &Filter, change: (char, i64), id: i64) -> String {
-        let (second, sign, amount) = (table.columns()[1], change.0, self.add(change.1));
-        let mut sql = format!("UPDATE {table} SET {second} = {second} {sign} {amount}");
+    /// With no `operator`, the old value is replaced.
+    fn update(
+        &mut self,
+        table: Table,
+        filter: &Filter,
+        operator: Option<char>,
+        operand: i64,
+        id: i64,
+    ) -> String {
+        let (second, operand) = (table.columns()[1], self.add(operand));
+        let mut sql = match operator {
+            Some(operator) => {
+                format!("UPDATE {table} SET {second} = {second} {operator} {operand}")
+            }
+            None => format!("UPDATE {table} SET {second} = {operand}"),
+        };
         if table.writer_column().is_some() {
             sql += &format!(", writer = {}", self.add(id));
         }

@@ -19,7 +19,7 @@ use crate::context::Context;
 use crate::message::Position;
 
 /// What an entry counts for beyond its data, in every bound.
-const ENTRY_OVERHEAD_BYTES: usize = 64;
+pub const ENTRY_OVERHEAD_BYTES: usize = 64;
 
 /// Written together with any change that alters it.
 ///

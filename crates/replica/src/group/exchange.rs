@@ -118,7 +118,9 @@ impl Group {
         };
         let (log, marks) = (self.log(), &self.raft.raft_log);
         let unsynced = log.bytes_after(marks.persisted);
-        let unapplied = log.bytes_after(applied.index) - log.bytes_after(marks.committed);
+        // A leader lets one entry cross its own bound, so the last is not held against it here.
+        let before_last = marks.committed.saturating_sub(1).max(applied.index);
+        let unapplied = log.bytes_after(applied.index) - log.bytes_after(before_last);
         unsynced.max(unapplied) <= self.context.settings.max_unapplied_bytes
     }
 

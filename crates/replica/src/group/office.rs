@@ -10,6 +10,7 @@ use super::handover::Handover;
 use super::ship::Shipment;
 use super::{Group, MAX_APPENDS_IN_FLIGHT};
 use crate::leadership::Outcome;
+use crate::log::ENTRY_OVERHEAD_BYTES;
 use crate::message::{Condition, Message};
 use crate::{Deposed, Leadership};
 
@@ -119,7 +120,7 @@ impl Group {
             && let Some(office) = &mut self.office
             && let Some(draft) = office.leadership.take_draft()
         {
-            room = room.saturating_sub(draft.commands.len());
+            room = room.saturating_sub(draft.commands.len() + ENTRY_OVERHEAD_BYTES);
             let entry = eraftpb::Entry {
                 data: draft.commands.into(),
                 ..Default::default()

@@ -213,3 +213,23 @@ fn commands_apply_in_the_order_of_the_calls_however_many_wait() {
         assert!(cluster.witnesses[0].borrow().commands.ends_with(&commands));
     });
 }
+
+#[test]
+fn a_leader_that_fills_its_bound_never_makes_healthy_followers_wait_for_a_heartbeat() {
+    let settings = Settings {
+        max_entry_bytes: 1,
+        max_unapplied_bytes: 500,
+        ..Settings::default()
+    };
+    tell(&settings, async |cluster| {
+        let leadership = cluster.leadership_of(A).await;
+        let proposals: Vec<_> = (0..60).map(|_| cluster.propose(&leadership)).collect();
+        let all = async {
+            for proposal in proposals {
+                proposal.await.unwrap();
+            }
+        };
+        let tick = Duration::from_millis(100);
+        assert!(!cluster.is_slower_than(tick, all).await);
+    });
+}

@@ -43,3 +43,15 @@ answer was wrong. A rerun now takes over its predecessor's locks. With that, and
 commute, the same clients took at most 17 ms, at 2 ms a commit.
 
 Found by the first run of the [drill](drill.md).
+
+## Healthy followers refused entries, and the shard stood still for a heartbeat or two
+
+A follower refuses entries while more than its bound is committed and unapplied. A leader counted only
+the commands' bytes against the same bound, and let one more entry cross it. So one full window could
+put both followers over at once; they dropped the appends that came with the news of its commit, and
+nothing sent those again before the next heartbeat. Reads that needed a lease waited 150 ms. No answer
+was wrong, and it takes a full window: 16 MiB in production. Both sides now count alike.
+
+Found by the simulator's check that reads never stall, at seed 2559, with the bound drawn at 500 bytes.
+Two more seeds stalled under the same bounds; only the first was traced. Test:
+`a_leader_that_fills_its_bound_never_makes_healthy_followers_wait_for_a_heartbeat`.

@@ -27,7 +27,7 @@ that real time allows. Last, the stores must hold exactly the map's versions.
 
 **Bursts, not steady load.** Elections take a second and a commit takes milliseconds. A steady load
 that lasts through several elections costs thousands of transactions, or else they never meet. So
-clients act together a few times a second, and faults aim at those moments. A seed has about 120
+clients act together a few times a second, and faults aim at those moments. A seed has about 130
 transactions and ten simulated seconds.
 
 **A few kinds of fault in each run**, drawn from twenty, with bounds drawn small enough that logs are
@@ -45,41 +45,57 @@ bugs survived 1,500 seeds each. Reaching a branch was not enough: each needed a 
 | `rerun-unknown-outcome`, `roll-back-unknown-outcome` | Ten seconds of silence from the home, begun within the decision, while another shard still listens. | `maroon`, which also speeds up the coordinator's clock |
 | `leave-half-a-snapshot-unmarked` | A second snapshot hides the damage, so the next leader must still have the log. | `interrupt-snapshot`, and settings that differ between nodes |
 
+The same happened when blind transactions came: `trust-a-guessed-schema` survived 3,000 seeds, until
+clients wrote blindly to tables that others drop.
+
 Now all are caught. `./dev sim --planted --from 0` gave these; the numbers move with any change of code.
 
 | planted bug | seeds until caught | as |
 |---|---|---|
-| `acknowledge-before-fsync` | 1 | an acknowledged commit is lost |
-| `answer-while-deciding` | 1 | a wrong answer |
+| `abort-without-the-home` | 1 | an acknowledged commit is lost |
+| `last-decision-wins` | 1 | an acknowledged commit is lost |
 | `serve-once-elected` | 1 | a node's own assertion |
 | `skip-prepared-row` | 1 | a wrong answer |
-| `cut-log-past-flush` | 2 | no progress after healing |
-| `ignore-write-conflict` | 2 | a wrong answer |
-| `last-decision-wins` | 3 | an acknowledged commit is lost |
-| `remember-what-an-earlier-boot-held` | 3 | no progress after healing |
-| `oracle-forgets-ceiling` | 4 | time went back |
-| `abort-without-the-home` | 5 | a wrong answer |
-| `vote-at-once-after-restart` | 5 | a node's own assertion |
-| `schema-change-keeps-epoch` | 6 | a wrong answer |
-| `repeat-a-repeated-write` | 10 | no progress after healing |
-| `prepare-without-locks` | 11 | a wrong answer |
-| `missing-decision-is-abort` | 25 | a wrong answer |
-| `trust-messages-of-an-earlier-boot` | 41 | no progress after healing |
-| `vote-by-own-old-log` | 67 | an acknowledged commit is lost |
-| `wait-for-the-coordinator` | 75 | a read stalled |
-| `trust-unconfirmed-oracle-batch` | 142 | time went back |
-| `roll-back-unknown-outcome` | 385 | a wrong answer |
-| `read-past-lease` | 434 | a wrong answer |
-| `rerun-unknown-outcome` | 679 | a failed transaction left rows |
-| `ignore-earlier-lease` | 705 | a wrong answer |
-| `leave-half-a-snapshot-unmarked` | 897 | a node's own assertion |
+| `repeat-a-repeated-write` | 2 | an error without a reason |
+| `fold-out-of-order` | 4 | a node's own assertion |
+| `ignore-write-conflict` | 4 | a lost update |
+| `prepare-without-locks` | 4 | a lost update |
+| `schema-change-keeps-epoch` | 4 | a wrong answer |
+| `remember-what-an-earlier-boot-held` | 8 | no progress after healing |
+| `trust-messages-of-an-earlier-boot` | 12 | no progress after healing |
+| `ignore-other-reservations` | 16 | no progress after healing |
+| `vote-at-once-after-restart` | 17 | no progress after healing |
+| `answer-while-deciding` | 19 | a wrong answer |
+| `cut-log-past-flush` | 21 | no progress after healing |
+| `oracle-forgets-ceiling` | 21 | no progress after healing |
+| `add-a-fold-twice` | 25 | a wrong answer |
+| `read-past-lease` | 25 | a wrong answer |
+| `roll-back-unknown-outcome` | 27 | a wrong answer |
+| `missing-decision-is-abort` | 30 | a wrong answer |
+| `wait-for-the-coordinator` | 46 | a read stalled |
+| `trust-a-guessed-schema` | 50 | a wrong answer |
+| `trust-unconfirmed-oracle-batch` | 62 | time went back |
+| `acknowledge-before-fsync` | 80 | an acknowledged commit is lost |
+| `leave-half-a-snapshot-unmarked` | 80 | a node's own assertion |
+| `vote-by-own-old-log` | 175 | no progress after healing |
+| `rerun-unknown-outcome` | 209 | a failed transaction left rows |
+| `admit-a-blind-write-twice` | 527 | a node's own assertion |
+| `ignore-earlier-lease` | 652 | a wrong answer |
 
-So a subtle real bug may well need a thousand seeds. `cargo test` runs only 200, and is no substitute
+So a subtle real bug may well need many hundreds of seeds. `cargo test` runs only 200, and is no substitute
 for a long run.
 
 ## The long run
 
-LONGRUN
+| code | fresh seeds | transactions | simulated hours | failed |
+|---|---|---|---|---|
+| plain two-phase commit | 100,000 | 11.5 million | 301 | 0 |
+| blind transactions, and a load that crowds them | 25,205 | 3.4 million | 76 | 2 |
+| the same, after the fix | 48,598 | 6.7 million | 146 | 0 |
+
+The first took 51 ms of processor time a seed, and 140 MB on twelve threads, which did not grow. Every
+rare branch was reached; the rarest, a start with half a snapshot, by 576 seeds. The failures were
+stalled reads, told in [bugs.md](bugs.md). No seed has yet found a wrong answer or a lost write.
 
 ## What it cannot see
 

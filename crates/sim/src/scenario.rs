@@ -37,7 +37,8 @@ impl Scenario {
 /// Now and then a node keeps its whole log, though its peers cut theirs.
 pub fn vary_node(random: &Random, settings: &mut Settings) {
     if random.chance(0.25) {
-        settings.replica = replica::Settings::default();
+        settings.replica.log_tail_bytes = usize::MAX / 2;
+        settings.replica.flush_every_bytes = usize::MAX / 2;
     }
 }
 

@@ -46,7 +46,7 @@ pub fn check(history: &[Record], versions: &[Version]) -> Result<(), Violation> 
     committed.sort_by_key(|fate| fate.commit);
     let mut model = Model::default();
     for fate in &committed {
-        replay_commit(&mut model, fate)?;
+        replay_commit(&mut model, fate, &timeline)?;
     }
     let commits: Vec<_> = committed.iter().filter_map(|fate| fate.commit).collect();
     for fate in others {
@@ -56,9 +56,12 @@ pub fn check(history: &[Record], versions: &[Version]) -> Result<(), Violation> 
 }
 
 /// One that told no snapshot only writes, and must act as if it ran just before its commit.
-fn replay_commit(model: &mut Model, fate: &Fate<'_>) -> Result<(), Violation> {
+fn replay_commit(model: &mut Model, fate: &Fate<'_>, timeline: &Timeline) -> Result<(), Violation> {
     let commit = fate.commit.expect("only commits are replayed");
-    let snapshot = fate.snapshot.unwrap_or(Timestamp(commit.0 - 1));
+    let unseen_drop = || concurrent_drop(model, fate, timeline);
+    let just_before = |moment: Timestamp| Timestamp(moment.0 - 1);
+    let snapshot = fate.snapshot;
+    let snapshot = snapshot.unwrap_or_else(|| just_before(unseen_drop().unwrap_or(commit)));
     if snapshot >= commit {
         return Err(fate.violation("it committed below its snapshot"));
     }
@@ -76,6 +79,17 @@ fn replay_commit(model: &mut Model, fate: &Fate<'_>) -> Result<(), Violation> {
     }
     model.commit(commit, writes);
     Ok(())
+}
+
+/// When the table that it writes was dropped, if that was after it began. Run with a snapshot, it
+/// need not have noticed.
+fn concurrent_drop(model: &Model, fate: &Fate<'_>, timeline: &Timeline) -> Option<Timestamp> {
+    let Statement::Insert(table @ Table::Scratch(_), _) = fate.record.plan.statements[0] else {
+        return None;
+    };
+    let began = timeline.newest_known_at(fate.record.began);
+    let (dropped, definition) = model.versions_after(Key::Definition(table), began).last()?;
+    definition.is_none().then_some(*dropped)
 }
 
 /// Checks a transaction that left nothing. If it told no snapshot, any that real time allows will do.

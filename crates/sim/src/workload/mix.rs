@@ -3,6 +3,7 @@
 //! Whatever a client fails to hear, the store must show whether its transaction committed. So each
 //! writer leaves a row that names it, and if its effect could depend on its snapshot, that too.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use simhost::Random;
@@ -42,6 +43,8 @@ enum Kind {
     Single,
     /// Creates, uses or drops a scratch table.
     Schema,
+    /// Writes blindly to a table that may just have been dropped, and whose name is never reused.
+    Fleeting,
 }
 
 /// The kinds of transaction in one run, and the rows that they favour.
@@ -52,6 +55,8 @@ pub struct Mix {
     skew: Skew,
     /// Each as many times as its weight.
     kinds: Vec<Kind>,
+    /// The newest fleeting table, which is numbered after its creator.
+    fleeting: Cell<Option<Table>>,
 }
 
 impl Mix {
@@ -68,17 +73,19 @@ impl Mix {
             Medley,
             Single,
             Schema,
+            Fleeting,
         ] {
             kinds.extend(vec![kind; random.pick(&[0, 0, 1, 2, 5])]);
         }
         if random.chance(0.25) {
-            kinds.extend([random.pick(&[PipelinedTransfer, Sale, BlindMedley]); 20]);
+            kinds.extend([random.pick(&[PipelinedTransfer, Sale, BlindMedley, Fleeting]); 20]);
         }
         Self {
             accounts: random.pick(&[2, 4, 8, 16, 32]),
             items: random.pick(&[2, 6, 20]),
             skew: random.pick(&[Skew::Uniform, Skew::Hot, Skew::Zipf]),
             kinds,
+            fleeting: Cell::default(),
         }
     }
 
@@ -89,6 +96,7 @@ impl Mix {
             items: 2,
             skew,
             kinds: vec![Kind::PipelinedTransfer, Kind::CarelessTransfer],
+            fleeting: Cell::default(),
         }
     }
 
@@ -108,6 +116,7 @@ impl Mix {
             Kind::Medley => draw.block(draw.several(Draw::read_or_write)),
             Kind::Single => draw.single(),
             Kind::Schema => draw.schema(),
+            Kind::Fleeting => draw.fleeting(),
         }
     }
 
@@ -220,6 +229,23 @@ impl Draw<'_> {
             4 | 5 => vec![insert, read],
             _ => vec![read],
         })
+    }
+
+    fn fleeting(&self) -> Plan {
+        let (newest, choice) = (self.mix.fleeting.get(), self.random.below(20));
+        let Some(table) = newest.filter(|_| choice > 0) else {
+            let table = Table::Scratch(SCRATCH_TABLES as i64 + self.id);
+            self.mix.fleeting.set(Some(table));
+            return self.block(vec![Statement::Create(table)]);
+        };
+        match choice {
+            1 => self.block(vec![Statement::Drop(table)]),
+            2 => self.block(vec![Statement::Select(table, Filter::All, Shape::Totals)]),
+            _ => {
+                let insert = Statement::Insert(table, vec![vec![self.id, 1, self.id]]);
+                self.write_only(vec![insert, self.log_transfer(0, 0, 1)])
+            }
+        }
     }
 
     fn write_only(&self, statements: Vec<Statement>) -> Plan {

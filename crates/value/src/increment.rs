@@ -214,14 +214,22 @@ impl Assignment {
 }
 
 fn allows_one_range(column: usize, condition: &Expr) -> bool {
-    let is_limit =
-        |own: &Expr, limit: &Expr| *own == Expr::Column(column) && !limit.reads_columns();
+    let is_limit = |own: &Expr, limit: &Expr| is_column(column, own) && !limit.reads_columns();
     match (condition, condition.operands()) {
         (Expr::Apply(Operation::And, _), all) => all.iter().all(|it| allows_one_range(column, it)),
         (Expr::Apply(Operation::Compare(how), _), [a, b]) if is_limit(a, b) || is_limit(b, a) => {
             *how != Comparison::NotEqual
         }
         _ => !reads(column, condition),
+    }
+}
+
+/// Whether `expr` is the column, perhaps widened to be compared with a numeric.
+fn is_column(column: usize, expr: &Expr) -> bool {
+    let own = Expr::Column(column);
+    match expr {
+        Expr::Apply(Operation::Cast(Type::Numeric), operands) => *operands == [own],
+        _ => *expr == own,
     }
 }
 

@@ -11,6 +11,7 @@
 //! This crate knows nothing of shards, plans or sockets: whoever accepts a connection hands it to
 //! [`Service::serve`].
 
+mod admission;
 mod connection;
 mod copy;
 mod error;

@@ -12,6 +12,7 @@ use sql::Engine;
 use tokio::io::{AsyncRead, AsyncWrite};
 use value::{SqlError, SqlState};
 
+use crate::admission::Admission;
 use crate::socket;
 use crate::startup;
 
@@ -19,6 +20,10 @@ use crate::startup;
 pub struct Settings {
     /// A client beyond these is refused with 53300.
     pub max_connections: usize,
+    /// With this many connections at work, a new transaction waits for its turn.
+    pub max_running: usize,
+    /// How long it waits before it is refused with 53000. Longer than a failover takes.
+    pub queue_patience: Duration,
     /// How long a transaction is run again, unseen by its client, before its failure is reported.
     pub rerun_patience: Duration,
 }
@@ -27,6 +32,8 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             max_connections: 20_000,
+            max_running: 1024,
+            queue_patience: Duration::from_secs(5),
             rerun_patience: Duration::from_secs(10),
         }
     }
@@ -39,6 +46,7 @@ pub struct Service {
     pub(crate) engine: Engine,
     pub(crate) settings: Settings,
     pub(crate) seats: Rc<Seats>,
+    pub(crate) admission: Rc<Admission>,
 }
 
 impl Service {
@@ -46,6 +54,7 @@ impl Service {
         Self {
             host: host.clone(),
             engine,
+            admission: Admission::new(settings.max_running, settings.queue_patience).into(),
             settings,
             seats: Rc::default(),
         }

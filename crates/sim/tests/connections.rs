@@ -1,6 +1,7 @@
 //! What a client's connection shows of a cluster that is full or in trouble.
 
 use base::GroupId;
+use futures_lite::future::zip;
 use sim::{Cluster, Layout};
 use simhost::Sim;
 
@@ -41,5 +42,37 @@ fn an_outage_that_outlasts_the_reruns_is_reported_and_the_connection_survives_it
         assert_eq!(failure.state(), Some("40001"));
         cluster.heal();
         assert_eq!(client.integer("SELECT 1").await.unwrap(), 1);
+    });
+}
+
+#[test]
+fn an_overload_waits_its_turn_and_is_then_refused_while_begun_transactions_go_on() {
+    let sim = Sim::new(0);
+    sim.run(async {
+        let mut layout = Layout::default();
+        layout.settings.postgres.max_running = 1;
+        let patience = layout.settings.postgres.queue_patience;
+        let cluster = Cluster::start(&sim, &layout).await;
+        let connect = async || cluster.connect(0).await.unwrap();
+        let (mut holder, mut blocked, mut late) =
+            (connect().await, connect().await, connect().await);
+        let create = "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0)";
+        holder.execute(create).await.unwrap();
+        holder.execute("BEGIN; UPDATE t SET n = 1").await.unwrap();
+
+        // The one turn goes to a statement that waits for the holder's lock.
+        let occupy = blocked.execute("UPDATE t SET n = n + 1");
+        let crowd = async {
+            sim.sleep(patience / 10).await;
+            let refusal = late.execute("INSERT INTO t VALUES (2, 10)").await;
+            assert_eq!(refusal.unwrap_err().state(), Some("53000"));
+            let release = async {
+                sim.sleep(patience / 2).await;
+                holder.execute("SELECT n FROM t; COMMIT").await.unwrap();
+            };
+            let (sum, ()) = zip(late.integer("SELECT sum(n) FROM t"), release).await;
+            assert_eq!(sum, Ok(2));
+        };
+        zip(occupy, crowd).await.0.unwrap();
     });
 }

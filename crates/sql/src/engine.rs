@@ -2,18 +2,24 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use base::{Host, Timestamp};
 use txn::{Blind, Coordinator, Transaction};
-use value::{SqlError, SqlState, Type};
+use value::{SqlError, SqlState, Type, Value, wire};
 
 use crate::ast::Statement;
+use crate::bind::{self, Inference};
 use crate::catalog::{Catalog, Table, shared_epoch};
 use crate::execute::Executor;
+use crate::lift::lift;
 use crate::parse::parse;
 use crate::plan::{Plan, Root, plan};
 use crate::prepared::{StatementCache, script};
-use crate::{CommandTag, Description, Failure, Invocation, Loader, Prepared, RowSink, bind};
+use crate::{
+    Cause, CommandTag, Description, Failure, Invocation, Loader, Origin, Prepared, RowSink,
+    SimpleStatement,
+};
 
 /// The version of PostgreSQL whose behaviour Ledgerline follows.
 pub const POSTGRES_VERSION: &str = "15.0";
@@ -79,7 +85,23 @@ impl Engine {
         }
         let text = text.to_owned();
         let statements = self.host.offload(move || parse(&text)).await?;
-        Ok(script(statements, declared))
+        Ok(script(statements, declared, Inference::FirstUse))
+    }
+
+    /// The statements of a simple query, with their literals lifted out if that can be done.
+    pub async fn prepare_simple(&self, text: &str) -> Result<Rc<[SimpleStatement]>, SqlError> {
+        let lifted = || {
+            let mut cache = self.statements.borrow_mut();
+            let statements = lift(text)?.into_iter();
+            statements.map(|it| cache.prepare_lifted(it)).collect()
+        };
+        if text.len() <= MAX_SHORT_TEXT_BYTES
+            && let Some(statements) = lifted()
+        {
+            return Ok(statements);
+        }
+        let script = self.prepare(text, &[]).await?;
+        Ok(script.iter().map(SimpleStatement::plain).collect())
     }
 
     pub async fn begin(&self) -> Result<Transaction, Failure> {
@@ -108,22 +130,21 @@ impl Engine {
         txn: &mut Transaction,
         sink: &mut impl RowSink,
     ) -> Result<CommandTag, Failure> {
-        let mut plan = self.plan(invocation.prepared, txn).await?;
-        match invocation.described {
-            None if !plan.description.parameters.is_empty() => {
-                return Err(SqlError::new(
-                    SqlState::UNDEFINED_PARAMETER,
-                    "there is no parameter $1",
-                )
-                .into());
-            }
-            Some(described) if *described != plan.description => {
-                plan = self
-                    .plan_as_described(invocation.prepared, described, txn)
-                    .await?;
-            }
-            _ => {}
-        }
+        let shared = match self.plan(invocation.prepared, txn).await {
+            Ok(plan) => parameters_for(&plan, invocation).map(|parameters| (plan, parameters)),
+            Err(failure) => match (failure.cause, invocation.origin) {
+                (Cause::Refused, Origin::Lifted(_)) => None,
+                _ => return Err(failure),
+            },
+        };
+        let (plan, parameters) = match shared {
+            Some(shared) => shared,
+            None => Box::pin(self.plan_apart(invocation, txn)).await?,
+        };
+        let invocation = Invocation {
+            parameters: &parameters,
+            ..invocation
+        };
         self.executor.run(&plan, invocation, txn, sink).await
     }
 
@@ -136,17 +157,14 @@ impl Engine {
     ) -> Option<(Rc<Table>, CommandTag)> {
         let plans = invocation.prepared.plans.borrow();
         let plan = plans.get(blind.catalog_epoch())?;
-        let is_as_described = match invocation.described {
-            Some(described) => *described == plan.description,
-            None => plan.description.parameters.is_empty(),
-        };
         let Root::Write(write) = &plan.root else {
             return None;
         };
-        if !(is_as_described && plan.facts.is_empty() && write.is_blind()) {
+        if !(plan.facts.is_empty() && write.is_blind()) {
             return None;
         }
-        let changes = write.changes(invocation.parameters, Vec::new()).ok()?;
+        let parameters = parameters_for(plan, invocation)?;
+        let changes = write.changes(&parameters, Vec::new()).ok()?;
         let tag = (write.tag)(changes.len() as u64);
         blind.push(changes).then(|| (write.table.clone(), tag))
     }
@@ -172,9 +190,7 @@ impl Engine {
         if let Some(plan) = epoch.and_then(|epoch| prepared.plans.borrow().get(epoch).cloned()) {
             return Ok(plan);
         }
-        let plan = self
-            .plan_afresh(prepared.statement(), &prepared.declared, txn)
-            .await?;
+        let plan = self.plan_afresh(prepared, &prepared.declared, txn).await?;
         if let Some(epoch) = epoch {
             prepared
                 .plans
@@ -182,6 +198,28 @@ impl Engine {
                 .get_or_insert_with(epoch, || plan.clone());
         }
         Ok(plan)
+    }
+
+    /// A plan, and its parameters, for an invocation that the statement's shared plan does not suit.
+    async fn plan_apart(
+        &self,
+        invocation: Invocation<'_>,
+        txn: &Transaction,
+    ) -> Result<(Rc<Plan>, Arc<[Value]>), Failure> {
+        match invocation.origin {
+            Origin::Nowhere => {
+                let message = "there is no parameter $1";
+                Err(SqlError::new(SqlState::UNDEFINED_PARAMETER, message).into())
+            }
+            Origin::Bound(described) => {
+                let plan = self.plan_as_described(invocation.prepared, described, txn);
+                Ok((plan.await?, invocation.parameters.clone()))
+            }
+            Origin::Lifted(original) => match &*self.prepare(original, &[]).await? {
+                [plain] => Ok((self.plan(plain, txn).await?, Arc::default())),
+                _ => Err(SqlError::internal("a query was split in the wrong place").into()),
+            },
+        }
     }
 
     /// The schema has changed, but the client still sends and expects the types it was told.
@@ -192,9 +230,7 @@ impl Engine {
         txn: &Transaction,
     ) -> Result<Rc<Plan>, Failure> {
         let declared: Vec<_> = described.parameters.iter().copied().map(Some).collect();
-        let plan = self
-            .plan_afresh(prepared.statement(), &declared, txn)
-            .await?;
+        let plan = self.plan_afresh(prepared, &declared, txn).await?;
         if plan.description.columns != described.columns {
             let message = "cached plan must not change result type";
             return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message).into());
@@ -204,11 +240,32 @@ impl Engine {
 
     async fn plan_afresh(
         &self,
-        statement: &Statement,
+        prepared: &Prepared,
         declared: &[Option<Type>],
         txn: &Transaction,
     ) -> Result<Rc<Plan>, Failure> {
+        let statement = prepared.statement();
         let tables = self.executor.tables_of(statement, txn).await?;
-        Ok(Rc::new(plan(bind::bind(statement, &tables, declared)?)))
+        let bound = bind::bind(statement, &tables, declared, prepared.inference)?;
+        Ok(Rc::new(plan(bound)))
+    }
+}
+
+/// The invocation's parameters as `plan` takes them, if it can.
+fn parameters_for(plan: &Plan, invocation: Invocation<'_>) -> Option<Arc<[Value]>> {
+    let (types, mut parameters) = (&plan.description.parameters, invocation.parameters.clone());
+    match invocation.origin {
+        Origin::Nowhere => types.is_empty().then_some(parameters),
+        Origin::Bound(described) => (*described == plan.description).then_some(parameters),
+        Origin::Lifted(_) => {
+            for (place, (literal, &ty)) in invocation.parameters.iter().zip(types).enumerate() {
+                if let Value::Text(text) = literal
+                    && ty != Type::Text
+                {
+                    Arc::make_mut(&mut parameters)[place] = wire::parse(ty, text).ok()?;
+                }
+            }
+            Some(parameters)
+        }
     }
 }

@@ -6,7 +6,7 @@ use base::TableId;
 use value::SqlError;
 
 use crate::ast::Statement;
-use crate::bind::{self, BoundStatement};
+use crate::bind::{self, BoundStatement, Inference};
 use crate::catalog::Tables;
 use crate::parse::parse;
 
@@ -26,5 +26,5 @@ pub fn bound(text: &str) -> Result<BoundStatement, SqlError> {
         let table = bind::table_to_create(create, id, &tables)?;
         tables.insert(table.name.clone(), Rc::new(table));
     }
-    bind::bind(&parse(text)?[0], &tables, &[])
+    bind::bind(&parse(text)?[0], &tables, &[], Inference::FirstUse)
 }

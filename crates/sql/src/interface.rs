@@ -27,12 +27,20 @@ pub struct ResultColumn {
 #[derive(Clone, Copy)]
 pub struct Invocation<'a> {
     pub prepared: &'a Prepared,
-    /// What the client was told of the statement, which must still hold. `None` if it was told
-    /// nothing, in which case there can be no parameters.
-    pub described: Option<&'a Rc<Description>>,
-    /// One for each that was described, and of that type.
+    pub origin: Origin<'a>,
     pub parameters: &'a Arc<[Value]>,
     pub caller: &'a Caller,
+}
+
+/// Where an invocation's parameters came from.
+#[derive(Clone, Copy)]
+pub enum Origin<'a> {
+    /// There are none.
+    Nowhere,
+    /// The client sent one for each that it was told of, and what it was told must still hold.
+    Bound(&'a Rc<Description>),
+    /// They are the literals of this text.
+    Lifted(&'a str),
 }
 
 /// What SQL can ask about its own connection.

@@ -4,7 +4,7 @@
 //! `parse` makes an [`ast`], `bind` gives it meaning with the help of the `catalog`, `plan` decides
 //! which keys it touches and what the shards will do, and `execute` carries that out. The
 //! [`Engine`] runs the stages and remembers what they made, so that a statement seen before starts
-//! at the last.
+//! at the last. So does one that differs from it only in the literals that `lift` takes out.
 //!
 //! Invariants:
 //! - Answers, column names, types and SQLSTATEs are PostgreSQL 15's. What is missing is refused
@@ -24,6 +24,7 @@ mod example;
 mod execute;
 mod failure;
 mod interface;
+mod lift;
 mod parse;
 mod plan;
 mod prepared;
@@ -32,6 +33,6 @@ mod session;
 pub use engine::{Engine, POSTGRES_VERSION, Settings};
 pub use execute::Loader;
 pub use failure::{Cause, Failure};
-pub use interface::{Caller, CommandTag, Description, Invocation, ResultColumn, RowSink};
-pub use prepared::Prepared;
+pub use interface::{Caller, CommandTag, Description, Invocation, Origin, ResultColumn, RowSink};
+pub use prepared::{Prepared, SimpleStatement};
 pub use session::{Block, Checkpoint, Completion, Described, Reported, Session, Severity};

@@ -2,12 +2,16 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use base::HashMap;
-use value::{SqlError, Type};
+use value::{SqlError, Type, Value};
 
+use crate::Origin;
 use crate::ast::Statement;
+use crate::bind::Inference;
 use crate::catalog::ByEpoch;
+use crate::lift::Lifted;
 use crate::parse::parse;
 use crate::plan::Plan;
 
@@ -20,6 +24,7 @@ const ENTRY_BYTES: usize = 128;
 pub struct Prepared {
     statement: Statement,
     pub(crate) declared: Vec<Option<Type>>,
+    pub(crate) inference: Inference,
     pub(crate) plans: RefCell<ByEpoch<Rc<Plan>>>,
 }
 
@@ -29,8 +34,32 @@ impl Prepared {
     }
 }
 
+/// One statement of a simple query, which may share its plan with others of the same shape.
+pub struct SimpleStatement {
+    pub prepared: Rc<Prepared>,
+    pub literals: Arc<[Value]>,
+    /// Its text, if any literals were lifted out of it.
+    original: Option<Box<str>>,
+}
+
+impl SimpleStatement {
+    pub(crate) fn plain(prepared: &Rc<Prepared>) -> Self {
+        Self {
+            prepared: prepared.clone(),
+            literals: Arc::default(),
+            original: None,
+        }
+    }
+
+    pub fn origin(&self) -> Origin<'_> {
+        let original = self.original.as_deref();
+        original.map_or(Origin::Nowhere, Origin::Lifted)
+    }
+}
+
 type Script = Rc<[Rc<Prepared>]>;
-type Generation = HashMap<(String, Vec<Option<Type>>), Script>;
+type Generation = HashMap<Key, Script>;
+type Key = (String, Vec<Option<Type>>, Inference);
 
 /// The statements used lately. When the young generation fills it becomes the old one, and
 /// whatever is not used again before that next happens is forgotten.
@@ -43,13 +72,45 @@ pub struct StatementCache {
 
 impl StatementCache {
     pub fn prepare(&mut self, text: &str, declared: &[Option<Type>]) -> Result<Script, SqlError> {
-        let key = (text.to_owned(), declared.to_vec());
+        let key = (text.to_owned(), declared.to_vec(), Inference::FirstUse);
+        self.get_or_parse(key, parse)
+    }
+
+    /// `None` if the statement must be parsed as it was written.
+    pub fn prepare_lifted(&mut self, lifted: Lifted<'_>) -> Option<SimpleStatement> {
+        let original = lifted.original;
+        let parse_shape = |shape: &str| {
+            // The grammar allows a parameter in a few places where it allows no literal.
+            parse(original)?;
+            // A shape that does not parse is remembered too, as an empty script.
+            Ok(parse(shape).unwrap_or_default())
+        };
+        let key = (lifted.shape, lifted.declared, Inference::EachUse);
+        let [prepared] = &*self.get_or_parse(key, parse_shape).ok()? else {
+            return None;
+        };
+        Some(match lifted.literals.is_empty() {
+            true => SimpleStatement::plain(prepared),
+            false => SimpleStatement {
+                prepared: prepared.clone(),
+                literals: lifted.literals.into(),
+                original: Some(original.into()),
+            },
+        })
+    }
+
+    fn get_or_parse(
+        &mut self,
+        key: Key,
+        parse: impl FnOnce(&str) -> Result<Vec<Statement>, SqlError>,
+    ) -> Result<Script, SqlError> {
         if let Some(script) = self.young.get(&key) {
             return Ok(script.clone());
         }
+        let (text, declared, inference) = &key;
         let script = match self.old.remove(&key) {
             Some(script) => script,
-            None => script(parse(text)?, declared),
+            None => script(parse(text)?, declared, *inference),
         };
         if self.young_bytes >= GENERATION_BYTES {
             self.old = std::mem::take(&mut self.young);
@@ -61,11 +122,16 @@ impl StatementCache {
     }
 }
 
-pub fn script(statements: Vec<Statement>, declared: &[Option<Type>]) -> Script {
+pub fn script(
+    statements: Vec<Statement>,
+    declared: &[Option<Type>],
+    inference: Inference,
+) -> Script {
     let prepared = |statement| {
         Rc::new(Prepared {
             statement,
             declared: declared.to_vec(),
+            inference,
             plans: RefCell::default(),
         })
     };

@@ -66,10 +66,15 @@ impl Blind {
 }
 
 impl Coordinator {
-    /// An empty blind transaction, under the schema that is most likely in force.
+    /// The schema that is most likely in force.
+    pub fn likely_catalog(&self) -> CatalogEpoch {
+        self.0.oracle.likely_catalog()
+    }
+
+    /// An empty blind transaction, under that schema.
     pub fn blind(&self) -> Blind {
         Blind {
-            catalog: self.0.oracle.likely_catalog(),
+            catalog: self.likely_catalog(),
             statements: Vec::with_capacity(4),
         }
     }

@@ -13,23 +13,26 @@ use crate::fixture::TestCluster;
 async fn ledgerline_gives_the_answers_that_are_written_down() {
     let cluster = TestCluster::start().await;
     let ports = [cluster.sql_port(0), cluster.sql_port(1)];
-    run_scripts("postgres", &ports).await;
-    run_scripts("ledgerline", &ports).await;
+    // A comment keeps a statement's literals from being lifted.
+    for preamble in ["", "/**/ "] {
+        run_scripts("postgres", &ports, preamble).await;
+        run_scripts("ledgerline", &ports, preamble).await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs a PostgreSQL 15 on loopback, at PGPORT"]
 async fn postgres_gives_the_answers_that_are_written_down() {
     let port = env::var("PGPORT").map_or(5432, |port| port.parse().unwrap());
-    run_scripts("postgres", &[port]).await;
+    run_scripts("postgres", &[port], "").await;
 }
 
-/// A script's connections go to each of `ports` in turn.
-async fn run_scripts(folder: &str, ports: &[u16]) {
+/// A script's connections go to each of `ports` in turn, and put `preamble` before each query.
+async fn run_scripts(folder: &str, ports: &[u16], preamble: &'static str) {
     let scripts = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/sql");
     for script in fs::read_dir(scripts.join(folder)).unwrap() {
         let mut ports = ports.iter().copied().cycle();
-        let mut runner = Runner::new(move || Connection::open(ports.next().unwrap()));
+        let mut runner = Runner::new(move || Connection::open(ports.next().unwrap(), preamble));
         runner.with_column_validator(strict_column_validator);
         if let Err(error) = runner.run_file_async(script.unwrap().path()).await {
             panic!("{}", error.display(false));
@@ -37,14 +40,17 @@ async fn run_scripts(folder: &str, ports: &[u16]) {
     }
 }
 
-struct Connection(Client);
+struct Connection {
+    client: Client,
+    preamble: &'static str,
+}
 
 impl Connection {
-    async fn open(port: u16) -> Result<Self, tokio_postgres::Error> {
+    async fn open(port: u16, preamble: &'static str) -> Result<Self, tokio_postgres::Error> {
         let settings = format!("host=127.0.0.1 port={port} user=postgres dbname=postgres");
         let (client, connection) = tokio_postgres::connect(&settings, NoTls).await?;
         tokio::spawn(connection);
-        Ok(Self(client))
+        Ok(Self { client, preamble })
     }
 }
 
@@ -55,11 +61,12 @@ impl AsyncDB for Connection {
 
     /// Describes the statement to learn its types, then runs it to get its values as text.
     async fn run(&mut self, sql: &str) -> Result<DBOutput<Letter>, Self::Error> {
-        let statement = self.0.prepare(sql).await?;
+        let sql = &format!("{}{sql}", self.preamble);
+        let statement = self.client.prepare(sql).await?;
         let columns = statement.columns().iter();
         let types: Vec<_> = columns.map(|column| Letter::of(column.type_())).collect();
         let mut rows = Vec::new();
-        for message in self.0.simple_query(sql).await? {
+        for message in self.client.simple_query(sql).await? {
             match message {
                 SimpleQueryMessage::Row(row) => {
                     rows.push((0..row.len()).map(|column| show(row.get(column))).collect());

@@ -4,7 +4,7 @@ use std::iter::repeat_n;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use sql::{CommandTag, Description};
+use sql::{CommandTag, Description, Origin};
 use value::{SqlError, SqlState, Type, Value, wire};
 
 use super::Connection;
@@ -77,7 +77,7 @@ impl Connection<'_> {
             Stage::Ready => {
                 let call = Call {
                     prepared,
-                    described: Some(description),
+                    origin: Origin::Bound(description),
                     parameters: &portal.parameters,
                 };
                 let room_bytes = self.progress.portals.room_bytes();

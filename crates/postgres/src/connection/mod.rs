@@ -15,6 +15,7 @@ use std::convert::Infallible;
 use sql::{Block, Reported, Session, Severity};
 use value::SqlError;
 
+use crate::admission::Turn;
 use crate::error::Error;
 use crate::service::{Seat, Service};
 use crate::socket::{Input, Output};
@@ -26,6 +27,7 @@ use simple::Query;
 pub struct Connection<'a> {
     service: &'a Service,
     seat: Seat,
+    turn: Option<Turn<'a>>,
     input: &'a mut Input,
     output: &'a mut Output,
     session: Session,
@@ -65,6 +67,7 @@ impl<'a> Connection<'a> {
         Self {
             service,
             seat,
+            turn: None,
             input,
             output,
             session,
@@ -106,6 +109,7 @@ impl<'a> Connection<'a> {
                 Err(ending) => return Err(ending),
             }
         }
+        self.turn = None;
         // Even when empty, a batch shares the input's buffer, and would keep it from being reused.
         self.progress.batch = Batch::default();
         if self.progress.owes_ready {

@@ -1,9 +1,8 @@
 //! Simple queries: text that holds any number of statements, which share an implicit transaction.
 
 use std::rc::Rc;
-use std::sync::Arc;
 
-use sql::Prepared;
+use sql::SimpleStatement;
 
 use super::Connection;
 use super::answer::Rows;
@@ -13,7 +12,7 @@ use crate::wire::{Bare, Formats};
 
 #[derive(Clone)]
 pub struct Query {
-    statements: Rc<[Rc<Prepared>]>,
+    statements: Rc<[SimpleStatement]>,
     next: usize,
 }
 
@@ -39,10 +38,11 @@ impl Connection<'_> {
         if statements.len() > 1 {
             self.session.open_implicit_block();
         }
+        let statement = &statements[next];
         let call = Call {
-            prepared: &statements[next],
-            described: None,
-            parameters: &Arc::default(),
+            prepared: &statement.prepared,
+            origin: statement.origin(),
+            parameters: &statement.literals,
         };
         let tag = self
             .run(call, &mut Rows::undescribed(&Formats::default()))

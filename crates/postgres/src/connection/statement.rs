@@ -1,14 +1,13 @@
 //! Runs one statement, however it was sent, and decides what may interrupt it.
 
 use std::future::pending;
-use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use base::Host;
 use futures_lite::future::or;
 use sql::ast::{CopyOption, SessionStatement, Statement};
-use sql::{CommandTag, Description, Prepared, Severity};
+use sql::{CommandTag, Origin, Prepared, Severity};
 use value::{SqlError, SqlState, Value};
 
 use super::Connection;
@@ -22,7 +21,7 @@ use crate::wire::Direction;
 #[derive(Clone, Copy)]
 pub struct Call<'a> {
     pub prepared: &'a Prepared,
-    pub described: Option<&'a Rc<Description>>,
+    pub origin: Origin<'a>,
     pub parameters: &'a Arc<[Value]>,
 }
 
@@ -34,7 +33,12 @@ impl Connection<'_> {
         rows: &mut Rows<'_>,
     ) -> Result<CommandTag, Error> {
         self.session.admit(call.prepared)?;
-        match call.prepared.statement() {
+        let statement = call.prepared.statement();
+        let touches_data = !matches!(statement, Statement::Session(_));
+        if touches_data && self.turn.is_none() && self.session.is_between_transactions() {
+            self.turn = Some(self.service.admission.turn(&self.service.host).await?);
+        }
+        match statement {
             Statement::Session(statement) => self.control(statement, rows).await,
             // These two are boxed so that they do not swell the future of every other statement.
             Statement::CopyIn(copy) => Box::pin(self.copy_in(call.prepared, &copy.options)).await,
@@ -71,13 +75,13 @@ impl Connection<'_> {
         let mut answer = Answer::new(self.output, self.session.least_severity(), shape);
         let Call {
             prepared,
-            described,
+            origin,
             parameters,
         } = call;
         let work = async {
             Ok(self
                 .session
-                .execute(prepared, described, parameters, &mut answer)
+                .execute(prepared, origin, parameters, &mut answer)
                 .await?)
         };
         or(stop, or(work, async { Err(self.input.closed().await) })).await

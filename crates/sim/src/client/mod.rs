@@ -13,6 +13,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 pub use self::reply::{Failure, Replies, Reply};
 
 const FITS: &str = "the message fits in a frame";
+const BIGINT_OID: u32 = 20;
 
 /// A statement with a value for each of `$1`, `$2` and so on.
 #[derive(Clone, Debug)]
@@ -51,6 +52,8 @@ pub enum Protocol {
     Extended,
     /// The same, but each statement is named, and parsed once for the connection.
     Prepared,
+    /// As `Extended`, but with parameters that are declared as bigints and sent in binary.
+    Binary,
 }
 
 /// One connection. Dropping it hangs up.
@@ -107,12 +110,19 @@ impl Client {
             frontend::query(&statements.join("; "), &mut self.outbox).expect(FITS);
         } else {
             for request in requests {
-                let name = self.parse(&request.sql, protocol);
-                self.bind_and_execute(&name, &request.parameters);
+                let name = self.parse(request, protocol);
+                self.bind_and_execute(&name, &request.parameters, protocol);
             }
             frontend::sync(&mut self.outbox);
         }
         self.exchange("").await
+    }
+
+    /// Has the server parse `sql`, and run nothing.
+    pub async fn parse_only(&mut self, sql: &str) -> Result<Reply, Failure> {
+        self.parse(&sql.into(), Protocol::Extended);
+        frontend::sync(&mut self.outbox);
+        self.exchange("").await.last()
     }
 
     /// Runs a `COPY ... FROM STDIN`, giving it `rows` in the text format.
@@ -122,7 +132,8 @@ impl Client {
     }
 
     /// Queues a Parse unless the server has the statement already, and returns its name.
-    fn parse(&mut self, sql: &str, protocol: Protocol) -> String {
+    fn parse(&mut self, request: &Request, protocol: Protocol) -> String {
+        let sql = request.sql.as_str();
         let mut name = String::new();
         if protocol == Protocol::Prepared {
             if let Some(name) = self.prepared.get(sql) {
@@ -133,16 +144,30 @@ impl Client {
             self.prepared.insert(sql.to_owned(), name.clone());
             self.parsing.push(sql.to_owned());
         }
-        frontend::parse(&name, sql, [], &mut self.outbox).expect(FITS);
+        let types = request.parameters.iter().map(|_| BIGINT_OID);
+        let types = types.filter(|_| protocol == Protocol::Binary);
+        frontend::parse(&name, sql, types, &mut self.outbox).expect(FITS);
         name
     }
 
-    fn bind_and_execute(&mut self, name: &str, parameters: &[i64]) {
-        let as_text = |value: &i64, bytes: &mut BytesMut| {
-            bytes.put_slice(value.to_string().as_bytes());
+    fn bind_and_execute(&mut self, name: &str, parameters: &[i64], protocol: Protocol) {
+        let is_binary = protocol == Protocol::Binary;
+        let write = |value: &i64, bytes: &mut BytesMut| {
+            match is_binary {
+                true => bytes.put_i64(*value),
+                false => bytes.put_slice(value.to_string().as_bytes()),
+            }
             Ok(IsNull::No)
         };
-        let bound = frontend::bind("", name, [], parameters, as_text, [], &mut self.outbox);
+        let bound = frontend::bind(
+            "",
+            name,
+            [is_binary.into()],
+            parameters,
+            write,
+            [],
+            &mut self.outbox,
+        );
         assert!(bound.is_ok(), "{FITS}");
         frontend::describe(b'P', "", &mut self.outbox).expect(FITS);
         frontend::execute("", 0, &mut self.outbox).expect(FITS);

@@ -8,6 +8,7 @@
 mod additions;
 mod blind;
 mod decisions;
+mod drivers;
 mod flat;
 mod hard_cases;
 mod leases;

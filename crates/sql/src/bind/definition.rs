@@ -8,7 +8,7 @@ use value::{Check, Constraints, Expr, NotNull, SqlError, SqlState};
 
 use super::Bound;
 use super::coerce::named_type;
-use super::inputs::Inputs;
+use super::inputs::{Inference, Inputs};
 use super::relation::{Schema, column_named, repeated_column, table};
 use super::scope::{Clause, Scope, Visible};
 use crate::ast::{ColumnDefinition, ConstraintKind, CreateTable, QualifiedName, TableReference};
@@ -29,7 +29,7 @@ pub fn table_to_create(create: &CreateTable, id: TableId, tables: &Tables) -> Bo
             format!("relation \"{name}\" already exists"),
         ));
     }
-    let mut inputs = Inputs::new(&[]);
+    let mut inputs = Inputs::new(&[], Inference::FirstUse);
     let columns = columns(&create.columns, &mut inputs)?;
     let mut names = ConstraintNames::given_in(create)?;
     let checks = checks(create, &columns, &mut names, &mut inputs)?;

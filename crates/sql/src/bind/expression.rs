@@ -209,15 +209,20 @@ fn literal(literal: &Literal) -> Bound<Typed> {
         Literal::String(text) => (text.as_str().into(), None),
         Literal::Boolean(truth) => ((*truth).into(), Some(Type::Boolean)),
         Literal::Integer(integer) => (i64::from(*integer).into(), Some(Type::Integer)),
-        Literal::Number(digits) => match digits.parse::<i64>() {
-            Ok(integer) if i32::try_from(integer).is_ok() => (integer.into(), Some(Type::Integer)),
-            Ok(integer) => (integer.into(), Some(Type::BigInt)),
-            Err(_) => (wire::parse(Type::Numeric, digits)?, Some(Type::Numeric)),
-        },
+        Literal::Number(digits) => number(digits).map(|(value, ty)| (value, Some(ty)))?,
     };
     Ok(Typed {
         expr: Expr::Constant(value),
         ty,
+    })
+}
+
+/// A number as it was written, in the narrowest type that holds it.
+pub fn number(digits: &str) -> Bound<(Value, Type)> {
+    Ok(match digits.parse::<i64>() {
+        Ok(integer) if i32::try_from(integer).is_ok() => (integer.into(), Type::Integer),
+        Ok(integer) => (integer.into(), Type::BigInt),
+        Err(_) => (wire::parse(Type::Numeric, digits)?, Type::Numeric),
     })
 }
 

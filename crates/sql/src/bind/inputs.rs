@@ -18,15 +18,28 @@ pub enum Fact {
     Database,
 }
 
+/// How a parameter that was not declared comes by its type.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Inference {
+    /// Its first use settles it for the others.
+    FirstUse,
+    /// Each use is judged alone, as a quoted literal's would be, and they must agree.
+    EachUse,
+}
+
 pub struct Inputs {
+    declared: Vec<Option<Type>>,
+    inference: Inference,
     parameters: Vec<Option<Type>>,
     facts: Vec<Fact>,
     expressions: usize,
 }
 
 impl Inputs {
-    pub fn new(declared: &[Option<Type>]) -> Self {
+    pub fn new(declared: &[Option<Type>], inference: Inference) -> Self {
         Self {
+            declared: declared.to_vec(),
+            inference,
             parameters: declared.to_vec(),
             facts: Vec::new(),
             expressions: 0,
@@ -38,7 +51,10 @@ impl Inputs {
         if index >= self.parameters.len() {
             self.parameters.resize(index + 1, None);
         }
-        self.parameters[index]
+        match self.inference {
+            Inference::FirstUse => self.parameters[index],
+            Inference::EachUse => self.declared.get(index).copied().flatten(),
+        }
     }
 
     pub fn infer(&mut self, index: usize, ty: Type) -> Bound<()> {

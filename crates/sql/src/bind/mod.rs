@@ -20,8 +20,9 @@ mod write;
 use value::{SqlError, Type};
 
 pub use definition::{table_to_create, table_to_drop};
+pub use expression::number;
 pub use grouping::Grouping;
-pub use inputs::Fact;
+pub use inputs::{Fact, Inference};
 pub use relation::{Relation, table_names, upkeep};
 pub use select::Select;
 pub use write::{Load, Write, WriteKind, load};
@@ -51,14 +52,15 @@ pub fn bind(
     statement: &Statement,
     tables: &Tables,
     declared: &[Option<Type>],
+    inference: Inference,
 ) -> Bound<BoundStatement> {
-    let mut inputs = Inputs::new(declared);
+    let mut inputs = Inputs::new(declared, inference);
     let (work, columns) = work(statement, tables, &mut inputs)?;
     let (parameters, facts) = inputs.finish()?;
     if !facts.is_empty() && parameters.len() > declared.len() {
         // Facts are numbered after the parameters, and only now do we know how many those are.
         let declared: Vec<_> = parameters.into_iter().map(Some).collect();
-        return bind(statement, tables, &declared);
+        return bind(statement, tables, &declared, inference);
     }
     Ok(BoundStatement {
         description: Description {

@@ -2,6 +2,7 @@
 
 use value::{SqlError, SqlState, Type, Value};
 
+use super::course::not_blind;
 use super::variable::{self, DEFAULT_READ_ONLY, READ_ONLY, Variable};
 use super::{Block, Session};
 use crate::ast::{Access, Discard, IsolationLevel, SessionStatement, SetScope, TransactionMode};
@@ -20,8 +21,8 @@ impl Session {
         statement: &SessionStatement,
         sink: &mut impl RowSink,
     ) -> Result<Completion, Failure> {
-        if !matches!(statement, SessionStatement::Commit) {
-            self.course.refuse_if_provisional()?;
+        if !matches!(statement, SessionStatement::Commit) && self.is_provisional() {
+            return Err(not_blind());
         }
         let warning = misplaced(statement, self.state.block);
         let tag = match statement {

@@ -11,7 +11,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use base::Timestamp;
-use txn::{Blind, BlindError, Interruption, TxnError};
+use txn::{Blind, BlindError, CatalogEpoch, Interruption, TxnError};
 
 use crate::catalog::Table;
 use crate::{CommandTag, Engine, Failure, Invocation};
@@ -33,6 +33,14 @@ pub enum Course {
 impl Course {
     pub fn is_provisional(&self) -> bool {
         matches!(self, Self::Gathering(..) | Self::Lost(_))
+    }
+
+    /// The epoch that the gathered changes were planned for.
+    pub fn catalog_epoch(&self) -> Option<CatalogEpoch> {
+        match self {
+            Self::Gathering(blind, _) => Some(blind.catalog_epoch()),
+            _ => None,
+        }
     }
 
     pub fn rewind(&mut self) {
@@ -71,16 +79,11 @@ impl Course {
 
     /// Fails if that would break a provisional answer.
     pub fn turn_ordinary(&mut self) -> Result<(), Failure> {
-        self.refuse_if_provisional()?;
+        if self.is_provisional() {
+            return Err(not_blind());
+        }
         *self = Self::Ordinary;
         Ok(())
-    }
-
-    pub fn refuse_if_provisional(&self) -> Result<(), Failure> {
-        match self.is_provisional() {
-            true => Err(not_blind()),
-            false => Ok(()),
-        }
     }
 
     /// Commits what has been gathered, if anything has, and ends the course unless the bet is lost.
@@ -107,6 +110,6 @@ impl Course {
     }
 }
 
-fn not_blind() -> Failure {
+pub fn not_blind() -> Failure {
     TxnError::Interrupted(Interruption::NotBlind).into()
 }

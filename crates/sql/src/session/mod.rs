@@ -6,6 +6,7 @@
 
 mod control;
 mod course;
+mod guess;
 mod statements;
 mod variable;
 mod variables;
@@ -23,9 +24,11 @@ pub use variables::{Reported, Severity};
 
 use crate::ast::{Access, SessionStatement, Statement};
 use crate::{
-    Caller, Cause, CommandTag, Description, Engine, Failure, Invocation, Loader, Prepared, RowSink,
+    Caller, Cause, CommandTag, Engine, Failure, Invocation, Loader, Origin, Prepared, RowSink,
+    SimpleStatement,
 };
 use course::Course;
+use guess::Guess;
 use statements::Statements;
 use variables::Variables;
 
@@ -47,6 +50,7 @@ pub struct Session {
     /// Present from the block's first statement that touches data. Dropping it rolls it back.
     transaction: Option<Transaction>,
     course: Course,
+    guess: Guess,
     /// A transaction that has met a conflict, until its rerun begins.
     predecessor: Option<Transaction>,
 }
@@ -89,6 +93,7 @@ impl Session {
             state,
             transaction: None,
             course: Course::Open,
+            guess: Guess::Allowed,
             predecessor: None,
         })
     }
@@ -117,23 +122,35 @@ impl Session {
         is_untouched.then(|| Checkpoint(self.state.clone()))
     }
 
-    /// Whether statements have been answered that have yet to be run. The client must see nothing
+    /// Whether statements have been answered, or described, on a bet. The client must see nothing
     /// of those answers, and after any error the session must [`rewind`](Self::rewind).
     pub fn is_provisional(&self) -> bool {
-        self.course.is_provisional()
+        self.course.is_provisional() || self.guess.is_provisional()
+    }
+
+    /// Whether the next statement to touch data will be the first of its transaction.
+    pub fn is_between_transactions(&self) -> bool {
+        self.transaction.is_none() && !self.course.is_provisional()
     }
 
     /// Undoes all since the checkpoint. Nothing may have committed since.
     pub fn rewind(&mut self, Checkpoint(state): Checkpoint, cause: Cause) {
         let failed = self.transaction.take();
         self.predecessor = failed.filter(|_| cause == Cause::Conflict);
+        if self.guess.is_provisional() {
+            // If the course was at fault, the snapshot that is now needed can check a new guess.
+            self.guess = match self.course.is_provisional() {
+                true => Guess::Allowed,
+                false => Guess::Forbidden,
+            };
+        }
         self.course.rewind();
         self.state = state;
     }
 
     /// The statements of a query, to be run once.
-    pub async fn parse(&self, text: &str) -> Result<Rc<[Rc<Prepared>]>, SqlError> {
-        self.engine.prepare(text, &[]).await
+    pub async fn parse(&self, text: &str) -> Result<Rc<[SimpleStatement]>, SqlError> {
+        self.engine.prepare_simple(text).await
     }
 
     /// In a failed block, refuses any statement but one that ends it.
@@ -149,7 +166,7 @@ impl Session {
     pub async fn execute(
         &mut self,
         prepared: &Prepared,
-        described: Option<&Rc<Description>>,
+        origin: Origin<'_>,
         parameters: &Arc<[Value]>,
         sink: &mut impl RowSink,
     ) -> Result<CommandTag, Failure> {
@@ -157,7 +174,7 @@ impl Session {
         let caller = &self.caller;
         let invocation = Invocation {
             prepared,
-            described,
+            origin,
             parameters,
             caller,
         };
@@ -166,6 +183,7 @@ impl Session {
         }
         let predecessor = self.predecessor.take();
         let transaction = ongoing(&self.engine, &mut self.transaction, predecessor).await?;
+        self.guess.check_snapshot(transaction)?;
         self.engine.execute(invocation, transaction, sink).await
     }
 
@@ -178,6 +196,7 @@ impl Session {
         self.course.turn_ordinary()?;
         let predecessor = self.predecessor.take();
         let transaction = ongoing(&self.engine, &mut self.transaction, predecessor).await?;
+        self.guess.check_snapshot(transaction)?;
         let loader = self.engine.load(prepared, transaction).await?;
         Ok((loader, transaction))
     }
@@ -225,6 +244,8 @@ impl Session {
 
     /// Ends the block, even if the commit fails.
     async fn commit(&mut self) -> Result<(), Failure> {
+        // A blind transaction commits only in its own epoch. If it does not, its course is lost.
+        self.guess.check(self.course.catalog_epoch())?;
         self.state.block = Block::Idle;
         let patience = self.statement_timeout();
         let mut timestamp = self.course.commit(&self.engine, patience).await?;
@@ -241,6 +262,7 @@ impl Session {
         self.transaction = None;
         self.predecessor = None;
         self.course = Course::Open;
+        self.guess = Guess::Allowed;
         self.state.variables.roll_back();
     }
 

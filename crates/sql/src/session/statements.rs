@@ -5,6 +5,8 @@ use std::rc::Rc;
 use base::HashMap;
 use value::{SqlError, SqlState, Type};
 
+use super::course::Course;
+use super::guess::Guess;
 use super::{Session, control};
 use crate::ast::Statement;
 use crate::{Description, Failure, Prepared, ResultColumn};
@@ -117,12 +119,15 @@ impl Session {
     }
 
     async fn describe(
-        &self,
+        &mut self,
         prepared: &Prepared,
         declared: &[Option<Type>],
     ) -> Result<Rc<Description>, Failure> {
         if let Statement::Session(statement) = prepared.statement() {
             return Ok(describe_unbound(declared, control::columns(statement)?));
+        }
+        if let Some(description) = self.guess_description(prepared) {
+            return Ok(description);
         }
         match &self.transaction {
             Some(transaction) => self.engine.describe(prepared, transaction).await,
@@ -134,6 +139,21 @@ impl Session {
                     .await
             }
         }
+    }
+
+    fn guess_description(&mut self, prepared: &Prepared) -> Option<Rc<Description>> {
+        // A replay could not be rewound: each of its answers is given only once.
+        if self.transaction.is_some() || matches!(self.course, Course::Replaying(_)) {
+            return None;
+        }
+        let epoch = match self.guess {
+            Guess::Allowed => self.engine.coordinator().likely_catalog(),
+            Guess::Made(epoch) => epoch,
+            Guess::Forbidden => return None,
+        };
+        let description = prepared.plans.borrow().get(epoch)?.description.clone();
+        self.guess = Guess::Made(epoch);
+        Some(description)
     }
 }
 

@@ -10,6 +10,7 @@ mod local;
 mod output;
 mod start;
 mod status;
+mod timestamps;
 
 use std::io::{self, Write};
 use std::process::ExitCode;
@@ -40,10 +41,19 @@ enum Command {
     /// Run a whole cluster on this machine, in the background
     #[command(subcommand)]
     Local(local::Command),
-    /// Put load on any PostgreSQL-compatible database, and check its answers
-    Workload(workload::Args),
+    /// Put load on a database, and check its answers
+    #[command(subcommand)]
+    Workload(Workload),
     /// Harm a local cluster under load, and check that it keeps every promise
     Drill(drill::Args),
+}
+
+#[derive(clap::Subcommand)]
+enum Workload {
+    #[command(flatten)]
+    Sql(workload::Workload),
+    /// Ask a local cluster's oracle for timestamps, one to a request, as fast as it gives them
+    Oracle(timestamps::Args),
 }
 
 fn main() -> ExitCode {
@@ -56,7 +66,8 @@ fn main() -> ExitCode {
         Command::Status(args) => admin::status(args),
         Command::Vouch(args) => admin::vouch(args),
         Command::Local(command) => local::run(command),
-        Command::Workload(args) => workload::main(args),
+        Command::Workload(Workload::Sql(workload)) => workload::main(workload),
+        Command::Workload(Workload::Oracle(args)) => timestamps::run(args),
         Command::Drill(args) => drill::main(args),
     };
     let Err(error) = outcome else {

@@ -16,22 +16,16 @@ use crate::{Interrupts, Target};
 
 const DEFAULT_RECORDS: &str = "quillpay-records";
 
-/// The arguments of `ledgerline workload`.
-#[derive(Debug, clap::Args)]
-pub struct Args {
-    #[command(subcommand)]
-    workload: Workload,
-}
-
+/// The subcommands of `ledgerline workload` that speak SQL.
 #[derive(Debug, clap::Subcommand)]
-enum Workload {
+pub enum Workload {
     /// A payments company: accounts, transfers and audits. It also runs against PostgreSQL
     #[command(subcommand)]
     Quillpay(Command),
 }
 
 #[derive(Debug, clap::Subcommand)]
-enum Command {
+pub enum Command {
     /// Create the tables and open the accounts
     Load {
         #[command(flatten)]
@@ -73,7 +67,7 @@ enum Command {
 
 #[derive(Debug, clap::Args)]
 #[command(next_help_heading = "Connection (a password is taken from PGPASSWORD)")]
-struct Database {
+pub struct Database {
     /// The coordinators, as HOST or HOST:PORT, separated by commas
     #[arg(
         long,
@@ -94,15 +88,15 @@ struct Database {
 }
 
 #[derive(Debug, clap::Args)]
-struct Output {
+pub struct Output {
     /// Print the result as JSON, and move its text form to standard error
     #[arg(long)]
     json: bool,
 }
 
 /// Runs `ledgerline workload`, on threads of its own. A wrong answer is an error.
-pub fn main(args: Args) -> anyhow::Result<()> {
-    let Workload::Quillpay(command) = args.workload;
+pub fn main(workload: Workload) -> anyhow::Result<()> {
+    let Workload::Quillpay(command) = workload;
     let mut builder = tokio::runtime::Builder::new_current_thread();
     builder.enable_all().build()?.block_on(command.execute())
 }

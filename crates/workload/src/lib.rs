@@ -20,7 +20,7 @@ mod session;
 mod target;
 mod threads;
 
-pub use cli::{Args, main};
+pub use cli::{Workload, main};
 pub use histogram::{Histogram, Percentiles};
 pub use interrupts::{Interrupt, Interrupts};
 pub use session::{Failure, Session};

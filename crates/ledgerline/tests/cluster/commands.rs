@@ -108,3 +108,10 @@ async fn a_stranger_that_has_a_dead_nodes_pid_is_not_taken_for_it() {
     printed(cluster.command("local stop"));
     assert!(stranger.wait().unwrap().success());
 }
+
+#[tokio::test]
+async fn the_oracle_workload_finds_no_timestamp_repeated() {
+    let cluster = TestCluster::start().await;
+    let verdict = printed(cluster.command("workload oracle --clients 2 --callers 16 --seconds 1"));
+    assert!(verdict.contains("None repeated"), "{verdict}");
+}

@@ -15,8 +15,8 @@ use std::rc::Rc;
 pub use folder::{Folder, FolderError};
 use storage::{Disk, DiskError};
 
-/// Opens, or creates, the log and the store in `folder`. They size their buffers and caches to
-/// leave a quarter of `memory_bytes` to the rest of the node.
+/// Opens, or creates, the log and the store in `folder`. The store keeps its write buffers and its
+/// cache within `memory_bytes`.
 pub fn open(folder: &Folder, memory_bytes: usize) -> Result<Disk, DiskError> {
     let log = log::SharedLog::open(&folder.path().join("log"), log::Sizes::PRODUCTION)?;
     let store = store::RocksStore::open(&folder.path().join("store"), memory_bytes)?;

@@ -10,7 +10,7 @@ use bytesize::ByteSize;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use disk::Folder;
 use host::Acceptor;
-use node::{Config, Role, StartError};
+use node::{Budget, Config, Role, StartError};
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
@@ -42,7 +42,7 @@ pub struct Args {
     /// Where a coordinator listens for SQL clients [default: port 5433 of --listen's host]
     #[arg(long, value_name = "HOST:PORT", value_parser = address::parse)]
     sql_listen: Option<Address>,
-    /// The memory from which caches and write buffers are sized
+    /// The memory to stay within. It sizes the caches, and limits transactions and sorts
     #[arg(long, value_name = "SIZE", env = "LEDGERLINE_MEMORY", default_value = "1GiB", value_parser = parse_memory)]
     memory: usize,
     /// How much to log: error, warn, info, debug or trace
@@ -106,7 +106,7 @@ impl Args {
             advertise: advertise.clone(),
             join: self.join.clone(),
             sql_address: self.sql_listen().map(reachable),
-            settings: node::Settings::default(),
+            settings: Budget::of(self.memory).settings,
         })
     }
 }
@@ -132,7 +132,9 @@ async fn serve(host: &Host, config: Config, args: &Args) -> anyhow::Result<Infal
     // Try the port now, but refuse clients rather than keep them waiting until the node serves.
     drop(args.sql_listen().map(bind_sql).transpose()?);
     let disk = match &folder {
-        Some(folder) if role != Role::Coordinator => Some(disk::open(folder, args.memory)?),
+        Some(folder) if role != Role::Coordinator => {
+            Some(disk::open(folder, Budget::of(args.memory).store_bytes)?)
+        }
         _ => None,
     };
     let node = match node::start(host, config, disk).await {

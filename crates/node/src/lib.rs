@@ -13,6 +13,7 @@
 
 mod admin;
 mod assembly;
+mod budget;
 mod charter;
 mod config;
 mod founding;
@@ -20,6 +21,7 @@ mod identity;
 
 pub use admin::{Admin, InitError, InitOptions, VouchError};
 pub use assembly::{Node, start};
+pub use budget::Budget;
 pub use config::{Config, Settings, StartError};
 pub use placement::{
     ClusterStatus, GroupStatus, NodeState, NodeStatus, Refusal, Role, ShardStatus, Unavailable,

@@ -18,6 +18,7 @@ mod arrivals;
 mod deadlock;
 mod decisions;
 mod folder;
+mod footprint;
 pub mod inspect;
 mod leader;
 mod lease;
@@ -46,8 +47,8 @@ pub struct Settings {
     pub lease: Duration,
     /// A transaction's writes are logged, and finished, in parts of about this size.
     pub part_bytes: usize,
-    /// The most memory that one transaction may hold at one shard.
-    pub max_transaction_bytes: usize,
+    /// The most memory that locked rows may take on one node, small transactions aside.
+    pub max_locked_bytes: usize,
     /// A page of a scan ends when it has examined this many rows,
     pub page_rows: usize,
     /// or passed this many locks,
@@ -61,7 +62,7 @@ impl Default for Settings {
         Self {
             lease: Duration::from_millis(500),
             part_bytes: 512 << 10,
-            max_transaction_bytes: 1 << 30,
+            max_locked_bytes: 1 << 30,
             page_rows: 256 << 10,
             page_locks: 4096,
             page_bytes: 512 << 10,

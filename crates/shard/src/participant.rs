@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 
 use base::{Key, Signal, Slot, TxnId};
 
+use crate::footprint::Footprint;
 use crate::locks::Place;
 use crate::protocol::{Edit, Effect, Refusal, Written};
 
@@ -25,7 +26,7 @@ pub struct Participant {
     pub copies: Cell<u64>,
     /// The answer to its last write request, once there is one, for a copy that comes again.
     pub last_written: RefCell<Option<Vec<Written>>>,
-    pub size_bytes: Cell<usize>,
+    pub footprint: Footprint,
     /// Sweeps since its coordinator was last heard from.
     pub silent_sweeps: Cell<u32>,
     /// Sweeps since it began to wait for `awaited`.
@@ -74,7 +75,7 @@ impl Participant {
             writes: Cell::default(),
             copies: Cell::default(),
             last_written: RefCell::default(),
-            size_bytes: Cell::default(),
+            footprint: Footprint::default(),
             silent_sweeps: Cell::default(),
             waiting_sweeps: Cell::default(),
             changed: Signal::default(),

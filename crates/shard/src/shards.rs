@@ -1,6 +1,6 @@
 //! The shards of one data node: opens their replicas and hands each request to the right leader.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use base::{HashMap, Host, ShardId};
@@ -20,6 +20,8 @@ pub struct DataNode {
     pub oracle: oracle::Client,
     pub router: Router,
     pub settings: Settings,
+    /// The sum of all the participants' footprints.
+    pub locked_bytes: Rc<Cell<usize>>,
 }
 
 type Leaders = Rc<RefCell<HashMap<ShardId, Rc<Leader>>>>;
@@ -47,6 +49,7 @@ impl Shards {
             oracle,
             router,
             settings,
+            locked_bytes: Rc::default(),
         };
         let shards = Self {
             node: node.into(),

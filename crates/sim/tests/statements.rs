@@ -159,3 +159,24 @@ fn rows_that_together_overflow_a_frame_can_be_deleted_but_not_returned() {
         assert_eq!(run(db, "SELECT count(*) FROM t").await, [[0]]);
     });
 }
+
+#[test]
+fn large_transactions_share_a_nodes_memory_and_leave_room_for_small_ones() {
+    let mut settings = Settings::default();
+    settings.shard.max_locked_bytes = 1 << 20;
+    tell(settings, async |db, other| {
+        // A first column in common puts all the rows in one shard.
+        let insert = |b, bytes| format!("INSERT INTO t VALUES (1, {b}, repeat('x', {bytes}))");
+        run(
+            db,
+            "CREATE TABLE t (a int, b int, c text, PRIMARY KEY (a, b))",
+        )
+        .await;
+        run(db, &format!("BEGIN; {}", insert(1, 1_040_000))).await;
+        assert_eq!(state(other.execute(&insert(2, 500_000)).await), "54000");
+        run(other, &insert(3, 50_000)).await;
+        run(db, "COMMIT").await;
+        run(db, "DELETE FROM t WHERE a = 1 AND b = 3").await;
+        run(other, &insert(2, 500_000)).await;
+    });
+}

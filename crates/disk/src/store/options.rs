@@ -1,15 +1,16 @@
-//! RocksDB's settings, all derived from one figure: the node's memory.
+//! RocksDB's settings, all derived from one figure: the store's share of the node's memory.
 //!
-//! Three eighths go to the block cache, which also holds indexes and filters. The three busy
-//! spaces may each fill four write buffers of a thirty-second: three eighths more, at worst.
-//! Nothing is allocated until it is used.
+//! The block cache, which also holds indexes and filters, has whatever the write buffers are not
+//! using. The three busy spaces may each fill four of those, which at worst is all of it. Nothing is
+//! allocated until it is used.
 
 use rocksdb::{
     BlockBasedOptions, BlockBasedTablePinningTier, Cache, DBCompressionType, DataBlockIndexType,
-    LogLevel, Options,
+    LogLevel, Options, WriteBufferManager,
 };
 use storage::Space;
 
+const BUSY_SPACES: usize = 3;
 const MAX_WRITE_BUFFERS: i32 = 4;
 /// One flush and two compactions.
 const BACKGROUND_JOBS: i32 = 3;
@@ -24,14 +25,22 @@ const SYNC_STEP_BYTES: u64 = 1 << 20;
 
 pub struct Tuning {
     cache: Cache,
+    buffers: WriteBufferManager,
     write_buffer_bytes: usize,
 }
 
 impl Tuning {
     pub fn new(memory_bytes: usize) -> Self {
+        let cache = Cache::new_lru_cache(memory_bytes);
+        let may_stall = false;
         Self {
-            cache: Cache::new_lru_cache(memory_bytes / 8 * 3),
-            write_buffer_bytes: memory_bytes / 32,
+            buffers: WriteBufferManager::new_write_buffer_manager_with_cache(
+                memory_bytes,
+                may_stall,
+                cache.clone(),
+            ),
+            cache,
+            write_buffer_bytes: memory_bytes / BUSY_SPACES / MAX_WRITE_BUFFERS as usize,
         }
     }
 
@@ -39,6 +48,7 @@ impl Tuning {
         let mut options = Options::default();
         options.create_if_missing(true);
         options.create_missing_column_families(true);
+        options.set_write_buffer_manager(&self.buffers);
         options.set_atomic_flush(true);
         options.set_paranoid_checks(true);
         options.set_allow_concurrent_memtable_write(false);

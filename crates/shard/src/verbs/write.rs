@@ -250,10 +250,7 @@ fn change_row(
 
     let write = RowWrite { row, replaces };
     if is_first_touch {
-        (participant.size_bytes).update(|bytes| bytes + row_cost(key, &write));
-    }
-    if participant.size_bytes.get() > leader.node.settings.max_transaction_bytes {
-        return Err(Refusal::TooLarge);
+        (participant.footprint).grow(&leader.node, row_cost(key, &write))?;
     }
     leader.locks.borrow_mut().set_write(participant, key, write);
     Ok(written)

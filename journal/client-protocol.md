@@ -45,7 +45,7 @@ breaking releases. It was not built in or measured.
 
 Describing a statement needs the schema as of now. PostgreSQL fixes the transaction's snapshot at
 Parse. We use a separate one, at the price of one more timestamp, because a driver that prepares and then
-executes would otherwise lose the rerun of its first statement.
+executes would otherwise lose the rerun of its first statement. [Most Parses now avoid that price.](drivers.md)
 
 ## A row limit holds rows, not a cursor
 

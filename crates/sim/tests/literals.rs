@@ -14,6 +14,16 @@ const TABLE: &str = "
     CREATE TABLE t (id int PRIMARY KEY, n bigint CHECK (n <> 2), d numeric(12, 2), s text);
     INSERT INTO t VALUES (0, 0, 0, ''), (1, -1, 1.5, '1'), (2, 2147483648, NULL, 'it''s')";
 
+/// Where a parameter is not what its literal is. Chance seldom finds these.
+const TRAPS: [&str; 6] = [
+    "SELECT 1 WHERE ('5' BETWEEN 1 AND '10')",
+    "SELECT 1 WHERE ('1' IS NULL)",
+    "UPDATE t SET n = -2147483648 - 1",
+    "UPDATE t SET n = -9223372036854775808 - 1",
+    "UPDATE t SET d = 1.25::numeric(4, 1)",
+    "SELECT 1; SELECT 1 WHERE extract(1 FROM 1) = 1",
+];
+
 const NUMBERS: &str = "0 1 2 5 007 10 1.50 0.005 2147483647 2147483648 2147483649 \
     9223372036854775807 9223372036854775808 9223372036854775809";
 const STRINGS: &str = "'1' '5' '10' '1.5' '-2' '' 't' 'it''s' 'é;' '%s' '2147483648'";
@@ -69,9 +79,9 @@ fn lifting_literals_changes_no_answer_and_no_error() {
             (replies.succeeded, replies.failure)
         };
         let (statements, mut runner) = (any_statement(), TestRunner::deterministic());
+        let drawn = (0..STATEMENTS).map(|_| statements.new_tree(&mut runner).unwrap().current());
         let mut successes = 0;
-        for _ in 0..STATEMENTS {
-            let sql = statements.new_tree(&mut runner).unwrap().current();
+        for sql in TRAPS.map(str::to_owned).into_iter().chain(drawn) {
             let plain = outcome(format!("/**/ {sql}")).await;
             assert_eq!(outcome(sql.clone()).await, plain, "{sql}");
             successes += usize::from(plain.1.is_none());

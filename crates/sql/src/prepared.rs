@@ -158,6 +158,14 @@ mod tests {
     }
 
     #[test]
+    fn a_shape_is_not_used_if_only_the_shape_would_parse() {
+        let text = "SELECT a FROM t WHERE extract(1 FROM a) = 1";
+        let lifted = crate::lift::lift(text).unwrap().remove(0);
+        assert!(parse(&lifted.shape).is_ok() && parse(text).is_err());
+        assert!(StatementCache::default().prepare_lifted(lifted).is_none());
+    }
+
+    #[test]
     fn declared_types_make_a_statement_another_one() {
         let mut cache = StatementCache::default();
         let text = cache.prepare("SELECT $1", &[Some(Type::Text)]).unwrap();

@@ -40,7 +40,7 @@ impl From<Error> for Failure {
             Error::Io(_) => Self::InDoubt(error),
             Error::Unexpected(_) => Self::Refused(error),
             Error::Server(server) | Error::Fatal(server) => match server.code.as_bytes() {
-                b"40001" | b"40P01" => Self::Aborted(error),
+                b"40001" | b"40P01" | b"53000" => Self::Aborted(error),
                 b"40003" => Self::InDoubt(error),
                 // Trouble with connections, resources, an operator, the system or an old snapshot.
                 [b'0', b'8', ..] | [b'5', b'3' | b'7' | b'8', ..] | b"72000" => {

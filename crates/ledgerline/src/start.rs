@@ -17,7 +17,7 @@ use tracing_subscriber::prelude::*;
 
 use crate::address::{self, DEFAULT_SQL_PORT};
 
-const MIN_MEMORY: ByteSize = ByteSize::mib(64);
+const MIN_MEMORY: ByteSize = ByteSize::b(Budget::MIN_BYTES as u64);
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -1,13 +1,13 @@
 //! Divides a node's memory among the parts that can grow.
 //!
-//! On a data node, two fifths go to the store and two fifths to locked rows. The last fifth is for
-//! the copies that followers keep of prepared rows, for logs, and for the allocator's slack. Nothing
-//! is taken until it is needed.
+//! Of what a busy data node has to spare, a third goes to the store and three sevenths to locked
+//! rows. The rest is for the copies that followers keep of prepared rows, and for the allocator's
+//! slack. Nothing is taken until it is needed. `bench/memory` checks the sum.
 
 use crate::Settings;
 
-/// What a process takes before it has any work: code, stacks and the like.
-const FIXED_BYTES: usize = 32 << 20;
+/// What a busy data node takes besides: code, stacks, frames, and its logs' indexes and caches.
+const FIXED_BYTES: usize = 112 << 20;
 
 pub struct Budget {
     /// For the store's write buffers and cache together.
@@ -16,18 +16,21 @@ pub struct Budget {
 }
 
 impl Budget {
+    /// The least memory that leaves room for ordinary work.
+    pub const MIN_BYTES: usize = 256 << 20;
+
     pub fn of(memory_bytes: usize) -> Self {
-        let fifth = memory_bytes.saturating_sub(FIXED_BYTES) / 5;
+        let spare_bytes = memory_bytes.max(Self::MIN_BYTES) - FIXED_BYTES;
         let mut settings = Settings::default();
-        settings.shard.max_locked_bytes = 2 * fifth;
+        settings.shard.max_locked_bytes = spare_bytes / 7 * 3;
         // These are for each of a node's several replicas, and gain nothing from being larger.
         let replica = &mut settings.replica;
         replica.cache_bytes = replica.cache_bytes.min(memory_bytes / 256);
         replica.max_unapplied_bytes = replica.max_unapplied_bytes.min(memory_bytes / 64);
         // A coordinator has neither store nor locks.
-        settings.sql.max_held_bytes = 2 * fifth;
+        settings.sql.max_held_bytes = spare_bytes / 2;
         Self {
-            store_bytes: 2 * fifth,
+            store_bytes: spare_bytes / 3,
             settings,
         }
     }

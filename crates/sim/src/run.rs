@@ -128,6 +128,14 @@ impl<'a> Trial<'a> {
         self.clients.insist(coordinator, touch).await;
     }
 
+    /// Awaits `work` while the load starts no new bursts. Its transactions in flight go on.
+    pub async fn undisturbed<T>(&self, work: impl Future<Output = T>) -> T {
+        self.clients.resting.set(true);
+        let outcome = work.await;
+        self.clients.resting.set(false);
+        outcome
+    }
+
     /// Heals everything, demands progress on every row, and checks the whole history.
     pub async fn conclude(&self) -> Result<Summary, Violation> {
         let (cluster, clients) = (&self.cluster, &self.clients);

@@ -56,6 +56,8 @@ pub struct Clients {
     last_id: Cell<i64>,
     commits: Cell<u64>,
     running: Cell<usize>,
+    /// While this is set, only the auditor starts new bursts.
+    pub resting: Cell<bool>,
     stopping: Cell<bool>,
     changed: Signal,
 }
@@ -86,6 +88,7 @@ impl Clients {
             last_id: Cell::default(),
             commits: Cell::default(),
             running: Cell::default(),
+            resting: Cell::default(),
             stopping: Cell::default(),
             changed: Signal::default(),
         })
@@ -155,6 +158,9 @@ impl Clients {
     async fn work(self: Rc<Self>) {
         let mut line = None;
         while self.await_turn().await {
+            if self.resting.get() {
+                continue;
+            }
             for _ in 0..self.random.within(1..=self.load.burst_length) {
                 let plan = self.load.mix.plan(self.next_id(), &self.random);
                 let coordinator = self.random.below(self.cluster.coordinators.len());

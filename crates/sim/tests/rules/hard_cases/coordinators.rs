@@ -69,7 +69,8 @@ async fn others_go_on(sim: &Sim, trial: &Trial<'_>) {
         }
     };
     let host = sim.host();
-    let writer = host.timeout(2 * SECOND, trial.write_every_row(0));
+    // What is timed is the wait for the victim's rows, not the races lost to later transactions.
+    let writer = trial.undisturbed(host.timeout(2 * SECOND, trial.write_every_row(0)));
     or(writer, reader).await.expect("a writer stayed blocked");
     trial.check_audits_never_stalled().unwrap();
 }

@@ -1,5 +1,6 @@
 //! Groups, spaces and batches in RocksDB's terms. Shared by the live store and its frozen views.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use base::GroupId;
@@ -11,14 +12,15 @@ use rocksdb::{
 use smallvec::SmallVec;
 use storage::{Batch, Change, DiskError, Space, Visitor};
 
+use super::buffer::{Buffer, Update};
 use super::options::Tuning;
 use crate::failure::failure;
 
 const GROUP_BYTES: usize = size_of::<GroupId>();
 
-type StoredKey = SmallVec<[u8; 64]>;
+pub type StoredKey = SmallVec<[u8; 64]>;
 
-fn stored_key(group: GroupId, key: &[u8]) -> StoredKey {
+pub fn stored_key(group: GroupId, key: &[u8]) -> StoredKey {
     let mut stored = StoredKey::from_slice(&group.0.to_be_bytes());
     stored.extend_from_slice(key);
     stored
@@ -28,6 +30,27 @@ fn stored_key(group: GroupId, key: &[u8]) -> StoredKey {
 fn end_of(group: GroupId) -> StoredKey {
     let next = group.0.checked_add(1).expect("no group has the largest id");
     stored_key(GroupId(next), &[])
+}
+
+/// The stored keys of one scan.
+pub struct Span {
+    space: Space,
+    start: StoredKey,
+    end: StoredKey,
+}
+
+impl Span {
+    pub fn new(group: GroupId, space: Space, start: &[u8], end: Option<&[u8]>) -> Self {
+        Self {
+            space,
+            start: stored_key(group, start),
+            end: end.map_or_else(|| end_of(group), |end| stored_key(group, end)),
+        }
+    }
+
+    pub fn contains(&self, space: Space, key: &[u8]) -> bool {
+        space == self.space && &self.start[..] <= key && key < &self.end[..]
+    }
 }
 
 fn family_name(space: Space) -> &'static str {
@@ -59,39 +82,69 @@ impl Database {
     pub fn get(
         &self,
         options: &ReadOptions,
-        group: GroupId,
         space: Space,
         key: &[u8],
     ) -> Result<Option<Bytes>, DiskError> {
-        let (family, key) = (self.family(space), stored_key(group, key));
-        let value = self.checked(self.rocks.get_pinned_cf_opt(family, key, options))?;
-        Ok(value.map(|value| Bytes::copy_from_slice(&value)))
+        let value = self
+            .rocks
+            .get_pinned_cf_opt(self.family(space), key, options);
+        Ok(self
+            .checked(value)?
+            .map(|value| Bytes::copy_from_slice(&value)))
     }
 
+    /// Visits the span as it will be after `updates`.
     pub fn scan(
         &self,
         mut options: ReadOptions,
-        group: GroupId,
-        space: Space,
-        (start, end): (&[u8], Option<&[u8]>),
+        span: &Span,
+        updates: BTreeMap<&[u8], Update<'_>>,
         visitor: &mut Visitor<'_>,
     ) -> Result<(), DiskError> {
-        let end = end.map_or_else(|| end_of(group), |end| stored_key(group, end));
-        options.set_iterate_upper_bound(end.into_vec());
+        options.set_iterate_upper_bound(span.end.to_vec());
         // An audit must not push the transfers' rows out of the cache.
         options.fill_cache(false);
-        let mut cursor = self.rocks.raw_iterator_cf_opt(self.family(space), options);
-        cursor.seek(stored_key(group, start));
-        while let Some((key, value)) = cursor.item() {
-            if visitor(&key[GROUP_BYTES..], value).is_break() {
-                break;
+        let mut cursor = self
+            .rocks
+            .raw_iterator_cf_opt(self.family(span.space), options);
+        cursor.seek(&span.start);
+        let mut updates = updates.into_iter().peekable();
+        loop {
+            let stored = cursor.item();
+            if stored.is_none() {
+                self.checked(cursor.status())?;
             }
-            cursor.next();
+            let update = updates.next_if(|(key, _)| stored.is_none_or(|(next, _)| *key <= next));
+            let Some((key, value)) = update.or(stored.map(|(key, value)| (key, Some(value))))
+            else {
+                return Ok(());
+            };
+            if value.is_some_and(|value| visitor(&key[GROUP_BYTES..], value).is_break()) {
+                return Ok(());
+            }
+            if update.is_none() || stored.is_some_and(|(next, _)| next == key) {
+                cursor.next();
+            }
         }
-        self.checked(cursor.status())
     }
 
-    pub fn write(&self, batch: &Batch, options: &WriteOptions) -> Result<(), DiskError> {
+    pub fn write(&self, buffer: &Buffer) -> Result<(), DiskError> {
+        // In order, each insertion finds in the cache much of what the last one looked at.
+        let mut updates: Vec<_> = buffer.updates().collect();
+        updates.sort_unstable();
+        let mut encoded = WriteBatch::with_capacity_bytes(2 * buffer.size_bytes());
+        let families = Space::ALL.map(|space| self.family(space));
+        for (space, key, update) in updates {
+            match update {
+                Some(value) => encoded.put_cf(families[space as usize], key, value),
+                None => encoded.delete_cf(families[space as usize], key),
+            }
+        }
+        self.commit(encoded)
+    }
+
+    /// For a batch that clears a space, which no buffer can express.
+    pub fn write_directly(&self, batch: &Batch) -> Result<(), DiskError> {
         // Twice the keys and values is ample room for their tags, lengths and prefixes.
         let mut encoded = WriteBatch::with_capacity_bytes(2 * batch.size_bytes());
         let families = Space::ALL.map(|space| self.family(space));
@@ -106,7 +159,13 @@ impl Database {
                 }
             }
         }
-        self.checked(self.rocks.write_opt(encoded, options))
+        self.commit(encoded)
+    }
+
+    fn commit(&self, batch: WriteBatch) -> Result<(), DiskError> {
+        let mut options = WriteOptions::default();
+        options.disable_wal(true);
+        self.checked(self.rocks.write_opt(batch, &options))
     }
 
     pub fn snapshot(&self) -> Snapshot<'_> {

@@ -8,6 +8,7 @@ mod admin;
 mod demo;
 mod local;
 mod output;
+mod serve;
 mod start;
 mod status;
 mod timestamps;

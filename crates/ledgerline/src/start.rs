@@ -16,6 +16,7 @@ use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
 use crate::address::{self, DEFAULT_SQL_PORT};
+use crate::serve::deal_clients;
 
 const MIN_MEMORY: ByteSize = ByteSize::b(Budget::MIN_BYTES as u64);
 
@@ -45,6 +46,9 @@ pub struct Args {
     /// The memory to stay within. It sizes the caches, and limits transactions and sorts
     #[arg(long, value_name = "SIZE", env = "LEDGERLINE_MEMORY", default_value = "1GiB", value_parser = parse_memory)]
     memory: usize,
+    /// How many threads serve a coordinator's clients [default: one for every three cores, up to 3]
+    #[arg(long, value_name = "N", env = "LEDGERLINE_THREADS", value_parser = clap::value_parser!(u8).range(1..))]
+    threads: Option<u8>,
     /// How much to log: error, warn, info, debug or trace
     #[arg(
         long,
@@ -78,6 +82,12 @@ impl Args {
         let host = address::split(&self.listen).0;
         let default = || format!("{host}:{DEFAULT_SQL_PORT}").as_str().into();
         (self.role == Role::Coordinator).then(|| self.sql_listen.clone().unwrap_or_else(default))
+    }
+
+    /// The kernel needs the other cores, and each further thread thins the batches on its links.
+    fn threads(&self) -> usize {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        self.threads.map_or((cores / 3).clamp(1, 3), usize::from)
     }
 
     fn config(&self) -> anyhow::Result<Config> {
@@ -143,14 +153,13 @@ async fn serve(host: &Host, config: Config, args: &Args) -> anyhow::Result<Infal
         }
         started => started?,
     };
-    let (Some(service), Some(address)) = (node.sql(), args.sql_listen()) else {
+    let (Some(service), Some(front), Some(address)) = (node.sql(), node.front(), args.sql_listen())
+    else {
         return std::future::pending().await;
     };
     let clients = bind_sql(address.clone())?;
     tracing::info!(%address, "serving SQL");
-    loop {
-        service.serve(clients.next().await);
-    }
+    deal_clients(clients, service, front, args.threads()).await
 }
 
 fn cannot_listen(address: &Address, error: &io::Error, flag: &str) -> anyhow::Error {

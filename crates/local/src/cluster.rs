@@ -180,8 +180,15 @@ impl Cluster {
         command.args(["--join", &join.collect::<Vec<_>>().join(",")]);
         if let Some(address) = node.sql_address() {
             command.args(["--sql-listen", address.as_str()]);
+            command.args(["--threads", &self.threads_per_coordinator().to_string()]);
         }
         command
+    }
+
+    /// The coordinators share a sixth of the cores, since the other nodes need the rest.
+    fn threads_per_coordinator(&self) -> usize {
+        let cores = thread::available_parallelism().map_or(1, usize::from);
+        (cores / 6 / self.sql_addresses().len()).max(1)
     }
 
     fn await_end(&self, name: &str) -> Result<(), Error> {

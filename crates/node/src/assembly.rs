@@ -1,6 +1,7 @@
 //! The parts of each role, in the order in which they start.
 
 use std::rc::Rc;
+use std::sync::Arc;
 
 use base::{GroupId, Host, NodeId};
 use placement::{ClusterMap, Keeper, Membership, Reporter, Role};
@@ -12,14 +13,14 @@ use storage::Disk;
 use crate::charter::Stance;
 use crate::founding::Notary;
 use crate::identity::Identity;
-use crate::{Config, StartError};
+use crate::{Config, Front, StartError};
 
 /// A running node. It runs for as long as its host does, whether or not this is kept.
 #[derive(Clone)]
 pub struct Node {
     id: NodeId,
     reporter: Reporter,
-    sql: Option<postgres::Service>,
+    sql: Option<(postgres::Service, Front)>,
 }
 
 impl Node {
@@ -29,7 +30,12 @@ impl Node {
 
     /// What serves a coordinator's clients. The caller accepts their connections.
     pub fn sql(&self) -> Option<postgres::Service> {
-        self.sql.clone()
+        self.sql.as_ref().map(|(service, _)| service.clone())
+    }
+
+    /// What lets other threads serve a coordinator's clients too.
+    pub fn front(&self) -> Option<&Front> {
+        self.sql.as_ref().map(|(_, front)| front)
     }
 
     pub fn replica_statuses(&self) -> Vec<ReplicaStatus> {
@@ -151,11 +157,14 @@ impl Assembly {
         let map = self.await_map(&placement, ClusterMap::is_established).await;
 
         let id = placement.membership().node;
-        let router = Router::new(host, links, placement.clone());
-        let oracle = oracle::Client::new(host, links, map.oracles());
-        let coordinator = txn::Coordinator::new(host, oracle, router);
-        let engine = sql::Engine::new(host, coordinator, placement, settings.sql);
-        let sql = Some(postgres::Service::new(host, engine, settings.postgres));
+        let (map, seats) = (ClusterMap::clone(&map), Arc::default());
+        let front = Front {
+            id,
+            map,
+            settings,
+            seats,
+        };
+        let sql = Some((front.assemble(host, links, placement), front));
         Ok(Node {
             sql,
             ..self.started(id, None)

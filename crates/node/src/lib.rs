@@ -17,12 +17,14 @@ mod budget;
 mod charter;
 mod config;
 mod founding;
+mod front;
 mod identity;
 
 pub use admin::{Admin, InitError, InitOptions, VouchError};
 pub use assembly::{Node, start};
 pub use budget::Budget;
 pub use config::{Config, Settings, StartError};
+pub use front::Front;
 pub use placement::{
     ClusterStatus, GroupStatus, NodeState, NodeStatus, Refusal, Role, ShardStatus, Unavailable,
 };

@@ -45,14 +45,24 @@ impl Client {
             host.sleep(EAGER_PAUSE).await;
         };
         links.set_cluster(map.cluster());
-        let client = Self(Rc::new(State {
+        let client = Self::of(links, id, map);
+        host.spawn(client.clone().beat(host.clone(), reporter.clone()));
+        Ok(client)
+    }
+
+    /// A copy for another thread of a node that has joined. It sends no heartbeats, and so keeps
+    /// this version, which is enough for as long as shards stay where they are laid out.
+    pub fn beside(links: &Links, id: NodeId, map: ClusterMap) -> Self {
+        Self::of(links, id, map.into())
+    }
+
+    fn of(links: &Links, id: NodeId, map: Rc<ClusterMap>) -> Self {
+        Self(Rc::new(State {
             id,
             links: links.clone(),
             map: RefCell::new(map),
             changed: Signal::default(),
-        }));
-        host.spawn(client.clone().beat(host.clone(), reporter.clone()));
-        Ok(client)
+        }))
     }
 
     pub fn membership(&self) -> Membership {

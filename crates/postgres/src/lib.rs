@@ -20,4 +20,4 @@ mod socket;
 mod startup;
 mod wire;
 
-pub use service::{Service, Settings};
+pub use service::{Seats, Service, Settings};

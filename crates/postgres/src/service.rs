@@ -1,13 +1,15 @@
 //! What a coordinator's connections share: the engine, and the list by which they are cancelled.
 
-use std::cell::{Cell, RefCell};
 use std::collections::hash_map::Entry;
 use std::future::poll_fn;
 use std::rc::Rc;
-use std::task::{Poll, Waker};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::task::Poll;
 use std::time::Duration;
 
 use base::{HashMap, Host};
+use futures_util::task::AtomicWaker;
 use sql::Engine;
 use tokio::io::{AsyncRead, AsyncWrite};
 use value::{SqlError, SqlState};
@@ -20,7 +22,7 @@ use crate::startup;
 pub struct Settings {
     /// A client beyond these is refused with 53300.
     pub max_connections: usize,
-    /// With this many connections at work, a new transaction waits for its turn.
+    /// With this many of one thread's connections at work, a new transaction waits for its turn.
     pub max_running: usize,
     /// How long it waits before it is refused with 53000. Longer than a failover takes.
     pub queue_patience: Duration,
@@ -45,18 +47,18 @@ pub struct Service {
     pub(crate) host: Host,
     pub(crate) engine: Engine,
     pub(crate) settings: Settings,
-    pub(crate) seats: Rc<Seats>,
+    pub(crate) seats: Arc<Seats>,
     pub(crate) admission: Rc<Admission>,
 }
 
 impl Service {
-    pub fn new(host: &Host, engine: Engine, settings: Settings) -> Self {
+    pub fn new(host: &Host, engine: Engine, settings: Settings, seats: Arc<Seats>) -> Self {
         Self {
             host: host.clone(),
             engine,
             admission: Admission::new(settings.max_running, settings.queue_patience).into(),
             settings,
-            seats: Rc::default(),
+            seats,
         }
     }
 
@@ -68,7 +70,7 @@ impl Service {
 
     /// Finds room for a connection.
     pub(crate) fn admit(&self) -> Result<Seat, SqlError> {
-        let mut taken = self.seats.0.borrow_mut();
+        let mut taken = self.seats.taken();
         if taken.len() >= self.settings.max_connections {
             let message = "sorry, too many clients already";
             return Err(SqlError::new(SqlState::TOO_MANY_CONNECTIONS, message));
@@ -77,7 +79,7 @@ impl Service {
             // Clients take the first half for a process id, which is positive.
             let key = CancelKey(self.host.random() >> 1);
             if let Entry::Vacant(entry) = taken.entry(key) {
-                let cancellation = Rc::<Cancellation>::default();
+                let cancellation = Arc::<Cancellation>::default();
                 entry.insert(cancellation.clone());
                 let seats = self.seats.clone();
                 return Ok(Seat {
@@ -94,49 +96,53 @@ impl Service {
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct CancelKey(pub u64);
 
-/// The connections that have been admitted.
+/// The connections that have been admitted, on all of a coordinator's threads.
 #[derive(Default)]
-pub struct Seats(RefCell<HashMap<CancelKey, Rc<Cancellation>>>);
+pub struct Seats(Mutex<HashMap<CancelKey, Arc<Cancellation>>>);
 
 impl Seats {
-    pub fn cancel(&self, key: CancelKey) {
-        if let Some(cancellation) = self.0.borrow().get(&key) {
-            cancellation.is_requested.set(true);
-            if let Some(waiter) = cancellation.waiter.take() {
-                waiter.wake();
-            }
+    pub(crate) fn cancel(&self, key: CancelKey) {
+        if let Some(cancellation) = self.taken().get(&key) {
+            cancellation.is_requested.store(true, Ordering::SeqCst);
+            cancellation.waiter.wake();
         }
+    }
+
+    fn taken(&self) -> MutexGuard<'_, HashMap<CancelKey, Arc<Cancellation>>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
 /// One connection's place among the [`Seats`], which it leaves when dropped.
 pub struct Seat {
     pub key: CancelKey,
-    cancellation: Rc<Cancellation>,
-    seats: Rc<Seats>,
+    cancellation: Arc<Cancellation>,
+    seats: Arc<Seats>,
 }
 
 /// One waker is enough: only the connection's own task ever waits.
 #[derive(Default)]
 struct Cancellation {
-    is_requested: Cell<bool>,
-    waiter: Cell<Option<Waker>>,
+    is_requested: AtomicBool,
+    waiter: AtomicWaker,
 }
 
 impl Seat {
     /// Forgets a request that came while there was nothing to cancel.
     pub fn ignore_cancellation(&self) {
-        self.cancellation.is_requested.set(false);
+        self.cancellation
+            .is_requested
+            .store(false, Ordering::Relaxed);
     }
 
     /// Resolves, once for each request to cancel, to the error that answers it.
     pub async fn cancelled(&self) -> SqlError {
         poll_fn(|context| {
-            if self.cancellation.is_requested.take() {
+            self.cancellation.waiter.register(context.waker());
+            if self.cancellation.is_requested.swap(false, Ordering::SeqCst) {
                 let message = "canceling statement due to user request";
                 return Poll::Ready(SqlError::new(SqlState::QUERY_CANCELED, message));
             }
-            self.cancellation.waiter.set(Some(context.waker().clone()));
             Poll::Pending
         })
         .await
@@ -145,6 +151,6 @@ impl Seat {
 
 impl Drop for Seat {
     fn drop(&mut self) {
-        self.seats.0.borrow_mut().remove(&self.key);
+        self.seats.taken().remove(&self.key);
     }
 }

@@ -29,15 +29,20 @@ pub struct Toy {
     pub group: GroupId,
     pub witness: Rc<RefCell<Witness>>,
     pub window: Rc<RefCell<Window>>,
-    /// The commands since the last save, each with its place.
+    /// The commands at odd places wait here for the next save. The rest are written at once, so
+    /// that the store runs ahead of its mark as a shard's does.
     pub unsaved: Vec<(usize, Vec<u8>)>,
 }
 
 impl StateMachine for Toy {
     fn load(&mut self, store: &dyn View) -> Result<(), DiskError> {
         let (commands, length) = contents(store, self.group)?;
-        assert_eq!(commands.len(), length, "loaded part of a store");
-        let is_prefix = self.witness.borrow().commands.starts_with(&commands);
+        let witness = &self.witness.borrow().commands;
+        let ahead = witness.iter().enumerate().skip(length);
+        let ahead = ahead.filter(|(place, _)| place.is_multiple_of(2));
+        let expected = witness[..length].iter().chain(ahead.map(|(_, it)| it));
+        assert!(commands.len() >= length, "loaded part of a store");
+        let is_prefix = expected.take(commands.len()).eq(&commands);
         assert!(is_prefix, "loaded a store that no replica ever had");
         let mut window = self.window.borrow_mut();
         window.length = length;
@@ -46,7 +51,7 @@ impl StateMachine for Toy {
         Ok(())
     }
 
-    fn apply(&mut self, command: &[u8], _: &mut Batch) {
+    fn apply(&mut self, command: &[u8], batch: &mut Batch) {
         let mut window = self.window.borrow_mut();
         let commands = &mut self.witness.borrow_mut().commands;
         let place = window.length;
@@ -55,13 +60,22 @@ impl StateMachine for Toy {
         }
         assert!(commands[place] == command, "replicas differ at {place}");
         window.length += 1;
-        self.unsaved.push((place, command.to_vec()));
+        if place.is_multiple_of(2) {
+            batch.put(
+                self.group,
+                Space::Latest,
+                &[&place.to_be_bytes()],
+                &[command],
+            );
+        } else {
+            self.unsaved.push((place, command.to_vec()));
+        }
     }
 
     fn save(&mut self, batch: &mut Batch) {
         for (place, command) in self.unsaved.drain(..) {
-            let space = [Space::Latest, Space::History][place % 2];
-            batch.put(self.group, space, &[&place.to_be_bytes()], &[&command]);
+            let key = place.to_be_bytes();
+            batch.put(self.group, Space::History, &[&key], &[&command]);
         }
         let length = self.window.borrow().length.to_be_bytes();
         batch.put(self.group, Space::State, &[b"length"], &[&length]);

@@ -202,3 +202,81 @@ proptest! {
         assert_matches(&*open(folder.path()).unwrap().store, &model);
     }
 }
+
+const SPREAD_KEYS: u16 = 500;
+
+/// Batch number `round` of a long run: it says its number, and rewrites or deletes a few of the keys.
+fn draw_round(model: &mut Model, round: u16) -> Batch {
+    let mut batch = Batch::default();
+    for step in 0..8 {
+        let mixed = (u32::from(round) * 8 + step).wrapping_mul(0x9e37_79b9) >> 8;
+        let key = ((mixed >> 2) as u16 % SPREAD_KEYS).to_be_bytes();
+        let space = [Space::Latest, Space::History][step as usize % 2];
+        if mixed.is_multiple_of(4) {
+            batch.delete(GROUP, space, &[&key]);
+            model.remove(&(GROUP, space, key.to_vec()));
+        } else {
+            let value = round.to_be_bytes().repeat(mixed as usize % 1024);
+            batch.put(GROUP, space, &[&key], &[&value]);
+            model.insert((GROUP, space, key.to_vec()), value);
+        }
+    }
+    batch.put(GROUP, Space::State, &[b"round"], &[&round.to_be_bytes()]);
+    batch
+}
+
+fn assert_matches_spread(view: &dyn View, model: &Model) {
+    for space in [Space::Latest, Space::History] {
+        let rows = model.iter().filter(|((_, it, _), _)| *it == space);
+        let rows = rows.map(|((.., key), value)| (key.clone(), value.clone()));
+        assert!(scan(view, GROUP, space).unwrap().into_iter().eq(rows));
+        for key in (0..SPREAD_KEYS).map(u16::to_be_bytes) {
+            let (found, expected) = (view.get(GROUP, space, &key), (GROUP, space, key.to_vec()));
+            assert!(found.unwrap().as_deref() == model.get(&expected).map(Vec::as_slice));
+        }
+    }
+}
+
+/// A dozen rounds fill a buffer, and they come faster than RocksDB takes them.
+#[test]
+fn reads_and_frozen_views_match_a_map_while_full_buffers_wait_their_turn() {
+    let folder = TempDir::new().unwrap();
+    let disk = open(folder.path()).unwrap();
+    let (mut model, mut views) = (Model::new(), Vec::new());
+    for round in 1..=12_000 {
+        disk.store.write(&draw_round(&mut model, round)).unwrap();
+        if round % 301 == 0 {
+            assert_matches_spread(&*disk.store, &model);
+        } else if round % 499 == 0 {
+            views.push((disk.store.freeze(), model.clone()));
+        }
+    }
+    for (view, then) in views {
+        assert_matches_spread(&*view, &then);
+    }
+}
+
+#[test]
+fn a_crash_amid_full_buffers_leaves_whole_batches_and_all_that_was_flushed() {
+    for (flushed, last) in [(1, 30), (200, 200), (205, 400)] {
+        let (folder, remains) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+        let disk = open(folder.path()).unwrap();
+        let (mut model, mut flush) = (Model::new(), None);
+        for round in 1..=last {
+            disk.store.write(&draw_round(&mut model, round)).unwrap();
+            if round == flushed {
+                flush = Some(disk.store.flush());
+            }
+        }
+        block_on(flush.unwrap()).unwrap();
+        copy(folder.path(), remains.path());
+
+        let disk = open(remains.path()).unwrap();
+        let kept = disk.store.get(GROUP, Space::State, b"round").unwrap();
+        let kept = u16::from_be_bytes(kept.unwrap()[..].try_into().unwrap());
+        assert!(kept >= flushed);
+        let mut model = Model::new();
+        (1..=kept).for_each(|round| drop(draw_round(&mut model, round)));
+        assert_matches_spread(&*disk.store, &model);
+    }
+}

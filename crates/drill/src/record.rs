@@ -90,7 +90,7 @@ pub enum Did {
     /// Summed the pairs of rows that every coordinator keeps moving money between, retries
     /// included. The total must be zero. It is absent if the recording ended first.
     Read { total: Option<i64> },
-    /// One attempt, won or lost, to update the pair that another coordinator keeps busy.
+    /// Updated the pair that another coordinator keeps busy, retries included.
     Contend,
 }
 

@@ -11,7 +11,7 @@ use tokio::task::LocalSet;
 use workload::TcpConnection;
 use workload::connection::{Error, Statement};
 
-use super::tables::{COUNT, MOVE, NOW, TOTAL};
+use super::tables::{BALANCE, COUNT, MOVE, NOW, TOTAL};
 use super::{Scene, Witness};
 use crate::record::{Did, Entry, Moment, Probe, Stamp};
 
@@ -42,7 +42,7 @@ impl Witness {
             let began = self.scene.clock.now();
             let counted = self.attempt(async |connection| {
                 connection.enqueue(&COUNT, &[row])?;
-                expect_updates(connection).await
+                expect_updates(&connection.sync().await?.tags)
             });
             if counted.await.is_ok() {
                 self.note(began, Did::Commit { shard });
@@ -58,19 +58,18 @@ impl Witness {
         }
     }
 
-    /// Times one wait for the rows, however it ends. The snapshot is shown first, so that the
-    /// coordinator cannot add the waits of unseen reruns to it.
-    async fn contend(mut self, pair: [i64; 2]) {
+    /// Times a writer until it has committed. It reads first, or else it would only add to the rows
+    /// beside their other writer, and never need their locks.
+    async fn contend(mut self, [payee, payer]: [i64; 2]) {
+        let read_and_move = async |connection: &mut TcpConnection| {
+            connection.enqueue(&BALANCE, &[payee])?;
+            connection.enqueue(&MOVE, &[1, payee])?;
+            connection.enqueue(&MOVE, &[-1, payer])?;
+            expect_updates(&connection.sync().await?.tags[1..])
+        };
         while self.scene.goes_on_after(CONTEND_PAUSE).await {
             let began = self.scene.clock.now();
-            let moved = self.attempt(async |connection| {
-                connection
-                    .query("BEGIN; SELECT ledgerline.snapshot_timestamp()")
-                    .await?;
-                move_money(connection, pair).await?;
-                connection.query("COMMIT").await
-            });
-            let _may_lose = moved.await;
+            while self.scene.goes_on() && self.attempt(read_and_move).await.is_err() {}
             self.note(began, Did::Contend);
         }
     }
@@ -117,12 +116,11 @@ impl Witness {
 async fn move_money(connection: &mut TcpConnection, [payee, payer]: [i64; 2]) -> Result<(), Error> {
     connection.enqueue(&MOVE, &[1, payee])?;
     connection.enqueue(&MOVE, &[-1, payer])?;
-    expect_updates(connection).await
+    expect_updates(&connection.sync().await?.tags)
 }
 
-/// Sends the pipeline, in which every statement must update one row.
-async fn expect_updates(connection: &mut TcpConnection) -> Result<(), Error> {
-    let tags = connection.sync().await?.tags;
+/// Every statement must have updated one row.
+fn expect_updates(tags: &[String]) -> Result<(), Error> {
     if tags.iter().all(|tag| tag == "UPDATE 1") {
         return Ok(());
     }

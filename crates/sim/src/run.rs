@@ -13,7 +13,7 @@ use crate::check::{self, Version, Violation};
 use crate::cluster::{Cluster, Layout};
 use crate::faults::{Fault, Faults, Saboteur, Targets, trouble_founding};
 use crate::scenario::{self, Scenario};
-use crate::workload::{Clients, Filter, Load, Shape, Statement, Table};
+use crate::workload::{Clients, Delivery, Filter, Load, Shape, Statement, Table};
 
 /// How long a healed cluster has for each thing that is then demanded of it.
 const MAX_RECOVERY: Duration = Duration::from_secs(20);
@@ -126,6 +126,15 @@ impl<'a> Trial<'a> {
     pub async fn write_every_row(&self, coordinator: usize) {
         let touch = |id| self.clients.load.mix.touch_every_row(id);
         self.clients.insist(coordinator, touch).await;
+    }
+
+    /// The same, but sent whole, so that the coordinator can run it again with the locks that it has.
+    pub async fn write_every_row_at_once(&self, coordinator: usize) {
+        let touch = |id| self.clients.load.mix.touch_every_row(id);
+        (self
+            .clients
+            .insist_by(Delivery::Pipelined, coordinator, touch))
+        .await;
     }
 
     /// Awaits `work` while the load starts no new bursts. Its transactions in flight go on.

@@ -138,12 +138,22 @@ impl Clients {
 
     /// Runs a transaction, made afresh from each try's id, until it commits.
     pub async fn insist(&self, coordinator: usize, statements: impl Fn(i64) -> Vec<Statement>) {
+        self.insist_by(Delivery::Interactive, coordinator, statements)
+            .await;
+    }
+
+    pub async fn insist_by(
+        &self,
+        delivery: Delivery,
+        coordinator: usize,
+        statements: impl Fn(i64) -> Vec<Statement>,
+    ) {
         loop {
             let id = self.next_id();
             let plan = Plan {
                 id,
                 statements: [vec![Statement::Snapshot], statements(id)].concat(),
-                delivery: Delivery::Interactive,
+                delivery,
                 protocol: Protocol::Simple,
                 ending: Ending::Commit,
                 thinking: Duration::ZERO,

@@ -10,7 +10,7 @@ use simhost::Fate;
 use value::SqlState;
 
 use crate::stage::{
-    Bank, Bob, LEASE, MILLISECOND, Passage, Puppet, SECOND, divert, tell, tell_catching,
+    Bank, Bob, LEASE, MILLISECOND, Passage, Puppet, SECOND, divert, state, tell, tell_catching,
 };
 
 /// Bob's versions since his first.
@@ -112,6 +112,45 @@ fn a_debit_is_refused_early_only_if_no_outcome_could_save_it() {
         };
         zip(teller.add(Bob, -150), meanwhile).await.0.unwrap();
         assert_eq!(bank.balances().await, [100, 0]);
+    });
+}
+
+#[test]
+fn a_debit_is_not_declined_while_an_acknowledged_credit_is_unfolded() {
+    tell_catching(&["decline-too-soon"], async |bank| {
+        let [credit, others @ ..] = prepared_additions(bank).await;
+        let at = credit.commit().await;
+        let mut teller = bank.teller().await;
+        let meanwhile = async {
+            // Each piece of news has the debit judged again.
+            for other in others {
+                bank.sim.sleep(20 * MILLISECOND).await;
+                other.finish(Aborted).await;
+            }
+            credit.finish(Committed(at)).await;
+        };
+        zip(teller.transfer(&[(Bob, -101)]), meanwhile)
+            .await
+            .0
+            .unwrap();
+        assert_eq!(bank.balances().await, [100, 0]);
+    });
+}
+
+#[test]
+fn a_debit_that_cannot_be_judged_yet_holds_up_nobody_and_waits_for_no_latecomer() {
+    tell(async |bank| {
+        let credit = bank.prepared_addition(50).await.unwrap();
+        let mut teller = bank.teller().await;
+        let meanwhile = async {
+            bank.sim.sleep(20 * MILLISECOND).await;
+            let latecomer = bank.prepared_addition(50).await.unwrap();
+            credit.finish(Aborted).await;
+            (latecomer, bank.sim.now())
+        };
+        let (debit, (_latecomer, then)) = zip(teller.transfer(&[(Bob, -120)]), meanwhile).await;
+        assert_eq!(state(debit), "23514");
+        assert!(bank.sim.now() - then < 100 * MILLISECOND);
     });
 }
 

@@ -21,6 +21,19 @@ enum Point {
     Answered(Method),
 }
 
+/// Who must commit within 2 s, having written every row.
+#[derive(Clone, Copy, Debug)]
+enum Writer {
+    /// Sends its transaction whole, while the load goes on.
+    Pipelined,
+    /// Has seen its snapshot, and so may lose any number of races. The load starts nothing new.
+    Interactive,
+}
+
+fn every_case() -> impl Iterator<Item = (Point, Writer)> {
+    every_point().flat_map(|point| [(point, Writer::Pipelined), (point, Writer::Interactive)])
+}
+
 fn every_point() -> impl Iterator<Item = Point> {
     let around = |step| {
         [
@@ -57,7 +70,7 @@ async fn catch_at(sim: &Sim, cluster: &Cluster, victim: &Member, point: Point, f
 }
 
 /// Reads every row again and again, until a writer of every row has committed.
-async fn others_go_on(sim: &Sim, trial: &Trial<'_>) {
+async fn others_go_on(sim: &Sim, trial: &Trial<'_>, writer: Writer) {
     let reader = async {
         loop {
             let read = sim
@@ -68,35 +81,40 @@ async fn others_go_on(sim: &Sim, trial: &Trial<'_>) {
             sim.sleep(50 * MILLISECOND).await;
         }
     };
+    let write = async {
+        match writer {
+            Writer::Pipelined => trial.write_every_row_at_once(0).await,
+            Writer::Interactive => trial.undisturbed(trial.write_every_row(0)).await,
+        }
+    };
     let host = sim.host();
-    // What is timed is the wait for the victim's rows, not the races lost to later transactions.
-    let writer = trial.undisturbed(host.timeout(2 * SECOND, trial.write_every_row(0)));
+    let writer = host.timeout(2 * SECOND, write);
     or(writer, reader).await.expect("a writer stayed blocked");
     trial.check_audits_never_stalled().unwrap();
 }
 
 #[test]
 fn a_coordinator_is_killed_at_each_point_of_a_commit() {
-    for point in every_point() {
-        println!("killed at {point:?}");
+    for (point, writer) in every_case() {
+        println!("killed at {point:?}, with the writer {writer:?}");
         under_load(&[], async |sim, trial| {
             let victim = &trial.cluster.coordinators[1];
             catch_at(sim, &trial.cluster, victim, point, Fate::Lose).await;
             victim.crash();
-            others_go_on(sim, trial).await;
+            others_go_on(sim, trial, writer).await;
         });
     }
 }
 
 #[test]
 fn a_coordinator_is_frozen_at_each_point_of_a_commit_and_wakes_to_carry_on() {
-    for point in every_point() {
-        println!("frozen at {point:?}");
+    for (point, writer) in every_case() {
+        println!("frozen at {point:?}, with the writer {writer:?}");
         under_load(&[], async |sim, trial| {
             let victim = &trial.cluster.coordinators[1];
             catch_at(sim, &trial.cluster, victim, point, Fate::Hold).await;
             victim.pause();
-            others_go_on(sim, trial).await;
+            others_go_on(sim, trial, writer).await;
         });
     }
 }

@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::net::TcpStream;
-use std::thread;
+use std::{io, thread};
 
 use host::Acceptor;
 use node::Front;
@@ -17,7 +17,8 @@ pub async fn deal_clients(
     front: &Front,
     threads: usize,
 ) -> anyhow::Result<Infallible> {
-    let others: Vec<_> = (1..threads).map(|_| start_thread(front.clone())).collect();
+    let others = (1..threads).map(|_| start_thread(front.clone()));
+    let others: Vec<_> = others.collect::<io::Result<_>>()?;
     loop {
         own.serve(clients.next().await);
         for other in &others {
@@ -26,7 +27,7 @@ pub async fn deal_clients(
     }
 }
 
-fn start_thread(front: Front) -> mpsc::Sender<TcpStream> {
+fn start_thread(front: Front) -> io::Result<mpsc::Sender<TcpStream>> {
     let (door, mut clients) = mpsc::channel(MAX_WAITING_CLIENTS);
     let serve = async move |host| {
         let service = front.open(&host);
@@ -37,8 +38,8 @@ fn start_thread(front: Front) -> mpsc::Sender<TcpStream> {
             }
         }
     };
-    thread::spawn(|| {
+    thread::Builder::new().name("clients".into()).spawn(|| {
         host::run(serve).unwrap_or_else(|error| host::process::halt(&error.to_string()))
-    });
-    door
+    })?;
+    Ok(door)
 }

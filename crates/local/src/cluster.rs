@@ -4,8 +4,8 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{env, thread};
 
 use base::{Address, Host};
 use node::{Admin, ClusterStatus, Role};
@@ -180,7 +180,9 @@ impl Cluster {
         command.args(["--join", &join.collect::<Vec<_>>().join(",")]);
         if let Some(address) = node.sql_address() {
             command.args(["--sql-listen", address.as_str()]);
-            command.args(["--threads", &self.threads_per_coordinator().to_string()]);
+            if env::var_os("LEDGERLINE_THREADS").is_none() {
+                command.args(["--threads", &self.threads_per_coordinator().to_string()]);
+            }
         }
         command
     }

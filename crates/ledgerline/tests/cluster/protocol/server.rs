@@ -1,12 +1,14 @@
 //! The server under test, which the tests that run at the same time share.
 
+use std::fs::{self, DirEntry};
+use std::process::Command;
 use std::sync::{Arc, Mutex, PoisonError, Weak};
 use std::thread;
 
 use tokio::runtime::Runtime;
 
 use super::client::Client;
-use crate::fixture::TestCluster;
+use crate::fixture::{BINARY, TestCluster, eventually};
 
 pub struct Server {
     pub address: String,
@@ -31,9 +33,32 @@ impl Server {
                 _cluster: None,
             };
         }
-        // On a thread of its own, since the caller may be inside a runtime or not.
-        let start = || Runtime::new().unwrap().block_on(TestCluster::start());
-        let cluster = thread::spawn(start).join().unwrap();
+        Self::of(start_cluster())
+    }
+
+    /// A server of its own, whose coordinator deals its clients among that many threads in turn.
+    pub fn with_threads(threads: usize) -> Self {
+        let (cluster, name) = (start_cluster(), "coordinator-1");
+        let mut restart = Command::new(BINARY);
+        restart
+            .args(["local", "restart", name, "--dir"])
+            .arg(cluster.dir());
+        restart.env("LEDGERLINE_THREADS", threads.to_string());
+        assert!(restart.output().unwrap().status.success());
+        let tasks = format!("/proc/{}/task", cluster.pid(name).unwrap());
+        let further_threads = || {
+            let name = |task: DirEntry| fs::read_to_string(task.path().join("comm")).ok();
+            let names = fs::read_dir(&tasks).unwrap().flatten().filter_map(name);
+            names.filter(|name| name == "clients\n").count()
+        };
+        let has_all = || (further_threads() == threads - 1).then_some(());
+        Runtime::new()
+            .unwrap()
+            .block_on(eventually("its threads run", has_all));
+        Self::of(cluster)
+    }
+
+    fn of(cluster: TestCluster) -> Self {
         Self {
             address: cluster.sql_addresses().remove(0),
             _cluster: Some(cluster),
@@ -64,4 +89,10 @@ impl Server {
             probe.run("ROLLBACK");
         }
     }
+}
+
+/// On a thread of its own, since the caller may be inside a runtime or not.
+fn start_cluster() -> TestCluster {
+    let start = || Runtime::new().unwrap().block_on(TestCluster::start());
+    thread::spawn(start).join().unwrap()
 }

@@ -134,3 +134,31 @@ fn a_transaction_may_open_only_so_many_portals() {
     }
     assert_eq!(client.sync().outcomes(), "ERROR 54000, idle");
 }
+
+/// Each round makes four connections. So the waiter is on each thread once, and its cancel on another.
+#[test]
+fn one_cancel_reaches_a_statement_on_any_other_thread() {
+    let server = Server::with_threads(3);
+    for table in ["first", "second", "third"].map(|round| format!("{round}_round")) {
+        let (mut holder, mut waiter) = (server.with_accounts(&table), server.connect());
+        let delete = |id| format!("DELETE FROM {table} WHERE id = {id}");
+        holder.run(&format!("BEGIN; {}", delete(1)));
+        waiter
+            .simple(&format!("BEGIN; {}; {}", delete(2), delete(1)))
+            .send();
+        server.wait_until_locked(&table, 2);
+        waiter.cancel();
+        assert!(waiter.replies().ends_with("ERROR 57014, failed"));
+        assert_eq!(holder.query(&delete(2)), "DELETE 1, in block");
+    }
+}
+
+#[test]
+fn a_message_of_more_than_16_mib_ends_the_connection() {
+    let server = Server::shared();
+    let header = [&b"Q"[..], &((16u32 << 20) + 1).to_be_bytes()].concat();
+    assert_eq!(
+        server.connect().raw(&header).replies(),
+        "FATAL 08P01, closed"
+    );
+}

@@ -72,6 +72,21 @@ struct KeptPart {
     is_saved: bool,
 }
 
+/// Why a committed command cannot be applied. The node halts.
+#[derive(Debug, thiserror::Error)]
+pub enum Misfit {
+    #[error(transparent)]
+    Malformed(#[from] Malformed),
+    #[error(
+        "this replica of group {0} has a history that its leader's log does not continue: it is told \
+         to finish a transaction that it does not hold. That happens after `ledgerline vouch` for a \
+         disk that was old, or the loss of two disks\n\
+         hint: this node's folder may hold commits that the others have lost, so keep a copy; then \
+         start the node on an empty folder, and it refills from its peers"
+    )]
+    Diverged(GroupId),
+}
+
 impl Replicated {
     pub fn new(group: GroupId) -> Self {
         Self {
@@ -114,7 +129,7 @@ impl Replicated {
         }
     }
 
-    pub fn apply(&mut self, mut command: &[u8], batch: &mut Batch) -> Result<(), Malformed> {
+    pub fn apply(&mut self, mut command: &[u8], batch: &mut Batch) -> Result<(), Misfit> {
         let group = self.group;
         match codec::take(&mut command)? {
             Command::Lease(until) => self.lease = self.lease.max(until),
@@ -127,7 +142,7 @@ impl Replicated {
                 batch.put(group, Space::State, &[&decision_key(txn)], &[&outcome]);
             }
             Command::Finish(id, outcome) => {
-                let part = self.take_part(id);
+                let part = self.take_part(id)?;
                 if let Outcome::Committed(at) = outcome
                     && let Changes::Writes(writes) = codec::decode::<Part>(&part)?.changes
                 {
@@ -137,19 +152,19 @@ impl Replicated {
                 }
             }
             Command::Fold(fold) => {
-                self.take_part(fold.part);
+                self.take_part(fold.part)?;
                 fold.write.commit(group, &fold.key, fold.at, batch);
             }
         }
         Ok(())
     }
 
-    fn take_part(&mut self, id: PartId) -> Vec<u8> {
-        let part = self.parts.remove(&id).expect("a part is finished once");
+    fn take_part(&mut self, id: PartId) -> Result<Vec<u8>, Misfit> {
+        let part = self.parts.remove(&id).ok_or(Misfit::Diverged(self.group))?;
         if part.is_saved {
             self.stale.push(id);
         }
-        part.bytes
+        Ok(part.bytes)
     }
 
     /// The parts that are prepared and not finished, each transaction's in order.

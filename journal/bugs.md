@@ -55,3 +55,27 @@ was wrong, and it takes a full window: 16 MiB in production. Both sides now coun
 Found by the simulator's check that reads never stall, at seed 2559, with the bound drawn at 500 bytes.
 Two more seeds stalled under the same bounds; only the first was traced. Test:
 `a_leader_that_fills_its_bound_never_makes_healthy_followers_wait_for_a_heartbeat`.
+
+## Four changes to fault tests, judged by a second reader
+
+A fault test may be replaced only by one as strict.
+
+**The killed coordinator's story paused the load while it timed the writer: weaker, and restored.** Its
+writer had seen its snapshot, so it could lose any number of races, and once took 2.57 s. Snapshot
+isolation allows that, but nothing was left to hold a writer to 2 s under load. Each point of a commit
+is now told twice: with a pipelined writer while the load goes on, and with the interactive one while
+it rests. Both must commit within 2 s.
+
+**The replica's toy came to write only when saved: weaker, and strengthened.** Its store was then never
+ahead of its mark, which is the very state that saving now and then brings. It now writes every other
+command at once, and on loading demands all that the mark says, and beyond it only the right commands,
+in order. That `settle` waits for the save is as strict as before: it still compares whole stores.
+
+**The drill timed one wait of a blocked writer, won or lost: weaker, and restored.** A writer that was
+refused at once, for ever, would have passed. The starvation behind that change is fixed, so the writer
+is timed until it commits again. It reads first, so that it needs the locks and cannot merely add.
+
+**The checker excuses a write-only insert into a table dropped meanwhile: sound, and kept.** It applies
+only if no client had heard of the drop's timestamp, or a later one, when the writer began. A writer that
+fell back to a snapshot may then rightly have missed the drop, as the guarantees say.
+`trust-a-guessed-schema` is still caught.

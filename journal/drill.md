@@ -20,8 +20,8 @@ also hold each read against the commit timestamps, which a graph of dependencies
 went on without 7 s of acknowledged writes, and Saved, Whole, In order, Partitions and Old disks were
 all reported broken. The node that held those writes stopped on an assertion when it came back.
 
-**A blocked writer is timed for one wait.** At first it was timed until it had committed, and took up to
-10.8 s whatever the fault. That was a real bug, but another one: see [bugs.md](bugs.md).
+**A blocked writer is timed until it has committed.** At first that took up to 10.8 s whatever the fault,
+which was a real bug: see [bugs.md](bugs.md). The table below is from a time when only one wait was timed.
 
 **One flipped bit in a store proves little.** Three times out of three the node did not read it. With 64
 bits, it stopped on a checksum four times out of four. With one bit in its log it either stops, or

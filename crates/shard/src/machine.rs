@@ -190,3 +190,21 @@ fn decision_key(txn: TxnId) -> [u8; 9] {
     key[1..].copy_from_slice(&txn.start().0.to_be_bytes());
     key
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn finishing_a_part_that_was_never_prepared_blames_the_history_and_not_the_code() {
+        let (txn, number) = (TxnId(Timestamp(7)), 0);
+        let finish = codec::encode(&Command::Finish(PartId { txn, number }, Outcome::Aborted));
+        let applied = Replicated::new(GroupId(16)).apply(&finish, &mut Batch::default());
+        assert!(
+            applied
+                .unwrap_err()
+                .to_string()
+                .contains("ledgerline vouch")
+        );
+    }
+}

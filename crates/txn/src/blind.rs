@@ -37,6 +37,8 @@ pub enum BlindError {
     Statement(usize, TxnError),
     /// It must be run as an ordinary transaction.
     NeedsSnapshot,
+    /// It waited too long, most likely for a lock. It can be run again either way.
+    OutOfPatience,
     OutcomeUnknown,
 }
 
@@ -95,7 +97,7 @@ impl Coordinator {
         };
         let patience = patience.map_or(PATIENCE, |patience| patience.min(PATIENCE));
         let prepared = self.0.host.timeout(patience, preparing).await;
-        let transaction = prepared.unwrap_or(Err(BlindError::NeedsSnapshot))?;
+        let transaction = prepared.unwrap_or(Err(BlindError::OutOfPatience))?;
         transaction.decide(home).await.map_err(|error| match error {
             TxnError::OutcomeUnknown => BlindError::OutcomeUnknown,
             _ => BlindError::NeedsSnapshot,

@@ -209,6 +209,40 @@ fn a_waiting_writer_is_not_overtaken_by_later_additions() {
 }
 
 #[test]
+fn an_addition_that_outwaits_its_patience_still_shares_its_row() {
+    tell(async |bank| {
+        let (mut holder, mut teller) = (bank.teller().await, bank.teller().await);
+        holder.run("BEGIN").await.unwrap();
+        holder.add(Bob, 1).await.unwrap();
+        let meanwhile = async {
+            bank.sim.sleep(3 * SECOND / 2).await;
+            let prepare = Passage::Sent(Method::Prepare);
+            divert(
+                &bank.cluster,
+                &bank.cluster.coordinators[0],
+                prepare,
+                Fate::Hold,
+            );
+            holder.run("ROLLBACK").await.unwrap();
+            bank.sim
+                .wait_until(|| bank.cluster.network.frames_held() > 0)
+                .await;
+            bank.prepared_addition(1)
+                .await
+                .unwrap()
+                .finish(Aborted)
+                .await;
+            bank.cluster.network.release();
+        };
+        zip(teller.transfer(&[(Bob, 10)]), meanwhile)
+            .await
+            .0
+            .unwrap();
+        assert_eq!(bank.balances().await, [100, 110]);
+    });
+}
+
+#[test]
 fn an_interactive_writer_is_not_shut_out_by_a_stream_of_additions() {
     tell(async |bank| {
         let customer = async |_| {

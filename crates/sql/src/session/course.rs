@@ -16,13 +16,21 @@ use txn::{Blind, BlindError, CatalogEpoch, Interruption, TxnError};
 use crate::catalog::Table;
 use crate::{CommandTag, Engine, Failure, Invocation};
 
+/// How often a transaction that has run out of patience is tried blind again. Run in the ordinary way
+/// it needs its rows to itself, which holds up all additions to them, so that more run out of
+/// patience. But only in that way does it keep its place in a queue for as long as it takes.
+const MAX_BLIND_RETRIES: u32 = 3;
+
 /// How the present transaction is being run.
 #[derive(Default)]
 pub enum Course {
     /// No statement has touched data yet.
     #[default]
     Open,
-    Gathering(Blind, Vec<(Rc<Table>, CommandTag)>),
+    /// The same, but it has run out of patience this many times.
+    Reopened(u32),
+    /// With the answers given so far, and how many times it ran out of patience before.
+    Gathering(Blind, Vec<(Rc<Table>, CommandTag)>, u32),
     /// The bet is lost, and this is what to do after rewinding.
     Lost(Box<Course>),
     /// Run blind, it failed. These are the true answers to its statements.
@@ -38,7 +46,7 @@ impl Course {
     /// The epoch that the gathered changes were planned for.
     pub fn catalog_epoch(&self) -> Option<CatalogEpoch> {
         match self {
-            Self::Gathering(blind, _) => Some(blind.catalog_epoch()),
+            Self::Gathering(blind, ..) => Some(blind.catalog_epoch()),
             _ => None,
         }
     }
@@ -58,14 +66,18 @@ impl Course {
         invocation: Invocation<'_>,
     ) -> Result<Option<CommandTag>, Failure> {
         match self {
-            Self::Open => {
+            Self::Open | Self::Reopened(_) => {
+                let timeouts = match *self {
+                    Self::Reopened(timeouts) => timeouts,
+                    _ => 0,
+                };
                 let mut blind = engine.coordinator().blind();
                 if let Some((table, tag)) = engine.gather(invocation, &mut blind) {
-                    *self = Self::Gathering(blind, vec![(table, tag)]);
+                    *self = Self::Gathering(blind, vec![(table, tag)], timeouts);
                     return Ok(Some(tag));
                 }
             }
-            Self::Gathering(blind, statements) => {
+            Self::Gathering(blind, statements, _) => {
                 if let Some((table, tag)) = engine.gather(invocation, blind) {
                     statements.push((table, tag));
                     return Ok(Some(tag));
@@ -92,13 +104,19 @@ impl Course {
         engine: &Engine,
         patience: Option<Duration>,
     ) -> Result<Option<Timestamp>, Failure> {
-        let Self::Gathering(blind, statements) = mem::take(self) else {
+        let Self::Gathering(blind, statements, timeouts) = mem::take(self) else {
             return Ok(None);
         };
         let next = match engine.coordinator().commit_blind(blind, patience).await {
             Ok(timestamp) => return Ok(Some(timestamp)),
             Err(BlindError::OutcomeUnknown) => return Err(TxnError::OutcomeUnknown.into()),
-            Err(BlindError::NeedsSnapshot) => Self::Ordinary,
+            Err(BlindError::OutOfPatience)
+                if patience.is_none() && timeouts < MAX_BLIND_RETRIES =>
+            {
+                base::rare!("sql: a blind transaction is tried blind again");
+                Self::Reopened(timeouts + 1)
+            }
+            Err(BlindError::NeedsSnapshot | BlindError::OutOfPatience) => Self::Ordinary,
             Err(BlindError::Statement(place, error)) => {
                 let failure = Failure::in_table(&statements[place].0, error);
                 let earlier = statements[..place].iter().map(|(_, tag)| Ok(*tag));

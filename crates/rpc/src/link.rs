@@ -35,9 +35,7 @@ pub struct Link(Rc<State>);
 struct State {
     host: Host,
     cluster: Rc<Cell<Option<ClusterId>>>,
-    pacer: Rc<Pacer>,
-    unacknowledged: Cell<u64>,
-    acknowledged: base::Signal,
+    pacer: Option<Rc<Pacer>>,
     address: Address,
     outbox: Outbox,
     calls: RefCell<HashMap<CallId, Call>>,
@@ -61,13 +59,11 @@ struct Call {
 }
 
 impl Link {
-    pub(crate) fn new(links: &Links, to: &Address) -> Self {
+    pub(crate) fn new(links: &Links, to: &Address, pacer: Option<Rc<Pacer>>) -> Self {
         Self(Rc::new(State {
             host: links.host.clone(),
             cluster: links.cluster.clone(),
-            pacer: links.pacer.clone(),
-            unacknowledged: Cell::new(0),
-            acknowledged: base::Signal::default(),
+            pacer,
             address: to.clone(),
             outbox: Outbox::default(),
             calls: RefCell::default(),
@@ -138,22 +134,8 @@ impl State {
     async fn converse(&self) -> io::Result<()> {
         let connection = self.host.network().connect(&self.address).await?;
         let outgoing = connection.outgoing;
-        self.unacknowledged.set(0);
-        let pace = async || {
-            if self.calls.borrow().is_empty() {
-                return;
-            }
-            let Some(window) = crate::knob("WINDOW") else {
-                return self.pacer.await_slot(&self.host).await;
-            };
-            let has_room = || self.unacknowledged.get() < window;
-            self.acknowledged.wait_until(has_room).await;
-            self.unacknowledged.update(|frames| frames + 1);
-            let _lost = self.outbox.push(Label::Ping, &());
-        };
-        let sending = self
-            .outbox
-            .pour_into(outgoing, &self.host, &self.cluster, pace);
+        let pacer = self.pacer.as_deref();
+        let sending = (self.outbox).pour_into(outgoing, &self.host, &self.cluster, pacer);
         or(self.receive(connection.incoming), sending).await
     }
 
@@ -166,11 +148,6 @@ impl State {
                 match label {
                     Label::Reply(id) => self.answer(id, Ok(frame.slice_ref(body))),
                     Label::Refusal(id, why) => self.answer(id, Err(why)),
-                    Label::Pong => {
-                        self.unacknowledged
-                            .update(|frames| frames.saturating_sub(1));
-                        self.acknowledged.notify();
-                    }
                     _ => {}
                 }
             }

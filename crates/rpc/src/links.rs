@@ -12,13 +12,14 @@ use crate::pacer::Pacer;
 pub struct Links {
     pub(crate) host: Host,
     pub(crate) cluster: Rc<Cell<Option<ClusterId>>>,
-    pub(crate) pacer: Rc<Pacer>,
+    pacer: Rc<Pacer>,
     links: Rc<RefCell<HashMap<(Address, Lane), Link>>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Lane {
     Quick,
+    Paced,
     Bulk,
 }
 
@@ -41,6 +42,11 @@ impl Links {
         self.link(address, Lane::Quick)
     }
 
+    /// A link for fanning out to many peers. All such links share one budget of frames.
+    pub fn paced_to(&self, address: &Address) -> Link {
+        self.link(address, Lane::Paced)
+    }
+
     /// A link with a connection of its own, so that long copies hold up nothing else.
     pub fn bulk_to(&self, address: &Address) -> Link {
         self.link(address, Lane::Bulk)
@@ -48,7 +54,9 @@ impl Links {
 
     fn link(&self, address: &Address, lane: Lane) -> Link {
         let mut links = self.links.borrow_mut();
+        let pacer = || (lane == Lane::Paced).then(|| self.pacer.clone());
         let link = links.entry((address.clone(), lane));
-        link.or_insert_with(|| Link::new(self, address)).clone()
+        link.or_insert_with(|| Link::new(self, address, pacer()))
+            .clone()
     }
 }

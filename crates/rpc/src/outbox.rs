@@ -10,6 +10,7 @@ use serde::Serialize;
 
 use crate::CallError;
 use crate::frame::{self, HEADER_BYTES, Label};
+use crate::pacer::Pacer;
 
 /// A frame this long takes no more parcels.
 const FULL_FRAME_BYTES: usize = 256 << 10;
@@ -58,12 +59,14 @@ impl Outbox {
         mut connection: Box<dyn Outgoing>,
         host: &Host,
         cluster: &Cell<Option<ClusterId>>,
-        pace: impl AsyncFn(),
+        pacer: Option<&Pacer>,
     ) -> io::Result<()> {
         loop {
             let is_filled = || !self.frames.borrow().is_empty();
             self.filled.wait_until(is_filled).await;
-            pace().await;
+            if let Some(pacer) = pacer {
+                pacer.await_slot(host).await;
+            }
             host.end_of_turn().await;
             for mut frame in self.frames.take() {
                 frame::seal(&mut frame, cluster.get());

@@ -1,4 +1,4 @@
-//! Holds the requests of a busy node to a budget of frames.
+//! Holds a coordinator's requests to its shards to a budget of 10,000 frames a second.
 //!
 //! A turn's parcels for one peer share a frame, but a coordinator with many peers has little for
 //! each in any one turn. It would send a packet for almost every message, and its network would
@@ -11,7 +11,7 @@ use std::time::Duration;
 use base::{Host, Instant};
 
 /// What one frame takes of the budget.
-const FRAME_COST: Duration = Duration::from_micros(50);
+const FRAME_COST: Duration = Duration::from_micros(100);
 /// How far ahead of the budget a burst may run.
 const BURST: Duration = Duration::from_millis(1);
 
@@ -25,8 +25,7 @@ impl Pacer {
     pub async fn await_slot(&self, host: &Host) {
         let now = host.now();
         let slot = self.paid_at.get().max(now);
-        self.paid_at
-            .set(slot + crate::knob("FRAME_US").map_or(FRAME_COST, Duration::from_micros));
+        self.paid_at.set(slot + FRAME_COST);
         if slot > now + BURST {
             host.sleep(slot - now - BURST).await;
         }

@@ -101,6 +101,6 @@ impl Router {
 
     fn way_to(&self, node: NodeId) -> (NodeId, Link) {
         let map = self.placement.map();
-        (node, self.links.to(&map.node(node).address))
+        (node, self.links.paced_to(&map.node(node).address))
     }
 }

@@ -42,6 +42,14 @@ pub struct Follower {
     pub grace_bytes: usize,
 }
 
+impl Office {
+    /// While one entry is on its way the next gathers, unless it is full. Each entry costs four
+    /// packets and three syncs, whatever it holds.
+    fn is_gathering(&self) -> bool {
+        !self.proposals.is_empty() && !self.leadership.has_full_draft()
+    }
+}
+
 impl Follower {
     pub fn hear(&mut self, message: &Message) {
         self.silent_ticks = 0;
@@ -183,6 +191,7 @@ impl Group {
 
     fn room_for_proposals(&self) -> usize {
         match (&self.office, self.contents.applied()) {
+            (Some(office), _) if office.is_gathering() => 0,
             (Some(office), Some(applied)) if !office.handover.is_under_way() => {
                 let unapplied = self.log().bytes_after(applied.index);
                 let bound = self.context.settings.max_unapplied_bytes;

@@ -15,8 +15,8 @@ use crate::{NodeInfo, ShardInfo};
 /// How many replicas each Raft group has.
 pub const REPLICAS: usize = 3;
 pub const MAX_SHARDS: usize = 8192;
-/// Enough to spread a failed node's leaders, and few enough for log entries to fill up.
-pub(crate) const DEFAULT_SHARDS_PER_NODE: usize = 2;
+/// Each further shard that a node leads halves its batches and doubles its packets.
+pub(crate) const DEFAULT_SHARDS_PER_NODE: usize = 1;
 
 /// Divides the slots among `count` shards on `nodes`, of which there are at least [`REPLICAS`].
 pub(crate) fn lay_out(nodes: &[&NodeInfo], count: usize) -> Vec<ShardInfo> {

@@ -1,4 +1,4 @@
-//! Deals a coordinator's clients among its threads.
+//! Deals a coordinator's clients among its threads. The first takes none, unless it is alone.
 
 use std::convert::Infallible;
 use std::net::TcpStream;
@@ -20,7 +20,9 @@ pub async fn deal_clients(
     let others = (1..threads).map(|_| start_thread(front.clone()));
     let others: Vec<_> = others.collect::<io::Result<_>>()?;
     loop {
-        own.serve(clients.next().await);
+        if others.is_empty() {
+            own.serve(clients.next().await);
+        }
         for other in &others {
             other.send(clients.next().await.into_std()?).await?;
         }

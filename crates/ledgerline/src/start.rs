@@ -46,7 +46,7 @@ pub struct Args {
     /// The memory to stay within. It sizes the caches, and limits transactions and sorts
     #[arg(long, value_name = "SIZE", env = "LEDGERLINE_MEMORY", default_value = "1GiB", value_parser = parse_memory)]
     memory: usize,
-    /// How many threads serve a coordinator's clients [default: one for every three cores, up to 3]
+    /// How many threads a coordinator runs [default: one for every two cores, up to 3]
     #[arg(long, value_name = "N", env = "LEDGERLINE_THREADS", value_parser = clap::value_parser!(u8).range(1..))]
     threads: Option<u8>,
     /// How much to log: error, warn, info, debug or trace
@@ -87,7 +87,7 @@ impl Args {
     /// The kernel needs the other cores, and each further thread thins the batches on its links.
     fn threads(&self) -> usize {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        self.threads.map_or((cores / 3).clamp(1, 3), usize::from)
+        self.threads.map_or((cores / 2).clamp(1, 3), usize::from)
     }
 
     fn config(&self) -> anyhow::Result<Config> {

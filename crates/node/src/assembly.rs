@@ -1,7 +1,6 @@
 //! The parts of each role, in the order in which they start.
 
 use std::rc::Rc;
-use std::sync::Arc;
 
 use base::{GroupId, Host, NodeId};
 use placement::{ClusterMap, Keeper, Membership, Reporter, Role};
@@ -154,17 +153,10 @@ impl Assembly {
         let Self { host, links, .. } = &self;
         let settings = self.config.settings.clone();
         let placement = self.join(None).await?;
-        let map = self.await_map(&placement, ClusterMap::is_established).await;
+        self.await_map(&placement, ClusterMap::is_established).await;
 
         let id = placement.membership().node;
-        let (map, seats) = (ClusterMap::clone(&map), Arc::default());
-        let front = Front {
-            id,
-            map,
-            settings,
-            seats,
-        };
-        let sql = Some((front.assemble(host, links, placement), front));
+        let sql = Some(Front::start(host, links, placement, settings));
         Ok(Node {
             sql,
             ..self.started(id, None)

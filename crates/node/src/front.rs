@@ -1,45 +1,64 @@
-//! A coordinator's threads. Each serves its own clients over its own links, and they share only the
-//! list by which a client's statement is cancelled.
+//! A coordinator's threads. The first speaks for the node and commits everyone's blind
+//! transactions. Each of the others serves clients, and runs their other transactions itself.
 
 use std::sync::Arc;
 
-use base::Host;
+use base::{Host, NodeId};
 use placement::ClusterMap;
 use postgres::{Seats, Service};
 use rpc::Links;
 use shard::Router;
+use txn::{Coordinator, Desk};
 
 use crate::Settings;
 
 /// All that a further thread needs in order to serve SQL for a coordinator that has started.
 #[derive(Clone)]
 pub struct Front {
-    pub(crate) id: base::NodeId,
-    pub(crate) map: ClusterMap,
-    pub(crate) settings: Settings,
-    pub(crate) seats: Arc<Seats>,
+    id: NodeId,
+    map: ClusterMap,
+    settings: Settings,
+    seats: Arc<Seats>,
+    desk: Desk,
 }
 
 impl Front {
-    /// Starts serving on `host`, which is a thread of its own.
+    /// Starts the first thread.
+    pub(crate) fn start(
+        host: &Host,
+        links: &Links,
+        placement: placement::Client,
+        settings: Settings,
+    ) -> (Service, Self) {
+        let coordinator = coordinator(host, links, &placement);
+        let front = Self {
+            id: placement.membership().node,
+            map: ClusterMap::clone(&placement.map()),
+            settings,
+            seats: Arc::default(),
+            desk: coordinator.open_desk(),
+        };
+        (front.service(host, coordinator, placement), front)
+    }
+
+    /// Starts serving on `host`, which is a further thread.
     pub fn open(&self, host: &Host) -> Service {
         let links = Links::new(host);
         links.set_cluster(self.map.cluster());
         let placement = placement::Client::beside(&links, self.id, self.map.clone());
-        self.assemble(host, &links, placement)
+        let coordinator = coordinator(host, &links, &placement);
+        coordinator.use_desk(self.desk.clone());
+        self.service(host, coordinator, placement)
     }
 
-    pub(crate) fn assemble(
-        &self,
-        host: &Host,
-        links: &Links,
-        placement: placement::Client,
-    ) -> Service {
+    fn service(&self, host: &Host, coordinator: Coordinator, map: placement::Client) -> Service {
         let settings = self.settings.clone();
-        let router = Router::new(host, links, placement.clone());
-        let oracle = oracle::Client::new(host, links, self.map.oracles());
-        let coordinator = txn::Coordinator::new(host, oracle, router);
-        let engine = sql::Engine::new(host, coordinator, placement, settings.sql);
+        let engine = sql::Engine::new(host, coordinator, map, settings.sql);
         Service::new(host, engine, settings.postgres, self.seats.clone())
     }
+}
+
+fn coordinator(host: &Host, links: &Links, placement: &placement::Client) -> Coordinator {
+    let oracle = oracle::Client::new(host, links, placement.map().oracles());
+    Coordinator::new(host, oracle, Router::new(host, links, placement.clone()))
 }

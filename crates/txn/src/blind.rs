@@ -87,6 +87,19 @@ impl Coordinator {
         blind: Blind,
         patience: Option<Duration>,
     ) -> Result<Timestamp, BlindError> {
+        let desk = self.0.desk.borrow().clone();
+        match desk {
+            Some(desk) => desk.commit(blind, patience).await,
+            // Boxed, so that it does not swell the future of every connection.
+            None => Box::pin(self.commit_blind_here(blind, patience)).await,
+        }
+    }
+
+    pub(crate) async fn commit_blind_here(
+        &self,
+        blind: Blind,
+        patience: Option<Duration>,
+    ) -> Result<Timestamp, BlindError> {
         let home = blind.home();
         let preparing = async {
             match self.prepare_at_once(&blind).await {

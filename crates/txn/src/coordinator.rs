@@ -11,7 +11,7 @@ use shard::Router;
 use shard::protocol::{Footing, KEEP_ALIVE_EVERY, KeepAlive};
 use tokio::sync::oneshot;
 
-use crate::{Transaction, TxnError};
+use crate::{Desk, Transaction, TxnError};
 
 /// How long a rerun has to take over its predecessor's locks. If it goes another way it may wait for
 /// someone who waits for them, and no deadlock detector would see that.
@@ -26,6 +26,8 @@ pub struct Shared {
     pub host: Host,
     pub oracle: oracle::Client,
     pub router: Router,
+    /// Where blind transactions are committed, if not on this thread.
+    pub desk: RefCell<Option<Desk>>,
     /// The shards at which each running transaction may hold locks.
     pub writers: RefCell<HashMap<TxnId, Vec<ShardId>>>,
 }
@@ -36,6 +38,7 @@ impl Coordinator {
             host: host.clone(),
             oracle,
             router,
+            desk: RefCell::default(),
             writers: RefCell::default(),
         });
         host.spawn(shared.clone().keep_writers_alive());

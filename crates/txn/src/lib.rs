@@ -12,6 +12,7 @@
 mod blind;
 mod commit;
 mod coordinator;
+mod desk;
 mod doubts;
 mod error;
 mod scan;
@@ -19,6 +20,7 @@ mod transaction;
 
 pub use blind::{Blind, BlindError};
 pub use coordinator::Coordinator;
+pub use desk::Desk;
 pub use error::{Interruption, TxnError};
 pub use oracle::CatalogEpoch;
 pub use scan::{Pages, Scan};

@@ -40,7 +40,7 @@ pub struct InitArgs {
     /// Wait for this many data nodes [default: those that are asking to join]
     #[arg(long, value_name = "N")]
     data_nodes: Option<usize>,
-    /// How many shards to spread over them [default: two for each]
+    /// How many shards to spread over them [default: one for each]
     #[arg(long, value_name = "N")]
     shards: Option<usize>,
     /// How long to wait for the nodes

@@ -51,7 +51,7 @@ async fn local_start_returns_when_every_coordinator_serves_and_status_describes_
     assert_eq!(nodes[7], last);
     let exports = printed(cluster.command("local env"));
     assert!(exports.contains(&format!("export PGPORT={}\n", cluster.sql_port(0))));
-    assert!(printed(cluster.command("status")).contains("of 6 shards led"));
+    assert!(printed(cluster.command("status")).contains("of 3 shards led"));
 }
 
 #[tokio::test]

@@ -20,7 +20,7 @@ const PAUSE: Duration = Duration::from_millis(50);
 pub struct InitOptions {
     /// How many data nodes to wait for. By default, those that are already asking to join.
     pub data_nodes: Option<usize>,
-    /// By default, two for each data node.
+    /// By default, one for each data node.
     pub shards: Option<usize>,
     /// How long to wait in all.
     pub patience: Duration,

@@ -40,7 +40,7 @@ fn init_through_one_oracle_spreads_shards_over_the_nodes_that_are_waiting() {
         assert!(has_leaders(&status));
         assert_eq!(
             (status.shards.len(), node(&status, "data-4").replicas),
-            (8, 6)
+            (4, 3)
         );
         assert_eq!(status.nodes.iter().filter(|node| node.primary).count(), 1);
     });
@@ -97,7 +97,7 @@ fn a_second_init_is_refused_and_changes_nothing() {
         let before = cluster.found().await;
         assert_eq!(cluster.init().await, Err(InitError::AlreadyFounded));
         let after = cluster.healthy().await;
-        assert_eq!((after.cluster, after.shards.len()), (before.cluster, 6));
+        assert_eq!((after.cluster, after.shards.len()), (before.cluster, 3));
     });
 }
 

@@ -50,6 +50,6 @@ fn sql_shows_the_cluster() {
         let mut connection = connect(cluster).await;
         let nodes = integers(&mut connection, "SELECT count(*) FROM ledgerline.nodes").await;
         let shards = integers(&mut connection, "SELECT count(*) FROM ledgerline.shards").await;
-        assert_eq!((nodes, shards), ([7], [6]));
+        assert_eq!((nodes, shards), ([7], [3]));
     });
 }

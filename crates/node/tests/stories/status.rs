@@ -36,7 +36,7 @@ fn a_restarted_node_waits_and_says_why_until_it_is_vouched_for() {
         );
         assert!(why.contains("`ledgerline vouch data-2`"), "{why}");
 
-        assert_eq!(cluster.admin().vouch("data-2").await, Ok(6));
+        assert_eq!(cluster.admin().vouch("data-2").await, Ok(3));
         cluster.status_when(has_leaders).await;
     });
 }

@@ -79,3 +79,14 @@ is timed until it commits again. It reads first, so that it needs the locks and 
 only if no client had heard of the drop's timestamp, or a later one, when the writer began. A writer that
 fell back to a snapshot may then rightly have missed the drop, as the guarantees say.
 `trust-a-guessed-schema` is still caught.
+
+## The simulator's checker guessed wrong about who had deleted a row
+
+Seed 1799065649976870, the first to fail in 13,990. The checker said that a `DELETE` should have found
+its row. Two clients had given up on `DELETE`s of that row two seconds earlier, and one of those ran late,
+just before the one accused. A lone `DELETE` leaves nothing that names its author, and the checker gave
+that deletion to a later, acknowledged one, which had in truth made the next. With the two swapped, every
+check passes, and a trace showed the deletion's own transaction being told that it had committed.
+
+The database was right and the checker wrong. It now tries the earliest and the latest attribution, and a
+run must pass every check under one of them. The seed is kept.

@@ -1,6 +1,7 @@
 //! Works out which transactions committed, and when, from the rows that they left.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use base::Timestamp;
 
@@ -60,9 +61,18 @@ impl Fate<'_> {
     }
 }
 
+/// A lone DELETE leaves no row that names it, so its client's word and the store may fit together in
+/// more than one way. This says which deletion an acknowledged one is taken to have made.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Guess {
+    Earliest,
+    Latest,
+}
+
 pub fn resolve<'a>(
     history: &'a [Record],
     versions: &[Version],
+    guess: Guess,
 ) -> Result<Vec<Fate<'a>>, Violation> {
     let mut fates = BTreeMap::new();
     for record in history {
@@ -88,7 +98,7 @@ pub fn resolve<'a>(
         }
     }
     let mut fates: Vec<_> = fates.into_values().collect();
-    attribute_deletions(&mut fates, versions);
+    attribute_deletions(&mut fates, versions, guess);
     fates.iter().try_for_each(Fate::check_outcome)?;
     Ok(fates)
 }
@@ -96,10 +106,13 @@ pub fn resolve<'a>(
 /// Gives each deletion that is nobody else's to a lone DELETE of that item that can have made it.
 ///
 /// Deletions are taken in order, and each goes to the candidate that must be done soonest. If any
-/// attribution respects real time, this one does.
-fn attribute_deletions(fates: &mut [Fate<'_>], versions: &[Version]) {
+/// attribution respects real time, this one does. [`Guess::Latest`] is its mirror image.
+fn attribute_deletions(fates: &mut [Fate<'_>], versions: &[Version], guess: Guess) {
     let mut deletions: Vec<_> = versions.iter().filter(|one| one.row.is_none()).collect();
     deletions.sort_by_key(|version| version.timestamp);
+    if guess == Guess::Latest {
+        deletions.reverse();
+    }
     let timeline = super::timeline::Timeline::of(fates);
     for &Version { id, timestamp, .. } in deletions {
         if fates.iter().any(|fate| fate.commit == Some(timestamp)) {
@@ -112,10 +125,19 @@ fn attribute_deletions(fates: &mut [Fate<'_>], versions: &[Version]) {
                 Outcome::Unknown => record.answers != [Answer::Changed(0)],
                 Outcome::Aborted => false,
             };
-            let in_time = timeline.newest_known_at(record.began) < timestamp;
+            let is_too_late = guess == Guess::Latest
+                && record.outcome == Outcome::Committed
+                && timestamp >= timeline.oldest_asked_after(record.ended);
+            let in_time = timeline.newest_known_at(record.began) < timestamp && !is_too_late;
             possible && in_time && fate.commit.is_none() && fate.lone_deletion() == Some(id)
         });
-        let urgency = |record: &Record| (record.outcome == Outcome::Unknown, record.ended);
+        let urgency = |record: &Record| {
+            let deadline = match guess {
+                Guess::Earliest => record.ended,
+                Guess::Latest => Duration::MAX - record.began,
+            };
+            (record.outcome == Outcome::Unknown, deadline)
+        };
         if let Some(fate) = candidates.min_by_key(|fate| urgency(fate.record)) {
             fate.commit = Some(timestamp);
         }

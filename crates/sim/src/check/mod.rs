@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 
 use base::Timestamp;
 
-use self::fates::Fate;
+use self::fates::{Fate, Guess};
 use self::model::{Key, Model, Twin, Writes};
 use self::timeline::Timeline;
 use crate::workload::{Answer, Record, Row, Shape, Statement, Table};
@@ -37,8 +37,14 @@ pub struct Version {
     pub row: Option<Row>,
 }
 
+/// A run is right if every check passes under one of the guesses.
 pub fn check(history: &[Record], versions: &[Version]) -> Result<(), Violation> {
-    let fates = fates::resolve(history, versions)?;
+    let under = |guess| check_under(guess, history, versions);
+    under(Guess::Earliest).or_else(|violation| under(Guess::Latest).map_err(|_| violation))
+}
+
+fn check_under(guess: Guess, history: &[Record], versions: &[Version]) -> Result<(), Violation> {
+    let fates = fates::resolve(history, versions, guess)?;
     let timeline = Timeline::of(&fates);
     timeline.check(&fates)?;
     let (mut committed, others): (Vec<_>, Vec<_>) =

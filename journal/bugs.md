@@ -90,3 +90,10 @@ check passes, and a trace showed the deletion's own transaction being told that 
 
 The database was right and the checker wrong. It now tries the earliest and the latest attribution, and a
 run must pass every check under one of them. The seed is kept.
+
+A second review agrees: in a replay that logged each connection's commits, the disputed deletion was made
+by an abandoned `DELETE` that began to run before the accused one was sent, and the accused one committed
+nothing. The checker is as strict as before, since a guess only proposes an attribution, of at most one
+deletion to each `DELETE`, which must then pass every check; having only two guesses, it may still refuse
+a legal history. Tests in `check/tests.rs` pin that this shape passes, and that it fails with no unanswered
+`DELETE` to explain it, as does a `DELETE` applied twice.

@@ -154,3 +154,103 @@ fn an_error_needs_a_reason() {
     assert_eq!(verdict(1), "sound");
     assert!(verdict(2).contains("justifies"));
 }
+
+fn delete(count: usize) -> Step {
+    let delete = Statement::Delete(Table::Items, Filter::Id(1));
+    (delete, Answer::Changed(count))
+}
+
+impl History {
+    /// The shape of seed 1799065649976870. The item is deleted at 20, inserted again at 30 and
+    /// deleted at 40. One DELETE finds nothing, and a later one, the fourth record, finds the row.
+    fn with_two_deletions() -> Self {
+        let mut history = Self::new();
+        history.run(4..5, vec![delete(0)]);
+        let insert = Statement::Insert(Table::Items, vec![vec![1, 7, 3]]);
+        history.run(6..9, vec![(insert, Answer::Changed(1))]);
+        history.run(7..10, vec![delete(1)]);
+        history.store_deletion(20);
+        history.store(30, 7, 3);
+        history.store_deletion(40);
+        history
+    }
+
+    fn store_deletion(&mut self, timestamp: u64) {
+        self.versions.push(Version {
+            table: Table::Items,
+            id: 1,
+            timestamp: Timestamp(timestamp),
+            row: None,
+        });
+    }
+
+    /// Adds a DELETE whose client gave up on it.
+    fn abandon_delete(&mut self, seconds: std::ops::Range<u64>) -> &mut Record {
+        let record = self.run(seconds, vec![delete(1)]);
+        record.answers.clear();
+        record.outcome = Outcome::Unknown;
+        record
+    }
+
+    fn assert_caught(&self) {
+        assert_ne!(self.verdict(), "sound");
+    }
+}
+
+#[test]
+fn an_unanswered_delete_may_have_made_the_earlier_of_two_deletions() {
+    let mut history = History::with_two_deletions();
+    history.abandon_delete(2..3);
+    assert!(check_under(Guess::Earliest, &history.records, &history.versions).is_err());
+    assert_eq!(history.verdict(), "sound");
+}
+
+/// This is what a DELETE leaves if it commits, is run again, and reports the second run.
+#[test]
+fn a_deletion_by_a_delete_that_found_nothing_is_caught() {
+    History::with_two_deletions().assert_caught();
+}
+
+#[test]
+fn only_a_delete_that_can_have_made_a_deletion_explains_it() {
+    let doctorings: [fn(&mut Record); 4] = [
+        |record| record.outcome = Outcome::Aborted,
+        |record| record.answers = vec![Answer::Changed(0)],
+        |record| record.plan.statements = vec![Statement::Delete(Table::Items, Filter::Id(2))],
+        // Sent only after the row was seen to be gone.
+        |record| {
+            let [sent, ended] = [6, 7].map(Duration::from_secs);
+            (record.began, record.commit_asked, record.ended) = (sent, sent, ended);
+        },
+    ];
+    for doctor in doctorings {
+        let mut history = History::with_two_deletions();
+        doctor(history.abandon_delete(2..3));
+        history.assert_caught();
+    }
+}
+
+#[test]
+fn a_delete_applied_twice_is_caught() {
+    for outcome in [Outcome::Committed, Outcome::Unknown] {
+        let mut history = History::new();
+        history.run(2..9, vec![delete(1)]).outcome = outcome;
+        history.store_deletion(20);
+        let insert = Statement::Insert(Table::Items, vec![vec![1, 7, 3]]);
+        history.run(2..9, vec![(insert, Answer::Changed(1))]);
+        history.store(30, 7, 3);
+        assert_eq!(history.verdict(), "sound");
+        history.store_deletion(40);
+        history.assert_caught();
+    }
+}
+
+#[test]
+fn unanswered_deletes_do_not_excuse_an_acknowledged_one_that_is_lost() {
+    let mut history = History::with_two_deletions();
+    history.abandon_delete(2..3);
+    history.abandon_delete(2..3);
+    assert_eq!(history.verdict(), "sound");
+    history.run(11..12, vec![delete(1)]);
+    history.assert_caught();
+}

@@ -67,3 +67,34 @@ down. A row with 25,433 versions read in 0.28 ms, and a fresh one in 0.29 ms.
   node after the fault before. The drill does not wait for leaders to go home.
 - Once, two shards had a gap of 2.27 s when a node was restarted on a damaged store. Reads came back
   after 1.1 s and stalled again, which fits the node being elected and then stopping.
+
+## Again, at `544fabb`
+
+The whole tour, under each skew, on 16 quiet cores, at half of 14,080/s and of 1,473/s. Every promise was
+kept in both.
+
+| fault | measure | 1%/30% | Zipf |
+|---|---|---|---|
+| coordinator killed or frozen | longest read | 14 ms | 9 ms |
+| | writer blocked | 1.28 s | 1.27 s |
+| data node or primary killed, frozen or cut off | longest gap, any shard | 1.16 s | 1.17 s |
+| any other single fault | longest gap, any shard | 1.74 s | 1.47 s |
+| overload, by 2,000 more clients | elections | 0 | 0 |
+| | their slowest transfer | 0.6 s | 13.8 s, with 2,160 requests unanswered |
+
+That last figure is still a miss: a crowd at a few rows is neither served in time nor refused
+([overload.md](overload.md)).
+
+**On separate machines** (5 data nodes, 3 coordinators, 3,000 transfers a second), `drill record` ran through
+a power cut of a data node, one of the primary, the oracles' clocks set back an hour, a partition, a power
+cut of every data node and oracle at once, and a data node's machine destroyed and replaced by an empty
+one. All 374,213 acknowledged postings were there and all 242 audits exact. The longest gap on a shard
+was 1.45 s, but for the 5.1 s in which everything was off and starting. No coordinator was lost, so that
+run did not test promise 7.
+
+**A check from outside**, written from the promises and documents alone, recorded its own clients through
+about 200 faults on earlier builds, and made ten more runs on this one (157,580 commits). It found no
+wrong answer. In two of the ten its own doctored records could not be made to fail, and it said so. With
+the machine overloaded, nine of its 17,938 reads beside a lost coordinator took 101 to 216 ms. It also
+found that a loop of CREATE and DROP TABLE slows hot rows several times over, most likely because every
+schema change sends the blind transactions in flight down the ordinary path.

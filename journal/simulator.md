@@ -92,10 +92,12 @@ for a long run.
 | plain two-phase commit | 100,000 | 11.5 million | 301 | 0 |
 | blind transactions, and a load that crowds them | 25,205 | 3.4 million | 76 | 2 |
 | the same, after the fix | 48,598 | 6.7 million | 146 | 0 |
+| with the changes for speed, at `544fabb` | 13,990 | 2.0 million | 42 | 1, the checker's fault |
+| the same, with the checker mended | 100,000 | 14.2 million | 302 | 0 |
 
 The first took 51 ms of processor time a seed, and 140 MB on twelve threads, which did not grow. Every
-rare branch was reached; the rarest, a start with half a snapshot, by 576 seeds. The failures were
-stalled reads, told in [bugs.md](bugs.md). No seed has yet found a wrong answer or a lost write.
+rare branch was reached; the rarest, a start with half a snapshot, by 576 seeds. The first two failures
+were stalled reads; all three are told in [bugs.md](bugs.md). No seed has yet found a wrong answer or a lost write.
 
 ## What it cannot see
 

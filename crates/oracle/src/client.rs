@@ -1,19 +1,24 @@
 //! Gathers a node's requests for timestamps into batches, and finds the primary.
 //!
 //! A request never joins a batch that has left, and nothing is fetched ahead: either would hand out
-//! a timestamp older than the request.
+//! a timestamp older than the request. The exception says so: [`Client::recent`] gives a timestamp
+//! that is only good for a name.
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{Address, Host, Signal, Timestamp};
+use base::{Address, Host, Instant, Signal, Timestamp};
 use rpc::{Link, Links, Request};
 
-use crate::Stamp;
 use crate::protocol::{ChangeCatalog, Reply, Timestamps};
+use crate::{CatalogEpoch, Stamp};
 
 const MAX_BATCHES_IN_FLIGHT: usize = 2;
+/// Each batch brings this many timestamps more than were asked for, to serve as names.
+const SPARES: u16 = 4096;
+/// Shards refuse names that are much older than this.
+const SPARE_LIFE: Duration = Duration::from_millis(200);
 /// How long one oracle has to answer before the next is tried.
 const CALL_PATIENCE: Duration = Duration::from_millis(500);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
@@ -36,6 +41,14 @@ struct State {
     gathering: RefCell<Option<Rc<Batch>>>,
     in_flight: Cell<usize>,
     landed: Signal,
+    spares: Cell<Spares>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Spares {
+    next: Stamp,
+    count: u16,
+    expiry: Instant,
 }
 
 #[derive(Default)]
@@ -55,6 +68,7 @@ impl Client {
             gathering: RefCell::default(),
             in_flight: Cell::new(0),
             landed: Signal::default(),
+            spares: Cell::default(),
         }))
     }
 
@@ -63,10 +77,24 @@ impl Client {
         let batch = self.batch_with_room();
         let place = batch.count.replace(batch.count.get() + 1);
         let first = batch.answered.wait_for(|| batch.first.get().copied());
-        first.await.map(|first| Stamp {
-            timestamp: Timestamp(first.timestamp.0 + u64::from(place)),
-            ..first
-        })
+        Ok(first.await?.plus(place))
+    }
+
+    /// A timestamp that nobody else has, issued not long ago. Under load it costs no round trip.
+    pub async fn recent(&self) -> Result<Timestamp, Unavailable> {
+        let mut spares = self.0.spares.get();
+        if spares.count == 0 || self.0.host.now() > spares.expiry {
+            return Ok(self.now().await?.timestamp);
+        }
+        let name = spares.next.timestamp;
+        (spares.next, spares.count) = (spares.next.plus(1), spares.count - 1);
+        self.0.spares.set(spares);
+        Ok(name)
+    }
+
+    /// The latest epoch that this node has heard of. There may be a later one.
+    pub fn likely_catalog(&self) -> CatalogEpoch {
+        self.0.spares.get().next.catalog
     }
 
     /// Like [`Client::now`], for the commit of a schema change: it starts a new epoch.
@@ -99,8 +127,15 @@ impl State {
         let is_this = |gathering: &mut Rc<Batch>| Rc::ptr_eq(gathering, &batch);
         self.gathering.borrow_mut().take_if(is_this);
 
-        let count = batch.count.get();
+        let count = u32::from(batch.count.get()) + u32::from(SPARES);
         let first = self.ask_primary(&Timestamps { count }).await;
+        if let Ok(first) = first {
+            self.spares.set(Spares {
+                next: first.plus(batch.count.get()),
+                count: SPARES,
+                expiry: self.host.now() + SPARE_LIFE,
+            });
+        }
         batch.first.get_or_init(|| first);
         batch.answered.notify();
         self.in_flight.update(|count| count - 1);

@@ -24,10 +24,18 @@ pub use client::{Client, Unavailable};
 pub use machine::serve;
 
 /// A timestamp, and the state of the schema at that time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamp {
     pub timestamp: Timestamp,
     pub catalog: CatalogEpoch,
+}
+
+impl Stamp {
+    /// A later stamp of the same batch.
+    fn plus(self, places: u16) -> Self {
+        let timestamp = Timestamp(self.timestamp.0 + u64::from(places));
+        Self { timestamp, ..self }
+    }
 }
 
 /// No schema change commits between two timestamps of one epoch.

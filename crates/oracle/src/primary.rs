@@ -45,7 +45,7 @@ impl Primary {
         }
     }
 
-    pub async fn timestamps(self: Rc<Self>, count: u16) -> Reply {
+    pub async fn timestamps(self: Rc<Self>, count: u32) -> Reply {
         if !base::planted!("trust-unconfirmed-oracle-batch") {
             self.leadership.confirm().await?;
         }
@@ -67,7 +67,7 @@ impl Primary {
     }
 
     /// Returns the first of `count` fresh timestamps, having run no other task since taking them.
-    async fn issue(self: &Rc<Self>, count: u16) -> Result<Timestamp, NotPrimary> {
+    async fn issue(self: &Rc<Self>, count: u32) -> Result<Timestamp, NotPrimary> {
         let (now, wall_clock) = (self.host.now(), self.host.wall_clock());
         let time = self.pace.borrow_mut().read(now, wall_clock);
         let attempt = || {

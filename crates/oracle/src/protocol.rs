@@ -8,7 +8,7 @@ use crate::Stamp;
 /// Asks for `count` consecutive timestamps. The reply is the first.
 #[derive(Serialize, Deserialize)]
 pub struct Timestamps {
-    pub count: u16,
+    pub count: u32,
 }
 
 /// Asks for the first timestamp of a new catalog epoch.

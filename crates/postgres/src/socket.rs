@@ -152,8 +152,12 @@ impl Output {
         self.writer.flush().await
     }
 
+    pub fn is_full(&self) -> bool {
+        self.replies.bytes.len() >= FULL_OUTPUT_BYTES
+    }
+
     pub async fn flush_if_full(&mut self) -> io::Result<()> {
-        if self.replies.bytes.len() >= FULL_OUTPUT_BYTES {
+        if self.is_full() {
             self.flush().await?;
         }
         Ok(())

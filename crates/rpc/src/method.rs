@@ -32,6 +32,7 @@ pub enum Method {
     Decide,
     Finish,
     KeepAlive,
+    Fused,
 }
 
 impl Method {

@@ -8,6 +8,7 @@ use futures_lite::future::or;
 use replica::{Deposed, Leadership};
 use tokio::sync::Notify;
 
+use crate::arrivals::Arrivals;
 use crate::decisions::Undecided;
 use crate::lease::Lease;
 use crate::locks::Locks;
@@ -24,6 +25,7 @@ pub struct Leader {
     pub lease: Lease,
     pub locks: RefCell<Locks>,
     pub undecided: Undecided,
+    pub arrivals: RefCell<Arrivals>,
     ended: Notify,
 }
 
@@ -49,6 +51,7 @@ impl Leader {
             lease: Lease::inherit(state.lease),
             locks: locks.into(),
             undecided: Undecided::above(state.lease),
+            arrivals: Arrivals::above(state.lease).into(),
             ended: Notify::new(),
         });
         leader.spawn(leader.clone().watch_inherited_lease());

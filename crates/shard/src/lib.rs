@@ -13,6 +13,7 @@
 //!
 //! This crate knows nothing of tables, SQL or clients.
 
+mod arrivals;
 mod deadlock;
 mod decisions;
 pub mod inspect;

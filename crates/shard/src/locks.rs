@@ -102,6 +102,10 @@ impl Locks {
         self.rows.range::<[u8], _>(bounds)
     }
 
+    pub fn is_free(&self, key: &Key) -> bool {
+        !self.rows.contains_key(key)
+    }
+
     pub fn holder(&self, key: &Key) -> Option<TxnId> {
         Some(self.rows.get(key)?.holder.txn)
     }

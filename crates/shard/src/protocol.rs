@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use base::{Key, KeySpan, NodeId, ShardId, Slot, Term, Timestamp, TxnId};
 use bytes::Bytes;
+use oracle::Stamp;
 use rpc::{Message, Method, Request};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -50,6 +51,10 @@ pub enum Refusal {
     Duplicate(Key),
     Deadlock,
     TooLarge,
+    /// A [`Fused`] request would have had to wait for a lock.
+    Busy,
+    /// A blind write found no row to change, which is a thing that only a snapshot can vouch for.
+    Unmatched,
     Sql(SqlError),
 }
 
@@ -156,7 +161,18 @@ impl Verb for Ask {
 #[derive(Serialize, Deserialize)]
 pub struct Write {
     pub caller: Caller,
+    pub footing: Footing,
     pub changes: Vec<(Key, Change)>,
+}
+
+/// Which version of a row a write starts from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Footing {
+    /// That of the transaction's snapshot. A newer one is a conflict.
+    Snapshot,
+    /// The newest. The transaction is *blind*: it reads nothing but the rows that it locks, so it
+    /// needs no snapshot, and in effect runs at its commit timestamp.
+    Latest,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -198,6 +214,20 @@ impl Verb for Prepare {
     const METHOD: Method = Method::Prepare;
 }
 
+/// All of a blind transaction's [`Write`]s at one shard, and its [`Prepare`]. These go to every
+/// shard at once, in no order, so they never wait for a lock: that could make a deadlock.
+#[derive(Serialize, Deserialize)]
+pub struct Fused {
+    pub txn: TxnId,
+    pub home: Slot,
+    pub changes: Vec<(Key, Change)>,
+}
+
+impl Verb for Fused {
+    type Answer = ();
+    const METHOD: Method = Method::Fused;
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
     Committed(Timestamp),
@@ -220,15 +250,11 @@ pub enum Reach {
 }
 
 impl Reach {
-    pub async fn commit_timestamp(
-        self,
-        oracle: &oracle::Client,
-    ) -> Result<Timestamp, oracle::Unavailable> {
-        let stamp = match self {
-            Self::Rows => oracle.now().await?,
-            Self::Catalog => oracle.change_catalog().await?,
-        };
-        Ok(stamp.timestamp)
+    pub async fn commit_stamp(self, oracle: &oracle::Client) -> Result<Stamp, oracle::Unavailable> {
+        match self {
+            Self::Rows => oracle.now().await,
+            Self::Catalog => oracle.change_catalog().await,
+        }
     }
 }
 

@@ -58,6 +58,7 @@ impl Shards {
         shards.serve(server, verbs::ask);
         shards.serve(server, verbs::write);
         shards.serve(server, verbs::prepare);
+        shards.serve(server, verbs::fused);
         shards.serve(server, verbs::decide);
         shards.heed(server, verbs::finish);
         shards.heed(server, verbs::keep_alive);

@@ -17,10 +17,15 @@ const SWEEP_EVERY: Duration = Duration::from_millis(50);
 const ABANDONED_SWEEPS: u32 = 24;
 /// A wait that lasts this long may be a deadlock.
 const LASTING_SWEEPS: u32 = 2;
+/// A blind transaction has at least this long to reach all of its shards.
+const GENERATION_SWEEPS: u64 = 30;
 
 impl Leader {
     pub async fn sweep(self: Rc<Self>) {
-        loop {
+        for sweep in 1u64.. {
+            if sweep % GENERATION_SWEEPS == 0 {
+                self.arrivals.borrow_mut().age();
+            }
             let participants: Vec<_> = self.locks.borrow().participants().cloned().collect();
             for participant in &participants {
                 self.check_on(participant);

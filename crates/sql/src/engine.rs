@@ -4,14 +4,14 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use base::{Host, Timestamp};
-use txn::{Coordinator, Transaction};
+use txn::{Blind, Coordinator, Transaction};
 use value::{SqlError, SqlState, Type};
 
 use crate::ast::Statement;
-use crate::catalog::{Catalog, shared_epoch};
+use crate::catalog::{Catalog, Table, shared_epoch};
 use crate::execute::Executor;
 use crate::parse::parse;
-use crate::plan::{Plan, plan};
+use crate::plan::{Plan, Root, plan};
 use crate::prepared::{StatementCache, script};
 use crate::{CommandTag, Description, Failure, Invocation, Loader, Prepared, RowSink, bind};
 
@@ -125,6 +125,34 @@ impl Engine {
             _ => {}
         }
         self.executor.run(&plan, invocation, txn, sink).await
+    }
+
+    /// Adds the statement's changes to `blind`, if it can be run so and has a plan already, and
+    /// returns its table and the tag that it will have earned if it finds all its rows.
+    pub(crate) fn gather(
+        &self,
+        invocation: Invocation<'_>,
+        blind: &mut Blind,
+    ) -> Option<(Rc<Table>, CommandTag)> {
+        let plans = invocation.prepared.plans.borrow();
+        let plan = plans.get(blind.catalog_epoch())?;
+        let is_as_described = match invocation.described {
+            Some(described) => *described == plan.description,
+            None => plan.description.parameters.is_empty(),
+        };
+        let Root::Write(write) = &plan.root else {
+            return None;
+        };
+        if !(is_as_described && plan.facts.is_empty() && write.is_blind()) {
+            return None;
+        }
+        let changes = write.changes(invocation.parameters, Vec::new()).ok()?;
+        let tag = (write.tag)(changes.len() as u64);
+        blind.push(changes).then(|| (write.table.clone(), tag))
+    }
+
+    pub(crate) fn coordinator(&self) -> &Coordinator {
+        &self.executor.coordinator
     }
 
     /// Starts a COPY FROM.

@@ -1,29 +1,48 @@
 //! Two-phase commit: prepare everywhere, take a timestamp, have the home log the decision.
 
-use base::Timestamp;
+use base::{Slot, Timestamp};
 use futures_util::future::try_join_all;
-use shard::protocol::{Decide, Outcome, Prepare};
+use shard::protocol::{Decide, Footing, Outcome, Prepare};
 
 use crate::{Interruption, Transaction, TxnError};
 
 impl Transaction {
     /// Returns the commit timestamp, or `None` if no row was changed.
-    pub async fn commit(mut self) -> Result<Option<Timestamp>, TxnError> {
+    pub async fn commit(self) -> Result<Option<Timestamp>, TxnError> {
         let Some(home) = self.home else {
             return Ok(None);
         };
-        let (router, txn, reach) = (&self.shared.router, self.id, self.reach);
+        self.prepare(home).await?;
+        self.decide(home).await.map(Some)
+    }
+
+    pub(crate) async fn prepare(&self, home: Slot) -> Result<(), TxnError> {
         let prepares = self.progress.iter().map(|(&shard, &progress)| {
             let prepare = Prepare {
-                txn,
+                txn: self.id,
                 progress,
                 home,
             };
-            router.call(shard, prepare)
+            self.shared.router.call(shard, prepare)
         });
         try_join_all(prepares).await?;
+        Ok(())
+    }
 
-        let proposal = Outcome::Committed(reach.commit_timestamp(&self.shared.oracle).await?);
+    /// Commits a transaction that is prepared at all of its shards.
+    pub(crate) async fn decide(mut self, home: Slot) -> Result<Timestamp, TxnError> {
+        let (router, txn, reach) = (&self.shared.router, self.id, self.reach);
+        let stamp = reach.commit_stamp(&self.shared.oracle).await?;
+        // A blind transaction was planned on a guess at the schema, which is checked only now.
+        if self.footing == Footing::Latest
+            && stamp.catalog != self.catalog
+            && !base::planted!("trust-a-guessed-schema")
+        {
+            base::rare!("txn: the schema changed under a blind transaction");
+            return Err(TxnError::Interrupted(Interruption::NotBlind));
+        }
+
+        let proposal = Outcome::Committed(stamp.timestamp);
         if !base::planted!("roll-back-unknown-outcome") {
             self.outcome = None;
         }
@@ -40,7 +59,7 @@ impl Transaction {
         // Dropping the transaction tells its shards.
         self.outcome = Some(outcome);
         match outcome {
-            Outcome::Committed(at) => Ok(Some(at)),
+            Outcome::Committed(at) => Ok(at),
             Outcome::Aborted => {
                 base::rare!("txn: a commit loses to an abort");
                 Err(TxnError::Interrupted(Interruption::LocksLost))

@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use base::{HashMap, Host, ShardId, Timestamp, TxnId};
 use shard::Router;
-use shard::protocol::{KEEP_ALIVE_EVERY, KeepAlive};
+use shard::protocol::{Footing, KEEP_ALIVE_EVERY, KeepAlive};
 
 use crate::{Transaction, TxnError};
 
@@ -14,6 +14,7 @@ use crate::{Transaction, TxnError};
 pub struct Coordinator(pub(crate) Rc<Shared>);
 
 pub struct Shared {
+    pub host: Host,
     pub oracle: oracle::Client,
     pub router: Router,
     /// The shards at which each running transaction may hold locks.
@@ -23,17 +24,19 @@ pub struct Shared {
 impl Coordinator {
     pub fn new(host: &Host, oracle: oracle::Client, router: Router) -> Self {
         let shared = Rc::new(Shared {
+            host: host.clone(),
             oracle,
             router,
             writers: RefCell::default(),
         });
-        host.spawn(shared.clone().keep_writers_alive(host.clone()));
+        host.spawn(shared.clone().keep_writers_alive());
         Self(shared)
     }
 
     /// Starts a transaction that sees all that was acknowledged before this call.
     pub async fn begin(&self) -> Result<Transaction, TxnError> {
-        Ok(Transaction::new(&self.0, self.0.oracle.now().await?))
+        let start = self.0.oracle.now().await?;
+        Ok(Transaction::new(&self.0, start, Footing::Snapshot))
     }
 
     pub async fn now(&self) -> Result<Timestamp, TxnError> {
@@ -42,9 +45,9 @@ impl Coordinator {
 }
 
 impl Shared {
-    async fn keep_writers_alive(self: Rc<Self>, host: Host) {
+    async fn keep_writers_alive(self: Rc<Self>) {
         loop {
-            host.sleep(KEEP_ALIVE_EVERY).await;
+            self.host.sleep(KEEP_ALIVE_EVERY).await;
             let mut by_shard = BTreeMap::<_, Vec<_>>::new();
             for (txn, shards) in self.writers.borrow().iter() {
                 for shard in shards {

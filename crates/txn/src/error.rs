@@ -32,6 +32,8 @@ pub enum Interruption {
     ShardUnavailable,
     #[error("the oracle has no primary that this coordinator can reach")]
     OracleUnavailable,
+    #[error("the transaction cannot be run without a snapshot")]
+    NotBlind,
 }
 
 impl From<Refusal> for TxnError {
@@ -39,6 +41,7 @@ impl From<Refusal> for TxnError {
         match refusal {
             Refusal::NotLeader(_) => Self::Interrupted(Interruption::ShardUnavailable),
             Refusal::LocksLost => Self::Interrupted(Interruption::LocksLost),
+            Refusal::Busy | Refusal::Unmatched => Self::Interrupted(Interruption::NotBlind),
             Refusal::Conflict(key) => Self::Conflict(key),
             Refusal::Duplicate(key) => Self::Duplicate(key),
             Refusal::Deadlock => Self::Deadlock,

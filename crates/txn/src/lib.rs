@@ -9,6 +9,7 @@
 //!
 //! Nothing here is durable. This crate knows nothing of SQL or tables, and never reruns anything.
 
+mod blind;
 mod commit;
 mod coordinator;
 mod doubts;
@@ -16,6 +17,7 @@ mod error;
 mod scan;
 mod transaction;
 
+pub use blind::{Blind, BlindError};
 pub use coordinator::Coordinator;
 pub use error::{Interruption, TxnError};
 pub use oracle::CatalogEpoch;

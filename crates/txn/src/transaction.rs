@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures_util::future::try_join_all;
 use oracle::{CatalogEpoch, Stamp};
 use shard::protocol::{
-    Caller, Change, Finish, Found, Outcome, Progress, Reach, Read, Write, Written,
+    Caller, Change, Finish, Footing, Found, Outcome, Progress, Reach, Read, Write, Written,
 };
 
 use crate::coordinator::Shared;
@@ -23,7 +23,8 @@ const MAX_READ_KEYS: usize = 1024;
 pub struct Transaction {
     pub(crate) shared: Rc<Shared>,
     pub(crate) id: TxnId,
-    catalog: CatalogEpoch,
+    pub(crate) footing: Footing,
+    pub(crate) catalog: CatalogEpoch,
     pub(crate) progress: BTreeMap<ShardId, Progress>,
     /// Where its decision will be logged: with the first row that it changed.
     pub(crate) home: Option<Slot>,
@@ -33,10 +34,11 @@ pub struct Transaction {
 }
 
 impl Transaction {
-    pub(crate) fn new(shared: &Rc<Shared>, start: Stamp) -> Self {
+    pub(crate) fn new(shared: &Rc<Shared>, start: Stamp, footing: Footing) -> Self {
         Self {
             shared: shared.clone(),
             id: TxnId(start.timestamp),
+            footing,
             catalog: start.catalog,
             progress: BTreeMap::new(),
             home: None,
@@ -107,8 +109,15 @@ impl Transaction {
         let shards: Vec<_> = shares.iter().map(|(shard, _)| *shard).collect();
         self.enlist(&shards);
         let writes = shares.into_iter().map(|(shard, changes)| {
-            let caller = self.caller(shard);
-            self.shared.router.call(shard, Write { caller, changes })
+            let (caller, footing) = (self.caller(shard), self.footing);
+            self.shared.router.call(
+                shard,
+                Write {
+                    caller,
+                    footing,
+                    changes,
+                },
+            )
         });
         let (progress, written): (Vec<_>, _) = try_join_all(writes).await?.into_iter().unzip();
         self.progress.extend(shards.into_iter().zip(progress));
@@ -127,14 +136,14 @@ impl Transaction {
     }
 
     /// Notes where locks may be taken, before any is.
-    fn enlist(&self, shards: &[ShardId]) {
+    pub(crate) fn enlist(&self, shards: &[ShardId]) {
         let mut writers = self.shared.writers.borrow_mut();
         let enlisted = writers.entry(self.id).or_default();
         enlisted.extend(shards.iter().filter(|new| !self.progress.contains_key(new)));
     }
 
     /// Deals items into a share for each shard, and says which share each went to.
-    fn by_shard<T>(
+    pub(crate) fn by_shard<T>(
         &self,
         items: impl IntoIterator<Item = T>,
         slot: impl Fn(&T) -> Slot,

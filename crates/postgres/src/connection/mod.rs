@@ -47,6 +47,12 @@ struct Progress {
     owes_ready: bool,
 }
 
+impl Progress {
+    fn has_steps(&self) -> bool {
+        !self.batch.is_empty() || self.query.is_some()
+    }
+}
+
 impl<'a> Connection<'a> {
     pub fn new(
         service: &'a Service,
@@ -83,10 +89,14 @@ impl<'a> Connection<'a> {
 
     async fn run_batch(&mut self) -> Result<(), Error> {
         let mut attempt = Attempt::default();
-        while !self.progress.batch.is_empty() || self.progress.query.is_some() {
+        while self.progress.has_steps() {
             self.output.flush_if_full().await?;
             self.note_start(&mut attempt);
-            match self.step().await {
+            let outcome = self.step().await;
+            let must_answer =
+                outcome.is_err() || !self.progress.has_steps() || self.output.is_full();
+            match outcome {
+                _ if must_answer && self.session.is_provisional() => self.retrace(&mut attempt),
                 Ok(()) => {}
                 Err(Error::Statement(failure)) => {
                     if !self.rerun(&mut attempt, failure.cause).await {

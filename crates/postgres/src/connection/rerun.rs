@@ -64,14 +64,26 @@ impl Connection<'_> {
         }
         base::rare!("postgres: a transaction was run again");
         attempt.deadline = Some(deadline);
-        self.session.rewind(start.session);
-        self.progress = start.progress;
-        self.output.rewind(start.output);
+        self.go_back(start);
         if cause == Cause::Interrupted {
             base::rare!("postgres: a transaction waited out an outage");
             host.sleep(host.jitter(OUTAGE_PAUSE)).await;
         }
         true
+    }
+
+    /// Takes back the session's provisional answers, so that their statements are run in earnest.
+    pub(super) fn retrace(&mut self, attempt: &mut Attempt) {
+        let start = attempt.start.take();
+        let start = start.expect("provisional answers never outlast their batch");
+        attempt.deadline = start.deadline;
+        self.go_back(start);
+    }
+
+    fn go_back(&mut self, start: Start) {
+        self.session.rewind(start.session);
+        self.progress = start.progress;
+        self.output.rewind(start.output);
     }
 
     fn rerun_patience(&self) -> Duration {

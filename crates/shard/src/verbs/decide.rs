@@ -26,8 +26,10 @@ pub async fn decide(leader: Rc<Leader>, request: Decide) -> Result<Outcome, Refu
         // Readers are held back meanwhile, so they cannot overtake the new timestamp too.
         Outcome::Committed(at) if at <= floor => {
             base::rare!("shard: a home replaces a commit timestamp");
-            let fresh = reach.commit_timestamp(&leader.node.oracle).await;
-            fresh.map_or(Outcome::Aborted, Outcome::Committed)
+            let fresh = reach.commit_stamp(&leader.node.oracle).await;
+            fresh.map_or(Outcome::Aborted, |stamp| {
+                Outcome::Committed(stamp.timestamp)
+            })
         }
         _ => proposal,
     };

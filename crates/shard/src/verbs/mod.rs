@@ -5,6 +5,7 @@
 mod ask;
 mod decide;
 mod finish;
+mod fused;
 mod keep_alive;
 mod prepare;
 mod read;
@@ -14,6 +15,7 @@ mod write;
 pub use ask::ask;
 pub use decide::decide;
 pub use finish::finish;
+pub use fused::fused;
 pub use keep_alive::keep_alive;
 pub use prepare::prepare;
 pub use read::read;

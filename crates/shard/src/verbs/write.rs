@@ -1,7 +1,8 @@
 //! Locks rows and works out what becomes of them. Nothing is logged until the prepare.
 //!
-//! A late copy of a request can start a finished transaction afresh, but cannot commit it twice:
-//! its own versions are by then newer than its snapshot, so the copy fails on a conflict.
+//! A late copy of a request cannot commit a finished transaction twice. Its own versions are by
+//! then newer than its snapshot, so the copy fails on a conflict. A blind transaction has no such
+//! safeguard, so it may arrive only once.
 
 use std::rc::Rc;
 
@@ -11,7 +12,7 @@ use value::Echo;
 
 use crate::leader::Leader;
 use crate::participant::Participant;
-use crate::protocol::{Change, Progress, Refusal, Write, Written, check_reply};
+use crate::protocol::{Caller, Change, Footing, Progress, Refusal, Write, Written, check_reply};
 use crate::versions::{RowWrite, Version};
 
 /// About what a lock costs in memory, beyond its key and its rows.
@@ -21,11 +22,22 @@ pub async fn write(
     leader: Rc<Leader>,
     request: Write,
 ) -> Result<(Progress, Vec<Written>), Refusal> {
-    let Write { caller, changes } = request;
-    let participant = match caller.progress {
-        Some(progress) => leader.resume(caller.txn, progress)?,
-        None => leader.locks.borrow_mut().enlist(caller.txn),
-    };
+    write_rows(&leader, request, IfLocked::Wait).await
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum IfLocked {
+    Wait,
+    Refuse,
+}
+
+pub async fn write_rows(
+    leader: &Rc<Leader>,
+    request: Write,
+    if_locked: IfLocked,
+) -> Result<(Progress, Vec<Written>), Refusal> {
+    let caller = request.caller;
+    let participant = find_or_enlist(leader, caller, request.footing)?;
     participant.check_writing()?;
     let earlier_writes = caller.progress.map_or(0, |progress| progress.writes);
     let progress = Progress {
@@ -40,7 +52,7 @@ pub async fn write(
 
     participant.writes.set(progress.writes);
     participant.last_written.take();
-    match change_rows(&leader, &participant, changes).await {
+    match change_rows(leader, &participant, request, if_locked).await {
         Ok(written) => {
             participant.last_written.replace(Some(written.clone()));
             participant.changed.notify();
@@ -51,6 +63,26 @@ pub async fn write(
             Err(refusal)
         }
     }
+}
+
+fn find_or_enlist(
+    leader: &Leader,
+    Caller { txn, progress }: Caller,
+    footing: Footing,
+) -> Result<Rc<Participant>, Refusal> {
+    if let Some(progress) = progress {
+        return leader.resume(txn, progress);
+    }
+    let mut locks = leader.locks.borrow_mut();
+    if footing == Footing::Latest
+        && locks.participant(txn).is_none()
+        && !leader.arrivals.borrow_mut().is_first(txn)
+        && !base::planted!("admit-a-blind-write-twice")
+    {
+        base::rare!("shard: a blind transaction may have been here before");
+        return Err(Refusal::LocksLost);
+    }
+    Ok(locks.enlist(txn))
 }
 
 /// What the first copy of a request answered, or will. Only the newest copy waits for that.
@@ -71,18 +103,24 @@ async fn first_answer(participant: &Participant, copy: Progress) -> Result<Vec<W
 async fn change_rows(
     leader: &Rc<Leader>,
     participant: &Rc<Participant>,
-    changes: Vec<(Key, Change)>,
+    Write {
+        footing, changes, ..
+    }: Write,
+    if_locked: IfLocked,
 ) -> Result<Vec<Written>, Refusal> {
     leader.lease_for(participant.txn.start()).await;
     participant.check_writing()?;
     let mut written = Vec::with_capacity(changes.len());
     let mut echoed_bytes = 0;
     for (key, change) in changes {
+        if if_locked == IfLocked::Refuse && !leader.locks.borrow().is_free(&key) {
+            return Err(Refusal::Busy);
+        }
         if !leader.locks.borrow_mut().acquire(participant, &key) {
             let is_granted = || participant.awaited.borrow().is_none().then_some(());
             participant.while_writing(is_granted).await?;
         }
-        written.push(change_row(leader, participant, &key, change)?);
+        written.push(change_row(leader, participant, footing, &key, change)?);
         if let Some(Written::Updated(row) | Written::Deleted(row)) = written.last() {
             echoed_bytes += row.len();
             check_reply(echoed_bytes)?;
@@ -95,6 +133,7 @@ async fn change_rows(
 fn change_row(
     leader: &Leader,
     participant: &Participant,
+    footing: Footing,
     key: &Key,
     change: Change,
 ) -> Result<Written, Refusal> {
@@ -106,7 +145,7 @@ fn change_row(
         let row = replaces.as_ref().and_then(|latest| latest.row.clone());
         RowWrite { row, replaces }
     });
-    let is_stale = is_newer(replaces.as_ref(), snapshot);
+    let is_stale = footing == Footing::Snapshot && is_newer(replaces.as_ref(), snapshot);
 
     let (row, written) = match change {
         Change::Insert(_) if row.is_some() => return Err(Refusal::Duplicate(key.clone())),
@@ -120,6 +159,7 @@ fn change_row(
             };
             let old = match seen {
                 Some(old) if mutation.matches(&old, &parameters)? => old,
+                _ if footing == Footing::Latest => return Err(Refusal::Unmatched),
                 _ => {
                     if is_first_touch {
                         leader.locks.borrow_mut().release_newest(participant);

@@ -130,6 +130,11 @@ impl Write {
         }
     }
 
+    /// Whether all that it sends follows from its parameters, and it needs nothing back.
+    pub fn is_blind(&self) -> bool {
+        self.search().is_none() && self.moves.is_none() && self.returning.is_none()
+    }
+
     /// What to send, given the keys that the [search](Self::search) found.
     pub fn changes(&self, parameters: &Arc<[Value]>, found: Vec<Key>) -> Result<Changes, SqlError> {
         let (keys, mutation) = match &self.method {

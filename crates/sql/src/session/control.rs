@@ -20,6 +20,9 @@ impl Session {
         statement: &SessionStatement,
         sink: &mut impl RowSink,
     ) -> Result<Completion, Failure> {
+        if !matches!(statement, SessionStatement::Commit) {
+            self.course.refuse_if_provisional()?;
+        }
         let warning = misplaced(statement, self.state.block);
         let tag = match statement {
             SessionStatement::Commit if self.state.block != Block::Failed => {

@@ -5,6 +5,7 @@
 //! that transaction may be run afresh. Nothing here knows how the client speaks.
 
 mod control;
+mod course;
 mod statements;
 mod variable;
 mod variables;
@@ -24,6 +25,7 @@ use crate::ast::{Access, SessionStatement, Statement};
 use crate::{
     Caller, CommandTag, Description, Engine, Failure, Invocation, Loader, Prepared, RowSink,
 };
+use course::Course;
 use statements::Statements;
 use variables::Variables;
 
@@ -44,6 +46,7 @@ pub struct Session {
     state: State,
     /// Present from the block's first statement that touches data. Dropping it rolls it back.
     transaction: Option<Transaction>,
+    course: Course,
 }
 
 /// All that running a transaction can change, short of committing it. Cheap to clone.
@@ -83,6 +86,7 @@ impl Session {
             caller,
             state,
             transaction: None,
+            course: Course::Open,
         })
     }
 
@@ -104,16 +108,22 @@ impl Session {
         self.state.variables.report(reported, report);
     }
 
-    /// `None` once a snapshot has been taken: there is no going back to the middle of a transaction.
+    /// `None` once data has been touched: there is no going back to the middle of a transaction.
     pub fn checkpoint(&self) -> Option<Checkpoint> {
-        self.transaction
-            .is_none()
-            .then(|| Checkpoint(self.state.clone()))
+        let is_untouched = self.transaction.is_none() && !self.is_provisional();
+        is_untouched.then(|| Checkpoint(self.state.clone()))
+    }
+
+    /// Whether statements have been answered that have yet to be run. The client must see nothing
+    /// of those answers, and after any error the session must [`rewind`](Self::rewind).
+    pub fn is_provisional(&self) -> bool {
+        self.course.is_provisional()
     }
 
     /// Undoes all since the checkpoint. Nothing may have committed since.
     pub fn rewind(&mut self, Checkpoint(state): Checkpoint) {
         self.transaction = None;
+        self.course.rewind();
         self.state = state;
     }
 
@@ -140,7 +150,6 @@ impl Session {
         sink: &mut impl RowSink,
     ) -> Result<CommandTag, Failure> {
         self.start(prepared.statement())?;
-        let transaction = ongoing(&self.engine, &mut self.transaction).await?;
         let caller = &self.caller;
         let invocation = Invocation {
             prepared,
@@ -148,6 +157,10 @@ impl Session {
             parameters,
             caller,
         };
+        if let Some(tag) = self.course.answer(&self.engine, invocation)? {
+            return Ok(tag);
+        }
+        let transaction = ongoing(&self.engine, &mut self.transaction).await?;
         self.engine.execute(invocation, transaction, sink).await
     }
 
@@ -157,6 +170,7 @@ impl Session {
         prepared: &Prepared,
     ) -> Result<(Loader, &mut Transaction), Failure> {
         self.start(prepared.statement())?;
+        self.course.turn_ordinary()?;
         let transaction = ongoing(&self.engine, &mut self.transaction).await?;
         let loader = self.engine.load(prepared, transaction).await?;
         Ok((loader, transaction))
@@ -206,10 +220,12 @@ impl Session {
     /// Ends the block, even if the commit fails.
     async fn commit(&mut self) -> Result<(), Failure> {
         self.state.block = Block::Idle;
+        let patience = self.statement_timeout();
+        let mut timestamp = self.course.commit(&self.engine, patience).await?;
         if let Some(transaction) = self.transaction.take() {
-            let timestamp = self.engine.commit(transaction).await?;
-            self.caller.last_commit = timestamp.or(self.caller.last_commit);
+            timestamp = self.engine.commit(transaction).await?;
         }
+        self.caller.last_commit = timestamp.or(self.caller.last_commit);
         self.state.variables.commit();
         Ok(())
     }
@@ -217,6 +233,7 @@ impl Session {
     fn roll_back(&mut self) {
         self.state.block = Block::Idle;
         self.transaction = None;
+        self.course = Course::Open;
         self.state.variables.roll_back();
     }
 

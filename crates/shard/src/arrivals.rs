@@ -1,0 +1,55 @@
+//! Lets each blind transaction begin at a shard only once.
+//!
+//! A late copy of a blind write would be prepared anew, found committed at its home, and applied a
+//! second time. So a leader remembers who has arrived lately, and refuses anyone older than its
+//! memory. Whoever arrived at an earlier leader is within that leader's lease.
+
+use std::mem;
+
+use base::{HashSet, Timestamp, TxnId};
+
+pub struct Arrivals {
+    /// Every arrival that is not listed is at or below this.
+    forgotten: TxnId,
+    young: HashSet<TxnId>,
+    old: HashSet<TxnId>,
+}
+
+impl Arrivals {
+    pub fn above(inherited_lease: Timestamp) -> Self {
+        Self {
+            forgotten: TxnId(inherited_lease),
+            young: HashSet::default(),
+            old: HashSet::default(),
+        }
+    }
+
+    /// Notes that `txn` has arrived, and says whether it is certain never to have before.
+    pub fn is_first(&mut self, txn: TxnId) -> bool {
+        txn > self.forgotten && !self.old.contains(&txn) && self.young.insert(txn)
+    }
+
+    /// Forgets those that arrived before the last call.
+    pub fn age(&mut self) {
+        self.forgotten = self.old.drain().fold(self.forgotten, Ord::max);
+        mem::swap(&mut self.young, &mut self.old);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_transaction_is_refused_a_second_time_however_late() {
+        let mut arrivals = Arrivals::above(Timestamp(10));
+        let [inherited, ours, later] = [10, 20, 21].map(|start| TxnId(Timestamp(start)));
+        assert!(!arrivals.is_first(inherited));
+        assert!(arrivals.is_first(ours));
+        for _ in 0..4 {
+            assert!(!arrivals.is_first(ours));
+            arrivals.age();
+        }
+        assert!(arrivals.is_first(later));
+    }
+}

@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use base::{GroupId, ShardId, Term, TxnId, codec};
+use base::{GroupId, Key, ShardId, Term, TxnId, codec};
 use futures_lite::future::or;
 use replica::{Deposed, Leadership};
 use tokio::sync::Notify;
@@ -11,9 +11,9 @@ use tokio::sync::Notify;
 use crate::arrivals::Arrivals;
 use crate::decisions::Undecided;
 use crate::lease::Lease;
-use crate::locks::Locks;
-use crate::machine::{self, Command, Replicated};
-use crate::participant::Participant;
+use crate::locks::{Locks, Tally};
+use crate::machine::{self, Changes, Command, Part, PartId, Replicated};
+use crate::participant::{LoggedPart, Participant, Stage};
 use crate::protocol::{Caller, Outcome, Progress, Refusal};
 use crate::shards::DataNode;
 use crate::versions::Versions;
@@ -37,26 +37,56 @@ impl Leader {
         leadership: Leadership,
         state: &Replicated,
     ) -> Rc<Self> {
-        let mut locks = Locks::default();
-        for part in state.parts() {
-            base::rare!("shard: a new leader inherits prepared rows");
-            let (id, part) = node.host.or_halt(part);
-            // News of its outcome has likely gone to the old leader, so it is asked for at once.
-            locks.inherit(id, part).silent_sweeps.set(u32::MAX);
-        }
         let leader = Rc::new(Self {
             node: node.clone(),
             shard,
             leadership,
             lease: Lease::inherit(state.lease),
-            locks: locks.into(),
+            locks: RefCell::default(),
             undecided: Undecided::above(state.lease),
             arrivals: Arrivals::above(state.lease).into(),
             ended: Notify::new(),
         });
+        for part in state.parts() {
+            let (id, part) = node.host.or_halt(part);
+            leader.inherit(id, part);
+        }
         leader.spawn(leader.clone().watch_inherited_lease());
         leader.spawn(leader.clone().sweep());
+        leader.spawn(leader.clone().fold());
         leader
+    }
+
+    /// Locks the rows of a part that an earlier leader prepared.
+    fn inherit(&self, PartId { txn, number }: PartId, Part { home, changes }: Part) {
+        base::rare!("shard: a new leader inherits prepared rows");
+        let mut locks = self.locks.borrow_mut();
+        let participant = locks.enlist(txn);
+        participant.enter(Stage::Prepared { home });
+        // News of its outcome has likely gone to the old leader, so it is asked for at once.
+        participant.silent_sweeps.set(u32::MAX);
+        match changes {
+            Changes::Writes(writes) => {
+                let rows = writes.len();
+                (participant.parts.borrow_mut()).push_back(LoggedPart { number, rows });
+                for (key, write) in writes {
+                    assert!(locks.try_lock(&participant, &key), "one writer to a row");
+                    locks.set_write(&participant, &key, write);
+                }
+            }
+            Changes::Addition(key, increment) => {
+                let open = |key: &Key| self.open_tally(key).expect("an addition has a row");
+                locks.inherit_addition(&participant, (key, increment), open);
+                let mut additions = participant.additions.borrow_mut();
+                additions.last_mut().expect("it was just added").part = Some(number);
+            }
+        }
+    }
+
+    /// An empty tally on the newest version of a row, if the row exists.
+    pub fn open_tally(&self, key: &Key) -> Option<Tally> {
+        let latest = self.node.host.or_halt(self.versions().latest(key))?;
+        Some(Tally::new(latest.committed, latest.row?))
     }
 
     pub fn end(&self) {

@@ -5,7 +5,8 @@
 //! `verbs` has a file for each request.
 //!
 //! Invariants:
-//! - A row has at most one uncommitted write, its lock holder's, until that write is finished.
+//! - A row has one uncommitted write, its lock holder's, or else any number of additions that
+//!   succeed in any order. Its versions are written in the order of their timestamps.
 //! - Nothing is answered at a snapshot above the leader's lease, and no prepare or commit is
 //!   acknowledged until the oracle has passed every earlier leader's lease.
 //! - A transaction has at most one decision, logged at its home. None means undecided.
@@ -16,6 +17,7 @@
 mod arrivals;
 mod deadlock;
 mod decisions;
+mod folder;
 pub mod inspect;
 mod leader;
 mod lease;
@@ -26,6 +28,7 @@ pub mod protocol;
 mod router;
 mod shards;
 mod sweeper;
+mod uncommitted;
 mod verbs;
 mod versions;
 

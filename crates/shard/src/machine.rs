@@ -7,6 +7,7 @@ use base::codec::{self, Malformed};
 use base::{GroupId, Key, Slot, Timestamp, TxnId};
 use serde::{Deserialize, Serialize};
 use storage::{Batch, DiskError, Space, View};
+use value::Increment;
 
 use crate::protocol::Outcome;
 use crate::versions::RowWrite;
@@ -24,6 +25,16 @@ pub enum Command {
     Prepare(PartId),
     Decide(TxnId, Outcome),
     Finish(PartId, Outcome),
+    Fold(Fold),
+}
+
+/// Finishes a part that is a committed addition, by writing the version that it comes to.
+#[derive(Serialize, Deserialize)]
+pub struct Fold {
+    pub part: PartId,
+    pub at: Timestamp,
+    pub key: Key,
+    pub write: RowWrite,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -32,11 +43,18 @@ pub struct PartId {
     pub number: u32,
 }
 
-/// Some of a transaction's prepared writes: all of them, unless it is large.
+/// Some of a transaction's prepared changes, which are finished together.
 #[derive(Serialize, Deserialize)]
 pub struct Part<Write = (Key, RowWrite)> {
     pub home: Slot,
-    pub writes: Vec<Write>,
+    pub changes: Changes<Write>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Changes<Write> {
+    /// All of its writes at this shard, unless it is large.
+    Writes(Vec<Write>),
+    Addition(Key, Increment),
 }
 
 /// The part of a shard's replicated state that is also kept in memory.
@@ -91,16 +109,26 @@ impl Replicated {
                 batch.put(group, Space::State, &[&decision_key(txn)], &[&outcome]);
             }
             Command::Finish(id, outcome) => {
-                let part = self.parts.remove(&id).expect("a part is finished once");
-                batch.delete(group, Space::State, &[&[PART], &codec::encode(&id)]);
-                if let Outcome::Committed(at) = outcome {
-                    for (key, write) in codec::decode::<Part>(&part)?.writes {
+                let part = self.take_part(id, batch);
+                if let Outcome::Committed(at) = outcome
+                    && let Changes::Writes(writes) = codec::decode::<Part>(&part)?.changes
+                {
+                    for (key, write) in writes {
                         write.commit(group, &key, at, batch);
                     }
                 }
             }
+            Command::Fold(fold) => {
+                self.take_part(fold.part, batch);
+                fold.write.commit(group, &fold.key, fold.at, batch);
+            }
         }
         Ok(())
+    }
+
+    fn take_part(&mut self, id: PartId, batch: &mut Batch) -> Vec<u8> {
+        batch.delete(self.group, Space::State, &[&[PART], &codec::encode(&id)]);
+        self.parts.remove(&id).expect("a part is finished once")
     }
 
     /// The parts that are prepared and not finished, each transaction's in order.

@@ -5,7 +5,8 @@ use std::collections::VecDeque;
 
 use base::{Key, Signal, Slot, TxnId};
 
-use crate::protocol::{Refusal, Written};
+use crate::locks::Place;
+use crate::protocol::{Edit, Effect, Refusal, Written};
 
 pub struct Participant {
     pub txn: TxnId,
@@ -14,6 +15,8 @@ pub struct Participant {
     pub keys: RefCell<VecDeque<Key>>,
     /// Its parts that are in the log or on their way there. They cover `keys` from the front.
     pub parts: RefCell<VecDeque<LoggedPart>>,
+    /// The tallies that it has added to.
+    pub additions: RefCell<Vec<Addition>>,
     /// The lock that it is queued for.
     pub awaited: RefCell<Option<Key>>,
     /// How many write requests it has begun.
@@ -50,6 +53,13 @@ pub struct LoggedPart {
     pub rows: usize,
 }
 
+pub struct Addition {
+    pub key: Key,
+    pub place: Place,
+    /// Each addition is logged as a part of its own, since each is folded in its own time.
+    pub part: Option<u32>,
+}
+
 impl Participant {
     pub fn new(txn: TxnId) -> Self {
         Self {
@@ -57,6 +67,7 @@ impl Participant {
             stage: Stage::Writing.into(),
             keys: RefCell::default(),
             parts: RefCell::default(),
+            additions: RefCell::default(),
             awaited: RefCell::default(),
             writes: Cell::default(),
             copies: Cell::default(),
@@ -77,14 +88,25 @@ impl Participant {
         self.changed.notify();
     }
 
-    /// Its home, if it may commit without another word to this shard.
-    pub fn home(&self) -> Option<Slot> {
-        match *self.stage.borrow() {
+    pub fn note_addition(&self, key: Key, place: Place) {
+        let part = None;
+        (self.additions.borrow_mut()).push(Addition { key, place, part });
+    }
+
+    /// One of its changes as a reader must heed it, unless it is sure to commit above the reader's
+    /// snapshot: it commits above its own start, and above any snapshot read before it prepared.
+    pub fn edit_for(&self, reader: TxnId, effect: impl FnOnce() -> Effect) -> Option<Edit> {
+        let home = match *self.stage.borrow() {
             Stage::Preparing { home } | Stage::Prepared { home } | Stage::Finishing { home } => {
-                Some(home)
+                home
             }
-            Stage::Writing | Stage::Gone(_) => None,
-        }
+            Stage::Writing | Stage::Gone(_) => return None,
+        };
+        (self.txn < reader && !base::planted!("skip-prepared-row")).then(|| Edit {
+            writer: self.txn,
+            home,
+            effect: effect(),
+        })
     }
 
     /// Whether that many write requests have run to their end. Having been answered is no proof:

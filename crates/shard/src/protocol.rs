@@ -9,7 +9,7 @@ use oracle::Stamp;
 use rpc::{Message, Method, Request};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use value::{Mutation, Selected, Selection, SqlError, SqlState, Value};
+use value::{Increment, Mutation, Selected, Selection, SqlError, SqlState, Value};
 
 /// How often a coordinator says which of its transactions are still running.
 pub const KEEP_ALIVE_EVERY: Duration = Duration::from_millis(200);
@@ -94,13 +94,44 @@ pub struct Caller {
     pub progress: Option<Progress>,
 }
 
-/// A row that another transaction has prepared, which only that writer's home can settle.
+/// A row that others have prepared changes to, which only those writers' homes can settle.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Doubt {
+    pub before: Option<Bytes>,
+    pub edits: Vec<Edit>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Edit {
     pub writer: TxnId,
     pub home: Slot,
-    pub before: Option<Bytes>,
-    pub after: Option<Bytes>,
+    pub effect: Effect,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Effect {
+    Replace(Option<Bytes>),
+    Add(Increment),
+}
+
+impl Doubt {
+    /// The row, given which of its writers the snapshot sees.
+    pub fn settle(self, sees: impl Fn(TxnId) -> bool) -> Result<Option<Bytes>, SqlError> {
+        let mut seen = self.edits.into_iter().filter(|edit| sees(edit.writer));
+        seen.try_fold(self.before, |row, edit| match edit.effect {
+            Effect::Replace(new) => Ok(new),
+            Effect::Add(increment) => row.map(|row| increment.add_to(&row)).transpose(),
+        })
+    }
+
+    pub(crate) fn size_bytes(&self) -> usize {
+        let rows = self.edits.iter().filter_map(|edit| match &edit.effect {
+            Effect::Replace(row) => row.as_ref(),
+            Effect::Add(_) => None,
+        });
+        let row_bytes: usize = rows.chain(&self.before).map(Bytes::len).sum();
+        row_bytes + size_of_val(&self.edits[..])
+    }
 }
 
 /// Reads rows by key: of as many of the leading keys as fill a page, and at least of one.
@@ -113,7 +144,7 @@ pub struct Read {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Found {
     Certain(Option<Bytes>),
-    InDoubt(Box<Doubt>),
+    InDoubt(Doubt),
 }
 
 impl Verb for Read {

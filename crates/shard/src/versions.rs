@@ -25,6 +25,10 @@ pub struct Version {
 }
 
 impl Version {
+    fn into_row(self) -> Option<(Timestamp, Bytes)> {
+        Some((self.committed, self.row?))
+    }
+
     pub(crate) fn decode(stored: &Bytes) -> Result<Self, DiskError> {
         let (committed, row) = split(stored)?;
         let row = row.map(|row| stored.slice_ref(row));
@@ -79,10 +83,14 @@ impl Versions<'_> {
         stored.as_ref().map(Version::decode).transpose()
     }
 
-    /// The row as it was at `snapshot`.
-    pub fn row_at(self, key: &Key, snapshot: Timestamp) -> Result<Option<Bytes>, DiskError> {
+    /// The row as it was at `snapshot`, and since when.
+    pub fn row_at(
+        self,
+        key: &Key,
+        snapshot: Timestamp,
+    ) -> Result<Option<(Timestamp, Bytes)>, DiskError> {
         match self.latest(key)? {
-            Some(latest) if latest.committed <= snapshot => Ok(latest.row),
+            Some(latest) if latest.committed <= snapshot => Ok(latest.into_row()),
             Some(_) => self.earlier_row(key.as_bytes(), snapshot),
             None => Ok(None),
         }
@@ -93,7 +101,7 @@ impl Versions<'_> {
         self,
         key: &[u8],
         snapshot: Timestamp,
-    ) -> Result<Option<Bytes>, DiskError> {
+    ) -> Result<Option<(Timestamp, Bytes)>, DiskError> {
         let start = [key, &snapshot.0.saturating_add(1).to_be_bytes()].concat();
         let end = [key, &[u8::MAX; TIMESTAMP_BYTES]].concat();
         let mut first = None;
@@ -104,6 +112,8 @@ impl Versions<'_> {
         let Self { store, group } = self;
         store.scan(group, Space::History, &start, Some(&end), &mut take_first)?;
         let version = first.as_ref().map(Version::decode).transpose()?;
-        Ok(version.and_then(|version| version.row.filter(|_| version.committed <= snapshot)))
+        Ok(version
+            .and_then(Version::into_row)
+            .filter(|(committed, _)| *committed <= snapshot))
     }
 }

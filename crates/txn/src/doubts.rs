@@ -22,9 +22,9 @@ impl Verdicts {
         doubts: impl Iterator<Item = &Doubt>,
     ) -> Result<Self, TxnError> {
         let mut by_home = BTreeMap::<_, BTreeSet<_>>::new();
-        for doubt in doubts {
-            let home = router.shard_for(doubt.home);
-            by_home.entry(home).or_default().insert(doubt.writer);
+        for edit in doubts.flat_map(|doubt| &doubt.edits) {
+            let home = router.shard_for(edit.home);
+            by_home.entry(home).or_default().insert(edit.writer);
         }
         let questions = by_home.iter().map(|(home, writers)| {
             let writers = writers.iter().copied().collect();
@@ -38,11 +38,7 @@ impl Verdicts {
         })
     }
 
-    pub fn settle(&self, doubt: Doubt) -> Option<Bytes> {
-        if self.visible.contains(&doubt.writer) {
-            doubt.after
-        } else {
-            doubt.before
-        }
+    pub fn settle(&self, doubt: Doubt) -> Result<Option<Bytes>, TxnError> {
+        Ok(doubt.settle(|writer| self.visible.contains(&writer))?)
     }
 }

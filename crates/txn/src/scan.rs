@@ -89,11 +89,10 @@ async fn fetch(
         let snapshot = scan.caller.txn.start();
         let verdicts = Verdicts::ask(&shared.router, snapshot, doubts.iter()).await?;
         let mut selector = Selector::new(&scan.selection, &scan.parameters);
-        for row in doubts
-            .into_iter()
-            .filter_map(|doubt| verdicts.settle(doubt))
-        {
-            if !selector.is_satisfied() {
+        for doubt in doubts {
+            if let Some(row) = verdicts.settle(doubt)?
+                && !selector.is_satisfied()
+            {
                 selector.feed(&row)?;
             }
         }

@@ -73,13 +73,15 @@ impl Transaction {
             let found = in_order(try_join_all(reads).await?, &order);
             let doubts = found.iter().filter_map(|found| match found {
                 Found::Certain(_) => None,
-                Found::InDoubt(doubt) => Some(&**doubt),
+                Found::InDoubt(doubt) => Some(doubt),
             });
             let verdicts = Verdicts::ask(&self.shared.router, self.snapshot(), doubts).await?;
-            rows.extend(found.into_iter().map(|found| match found {
-                Found::Certain(row) => row,
-                Found::InDoubt(doubt) => verdicts.settle(*doubt),
-            }));
+            for found in found {
+                rows.push(match found {
+                    Found::Certain(row) => row,
+                    Found::InDoubt(doubt) => verdicts.settle(doubt)?,
+                });
+            }
         }
         Ok(rows)
     }

@@ -78,7 +78,7 @@ impl<'a> Field<'a> {
     }
 
     #[inline]
-    fn value(self) -> Result<Value, SqlError> {
+    pub(crate) fn value(self) -> Result<Value, SqlError> {
         let value = match self.tag {
             0..=WIDEST_INTEGER => {
                 let bytes = self.payload.iter().rev();

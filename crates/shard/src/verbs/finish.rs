@@ -4,10 +4,12 @@
 
 use std::rc::Rc;
 
+use base::TxnId;
+
 use crate::leader::Leader;
 use crate::machine::{Command, PartId};
-use crate::participant::{LoggedPart, Stage};
-use crate::protocol::{Finish, Refusal};
+use crate::participant::{Addition, LoggedPart, Stage};
+use crate::protocol::{Finish, Outcome, Refusal};
 
 pub async fn finish(leader: Rc<Leader>, Finish { txn, outcome }: Finish) {
     let Some(participant) = leader.locks.borrow().participant(txn).cloned() else {
@@ -20,6 +22,9 @@ pub async fn finish(leader: Rc<Leader>, Finish { txn, outcome }: Finish) {
         }
         Stage::Finishing { .. } | Stage::Gone(_) => return,
     }
+    for addition in participant.additions.take() {
+        finish_addition(&leader, txn, addition, outcome);
+    }
     // One part at a time, so that a large transaction leaves the log room for others.
     for LoggedPart { number, rows } in participant.parts.take() {
         let finish = Command::Finish(PartId { txn, number }, outcome);
@@ -30,4 +35,17 @@ pub async fn finish(leader: Rc<Leader>, Finish { txn, outcome }: Finish) {
     }
     let mut locks = leader.locks.borrow_mut();
     locks.dismiss(&participant, Refusal::LocksLost);
+}
+
+fn finish_addition(leader: &Leader, txn: TxnId, addition: Addition, outcome: Outcome) {
+    let mut locks = leader.locks.borrow_mut();
+    match (addition.part.map(|number| PartId { txn, number }), outcome) {
+        (Some(part), Outcome::Committed(at)) => locks.commit(addition, part, at),
+        (Some(part), Outcome::Aborted) => {
+            // Whatever is logged for this row next comes after this, so there is no need to wait.
+            drop(leader.log(&Command::Finish(part, outcome)));
+            locks.cancel(addition);
+        }
+        (None, _) => locks.cancel(addition),
+    }
 }

@@ -8,7 +8,7 @@ use std::rc::Rc;
 use base::{Slot, codec};
 
 use crate::leader::Leader;
-use crate::machine::{Command, Part, PartId};
+use crate::machine::{Changes, Command, Part, PartId};
 use crate::participant::{LoggedPart, Participant, Stage};
 use crate::protocol::{Prepare, Refusal};
 use crate::verbs::write::row_cost;
@@ -20,7 +20,7 @@ pub async fn prepare(leader: Rc<Leader>, request: Prepare) -> Result<(), Refusal
     };
     if let Stage::Writing = participant.stage() {
         participant.enter(Stage::Preparing { home: request.home });
-        log_writes(&leader, &participant, request.home).await?;
+        log_changes(&leader, &participant, request.home).await?;
     }
     leader.lease.outlast_earlier_leaders().await;
     let verdict = || match participant.stage() {
@@ -31,25 +31,52 @@ pub async fn prepare(leader: Rc<Leader>, request: Prepare) -> Result<(), Refusal
     participant.changed.wait_for(verdict).await
 }
 
-/// Logs one part at a time, unless the transaction is aborted meanwhile.
-async fn log_writes(leader: &Leader, participant: &Participant, home: Slot) -> Result<(), Refusal> {
-    let (txn, mut logged_rows) = (participant.txn, 0);
-    for number in 0.. {
-        if !matches!(participant.stage(), Stage::Preparing { .. }) {
-            base::rare!("shard: a transaction is aborted while it prepares");
-            return Err(Refusal::LocksLost);
-        }
-        if logged_rows == participant.keys.borrow().len() {
-            break;
-        }
-        let mut command = codec::encode(&Command::Prepare(PartId { txn, number }));
+/// Logs its additions, and its writes a part at a time, unless it is aborted meanwhile.
+async fn log_changes(
+    leader: &Leader,
+    participant: &Participant,
+    home: Slot,
+) -> Result<(), Refusal> {
+    let (txn, mut numbers) = (participant.txn, 0..);
+    let mut next_part = || {
+        let number = numbers.next().expect("parts are fewer than their numbers");
+        (
+            number,
+            codec::encode(&Command::Prepare(PartId { txn, number })),
+        )
+    };
+    let mut last_addition = None;
+    for addition in participant.additions.borrow_mut().iter_mut() {
+        let (number, mut command) = next_part();
+        addition.part = Some(number);
+        let increment = leader.locks.borrow_mut().increment(addition).clone();
+        let changes = Changes::<()>::Addition(addition.key.clone(), increment);
+        codec::encode_into(&Part { home, changes }, &mut command);
+        last_addition = Some(leader.leadership.propose(command));
+    }
+    let mut logged_rows = 0;
+    while logged_rows < participant.keys.borrow().len() {
+        let (number, mut command) = next_part();
         let rows = encode_part(leader, participant, logged_rows, home, &mut command);
         (participant.parts.borrow_mut()).push_back(LoggedPart { number, rows });
         logged_rows += rows;
         leader.leadership.propose(command).await?;
+        check_preparing(participant)?;
+    }
+    if let Some(logged) = last_addition {
+        logged.await?;
+        check_preparing(participant)?;
     }
     participant.enter(Stage::Prepared { home });
     Ok(())
+}
+
+fn check_preparing(participant: &Participant) -> Result<(), Refusal> {
+    if let Stage::Preparing { .. } = participant.stage() {
+        return Ok(());
+    }
+    base::rare!("shard: a transaction is aborted while it prepares");
+    Err(Refusal::LocksLost)
 }
 
 /// Appends the part that starts at the participant's row `first`, and returns how many rows it has.
@@ -71,7 +98,7 @@ fn encode_part(
             break;
         }
     }
-    let part = Part { home, writes };
-    codec::encode_into(&part, command);
-    part.writes.len()
+    let (rows, changes) = (writes.len(), Changes::Writes(writes));
+    codec::encode_into(&Part { home, changes }, command);
+    rows
 }

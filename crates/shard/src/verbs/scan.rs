@@ -15,8 +15,8 @@ use value::{Selector, SqlError};
 
 use crate::Settings;
 use crate::leader::Leader;
-use crate::locks::Uncommitted;
 use crate::protocol::{Doubt, Found, Page, Refusal, Scan, check_reply};
+use crate::uncommitted::Uncommitted;
 use crate::versions::{self, Versions};
 
 pub async fn scan(leader: Rc<Leader>, mut request: Scan) -> Result<Page, Refusal> {
@@ -128,18 +128,19 @@ impl Walk<'_> {
     fn committed(&mut self, key: &[u8], stored: &[u8]) -> Result<(), Stop> {
         self.inserted_before(key)?;
         self.make_room(key)?;
-        let (committed, mut row) = versions::split(stored).map_err(Stop::Disk)?;
+        let (committed, row) = versions::split(stored).map_err(Stop::Disk)?;
+        let mut stored = row.map(|row| (committed, row));
         let earlier;
         if committed > self.snapshot {
-            earlier = self.versions.earlier_row(key, self.snapshot);
-            row = earlier
-                .as_ref()
-                .map_err(|error| Stop::Disk(error.clone()))?
-                .as_deref();
+            earlier = (self.versions.earlier_row(key, self.snapshot)).map_err(Stop::Disk)?;
+            stored = earlier.as_ref().map(|(at, row)| (*at, &row[..]));
         }
         match self.uncommitted.next_if(|(next, _)| next.as_bytes() == key) {
-            Some((_, uncommitted)) => self.found(uncommitted.over(row.map(Bytes::copy_from_slice))),
-            None => self.feed(row),
+            Some((_, uncommitted)) => {
+                let stored = stored.map(|(at, row)| (at, Bytes::copy_from_slice(row)));
+                self.locked(uncommitted, stored)
+            }
+            None => self.feed(stored.map(|(_, row)| row)),
         }
     }
 
@@ -147,7 +148,7 @@ impl Walk<'_> {
     fn inserted_before(&mut self, key: &[u8]) -> Result<(), Stop> {
         while let Some((next, row)) = self.uncommitted.next_if(|(next, _)| next.as_bytes() < key) {
             self.make_room(next.as_bytes())?;
-            self.found(row.over(None))?;
+            self.locked(row, None)?;
         }
         Ok(())
     }
@@ -166,13 +167,16 @@ impl Walk<'_> {
         Ok(())
     }
 
-    fn found(&mut self, found: Found) -> Result<(), Stop> {
-        match found {
+    fn locked(
+        &mut self,
+        uncommitted: Uncommitted,
+        stored: Option<(Timestamp, Bytes)>,
+    ) -> Result<(), Stop> {
+        match uncommitted.over(stored).map_err(Stop::Sql)? {
             Found::Certain(row) => self.feed(row.as_deref()),
             Found::InDoubt(doubt) => {
-                let rows = doubt.before.iter().chain(&doubt.after);
-                self.doubt_bytes += rows.map(Bytes::len).sum::<usize>();
-                self.doubts.push(*doubt);
+                self.doubt_bytes += doubt.size_bytes();
+                self.doubts.push(doubt);
                 Ok(())
             }
         }

@@ -8,7 +8,7 @@ use std::rc::Rc;
 
 use base::{Key, Timestamp};
 use bytes::Bytes;
-use value::Echo;
+use value::{Echo, Mutation, Reservation, Value};
 
 use crate::leader::Leader;
 use crate::participant::Participant;
@@ -113,26 +113,86 @@ async fn change_rows(
     let mut written = Vec::with_capacity(changes.len());
     let mut echoed_bytes = 0;
     for (key, change) in changes {
-        if if_locked == IfLocked::Refuse && !leader.locks.borrow().is_free(&key) {
-            return Err(Refusal::Busy);
-        }
-        if !leader.locks.borrow_mut().acquire(participant, &key) {
-            let is_granted = || participant.awaited.borrow().is_none().then_some(());
-            participant.while_writing(is_granted).await?;
-        }
-        written.push(change_row(leader, participant, footing, &key, change)?);
-        if let Some(Written::Updated(row) | Written::Deleted(row)) = written.last() {
+        let addition = as_addition(footing, &change);
+        let outcome = match claim(leader, participant, &key, addition, if_locked).await? {
+            Claim::Added => Written::Mutated,
+            Claim::Locked => change_row(leader, participant, footing, &key, change)?,
+        };
+        if let Written::Updated(row) | Written::Deleted(row) = &outcome {
             echoed_bytes += row.len();
             check_reply(echoed_bytes)?;
         }
+        written.push(outcome);
     }
     Ok(written)
+}
+
+/// The change, if it only adds to its row and nobody needs to see the sum.
+fn as_addition(footing: Footing, change: &Change) -> Option<(&Mutation, &[Value])> {
+    match (footing, change) {
+        (Footing::Latest, Change::Mutate(mutation, parameters))
+            if mutation.echo == Echo::Nothing && mutation.is_additive() =>
+        {
+            Some((mutation, parameters))
+        }
+        _ => None,
+    }
+}
+
+enum Claim {
+    Added,
+    Locked,
+}
+
+/// Makes `addition` beside others, if there is one and it can be; or else locks the row.
+async fn claim(
+    leader: &Leader,
+    participant: &Rc<Participant>,
+    key: &Key,
+    addition: Option<(&Mutation, &[Value])>,
+    if_locked: IfLocked,
+) -> Result<Claim, Refusal> {
+    let try_add = || {
+        let added = leader
+            .locks
+            .borrow_mut()
+            .try_add(participant, key, addition?)?;
+        Some(added.map(|()| Claim::Added))
+    };
+    if !leader.locks.borrow_mut().try_lock(participant, key) {
+        if let Some(added) = try_add() {
+            return Ok(added?);
+        }
+        if if_locked == IfLocked::Refuse {
+            return Err(Refusal::Busy);
+        }
+        leader.locks.borrow_mut().queue(participant, key);
+        let turn = || {
+            let is_granted = participant.awaited.borrow().is_none();
+            if is_granted {
+                Some(Ok(Claim::Locked))
+            } else {
+                try_add()
+            }
+        };
+        if let Claim::Added = participant.while_writing(turn).await?? {
+            return Ok(Claim::Added);
+        }
+    }
+    if let Some((mutation, parameters)) = addition
+        && let Some(tally) = leader.open_tally(key)
+        && let Reservation::Granted(increment) = tally.judge(mutation, parameters)
+    {
+        (leader.locks.borrow_mut()).share(participant, tally, increment);
+        return Ok(Claim::Added);
+    }
+    Ok(Claim::Locked)
 }
 
 /// Changes a row whose lock the participant holds.
 fn change_row(
     leader: &Leader,
-    participant: &Participant,
+    participant: &Rc<Participant>,
     footing: Footing,
     key: &Key,
     change: Change,
@@ -185,7 +245,7 @@ fn change_row(
     if participant.size_bytes.get() > leader.node.settings.max_transaction_bytes {
         return Err(Refusal::TooLarge);
     }
-    leader.locks.borrow_mut().set_write(key, write);
+    leader.locks.borrow_mut().set_write(participant, key, write);
     Ok(written)
 }
 
@@ -195,7 +255,7 @@ fn is_newer(version: Option<&Version>, snapshot: Timestamp) -> bool {
 
 fn row_at(leader: &Leader, key: &Key, snapshot: Timestamp) -> Option<Bytes> {
     let row = leader.versions().earlier_row(key.as_bytes(), snapshot);
-    leader.node.host.or_halt(row)
+    leader.node.host.or_halt(row).map(|(_, row)| row)
 }
 
 /// About how much memory a locked and changed row takes.

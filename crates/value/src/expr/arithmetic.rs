@@ -19,7 +19,7 @@ pub enum Arithmetic {
 }
 
 impl Arithmetic {
-    pub(super) fn apply(self, ty: Type, left: &Value, right: &Value) -> Result<Value, SqlError> {
+    pub(crate) fn apply(self, ty: Type, left: &Value, right: &Value) -> Result<Value, SqlError> {
         match (left, right) {
             (Value::Integer(left), Value::Integer(right)) => {
                 ty.narrow(self.on_integers(ty, (*left).into(), (*right).into())?)

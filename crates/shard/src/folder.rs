@@ -1,0 +1,28 @@
+//! Logs the versions that committed additions have ripened into, all the ripe rows at a time.
+
+use std::rc::Rc;
+
+use crate::leader::Leader;
+use crate::machine::Command;
+
+impl Leader {
+    pub async fn fold(self: Rc<Self>) {
+        let ripened = self.locks.borrow().ripened.clone();
+        loop {
+            let take_folds = || Some(self.locks.borrow_mut().fold()).filter(|it| !it.is_empty());
+            let folds = ripened.wait_for(take_folds).await;
+            let keys: Vec<_> = folds.iter().map(|fold| fold.key.clone()).collect();
+            let mut logged = None;
+            for fold in folds {
+                logged = Some(self.log(&Command::Fold(fold)));
+            }
+            if logged.expect("there was a fold").await.is_err() {
+                return;
+            }
+            let mut locks = self.locks.borrow_mut();
+            for key in keys {
+                locks.retire(key);
+            }
+        }
+    }
+}

@@ -1,0 +1,183 @@
+//! A leader's row locks, with the uncommitted change that each one guards.
+//!
+//! Only writers take locks, and waiters are served in the order they came. A lock is exclusive,
+//! unless its holder turns it into a [`Tally`], which others may then add to as well.
+
+mod shared;
+mod tally;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound::{Excluded, Included};
+use std::rc::Rc;
+
+use base::{HashMap, Key, KeySpan, Signal, TxnId};
+
+pub use self::tally::{Place, Tally};
+use crate::participant::{Participant, Stage};
+use crate::protocol::{Caller, Effect, Refusal};
+use crate::uncommitted::Uncommitted;
+use crate::versions::RowWrite;
+
+#[derive(Default)]
+pub struct Locks {
+    rows: BTreeMap<Key, Lock>,
+    participants: HashMap<TxnId, Rc<Participant>>,
+    /// Tallies that may have something to fold.
+    ripe: Vec<Key>,
+    pub ripened: Rc<Signal>,
+}
+
+pub struct Lock {
+    hold: Hold,
+    queue: VecDeque<Rc<Participant>>,
+}
+
+enum Hold {
+    /// The write is `None` until the holder has looked at the row.
+    Exclusive(Rc<Participant>, Option<RowWrite>),
+    Shared(Box<Tally>),
+}
+
+impl Lock {
+    pub fn as_seen_by(&self, reader: Caller) -> Option<Uncommitted> {
+        let (committed, prepared) = match &self.hold {
+            Hold::Exclusive(_, None) => return None,
+            Hold::Exclusive(holder, Some(write)) if holder.txn == reader.txn => {
+                return reader.progress.map(|_| Uncommitted::Own(write.row.clone()));
+            }
+            Hold::Exclusive(holder, Some(write)) => {
+                let edit = holder.edit_for(reader.txn, || Effect::Replace(write.row.clone()))?;
+                (Vec::new(), vec![edit])
+            }
+            Hold::Shared(tally) => (
+                tally.committed_by(reader.txn.start()),
+                tally.in_doubt_for(reader.txn),
+            ),
+        };
+        Some(Uncommitted::Others {
+            committed,
+            prepared,
+        })
+    }
+
+    /// Lets the first waiter see whether it can join the tally.
+    fn nudge(&self) {
+        if let Some(first) = self.queue.front() {
+            first.changed.notify();
+        }
+    }
+}
+
+impl Locks {
+    pub fn participant(&self, txn: TxnId) -> Option<&Rc<Participant>> {
+        self.participants.get(&txn)
+    }
+
+    pub fn participants(&self) -> impl Iterator<Item = &Rc<Participant>> {
+        self.participants.values()
+    }
+
+    pub fn enlist(&mut self, txn: TxnId) -> Rc<Participant> {
+        let participant = self.participants.entry(txn);
+        let participant = participant.or_insert_with(|| Participant::new(txn).into());
+        participant.clone()
+    }
+
+    pub fn get(&self, key: &Key) -> Option<&Lock> {
+        self.rows.get(key)
+    }
+
+    /// The locks in a span that is not empty.
+    pub fn within(&self, span: &KeySpan) -> impl Iterator<Item = (&Key, &Lock)> {
+        let bounds = (Included(&span.start[..]), Excluded(&span.end[..]));
+        self.rows.range::<[u8], _>(bounds)
+    }
+
+    /// Whom a waiter for `key` is waiting for. Of a tally's holders one is enough: if it ends, the
+    /// next is named, so a deadlock always comes to light.
+    pub fn holder(&self, key: &Key) -> Option<TxnId> {
+        match &self.rows.get(key)?.hold {
+            Hold::Exclusive(holder, _) => Some(holder.txn),
+            Hold::Shared(tally) => tally.oldest_holder(),
+        }
+    }
+
+    pub fn write(&self, key: &Key) -> Option<&RowWrite> {
+        match &self.rows.get(key)?.hold {
+            Hold::Exclusive(_, write) => write.as_ref(),
+            Hold::Shared(_) => None,
+        }
+    }
+
+    pub fn set_write(&mut self, participant: &Rc<Participant>, key: &Key, write: RowWrite) {
+        self.lock(key).hold = Hold::Exclusive(participant.clone(), Some(write));
+    }
+
+    /// Takes the lock for `participant` alone, unless another has it.
+    pub fn try_lock(&mut self, participant: &Rc<Participant>, key: &Key) -> bool {
+        let lock = self.rows.entry(key.clone()).or_insert_with(|| {
+            participant.keys.borrow_mut().push_back(key.clone());
+            Lock {
+                hold: Hold::Exclusive(participant.clone(), None),
+                queue: VecDeque::new(),
+            }
+        });
+        matches!(&lock.hold, Hold::Exclusive(holder, _) if Rc::ptr_eq(holder, participant))
+    }
+
+    /// Queues for a lock that another has. `participant.awaited` is cleared when its turn comes.
+    pub fn queue(&mut self, participant: &Rc<Participant>, key: &Key) {
+        self.lock(key).queue.push_back(participant.clone());
+        participant.awaited.replace(Some(key.clone()));
+        participant.waiting_sweeps.set(0);
+    }
+
+    /// Gives back the lock that `participant` has just taken, and did not need.
+    pub fn release_newest(&mut self, participant: &Participant) {
+        let key = participant.keys.borrow_mut().pop_back();
+        self.pass_on(key.expect("it holds a lock"));
+    }
+
+    pub fn release_oldest(&mut self, participant: &Participant, rows: usize) {
+        for key in participant.keys.borrow_mut().drain(..rows) {
+            self.pass_on(key);
+        }
+    }
+
+    /// Forgets a participant that has nothing in the log, and releases all that it holds.
+    pub fn dismiss(&mut self, participant: &Rc<Participant>, why: Refusal) {
+        if matches!(participant.stage(), Stage::Gone(_)) {
+            return;
+        }
+        assert!(participant.parts.borrow().is_empty());
+        if let Some(key) = participant.awaited.take() {
+            let lock = self.lock(&key);
+            lock.queue.retain(|waiter| !Rc::ptr_eq(waiter, participant));
+            lock.nudge();
+        }
+        for key in participant.keys.take() {
+            self.pass_on(key);
+        }
+        for addition in participant.additions.take() {
+            assert!(addition.part.is_none());
+            self.cancel(addition);
+        }
+        self.participants.remove(&participant.txn);
+        participant.enter(Stage::Gone(why));
+    }
+
+    fn pass_on(&mut self, key: Key) {
+        let mut lock = self.rows.remove(&key).expect("a held key has a lock");
+        if let Some(next) = lock.queue.pop_front() {
+            next.awaited.take();
+            next.keys.borrow_mut().push_back(key.clone());
+            next.changed.notify();
+            lock.hold = Hold::Exclusive(next, None);
+            self.rows.insert(key, lock);
+        }
+    }
+
+    fn lock(&mut self, key: &Key) -> &mut Lock {
+        self.rows.get_mut(key).expect("the row is locked")
+    }
+}

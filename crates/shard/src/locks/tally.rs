@@ -1,0 +1,174 @@
+//! A row that several blind transactions are adding to at once.
+//!
+//! A lock held over a commit allows one update for each commit's round trips. Additions need no
+//! such turn-taking: each reserves its increment within the row's [`Bounds`], and prepares that.
+//!
+//! News of their commits arrives in any order, but versions must be written in timestamp order. So
+//! a committed increment is *folded* into a version only when none can still commit below it. Those
+//! that could are the ones that were already here when its news came: any later arrival has yet to
+//! take its timestamp. Until then, readers add it for themselves.
+
+use std::collections::VecDeque;
+use std::rc::Rc;
+
+use base::{Timestamp, TxnId};
+use bytes::Bytes;
+use value::{Bounds, Increment, Mutation, Reservation, Value};
+
+use crate::machine::PartId;
+use crate::participant::Participant;
+use crate::protocol::{Edit, Effect};
+use crate::versions::{RowWrite, Version};
+
+const WITHIN_BOUNDS: &str = "a granted increment fits its row";
+
+/// An addition's number in the order of arrival at its row.
+pub type Place = u64;
+
+pub struct Tally {
+    /// The newest version, folds on their way to the log included.
+    newest: (Timestamp, Bytes),
+    bounds: Bounds,
+    next_place: Place,
+    /// In order of arrival.
+    undecided: VecDeque<Undecided>,
+    /// In order of commit.
+    committed: VecDeque<Committed>,
+    /// How many of `committed` are folded, and on their way to the store.
+    folded: usize,
+}
+
+struct Undecided {
+    place: Place,
+    holder: Rc<Participant>,
+    increment: Increment,
+}
+
+struct Committed {
+    at: Timestamp,
+    part: PartId,
+    increment: Increment,
+    /// The additions before this place may commit below it.
+    behind: Place,
+}
+
+impl Tally {
+    pub fn new(committed: Timestamp, row: Bytes) -> Self {
+        Self {
+            bounds: Bounds::exactly(&row),
+            newest: (committed, row),
+            next_place: 0,
+            undecided: VecDeque::new(),
+            committed: VecDeque::new(),
+            folded: 0,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.undecided.is_empty() && self.committed.is_empty()
+    }
+
+    /// The transaction that has held up the row the longest.
+    pub fn oldest_holder(&self) -> Option<TxnId> {
+        Some(self.undecided.front()?.holder.txn)
+    }
+
+    pub fn judge(&self, mutation: &Mutation, parameters: &[Value]) -> Reservation {
+        if base::planted!("ignore-other-reservations") {
+            return Bounds::exactly(&self.newest.1).judge(&self.newest.1, mutation, parameters);
+        }
+        self.bounds.judge(&self.newest.1, mutation, parameters)
+    }
+
+    pub fn reserve(&mut self, holder: &Rc<Participant>, increment: Increment) -> Place {
+        self.bounds.reserve(&increment).expect(WITHIN_BOUNDS);
+        let (place, holder) = (self.next_place, holder.clone());
+        self.next_place += 1;
+        self.undecided.push_back(Undecided {
+            place,
+            holder,
+            increment,
+        });
+        place
+    }
+
+    pub fn increment(&self, place: Place) -> &Increment {
+        &self.undecided[self.find(place)].increment
+    }
+
+    pub fn cancel(&mut self, place: Place) {
+        let increment = self.take(place);
+        self.bounds.cancel(&increment).expect(WITHIN_BOUNDS);
+    }
+
+    pub fn commit(&mut self, place: Place, part: PartId, at: Timestamp) {
+        assert!(at > self.newest.0, "nothing commits below a folded version");
+        let (increment, behind) = (self.take(place), self.next_place);
+        let order = self.committed.partition_point(|other| other.at < at);
+        self.committed.insert(
+            order,
+            Committed {
+                at,
+                part,
+                increment,
+                behind,
+            },
+        );
+    }
+
+    /// Makes the next version, if it is certain which that is.
+    pub fn fold(&mut self) -> Option<(PartId, Timestamp, RowWrite)> {
+        let next = self.committed.get(self.folded)?;
+        let oldest = self.undecided.front();
+        if oldest.is_some_and(|it| it.place < next.behind) && !base::planted!("fold-out-of-order") {
+            base::rare!("shard: a committed addition waits for an undecided one");
+            return None;
+        }
+        self.folded += 1;
+        self.bounds.commit(&next.increment).expect(WITHIN_BOUNDS);
+        let row = next.increment.add_to(&self.newest.1).expect(WITHIN_BOUNDS);
+        let (committed, old) = std::mem::replace(&mut self.newest, (next.at, row.clone()));
+        let replaces = Some(Version {
+            committed,
+            row: Some(old),
+        });
+        Some((
+            next.part,
+            next.at,
+            RowWrite {
+                row: Some(row),
+                replaces,
+            },
+        ))
+    }
+
+    /// The oldest fold is in the store.
+    pub fn retire(&mut self) {
+        self.committed.pop_front();
+        self.folded -= 1;
+    }
+
+    /// The increments that committed at or below `snapshot`. The store may have the oldest.
+    pub fn committed_by(&self, snapshot: Timestamp) -> Vec<(Timestamp, Increment)> {
+        let visible = self.committed.iter().take_while(|it| it.at <= snapshot);
+        visible.map(|it| (it.at, it.increment.clone())).collect()
+    }
+
+    pub fn in_doubt_for(&self, reader: TxnId) -> Vec<Edit> {
+        let edit = |it: &Undecided| {
+            it.holder
+                .edit_for(reader, || Effect::Add(it.increment.clone()))
+        };
+        self.undecided.iter().filter_map(edit).collect()
+    }
+
+    fn take(&mut self, place: Place) -> Increment {
+        let addition = self.undecided.remove(self.find(place));
+        addition.expect("it was found").increment
+    }
+
+    fn find(&self, place: Place) -> usize {
+        let found = self.undecided.binary_search_by_key(&place, |it| it.place);
+        found.expect("an addition is decided once")
+    }
+}

@@ -13,6 +13,7 @@ use crate::decisions::Undecided;
 use crate::lease::Lease;
 use crate::locks::{Locks, Tally};
 use crate::machine::{self, Changes, Command, Part, PartId, Replicated};
+use crate::marks::Marks;
 use crate::participant::{LoggedPart, Participant, Stage};
 use crate::protocol::{Caller, Outcome, Progress, Refusal};
 use crate::shards::DataNode;
@@ -26,6 +27,7 @@ pub struct Leader {
     pub locks: RefCell<Locks>,
     pub undecided: Undecided,
     pub arrivals: RefCell<Arrivals>,
+    pub marks: Marks,
     ended: Notify,
 }
 
@@ -45,6 +47,7 @@ impl Leader {
             locks: RefCell::default(),
             undecided: Undecided::above(state.lease),
             arrivals: Arrivals::above(state.lease).into(),
+            marks: Marks::new(),
             ended: Notify::new(),
         });
         for part in state.parts() {
@@ -58,11 +61,11 @@ impl Leader {
     }
 
     /// Locks the rows of a part that an earlier leader prepared.
-    fn inherit(&self, PartId { txn, number }: PartId, Part { home, changes }: Part) {
+    fn inherit(&self, PartId { txn, number }: PartId, Part { arbiter, changes }: Part) {
         base::rare!("shard: a new leader inherits prepared rows");
         let mut locks = self.locks.borrow_mut();
         let participant = locks.enlist(txn);
-        participant.enter(Stage::Prepared { home });
+        participant.enter(Stage::Prepared(arbiter));
         // News of its outcome has likely gone to the old leader, so it is asked for at once.
         participant.silent_sweeps.set(u32::MAX);
         match changes {

@@ -10,6 +10,8 @@
 //! - Nothing is answered at a snapshot above the leader's lease, and no prepare or commit is
 //!   acknowledged until the oracle has passed every earlier leader's lease.
 //! - A transaction has at most one decision, logged at its home. None means undecided.
+//! - Or else it is *dated*: it brings its commit timestamp, has no home, and is committed exactly if
+//!   every one of its shards logs its prepare. A shard that has once denied that never does.
 //! - Every request may arrive twice, or late.
 //!
 //! This crate knows nothing of tables, SQL or clients.
@@ -23,6 +25,7 @@ mod leader;
 mod lease;
 mod locks;
 mod machine;
+mod marks;
 mod participant;
 pub mod protocol;
 mod router;
@@ -31,6 +34,7 @@ mod sweeper;
 mod uncommitted;
 mod verbs;
 mod versions;
+mod witnesses;
 
 use std::time::Duration;
 
@@ -38,6 +42,7 @@ pub use deadlock::serve_deadlock_detector;
 pub use router::Router;
 pub use shards::Shards;
 pub use versions::{Version, Versions};
+pub use witnesses::question_witnesses;
 
 #[derive(Clone, Debug)]
 pub struct Settings {

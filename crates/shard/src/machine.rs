@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use base::codec::{self, Malformed};
-use base::{GroupId, Key, Slot, Timestamp, TxnId};
+use base::{GroupId, Key, Timestamp, TxnId};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use storage::{Batch, DiskError, Space, View};
 use value::Increment;
 
-use crate::protocol::Outcome;
+use crate::protocol::{Arbiter, Outcome};
 use crate::versions::RowWrite;
 
 // The first byte of each key in `Space::State`.
@@ -26,6 +27,8 @@ pub enum Command {
     Decide(TxnId, Outcome),
     Finish(PartId, Outcome),
     Fold(Fold),
+    /// Commands of which the log must have all or none.
+    Together(Vec<Bytes>),
 }
 
 /// Finishes a part that is a committed addition, by writing the version that it comes to.
@@ -46,7 +49,7 @@ pub struct PartId {
 /// Some of a transaction's prepared changes, which are finished together.
 #[derive(Serialize, Deserialize)]
 pub struct Part<Write = (Key, RowWrite)> {
-    pub home: Slot,
+    pub arbiter: Arbiter,
     pub changes: Changes<Write>,
 }
 
@@ -121,6 +124,11 @@ impl Replicated {
             Command::Fold(fold) => {
                 self.take_part(fold.part, batch);
                 fold.write.commit(group, &fold.key, fold.at, batch);
+            }
+            Command::Together(commands) => {
+                for command in commands {
+                    self.apply(&command, batch)?;
+                }
             }
         }
         Ok(())

@@ -3,10 +3,10 @@
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 
-use base::{Key, Signal, Slot, TxnId};
+use base::{Key, Signal, TxnId};
 
 use crate::locks::Place;
-use crate::protocol::{Edit, Effect, Refusal, Written};
+use crate::protocol::{Arbiter, Edit, Effect, Outcome, Refusal, Written};
 
 pub struct Participant {
     pub txn: TxnId,
@@ -37,12 +37,12 @@ pub struct Participant {
 pub enum Stage {
     /// Its writes are only in memory. It has no commit timestamp yet, so readers ignore them.
     Writing,
-    /// From here on only its home can say how it ends. Its writes are being logged.
-    Preparing { home: Slot },
+    /// From here on only its arbiter can say how it ends. Its writes are being logged.
+    Preparing(Arbiter),
     /// Its writes are all in the log.
-    Prepared { home: Slot },
-    /// Its outcome is being asked for, or applied.
-    Finishing { home: Slot },
+    Prepared(Arbiter),
+    /// Its outcome is being applied.
+    Finishing(Arbiter, Outcome),
     /// It holds nothing any more. Requests that were waiting get this refusal.
     Gone(Refusal),
 }
@@ -96,15 +96,17 @@ impl Participant {
     /// One of its changes as a reader must heed it, unless it is sure to commit above the reader's
     /// snapshot: it commits above its own start, and above any snapshot read before it prepared.
     pub fn edit_for(&self, reader: TxnId, effect: impl FnOnce() -> Effect) -> Option<Edit> {
-        let home = match *self.stage.borrow() {
-            Stage::Preparing { home } | Stage::Prepared { home } | Stage::Finishing { home } => {
-                home
+        let arbiter = match &*self.stage.borrow() {
+            // This shard's own answer is known, so the reader need not come back for it.
+            Stage::Prepared(Arbiter::Witnesses(keys)) => Arbiter::Witnesses(keys[1..].into()),
+            Stage::Preparing(arbiter) | Stage::Prepared(arbiter) | Stage::Finishing(arbiter, _) => {
+                arbiter.clone()
             }
             Stage::Writing | Stage::Gone(_) => return None,
         };
         (self.txn < reader && !base::planted!("skip-prepared-row")).then(|| Edit {
             writer: self.txn,
-            home,
+            arbiter,
             effect: effect(),
         })
     }

@@ -55,6 +55,8 @@ pub enum Refusal {
     Busy,
     /// A blind write found no row to change, which is a thing that only a snapshot can vouch for.
     Unmatched,
+    /// A [`Vote`]'s timestamp is not above all that has been read and written of its rows.
+    TooLate,
     Sql(SqlError),
 }
 
@@ -94,7 +96,7 @@ pub struct Caller {
     pub progress: Option<Progress>,
 }
 
-/// A row that others have prepared changes to, which only those writers' homes can settle.
+/// A row that others have prepared changes to, which only those writers' arbiters can settle.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Doubt {
     pub before: Option<Bytes>,
@@ -104,8 +106,16 @@ pub struct Doubt {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Edit {
     pub writer: TxnId,
-    pub home: Slot,
+    pub arbiter: Arbiter,
     pub effect: Effect,
+}
+
+/// Who knows how a prepared transaction ends.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Arbiter {
+    Home(Slot),
+    /// A row that a dated transaction changes at each of its shards, this shard's first.
+    Witnesses(Arc<[Key]>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -257,6 +267,32 @@ pub struct Fused {
 impl Verb for Fused {
     type Answer = ();
     const METHOD: Method = Method::Fused;
+}
+
+/// Like [`Fused`], for a dated transaction: its name is its commit timestamp, and it is committed
+/// once every shard has agreed. Each refusal is final, but for [`Refusal::NotLeader`].
+#[derive(Serialize, Deserialize)]
+pub struct Vote {
+    pub txn: TxnId,
+    /// The first row that it changes at each of its shards, this shard's first.
+    pub witnesses: Arc<[Key]>,
+    pub changes: Vec<(Key, Change)>,
+}
+
+impl Verb for Vote {
+    type Answer = ();
+    const METHOD: Method = Method::Vote;
+}
+
+/// Asks, for each dated transaction and its witness here, whether it was prepared. A "no" is final.
+#[derive(Serialize, Deserialize)]
+pub struct Question {
+    pub writers: Vec<(TxnId, Key)>,
+}
+
+impl Verb for Question {
+    type Answer = Vec<bool>;
+    const METHOD: Method = Method::Question;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

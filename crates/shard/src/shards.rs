@@ -59,6 +59,8 @@ impl Shards {
         shards.serve(server, verbs::write);
         shards.serve(server, verbs::prepare);
         shards.serve(server, verbs::fused);
+        shards.serve(server, verbs::vote);
+        shards.serve(server, verbs::question);
         shards.serve(server, verbs::decide);
         shards.serve(server, verbs::await_finish);
         shards.heed(server, verbs::finish);

@@ -4,13 +4,16 @@
 //! about a coordinator costs it a transaction, never a promise.
 
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
+
+use base::{Key, TxnId};
 
 use crate::deadlock::{Wait, Waits};
 use crate::leader::Leader;
 use crate::participant::{Participant, Stage};
-use crate::protocol::{Decide, Finish, Outcome, Reach, Refusal};
-use crate::verbs;
+use crate::protocol::{Arbiter, Decide, Finish, Outcome, Reach, Refusal};
+use crate::{question_witnesses, verbs};
 
 const SWEEP_EVERY: Duration = Duration::from_millis(50);
 /// A transaction of which nothing is heard for this long is abandoned.
@@ -50,10 +53,14 @@ impl Leader {
                 let mut locks = self.locks.borrow_mut();
                 locks.dismiss(participant, Refusal::LocksLost);
             }
-            Stage::Preparing { home } | Stage::Prepared { home } => {
+            Stage::Preparing(Arbiter::Home(home)) | Stage::Prepared(Arbiter::Home(home)) => {
                 self.spawn(self.clone().settle(participant.clone(), home));
             }
-            Stage::Finishing { .. } | Stage::Gone(_) => {}
+            Stage::Preparing(Arbiter::Witnesses(keys))
+            | Stage::Prepared(Arbiter::Witnesses(keys)) => {
+                self.spawn(self.clone().settle_dated(participant.txn, keys));
+            }
+            Stage::Finishing(..) | Stage::Gone(_) => {}
         }
     }
 
@@ -75,6 +82,22 @@ impl Leader {
         } else {
             base::rare!("shard: an abandoned prepare turns out committed");
         }
+        verbs::finish(self, Finish { txn, outcome }).await;
+    }
+
+    /// Questions every shard of a dated transaction, and applies what follows from their answers.
+    async fn settle_dated(self: Rc<Self>, txn: TxnId, witnesses: Arc<[Key]>) {
+        let witnesses = witnesses.iter().map(|key| (txn, key));
+        let Ok(denied) = question_witnesses(&self.node.router, witnesses).await else {
+            return;
+        };
+        let outcome = if denied.is_empty() {
+            base::rare!("shard: an abandoned dated transaction turns out committed");
+            Outcome::Committed(txn.start())
+        } else {
+            base::rare!("shard: an abandoned dated transaction is aborted");
+            Outcome::Aborted
+        };
         verbs::finish(self, Finish { txn, outcome }).await;
     }
 

@@ -102,6 +102,28 @@ impl Versions<'_> {
         key: &[u8],
         snapshot: Timestamp,
     ) -> Result<Option<(Timestamp, Bytes)>, DiskError> {
+        let version = self.first_replaced_after(key, snapshot)?;
+        Ok(version
+            .and_then(Version::into_row)
+            .filter(|(committed, _)| *committed <= snapshot))
+    }
+
+    /// Whether the row has a version, even a deletion, that committed at exactly `at`.
+    pub(crate) fn has_version(self, key: &Key, at: Timestamp) -> Result<bool, DiskError> {
+        let version = match self.latest(key)? {
+            Some(latest) if latest.committed > at => {
+                self.first_replaced_after(key.as_bytes(), at)?
+            }
+            latest => latest,
+        };
+        Ok(version.is_some_and(|version| version.committed == at))
+    }
+
+    fn first_replaced_after(
+        self,
+        key: &[u8],
+        snapshot: Timestamp,
+    ) -> Result<Option<Version>, DiskError> {
         let start = [key, &snapshot.0.saturating_add(1).to_be_bytes()].concat();
         let end = [key, &[u8::MAX; TIMESTAMP_BYTES]].concat();
         let mut first = None;
@@ -111,9 +133,6 @@ impl Versions<'_> {
         };
         let Self { store, group } = self;
         store.scan(group, Space::History, &start, Some(&end), &mut take_first)?;
-        let version = first.as_ref().map(Version::decode).transpose()?;
-        Ok(version
-            .and_then(Version::into_row)
-            .filter(|(committed, _)| *committed <= snapshot))
+        first.as_ref().map(Version::decode).transpose()
     }
 }

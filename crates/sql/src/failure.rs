@@ -23,6 +23,9 @@ pub enum Cause {
     Interrupted,
     /// It may have committed, so it must never be run again.
     OutcomeUnknown,
+    /// The same, and no statement of it has an answer. The connection must end: a client takes an
+    /// error before COMMIT to mean a rollback.
+    Unanswered,
 }
 
 impl From<SqlError> for Failure {

@@ -1,13 +1,14 @@
 //! Commits a transaction that arrives whole and reads nothing, without a snapshot.
 //!
 //! Such a transaction holds a lock on every row that it depends on, so it can work on the newest
-//! versions and in effect run at its commit timestamp. It never conflicts. There are three ways to
+//! versions and in effect run at its commit timestamp. It never conflicts. There are four ways to
 //! run it, each the fallback of the one before:
 //!
-//! 1. *At once*: one message to each shard locks, changes and prepares. It succeeds or says nothing.
-//! 2. *In order*: a statement at a time, waiting for locks as the application meant it to, so that
+//! 1. [*Dated*](crate::dated): one message to each shard locks, changes, prepares and so commits.
+//! 2. *At once*: the same, but its timestamp is taken afterwards, so it cannot come too late.
+//! 3. *In order*: a statement at a time, waiting for locks as the application meant it to, so that
 //!    the first statement to fail is the one reported.
-//! 3. As an ordinary transaction, which is the caller's business.
+//! 4. As an ordinary transaction, which is the caller's business.
 
 use std::time::Duration;
 
@@ -30,14 +31,17 @@ pub struct Blind {
     statements: Vec<Vec<(Key, Change)>>,
 }
 
-/// After each of these but [`BlindError::OutcomeUnknown`], the transaction has left no trace.
+/// After each of these but the last two, the transaction has left no trace.
 #[derive(Debug)]
 pub enum BlindError {
     /// The statements before this one succeed, and it fails.
     Statement(usize, TxnError),
     /// It must be run as an ordinary transaction.
     NeedsSnapshot,
+    /// Its statements succeeded, and it may have committed.
     OutcomeUnknown,
+    /// It may have committed, and it is not even known whether its statements succeeded.
+    Unanswered,
 }
 
 impl Blind {
@@ -60,6 +64,10 @@ impl Blind {
         fits
     }
 
+    fn changes(&self) -> impl Iterator<Item = (Key, Change)> {
+        self.statements.iter().flatten().cloned()
+    }
+
     fn home(&self) -> Slot {
         self.statements[0][0].0.slot()
     }
@@ -80,12 +88,40 @@ impl Coordinator {
         blind: Blind,
         patience: Option<Duration>,
     ) -> Result<Timestamp, BlindError> {
+        let date = self.fresh_stamp(&blind).await?;
+        let refusal = match self.commit_dated(date, blind.changes()).await {
+            Ok(committed) => return Ok(committed),
+            Err(Refusal::NotLeader(_)) => return Err(BlindError::Unanswered),
+            Err(refusal) => refusal,
+        };
+        Box::pin(self.commit_in_two_rounds(blind, refusal, patience)).await
+    }
+
+    async fn fresh_stamp(&self, blind: &Blind) -> Result<Stamp, BlindError> {
+        let stamp = self.0.oracle.now().await.ok();
+        let stamp = stamp.filter(|stamp| stamp.catalog == blind.catalog);
+        stamp.ok_or(BlindError::NeedsSnapshot)
+    }
+
+    async fn commit_in_two_rounds(
+        &self,
+        blind: Blind,
+        refusal: Refusal,
+        patience: Option<Duration>,
+    ) -> Result<Timestamp, BlindError> {
         let home = blind.home();
         let preparing = async {
-            match self.prepare_at_once(&blind).await {
+            let at_once = match refusal {
+                Refusal::TooLate | Refusal::LocksLost | Refusal::TooLarge => {
+                    base::rare!("txn: a dated transaction falls back on two rounds");
+                    self.prepare_at_once(&blind).await
+                }
+                refusal => Err(refusal),
+            };
+            match at_once {
                 Ok(transaction) => Ok(transaction),
                 Err(Refusal::Unmatched) => Err(BlindError::NeedsSnapshot),
-                Err(_) => Box::pin(self.prepare_in_order(blind)).await,
+                Err(_) => self.prepare_in_order(&blind).await,
             }
         };
         let patience = patience.map_or(PATIENCE, |patience| patience.min(PATIENCE));
@@ -104,8 +140,7 @@ impl Coordinator {
             catalog: blind.catalog,
         };
         let transaction = Transaction::new(&self.0, start, Footing::Latest);
-        let changes = blind.statements.iter().flatten().cloned();
-        let (shares, _) = transaction.by_shard(changes, |(key, _)| key.slot());
+        let (shares, _) = transaction.by_shard(blind.changes(), |(key, _)| key.slot());
         let shards: Vec<_> = shares.iter().map(|(shard, _)| *shard).collect();
         transaction.enlist(&shards);
         let (txn, home) = (transaction.id, blind.home());
@@ -114,20 +149,21 @@ impl Coordinator {
         Ok(transaction)
     }
 
-    /// An error is confirmed by no commit, so it rests on a fresh timestamp: that checks the
-    /// schema, and makes each leader show by its lease that it is not out of date.
-    async fn prepare_in_order(&self, blind: Blind) -> Result<Transaction, BlindError> {
+    async fn prepare_in_order(&self, blind: &Blind) -> Result<Transaction, BlindError> {
         base::rare!("txn: a blind transaction is run in order");
-        let start = self.0.oracle.now().await.ok();
-        let start = start.filter(|start| start.catalog == blind.catalog);
-        let start = start.ok_or(BlindError::NeedsSnapshot)?;
+        let start = self.fresh_stamp(blind).await?;
         let mut transaction = Transaction::new(&self.0, start, Footing::Latest);
         let home = blind.home();
-        for (place, changes) in blind.statements.into_iter().enumerate() {
-            match transaction.write(changes).await {
+        for (place, changes) in blind.statements.iter().enumerate() {
+            match transaction.write(changes.clone()).await {
                 Ok(_) => {}
                 Err(error @ (TxnError::Sql(_) | TxnError::Duplicate(_))) => {
-                    return Err(BlindError::Statement(place, error));
+                    if base::planted!("trust-an-unconfirmed-error") {
+                        return Err(BlindError::Statement(place, error));
+                    }
+                    drop(transaction);
+                    self.rehearse(blind).await?;
+                    return Err(BlindError::NeedsSnapshot);
                 }
                 Err(_) => return Err(BlindError::NeedsSnapshot),
             }
@@ -135,5 +171,33 @@ impl Coordinator {
         let prepared = transaction.prepare(home).await;
         prepared.map_err(|_| BlindError::NeedsSnapshot)?;
         Ok(transaction)
+    }
+
+    /// Finds the first statement that fails at a fresh snapshot. An error met under locks is no
+    /// proof, since a dated transaction may yet slip in below the versions that led to it.
+    async fn rehearse(&self, blind: &Blind) -> Result<(), BlindError> {
+        let reader = Transaction::new(&self.0, self.fresh_stamp(blind).await?, Footing::Snapshot);
+        let keys: Vec<_> = blind.changes().map(|(key, _)| key).collect();
+        let rows = reader.get(&keys).await;
+        let mut rows = rows.map_err(|_| BlindError::NeedsSnapshot)?.into_iter();
+        for (place, changes) in blind.statements.iter().enumerate() {
+            let failed = |error| BlindError::Statement(place, error);
+            let sql = |error| failed(TxnError::Sql(error));
+            for ((key, change), row) in changes.iter().zip(&mut rows) {
+                match (change, row) {
+                    (Change::Insert(_), None) => {}
+                    (Change::Insert(_), Some(_)) => {
+                        return Err(failed(TxnError::Duplicate(key.clone())));
+                    }
+                    (Change::Mutate(mutation, parameters), Some(row))
+                        if mutation.matches(&row, parameters).map_err(sql)? =>
+                    {
+                        mutation.apply(&row, parameters).map_err(sql)?;
+                    }
+                    (Change::Mutate(..), _) => return Err(BlindError::NeedsSnapshot),
+                }
+            }
+        }
+        Ok(())
     }
 }

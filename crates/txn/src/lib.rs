@@ -1,10 +1,11 @@
 //! The coordinator's half of a transaction: snapshot isolation, by two-phase commit over shards.
 //!
 //! Invariants:
-//! - The commit timestamp is taken after every shard has prepared.
+//! - The commit timestamp is taken after every shard has prepared, unless the transaction is dated.
+//!   Then it is taken first, and only a shard's refusal can abort what has been sent.
 //! - Once a decision has been asked for, only the home's answer says how the transaction ended.
 //!   Without one the outcome is unknown, and nothing is rolled back.
-//! - A read settles each prepared row that it meets with the writer's home, and waits for no
+//! - A read settles each prepared row that it meets with the writer's arbiter, and waits for no
 //!   coordinator.
 //!
 //! Nothing here is durable. This crate knows nothing of SQL or tables, and never reruns anything.
@@ -12,6 +13,7 @@
 mod blind;
 mod commit;
 mod coordinator;
+mod dated;
 mod doubts;
 mod error;
 mod scan;

@@ -98,6 +98,9 @@ impl<'a> Connection<'a> {
             match outcome {
                 _ if must_answer && self.session.is_provisional() => self.retrace(&mut attempt),
                 Ok(()) => {}
+                Err(Error::Statement(failure)) if failure.cause == sql::Cause::Unanswered => {
+                    return Err(Error::Fatal(failure.error));
+                }
                 Err(Error::Statement(failure)) => {
                     if !self.rerun(&mut attempt, failure.cause).await {
                         self.fail(&failure.error);

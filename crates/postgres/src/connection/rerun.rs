@@ -97,7 +97,7 @@ impl Connection<'_> {
 fn is_worth_a_rerun(cause: Cause) -> bool {
     match cause {
         Cause::Contended | Cause::Interrupted => true,
-        Cause::OutcomeUnknown => base::planted!("rerun-unknown-outcome"),
+        Cause::OutcomeUnknown | Cause::Unanswered => base::planted!("rerun-unknown-outcome"),
         Cause::Refused => false,
     }
 }

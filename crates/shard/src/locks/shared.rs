@@ -63,6 +63,23 @@ impl Locks {
         participant.note_addition(key, place);
     }
 
+    /// Whether a dated transaction's change to a row that it holds would be the row's newest.
+    pub fn date(&mut self, key: &Key, at: Timestamp) -> bool {
+        match &mut self.lock(key).hold {
+            Hold::Shared(tally) => tally.date(at),
+            Hold::Exclusive(_, write) => {
+                let replaced = write.as_ref().and_then(|write| write.replaces.as_ref());
+                replaced.is_none_or(|version| version.committed < at)
+            }
+        }
+    }
+
+    /// Whether an addition to the row committed at `at`, and may not be in the store yet.
+    pub fn has_committed(&self, key: &Key, at: Timestamp) -> bool {
+        let hold = self.rows.get(key).map(|lock| &lock.hold);
+        matches!(hold, Some(Hold::Shared(tally)) if tally.has_committed(at))
+    }
+
     pub fn increment(&mut self, addition: &Addition) -> &Increment {
         self.tally(&addition.key).increment(addition.place)
     }

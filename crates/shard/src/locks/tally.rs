@@ -6,9 +6,9 @@
 //! News of their commits arrives in any order, but versions must be written in timestamp order. So
 //! a committed increment is *folded* into a version only when none can still commit below it. Those
 //! that could are the ones that were already here when its news came: any later arrival has yet to
-//! take its timestamp. Until then, readers add it for themselves.
+//! take its timestamp, or else is dated and shows it. Until then, readers add it for themselves.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::rc::Rc;
 
 use base::{Timestamp, TxnId};
@@ -32,6 +32,8 @@ pub struct Tally {
     next_place: Place,
     /// In order of arrival.
     undecided: VecDeque<Undecided>,
+    /// The commit timestamps of those of them that are dated.
+    dates: BTreeSet<Timestamp>,
     /// In order of commit.
     committed: VecDeque<Committed>,
     /// How many of `committed` are folded, and on their way to the store.
@@ -59,6 +61,7 @@ impl Tally {
             newest: (committed, row),
             next_place: 0,
             undecided: VecDeque::new(),
+            dates: BTreeSet::new(),
             committed: VecDeque::new(),
             folded: 0,
         }
@@ -92,6 +95,15 @@ impl Tally {
         place
     }
 
+    /// Holds back later folds for an addition that commits at `at`, unless one is already made.
+    pub fn date(&mut self, at: Timestamp) -> bool {
+        at > self.newest.0 && self.dates.insert(at)
+    }
+
+    pub fn has_committed(&self, at: Timestamp) -> bool {
+        self.committed.binary_search_by_key(&at, |it| it.at).is_ok()
+    }
+
     pub fn increment(&self, place: Place) -> &Increment {
         &self.undecided[self.find(place)].increment
     }
@@ -122,6 +134,10 @@ impl Tally {
         let oldest = self.undecided.front();
         if oldest.is_some_and(|it| it.place < next.behind) && !base::planted!("fold-out-of-order") {
             base::rare!("shard: a committed addition waits for an undecided one");
+            return None;
+        }
+        if self.dates.first().is_some_and(|at| *at < next.at) {
+            base::rare!("shard: a committed addition waits for a later arrival");
             return None;
         }
         self.folded += 1;
@@ -164,7 +180,9 @@ impl Tally {
 
     fn take(&mut self, place: Place) -> Increment {
         let addition = self.undecided.remove(self.find(place));
-        addition.expect("it was found").increment
+        let addition = addition.expect("it was found");
+        self.dates.remove(&addition.holder.txn.start());
+        addition.increment
     }
 
     fn find(&self, place: Place) -> usize {

@@ -17,18 +17,21 @@ pub async fn finish(leader: Rc<Leader>, Finish { txn, outcome }: Finish) {
     };
     match participant.stage() {
         Stage::Writing => {}
-        Stage::Preparing { home } | Stage::Prepared { home } => {
-            participant.enter(Stage::Finishing { home });
+        Stage::Preparing(arbiter) | Stage::Prepared(arbiter) => {
+            participant.enter(Stage::Finishing(arbiter, outcome));
         }
-        Stage::Finishing { .. } | Stage::Gone(_) => return,
+        Stage::Finishing(..) | Stage::Gone(_) => return,
     }
     for addition in participant.additions.take() {
         finish_addition(&leader, txn, addition, outcome);
     }
     // One part at a time, so that a large transaction leaves the log room for others.
-    for LoggedPart { number, rows } in participant.parts.take() {
-        let finish = Command::Finish(PartId { txn, number }, outcome);
-        if leader.log(&finish).await.is_err() {
+    let parts = participant.parts.take();
+    // A refused transaction is run again at once, and must not find its own rows locked.
+    let can_release_early = outcome == Outcome::Aborted && parts.len() == 1;
+    for LoggedPart { number, rows } in parts {
+        let logged = leader.log(&Command::Finish(PartId { txn, number }, outcome));
+        if !can_release_early && logged.await.is_err() {
             return;
         }
         leader.locks.borrow_mut().release_oldest(&participant, rows);

@@ -21,6 +21,9 @@ use crate::versions::{self, Versions};
 
 pub async fn scan(leader: Rc<Leader>, mut request: Scan) -> Result<Page, Refusal> {
     leader.admit(request.caller).await?;
+    if !base::planted!("scan-leaves-no-mark") {
+        leader.marks.note_scan(request.caller.txn.start());
+    }
     let (uncommitted, cut) = uncommitted_rows(&leader, &request);
     if let Some(cut) = &cut {
         base::rare!("shard: locks cut a page short");

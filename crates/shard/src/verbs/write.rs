@@ -198,6 +198,10 @@ fn change_row(
     change: Change,
 ) -> Result<Written, Refusal> {
     let snapshot = participant.txn.start();
+    if footing == Footing::Snapshot {
+        // Finding no row, or failing on it, is a read that no lock outlasts.
+        leader.marks.note_read(key, snapshot);
+    }
     let own = leader.locks.borrow().write(key).cloned();
     let is_first_touch = own.is_none();
     let RowWrite { row, replaces } = own.unwrap_or_else(|| {

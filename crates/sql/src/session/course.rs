@@ -14,7 +14,7 @@ use base::Timestamp;
 use txn::{Blind, BlindError, Interruption, TxnError};
 
 use crate::catalog::Table;
-use crate::{CommandTag, Engine, Failure, Invocation};
+use crate::{Cause, CommandTag, Engine, Failure, Invocation};
 
 /// How the present transaction is being run.
 #[derive(Default)]
@@ -95,6 +95,11 @@ impl Course {
         let next = match engine.coordinator().commit_blind(blind, patience).await {
             Ok(timestamp) => return Ok(Some(timestamp)),
             Err(BlindError::OutcomeUnknown) => return Err(TxnError::OutcomeUnknown.into()),
+            Err(BlindError::Unanswered) => {
+                let mut failure = Failure::from(TxnError::OutcomeUnknown);
+                failure.cause = Cause::Unanswered;
+                Self::Replaying([Err(failure)].into())
+            }
             Err(BlindError::NeedsSnapshot) => Self::Ordinary,
             Err(BlindError::Statement(place, error)) => {
                 let failure = Failure::in_table(&statements[place].0, error);

@@ -33,6 +33,7 @@ pub enum Method {
     Finish,
     KeepAlive,
     Fused,
+    AwaitFinish,
 }
 
 impl Method {

@@ -275,6 +275,17 @@ impl Verb for Finish {
     const METHOD: Method = Method::Finish;
 }
 
+/// Is answered when the shard has finished with a transaction.
+#[derive(Serialize, Deserialize)]
+pub struct AwaitFinish {
+    pub txn: TxnId,
+}
+
+impl Verb for AwaitFinish {
+    type Answer = ();
+    const METHOD: Method = Method::AwaitFinish;
+}
+
 /// Says that these transactions' coordinator is still at work on them.
 #[derive(Serialize, Deserialize)]
 pub struct KeepAlive {

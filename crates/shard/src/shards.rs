@@ -60,6 +60,7 @@ impl Shards {
         shards.serve(server, verbs::prepare);
         shards.serve(server, verbs::fused);
         shards.serve(server, verbs::decide);
+        shards.serve(server, verbs::await_finish);
         shards.heed(server, verbs::finish);
         shards.heed(server, verbs::keep_alive);
         shards

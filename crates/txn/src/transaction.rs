@@ -29,6 +29,7 @@ pub struct Transaction {
     /// Where its decision will be logged: with the first row that it changed.
     pub(crate) home: Option<Slot>,
     pub(crate) reach: Reach,
+    pub(crate) rows_written: usize,
     /// What its shards are told when it is dropped. `None` while that is for the home to say.
     pub(crate) outcome: Option<Outcome>,
 }
@@ -43,6 +44,7 @@ impl Transaction {
             progress: BTreeMap::new(),
             home: None,
             reach: Reach::Rows,
+            rows_written: 0,
             outcome: Some(Outcome::Aborted),
         }
     }
@@ -123,6 +125,7 @@ impl Transaction {
         self.progress.extend(shards.into_iter().zip(progress));
 
         let written = in_order(written, &order);
+        self.rows_written += written.len();
         let changed = written.iter().position(|row| *row != Written::Unmatched);
         self.home = self.home.or(changed.map(|place| slots[place]));
         Ok(written)

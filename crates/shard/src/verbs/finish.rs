@@ -7,7 +7,7 @@ use std::rc::Rc;
 use crate::leader::Leader;
 use crate::machine::{Command, PartId};
 use crate::participant::{LoggedPart, Stage};
-use crate::protocol::{Finish, Refusal};
+use crate::protocol::{AwaitFinish, Finish, Refusal};
 
 pub async fn finish(leader: Rc<Leader>, Finish { txn, outcome }: Finish) {
     let Some(participant) = leader.locks.borrow().participant(txn).cloned() else {
@@ -30,4 +30,13 @@ pub async fn finish(leader: Rc<Leader>, Finish { txn, outcome }: Finish) {
     }
     let mut locks = leader.locks.borrow_mut();
     locks.dismiss(&participant, Refusal::LocksLost);
+}
+
+pub async fn await_finish(leader: Rc<Leader>, request: AwaitFinish) -> Result<(), Refusal> {
+    let participant = leader.locks.borrow().participant(request.txn).cloned();
+    if let Some(participant) = participant {
+        let is_gone = || matches!(participant.stage(), Stage::Gone(_));
+        participant.changed.wait_until(is_gone).await;
+    }
+    Ok(())
 }

@@ -14,7 +14,7 @@ mod write;
 
 pub use ask::ask;
 pub use decide::decide;
-pub use finish::finish;
+pub use finish::{await_finish, finish};
 pub use fused::fused;
 pub use keep_alive::keep_alive;
 pub use prepare::prepare;

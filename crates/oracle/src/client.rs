@@ -74,8 +74,13 @@ impl Client {
 
     /// A timestamp above all that were issued, to anyone, before this call.
     pub async fn now(&self) -> Result<Stamp, Unavailable> {
-        let batch = self.batch_with_room();
-        let place = batch.count.replace(batch.count.get() + 1);
+        self.several(1).await
+    }
+
+    /// Like [`Client::now`]: the first of `count` timestamps in a row.
+    pub async fn several(&self, count: u16) -> Result<Stamp, Unavailable> {
+        let batch = self.batch_with_room(count);
+        let place = batch.count.replace(batch.count.get() + count);
         let first = batch.answered.wait_for(|| batch.first.get().copied());
         Ok(first.await?.plus(place))
     }
@@ -107,9 +112,9 @@ impl Client {
         &self.0.oracles
     }
 
-    fn batch_with_room(&self) -> Rc<Batch> {
+    fn batch_with_room(&self, count: u16) -> Rc<Batch> {
         let mut gathering = self.0.gathering.borrow_mut();
-        gathering.take_if(|batch| batch.count.get() == u16::MAX);
+        gathering.take_if(|batch| batch.count.get().checked_add(count).is_none());
         let batch = gathering.get_or_insert_with(|| {
             let batch = Rc::<Batch>::default();
             self.0.host.spawn(self.0.clone().dispatch(batch.clone()));

@@ -34,6 +34,8 @@ pub enum Method {
     KeepAlive,
     Fused,
     AwaitFinish,
+    Claim,
+    Install,
 }
 
 impl Method {

@@ -11,7 +11,7 @@ use bytes::Bytes;
 
 use crate::machine::{Part, PartId};
 use crate::participant::{LoggedPart, Participant, Stage};
-use crate::protocol::{Caller, Refusal};
+use crate::protocol::{Caller, Refusal, Step};
 use crate::versions::RowWrite;
 
 #[derive(Default)]
@@ -47,7 +47,7 @@ impl Lock {
     }
 
     pub fn as_seen_by(&self, reader: Caller) -> Option<Uncommitted> {
-        let (writer, row) = (self.holder.txn, &self.write.as_ref()?.row);
+        let (writer, row) = (self.holder.txn, &self.write.as_ref()?.last.row);
         if writer == reader.txn {
             return reader.progress.map(|_| Uncommitted::Own(row.clone()));
         }
@@ -133,6 +133,32 @@ impl Locks {
         is_held
     }
 
+    pub fn leave_queue(&mut self, participant: &Rc<Participant>) {
+        if let Some(key) = participant.awaited.take() {
+            let lock = self.rows.get_mut(&key).expect("an awaited lock is held");
+            lock.queue.retain(|waiter| !Rc::ptr_eq(waiter, participant));
+        }
+    }
+
+    /// Whether the row is locked by a transaction that may yet wait for other locks.
+    pub fn is_held_by_writing(&self, key: &Key) -> bool {
+        (self.rows.get(key)).is_some_and(|lock| lock.holder.home().is_none())
+    }
+
+    /// Keeps the participant's locks on the rows that `steps` changes, and gives back the others.
+    pub fn install(&mut self, participant: &Participant, mut steps: HashMap<Key, Vec<Step>>) {
+        for key in participant.keys.take() {
+            let mut earlier = steps.remove(&key).unwrap_or_default();
+            let write = self.rows.get_mut(&key).and_then(|lock| lock.write.as_mut());
+            if let (Some(write), Some(last)) = (write, earlier.pop()) {
+                (write.earlier, write.last) = (earlier, last);
+                participant.keys.borrow_mut().push_back(key);
+            } else {
+                self.pass_on(key);
+            }
+        }
+    }
+
     /// Gives back the lock that `participant` has just taken, and did not need.
     pub fn release_newest(&mut self, participant: &Participant) {
         let key = participant.keys.borrow_mut().pop_back();
@@ -151,10 +177,7 @@ impl Locks {
             return;
         }
         assert!(participant.parts.borrow().is_empty());
-        if let Some(key) = participant.awaited.take() {
-            let lock = self.rows.get_mut(&key).expect("an awaited lock is held");
-            lock.queue.retain(|waiter| !Rc::ptr_eq(waiter, participant));
-        }
+        self.leave_queue(participant);
         for key in participant.keys.take() {
             self.pass_on(key);
         }

@@ -52,7 +52,7 @@ pub enum Refusal {
     Deadlock,
     TooLarge,
     /// A [`Fused`] request would have had to wait for a lock.
-    Busy,
+    Busy(Key),
     /// A blind write found no row to change, which is a thing that only a snapshot can vouch for.
     Unmatched,
     Sql(SqlError),
@@ -228,6 +228,54 @@ impl Verb for Fused {
     const METHOD: Method = Method::Fused;
 }
 
+/// Locks as many as it can of the rows of a group of blind transactions, and reads them.
+#[derive(Serialize, Deserialize)]
+pub struct Claim {
+    pub txn: TxnId,
+    pub keys: Vec<Key>,
+    pub waits_for: WaitsFor,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WaitsFor {
+    Anyone,
+    /// Those who wait for no lock themselves. Others get a moment, so that no deadlock lasts.
+    Prepared,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Claimed {
+    /// Its newest version.
+    Row(Option<Bytes>),
+    Busy,
+}
+
+impl Verb for Claim {
+    type Answer = (Progress, Vec<Claimed>);
+    const METHOD: Method = Method::Claim;
+}
+
+/// Says what a group's members make of the rows that it claimed, frees the rest, and prepares.
+#[derive(Serialize, Deserialize)]
+pub struct Install {
+    pub prepare: Prepare,
+    pub rows: Vec<(Key, Vec<Step>)>,
+}
+
+/// The version of a row that one member of a group leaves.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Step {
+    /// How far above the group's commit timestamp the member's is.
+    pub place: u16,
+    /// `None` if it deletes the row.
+    pub row: Option<Bytes>,
+}
+
+impl Verb for Install {
+    type Answer = ();
+    const METHOD: Method = Method::Install;
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
     Committed(Timestamp),
@@ -247,6 +295,9 @@ pub struct Decide {
 pub enum Reach {
     Rows,
     Catalog,
+    /// It takes a timestamp for each of this many members. They are in a row, so no snapshot falls
+    /// among them, and the first can stand for all.
+    Group(u16),
 }
 
 impl Reach {
@@ -254,6 +305,8 @@ impl Reach {
         match self {
             Self::Rows => oracle.now().await,
             Self::Catalog => oracle.change_catalog().await,
+            Self::Group(_) if base::planted!("one-timestamp-for-a-group") => oracle.now().await,
+            Self::Group(members) => oracle.several(members).await,
         }
     }
 }

@@ -59,6 +59,8 @@ impl Shards {
         shards.serve(server, verbs::write);
         shards.serve(server, verbs::prepare);
         shards.serve(server, verbs::fused);
+        shards.serve(server, verbs::claim);
+        shards.serve(server, verbs::install);
         shards.serve(server, verbs::decide);
         shards.serve(server, verbs::await_finish);
         shards.heed(server, verbs::finish);

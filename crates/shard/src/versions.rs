@@ -15,6 +15,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use storage::{Batch, DiskError, Space, View};
 
+use crate::protocol::Step;
+
 const TIMESTAMP_BYTES: usize = size_of::<u64>();
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,25 +46,49 @@ pub fn split(stored: &[u8]) -> Result<(Timestamp, Option<&[u8]>), DiskError> {
 /// commit it without reading.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RowWrite {
-    pub row: Option<Bytes>,
+    pub last: Step,
+    /// What the members of a group before the last made of it.
+    pub earlier: Vec<Step>,
     pub replaces: Option<Version>,
 }
 
 impl RowWrite {
-    pub fn size_bytes(&self) -> usize {
-        let replaced = self.replaces.iter().flat_map(|version| &version.row);
-        self.row.iter().chain(replaced).map(Bytes::len).sum()
+    pub fn new(row: Option<Bytes>, replaces: Option<Version>) -> Self {
+        Self {
+            last: Step { place: 0, row },
+            earlier: Vec::new(),
+            replaces,
+        }
     }
 
-    pub fn commit(&self, group: GroupId, key: &Key, at: Timestamp, batch: &mut Batch) {
-        let (key, at) = (key.as_bytes(), at.0.to_be_bytes());
-        let row = self.row.as_deref().unwrap_or_default();
-        batch.put(group, Space::Latest, &[key], &[&at, row]);
-        if let Some(old) = &self.replaces {
-            let committed = old.committed.0.to_be_bytes();
-            let row = old.row.as_deref().unwrap_or_default();
-            batch.put(group, Space::History, &[key, &at], &[&committed, row]);
+    pub fn size_bytes(&self) -> usize {
+        let replaced = self.replaces.iter().flat_map(|version| &version.row);
+        self.steps()
+            .flat_map(|step| &step.row)
+            .chain(replaced)
+            .map(Bytes::len)
+            .sum()
+    }
+
+    pub fn commit(&self, group: GroupId, key: &Key, first: Timestamp, batch: &mut Batch) {
+        let key = key.as_bytes();
+        let stored = |at: u64, row| (at.to_be_bytes(), Option::as_deref(row).unwrap_or_default());
+        let mut newest = self
+            .replaces
+            .as_ref()
+            .map(|old| stored(old.committed.0, &old.row));
+        for step in self.steps() {
+            let (at, row) = stored(first.0 + u64::from(step.place), &step.row);
+            if let Some((committed, old)) = newest.replace((at, row)) {
+                batch.put(group, Space::History, &[key, &at], &[&committed, old]);
+            }
         }
+        let (at, row) = newest.expect("there is a last step");
+        batch.put(group, Space::Latest, &[key], &[&at, row]);
+    }
+
+    fn steps(&self) -> impl Iterator<Item = &Step> {
+        self.earlier.iter().chain([&self.last])
     }
 }
 

@@ -5,8 +5,8 @@
 //! run it, each the fallback of the one before:
 //!
 //! 1. *At once*: one message to each shard locks, changes and prepares. It succeeds or says nothing.
-//! 2. *In order*: a statement at a time, waiting for locks as the application meant it to, so that
-//!    the first statement to fail is the one reported.
+//! 2. *In a [group](crate::group)*, with the others that want locked rows. That also finds the first
+//!    statement to fail.
 //! 3. As an ordinary transaction, which is the caller's business.
 
 use std::time::Duration;
@@ -21,13 +21,13 @@ use crate::{Coordinator, Transaction, TxnError};
 /// The most rows that a blind transaction changes.
 const MAX_CHANGES: usize = 256;
 /// How long it may take to prepare. Nothing else interrupts it, and shards forget its name.
-const PATIENCE: Duration = Duration::from_secs(1);
+pub const PATIENCE: Duration = Duration::from_secs(1);
 
 /// The changes of a whole transaction, each of which is expected to find its row.
 pub struct Blind {
     /// The schema that they were planned for.
-    catalog: CatalogEpoch,
-    statements: Vec<Vec<(Key, Change)>>,
+    pub(crate) catalog: CatalogEpoch,
+    pub(crate) statements: Vec<Vec<(Key, Change)>>,
 }
 
 /// After each of these but [`BlindError::OutcomeUnknown`], the transaction has left no trace.
@@ -60,6 +60,10 @@ impl Blind {
         fits
     }
 
+    pub(crate) fn keys(&self) -> impl Iterator<Item = &Key> {
+        self.statements.iter().flatten().map(|(key, _)| key)
+    }
+
     fn home(&self) -> Slot {
         self.statements[0][0].0.slot()
     }
@@ -80,21 +84,26 @@ impl Coordinator {
         blind: Blind,
         patience: Option<Duration>,
     ) -> Result<Timestamp, BlindError> {
-        let home = blind.home();
-        let preparing = async {
-            match self.prepare_at_once(&blind).await {
-                Ok(transaction) => Ok(transaction),
-                Err(Refusal::Unmatched) => Err(BlindError::NeedsSnapshot),
-                Err(_) => Box::pin(self.prepare_in_order(blind)).await,
-            }
-        };
+        let (host, waiting) = (&self.0.host, &self.0.waiting);
         let patience = patience.map_or(PATIENCE, |patience| patience.min(PATIENCE));
-        let prepared = self.0.host.timeout(patience, preparing).await;
-        let transaction = prepared.unwrap_or(Err(BlindError::NeedsSnapshot))?;
-        transaction.decide(home).await.map_err(|error| match error {
-            TxnError::OutcomeUnknown => BlindError::OutcomeUnknown,
-            _ => BlindError::NeedsSnapshot,
-        })
+        let deadline = host.now() + patience;
+        if !waiting.is_hot(blind.keys(), host.now()) {
+            match host.timeout(patience, self.prepare_at_once(&blind)).await {
+                Ok(Ok(transaction)) => {
+                    return transaction
+                        .decide(blind.home())
+                        .await
+                        .map_err(|error| match error {
+                            TxnError::OutcomeUnknown => BlindError::OutcomeUnknown,
+                            _ => BlindError::NeedsSnapshot,
+                        });
+                }
+                Ok(Err(Refusal::Unmatched)) | Err(_) => return Err(BlindError::NeedsSnapshot),
+                Ok(Err(Refusal::Busy(key))) => waiting.heat(&key),
+                Ok(Err(_)) => {}
+            }
+        }
+        waiting.join(blind, deadline).await
     }
 
     async fn prepare_at_once(&self, blind: &Blind) -> Result<Transaction, Refusal> {
@@ -111,29 +120,6 @@ impl Coordinator {
         let (txn, home) = (transaction.id, blind.home());
         let prepare = |(shard, changes)| self.0.router.call(shard, Fused { txn, home, changes });
         try_join_all(shares.into_iter().map(prepare)).await?;
-        Ok(transaction)
-    }
-
-    /// An error is confirmed by no commit, so it rests on a fresh timestamp: that checks the
-    /// schema, and makes each leader show by its lease that it is not out of date.
-    async fn prepare_in_order(&self, blind: Blind) -> Result<Transaction, BlindError> {
-        base::rare!("txn: a blind transaction is run in order");
-        let start = self.0.oracle.now().await.ok();
-        let start = start.filter(|start| start.catalog == blind.catalog);
-        let start = start.ok_or(BlindError::NeedsSnapshot)?;
-        let mut transaction = Transaction::new(&self.0, start, Footing::Latest);
-        let home = blind.home();
-        for (place, changes) in blind.statements.into_iter().enumerate() {
-            match transaction.write(changes).await {
-                Ok(_) => {}
-                Err(error @ (TxnError::Sql(_) | TxnError::Duplicate(_))) => {
-                    return Err(BlindError::Statement(place, error));
-                }
-                Err(_) => return Err(BlindError::NeedsSnapshot),
-            }
-        }
-        let prepared = transaction.prepare(home).await;
-        prepared.map_err(|_| BlindError::NeedsSnapshot)?;
         Ok(transaction)
     }
 }

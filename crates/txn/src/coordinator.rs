@@ -8,6 +8,7 @@ use base::{HashMap, Host, ShardId, Timestamp, TxnId};
 use shard::Router;
 use shard::protocol::{Footing, KEEP_ALIVE_EVERY, KeepAlive};
 
+use crate::group::Waiting;
 use crate::{Transaction, TxnError};
 
 #[derive(Clone)]
@@ -19,6 +20,7 @@ pub struct Shared {
     pub router: Router,
     /// The shards at which each running transaction may hold locks.
     pub writers: RefCell<HashMap<TxnId, Vec<ShardId>>>,
+    pub waiting: Waiting,
 }
 
 impl Coordinator {
@@ -28,8 +30,10 @@ impl Coordinator {
             oracle,
             router,
             writers: RefCell::default(),
+            waiting: Waiting::default(),
         });
         host.spawn(shared.clone().keep_writers_alive());
+        host.spawn(shared.clone().run_groups());
         Self(shared)
     }
 

@@ -41,7 +41,7 @@ impl From<Refusal> for TxnError {
         match refusal {
             Refusal::NotLeader(_) => Self::Interrupted(Interruption::ShardUnavailable),
             Refusal::LocksLost => Self::Interrupted(Interruption::LocksLost),
-            Refusal::Busy | Refusal::Unmatched => Self::Interrupted(Interruption::NotBlind),
+            Refusal::Busy(_) | Refusal::Unmatched => Self::Interrupted(Interruption::NotBlind),
             Refusal::Conflict(key) => Self::Conflict(key),
             Refusal::Duplicate(key) => Self::Duplicate(key),
             Refusal::Deadlock => Self::Deadlock,

@@ -14,6 +14,7 @@ mod commit;
 mod coordinator;
 mod doubts;
 mod error;
+mod group;
 mod scan;
 mod transaction;
 

@@ -3,9 +3,11 @@
 //! Other requests run whenever one of these waits, and none of them runs on after the term ends.
 
 mod ask;
+mod claim;
 mod decide;
 mod finish;
 mod fused;
+mod install;
 mod keep_alive;
 mod prepare;
 mod read;
@@ -13,9 +15,11 @@ mod scan;
 mod write;
 
 pub use ask::ask;
+pub use claim::claim;
 pub use decide::decide;
 pub use finish::{await_finish, finish};
 pub use fused::fused;
+pub use install::install;
 pub use keep_alive::keep_alive;
 pub use prepare::prepare;
 pub use read::read;

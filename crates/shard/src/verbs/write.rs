@@ -114,7 +114,7 @@ async fn change_rows(
     let mut echoed_bytes = 0;
     for (key, change) in changes {
         if if_locked == IfLocked::Refuse && !leader.locks.borrow().is_free(&key) {
-            return Err(Refusal::Busy);
+            return Err(Refusal::Busy(key));
         }
         if !leader.locks.borrow_mut().acquire(participant, &key) {
             let is_granted = || participant.awaited.borrow().is_none().then_some(());
@@ -140,11 +140,12 @@ fn change_row(
     let snapshot = participant.txn.start();
     let own = leader.locks.borrow().write(key).cloned();
     let is_first_touch = own.is_none();
-    let RowWrite { row, replaces } = own.unwrap_or_else(|| {
+    let RowWrite { last, replaces, .. } = own.unwrap_or_else(|| {
         let replaces = leader.node.host.or_halt(leader.versions().latest(key));
         let row = replaces.as_ref().and_then(|latest| latest.row.clone());
-        RowWrite { row, replaces }
+        RowWrite::new(row, replaces)
     });
+    let row = last.row;
     let is_stale = footing == Footing::Snapshot && is_newer(replaces.as_ref(), snapshot);
 
     let (row, written) = match change {
@@ -178,7 +179,7 @@ fn change_row(
         }
     };
 
-    let write = RowWrite { row, replaces };
+    let write = RowWrite::new(row, replaces);
     if is_first_touch {
         (participant.size_bytes).update(|bytes| bytes + row_cost(key, &write));
     }

@@ -10,6 +10,7 @@ mod link;
 mod links;
 mod method;
 mod outbox;
+mod pacer;
 mod server;
 
 use serde::de::DeserializeOwned;
@@ -20,6 +21,17 @@ pub use link::Link;
 pub use links::Links;
 pub use method::Method;
 pub use server::{Responder, Server};
+
+/// For the race between ways of pacing: a number from the environment.
+fn knob(name: &str) -> Option<u64> {
+    static KNOBS: std::sync::LazyLock<Vec<(String, u64)>> = std::sync::LazyLock::new(|| {
+        let knob = |(name, value): (String, String)| {
+            Some((name.strip_prefix("PACE_")?.to_owned(), value.parse().ok()?))
+        };
+        std::env::vars().filter_map(knob).collect()
+    });
+    KNOBS.iter().find(|knob| knob.0 == name).map(|knob| knob.1)
+}
 
 /// Something that one node sends to another.
 pub trait Message: Serialize + DeserializeOwned + 'static {

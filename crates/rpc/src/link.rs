@@ -17,7 +17,8 @@ use tokio::sync::oneshot;
 
 use crate::frame::{CallId, Label, Parcels};
 use crate::outbox::Outbox;
-use crate::{CallError, Message, Request};
+use crate::pacer::Pacer;
+use crate::{CallError, Links, Message, Request};
 
 const TICK: Duration = Duration::from_millis(100);
 /// A peer that has answered nothing, not even a ping, for this long fails its calls.
@@ -34,6 +35,9 @@ pub struct Link(Rc<State>);
 struct State {
     host: Host,
     cluster: Rc<Cell<Option<ClusterId>>>,
+    pacer: Rc<Pacer>,
+    unacknowledged: Cell<u64>,
+    acknowledged: base::Signal,
     address: Address,
     outbox: Outbox,
     calls: RefCell<HashMap<CallId, Call>>,
@@ -57,10 +61,13 @@ struct Call {
 }
 
 impl Link {
-    pub(crate) fn new(host: &Host, cluster: &Rc<Cell<Option<ClusterId>>>, to: &Address) -> Self {
+    pub(crate) fn new(links: &Links, to: &Address) -> Self {
         Self(Rc::new(State {
-            host: host.clone(),
-            cluster: cluster.clone(),
+            host: links.host.clone(),
+            cluster: links.cluster.clone(),
+            pacer: links.pacer.clone(),
+            unacknowledged: Cell::new(0),
+            acknowledged: base::Signal::default(),
             address: to.clone(),
             outbox: Outbox::default(),
             calls: RefCell::default(),
@@ -131,7 +138,22 @@ impl State {
     async fn converse(&self) -> io::Result<()> {
         let connection = self.host.network().connect(&self.address).await?;
         let outgoing = connection.outgoing;
-        let sending = self.outbox.pour_into(outgoing, &self.host, &self.cluster);
+        self.unacknowledged.set(0);
+        let pace = async || {
+            if self.calls.borrow().is_empty() {
+                return;
+            }
+            let Some(window) = crate::knob("WINDOW") else {
+                return self.pacer.await_slot(&self.host).await;
+            };
+            let has_room = || self.unacknowledged.get() < window;
+            self.acknowledged.wait_until(has_room).await;
+            self.unacknowledged.update(|frames| frames + 1);
+            let _lost = self.outbox.push(Label::Ping, &());
+        };
+        let sending = self
+            .outbox
+            .pour_into(outgoing, &self.host, &self.cluster, pace);
         or(self.receive(connection.incoming), sending).await
     }
 
@@ -144,6 +166,11 @@ impl State {
                 match label {
                     Label::Reply(id) => self.answer(id, Ok(frame.slice_ref(body))),
                     Label::Refusal(id, why) => self.answer(id, Err(why)),
+                    Label::Pong => {
+                        self.unacknowledged
+                            .update(|frames| frames.saturating_sub(1));
+                        self.acknowledged.notify();
+                    }
                     _ => {}
                 }
             }

@@ -6,11 +6,13 @@ use std::rc::Rc;
 use base::{Address, ClusterId, HashMap, Host};
 
 use crate::Link;
+use crate::pacer::Pacer;
 
 #[derive(Clone)]
 pub struct Links {
     pub(crate) host: Host,
     pub(crate) cluster: Rc<Cell<Option<ClusterId>>>,
+    pub(crate) pacer: Rc<Pacer>,
     links: Rc<RefCell<HashMap<(Address, Lane), Link>>>,
 }
 
@@ -25,6 +27,7 @@ impl Links {
         Self {
             host: host.clone(),
             cluster: Rc::default(),
+            pacer: Rc::default(),
             links: Rc::default(),
         }
     }
@@ -46,7 +49,6 @@ impl Links {
     fn link(&self, address: &Address, lane: Lane) -> Link {
         let mut links = self.links.borrow_mut();
         let link = links.entry((address.clone(), lane));
-        link.or_insert_with(|| Link::new(&self.host, &self.cluster, address))
-            .clone()
+        link.or_insert_with(|| Link::new(self, address)).clone()
     }
 }

@@ -58,10 +58,12 @@ impl Outbox {
         mut connection: Box<dyn Outgoing>,
         host: &Host,
         cluster: &Cell<Option<ClusterId>>,
+        pace: impl AsyncFn(),
     ) -> io::Result<()> {
         loop {
             let is_filled = || !self.frames.borrow().is_empty();
             self.filled.wait_until(is_filled).await;
+            pace().await;
             host.end_of_turn().await;
             for mut frame in self.frames.take() {
                 frame::seal(&mut frame, cluster.get());

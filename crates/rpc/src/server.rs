@@ -114,7 +114,7 @@ impl Server {
     async fn converse(self, connection: Connection) {
         let Links { host, cluster, .. } = &self.links;
         let outbox = Rc::new(Outbox::default());
-        let sending = outbox.pour_into(connection.outgoing, host, cluster);
+        let sending = outbox.pour_into(connection.outgoing, host, cluster, async || ());
         if let Err(error) = or(self.receive(connection.incoming, &outbox), sending).await
             && error.kind() == io::ErrorKind::InvalidData
         {

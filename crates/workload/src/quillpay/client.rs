@@ -89,7 +89,7 @@ impl Client {
 
     pub async fn audit_regularly(mut self) {
         let interval = Duration::from_secs(self.run.options.audit_seconds.into());
-        let mut next = Elapsed::ZERO;
+        let mut next = Elapsed::from_secs(self.run.options.first_audit_seconds.into());
         while self.run.schedule.reaches(next).await {
             let started = self.run.schedule.now();
             self.perform(Operation::Audit, started).await;

@@ -45,6 +45,9 @@ pub struct RunOptions {
     /// Seconds from the start of one audit to the start of the next
     #[arg(long, default_value_t = 1)]
     pub audit_seconds: u32,
+    /// Seconds before the first audit, so that several load machines can take turns
+    #[arg(long, default_value_t = 0)]
+    pub first_audit_seconds: u32,
     /// How long a client waits for an answer before it moves to another coordinator
     #[arg(long, default_value_t = 5000, value_parser = value_parser!(u32).range(1..))]
     pub timeout_ms: u32,

@@ -70,11 +70,14 @@ impl StateMachine for Machine {
         Ok(())
     }
 
-    fn apply(&mut self, command: &[u8], batch: &mut Batch) {
+    fn apply(&mut self, command: &[u8], _: &mut Batch) {
         match self.host.or_halt(codec::decode(command)) {
             Command::Reserve(ceiling) => self.limits.ceiling = self.limits.ceiling.max(ceiling),
             Command::ChangeCatalog => self.limits.catalog.0 += 1,
         }
+    }
+
+    fn save(&mut self, batch: &mut Batch) {
         let limits = codec::encode(&self.limits);
         batch.put(GroupId::ORACLE, Space::State, &[LIMITS_KEY], &[&limits]);
     }

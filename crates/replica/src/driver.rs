@@ -56,7 +56,7 @@ impl Driver {
             self.context.host.end_of_turn().await;
             let groups = &mut groups.borrow_mut();
             self.take_in(&events, groups);
-            self.respond(groups);
+            self.respond(&events, groups);
         }
     }
 
@@ -130,14 +130,20 @@ impl Driver {
         }
     }
 
-    fn respond(&mut self, groups: &mut Groups) {
+    fn respond(&mut self, events: &Events, groups: &mut Groups) {
         let due = self.context.agenda.take_due();
         for_each(groups, &due, |group| group.write_log(&mut self.writes));
         self.write_log();
         for_each(groups, &due, |group| group.apply(&mut self.writes));
+        let is_flush_due = self.is_flush_due();
+        if events.ticked || is_flush_due {
+            (groups.values_mut()).for_each(|group| group.save(&mut self.writes));
+        }
         self.write_store();
         for_each(groups, &due, Group::end_turn);
-        self.flush_if_due(groups);
+        if is_flush_due {
+            self.begin_flush(groups);
+        }
     }
 
     fn write_log(&mut self) {
@@ -163,15 +169,16 @@ impl Driver {
         }
     }
 
-    fn flush_if_due(&mut self, groups: &mut Groups) {
-        let writes = &mut self.writes;
-        let has_gathered = writes.unflushed_bytes >= self.context.settings.flush_every_bytes;
-        if self.flush.is_none() && (has_gathered || writes.snapshot_awaits_flush) {
-            writes.unflushed_bytes = 0;
-            writes.snapshot_awaits_flush = false;
-            groups.values_mut().for_each(Group::flush_began);
-            self.flush = Some(self.context.disk.store.flush());
-        }
+    fn is_flush_due(&self) -> bool {
+        let has_gathered = self.writes.unflushed_bytes >= self.context.settings.flush_every_bytes;
+        self.flush.is_none() && (has_gathered || self.writes.snapshot_awaits_flush)
+    }
+
+    fn begin_flush(&mut self, groups: &mut Groups) {
+        self.writes.unflushed_bytes = 0;
+        self.writes.snapshot_awaits_flush = false;
+        groups.values_mut().for_each(Group::flush_began);
+        self.flush = Some(self.context.disk.store.flush());
     }
 }
 

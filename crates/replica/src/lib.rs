@@ -11,7 +11,8 @@
 //!   member has told it how far the log had got, and then votes as if it had all that.
 //! - Once a replica has heard of a peer's new boot, nothing from an earlier one counts.
 //! - The store holds a prefix of the committed commands and says which, or says that it is half
-//!   installed. The log is cut only up to what the store has flushed.
+//!   installed. It may also show later commands, which are applied again. The log is cut only up to
+//!   what the store has saved and flushed.
 //! - Clocks decide only how soon things happen.
 //!
 //! This crate must not know what a command means, nor how groups are placed. A group's members

@@ -39,8 +39,13 @@ pub trait StateMachine {
     fn load(&mut self, store: &dyn View) -> Result<(), DiskError>;
 
     /// Applies a committed command without reading the store. The batch is written before any
-    /// other task runs.
+    /// other task runs. After a crash or a snapshot, the commands since the last `save` are applied
+    /// again, over a store that may already show them. So what this writes must bear repeating.
     fn apply(&mut self, command: &[u8], batch: &mut Batch);
+
+    /// Writes all that `load` will need, as of the last command. Called about ten times a second,
+    /// so state that lives for less than that seldom reaches the store at all.
+    fn save(&mut self, batch: &mut Batch);
 
     /// This replica leads, and every command of earlier terms is applied and in the store.
     fn lead(&mut self, leadership: Leadership);

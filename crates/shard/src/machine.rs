@@ -57,11 +57,19 @@ pub enum Changes<Write> {
     Addition(Key, Increment),
 }
 
-/// The part of a shard's replicated state that is also kept in memory.
+/// The part of a shard's replicated state that is kept in memory, and saved only now and then.
+/// Most parts are finished before that, and so cost the store nothing.
 pub struct Replicated {
     group: GroupId,
     pub lease: Timestamp,
-    parts: BTreeMap<PartId, Vec<u8>>,
+    parts: BTreeMap<PartId, KeptPart>,
+    /// Parts that are finished, and that the store still has.
+    stale: Vec<PartId>,
+}
+
+struct KeptPart {
+    bytes: Vec<u8>,
+    is_saved: bool,
 }
 
 impl Replicated {
@@ -70,6 +78,7 @@ impl Replicated {
             group,
             lease: Timestamp::ZERO,
             parts: BTreeMap::new(),
+            stale: Vec::new(),
         }
     }
 
@@ -85,31 +94,40 @@ impl Replicated {
         };
         let (start, end) = ([PART], [PART + 1]);
         store.scan(self.group, Space::State, &start, Some(&end), &mut collect)?;
-        for (id, part) in parts {
-            self.parts.insert(id?, part);
+        for (id, bytes) in parts {
+            let is_saved = true;
+            self.parts.insert(id?, KeptPart { bytes, is_saved });
         }
         Ok(())
+    }
+
+    pub fn save(&mut self, batch: &mut Batch) {
+        let (group, lease) = (self.group, codec::encode(&self.lease));
+        batch.put(group, Space::State, &[&[LEASE]], &[&lease]);
+        for id in self.stale.drain(..) {
+            batch.delete(group, Space::State, &[&[PART], &codec::encode(&id)]);
+        }
+        for (id, part) in self.parts.iter_mut().filter(|(_, part)| !part.is_saved) {
+            let id = codec::encode(id);
+            batch.put(group, Space::State, &[&[PART], &id], &[&part.bytes]);
+            part.is_saved = true;
+        }
     }
 
     pub fn apply(&mut self, mut command: &[u8], batch: &mut Batch) -> Result<(), Malformed> {
         let group = self.group;
         match codec::take(&mut command)? {
-            Command::Lease(until) => {
-                self.lease = self.lease.max(until);
-                let lease = codec::encode(&self.lease);
-                batch.put(group, Space::State, &[&[LEASE]], &[&lease]);
-            }
+            Command::Lease(until) => self.lease = self.lease.max(until),
             Command::Prepare(id) => {
-                let key = codec::encode(&id);
-                batch.put(group, Space::State, &[&[PART], &key], &[command]);
-                self.parts.insert(id, command.to_vec());
+                let (bytes, is_saved) = (command.to_vec(), false);
+                self.parts.insert(id, KeptPart { bytes, is_saved });
             }
             Command::Decide(txn, outcome) => {
                 let outcome = codec::encode(&outcome);
                 batch.put(group, Space::State, &[&decision_key(txn)], &[&outcome]);
             }
             Command::Finish(id, outcome) => {
-                let part = self.take_part(id, batch);
+                let part = self.take_part(id);
                 if let Outcome::Committed(at) = outcome
                     && let Changes::Writes(writes) = codec::decode::<Part>(&part)?.changes
                 {
@@ -119,22 +137,25 @@ impl Replicated {
                 }
             }
             Command::Fold(fold) => {
-                self.take_part(fold.part, batch);
+                self.take_part(fold.part);
                 fold.write.commit(group, &fold.key, fold.at, batch);
             }
         }
         Ok(())
     }
 
-    fn take_part(&mut self, id: PartId, batch: &mut Batch) -> Vec<u8> {
-        batch.delete(self.group, Space::State, &[&[PART], &codec::encode(&id)]);
-        self.parts.remove(&id).expect("a part is finished once")
+    fn take_part(&mut self, id: PartId) -> Vec<u8> {
+        let part = self.parts.remove(&id).expect("a part is finished once");
+        if part.is_saved {
+            self.stale.push(id);
+        }
+        part.bytes
     }
 
     /// The parts that are prepared and not finished, each transaction's in order.
     pub fn parts(&self) -> impl Iterator<Item = Result<(PartId, Part), Malformed>> {
         let parts = self.parts.iter();
-        parts.map(|(id, part)| Ok((*id, codec::decode(part)?)))
+        parts.map(|(id, part)| Ok((*id, codec::decode(&part.bytes)?)))
     }
 }
 

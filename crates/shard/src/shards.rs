@@ -131,6 +131,10 @@ impl StateMachine for Replica {
         self.node.host.or_halt(self.state.apply(command, batch));
     }
 
+    fn save(&mut self, batch: &mut Batch) {
+        self.state.save(batch);
+    }
+
     fn lead(&mut self, leadership: Leadership) {
         let leader = Leader::start(&self.node, self.shard, leadership, &self.state);
         self.leaders.borrow_mut().insert(self.shard, leader);

@@ -39,12 +39,15 @@ impl StateMachine for Machine {
         Ok(())
     }
 
-    fn apply(&mut self, command: &[u8], batch: &mut Batch) {
+    fn apply(&mut self, command: &[u8], _: &mut Batch) {
         self.map
             .apply(self.keeper.host.or_halt(codec::decode(command)));
+        self.publish();
+    }
+
+    fn save(&mut self, batch: &mut Batch) {
         let value = codec::encode(&self.map);
         batch.put(GroupId::MAP, Space::State, &[KEY], &[&value]);
-        self.publish();
     }
 
     fn lead(&mut self, leadership: Leadership) {

@@ -12,7 +12,7 @@ use crate::message::{Label, Position};
 
 const MARK_KEY: &[u8] = b"applied";
 
-/// The store's own word on what it holds, written in every batch that changes that.
+/// The store's own word on what it holds, written whenever the state machine is saved.
 #[derive(Serialize, Deserialize)]
 pub enum Mark {
     Applied(Position),
@@ -35,8 +35,9 @@ impl Mark {
 
 #[derive(Clone, Copy)]
 pub enum Contents {
-    /// Every command up to this position, which the log contains, and no other.
-    Whole(Position),
+    /// Every command up to `applied`, which the log contains. The store alone, without the state
+    /// machine's memory, holds those up to `saved`.
+    Whole { applied: Position, saved: Position },
     /// Nothing that the log could add to.
     Useless,
     /// The chunks of a snapshot before the one numbered `next`.
@@ -61,12 +62,24 @@ impl Contents {
             base::rare!("replica: started with the store ahead of the log");
             log.restart_at(applied);
         }
-        Ok(Self::Whole(applied))
+        Ok(Self::saved_at(applied))
+    }
+
+    pub fn saved_at(position: Position) -> Self {
+        let (applied, saved) = (position, position);
+        Self::Whole { applied, saved }
+    }
+
+    pub fn saved(&self) -> Option<Position> {
+        match self {
+            Self::Whole { saved, .. } => Some(*saved),
+            Self::Useless | Self::Receiving { .. } | Self::Received(_) => None,
+        }
     }
 
     pub fn applied(&self) -> Option<Position> {
         match self {
-            Self::Whole(applied) => Some(*applied),
+            Self::Whole { applied, .. } => Some(*applied),
             Self::Useless | Self::Receiving { .. } | Self::Received(_) => None,
         }
     }
@@ -101,23 +114,30 @@ impl Group {
             writes.unflushed_bytes += log::size(entry);
         }
         let last = entries.last().expect("a read returns at least one entry");
-        let applied = Position::new(last.term.0, last.index);
-        Mark::Applied(applied).write(self.id, &mut writes.store);
-        self.set_applied(applied);
+        self.raft.raft_log.applied = last.index;
+        if let Contents::Whole { applied, .. } = &mut self.contents {
+            *applied = Position::new(last.term.0, last.index);
+        }
+    }
+
+    pub fn save(&mut self, writes: &mut Writes) {
+        if let Contents::Whole { applied, saved } = self.contents
+            && applied != saved
+        {
+            self.machine.save(&mut writes.store);
+            Mark::Applied(applied).write(self.id, &mut writes.store);
+            self.contents = Contents::saved_at(applied);
+        }
     }
 
     pub(super) fn has_entries_to_apply(&self) -> bool {
         self.appliable().is_some()
     }
 
-    pub(super) fn set_applied(&mut self, applied: Position) {
-        self.contents = Contents::Whole(applied);
-        self.raft.raft_log.applied = applied.index;
-    }
-
+    /// An entry is committed once any two replicas have synced it, so a slow disk here delays nothing.
     fn appliable(&self) -> Option<Range<u64>> {
         let log = &self.raft.raft_log;
-        let indexes = self.contents.applied()?.index + 1..log.committed.min(log.persisted) + 1;
+        let indexes = self.contents.applied()?.index + 1..log.committed.min(self.log().last()) + 1;
         (!indexes.is_empty()).then_some(indexes)
     }
 

@@ -21,7 +21,7 @@ impl Group {
         let offer = chunk.label;
         match self.contents {
             Contents::Received(_) => return Receipt::AskAgain,
-            Contents::Whole(applied) if self.can_follow_log(applied, offer.log_base) => {
+            Contents::Whole { applied, .. } if self.can_follow_log(applied, offer.log_base) => {
                 return Receipt::Done;
             }
             Contents::Receiving { label, next } if label == offer && chunk.sequence < next => {
@@ -45,7 +45,8 @@ impl Group {
         } else {
             self.restart_log_at(position);
         }
-        self.set_applied(position);
+        self.contents = Contents::saved_at(position);
+        self.raft.raft_log.applied = position.index;
         let loaded = self.machine.load(&*self.context.disk.store);
         self.context.host.or_halt(loaded);
     }

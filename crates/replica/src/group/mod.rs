@@ -77,7 +77,7 @@ impl Group {
         let contents = Contents::recover(&*context.disk.store, spec.id, &mut log)?;
         let recovery = Recovery::new(spec.founding, log.last());
         let mut raft = new_raft(context, log);
-        if let Contents::Whole(applied) = contents {
+        if let Some(applied) = contents.applied() {
             machine.load(&*context.disk.store)?;
             raft.raft_log.commit_to(applied.index);
             raft.raft_log.applied = applied.index;

@@ -48,7 +48,7 @@ impl Group {
         let needs_cut_entries = self.progress(peer).next_idx <= log_base.index;
         let (Some(office), Some(position), Some(ticket)) = (
             &mut self.office,
-            self.contents.applied(),
+            self.contents.saved(),
             self.peers[peer].held,
         ) else {
             return;

@@ -18,7 +18,7 @@ pub struct Retention {
 impl Group {
     pub fn flush_began(&mut self) {
         self.retention.flushing = match self.contents {
-            Contents::Whole(position) | Contents::Received(position) => Some(position),
+            Contents::Whole { saved, .. } | Contents::Received(saved) => Some(saved),
             Contents::Useless | Contents::Receiving { .. } => None,
         };
     }

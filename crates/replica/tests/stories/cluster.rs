@@ -113,6 +113,7 @@ impl Cluster {
                 group,
                 witness: self.witnesses[place].clone(),
                 window: windows[place].clone(),
+                unsaved: Vec::new(),
             };
             replicas.open(spec, Box::new(toy));
         }
@@ -243,11 +244,12 @@ impl Cluster {
             for node in NODES {
                 let window = self.window(node, place);
                 let has_all = || window.borrow().length == witness.borrow().commands.len();
+                let stored = || toy::contents(&*self.machines[node].drive().inspect(), group);
+                let has_saved = || stored().unwrap().1 == window.borrow().length;
                 self.sim
-                    .wait_until(|| has_all() && self.is_recovered(node))
+                    .wait_until(|| has_all() && self.is_recovered(node) && has_saved())
                     .await;
-                let store = self.machines[node].drive().inspect();
-                let (commands, _) = toy::contents(&*store, group).unwrap();
+                let (commands, _) = stored().unwrap();
                 assert!(commands == witness.borrow().commands, "a store differs");
             }
         }

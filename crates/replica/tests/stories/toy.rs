@@ -29,6 +29,8 @@ pub struct Toy {
     pub group: GroupId,
     pub witness: Rc<RefCell<Witness>>,
     pub window: Rc<RefCell<Window>>,
+    /// The commands since the last save, each with its place.
+    pub unsaved: Vec<(usize, Vec<u8>)>,
 }
 
 impl StateMachine for Toy {
@@ -40,10 +42,11 @@ impl StateMachine for Toy {
         let mut window = self.window.borrow_mut();
         window.length = length;
         window.loads += 1;
+        self.unsaved.clear();
         Ok(())
     }
 
-    fn apply(&mut self, command: &[u8], batch: &mut Batch) {
+    fn apply(&mut self, command: &[u8], _: &mut Batch) {
         let mut window = self.window.borrow_mut();
         let commands = &mut self.witness.borrow_mut().commands;
         let place = window.length;
@@ -52,9 +55,15 @@ impl StateMachine for Toy {
         }
         assert!(commands[place] == command, "replicas differ at {place}");
         window.length += 1;
-        let space = [Space::Latest, Space::History][place % 2];
-        batch.put(self.group, space, &[&place.to_be_bytes()], &[command]);
-        let length = window.length.to_be_bytes();
+        self.unsaved.push((place, command.to_vec()));
+    }
+
+    fn save(&mut self, batch: &mut Batch) {
+        for (place, command) in self.unsaved.drain(..) {
+            let space = [Space::Latest, Space::History][place % 2];
+            batch.put(self.group, space, &[&place.to_be_bytes()], &[&command]);
+        }
+        let length = self.window.borrow().length.to_be_bytes();
         batch.put(self.group, Space::State, &[b"length"], &[&length]);
     }
 

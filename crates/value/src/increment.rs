@@ -36,8 +36,10 @@ pub enum Reservation {
     Granted(Increment),
     /// It fails for this reason, whatever commits before it.
     Doomed(SqlError),
-    /// It must wait for the row to settle.
-    Uncertain,
+    /// It depends on what commits before it. If nothing more does, it fails for this reason, if any.
+    Uncertain(Option<SqlError>),
+    /// What it adds is no fixed amount, so it must have the row to itself.
+    Irregular,
 }
 
 impl Increment {
@@ -126,7 +128,8 @@ impl Bounds {
             {
                 Reservation::Doomed(error)
             }
-            _ => Reservation::Uncertain,
+            Ok(None) => Reservation::Irregular,
+            here => Reservation::Uncertain(here.err()),
         }
     }
 

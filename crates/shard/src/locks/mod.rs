@@ -29,7 +29,14 @@ pub struct Locks {
 
 pub struct Lock {
     hold: Hold,
-    queue: VecDeque<Rc<Participant>>,
+    queue: VecDeque<Waiter>,
+}
+
+struct Waiter {
+    participant: Rc<Participant>,
+    /// Set if it needs not the lock but only news of the tally's additions, since this place. Such
+    /// a watcher holds up nobody: on a hot row, that would start a convoy.
+    watching_since: Option<Place>,
 }
 
 enum Hold {
@@ -60,11 +67,19 @@ impl Lock {
         })
     }
 
-    /// Lets the first waiter see whether it can join the tally.
+    /// Lets the watchers, and the first waiter behind them, see whether they can join the tally.
     fn nudge(&self) {
-        if let Some(first) = self.queue.front() {
-            first.changed.notify();
+        for waiter in &self.queue {
+            waiter.participant.changed.notify();
+            if waiter.watching_since.is_none() {
+                break;
+            }
         }
+    }
+
+    fn leave_queue(&mut self, participant: &Rc<Participant>) {
+        (self.queue).retain(|waiter| !Rc::ptr_eq(&waiter.participant, participant));
+        self.nudge();
     }
 }
 
@@ -142,7 +157,10 @@ impl Locks {
 
     /// Queues for a lock that another has. `participant.awaited` is cleared when its turn comes.
     pub fn queue(&mut self, participant: &Rc<Participant>, key: &Key) {
-        self.lock(key).queue.push_back(participant.clone());
+        self.lock(key).queue.push_back(Waiter {
+            participant: participant.clone(),
+            watching_since: None,
+        });
         participant.awaited.replace(Some(key.clone()));
         participant.waiting_sweeps.set(0);
     }
@@ -166,9 +184,7 @@ impl Locks {
         }
         assert!(participant.parts.borrow().is_empty());
         if let Some(key) = participant.awaited.take() {
-            let lock = self.lock(&key);
-            lock.queue.retain(|waiter| !Rc::ptr_eq(waiter, participant));
-            lock.nudge();
+            self.lock(&key).leave_queue(participant);
         }
         for key in participant.keys.take() {
             if self.holder(&key) == Some(participant.txn) {
@@ -185,7 +201,7 @@ impl Locks {
 
     fn pass_on(&mut self, key: Key) {
         let mut lock = self.rows.remove(&key).expect("a held key has a lock");
-        if let Some(next) = lock.queue.pop_front() {
+        if let Some(next) = lock.queue.pop_front().map(|waiter| waiter.participant) {
             next.awaited.take();
             next.keys.borrow_mut().push_back(key.clone());
             next.changed.notify();

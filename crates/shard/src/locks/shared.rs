@@ -6,7 +6,7 @@ use std::rc::Rc;
 use base::{Key, Timestamp};
 use value::{Increment, Mutation, Reservation, SqlError, Value};
 
-use super::{Hold, Lock, Locks, Tally};
+use super::{Hold, Lock, Locks, Tally, Waiter};
 use crate::machine::{Fold, PartId};
 use crate::participant::{Addition, Participant};
 
@@ -18,12 +18,15 @@ impl Locks {
         let place = tally.reserve(participant, increment);
         let lock = self.lock(&key);
         lock.hold = Hold::Shared(tally.into());
+        for waiter in &mut lock.queue {
+            waiter.watching_since = None;
+        }
         lock.nudge();
         participant.note_addition(key, place);
     }
 
     /// Adds to the row's tally, or learns that the mutation must fail. `None` if there is no tally,
-    /// or another is first in the queue, or the mutation must wait for the row to settle.
+    /// or another waits for the lock first, or it cannot be told yet.
     pub fn try_add(
         &mut self,
         participant: &Rc<Participant>,
@@ -31,19 +34,32 @@ impl Locks {
         (mutation, parameters): (&Mutation, &[Value]),
     ) -> Option<Result<(), SqlError>> {
         let lock = self.rows.get_mut(key)?;
-        let is_next = (lock.queue.front()).is_none_or(|first| Rc::ptr_eq(first, participant));
-        let tally = lock.tally().filter(|_| is_next)?;
+        let is_ours = |waiter: &&mut Waiter| Rc::ptr_eq(&waiter.participant, participant);
+        let mut waiters = lock.queue.iter_mut();
+        let first = waiters.find(|waiter| is_ours(waiter) || waiter.watching_since.is_none());
+        let (Hold::Shared(tally), true) = (&mut lock.hold, first.as_ref().is_none_or(is_ours))
+        else {
+            return None;
+        };
         let place = match tally.judge(mutation, parameters) {
             Reservation::Granted(increment) => tally.reserve(participant, increment),
             Reservation::Doomed(error) => return Some(Err(error)),
-            Reservation::Uncertain => {
+            Reservation::Irregular => return None,
+            Reservation::Uncertain(error) => {
                 base::rare!("shard: an addition must wait for its row to settle");
-                return None;
+                let watching_since = &mut first?.watching_since;
+                let Some(since) = *watching_since else {
+                    *watching_since = Some(tally.next_place());
+                    lock.nudge();
+                    return None;
+                };
+                // Those that came later are its contemporaries, and it may fail before them all.
+                let is_due = tally.is_settled_before(since) || base::planted!("decline-too-soon");
+                return error.filter(|_| is_due).map(Err);
             }
         };
         if participant.awaited.take().is_some() {
-            lock.queue.pop_front();
-            lock.nudge();
+            lock.leave_queue(participant);
         }
         participant.note_addition(key.clone(), place);
         Some(Ok(()))

@@ -45,6 +45,7 @@ struct Undecided {
 }
 
 struct Committed {
+    place: Place,
     at: Timestamp,
     part: PartId,
     increment: Increment,
@@ -71,6 +72,18 @@ impl Tally {
     /// The transaction that has held up the row the longest.
     pub fn oldest_holder(&self) -> Option<TxnId> {
         Some(self.undecided.front()?.holder.txn)
+    }
+
+    /// The place of the next addition to arrive.
+    pub fn next_place(&self) -> Place {
+        self.next_place
+    }
+
+    /// Whether every addition before `place` is folded or cancelled.
+    pub fn is_settled_before(&self, place: Place) -> bool {
+        let mut unfolded = self.committed.range(self.folded..);
+        self.undecided.front().is_none_or(|it| it.place >= place)
+            && unfolded.all(|it| it.place >= place)
     }
 
     pub fn judge(&self, mutation: &Mutation, parameters: &[Value]) -> Reservation {
@@ -108,6 +121,7 @@ impl Tally {
         self.committed.insert(
             order,
             Committed {
+                place,
                 at,
                 part,
                 increment,

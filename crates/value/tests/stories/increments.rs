@@ -196,7 +196,10 @@ fn play(mut row: Bytes, events: Vec<Event>) {
                             assert_eq!(plain, Err(error.state));
                         }
                     }
-                    Reservation::Uncertain => {}
+                    Reservation::Uncertain(error) => {
+                        assert_eq!(error, mutation.apply(&row, &[]).err());
+                    }
+                    Reservation::Irregular => {}
                 }
             }
             Event::Commit(which) if !granted.is_empty() => {

@@ -50,6 +50,14 @@ fn runtime() -> io::Result<LocalRuntime> {
     let cores = thread::available_parallelism().map_or(1, usize::from);
     runtime::Builder::new_current_thread()
         .enable_all()
+        .on_thread_park({
+            let nap = Duration::from_micros(std::env::var("PACE_NAP").map_or(0, |it| it.parse().unwrap()));
+            let last = std::sync::Mutex::new(std::time::Instant::now());
+            move || {
+                let mut last = last.lock().unwrap();
+                if let Some(left) = nap.checked_sub(last.elapsed()) && !crate::turn::AWAITED.get() { thread::sleep(left); *last = std::time::Instant::now(); } else if !crate::turn::AWAITED.get() { *last = std::time::Instant::now(); }
+            }
+        })
         .event_interval(MAX_TASKS_BETWEEN_POLLS)
         .max_blocking_threads(cores.min(MAX_OFFLOAD_THREADS))
         .thread_name("offload")

@@ -12,6 +12,7 @@ use std::task::Poll;
 
 use base::{LocalFuture, Signal};
 
+thread_local! { pub static AWAITED: Cell<bool> = const { Cell::new(false) }; }
 /// Ends a turn even if tasks keep waking each other.
 const MAX_LAPS: usize = 16;
 
@@ -48,7 +49,9 @@ impl Turns {
     pub async fn keep(self: Rc<Self>) {
         loop {
             self.became_awaited.wait_until(|| self.awaited.get()).await;
+            AWAITED.set(true);
             tokio::task::yield_now().await;
+            AWAITED.set(false);
             for _ in 0..MAX_LAPS {
                 let polls = self.polls.get();
                 lap().await;

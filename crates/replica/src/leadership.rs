@@ -125,6 +125,10 @@ impl Leadership {
         !self.0.drafts.borrow().is_empty()
     }
 
+    pub(crate) fn has_full_draft(&self) -> bool {
+        self.0.drafts.borrow().len() > 1
+    }
+
     pub(crate) fn take_draft(&self) -> Option<Draft> {
         self.0.drafts.borrow_mut().pop_front()
     }

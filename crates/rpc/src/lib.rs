@@ -23,7 +23,7 @@ pub use method::Method;
 pub use server::{Responder, Server};
 
 /// For the race between ways of pacing: a number from the environment.
-fn knob(name: &str) -> Option<u64> {
+pub fn knob(name: &str) -> Option<u64> {
     static KNOBS: std::sync::LazyLock<Vec<(String, u64)>> = std::sync::LazyLock::new(|| {
         let knob = |(name, value): (String, String)| {
             Some((name.strip_prefix("PACE_")?.to_owned(), value.parse().ok()?))

@@ -40,7 +40,7 @@ impl Tuning {
                 cache.clone(),
             ),
             cache,
-            write_buffer_bytes: memory_bytes / BUSY_SPACES / MAX_WRITE_BUFFERS as usize,
+            write_buffer_bytes: std::env::var("PACE_BUF").map_or(memory_bytes / BUSY_SPACES / MAX_WRITE_BUFFERS as usize, |it| it.parse::<usize>().unwrap() << 20),
         }
     }
 

@@ -183,6 +183,7 @@ impl Group {
 
     fn room_for_proposals(&self) -> usize {
         match (&self.office, self.contents.applied()) {
+            (Some(office), _) if office.proposals.len() as u64 >= rpc::knob("ENTRIES").unwrap_or(999) && !office.leadership.has_full_draft() => 0,
             (Some(office), Some(applied)) if !office.handover.is_under_way() => {
                 let unapplied = self.log().bytes_after(applied.index);
                 let bound = self.context.settings.max_unapplied_bytes;

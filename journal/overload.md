@@ -2,7 +2,8 @@
 
 A coordinator took on all the work that its 20,000 connections sent, and refused nothing.
 
-Now 1,024 connections may be at work at once (`postgres/src/admission.rs`). The others wait in order of
+Now 1,024 connections may be at work at once (`postgres/src/admission.rs`), on each thread that serves
+clients: 2,048 on a coordinator of six cores or more. The others wait in order of
 arrival, and after 5 s are refused with 53000, having done nothing. A transaction that has begun never
 waits there: those who hold the turns may be waiting for its locks.
 

@@ -144,7 +144,7 @@ impl Assembly {
         let settings = config.settings.shard.clone();
         let shards = Shards::start(host, &replicas, store, server, router, oracle, settings);
         for shard in map.shards().iter().filter(|it| it.replicas.contains(&id)) {
-            shards.open(map.shard_group(shard));
+            shards.open(map.shard_group(shard), Some(shard.slots));
         }
         Ok(self.started(id, Some(replicas)))
     }

@@ -20,6 +20,7 @@ mod layout;
 mod map;
 pub mod messages;
 mod report;
+mod shard_report;
 mod status;
 mod survey;
 
@@ -29,5 +30,6 @@ pub use keeper::Keeper;
 pub use layout::{MAX_SHARDS, REPLICAS};
 pub use map::{ClusterMap, NodeInfo, Profile, Role, ShardInfo};
 pub use report::{Report, Reporter};
+pub use shard_report::ShardReport;
 pub use status::{ClusterStatus, GroupStatus, NodeState, NodeStatus, ShardStatus};
 pub use survey::{Survey, Unavailable};

@@ -13,6 +13,7 @@ use crate::decisions::Undecided;
 use crate::lease::Lease;
 use crate::locks::{Locks, Tally};
 use crate::machine::{self, Changes, Command, Part, PartId, Replicated};
+use crate::meter::Meter;
 use crate::participant::{LoggedPart, Participant, Stage};
 use crate::protocol::{Caller, Outcome, Progress, Refusal};
 use crate::shards::DataNode;
@@ -26,6 +27,7 @@ pub struct Leader {
     pub locks: RefCell<Locks>,
     pub undecided: Undecided,
     pub arrivals: RefCell<Arrivals>,
+    pub meter: Meter,
     ended: Notify,
 }
 
@@ -45,6 +47,7 @@ impl Leader {
             locks: RefCell::default(),
             undecided: Undecided::above(state.lease),
             arrivals: Arrivals::above(state.lease).into(),
+            meter: Meter::starting(node.host.now()),
             ended: Notify::new(),
         });
         for part in state.parts() {

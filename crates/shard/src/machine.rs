@@ -10,10 +10,12 @@ use storage::{Batch, DiskError, Space, View};
 use value::Increment;
 
 use crate::protocol::Outcome;
+use crate::split::{Holding, Step};
 use crate::versions::RowWrite;
 
 // The first byte of each key in `Space::State`.
 const DECISION: u8 = b'd';
+const HOLDING: u8 = b's';
 const LEASE: u8 = b'l';
 const PART: u8 = b'p';
 
@@ -26,6 +28,7 @@ pub enum Command {
     Decide(TxnId, Outcome),
     Finish(PartId, Outcome),
     Fold(Fold),
+    Split(Step),
 }
 
 /// Finishes a part that is a committed addition, by writing the version that it comes to.
@@ -61,6 +64,7 @@ pub enum Changes<Write> {
 /// Most parts are finished before that, and so cost the store nothing.
 pub struct Replicated {
     group: GroupId,
+    pub holding: Holding,
     pub lease: Timestamp,
     parts: BTreeMap<PartId, KeptPart>,
     /// Parts that are finished, and that the store still has.
@@ -91,6 +95,7 @@ impl Replicated {
     pub fn new(group: GroupId) -> Self {
         Self {
             group,
+            holding: Holding::default(),
             lease: Timestamp::ZERO,
             parts: BTreeMap::new(),
             stale: Vec::new(),
@@ -101,6 +106,9 @@ impl Replicated {
         *self = Self::new(self.group);
         if let Some(lease) = store.get(self.group, Space::State, &[LEASE])? {
             self.lease = codec::decode(&lease)?;
+        }
+        if let Some(holding) = store.get(self.group, Space::State, &[HOLDING])? {
+            self.holding = codec::decode(&holding)?;
         }
         let mut parts = Vec::new();
         let mut collect = |key: &[u8], part: &[u8]| {
@@ -119,6 +127,8 @@ impl Replicated {
     pub fn save(&mut self, batch: &mut Batch) {
         let (group, lease) = (self.group, codec::encode(&self.lease));
         batch.put(group, Space::State, &[&[LEASE]], &[&lease]);
+        let holding = codec::encode(&self.holding);
+        batch.put(group, Space::State, &[&[HOLDING]], &[&holding]);
         for id in self.stale.drain(..) {
             batch.delete(group, Space::State, &[&[PART], &codec::encode(&id)]);
         }
@@ -147,16 +157,23 @@ impl Replicated {
                     && let Changes::Writes(writes) = codec::decode::<Part>(&part)?.changes
                 {
                     for (key, write) in writes {
-                        write.commit(group, &key, at, batch);
+                        self.commit(&key, &write, at, batch);
                     }
                 }
             }
             Command::Fold(fold) => {
                 self.take_part(fold.part)?;
-                fold.write.commit(group, &fold.key, fold.at, batch);
+                self.commit(&fold.key, &fold.write, fold.at, batch);
             }
+            Command::Split(step) => self.holding.apply(step),
         }
         Ok(())
+    }
+
+    fn commit(&mut self, key: &Key, write: &RowWrite, at: Timestamp, batch: &mut Batch) {
+        let bytes = &mut self.holding.bytes;
+        *bytes = bytes.saturating_add_signed(write.growth_bytes(key));
+        write.commit(self.group, key, at, batch);
     }
 
     fn take_part(&mut self, id: PartId) -> Result<Vec<u8>, Misfit> {

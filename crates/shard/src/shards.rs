@@ -1,16 +1,17 @@
 //! The shards of one data node: opens their replicas and hands each request to the right leader.
 
 use std::cell::{Cell, RefCell};
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 
-use base::{HashMap, Host, ShardId};
-use replica::{GroupSpec, Leadership, Replicas, StateMachine};
+use base::{HashMap, Host, ShardId, SlotRange};
+use placement::{ShardInfo, ShardReport};
+use replica::{GroupSpec, Replicas};
 use rpc::Server;
-use storage::{Batch, DiskError, Store, View};
+use storage::Store;
 
 use crate::leader::Leader;
-use crate::machine::Replicated;
 use crate::protocol::{Refusal, ToShard, Verb};
+use crate::seat::{Machine, Seat};
 use crate::{Router, Settings, verbs};
 
 /// What all the leaders on a data node share.
@@ -24,13 +25,12 @@ pub struct DataNode {
     pub locked_bytes: Rc<Cell<usize>>,
 }
 
-type Leaders = Rc<RefCell<HashMap<ShardId, Rc<Leader>>>>;
-
 #[derive(Clone)]
 pub struct Shards {
     node: Rc<DataNode>,
     replicas: Replicas,
-    leaders: Leaders,
+    /// A seat goes when its replica is discarded.
+    seats: Rc<RefCell<HashMap<ShardId, Weak<Seat>>>>,
 }
 
 impl Shards {
@@ -54,7 +54,7 @@ impl Shards {
         let shards = Self {
             node: node.into(),
             replicas: replicas.clone(),
-            leaders: Rc::default(),
+            seats: Rc::default(),
         };
         shards.serve(server, verbs::read);
         shards.serve(server, verbs::scan);
@@ -69,19 +69,49 @@ impl Shards {
         shards
     }
 
-    /// Starts this node's replica of a shard.
-    pub fn open(&self, group: GroupSpec) {
-        let replica = Replica {
-            node: self.node.clone(),
-            shard: group.id.shard().expect("the group is a shard's"),
-            state: Replicated::new(group.id),
-            leaders: self.leaders.clone(),
-        };
-        self.replicas.open(group, Box::new(replica));
+    /// Starts this node's replica of a shard, unless it is open. `slots` are those that the map gives
+    /// it, which count only if its log is empty. An heir is given none.
+    pub fn open(&self, group: GroupSpec, slots: Option<SlotRange>) {
+        let shard = group.id.shard().expect("the group is a shard's");
+        if self.seat(shard).is_none() {
+            let seat = Rc::new(Seat::new(&self.node, shard, slots));
+            self.seats.borrow_mut().insert(shard, Rc::downgrade(&seat));
+            self.replicas.open(group, Box::new(Machine(seat)));
+        }
+    }
+
+    /// Has `source` hand the upper part of its slots to `heir`, whose group must be established.
+    /// Only a leader acts, so this is to be repeated until a report shows how it ended.
+    pub fn cede(&self, source: ShardId, heir: &ShardInfo) {
+        if let Some(seat) = self.seat(source) {
+            seat.cede(heir);
+        }
+    }
+
+    /// Has `source` log that it will cede nothing to `heir`, unless it already has ceded. To be
+    /// repeated likewise.
+    pub fn call_off(&self, source: ShardId, heir: ShardId) {
+        if let Some(seat) = self.seat(source) {
+            seat.call_off(heir);
+        }
+    }
+
+    /// One for each open replica, in order of shard.
+    pub fn reports(&self) -> Vec<ShardReport> {
+        let mut seats = self.seats.borrow_mut();
+        seats.retain(|_, seat| seat.strong_count() > 0);
+        let seats = seats.values().filter_map(Weak::upgrade);
+        let mut reports: Vec<_> = seats.map(|seat| seat.report()).collect();
+        reports.sort_unstable_by_key(|report| report.shard);
+        reports
+    }
+
+    fn seat(&self, shard: ShardId) -> Option<Rc<Seat>> {
+        self.seats.borrow().get(&shard)?.upgrade()
     }
 
     fn leader(&self, shard: ShardId) -> Option<Rc<Leader>> {
-        self.leaders.borrow().get(&shard).cloned()
+        self.seat(shard)?.leader()
     }
 
     fn serve<V: Verb, Work>(&self, server: &Server, work: fn(Rc<Leader>, V) -> Work)
@@ -94,6 +124,7 @@ impl Shards {
                 let hint = shards.replicas.leader(shard.into());
                 return responder.reply(&Err(Refusal::NotLeader(hint)));
             };
+            leader.meter.count();
             shards.node.host.spawn(async move {
                 let answer = leader.within_term(work(leader.clone(), verb)).await;
                 responder.reply(&answer.unwrap_or_else(|deposed| Err(deposed.into())));
@@ -112,37 +143,5 @@ impl Shards {
                 leader.spawn(work(leader.clone(), verb));
             }
         });
-    }
-}
-
-struct Replica {
-    node: Rc<DataNode>,
-    shard: ShardId,
-    state: Replicated,
-    leaders: Leaders,
-}
-
-impl StateMachine for Replica {
-    fn load(&mut self, store: &dyn View) -> Result<(), DiskError> {
-        self.state.load(store)
-    }
-
-    fn apply(&mut self, command: &[u8], batch: &mut Batch) {
-        self.node.host.or_halt(self.state.apply(command, batch));
-    }
-
-    fn save(&mut self, batch: &mut Batch) {
-        self.state.save(batch);
-    }
-
-    fn lead(&mut self, leadership: Leadership) {
-        let leader = Leader::start(&self.node, self.shard, leadership, &self.state);
-        self.leaders.borrow_mut().insert(self.shard, leader);
-    }
-
-    fn follow(&mut self) {
-        if let Some(leader) = self.leaders.borrow_mut().remove(&self.shard) {
-            leader.end();
-        }
     }
 }

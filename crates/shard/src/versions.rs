@@ -58,6 +58,13 @@ impl RowWrite {
         self.row.iter().chain(replaced).map(Bytes::len).sum()
     }
 
+    /// How much more the newest version of its row will take. A deleted row counts for nothing.
+    pub fn growth_bytes(&self, key: &Key) -> i64 {
+        let stored = |row: &Bytes| (key.as_bytes().len() + TIMESTAMP_BYTES + row.len()) as i64;
+        let old = self.replaces.as_ref().and_then(|old| old.row.as_ref());
+        self.row.as_ref().map_or(0, stored) - old.map_or(0, stored)
+    }
+
     pub fn commit(&self, group: GroupId, key: &Key, at: Timestamp, batch: &mut Batch) {
         let (key, at) = (key.as_bytes(), at.0.to_be_bytes());
         let row = self.row.as_deref().unwrap_or_default();

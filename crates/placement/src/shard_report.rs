@@ -1,0 +1,19 @@
+//! What a replica of a shard tells the map about the shard.
+
+use base::{ShardId, SlotRange};
+use serde::{Deserialize, Serialize};
+
+/// All but the load is from the shard's committed log, so any replica's word is good, if perhaps old.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardReport {
+    pub shard: ShardId,
+    /// `None` until it has first served. Afterwards they only ever shrink.
+    pub slots: Option<SlotRange>,
+    /// The newest heir that it has ceded to or given up. It will cede nothing more to that one, or
+    /// to any older.
+    pub last_heir: Option<ShardId>,
+    /// About how much its rows' newest versions take.
+    pub bytes: u64,
+    /// Zero unless this replica leads.
+    pub requests_per_second: u32,
+}

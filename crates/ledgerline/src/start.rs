@@ -116,6 +116,7 @@ impl Args {
             advertise: advertise.clone(),
             join: self.join.clone(),
             sql_address: self.sql_listen().map(reachable),
+            zone: None,
             settings: Budget::of(self.memory).settings,
         })
     }

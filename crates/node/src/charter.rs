@@ -126,6 +126,7 @@ mod tests {
             role: Role::Oracle,
             address: address.into(),
             sql_address: None,
+            zone: None,
         });
         Stance {
             profile: profiles[n].clone(),

@@ -20,6 +20,8 @@ pub struct Config {
     pub join: Vec<Address>,
     /// Where clients reach a coordinator. It is only shown: the caller accepts the connections.
     pub sql_address: Option<Address>,
+    /// Copies of a shard are kept in different zones, when that can be done.
+    pub zone: Option<String>,
     pub settings: Settings,
 }
 
@@ -90,6 +92,7 @@ impl Config {
             role: self.role,
             address: self.advertise.clone(),
             sql_address: self.sql_address.clone().filter(|_| is_coordinator),
+            zone: self.zone.clone(),
         }
     }
 }

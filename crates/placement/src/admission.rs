@@ -6,7 +6,7 @@
 use base::{Address, ClusterId, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterMap, NodeInfo, Profile, Role};
+use crate::{ClusterMap, NodeInfo, Profile, Role, Standing};
 
 /// The most nodes that a map lists, or that a keeper keeps track of.
 pub(crate) const MAX_NODES: usize = 4096;
@@ -101,6 +101,7 @@ impl ClusterMap {
             });
         }
         let rivals = self.nodes().iter();
+        let rivals = rivals.filter(|node| node.standing != Standing::Removed);
         let rivals =
             rivals.filter(|node| node.name == applicant.name || node.address == applicant.address);
         let mut displaced = Vec::new();
@@ -137,6 +138,7 @@ mod tests {
             role,
             address: address.into(),
             sql_address: None,
+            zone: None,
         }
     }
 

@@ -67,6 +67,7 @@ impl Survey {
                 role: Role::Oracle,
                 address: address.clone(),
                 sql_address: None,
+                zone: None,
             };
             self.node(None, profile, &[])
         }));

@@ -25,14 +25,12 @@ pub(crate) fn lay_out(nodes: &[&NodeInfo], count: usize) -> Vec<ShardInfo> {
     let boundary = |shard: usize| ((shard as u64) << u32::BITS) / count as u64;
     let shards = (0..count).map(|shard| {
         let replicas = replica_set(&ring, shard * ring.len() / count);
-        ShardInfo {
-            id: ShardId(shard as u32),
-            slots: SlotRange {
-                first: Slot(boundary(shard) as u32),
-                last: Slot((boundary(shard + 1) - 1) as u32),
-            },
-            replicas: replicas.iter().map(|node| node.id).collect(),
-        }
+        let slots = SlotRange {
+            first: Slot(boundary(shard) as u32),
+            last: Slot((boundary(shard + 1) - 1) as u32),
+        };
+        let replicas = replicas.iter().map(|node| node.id).collect();
+        ShardInfo::new(ShardId(shard as u32), slots, replicas)
     });
     shards.collect()
 }
@@ -42,7 +40,7 @@ pub(crate) fn lay_out(nodes: &[&NodeInfo], count: usize) -> Vec<ShardInfo> {
 fn ring<'a>(nodes: &[&'a NodeInfo]) -> Vec<&'a NodeInfo> {
     let mut machines = BTreeMap::<_, Vec<_>>::new();
     for &node in nodes {
-        machines.entry(machine(node)).or_default().push(node);
+        machines.entry(node.machine()).or_default().push(node);
     }
     let mut machines: Vec<_> = machines.into_values().collect();
     machines.sort_by_key(|nodes| Reverse(nodes.len()));
@@ -56,16 +54,11 @@ fn replica_set<'a>(ring: &[&'a NodeInfo], leader: usize) -> Vec<&'a NodeInfo> {
     let mut candidates = [&ring[leader..], &ring[..leader]].concat();
     let mut chosen: Vec<&NodeInfo> = Vec::new();
     while chosen.len() < REPLICAS {
-        let is_apart = |node: &&NodeInfo| chosen.iter().all(|c| machine(c) != machine(node));
+        let is_apart = |node: &&NodeInfo| chosen.iter().all(|c| c.machine() != node.machine());
         let next = candidates.iter().position(is_apart).unwrap_or(0);
         chosen.push(candidates.remove(next));
     }
     chosen
-}
-
-fn machine(node: &NodeInfo) -> &str {
-    let address = node.address.as_str();
-    address.rsplit_once(':').map_or(address, |(host, _)| host)
 }
 
 #[cfg(test)]
@@ -77,7 +70,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::Role;
+    use crate::{Role, Standing};
 
     /// Lays out `count` shards on machines with these numbers of nodes. A node's id is its index.
     fn cluster(machines: &[usize], count: usize) -> (Vec<NodeInfo>, Vec<ShardInfo>) {
@@ -91,6 +84,8 @@ mod tests {
             address: address.as_str().into(),
             name: address,
             sql_address: None,
+            zone: None,
+            standing: Standing::Active,
         });
         let nodes: Vec<_> = nodes.collect();
         let shards = lay_out(&nodes.iter().collect::<Vec<_>>(), count);
@@ -135,7 +130,7 @@ mod tests {
             let (nodes, shards) = cluster(&machines, count);
             for shard in shards {
                 let ids: BTreeSet<_> = shard.replicas.iter().collect();
-                let used: BTreeSet<_> = ids.iter().map(|id| machine(&nodes[id.0 as usize])).collect();
+                let used: BTreeSet<_> = ids.iter().map(|id| nodes[id.0 as usize].machine()).collect();
                 prop_assert_eq!((ids.len(), used.len()), (REPLICAS, machines.len().min(REPLICAS)));
             }
         }

@@ -28,7 +28,7 @@ pub use admission::{Membership, Refusal};
 pub use client::Client;
 pub use keeper::Keeper;
 pub use layout::{MAX_SHARDS, REPLICAS};
-pub use map::{ClusterMap, NodeInfo, Profile, Role, ShardInfo};
+pub use map::{ClusterMap, NodeInfo, Profile, Role, ShardInfo, Split, Stage, Standing};
 pub use report::{Report, Reporter};
 pub use shard_report::ShardReport;
 pub use status::{ClusterStatus, GroupStatus, NodeState, NodeStatus, ShardStatus};

@@ -1,80 +1,16 @@
-//! The durable facts about a cluster: its nodes and its shards.
+//! The durable facts about a cluster: its nodes, its shards, and the moves and splits under way.
 
-use std::fmt;
+mod change;
+mod node;
+mod shard;
 
-use base::{Address, ClusterId, GroupId, NodeId, ShardId, Slot, SlotRange};
+use base::{Address, ClusterId, GroupId, NodeId, ShardId, Slot};
 use replica::{Founding, GroupSpec, Member};
 use serde::{Deserialize, Serialize};
 
-use crate::admission::Verdict;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Role {
-    Oracle,
-    Data,
-    Coordinator,
-}
-
-impl fmt::Display for Role {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(match self {
-            Self::Oracle => "oracle",
-            Self::Data => "data",
-            Self::Coordinator => "coordinator",
-        })
-    }
-}
-
-/// How a node introduces itself.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Profile {
-    pub name: String,
-    pub role: Role,
-    /// Where other nodes reach it.
-    pub address: Address,
-    /// Where clients reach it, if it is a coordinator.
-    pub sql_address: Option<Address>,
-}
-
-/// A [`Profile`] that has been admitted.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct NodeInfo {
-    pub id: NodeId,
-    pub name: String,
-    pub role: Role,
-    pub address: Address,
-    pub sql_address: Option<Address>,
-}
-
-impl NodeInfo {
-    pub(crate) fn new(id: NodeId, profile: Profile) -> Self {
-        Self {
-            id,
-            name: profile.name,
-            role: profile.role,
-            address: profile.address,
-            sql_address: profile.sql_address,
-        }
-    }
-
-    pub fn profile(&self) -> Profile {
-        Profile {
-            name: self.name.clone(),
-            role: self.role,
-            address: self.address.clone(),
-            sql_address: self.sql_address.clone(),
-        }
-    }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ShardInfo {
-    pub id: ShardId,
-    pub slots: SlotRange,
-    /// The first is the preferred leader.
-    pub replicas: Vec<NodeId>,
-}
+pub(crate) use self::change::Change;
+pub use self::node::{NodeInfo, Profile, Role, Standing};
+pub use self::shard::{ShardInfo, Split, Stage};
 
 /// One version of the map.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,15 +21,12 @@ pub struct ClusterMap {
     nodes: Vec<NodeInfo>,
     /// Empty until laid out. Then in slot order, covering every slot once.
     shards: Vec<ShardInfo>,
+    /// At most one for each source.
+    splits: Vec<Split>,
     established: bool,
-}
-
-/// A command of the map's log.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Change {
-    Admit(Profile),
-    LayOut(Vec<ShardInfo>),
-    Establish,
+    /// No id is used twice.
+    next_node: NodeId,
+    next_shard: ShardId,
 }
 
 impl ClusterMap {
@@ -106,27 +39,11 @@ impl ClusterMap {
             version: 0,
             nodes: nodes.map(|(id, node)| NodeInfo::new(id, node)).collect(),
             shards: Vec::new(),
+            splits: Vec::new(),
             established: false,
+            next_node: NodeId(oracles.len() as u32 + 1),
+            next_shard: ShardId(0),
         }
-    }
-
-    /// Makes `change`, unless an earlier one has overtaken it. Of two that race, the first stands.
-    pub(crate) fn apply(&mut self, change: Change) {
-        match change {
-            Change::Admit(applicant) => {
-                let Ok(Verdict::New { displaced }) = self.judge(&applicant, None) else {
-                    return;
-                };
-                // Taken before any node leaves, so that no id is used twice.
-                let id = NodeId(self.nodes.last().map_or(1, |node| node.id.0 + 1));
-                self.nodes.retain(|node| !displaced.contains(node));
-                self.nodes.push(NodeInfo::new(id, applicant));
-            }
-            Change::LayOut(shards) if self.shards.is_empty() => self.shards = shards,
-            Change::Establish if !self.established => self.established = true,
-            Change::LayOut(_) | Change::Establish => return,
-        }
-        self.version += 1;
     }
 
     pub fn cluster(&self) -> ClusterId {
@@ -138,13 +55,15 @@ impl ClusterMap {
         self.version
     }
 
+    /// In order of id, those that have been removed among them.
     pub fn nodes(&self) -> &[NodeInfo] {
         &self.nodes
     }
 
-    /// The nodes of one role, in order of id.
+    /// The nodes of one role that have not been removed, in order of id.
     pub fn nodes_of(&self, role: Role) -> impl Iterator<Item = &NodeInfo> {
-        self.nodes.iter().filter(move |node| node.role == role)
+        let nodes = self.nodes.iter();
+        nodes.filter(move |node| node.role == role && node.standing != Standing::Removed)
     }
 
     /// The addresses of the oracles.
@@ -155,8 +74,14 @@ impl ClusterMap {
 
     /// The node that this map names as `id`, for instance among a shard's replicas.
     pub fn node(&self, id: NodeId) -> &NodeInfo {
+        let node = self.find_node(id);
+        node.expect("the map lists every node that it names")
+    }
+
+    /// A node that someone else has named, who may have a newer map.
+    pub fn find_node(&self, id: NodeId) -> Option<&NodeInfo> {
         let place = self.nodes.binary_search_by_key(&id, |node| node.id);
-        &self.nodes[place.expect("the map lists every node that it names")]
+        place.ok().map(|place| &self.nodes[place])
     }
 
     /// The shards in slot order. There are none until the cluster is laid out.
@@ -164,21 +89,71 @@ impl ClusterMap {
         &self.shards
     }
 
-    /// The shard that holds `slot`. The cluster must be laid out.
-    pub fn shard_for(&self, slot: Slot) -> &ShardInfo {
-        &self.shards[self.shards.partition_point(|shard| shard.slots.last < slot)]
+    pub fn shard(&self, id: ShardId) -> Option<&ShardInfo> {
+        self.shards.iter().find(|shard| shard.id == id)
     }
 
-    /// Whether every Raft group has had a leader. Nothing is served before that, and no group
-    /// starts afresh after it.
+    /// The shard that holds `slot`. The cluster must be laid out.
+    pub fn shard_for(&self, slot: Slot) -> &ShardInfo {
+        &self.shards[self.place_of(slot)]
+    }
+
+    fn place_of(&self, slot: Slot) -> usize {
+        self.shards.partition_point(|shard| shard.slots.last < slot)
+    }
+
+    pub fn splits(&self) -> &[Split] {
+        &self.splits
+    }
+
+    pub fn split_of(&self, source: ShardId) -> Option<&Split> {
+        self.splits.iter().find(|split| split.source == source)
+    }
+
+    /// Every Raft group on the data nodes: the shards, and then the heirs.
+    pub fn groups(&self) -> impl Iterator<Item = &ShardInfo> {
+        let heirs = self.splits.iter().map(|split| &split.heir);
+        self.shards.iter().chain(heirs)
+    }
+
+    /// The shard or heir of this id.
+    pub fn group_of(&self, id: ShardId) -> Option<&ShardInfo> {
+        self.groups().find(|shard| shard.id == id)
+    }
+
+    /// Whether this version knows that `id` was an heir, and was given up.
+    pub fn has_abandoned(&self, id: ShardId) -> bool {
+        id < self.next_shard && self.group_of(id).is_none()
+    }
+
+    /// Whether nothing is moving or splitting.
+    pub fn is_still(&self) -> bool {
+        self.splits.is_empty() && !self.shards.iter().any(ShardInfo::is_moving)
+    }
+
+    /// Whether the group of this shard or heir may still start afresh.
+    fn is_founding(&self, id: ShardId) -> bool {
+        let mut splits = self.splits.iter();
+        !self.established
+            || splits.any(|split| split.heir.id == id && split.stage == Stage::Founding)
+    }
+
+    /// Whether every Raft group that was laid out has had a leader. Nothing is served before that,
+    /// and none of them starts afresh after it.
     pub fn is_established(&self) -> bool {
         self.established
     }
 
-    /// The Raft group of `shard`.
+    /// The Raft group of a shard or heir.
     pub fn shard_group(&self, shard: &ShardInfo) -> GroupSpec {
         let nodes = shard.replicas.iter().map(|&id| self.node(id));
-        self.group(shard.id.into(), nodes)
+        GroupSpec {
+            founding: match self.is_founding(shard.id) {
+                true => Founding::Allowed,
+                false => Founding::Over,
+            },
+            ..self.group(shard.id.into(), nodes)
+        }
     }
 
     /// One of the Raft groups that the oracle nodes hold.

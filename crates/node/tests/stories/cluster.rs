@@ -71,6 +71,7 @@ impl Cluster<'_> {
             advertise: address,
             join: self.oracles(),
             sql_address: None,
+            zone: None,
             settings: Settings::default(),
         }
     }

@@ -74,6 +74,7 @@ impl Cluster {
                     advertise: machine.address(),
                     join: join.clone(),
                     sql_address: None,
+                    zone: None,
                     settings: layout.settings.clone(),
                 };
                 vary(&mut config.settings);

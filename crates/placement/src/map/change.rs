@@ -1,0 +1,188 @@
+//! The commands of the map's log.
+//!
+//! A change may be applied long after it was thought of, by a leader that knew less. So each says
+//! what it took for granted, and does nothing if that no longer holds.
+
+use base::{NodeId, ShardId, SlotRange};
+use serde::{Deserialize, Serialize};
+
+use super::{ClusterMap, NodeInfo, Profile, Role, ShardInfo, Split, Stage, Standing};
+use crate::admission::Verdict;
+use crate::{MAX_SHARDS, REPLICAS};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Change {
+    Admit(Profile),
+    LayOut(Vec<ShardInfo>),
+    Establish,
+    /// Changes a data node's standing.
+    Stand {
+        node: NodeId,
+        from: Standing,
+        to: Standing,
+    },
+    /// Gives a shard the roster that follows the version `roster`.
+    Move {
+        shard: ShardId,
+        roster: u64,
+        replicas: Vec<NodeId>,
+    },
+    /// The group has reached this version of its roster, so those that were leaving have left.
+    Arrive {
+        shard: ShardId,
+        roster: u64,
+    },
+    /// Makes an heir, on `replicas`, for the upper `slots` of `source`.
+    Split {
+        source: ShardId,
+        slots: SlotRange,
+        replicas: Vec<NodeId>,
+    },
+    /// This heir's group has committed an entry.
+    EstablishHeir(ShardId),
+    /// The split that would make this heir should not go on.
+    CallOff(ShardId),
+    /// Gives up an heir that has been sent nothing, or whose source has logged that it is called off.
+    AbandonHeir {
+        heir: ShardId,
+        stage: Stage,
+    },
+    /// This heir's source has ceded to it.
+    Inherit(ShardId),
+}
+
+impl ClusterMap {
+    /// Makes `change`, unless an earlier one has overtaken it. Of two that race, the first stands.
+    pub(crate) fn apply(&mut self, change: Change) {
+        let made = match change {
+            Change::Admit(applicant) => self.admit(applicant),
+            Change::LayOut(shards) => self.lay_out(shards),
+            Change::Establish => (!self.established).then(|| self.established = true),
+            Change::Stand { node, from, to } => self.stand(node, from, to),
+            Change::Move {
+                shard,
+                roster,
+                replicas,
+            } => self.aim(shard, roster, replicas),
+            Change::Arrive { shard, roster } => self.arrive(shard, roster),
+            Change::Split {
+                source,
+                slots,
+                replicas,
+            } => self.split(source, slots, replicas),
+            Change::EstablishHeir(heir) => self.advance(heir, Stage::Founding, Stage::Copying),
+            Change::CallOff(heir) => self.advance(heir, Stage::Copying, Stage::CallingOff),
+            Change::AbandonHeir { heir, stage } => self.abandon(heir, stage),
+            Change::Inherit(heir) => self.inherit(heir),
+        };
+        self.version += u64::from(made.is_some());
+    }
+
+    fn admit(&mut self, applicant: Profile) -> Option<()> {
+        let Ok(Verdict::New { displaced }) = self.judge(&applicant, None) else {
+            return None;
+        };
+        self.nodes.retain(|node| !displaced.contains(node));
+        self.nodes.push(NodeInfo::new(self.next_node, applicant));
+        self.next_node.0 += 1;
+        Some(())
+    }
+
+    fn lay_out(&mut self, shards: Vec<ShardInfo>) -> Option<()> {
+        self.shards.is_empty().then(|| {
+            self.next_shard = ShardId(shards.len() as u32);
+            self.shards = shards;
+        })
+    }
+
+    fn stand(&mut self, node: NodeId, from: Standing, to: Standing) -> Option<()> {
+        let place = self.nodes.iter().position(|it| it.id == node)?;
+        let others = self.nodes_of(Role::Data).filter(|it| it.id != node);
+        let active = others.filter(|it| it.standing == Standing::Active).count();
+        let is_allowed = match (from, to) {
+            (Standing::Active | Standing::Lost, Standing::Draining) => active >= REPLICAS,
+            (Standing::Draining | Standing::Lost, Standing::Removed) => {
+                !self.groups().any(|shard| shard.is_held_by(node))
+            }
+            (Standing::Draining | Standing::Lost, Standing::Active) => true,
+            (Standing::Active, Standing::Lost) => true,
+            _ => false,
+        };
+        let node = &mut self.nodes[place];
+        (is_allowed && self.established && node.role == Role::Data && node.standing == from)
+            .then(|| node.standing = to)
+    }
+
+    fn aim(&mut self, id: ShardId, roster: u64, replicas: Vec<NodeId>) -> Option<()> {
+        let shard = self.shard(id).filter(|it| it.roster == roster)?;
+        let may_hold = |node: &NodeId| shard.is_held_by(*node) || self.is_active(*node);
+        let is_sound = is_full(&replicas) && replicas.iter().all(may_hold);
+        if !is_sound || replicas == shard.replicas || !self.established {
+            return None;
+        }
+        self.shard_mut(id)?.aim_at(replicas);
+        Some(())
+    }
+
+    fn arrive(&mut self, id: ShardId, roster: u64) -> Option<()> {
+        let shard = self.shard_mut(id)?;
+        (shard.is_moving() && shard.roster == roster).then(|| {
+            shard.reached = roster;
+            shard.leaving.clear();
+        })
+    }
+
+    fn split(&mut self, source: ShardId, slots: SlotRange, replicas: Vec<NodeId>) -> Option<()> {
+        let whole = self.shard(source)?.slots;
+        let is_upper_part =
+            whole.first < slots.first && whole.contains(slots.first) && whole.last == slots.last;
+        let is_sound = is_full(&replicas) && replicas.iter().all(|node| self.is_active(*node));
+        let has_room = self.shards.len() + self.splits.len() < MAX_SHARDS;
+        let is_free = self.established && self.split_of(source).is_none();
+        (is_upper_part && is_sound && has_room && is_free).then(|| {
+            self.splits.push(Split {
+                source,
+                heir: ShardInfo::new(self.next_shard, slots, replicas),
+                stage: Stage::Founding,
+            });
+            self.next_shard.0 += 1;
+        })
+    }
+
+    fn advance(&mut self, heir: ShardId, from: Stage, to: Stage) -> Option<()> {
+        let split = self.splits.iter_mut().find(|it| it.heir.id == heir)?;
+        (split.stage == from).then(|| split.stage = to)
+    }
+
+    fn abandon(&mut self, heir: ShardId, stage: Stage) -> Option<()> {
+        let may_end = |now| now == stage && now != Stage::Copying;
+        self.end_split(heir, may_end).map(drop)
+    }
+
+    fn inherit(&mut self, heir: ShardId) -> Option<()> {
+        let Split { heir, .. } = self.end_split(heir, |stage| stage != Stage::Founding)?;
+        let source = self.place_of(heir.slots.first);
+        self.shards[source].slots.last.0 = heir.slots.first.0 - 1;
+        self.shards.insert(source + 1, heir);
+        Some(())
+    }
+
+    fn end_split(&mut self, heir: ShardId, may_end: impl Fn(Stage) -> bool) -> Option<Split> {
+        let place = self.splits.iter().position(|it| it.heir.id == heir)?;
+        may_end(self.splits[place].stage).then(|| self.splits.remove(place))
+    }
+
+    fn shard_mut(&mut self, id: ShardId) -> Option<&mut ShardInfo> {
+        self.shards.iter_mut().find(|it| it.id == id)
+    }
+
+    fn is_active(&self, id: NodeId) -> bool {
+        let node = self.find_node(id);
+        node.is_some_and(|it| it.role == Role::Data && it.standing == Standing::Active)
+    }
+}
+
+/// Whether `replicas` names as many different nodes as a group has.
+fn is_full(replicas: &[NodeId]) -> bool {
+    replicas.len() == REPLICAS && (1..REPLICAS).all(|it| !replicas[..it].contains(&replicas[it]))
+}

@@ -5,7 +5,7 @@ mod node;
 mod shard;
 
 use base::{Address, ClusterId, GroupId, NodeId, ShardId, Slot};
-use replica::{Founding, GroupSpec, Member};
+use replica::{Founding, GroupSpec, Member, Roster};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::change::Change;
@@ -168,7 +168,10 @@ impl ClusterMap {
         });
         GroupSpec {
             id,
-            members: members.collect(),
+            roster: Roster {
+                version: 0,
+                members: members.collect(),
+            },
             founding: match self.established {
                 true => Founding::Over,
                 false => Founding::Allowed,

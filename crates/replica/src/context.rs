@@ -8,6 +8,7 @@ use rpc::Links;
 use storage::Disk;
 
 use crate::agenda::Agenda;
+use crate::throttle::Throttle;
 
 /// The unit of all patience. Ticks are counted as they are run, and missed ones are never made up,
 /// so a node that was starved or frozen does not wake up and blame its peers.
@@ -29,6 +30,8 @@ pub struct Settings {
     /// How much log a group keeps for a member that lags. One further behind needs a snapshot.
     pub log_tail_bytes: usize,
     pub snapshot_chunk_bytes: usize,
+    /// How fast a node sends and receives copies, all of them together.
+    pub copy_bytes_per_second: usize,
 }
 
 impl Default for Settings {
@@ -41,6 +44,7 @@ impl Default for Settings {
             flush_every_bytes: 128 << 20,
             log_tail_bytes: 128 << 20,
             snapshot_chunk_bytes: 512 << 10,
+            copy_bytes_per_second: 32 << 20,
         }
     }
 }
@@ -53,4 +57,5 @@ pub struct Context {
     pub links: Links,
     pub settings: Settings,
     pub agenda: Rc<Agenda>,
+    pub throttle: Throttle,
 }

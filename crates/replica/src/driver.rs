@@ -16,7 +16,7 @@ use storage::{DiskError, Durability};
 
 use crate::agenda::Mail;
 use crate::context::{Context, TICK};
-use crate::group::{Group, Writes};
+use crate::group::{Group, Opening, Writes};
 
 pub type Groups = BTreeMap<GroupId, Group>;
 
@@ -26,7 +26,7 @@ pub struct Driver {
     context: Rc<Context>,
     writes: Writes,
     /// Log writes under way, oldest first, each with the groups that wait for its sync.
-    log_writes: VecDeque<(DiskWork, Vec<GroupId>)>,
+    log_writes: VecDeque<(DiskWork, Vec<(GroupId, Opening)>)>,
     flush: Option<DiskWork>,
     next_tick: LocalFuture<'static, ()>,
 }
@@ -34,7 +34,7 @@ pub struct Driver {
 /// What the disk and the clock have done since the last turn.
 #[derive(Default)]
 struct Events {
-    synced: Vec<GroupId>,
+    synced: Vec<(GroupId, Opening)>,
     flushed: bool,
     ticked: bool,
 }
@@ -92,9 +92,9 @@ impl Driver {
     /// so that no peer is thought silent while its message lies unread.
     fn take_in(&mut self, events: &Events, groups: &mut Groups) {
         let agenda = self.context.agenda.clone();
-        for &id in &events.synced {
+        for &(id, opening) in &events.synced {
             if let Some(group) = due(&self.context, groups, id) {
-                group.log_synced();
+                group.log_synced(opening);
             }
         }
         if events.flushed {

@@ -20,6 +20,7 @@
 
 mod agenda;
 mod context;
+mod discard;
 mod driver;
 mod group;
 mod leadership;
@@ -29,9 +30,10 @@ mod peer;
 mod replicas;
 mod spec;
 mod status;
+mod throttle;
 
 pub use context::Settings;
 pub use leadership::{Deposed, Leadership, MAX_COMMAND_BYTES};
 pub use replicas::Replicas;
-pub use spec::{Founding, GroupSpec, Member, StateMachine};
+pub use spec::{Founding, GroupSpec, Member, Roster, StateMachine};
 pub use status::{ReplicaStatus, Role, VouchError, Wait};

@@ -72,7 +72,12 @@ impl GroupLog {
         Ok(Self {
             context: context.clone(),
             group: spec.id,
-            voters: spec.members.iter().map(|m| m.node.0.into()).collect(),
+            voters: spec
+                .roster
+                .members
+                .iter()
+                .map(|m| m.node.0.into())
+                .collect(),
             term,
             landmarks,
             totals: counts.map(|count| count * ENTRY_OVERHEAD_BYTES).collect(),

@@ -1,6 +1,7 @@
 //! A node's handle on its replicas.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 
 use base::{BootId, GroupId, Host, NodeId};
@@ -9,15 +10,26 @@ use storage::Disk;
 
 use crate::agenda::Mail;
 use crate::context::Context;
+use crate::discard::erase;
 use crate::driver::{Driver, Groups};
 use crate::group::Group;
-use crate::{GroupSpec, ReplicaStatus, Settings, StateMachine, VouchError};
+use crate::message::Chunk;
+use crate::throttle::Throttle;
+use crate::{GroupSpec, ReplicaStatus, Roster, Settings, StateMachine, VouchError};
 
 #[derive(Clone)]
 pub struct Replicas {
     context: Rc<Context>,
     /// The driver owns the groups, so that a state machine may hold this handle without a cycle.
     groups: Weak<RefCell<Groups>>,
+    /// The groups that are being erased, and any wish to open each again afterwards.
+    erasing: Rc<RefCell<BTreeMap<GroupId, Option<Reopening>>>>,
+}
+
+struct Reopening {
+    spec: GroupSpec,
+    machine: Box<dyn StateMachine>,
+    aim: Option<Roster>,
 }
 
 impl Replicas {
@@ -36,29 +48,96 @@ impl Replicas {
             boot: BootId(host.random()),
             disk,
             links: links.clone(),
+            throttle: Throttle::new(host, settings.copy_bytes_per_second),
             settings,
             agenda: Rc::default(),
         });
         let agenda = context.agenda.clone();
         server.on_message(move |envelope| agenda.post(Mail::Envelope(envelope)));
-        let agenda = context.agenda.clone();
-        server.on_request(move |chunk, responder| agenda.post(Mail::Chunk(chunk, responder)));
+        let receiver = context.clone();
+        server.on_request(move |chunk: Chunk, responder| {
+            let turn = receiver.throttle.admit(chunk.records.len());
+            let agenda = receiver.agenda.clone();
+            receiver.host.spawn(async move {
+                turn.await;
+                agenda.post(Mail::Chunk(chunk, responder));
+            });
+        });
 
         let owned = Rc::default();
         let groups = Rc::downgrade(&owned);
         host.spawn(Driver::new(&context).run(owned));
-        Self { context, groups }
+        let erasing = Rc::default();
+        Self {
+            context,
+            groups,
+            erasing,
+        }
     }
 
     /// Starts this node's replica of a group, from whatever the disk holds. Does nothing if the
-    /// group is open already.
+    /// group is open already. A node that is no member yet waits to be added.
     pub fn open(&self, spec: GroupSpec, machine: Box<dyn StateMachine>) {
+        if let Some(wish) = self.erasing.borrow_mut().get_mut(&spec.id) {
+            let aim = None;
+            wish.get_or_insert(Reopening { spec, machine, aim });
+            return;
+        }
         let context = &self.context;
         context.agenda.add(spec.id);
         self.with_groups(|groups| {
             let open = || context.host.or_halt(Group::open(context, &spec, machine));
             groups.entry(spec.id).or_insert_with(open);
         });
+    }
+
+    /// Tells this replica where its group should be. Whichever replica leads takes the group there,
+    /// and then hands the lead to the first member. To call a move off, aim at a later version.
+    ///
+    /// Every node that a roster names must keep the group open until a later one is reached.
+    pub fn aim(&self, group: GroupId, roster: Roster) {
+        if let Some(Some(wish)) = self.erasing.borrow_mut().get_mut(&group) {
+            wish.aim = Some(roster);
+            return;
+        }
+        self.with_groups(|groups| groups.get_mut(&group).map(|group| group.aim(roster)));
+    }
+
+    /// Closes this node's replica, if it is open, and frees its log and store. Allowed only once
+    /// the group has reached a roster later than any that names this node, or is no longer wanted.
+    pub fn discard(&self, group: GroupId) {
+        if let Some(replica) = self.with_groups(|groups| groups.remove(&group)) {
+            replica.close();
+        }
+        if self.erasing.borrow_mut().insert(group, None).is_some() {
+            return;
+        }
+        let this = self.clone();
+        self.context.host.spawn(async move {
+            this.context.host.or_halt(erase(&this.context, group).await);
+            let wish = this.erasing.borrow_mut().remove(&group).flatten();
+            if let Some(Reopening { spec, machine, aim }) = wish {
+                this.open(spec, machine);
+                aim.into_iter().for_each(|roster| this.aim(group, roster));
+            }
+        });
+    }
+
+    /// The groups that this node has opened, in this boot or an earlier one, and not discarded.
+    pub fn held(&self) -> Vec<GroupId> {
+        let erasing = self.erasing.borrow();
+        let mut held = self.context.disk.log.groups();
+        held.retain(|group| *group != GroupId::NODE && !erasing.contains_key(group));
+        held.extend(erasing.values().flatten().map(|wish| wish.spec.id));
+        self.with_groups(|groups| held.extend(groups.keys()));
+        held.sort();
+        held.dedup();
+        held
+    }
+
+    /// Waits for a turn to copy `bytes`, within the rate that all of this node's copies share.
+    pub fn throttle(&self, bytes: usize) -> impl Future<Output = ()> + use<> {
+        self.context.throttle.admit(bytes)
     }
 
     /// The node that this replica takes to lead `group`. Only a hint.

@@ -1,20 +1,29 @@
 //! What the owner of a group tells this crate: who its members are, and what its commands mean.
 
 use base::{Address, GroupId, NodeId};
+use serde::{Deserialize, Serialize};
 use storage::{Batch, DiskError, View};
 
 use crate::Leadership;
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
     pub node: NodeId,
     pub address: Address,
 }
 
+/// Who should hold a group. A group only ever moves to a higher version.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Roster {
+    pub version: u64,
+    /// The first is the preferred leader.
+    pub members: Vec<Member>,
+}
+
 /// What it means if every replica of a group turns out to be empty.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Founding {
-    /// The group is new, and they may start it.
+    /// The group is new, and they may start it. It has not been aimed at any other roster.
     Allowed,
     /// The group is known to have had a leader, so its data is lost, and they wait.
     Over,
@@ -23,8 +32,9 @@ pub enum Founding {
 #[derive(Clone, Debug)]
 pub struct GroupSpec {
     pub id: GroupId,
-    /// The same on every replica, this one included. The first is the preferred leader.
-    pub members: Vec<Member>,
+    /// A roster that the group is known to have reached, or else its first. It need not name this
+    /// node. If the node has ever discarded the group, it is no older than the reason for that.
+    pub roster: Roster,
     pub founding: Founding,
 }
 

@@ -15,6 +15,8 @@ pub struct ReplicaStatus {
     pub applied: u64,
     /// This replica knows that the group has committed an entry.
     pub established: bool,
+    /// The version of the latest roster that this replica knows the group to have wholly reached.
+    pub roster: u64,
     /// Why the replica does not yet play its full part.
     pub waiting: Option<Wait>,
 }

@@ -65,6 +65,7 @@ fn draw_settings(random: &Random) -> Settings {
     vary(random, &mut replica.flush_every_bytes, &[1, 1000, 5000]);
     vary(random, &mut replica.log_tail_bytes, &[1, 500, 3000]);
     vary(random, &mut replica.snapshot_chunk_bytes, &[1, 100, 1000]);
+    vary(random, &mut replica.copy_bytes_per_second, &[500_000]);
     vary(random, &mut oracle.window, &[ms(200), ms(10_000)]);
     vary(random, &mut shard.lease, &[ms(20), ms(2000), ms(5000)]);
     vary(random, &mut shard.part_bytes, &[1, 700]);

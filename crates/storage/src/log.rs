@@ -25,6 +25,8 @@ pub enum LogChange {
     CutBefore(u64),
     /// Drops every entry and keeps the record. The next append may start at any index.
     Clear,
+    /// Drops every entry and the record.
+    Remove,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,6 +45,9 @@ pub struct Recovered {
 }
 
 pub trait Log {
+    /// The groups that completed writes have left a record for, in order.
+    fn groups(&self) -> Vec<GroupId>;
+
     /// What completed writes have left of `group`.
     fn recover(&self, group: GroupId) -> Result<Recovered, DiskError>;
 

@@ -40,6 +40,14 @@ impl MessageExt for Stored {
     }
 }
 
+pub fn groups(engine: &Engine) -> Vec<GroupId> {
+    let regions = engine.raft_groups().into_iter();
+    let numbers = regions.filter_map(|region| region.checked_sub(FIRST_RECORD_REGION));
+    let mut groups: Vec<_> = numbers.flat_map(u32::try_from).map(GroupId).collect();
+    groups.sort();
+    groups
+}
+
 pub fn record(engine: &Engine, group: GroupId) -> Option<Bytes> {
     engine
         .get(record_region(group), RECORD_KEY)
@@ -117,6 +125,11 @@ impl Encoder {
             LogChange::CutBefore(_) | LogChange::Clear => {
                 batch.add_command(region, Command::Clean);
                 *held = 0..0;
+            }
+            LogChange::Remove => {
+                batch.add_command(region, Command::Clean);
+                batch.add_command(record_region(group), Command::Clean);
+                self.held.remove(&group);
             }
         }
         Ok(())

@@ -103,6 +103,10 @@ fn sync_all(path: &Path) -> io::Result<()> {
 }
 
 impl Log for SharedLog {
+    fn groups(&self) -> Vec<GroupId> {
+        layout::groups(&self.shared.engine)
+    }
+
     fn recover(&self, group: GroupId) -> Result<Recovered, DiskError> {
         Ok(Recovered {
             record: layout::record(&self.shared.engine, group),

@@ -144,6 +144,7 @@ enum Step {
         keep: u64,
     },
     Clear,
+    Remove,
     SetRecord,
     Reopen,
 }
@@ -153,6 +154,7 @@ fn step() -> impl Strategy<Value = Step> {
         12 => (0..3u64, 1..6u64).prop_map(|(back, count)| Step::Append { back, count }),
         4 => (0..8u64).prop_map(|keep| Step::Cut { keep }),
         1 => Just(Step::Clear),
+        1 => Just(Step::Remove),
         2 => Just(Step::SetRecord),
         2 => Just(Step::Reopen),
     ]
@@ -185,6 +187,10 @@ impl Model {
                 self.entries.clear();
                 LogChange::Clear
             }
+            Step::Remove => {
+                *self = Self::default();
+                LogChange::Remove
+            }
             Step::SetRecord => {
                 LogChange::SetRecord(self.record.insert(serial.to_string().into()).clone())
             }
@@ -213,6 +219,7 @@ proptest! {
             drop(log);
             log = open(&folder).unwrap();
             for (group, model) in &models {
+                prop_assert_eq!(log.groups().contains(group), model.record.is_some());
                 prop_assert_eq!(&log.recover(*group).unwrap().record, &model.record);
                 prop_assert_eq!(&read_all(&log, *group).unwrap(), &model.entries);
             }

@@ -31,7 +31,7 @@ use crate::context::Context;
 use crate::log::GroupLog;
 use crate::message::{Body, Envelope, Position};
 use crate::peer::Peer;
-use crate::{GroupSpec, ReplicaStatus, Role, StateMachine, Wait};
+use crate::{GroupSpec, ReplicaStatus, Role, Roster, StateMachine, Wait};
 
 /// How many appends may be on their way to one follower. Later entries wait and share a message.
 /// It is also all that a follower that is catching up can put ahead of a heartbeat.
@@ -40,6 +40,10 @@ const MAX_APPENDS_IN_FLIGHT: usize = 16;
 pub struct Group {
     context: Rc<Context>,
     id: GroupId,
+    /// Tells this replica from one that the node has discarded, whose writes may be under way.
+    opening: Opening,
+    /// The latest roster that this replica has been told of.
+    aim: Roster,
     raft: Raft<GroupLog>,
     machine: Box<dyn StateMachine>,
     /// The other members, in order of preference.
@@ -56,11 +60,14 @@ pub struct Group {
     office: Option<Office>,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Opening(u64);
+
 /// What the groups want of the disk, gathered over a turn.
 #[derive(Default)]
 pub struct Writes {
     pub log: Vec<(GroupId, LogChange)>,
-    pub awaiting_sync: Vec<GroupId>,
+    pub awaiting_sync: Vec<(GroupId, Opening)>,
     pub store: Batch,
     /// How much log has been applied since the last flush began.
     pub unflushed_bytes: usize,
@@ -82,11 +89,21 @@ impl Group {
             raft.raft_log.commit_to(applied.index);
             raft.raft_log.applied = applied.index;
         }
-        let others = spec.members.iter().filter(|m| m.node != context.node);
-        let rank = spec.members.iter().position(|m| m.node == context.node);
+        let others = spec
+            .roster
+            .members
+            .iter()
+            .filter(|m| m.node != context.node);
+        let rank = spec
+            .roster
+            .members
+            .iter()
+            .position(|m| m.node == context.node);
         let mut group = Self {
             context: context.clone(),
             id: spec.id,
+            opening: Opening(context.host.random()),
+            aim: spec.roster.clone(),
             raft,
             machine,
             peers: others.map(|member| Peer::new(context, member)).collect(),
@@ -101,6 +118,18 @@ impl Group {
         };
         group.begin_recovery();
         Ok(group)
+    }
+
+    pub fn aim(&mut self, roster: Roster) {
+        if roster.version > self.aim.version {
+            self.aim = roster;
+        }
+    }
+
+    /// Ends any leadership, so that nothing reads the store again.
+    pub fn close(mut self) {
+        self.raft.become_follower(self.raft.term, INVALID_ID);
+        self.match_office_to_role();
     }
 
     pub fn receive(&mut self, envelope: Envelope) {
@@ -164,6 +193,7 @@ impl Group {
             leader: self.leader(),
             applied: applied.map_or(0, |position| position.index),
             established: self.raft.raft_log.committed > 0 || applied.is_none(),
+            roster: 0,
             waiting: self
                 .wait_for_answers()
                 .or(lacks_store)

@@ -5,7 +5,7 @@ use std::mem;
 
 use storage::Durability;
 
-use super::{Group, Writes};
+use super::{Group, Opening, Writes};
 use crate::log;
 use crate::message::Body;
 
@@ -61,7 +61,7 @@ impl Group {
         let log = self.raft.mut_store();
         log.raise_term(term);
         if log.take_changes(&mut writes.log) == Durability::Synced {
-            writes.awaiting_sync.push(self.id);
+            writes.awaiting_sync.push((self.id, self.opening));
             self.syncs.pending.push_back(Write {
                 term: term.0,
                 last_index: log.last(),
@@ -79,7 +79,10 @@ impl Group {
     }
 
     /// The oldest of this group's pending writes is synced.
-    pub fn log_synced(&mut self) {
+    pub fn log_synced(&mut self, opening: Opening) {
+        if opening != self.opening {
+            return;
+        }
         let write = self.syncs.pending.pop_front().expect("a write was pending");
         self.syncs.term = write.term;
         self.syncs.overtaken_ticks = 0;

@@ -73,6 +73,7 @@ fn draw_settings(random: &Random) -> Settings {
         flush_every_bytes: draw(|s| s.flush_every_bytes),
         log_tail_bytes: draw(|s| s.log_tail_bytes),
         snapshot_chunk_bytes: draw(|s| s.snapshot_chunk_bytes),
+        copy_bytes_per_second: random.pick(&[200_000, large.copy_bytes_per_second]),
     }
 }
 

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use base::{GroupId, NodeId};
 use replica::{
-    Deposed, Founding, GroupSpec, Leadership, Member, ReplicaStatus, Replicas, Role, Settings, Wait,
+    Deposed, Founding, GroupSpec, Leadership, Member, ReplicaStatus, Replicas, Role, Roster,
+    Settings, Wait,
 };
 use rpc::{Links, Server};
 use simhost::{DiskImage, Machine, Sim};
@@ -52,6 +53,7 @@ pub fn tiny() -> Settings {
         flush_every_bytes: 1000,
         log_tail_bytes: 1500,
         snapshot_chunk_bytes: 400,
+        copy_bytes_per_second: 1 << 20,
     }
 }
 
@@ -106,7 +108,10 @@ impl Cluster {
             });
             let spec = GroupSpec {
                 id: group,
-                members: members.into(),
+                roster: Roster {
+                    version: 0,
+                    members: members.into(),
+                },
                 founding: self.founding.get(),
             };
             let toy = Toy {

@@ -82,8 +82,11 @@ pub fn a_crash_of_either_end_at_any_point_of_a_snapshot_loses_nothing() {
 fn a_replica_keeps_its_log_and_votes_while_half_of_a_snapshot_is_installed() {
     tell(&tiny(), async |cluster| {
         c_falls_behind_the_log(cluster).await;
-        let log_length = cluster.log_length(C);
+        let log_length_when_cut_off = cluster.log_length(C);
         cluster.wait_until_waiting(C, Wait::Snapshot).await;
+        // An append that the partition held up may have arrived meanwhile.
+        let log_length = cluster.log_length(C);
+        assert!(log_length >= log_length_when_cut_off);
         cluster.machines[A].crash();
         cluster
             .sim

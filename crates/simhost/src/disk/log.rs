@@ -108,11 +108,18 @@ fn apply(groups: &mut Groups, write: &Write) {
                 log.entries.drain(..cut);
             }
             LogChange::Clear => log.entries.clear(),
+            LogChange::Remove => *log = GroupLog::default(),
         }
     }
 }
 
 impl Log for Handle {
+    fn groups(&self) -> Vec<GroupId> {
+        let state = self.device.log.borrow();
+        let recorded = state.visible.iter().filter(|(_, log)| log.record.is_some());
+        recorded.map(|(&group, _)| group).collect()
+    }
+
     fn recover(&self, group: GroupId) -> Result<Recovered, DiskError> {
         self.check(DiskFault::Unreadable)?;
         let state = self.device.log.borrow();

@@ -11,7 +11,7 @@ use std::time::Duration;
 use base::{Address, Host, Instant, Signal, Timestamp};
 use rpc::{Link, Links, Request};
 
-use crate::protocol::{ChangeCatalog, Reply, Timestamps};
+use crate::protocol::{ChangeCatalog, NotPrimary, Reply, Timestamps};
 use crate::{CatalogEpoch, Stamp};
 
 const MAX_BATCHES_IN_FLIGHT: usize = 2;
@@ -21,6 +21,8 @@ const SPARES: u16 = 4096;
 const SPARE_LIFE: Duration = Duration::from_millis(200);
 /// How long one oracle has to answer before the next is tried.
 const CALL_PATIENCE: Duration = Duration::from_millis(500);
+/// Enough to find a primary that has just been handed the lead. Later retries pause first.
+const HASTY_RETRIES: usize = 2;
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// How long a batch looks for a primary.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -146,22 +148,37 @@ impl State {
         &self,
         request: &impl Request<Reply = Reply>,
     ) -> Result<Stamp, Unavailable> {
-        let mut deadline = None;
-        loop {
+        let (mut deadline, mut unreachable) = (None, None);
+        for attempt in 0usize.. {
             let asked = self.primary.get();
-            if let Ok(Ok(stamp)) = self.oracles[asked].call(request, CALL_PATIENCE).await {
-                self.primary.set(asked);
-                return Ok(stamp);
-            }
+            let hint = match self.oracles[asked].call(request, CALL_PATIENCE).await {
+                Ok(Ok(stamp)) => {
+                    self.primary.set(asked);
+                    return Ok(stamp);
+                }
+                Ok(Err(NotPrimary(hint))) => hint.and_then(|address| self.place_of(&address)),
+                Err(_) => {
+                    unreachable = Some(asked);
+                    None
+                }
+            };
             if self.primary.get() == asked {
-                self.primary.set((asked + 1) % self.oracles.len());
+                let hint = hint.filter(|hint| Some(*hint) != unreachable);
+                (self.primary).set(hint.unwrap_or((asked + 1) % self.oracles.len()));
             }
             let now = self.host.now();
             if now > *deadline.get_or_insert(now + PATIENCE) {
-                base::rare!("oracle: no primary within a batch's patience");
-                return Err(Unavailable);
+                break;
             }
-            self.host.sleep(RETRY_PAUSE).await;
+            if attempt >= HASTY_RETRIES {
+                self.host.sleep(RETRY_PAUSE).await;
+            }
         }
+        base::rare!("oracle: no primary within a batch's patience");
+        Err(Unavailable)
+    }
+
+    fn place_of(&self, address: &Address) -> Option<usize> {
+        (self.oracles.iter()).position(|link| link.address() == address)
     }
 }

@@ -4,14 +4,14 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use base::{GroupId, Host, Timestamp, codec};
-use replica::{GroupSpec, Leadership, Replicas, StateMachine};
+use replica::{Deposed, GroupSpec, Leadership, Replicas, StateMachine};
 use rpc::Server;
 use serde::{Deserialize, Serialize};
 use storage::{Batch, DiskError, Space, View};
 
 use crate::primary::Primary;
-use crate::protocol::{ChangeCatalog, NotPrimary, Timestamps};
-use crate::{CatalogEpoch, Settings};
+use crate::protocol::{ChangeCatalog, NotPrimary, Reply, Timestamps};
+use crate::{CatalogEpoch, Settings, Stamp};
 
 const LIMITS_KEY: &[u8] = b"limits";
 
@@ -26,6 +26,8 @@ pub struct Limits {
 pub enum Command {
     Reserve(Timestamp),
     ChangeCatalog,
+    /// The last command of a primary that hands over, with the last timestamp that it issued.
+    Retire(Timestamp),
 }
 
 /// Runs this node's replica of the oracle, and answers clients whenever it is the primary.
@@ -42,17 +44,51 @@ pub fn serve(
         limits: Limits::default(),
         primary: Rc::default(),
     };
-    let primary = machine.primary.clone();
+    let door = Rc::new(Door {
+        replicas: replicas.clone(),
+        primary: machine.primary.clone(),
+    });
+    let same_door = door.clone();
     server.serve(move |Timestamps { count }| {
-        let primary = primary.borrow().clone();
-        async move { primary.ok_or(NotPrimary)?.timestamps(count).await }
+        (door.clone()).ask(move |primary| primary.timestamps(count))
     });
-    let primary = machine.primary.clone();
-    server.serve(move |ChangeCatalog| {
-        let primary = primary.borrow().clone();
-        async move { primary.ok_or(NotPrimary)?.change_catalog().await }
-    });
+    server.serve(move |ChangeCatalog| same_door.clone().ask(Primary::change_catalog));
     replicas.open(group, Box::new(machine));
+}
+
+/// Where requests come in. While the lead changes hands they wait here, so that a client is sent on
+/// only once, and to an oracle that is ready for it.
+struct Door {
+    replicas: Replicas,
+    primary: Rc<RefCell<Option<Rc<Primary>>>>,
+}
+
+impl Door {
+    async fn ask<Work>(self: Rc<Self>, work: impl FnOnce(Rc<Primary>) -> Work) -> Reply
+    where
+        Work: Future<Output = Result<Stamp, Deposed>>,
+    {
+        let primary = match self.primary() {
+            Some(primary) => primary,
+            None => {
+                let elsewhere = self.await_primary().await;
+                self.primary().ok_or(elsewhere)?
+            }
+        };
+        match work(primary).await {
+            Ok(stamp) => Ok(stamp),
+            Err(Deposed) => Err(self.await_primary().await),
+        }
+    }
+
+    fn primary(&self) -> Option<Rc<Primary>> {
+        self.primary.borrow().clone()
+    }
+
+    async fn await_primary(&self) -> NotPrimary {
+        let leader = Box::pin(self.replicas.await_leader(GroupId::ORACLE)).await;
+        NotPrimary(leader.map(|member| member.address))
+    }
 }
 
 struct Machine {
@@ -74,6 +110,7 @@ impl StateMachine for Machine {
         match self.host.or_halt(codec::decode(command)) {
             Command::Reserve(ceiling) => self.limits.ceiling = self.limits.ceiling.max(ceiling),
             Command::ChangeCatalog => self.limits.catalog.0 += 1,
+            Command::Retire(issued) => self.limits.ceiling = issued,
         }
     }
 
@@ -85,6 +122,12 @@ impl StateMachine for Machine {
     fn lead(&mut self, leadership: Leadership) {
         let primary = Primary::new(&self.host, leadership, self.limits, self.settings.window);
         self.primary.replace(Some(Rc::new(primary)));
+    }
+
+    fn bequeath(&mut self) {
+        if let Some(primary) = self.primary.take() {
+            primary.bequeath();
+        }
     }
 
     fn follow(&mut self) {

@@ -5,11 +5,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use base::{Host, Signal, Timestamp, codec};
-use replica::Leadership;
+use replica::{Deposed, Leadership};
 
 use crate::machine::{Command, Limits};
 use crate::pace::Pace;
-use crate::protocol::{NotPrimary, Reply};
 use crate::{CatalogEpoch, Stamp};
 
 pub struct Primary {
@@ -45,7 +44,7 @@ impl Primary {
         }
     }
 
-    pub async fn timestamps(self: Rc<Self>, count: u32) -> Reply {
+    pub async fn timestamps(self: Rc<Self>, count: u32) -> Result<Stamp, Deposed> {
         if !base::planted!("trust-unconfirmed-oracle-batch") {
             self.leadership.confirm().await?;
         }
@@ -54,7 +53,7 @@ impl Primary {
         Ok(Stamp { timestamp, catalog })
     }
 
-    pub async fn change_catalog(self: Rc<Self>) -> Reply {
+    pub async fn change_catalog(self: Rc<Self>) -> Result<Stamp, Deposed> {
         // Committing an entry confirms the term as well.
         let command = codec::encode(&Command::ChangeCatalog);
         self.leadership.propose(command).await?;
@@ -66,13 +65,19 @@ impl Primary {
         Ok(Stamp { timestamp, catalog })
     }
 
+    /// Gives back what is left of the window, so that the successor's timestamps do not jump.
+    pub fn bequeath(&self) {
+        let command = codec::encode(&Command::Retire(self.issued.get()));
+        drop(self.leadership.propose(command));
+    }
+
     /// Returns the first of `count` fresh timestamps, having run no other task since taking them.
-    async fn issue(self: &Rc<Self>, count: u32) -> Result<Timestamp, NotPrimary> {
+    async fn issue(self: &Rc<Self>, count: u32) -> Result<Timestamp, Deposed> {
         let (now, wall_clock) = (self.host.now(), self.host.wall_clock());
         let time = self.pace.borrow_mut().read(now, wall_clock);
         let attempt = || {
             if !self.leadership.is_current() {
-                return Some(Err(NotPrimary));
+                return Some(Err(Deposed));
             }
             let before = self.issued.get().max(time);
             let last = Timestamp(before.0 + u64::from(count));

@@ -1,5 +1,6 @@
 //! What clients ask of the primary.
 
+use base::Address;
 use rpc::{Message, Method, Request};
 use serde::{Deserialize, Serialize};
 
@@ -15,16 +16,11 @@ pub struct Timestamps {
 #[derive(Serialize, Deserialize)]
 pub struct ChangeCatalog;
 
+/// Names the oracle that most likely is the primary, if that is known.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct NotPrimary;
+pub struct NotPrimary(pub Option<Address>);
 
 pub type Reply = Result<Stamp, NotPrimary>;
-
-impl From<replica::Deposed> for NotPrimary {
-    fn from(_: replica::Deposed) -> Self {
-        Self
-    }
-}
 
 impl Message for Timestamps {
     const METHOD: Method = Method::Timestamps;

@@ -1,9 +1,10 @@
 //! What all the groups of a node share.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{BootId, Host, NodeId};
+use base::{BootId, Host, NodeId, Signal};
 use rpc::Links;
 use storage::Disk;
 
@@ -58,4 +59,7 @@ pub struct Context {
     pub settings: Settings,
     pub agenda: Rc<Agenda>,
     pub throttle: Throttle,
+    /// The node is about to stop, so it wants to lead nothing.
+    pub is_leaving: Cell<bool>,
+    pub turn_ended: Signal,
 }

@@ -57,6 +57,7 @@ impl Driver {
             let groups = &mut groups.borrow_mut();
             self.take_in(&events, groups);
             self.respond(&events, groups);
+            self.context.turn_ended.notify();
         }
     }
 

@@ -26,6 +26,7 @@ pub struct Leadership(Rc<Tenure>);
 struct Tenure {
     group: GroupId,
     term: Term,
+    previous_term: Term,
     agenda: Rc<Agenda>,
     max_entry_bytes: usize,
     drafts: RefCell<VecDeque<Draft>>,
@@ -54,6 +55,11 @@ struct Announcement {
 impl Leadership {
     pub fn term(&self) -> Term {
         self.0.term
+    }
+
+    /// The term of the last entry before this term's. No leader since that one's has served.
+    pub fn previous_term(&self) -> Term {
+        self.0.previous_term
     }
 
     /// False once this replica knows that it no longer leads. It may be the last to know.
@@ -109,10 +115,11 @@ impl Leadership {
 
 /// The driver's side.
 impl Leadership {
-    pub(crate) fn new(context: &Context, group: GroupId, term: Term) -> Self {
+    pub(crate) fn new(context: &Context, group: GroupId, term: Term, previous_term: Term) -> Self {
         Self(Rc::new(Tenure {
             group,
             term,
+            previous_term,
             agenda: context.agenda.clone(),
             max_entry_bytes: context.settings.max_entry_bytes,
             drafts: RefCell::default(),
@@ -137,9 +144,14 @@ impl Leadership {
         self.0.next_round.take()
     }
 
+    /// Fails all later requests. Those already made may still succeed.
+    pub(crate) fn seal(&self) {
+        self.0.end.settle(Err(Deposed));
+    }
+
     /// Fails every request that the driver has not taken, and all later ones.
     pub(crate) fn end(&self) {
-        self.0.end.settle(Err(Deposed));
+        self.seal();
         let drafts = self.0.drafts.take().into_iter().map(|draft| draft.outcome);
         for outcome in drafts.chain(self.take_round()) {
             outcome.settle(Err(Deposed));

@@ -3,8 +3,9 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
+use std::time::Duration;
 
-use base::{BootId, GroupId, Host, NodeId};
+use base::{BootId, GroupId, Host, NodeId, Signal};
 use rpc::{Links, Server};
 use storage::Disk;
 
@@ -15,7 +16,10 @@ use crate::driver::{Driver, Groups};
 use crate::group::Group;
 use crate::message::Chunk;
 use crate::throttle::Throttle;
-use crate::{GroupSpec, ReplicaStatus, Roster, Settings, StateMachine, VouchError};
+use crate::{GroupSpec, Member, ReplicaStatus, Role, Roster, Settings, StateMachine, VouchError};
+
+/// How long a request is held while the lead changes hands.
+const CHANGE_PATIENCE: Duration = Duration::from_millis(300);
 
 #[derive(Clone)]
 pub struct Replicas {
@@ -51,6 +55,8 @@ impl Replicas {
             throttle: Throttle::new(host, settings.copy_bytes_per_second),
             settings,
             agenda: Rc::default(),
+            is_leaving: false.into(),
+            turn_ended: Signal::default(),
         });
         let agenda = context.agenda.clone();
         server.on_message(move |envelope| agenda.post(Mail::Envelope(envelope)));
@@ -143,6 +149,26 @@ impl Replicas {
     /// The node that this replica takes to lead `group`. Only a hint.
     pub fn leader(&self, group: GroupId) -> Option<NodeId> {
         self.with_groups(|groups| groups.get(&group)?.leader())
+    }
+
+    /// Waits, briefly, while this replica is giving up the lead or taking it. Then names the member
+    /// that most likely leads, if that is another. Following such hints never leads in a circle,
+    /// since each is of a later term than the last.
+    pub async fn await_leader(&self, group: GroupId) -> Option<Member> {
+        let is_changing =
+            |groups: &mut Groups| groups.get(&group).is_some_and(Group::is_changing_hands);
+        let settled = (self.context.turn_ended).wait_until(|| !self.with_groups(is_changing));
+        let _either_way = self.context.host.timeout(CHANGE_PATIENCE, settled).await;
+        self.with_groups(|groups| groups.get(&group)?.likely_leader())
+    }
+
+    /// Hands over each group that this node leads, and from now on takes the lead of none unless no
+    /// other member can. Resolves once it leads nothing, which needs a fit successor for each.
+    pub async fn leave(&self) {
+        self.context.is_leaving.set(true);
+        let is_free = |group: &Group| group.status().role == Role::Follower;
+        let leads_nothing = || self.with_groups(|groups| groups.values().all(is_free));
+        self.context.turn_ended.wait_until(leads_nothing).await;
     }
 
     /// One for each open group, in order of id.

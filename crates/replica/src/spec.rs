@@ -60,6 +60,10 @@ pub trait StateMachine {
     /// This replica leads, and every command of earlier terms is applied and in the store.
     fn lead(&mut self, leadership: Leadership);
 
+    /// The lead is about to be handed over, and the leadership ends when this returns. Barring a
+    /// fault, all that has been proposed by then commits, and is the last before the successor's term.
+    fn bequeath(&mut self) {}
+
     /// The leadership has ended. Called once after each `lead`, before any later entry is applied.
     fn follow(&mut self);
 }

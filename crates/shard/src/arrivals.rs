@@ -7,7 +7,13 @@
 use std::mem;
 
 use base::{HashSet, Timestamp, TxnId};
+use serde::{Deserialize, Serialize};
 
+/// How many arrivals a leader passes on. A transaction on its way to the successor is younger than
+/// nearly all of them.
+const MAX_BEQUEATHED: usize = 4096;
+
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Arrivals {
     /// Every arrival that is not listed is at or below this.
     forgotten: TxnId,
@@ -27,6 +33,18 @@ impl Arrivals {
     /// Notes that `txn` has arrived, and says whether it is certain never to have before.
     pub fn is_first(&mut self, txn: TxnId) -> bool {
         txn > self.forgotten && !self.old.contains(&txn) && self.young.insert(txn)
+    }
+
+    /// A copy that has forgotten all but the youngest.
+    pub fn latest(&self) -> Self {
+        let mut listed: Vec<_> = self.young.iter().chain(&self.old).copied().collect();
+        listed.sort_unstable();
+        let (dropped, kept) = listed.split_at(listed.len().saturating_sub(MAX_BEQUEATHED));
+        Self {
+            forgotten: dropped.iter().copied().fold(self.forgotten, Ord::max),
+            young: kept.iter().copied().collect(),
+            old: HashSet::default(),
+        }
     }
 
     /// Forgets those that arrived before the last call.
@@ -51,5 +69,16 @@ mod tests {
             arrivals.age();
         }
         assert!(arrivals.is_first(later));
+    }
+
+    #[test]
+    fn a_successor_refuses_all_that_have_arrived_and_admits_a_straggler() {
+        let mut arrivals = Arrivals::above(Timestamp::ZERO);
+        let txn = |number: usize| TxnId(Timestamp(number as u64));
+        let mut even = (1..=2 * MAX_BEQUEATHED).map(|number| txn(2 * number));
+        assert!(even.clone().all(|txn| arrivals.is_first(txn)));
+        let mut successor = arrivals.latest();
+        assert!(!even.any(|txn| successor.is_first(txn)));
+        assert!(successor.is_first(txn(3 * MAX_BEQUEATHED + 1)));
     }
 }

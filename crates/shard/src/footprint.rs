@@ -17,6 +17,10 @@ pub struct Footprint {
 }
 
 impl Footprint {
+    pub fn bytes(&self) -> usize {
+        self.bytes.get()
+    }
+
     pub fn grow(&self, node: &DataNode, bytes: usize) -> Result<(), Refusal> {
         let node_bytes = self.node_bytes.get_or_init(|| node.locked_bytes.clone());
         node_bytes.update(|held| held + bytes);

@@ -54,6 +54,10 @@ impl Leader {
             let (id, part) = node.host.or_halt(part);
             leader.inherit(id, part);
         }
+        let bequest = state.bequest_of(leader.leadership.previous_term());
+        if let Some(bequest) = node.host.or_halt(bequest) {
+            leader.honour(bequest);
+        }
         leader.spawn(leader.clone().watch_inherited_lease());
         leader.spawn(leader.clone().sweep());
         leader.spawn(leader.clone().fold());
@@ -64,7 +68,7 @@ impl Leader {
     fn inherit(&self, PartId { txn, number }: PartId, Part { home, changes }: Part) {
         base::rare!("shard: a new leader inherits prepared rows");
         let mut locks = self.locks.borrow_mut();
-        let participant = locks.enlist(txn);
+        let participant = locks.enlist(txn, self.term());
         participant.enter(Stage::Prepared { home });
         // News of its outcome has likely gone to the old leader, so it is asked for at once.
         participant.silent_sweeps.set(u32::MAX);
@@ -143,7 +147,7 @@ impl Leader {
     pub fn resume(&self, txn: TxnId, progress: Progress) -> Result<Rc<Participant>, Refusal> {
         let locks = self.locks.borrow();
         let participant = locks.participant(txn).filter(|participant| {
-            progress.term == self.term() && participant.has_completed(progress.writes)
+            progress.term == participant.term.get() && participant.has_completed(progress.writes)
         });
         let Some(participant) = participant else {
             base::rare!("shard: a transaction finds its locks lost");

@@ -2,6 +2,7 @@
 //!
 //! A leader logs "I may serve snapshots up to L". If it is deposed without knowing, its answers stay
 //! right, because its successor lets nothing commit at or below L. No clock is involved.
+//! A leader that hands over lowers L to what it has really served, so its successor need not wait.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -21,6 +22,7 @@ pub struct Lease {
     is_inherited_over: Cell<bool>,
     logged: Cell<Timestamp>,
     proposed: Cell<Timestamp>,
+    served: Cell<Timestamp>,
     changed: Signal,
 }
 
@@ -31,8 +33,14 @@ impl Lease {
             is_inherited_over: false.into(),
             logged: until.into(),
             proposed: until.into(),
+            served: until.into(),
             changed: Signal::default(),
         }
+    }
+
+    /// The highest snapshot at which this leader has answered, or an earlier one may.
+    pub fn served(&self) -> Timestamp {
+        self.served.get()
     }
 
     /// Waits until every timestamp still to be issued is above every earlier leader's lease.
@@ -46,6 +54,9 @@ impl Leader {
     /// Waits until the lease covers `snapshot`. Under steady traffic it is renewed in good time.
     pub async fn lease_for(self: &Rc<Self>, snapshot: Timestamp) {
         let (lease, span) = (&self.lease, self.node.settings.lease);
+        if !base::planted!("shorten-a-lease-too-far") {
+            lease.served.update(|served| served.max(snapshot));
+        }
         if snapshot + span / 2 > lease.proposed.get() {
             lease.proposed.set(snapshot + span);
             self.spawn(self.clone().extend_lease(snapshot + span));

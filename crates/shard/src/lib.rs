@@ -10,11 +10,13 @@
 //! - Nothing is answered at a snapshot above the leader's lease, and no prepare or commit is
 //!   acknowledged until the oracle has passed every earlier leader's lease.
 //! - A transaction has at most one decision, logged at its home. None means undecided.
+//! - Only the very next leader to serve takes up what a leader bequeaths.
 //! - Every request may arrive twice, or late.
 //!
 //! This crate knows nothing of tables, SQL or clients.
 
 mod arrivals;
+mod bequest;
 mod deadlock;
 mod decisions;
 mod folder;

@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use base::codec::{self, Malformed};
-use base::{GroupId, Key, Slot, Timestamp, TxnId};
+use base::{GroupId, Key, Slot, Term, Timestamp, TxnId};
 use serde::{Deserialize, Serialize};
 use storage::{Batch, DiskError, Space, View};
 use value::Increment;
 
+use crate::bequest::Bequest;
 use crate::protocol::Outcome;
 use crate::split::{Holding, Step};
 use crate::versions::RowWrite;
@@ -29,6 +30,16 @@ pub enum Command {
     Finish(PartId, Outcome),
     Fold(Fold),
     Split(Step),
+    /// Followed by the bytes of a [`Bequest`] that start at this offset.
+    Bequeath {
+        offset: usize,
+    },
+    /// The last command of a term whose leader hands over. It lowers the lease to `served`.
+    Retire {
+        term: Term,
+        served: Timestamp,
+        bequest_bytes: usize,
+    },
 }
 
 /// Finishes a part that is a committed addition, by writing the version that it comes to.
@@ -69,6 +80,9 @@ pub struct Replicated {
     parts: BTreeMap<PartId, KeptPart>,
     /// Parts that are finished, and that the store still has.
     stale: Vec<PartId>,
+    /// The latest bequest, and the term that it ended once it is whole. It is never saved: without
+    /// it transactions lose their locks, and no more.
+    bequest: (Vec<u8>, Option<Term>),
 }
 
 struct KeptPart {
@@ -99,6 +113,7 @@ impl Replicated {
             lease: Timestamp::ZERO,
             parts: BTreeMap::new(),
             stale: Vec::new(),
+            bequest: Default::default(),
         }
     }
 
@@ -142,7 +157,28 @@ impl Replicated {
     pub fn apply(&mut self, mut command: &[u8], batch: &mut Batch) -> Result<(), Misfit> {
         let group = self.group;
         match codec::take(&mut command)? {
-            Command::Lease(until) => self.lease = self.lease.max(until),
+            Command::Lease(until) => {
+                self.lease = self.lease.max(until);
+                // Someone is serving, so this is only in the way.
+                if !base::planted!("honour-an-old-bequest") {
+                    self.bequest = Default::default();
+                }
+            }
+            Command::Bequeath { offset } => {
+                if offset == 0 {
+                    self.bequest = Default::default();
+                }
+                self.bequest.0.extend_from_slice(command);
+            }
+            Command::Retire {
+                term,
+                served,
+                bequest_bytes,
+            } => {
+                self.lease = served;
+                // A replica that started in the middle of a bequest has only its end.
+                self.bequest.1 = (self.bequest.0.len() == bequest_bytes).then_some(term);
+            }
             Command::Prepare(id) => {
                 let (bytes, is_saved) = (command.to_vec(), false);
                 self.parts.insert(id, KeptPart { bytes, is_saved });
@@ -174,6 +210,14 @@ impl Replicated {
         let bytes = &mut self.holding.bytes;
         *bytes = bytes.saturating_add_signed(write.growth_bytes(key));
         write.commit(self.group, key, at, batch);
+    }
+
+    /// What the leader of `term` left, if it handed over.
+    pub fn bequest_of(&self, term: Term) -> Result<Option<Bequest>, Malformed> {
+        let (bytes, retired) = &self.bequest;
+        let is_due =
+            retired.is_some_and(|it| it == term || base::planted!("honour-an-old-bequest"));
+        is_due.then(|| codec::decode(bytes)).transpose()
     }
 
     fn take_part(&mut self, id: PartId) -> Result<Vec<u8>, Misfit> {

@@ -3,7 +3,8 @@
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 
-use base::{Key, Signal, Slot, TxnId};
+use base::{Key, Signal, Slot, Term, TxnId};
+use serde::{Deserialize, Serialize};
 
 use crate::footprint::Footprint;
 use crate::locks::Place;
@@ -11,6 +12,8 @@ use crate::protocol::{Edit, Effect, Refusal, Written};
 
 pub struct Participant {
     pub txn: TxnId,
+    /// The term in which it began. It outlives that only by a bequest.
+    pub term: Cell<Term>,
     stage: RefCell<Stage>,
     /// The rows that it has locked, oldest first.
     pub keys: RefCell<VecDeque<Key>>,
@@ -24,8 +27,7 @@ pub struct Participant {
     pub writes: Cell<u32>,
     /// How many copies of write requests have arrived.
     pub copies: Cell<u64>,
-    /// The answer to its last write request, once there is one, for a copy that comes again.
-    pub last_written: RefCell<Option<Vec<Written>>>,
+    pub last_write: RefCell<LastWrite>,
     pub footprint: Footprint,
     /// Sweeps since its coordinator was last heard from.
     pub silent_sweeps: Cell<u32>,
@@ -34,7 +36,7 @@ pub struct Participant {
     pub changed: Signal,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Stage {
     /// Its writes are only in memory. It has no commit timestamp yet, so readers ignore them.
     Writing,
@@ -48,6 +50,39 @@ pub enum Stage {
     Finishing { home: Slot },
     /// It holds nothing any more. Requests that were waiting get this refusal.
     Gone(Refusal),
+}
+
+/// What its latest write request has done, for a copy that comes again.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct LastWrite {
+    pub rows: Vec<(Slot, Written)>,
+    pub course: Course,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Course {
+    #[default]
+    Running,
+    /// It stopped with an earlier leader, and its next copy goes on from there.
+    Interrupted,
+    Done,
+}
+
+impl LastWrite {
+    pub fn answer(&self) -> Option<Vec<Written>> {
+        let rows = self.rows.iter().map(|(_, written)| written.clone());
+        (self.course == Course::Done).then(|| rows.collect())
+    }
+
+    /// As another leader should find it.
+    pub fn interrupted(&self) -> Self {
+        let course = match self.course {
+            Course::Running | Course::Interrupted => Course::Interrupted,
+            Course::Done => Course::Done,
+        };
+        let rows = self.rows.clone();
+        Self { rows, course }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -64,9 +99,10 @@ pub struct Addition {
 }
 
 impl Participant {
-    pub fn new(txn: TxnId) -> Self {
+    pub fn new(txn: TxnId, term: Term) -> Self {
         Self {
             txn,
+            term: term.into(),
             stage: Stage::Writing.into(),
             keys: RefCell::default(),
             parts: RefCell::default(),
@@ -74,7 +110,7 @@ impl Participant {
             awaited: RefCell::default(),
             writes: Cell::default(),
             copies: Cell::default(),
-            last_written: RefCell::default(),
+            last_write: RefCell::default(),
             footprint: Footprint::default(),
             silent_sweeps: Cell::default(),
             waiting_sweeps: Cell::default(),
@@ -89,6 +125,19 @@ impl Participant {
     pub fn enter(&self, stage: Stage) {
         self.stage.replace(stage);
         self.changed.notify();
+    }
+
+    /// How many of its `keys` its parts cover.
+    pub fn logged_rows(&self) -> usize {
+        self.parts.borrow().iter().map(|part| part.rows).sum()
+    }
+
+    /// The number of the next part that it logs.
+    pub fn next_part(&self) -> u32 {
+        let additions = self.additions.borrow();
+        let last_addition = additions.iter().filter_map(|it| it.part).max();
+        let last_writes = self.parts.borrow().back().map(|part| part.number);
+        last_addition.max(last_writes).map_or(0, |last| last + 1)
     }
 
     pub fn note_addition(&self, key: Key, place: Place) {
@@ -115,7 +164,7 @@ impl Participant {
     /// Whether that many write requests have run to their end. Having been answered is no proof:
     /// after a dismissal, a late copy of the first may be starting the transaction afresh.
     pub fn has_completed(&self, writes: u32) -> bool {
-        let is_midway = self.last_written.borrow().is_none();
+        let is_midway = self.last_write.borrow().course != Course::Done;
         writes <= self.writes.get().saturating_sub(is_midway.into())
     }
 

@@ -83,6 +83,7 @@ impl From<SqlError> for Refusal {
 /// request shows this to prove that none has been lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
+    /// The term in which it began there.
     pub term: Term,
     pub writes: u32,
 }
@@ -319,7 +320,8 @@ impl Verb for AwaitFinish {
     const METHOD: Method = Method::AwaitFinish;
 }
 
-/// Says that these transactions' coordinator is still at work on them.
+/// Says that these transactions' coordinator is still at work on them. It is answered, so that an
+/// idle coordinator learns of a new leader.
 #[derive(Serialize, Deserialize)]
 pub struct KeepAlive {
     pub txns: Vec<TxnId>,

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{HashMap, Host, NodeId, ShardId, Slot};
+use base::{Address, HashMap, Host, NodeId, ShardId, Slot};
 use rpc::{CallError, Link, Links};
 
 use crate::protocol::{Refusal, ToShard, Verb};
@@ -44,6 +44,11 @@ impl Router {
     /// Sends `verb` to the shard's likely leader, or loses it.
     pub fn send(&self, shard: ShardId, verb: impl Verb) {
         self.guess(shard).1.send(&ToShard { shard, verb });
+    }
+
+    /// Sends `verb` to one replica, or loses it.
+    pub(crate) fn pass_on(&self, replica: &Address, shard: ShardId, verb: impl Verb) {
+        self.links.to(replica).send(&ToShard { shard, verb });
     }
 
     /// Repeats `verb` until a leader answers. [`Refusal::NotLeader`] means that none was found.

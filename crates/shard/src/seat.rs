@@ -88,6 +88,12 @@ impl StateMachine for Machine {
         seat.leader.replace(Some(leader));
     }
 
+    fn bequeath(&mut self) {
+        if let Some(leader) = self.0.leader.take() {
+            leader.bequeath();
+        }
+    }
+
     fn follow(&mut self) {
         if let Some(leader) = self.0.leader.take() {
             leader.end();

@@ -3,9 +3,9 @@
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 
-use base::{HashMap, Host, ShardId, SlotRange};
+use base::{HashMap, Host, LocalFuture, ShardId, SlotRange};
 use placement::{ShardInfo, ShardReport};
-use replica::{GroupSpec, Replicas};
+use replica::{Deposed, GroupSpec, Member, Replicas};
 use rpc::Server;
 use storage::Store;
 
@@ -64,8 +64,8 @@ impl Shards {
         shards.serve(server, verbs::fused);
         shards.serve(server, verbs::decide);
         shards.serve(server, verbs::await_finish);
+        shards.serve(server, verbs::keep_alive);
         shards.heed(server, verbs::finish);
-        shards.heed(server, verbs::keep_alive);
         shards
     }
 
@@ -114,34 +114,63 @@ impl Shards {
         self.seat(shard)?.leader()
     }
 
+    /// The leader here, even if it is only about to take over; or else where it most likely is.
+    async fn find_leader(&self, shard: ShardId) -> Result<Rc<Leader>, Option<Member>> {
+        if let Some(leader) = self.leader(shard) {
+            return Ok(leader);
+        }
+        let hint = self.await_leader(shard).await;
+        self.leader(shard).ok_or(hint)
+    }
+
+    /// Boxed, so that it does not swell the task of every request.
+    fn await_leader(&self, shard: ShardId) -> LocalFuture<'_, Option<Member>> {
+        Box::pin(self.replicas.await_leader(shard.into()))
+    }
+
     fn serve<V: Verb, Work>(&self, server: &Server, work: fn(Rc<Leader>, V) -> Work)
     where
         Work: Future<Output = Result<V::Answer, Refusal>> + 'static,
     {
         let shards = self.clone();
         server.on_request(move |ToShard { shard, verb }, responder| {
-            let Some(leader) = shards.leader(shard) else {
-                let hint = shards.replicas.leader(shard.into());
-                return responder.reply(&Err(Refusal::NotLeader(hint)));
-            };
-            leader.meter.count();
-            shards.node.host.spawn(async move {
-                let answer = leader.within_term(work(leader.clone(), verb)).await;
-                responder.reply(&answer.unwrap_or_else(|deposed| Err(deposed.into())));
+            let (host, shards) = (&shards.node.host, shards.clone());
+            host.spawn(async move {
+                let answer = match shards.find_leader(shard).await {
+                    Ok(leader) => {
+                        leader.meter.count();
+                        leader.within_term(work(leader.clone(), verb)).await
+                    }
+                    Err(hint) => return responder.reply(&Err(redirection(hint))),
+                };
+                responder.reply(&match answer {
+                    Ok(answer) => answer,
+                    Err(Deposed) => Err(redirection(shards.await_leader(shard).await)),
+                });
             });
         });
     }
 
-    /// Like `serve`, for messages that nobody waits for.
+    /// Like `serve`, for messages that nobody waits for. Their senders cannot be redirected, so
+    /// they are passed on.
     fn heed<V: Verb, Work>(&self, server: &Server, work: fn(Rc<Leader>, V) -> Work)
     where
         Work: Future<Output = ()> + 'static,
     {
         let shards = self.clone();
         server.on_message(move |ToShard { shard, verb }| {
-            if let Some(leader) = shards.leader(shard) {
-                leader.spawn(work(leader.clone(), verb));
-            }
+            let (host, shards) = (&shards.node.host, shards.clone());
+            host.spawn(async move {
+                match shards.find_leader(shard).await {
+                    Ok(leader) => drop(leader.within_term(work(leader.clone(), verb)).await),
+                    Err(Some(other)) => shards.node.router.pass_on(&other.address, shard, verb),
+                    Err(None) => {}
+                }
+            });
         });
     }
+}
+
+fn redirection(hint: Option<Member>) -> Refusal {
+    Refusal::NotLeader(hint.map(|member| member.node))
 }

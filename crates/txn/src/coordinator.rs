@@ -92,7 +92,11 @@ impl Shared {
                 }
             }
             for (shard, txns) in by_shard {
-                self.router.send(shard, KeepAlive { txns });
+                let shared = self.clone();
+                self.host.spawn(async move {
+                    let call = shared.router.call(shard, KeepAlive { txns });
+                    let _repeated_soon = shared.host.timeout(KEEP_ALIVE_EVERY, call).await;
+                });
             }
         }
     }

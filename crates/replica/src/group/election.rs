@@ -16,7 +16,8 @@ const ELECTION_TICKS: usize = 9;
 /// Each candidacy that comes to nothing makes the next more patient, up to this many times, so
 /// that even very slow disks can finish an election.
 const MAX_BACKOFFS: usize = 4;
-/// A replica with no usable store stands last: all it can do is pass on its log and hand over.
+/// A replica that is stopping, or has no usable store, stands last: all it can do is pass on its
+/// log and hand over.
 const RELUCTANT_TICKS: usize = 30;
 
 #[derive(Default)]
@@ -82,7 +83,7 @@ impl Group {
 
     fn patience(&self) -> usize {
         let is_vacant = self.ambition.vacant_term == Some(self.term());
-        if self.contents.applied().is_none() {
+        if self.contents.applied().is_none() || self.context.is_leaving.get() {
             RELUCTANT_TICKS
         } else if is_vacant {
             1 + 2 * self.rank

@@ -30,6 +30,7 @@ impl Group {
         match message {
             Message::Confirm { round } => return self.answer_confirmation(peer, term, round),
             Message::Confirmed { .. } => return self.settle_confirmations(),
+            Message::TakeOver if self.context.is_leaving.get() => return,
             Message::TakeOver => return self.take_over(term),
             Message::Resigned => return self.take_resignation(term),
             Message::Heartbeat { held_by_all, .. } => self.retention.held_by_all = held_by_all,
@@ -127,7 +128,10 @@ impl Group {
     fn condition(&self) -> Condition {
         if self.contents.applied().is_none() {
             Condition::NeedsSnapshot
-        } else if self.recovery.is_over() && self.pace.is_keeping_up {
+        } else if self.recovery.is_over()
+            && self.pace.is_keeping_up
+            && !self.context.is_leaving.get()
+        {
             Condition::Fit
         } else {
             Condition::Behind

@@ -1,15 +1,22 @@
-//! Giving the lead back to the preferred member.
+//! Giving up the lead on purpose: to the preferred member, or because this node is stopping.
 //!
-//! The leader waits until that member has been fit for a while and is keeping up. Then it logs
-//! nothing more, lets what it has logged commit, and asks the member to stand. So only proposals
-//! made in those last moments fail. A leader with no usable store does the same for any member.
+//! The leader waits until a successor has been fit for a while and is keeping up. Then its state
+//! machine makes its last proposals, and its leadership ends. Once all that was proposed has
+//! committed, the successor is asked to stand. If that comes to nothing, the leader stands again
+//! itself. Either way service resumes in a new term, so there is only one way to take it up.
+
+use base::NodeId;
+use raft::{INVALID_ID, StateRole};
 
 use super::Group;
+use crate::Member;
 use crate::message::{Condition, Message};
 
 /// How long a member must have been fit before it is given the lead.
 const STEADY_TICKS: u32 = 30;
-/// How long proposals may be held up before the leader gives up and carries on.
+/// A node that is stopping cannot wait as long as that.
+const HURRIED_TICKS: u32 = 2;
+/// How long a handover may go without committing anything before the leader gives it up.
 const HANDOVER_TICKS: u32 = 5;
 
 #[derive(Default)]
@@ -20,7 +27,9 @@ pub struct Handover {
 }
 
 struct Attempt {
-    successor: usize,
+    successor: NodeId,
+    committed: u64,
+    /// Ticks since `committed` rose.
     ticks: u32,
     is_offered: bool,
 }
@@ -42,25 +51,19 @@ impl Group {
             let longer = follower.steady_ticks.saturating_add(1);
             follower.steady_ticks = if is_fit { longer } else { 0 };
         }
-        let handover = &mut office.handover;
+        let (handover, committed) = (&mut office.handover, self.raft.raft_log.committed);
         handover.last_index_at_tick = self.raft.raft_log.last_index();
-        match &mut handover.attempt {
-            None => {
-                handover.attempt = successor.map(|successor| Attempt {
-                    successor,
-                    ticks: 0,
-                    is_offered: false,
-                });
+        match (&mut handover.attempt, successor) {
+            (None, None) => {}
+            (None, Some(successor)) => self.begin_handover(successor),
+            (Some(attempt), _) if attempt.committed < committed => {
+                (attempt.committed, attempt.ticks) = (committed, 0);
             }
-            Some(attempt) if attempt.ticks < HANDOVER_TICKS => {
+            (Some(attempt), _) if attempt.ticks < HANDOVER_TICKS => {
                 attempt.ticks += 1;
                 attempt.is_offered = false;
             }
-            Some(attempt) => {
-                tracing::info!(group = %self.id, "gave up handing over the lead");
-                office.followers[attempt.successor].steady_ticks = 0;
-                handover.attempt = None;
-            }
+            (Some(_), _) => self.abandon_handover(),
         }
     }
 
@@ -73,28 +76,74 @@ impl Group {
             return;
         };
         let successor = attempt.successor;
-        let progress = self.raft.prs().get(self.peers[successor].node.0.into());
+        let progress = self.raft.prs().get(successor.0.into());
         let has_whole_log = progress.is_some_and(|p| p.matched == self.raft.raft_log.last_index());
-        if has_whole_log && office.proposals.is_empty() && !attempt.is_offered {
+        let is_all_applied = office.proposals.is_empty() && !office.leadership.has_drafts();
+        if has_whole_log && is_all_applied && !attempt.is_offered {
             base::rare!("replica: a leader handed over");
             attempt.is_offered = true;
-            self.tell(successor, self.term(), Message::TakeOver);
+            if let Some(successor) = self.find_peer(successor) {
+                self.tell(successor, self.term(), Message::TakeOver);
+            }
         }
+    }
+
+    /// Whether this replica is giving up the lead or taking it, and so will soon know who serves.
+    pub fn is_changing_hands(&self) -> bool {
+        match &self.office {
+            Some(office) => !office.is_serving || office.handover.is_under_way(),
+            None => self.raft.state == StateRole::Candidate,
+        }
+    }
+
+    /// The other member that leads in this term, or else that this replica has just voted for.
+    pub fn likely_leader(&self) -> Option<Member> {
+        let is_electing = self.raft.election_elapsed < HANDOVER_TICKS as usize;
+        let chosen = is_electing.then_some(NodeId(self.raft.vote as u32));
+        let peer = &self.peers[self.find_peer(self.leader().or(chosen)?)?];
+        let (node, address) = (peer.node, peer.address.clone());
+        Some(Member { node, address })
+    }
+
+    fn begin_handover(&mut self, successor: usize) {
+        let office = self.office.as_mut().expect("only a leader has a successor");
+        office.handover.attempt = Some(Attempt {
+            successor: self.peers[successor].node,
+            committed: self.raft.raft_log.committed,
+            ticks: 0,
+            is_offered: false,
+        });
+        if office.is_serving {
+            self.machine.bequeath();
+        }
+        office.leadership.seal();
+    }
+
+    fn abandon_handover(&mut self) {
+        base::rare!("replica: a leader gave up handing over");
+        tracing::info!(group = %self.id, "gave up handing over the lead");
+        self.raft.become_follower(self.raft.term, INVALID_ID);
+        self.follow_raft();
+        self.take_over(self.term());
     }
 
     fn find_successor(&self) -> Option<usize> {
         let office = self.office.as_ref()?;
+        let is_ready = |peer: usize, steady_ticks| {
+            office.followers[peer].steady_ticks >= steady_ticks
+                && self.progress(peer).matched >= office.handover.last_index_at_tick
+        };
+        if office.is_serving && self.context.is_leaving.get() {
+            return (0..self.peers.len()).find(|&peer| is_ready(peer, HURRIED_TICKS));
+        }
         if office.followers.iter().any(|f| f.shipment.is_some()) {
             return None;
         }
         let mut eligible = match self.contents.applied() {
             None => 0..self.peers.len(),
-            Some(_) if self.rank > 0 => 0..1,
+            Some(_) if self.rank > 0 && office.is_serving => 0..1,
             Some(_) => return None,
         };
-        eligible.find(|&peer| {
-            office.followers[peer].steady_ticks >= STEADY_TICKS
-                && self.progress(peer).matched >= office.handover.last_index_at_tick
-        })
+        eligible.find(|&peer| is_ready(peer, STEADY_TICKS))
     }
 }

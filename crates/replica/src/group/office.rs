@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use base::Term;
 use raft::{INVALID_ID, Progress, StateRole, eraftpb};
 
 use super::confirm::Rounds;
@@ -46,7 +47,8 @@ impl Office {
     /// While one entry is on its way the next gathers, unless it is full. Each entry costs four
     /// packets and three syncs, whatever it holds.
     fn is_gathering(&self) -> bool {
-        !self.proposals.is_empty() && !self.leadership.has_full_draft()
+        let can_grow = !self.leadership.has_full_draft() && !self.handover.is_under_way();
+        !self.proposals.is_empty() && can_grow
     }
 }
 
@@ -75,8 +77,11 @@ impl Group {
         let leads = self.raft.state == StateRole::Leader;
         if leads && self.office.is_none() {
             self.ambition = Ambition::default();
+            // `raft` has just appended this term's first entry.
+            let log = &self.raft.raft_log;
+            let previous = log.term(log.last_index() - 1).map_or(Term(0), Term);
             self.office = Some(Office {
-                leadership: Leadership::new(&self.context, self.id, self.term()),
+                leadership: Leadership::new(&self.context, self.id, self.term(), previous),
                 is_serving: false,
                 followers: self.peers.iter().map(|_| Follower::default()).collect(),
                 proposals: VecDeque::new(),
@@ -192,7 +197,7 @@ impl Group {
     fn room_for_proposals(&self) -> usize {
         match (&self.office, self.contents.applied()) {
             (Some(office), _) if office.is_gathering() => 0,
-            (Some(office), Some(applied)) if !office.handover.is_under_way() => {
+            (Some(_), Some(applied)) => {
                 let unapplied = self.log().bytes_after(applied.index);
                 let bound = self.context.settings.max_unapplied_bytes;
                 bound.saturating_sub(unapplied)

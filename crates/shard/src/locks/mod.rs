@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Included};
 use std::rc::Rc;
 
-use base::{HashMap, Key, KeySpan, Signal, TxnId};
+use base::{HashMap, Key, KeySpan, Signal, Term, TxnId};
 
 pub use self::tally::{Place, Tally};
 use crate::participant::{Participant, Stage};
@@ -92,9 +92,9 @@ impl Locks {
         self.participants.values()
     }
 
-    pub fn enlist(&mut self, txn: TxnId) -> Rc<Participant> {
+    pub fn enlist(&mut self, txn: TxnId, term: Term) -> Rc<Participant> {
         let participant = self.participants.entry(txn);
-        let participant = participant.or_insert_with(|| Participant::new(txn).into());
+        let participant = participant.or_insert_with(|| Participant::new(txn, term).into());
         participant.clone()
     }
 

@@ -79,8 +79,11 @@ impl Locks {
         participant.note_addition(key, place);
     }
 
-    pub fn increment(&mut self, addition: &Addition) -> &Increment {
-        self.tally(&addition.key).increment(addition.place)
+    pub fn increment(&self, addition: &Addition) -> &Increment {
+        match self.rows.get(&addition.key).map(|lock| &lock.hold) {
+            Some(Hold::Shared(tally)) => tally.increment(addition.place),
+            _ => unreachable!("an addition has a tally"),
+        }
     }
 
     pub fn commit(&mut self, Addition { key, place, .. }: Addition, part: PartId, at: Timestamp) {

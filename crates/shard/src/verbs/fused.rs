@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use crate::leader::Leader;
-use crate::protocol::{Caller, Footing, Fused, Prepare, Refusal, Write};
+use crate::protocol::{Caller, Footing, Fused, Prepare, Progress, Refusal, Write};
 use crate::verbs::prepare;
 use crate::verbs::write::{IfLocked, write_rows};
 
@@ -17,7 +17,15 @@ pub async fn fused(leader: Rc<Leader>, Fused { txn, home, changes }: Fused) -> R
         predecessor: None,
         changes,
     };
-    let (progress, _) = write_rows(&leader, write, IfLocked::Refuse).await?;
+    let earlier = leader.locks.borrow().participant(txn).cloned();
+    let progress = match earlier.filter(|earlier| earlier.has_completed(1)) {
+        // An earlier copy has made the changes, perhaps at the leader that handed over to this one.
+        Some(earlier) => Progress {
+            term: earlier.term.get(),
+            writes: 1,
+        },
+        None => write_rows(&leader, write, IfLocked::Refuse).await?.0,
+    };
     prepare(
         leader,
         Prepare {

@@ -3,11 +3,12 @@
 use std::rc::Rc;
 
 use crate::leader::Leader;
-use crate::protocol::KeepAlive;
+use crate::protocol::{KeepAlive, Refusal};
 
-pub async fn keep_alive(leader: Rc<Leader>, KeepAlive { txns }: KeepAlive) {
+pub async fn keep_alive(leader: Rc<Leader>, KeepAlive { txns }: KeepAlive) -> Result<(), Refusal> {
     let locks = leader.locks.borrow();
     for participant in txns.into_iter().filter_map(|txn| locks.participant(txn)) {
         participant.silent_sweeps.set(0);
     }
+    Ok(())
 }

@@ -1,7 +1,8 @@
 //! A shard logs a transaction's writes, and gives up its own say in how it ends.
 //!
-//! Only the leader that took the locks acknowledges. One that inherits a prepare refuses, and the
-//! coordinator, which has asked for no decision yet, aborts.
+//! Only the leader that took the locks acknowledges, or one that they were bequeathed to. One that
+//! finds only a prepare in its log refuses, and the coordinator, which has asked for no decision yet,
+//! aborts.
 
 use std::rc::Rc;
 
@@ -31,13 +32,15 @@ pub async fn prepare(leader: Rc<Leader>, request: Prepare) -> Result<(), Refusal
     participant.changed.wait_for(verdict).await
 }
 
-/// Logs its additions, and its writes a part at a time, unless it is aborted meanwhile.
-async fn log_changes(
+/// Logs what is not yet logged: its additions, and its writes a part at a time. It stops if the
+/// transaction is aborted meanwhile.
+pub async fn log_changes(
     leader: &Leader,
     participant: &Participant,
     home: Slot,
 ) -> Result<(), Refusal> {
-    let (txn, mut numbers) = (participant.txn, 0..);
+    check_preparing(participant)?;
+    let (txn, mut numbers) = (participant.txn, participant.next_part()..);
     let mut next_part = || {
         let number = numbers.next().expect("parts are fewer than their numbers");
         (
@@ -46,15 +49,15 @@ async fn log_changes(
         )
     };
     let mut last_addition = None;
-    for addition in participant.additions.borrow_mut().iter_mut() {
+    for addition in (participant.additions.borrow_mut().iter_mut()).filter(|it| it.part.is_none()) {
         let (number, mut command) = next_part();
         addition.part = Some(number);
-        let increment = leader.locks.borrow_mut().increment(addition).clone();
+        let increment = leader.locks.borrow().increment(addition).clone();
         let changes = Changes::<()>::Addition(addition.key.clone(), increment);
         codec::encode_into(&Part { home, changes }, &mut command);
         last_addition = Some(leader.leadership.propose(command));
     }
-    let mut logged_rows = 0;
+    let mut logged_rows = participant.logged_rows();
     while logged_rows < participant.keys.borrow().len() {
         let (number, mut command) = next_part();
         let rows = encode_part(leader, participant, logged_rows, home, &mut command);

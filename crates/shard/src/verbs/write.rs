@@ -11,7 +11,7 @@ use bytes::Bytes;
 use value::{Echo, Mutation, Reservation, Value};
 
 use crate::leader::Leader;
-use crate::participant::{Participant, Stage};
+use crate::participant::{Course, Participant, Stage};
 use crate::protocol::{Caller, Change, Footing, Progress, Refusal, Write, Written, check_reply};
 use crate::versions::{RowWrite, Version};
 
@@ -41,22 +41,30 @@ pub async fn write_rows(
     participant.check_writing()?;
     let earlier_writes = caller.progress.map_or(0, |progress| progress.writes);
     let progress = Progress {
-        term: leader.term(),
+        term: participant.term.get(),
         writes: earlier_writes.saturating_add(1),
     };
-    let is_copy = participant.writes.get() > earlier_writes;
-    if is_copy && !base::planted!("repeat-a-repeated-write") {
+    if participant.writes.get() == progress.writes
+        && participant.last_write.borrow().course == Course::Interrupted
+    {
+        base::rare!("shard: a write goes on where an earlier leader left it");
+    } else if participant.writes.get() > earlier_writes
+        && !base::planted!("repeat-a-repeated-write")
+    {
         base::rare!("shard: a write arrives twice");
         return Ok((progress, first_answer(&participant, progress).await?));
+    } else {
+        participant.writes.set(progress.writes);
+        participant.last_write.borrow_mut().rows.clear();
     }
 
-    participant.writes.set(progress.writes);
-    participant.last_written.take();
+    participant.last_write.borrow_mut().course = Course::Running;
     match change_rows(leader, &participant, request, if_locked).await {
-        Ok(written) => {
-            participant.last_written.replace(Some(written.clone()));
+        Ok(()) => {
             participant.changed.notify();
-            Ok((progress, written))
+            let mut last_write = participant.last_write.borrow_mut();
+            last_write.course = Course::Done;
+            Ok((progress, last_write.answer().expect("it is done")))
         }
         Err(conflict @ Refusal::Conflict(_)) => {
             participant.enter(Stage::Failed(conflict.clone()));
@@ -86,7 +94,7 @@ fn find_or_enlist(
         base::rare!("shard: a blind transaction may have been here before");
         return Err(Refusal::LocksLost);
     }
-    Ok(locks.enlist(txn))
+    Ok(locks.enlist(txn, leader.term()))
 }
 
 /// What the first copy of a request answered, or will. Only the newest copy waits for that.
@@ -99,7 +107,7 @@ async fn first_answer(participant: &Participant, copy: Progress) -> Result<Vec<W
             // Whoever still wants this answer will ask again.
             return Some(Err(Refusal::NotLeader(None)));
         }
-        participant.last_written.borrow().clone().map(Ok)
+        participant.last_write.borrow().answer().map(Ok)
     };
     participant.while_writing(answer).await?
 }
@@ -114,12 +122,15 @@ async fn change_rows(
         ..
     }: Write,
     if_locked: IfLocked,
-) -> Result<Vec<Written>, Refusal> {
+) -> Result<(), Refusal> {
     leader.lease_for(participant.txn.start()).await;
     participant.check_writing()?;
-    let mut written = Vec::with_capacity(changes.len());
+    if base::planted!("restart-an-interrupted-write") {
+        participant.last_write.borrow_mut().rows.clear();
+    }
+    let done = participant.last_write.borrow().rows.len();
     let mut echoed_bytes = 0;
-    for (key, change) in changes {
+    for (key, change) in changes.into_iter().skip(done) {
         if let Some(predecessor) = predecessor {
             (leader.locks.borrow_mut()).bequeath(&key, predecessor, participant);
         }
@@ -132,9 +143,9 @@ async fn change_rows(
             echoed_bytes += row.len();
             check_reply(echoed_bytes)?;
         }
-        written.push(outcome);
+        (participant.last_write.borrow_mut().rows).push((key.slot(), outcome));
     }
-    Ok(written)
+    Ok(())
 }
 
 /// The change, if it only adds to its row and nobody needs to see the sum.

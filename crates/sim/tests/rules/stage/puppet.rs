@@ -77,7 +77,8 @@ impl<'a> Puppet<'a> {
                 for node in &*cluster.data_nodes {
                     for shard in cluster.shards.iter().map(|it| it.id) {
                         let verb = KeepAlive { txns: vec![id] };
-                        links.to(&node.address()).send(&ToShard { shard, verb });
+                        let link = links.to(&node.address());
+                        drop(link.call(&ToShard { shard, verb }, KEEP_ALIVE_EVERY));
                     }
                 }
                 host.sleep(KEEP_ALIVE_EVERY).await;

@@ -1,0 +1,159 @@
+//! What a leader holds only in memory, in a form that another leader can carry on with.
+//!
+//! A leader that hands over stops in one instant, and logs its bequest behind all that it has
+//! proposed. The successor inherits the logged parts, as after any election, and lays the bequest
+//! over them. What the bequest leaves out is treated as if the leader had died. So a transaction
+//! that was already finishing needs no mention: its home is asked again.
+//!
+//! Nobody's place in a queue is kept. A write that was waiting is sent again, and goes on from the
+//! row at which it stopped.
+
+use std::rc::Rc;
+
+use base::{Key, Slot, Term, TxnId, codec};
+use serde::{Deserialize, Serialize};
+use value::Increment;
+
+use crate::arrivals::Arrivals;
+use crate::leader::Leader;
+use crate::locks::Locks;
+use crate::machine::Command;
+use crate::participant::{LastWrite, Participant, Stage};
+use crate::verbs;
+use crate::versions::RowWrite;
+
+/// The shard serves nobody while a bequest is logged. Transactions that would take it past this
+/// size are left out, largest first, and lose their locks.
+const MAX_BEQUEST_BYTES: usize = 64 << 20;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Bequest {
+    participants: Vec<Bequeathed>,
+    arrivals: Arrivals,
+}
+
+/// A [`Participant`], less what it has in the log.
+#[derive(Clone, Serialize, Deserialize)]
+struct Bequeathed {
+    txn: TxnId,
+    term: Term,
+    stage: Stage,
+    writes: u32,
+    last_write: LastWrite,
+    /// A lock with no write is one that a failed transaction keeps for its rerun.
+    locks: Vec<(Key, Option<RowWrite>)>,
+    additions: Vec<(Key, Increment)>,
+}
+
+impl Leader {
+    /// Ends this leader's service, and leaves its successor what it needs to carry on unnoticed.
+    pub fn bequeath(&self) {
+        let bequest = codec::encode(&self.bequest());
+        let piece_bytes = self.node.settings.part_bytes;
+        for (number, piece) in bequest.chunks(piece_bytes).enumerate() {
+            let offset = number * piece_bytes;
+            let mut command = codec::encode(&Command::Bequeath { offset });
+            command.extend_from_slice(piece);
+            drop(self.leadership.propose(command));
+        }
+        drop(self.log(&Command::Retire {
+            term: self.term(),
+            served: self.lease.served(),
+            bequest_bytes: bequest.len(),
+        }));
+        self.end();
+    }
+
+    /// All that is in memory now, and neither logged nor proposed.
+    pub fn bequest(&self) -> Bequest {
+        let locks = self.locks.borrow();
+        let mut participants: Vec<_> = locks.participants().collect();
+        participants.sort_by_key(|it| (it.footprint.bytes(), it.txn));
+        let mut size_bytes = 0;
+        let fitting = participants.into_iter().take_while(|it| {
+            size_bytes += it.footprint.bytes();
+            size_bytes <= MAX_BEQUEST_BYTES
+        });
+        Bequest {
+            participants: fitting.filter_map(|it| describe(it, &locks)).collect(),
+            arrivals: self.arrivals.borrow().latest(),
+        }
+    }
+
+    /// Takes up a bequest. The logged parts must be inherited already, and nothing served since.
+    pub fn honour(self: &Rc<Self>, bequest: Bequest) {
+        self.arrivals.replace(bequest.arrivals);
+        for bequeathed in bequest.participants {
+            base::rare!("shard: a new leader carries on with a transaction");
+            let participant = self.restore(bequeathed);
+            if let Stage::Preparing { home } = participant.stage() {
+                let leader = self.clone();
+                self.spawn(async move {
+                    let _aborted = verbs::log_changes(&leader, &participant, home).await;
+                });
+            }
+        }
+    }
+
+    fn restore(&self, bequeathed: Bequeathed) -> Rc<Participant> {
+        let mut locks = self.locks.borrow_mut();
+        let participant = locks.enlist(bequeathed.txn, bequeathed.term);
+        participant.term.set(bequeathed.term);
+        participant.enter(bequeathed.stage);
+        participant.writes.set(bequeathed.writes);
+        participant.last_write.replace(bequeathed.last_write);
+        participant.silent_sweeps.set(0);
+        for (key, write) in bequeathed.locks {
+            assert!(locks.try_lock(&participant, &key), "one writer to a row");
+            if let Some(write) = write {
+                // It was let in once, so it is refused only if it grows.
+                let _too_large =
+                    (participant.footprint).grow(&self.node, verbs::row_cost(&key, &write));
+                locks.set_write(&participant, &key, write);
+            }
+        }
+        for addition in bequeathed.additions {
+            let open = |key: &Key| self.open_tally(key).expect("an addition has a row");
+            locks.inherit_addition(&participant, addition, open);
+        }
+        participant
+    }
+}
+
+fn describe(participant: &Participant, locks: &Locks) -> Option<Bequeathed> {
+    let stage = match participant.stage() {
+        // One that was inherited with no bequest may have parts missing.
+        _ if participant.writes.get() == 0 => return None,
+        Stage::Preparing { home } | Stage::Prepared { home } => Stage::Preparing { home },
+        Stage::Finishing { .. } | Stage::Gone(_) => return None,
+        stage @ (Stage::Writing | Stage::Failed(_)) => stage,
+    };
+    let (keys, additions) = (participant.keys.borrow(), participant.additions.borrow());
+    let held = (keys.range(participant.logged_rows()..))
+        .filter(|key| locks.holder(key) == Some(participant.txn))
+        .map(|key| (key.clone(), locks.write(key).cloned()))
+        .filter(|(_, write)| write.is_some() || matches!(stage, Stage::Failed(_)));
+    let unlogged = additions.iter().filter(|it| it.part.is_none());
+    let unlogged = unlogged.map(|it| (it.key.clone(), locks.increment(it).clone()));
+    Some(Bequeathed {
+        txn: participant.txn,
+        term: participant.term.get(),
+        writes: participant.writes.get(),
+        last_write: participant.last_write.borrow().interrupted(),
+        locks: held.collect(),
+        additions: unlogged.collect(),
+        stage,
+    })
+}
+
+impl Bequest {
+    /// Keeps only what concerns some of the slots. Every participant stays, with its progress.
+    #[expect(dead_code, reason = "shards do not split yet")]
+    pub fn retain(&mut self, is_kept: impl Fn(Slot) -> bool) {
+        for participant in &mut self.participants {
+            participant.locks.retain(|(key, _)| is_kept(key.slot()));
+            participant.additions.retain(|(key, _)| is_kept(key.slot()));
+            (participant.last_write.rows).retain(|(slot, _)| is_kept(*slot));
+        }
+    }
+}

@@ -1,4 +1,5 @@
-//! Finds cycles among the waits that shards report, and picks the youngest of each to fail.
+//! Finds cycles among the waits that shards report, and picks the youngest of each to fail. A
+//! rerun counts as old as its first run, or else it could be picked for ever.
 //!
 //! A detector remembers nothing for long and saves nothing: waits that last are reported again.
 
@@ -15,6 +16,8 @@ const REPORT_LIFE: Duration = Duration::from_millis(300);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Wait {
     pub waiter: TxnId,
+    /// The first of the waiter's runs.
+    pub seniority: TxnId,
     pub holder: TxnId,
 }
 
@@ -49,24 +52,28 @@ impl Detector {
     fn victims(&mut self, Waits { shard, waits }: Waits, now: Instant) -> Vec<Wait> {
         self.reports.retain(|_, (at, _)| now - *at < REPORT_LIFE);
         self.reports.insert(shard, (now, waits.clone()));
-        let mut holders = HashMap::<_, Vec<_>>::default();
+        let mut by_waiter = HashMap::<_, Vec<_>>::default();
         for wait in self.reports.values().flat_map(|(_, waits)| waits) {
-            holders.entry(wait.waiter).or_default().push(wait.holder);
+            by_waiter.entry(wait.waiter).or_default().push(*wait);
         }
         let waits = waits.into_iter();
-        waits.filter(|wait| closes_cycle(&holders, *wait)).collect()
+        waits
+            .filter(|wait| closes_cycle(&by_waiter, *wait))
+            .collect()
     }
 }
 
 /// Whether the holder waits for the waiter, by way of transactions that are all older than it.
-fn closes_cycle(holders: &HashMap<TxnId, Vec<TxnId>>, wait: Wait) -> bool {
+fn closes_cycle(by_waiter: &HashMap<TxnId, Vec<Wait>>, wait: Wait) -> bool {
     let (mut ahead, mut seen) = (vec![wait.holder], HashSet::default());
     while let Some(txn) = ahead.pop() {
         if txn == wait.waiter {
             return true;
         }
-        if txn < wait.waiter && seen.insert(txn) {
-            ahead.extend(holders.get(&txn).into_iter().flatten());
+        if seen.insert(txn) {
+            let waits = by_waiter.get(&txn).into_iter().flatten();
+            let older = waits.filter(|it| (it.seniority, txn) < (wait.seniority, wait.waiter));
+            ahead.extend(older.map(|it| it.holder));
         }
     }
     false
@@ -83,7 +90,11 @@ mod tests {
         let txn = |start: u32| TxnId(Timestamp(start.into()));
         let shard = ShardId(waiter);
         let (waiter, holder) = (txn(waiter), txn(holder));
-        let waits = vec![Wait { waiter, holder }];
+        let waits = vec![Wait {
+            waiter,
+            seniority: waiter,
+            holder,
+        }];
         !detector.victims(Waits { shard, waits }, now).is_empty()
     }
 
@@ -93,6 +104,25 @@ mod tests {
         let waits = [(1, 2), (2, 3), (3, 1), (4, 1), (1, 2), (2, 3)];
         let failed = waits.map(|(waiter, holder)| fails(&mut detector, waiter, holder, now));
         assert_eq!(failed, [false, false, true, false, false, false]);
+    }
+
+    #[test]
+    fn a_rerun_is_spared_if_its_first_run_was_the_older() {
+        let [first_run, rival, rerun] = [1, 2, 3].map(|start| TxnId(Timestamp(start)));
+        let waits = [(rerun, first_run, rival), (rival, rival, rerun)];
+        let waits = waits.map(|(waiter, seniority, holder)| Wait {
+            waiter,
+            seniority,
+            holder,
+        });
+        let report = Waits {
+            shard: ShardId(0),
+            waits: waits.into(),
+        };
+        assert_eq!(
+            Detector::default().victims(report, Instant::default()),
+            [waits[1]]
+        );
     }
 
     #[test]

@@ -23,6 +23,7 @@ pub struct Participant {
     pub additions: RefCell<Vec<Addition>>,
     /// The lock that it is queued for.
     pub awaited: RefCell<Option<Key>>,
+    pub seniority: Cell<TxnId>,
     /// How many write requests it has begun.
     pub writes: Cell<u32>,
     /// How many copies of write requests have arrived.
@@ -108,6 +109,7 @@ impl Participant {
             parts: RefCell::default(),
             additions: RefCell::default(),
             awaited: RefCell::default(),
+            seniority: txn.into(),
             writes: Cell::default(),
             copies: Cell::default(),
             last_write: RefCell::default(),

@@ -196,6 +196,8 @@ pub struct Write {
     pub footing: Footing,
     /// The transaction of which this is a rerun, whose locks it may take over.
     pub predecessor: Option<TxnId>,
+    /// The first of its runs, by whose age it is judged in a deadlock.
+    pub seniority: TxnId,
     pub changes: Vec<(Key, Change)>,
 }
 

@@ -82,8 +82,12 @@ impl Leader {
         let holder = (self.locks.borrow()).holder(participant.awaited.borrow().as_ref()?)?;
         let sweeps = &participant.waiting_sweeps;
         sweeps.update(|sweeps| sweeps.saturating_add(1));
-        let waiter = participant.txn;
-        (sweeps.get() >= LASTING_SWEEPS).then_some(Wait { waiter, holder })
+        let (waiter, seniority) = (participant.txn, participant.seniority.get());
+        (sweeps.get() >= LASTING_SWEEPS).then_some(Wait {
+            waiter,
+            seniority,
+            holder,
+        })
     }
 
     /// Every oracle node runs a detector. They choose the same victims, so any one will do.

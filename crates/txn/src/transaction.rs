@@ -25,6 +25,8 @@ const MAX_READ_KEYS: usize = 1024;
 pub struct Transaction {
     pub(crate) shared: Rc<Shared>,
     pub(crate) id: TxnId,
+    /// The first of its runs.
+    pub(crate) seniority: TxnId,
     pub(crate) footing: Footing,
     pub(crate) catalog: CatalogEpoch,
     pub(crate) progress: BTreeMap<ShardId, Progress>,
@@ -43,6 +45,7 @@ impl Transaction {
         Self {
             shared: shared.clone(),
             id: TxnId(start.timestamp),
+            seniority: TxnId(start.timestamp),
             footing,
             catalog: start.catalog,
             progress: BTreeMap::new(),
@@ -125,6 +128,7 @@ impl Transaction {
                     caller,
                     footing,
                     predecessor: self.predecessor.as_ref().map(|(txn, _)| *txn),
+                    seniority: self.seniority,
                     changes,
                 },
             )
@@ -137,6 +141,17 @@ impl Transaction {
         let changed = written.iter().position(|row| *row != Written::Unmatched);
         self.home = self.home.or(changed.map(|place| slots[place]));
         Ok(written)
+    }
+
+    /// Tells its shards that it has ended, as dropping it would. It is then good only for a rerun.
+    pub fn release(&mut self) {
+        let shards = self.shared.writers.borrow_mut().remove(&self.id);
+        if let (Some(shards), Some(outcome)) = (shards, self.outcome) {
+            for shard in shards {
+                let txn = self.id;
+                self.shared.router.send(shard, Finish { txn, outcome });
+            }
+        }
     }
 
     pub(crate) fn caller(&self, shard: ShardId) -> Caller {
@@ -183,12 +198,6 @@ fn in_order<T>(answers: Vec<Vec<T>>, order: &[usize]) -> Vec<T> {
 
 impl Drop for Transaction {
     fn drop(&mut self) {
-        let shards = self.shared.writers.borrow_mut().remove(&self.id);
-        if let (Some(shards), Some(outcome)) = (shards, self.outcome) {
-            for shard in shards {
-                let txn = self.id;
-                self.shared.router.send(shard, Finish { txn, outcome });
-            }
-        }
+        self.release();
     }
 }

@@ -15,6 +15,7 @@ pub async fn fused(leader: Rc<Leader>, Fused { txn, home, changes }: Fused) -> R
         },
         footing: Footing::Latest,
         predecessor: None,
+        seniority: txn,
         changes,
     };
     let earlier = leader.locks.borrow().participant(txn).cloned();

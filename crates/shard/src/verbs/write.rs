@@ -39,6 +39,7 @@ pub async fn write_rows(
     let caller = request.caller;
     let participant = find_or_enlist(leader, caller, request.footing)?;
     participant.check_writing()?;
+    participant.seniority.set(request.seniority);
     let earlier_writes = caller.progress.map_or(0, |progress| progress.writes);
     let progress = Progress {
         term: participant.term.get(),

@@ -51,7 +51,7 @@ pub struct Session {
     transaction: Option<Transaction>,
     course: Course,
     guess: Guess,
-    /// A transaction that has met a conflict, until its rerun begins.
+    /// A transaction that has met a conflict or a deadlock, until its rerun begins.
     predecessor: Option<Transaction>,
 }
 
@@ -135,8 +135,11 @@ impl Session {
 
     /// Undoes all since the checkpoint. Nothing may have committed since.
     pub fn rewind(&mut self, Checkpoint(state): Checkpoint, cause: Cause) {
-        let failed = self.transaction.take();
-        self.predecessor = failed.filter(|_| cause == Cause::Conflict);
+        let mut failed = self.transaction.take();
+        if cause == Cause::Deadlock {
+            failed.iter_mut().for_each(Transaction::release);
+        }
+        self.predecessor = failed.filter(|_| matches!(cause, Cause::Conflict | Cause::Deadlock));
         if self.guess.is_provisional() {
             // If the course was at fault, the snapshot that is now needed can check a new guess.
             self.guess = match self.course.is_provisional() {

@@ -109,6 +109,7 @@ impl<'a> Puppet<'a> {
             caller: self.caller(additions[0].0),
             footing: self.footing,
             predecessor: None,
+            seniority: self.id,
             changes: changes.collect(),
         }
     }

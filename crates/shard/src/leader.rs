@@ -1,6 +1,6 @@
 //! A shard's leader, for the length of one term. All that it holds and runs ends with that term.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use base::{GroupId, Key, ShardId, Term, TxnId, codec};
@@ -10,6 +10,7 @@ use tokio::sync::Notify;
 
 use crate::arrivals::Arrivals;
 use crate::decisions::Undecided;
+use crate::history::Bounds;
 use crate::lease::Lease;
 use crate::locks::{Locks, Tally};
 use crate::machine::{self, Changes, Command, Part, PartId, Replicated};
@@ -24,6 +25,7 @@ pub struct Leader {
     pub shard: ShardId,
     pub leadership: Leadership,
     pub lease: Lease,
+    pub bounds: Cell<Bounds>,
     pub locks: RefCell<Locks>,
     pub undecided: Undecided,
     pub arrivals: RefCell<Arrivals>,
@@ -44,6 +46,7 @@ impl Leader {
             shard,
             leadership,
             lease: Lease::inherit(state.lease),
+            bounds: state.bounds.into(),
             locks: RefCell::default(),
             undecided: Undecided::above(state.lease),
             arrivals: Arrivals::above(state.lease).into(),
@@ -138,9 +141,13 @@ impl Leader {
         }
     }
 
-    pub fn decision(&self, txn: TxnId) -> Option<Outcome> {
+    /// How `txn` ended, or `None` if it has not.
+    pub fn decision(&self, txn: TxnId) -> Result<Option<Outcome>, Refusal> {
         let decision = machine::logged_decision(&*self.node.store, self.group(), txn);
-        self.node.host.or_halt(decision)
+        match self.node.host.or_halt(decision) {
+            None => self.check_mark(txn).map(|()| None),
+            logged => Ok(logged),
+        }
     }
 
     /// The participant that has made all of `progress`, if this leader still has it.
@@ -150,6 +157,7 @@ impl Leader {
             progress.term == participant.term.get() && participant.has_completed(progress.writes)
         });
         let Some(participant) = participant else {
+            self.check_cutoff(txn)?;
             base::rare!("shard: a transaction finds its locks lost");
             return Err(Refusal::LocksLost);
         };
@@ -159,7 +167,8 @@ impl Leader {
 
     /// Waits until `reader` may be answered from this leader's locks and store.
     pub async fn admit(self: &Rc<Self>, reader: Caller) -> Result<(), Refusal> {
-        self.lease_for(reader.txn.start()).await;
+        self.lease_for(reader.snapshot).await;
+        self.check_horizon(reader.snapshot)?;
         if let Some(progress) = reader.progress {
             self.resume(reader.txn, progress)?.check_writing()?;
         }

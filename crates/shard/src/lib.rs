@@ -9,8 +9,10 @@
 //!   succeed in any order. Its versions are written in the order of their timestamps.
 //! - Nothing is answered at a snapshot above the leader's lease, and no prepare or commit is
 //!   acknowledged until the oracle has passed every earlier leader's lease.
-//! - A transaction has at most one decision, logged at its home. None means undecided.
 //! - Only the very next leader to serve takes up what a leader bequeaths.
+//! - A transaction has at most one decision, logged at its home. None means undecided, unless the
+//!   transaction is below the mark, where it means nothing.
+//! - Nothing is answered at a snapshot below the horizon, and nothing is prepared below the cutoff.
 //! - Every request may arrive twice, or late.
 //!
 //! This crate knows nothing of tables, SQL or clients.
@@ -21,6 +23,7 @@ mod deadlock;
 mod decisions;
 mod folder;
 mod footprint;
+mod history;
 pub mod inspect;
 mod leader;
 mod lease;

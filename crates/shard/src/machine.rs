@@ -10,11 +10,13 @@ use storage::{Batch, DiskError, Space, View};
 use value::Increment;
 
 use crate::bequest::Bequest;
+use crate::history::Bounds;
 use crate::protocol::Outcome;
 use crate::split::{Holding, Step};
 use crate::versions::RowWrite;
 
 // The first byte of each key in `Space::State`.
+const BOUNDS: u8 = b'b';
 const DECISION: u8 = b'd';
 const HOLDING: u8 = b's';
 const LEASE: u8 = b'l';
@@ -29,6 +31,7 @@ pub enum Command {
     Decide(TxnId, Outcome),
     Finish(PartId, Outcome),
     Fold(Fold),
+    Advance(Bounds),
     Split(Step),
     /// Followed by the bytes of a [`Bequest`] that start at this offset.
     Bequeath {
@@ -77,6 +80,9 @@ pub struct Replicated {
     group: GroupId,
     pub holding: Holding,
     pub lease: Timestamp,
+    pub bounds: Bounds,
+    /// Whether more has become a leftover since the store was last given a sieve.
+    pub is_sieve_stale: bool,
     parts: BTreeMap<PartId, KeptPart>,
     /// Parts that are finished, and that the store still has.
     stale: Vec<PartId>,
@@ -111,6 +117,8 @@ impl Replicated {
             group,
             holding: Holding::default(),
             lease: Timestamp::ZERO,
+            bounds: Bounds::default(),
+            is_sieve_stale: false,
             parts: BTreeMap::new(),
             stale: Vec::new(),
             bequest: Default::default(),
@@ -124,6 +132,9 @@ impl Replicated {
         }
         if let Some(holding) = store.get(self.group, Space::State, &[HOLDING])? {
             self.holding = codec::decode(&holding)?;
+        }
+        if let Some(bounds) = store.get(self.group, Space::State, &[BOUNDS])? {
+            self.bounds = codec::decode(&bounds)?;
         }
         let mut parts = Vec::new();
         let mut collect = |key: &[u8], part: &[u8]| {
@@ -144,6 +155,8 @@ impl Replicated {
         batch.put(group, Space::State, &[&[LEASE]], &[&lease]);
         let holding = codec::encode(&self.holding);
         batch.put(group, Space::State, &[&[HOLDING]], &[&holding]);
+        let bounds = codec::encode(&self.bounds);
+        batch.put(group, Space::State, &[&[BOUNDS]], &[&bounds]);
         for id in self.stale.drain(..) {
             batch.delete(group, Space::State, &[&[PART], &codec::encode(&id)]);
         }
@@ -178,6 +191,10 @@ impl Replicated {
                 self.lease = served;
                 // A replica that started in the middle of a bequest has only its end.
                 self.bequest.1 = (self.bequest.0.len() == bequest_bytes).then_some(term);
+            }
+            Command::Advance(to) => {
+                self.bounds = self.bounds.raised_to(to);
+                self.is_sieve_stale = true;
             }
             Command::Prepare(id) => {
                 let (bytes, is_saved) = (command.to_vec(), false);
@@ -250,6 +267,12 @@ fn decision_key(txn: TxnId) -> [u8; 9] {
     let mut key = [DECISION; 9];
     key[1..].copy_from_slice(&txn.start().0.to_be_bytes());
     key
+}
+
+/// Whose decision a key of `Space::State` holds, if anyone's.
+pub fn decision_of(key: &[u8]) -> Option<TxnId> {
+    let start = key.strip_prefix(&[DECISION])?.try_into().ok()?;
+    Some(TxnId(Timestamp(u64::from_be_bytes(start))))
 }
 
 #[cfg(test)]

@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 
-use base::{Key, Signal, Slot, Term, TxnId};
+use base::{Key, Signal, Slot, Term, Timestamp, TxnId};
 use serde::{Deserialize, Serialize};
 
 use crate::footprint::Footprint;
@@ -149,14 +149,14 @@ impl Participant {
 
     /// One of its changes as a reader must heed it, unless it is sure to commit above the reader's
     /// snapshot: it commits above its own start, and above any snapshot read before it prepared.
-    pub fn edit_for(&self, reader: TxnId, effect: impl FnOnce() -> Effect) -> Option<Edit> {
+    pub fn edit_for(&self, snapshot: Timestamp, effect: impl FnOnce() -> Effect) -> Option<Edit> {
         let home = match *self.stage.borrow() {
             Stage::Preparing { home } | Stage::Prepared { home } | Stage::Finishing { home } => {
                 home
             }
             Stage::Writing | Stage::Failed(_) | Stage::Gone(_) => return None,
         };
-        (self.txn < reader && !base::planted!("skip-prepared-row")).then(|| Edit {
+        (self.txn.start() < snapshot && !base::planted!("skip-prepared-row")).then(|| Edit {
             writer: self.txn,
             home,
             effect: effect(),

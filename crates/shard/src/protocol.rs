@@ -55,6 +55,10 @@ pub enum Refusal {
     Busy,
     /// A blind write found no row to change, which is a thing that only a snapshot can vouch for.
     Unmatched,
+    /// The snapshot is below the horizon, or the writer below the cutoff.
+    TooOld,
+    /// The home no longer knows how the transaction ended. It is prepared nowhere any more.
+    Forgotten,
     Sql(SqlError),
 }
 
@@ -92,6 +96,8 @@ pub struct Progress {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Caller {
     pub txn: TxnId,
+    /// Its start, unless it has imported an earlier one.
+    pub snapshot: Timestamp,
     pub progress: Option<Progress>,
 }
 

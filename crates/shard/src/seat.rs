@@ -2,12 +2,14 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use base::{ShardId, SlotRange};
 use placement::{ShardInfo, ShardReport};
 use replica::{Leadership, StateMachine};
 use storage::{Batch, DiskError, View};
 
+use crate::history::Leftovers;
 use crate::leader::Leader;
 use crate::machine::{Command, Replicated};
 use crate::shards::DataNode;
@@ -47,6 +49,14 @@ impl Seat {
         }
     }
 
+    /// Tells the store what it may drop.
+    fn sift(&self) {
+        let mut state = self.state.borrow_mut();
+        state.is_sieve_stale = false;
+        let leftovers = Arc::new(Leftovers::of(&state));
+        self.node.store.sift(self.shard.into(), leftovers);
+    }
+
     pub fn report(&self) -> ShardReport {
         let (holding, now) = (&self.state.borrow().holding, self.node.host.now());
         ShardReport {
@@ -64,7 +74,9 @@ pub struct Machine(pub Rc<Seat>);
 
 impl StateMachine for Machine {
     fn load(&mut self, store: &dyn View) -> Result<(), DiskError> {
-        self.0.state.borrow_mut().load(store)
+        self.0.state.borrow_mut().load(store)?;
+        self.0.sift();
+        Ok(())
     }
 
     fn apply(&mut self, command: &[u8], batch: &mut Batch) {
@@ -74,6 +86,9 @@ impl StateMachine for Machine {
 
     fn save(&mut self, batch: &mut Batch) {
         self.0.state.borrow_mut().save(batch);
+        if self.0.state.borrow().is_sieve_stale {
+            self.0.sift();
+        }
     }
 
     fn lead(&mut self, leadership: Leadership) {

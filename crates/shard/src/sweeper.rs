@@ -68,6 +68,8 @@ impl Leader {
         let outcome = match router.call(router.shard_for(home), abort).await {
             Ok(_) if base::planted!("abort-without-the-home") => Outcome::Aborted,
             Ok(outcome) => outcome,
+            // If this still leads, the rows were never finished, and so never counted as prepared.
+            Err(Refusal::Forgotten) if self.leadership.confirm().await.is_ok() => Outcome::Aborted,
             Err(_) => return,
         };
         if outcome == Outcome::Aborted {

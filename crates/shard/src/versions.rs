@@ -44,6 +44,11 @@ pub fn split(stored: &[u8]) -> Result<(Timestamp, Option<&[u8]>), DiskError> {
     Ok((committed, (!row.is_empty()).then_some(row)))
 }
 
+/// When the version under a key of `Space::History` was replaced.
+pub fn replaced_at(key: &[u8]) -> Option<Timestamp> {
+    Some(Timestamp(u64::from_be_bytes(*key.last_chunk()?)))
+}
+
 /// An uncommitted change to one row. It carries the version that it replaces, so that replicas can
 /// commit it without reading.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -50,6 +50,11 @@ impl From<TxnError> for Failure {
                 SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, reason)
                     .with_hint("Split it into smaller transactions."),
             ),
+            TxnError::TooOld => (
+                Cause::Refused,
+                SqlError::new(SqlState::SNAPSHOT_TOO_OLD, reason)
+                    .with_hint("Nothing was committed. Start again from a newer snapshot."),
+            ),
             TxnError::Conflict(_) => (Cause::Conflict, conflict()),
             TxnError::Deadlock => (
                 Cause::Deadlock,

@@ -6,11 +6,13 @@
 //! what the bytes mean, nor of any real file.
 
 mod log;
+mod sieve;
 mod store;
 
 use std::rc::Rc;
 
 pub use log::{Durability, Entry, Log, LogChange, Recovered};
+pub use sieve::Sieve;
 pub use store::{Batch, Change, Space, Store, View, Visitor};
 
 /// One node's log and store.

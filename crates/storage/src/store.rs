@@ -1,12 +1,13 @@
 //! One ordered store shared by all the Raft groups of a node, each seeing only its own keys.
 
 use std::ops::{ControlFlow, Range};
+use std::sync::Arc;
 
 use base::{GroupId, LocalFuture};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::DiskError;
+use crate::{DiskError, Sieve};
 
 /// Keys that are used alike, kept together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -51,7 +52,10 @@ pub trait Store: View {
     /// Applies `batch`, all or none. It is visible at once, and durable only after a flush.
     fn write(&self, batch: &Batch) -> Result<(), DiskError>;
 
-    /// The store as it is now, whatever is written later.
+    /// Replaces the group's sieve, until the store is closed.
+    fn sift(&self, group: GroupId, sieve: Arc<dyn Sieve>);
+
+    /// The store as it is now, whatever is written later. Only a [`Sieve`] can change it.
     fn freeze(&self) -> Box<dyn View + Send + Sync>;
 
     /// Makes every batch written before this call durable.

@@ -17,6 +17,8 @@ pub enum TxnError {
     Duplicate(Key),
     #[error("the transaction writes too much at one shard")]
     TooLarge,
+    #[error("snapshot too old")]
+    TooOld,
     #[error("the commit was asked for, but its outcome is unknown")]
     OutcomeUnknown,
     #[error("{0}")]
@@ -34,6 +36,8 @@ pub enum Interruption {
     OracleUnavailable,
     #[error("the transaction cannot be run without a snapshot")]
     NotBlind,
+    #[error("a read took so long that the fate of a row that it met was forgotten")]
+    Forgotten,
 }
 
 impl From<Refusal> for TxnError {
@@ -46,6 +50,8 @@ impl From<Refusal> for TxnError {
             Refusal::Duplicate(key) => Self::Duplicate(key),
             Refusal::Deadlock => Self::Deadlock,
             Refusal::TooLarge => Self::TooLarge,
+            Refusal::TooOld => Self::TooOld,
+            Refusal::Forgotten => Self::Interrupted(Interruption::Forgotten),
             Refusal::Sql(error) => Self::Sql(error),
         }
     }

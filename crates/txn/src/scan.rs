@@ -86,7 +86,7 @@ async fn fetch(
     let mut selected = vec![selected];
     if !doubts.is_empty() {
         base::rare!("txn: a scan meets prepared rows");
-        let snapshot = scan.caller.txn.start();
+        let snapshot = scan.caller.snapshot;
         let verdicts = Verdicts::ask(&shared.router, snapshot, doubts.iter()).await?;
         let mut selector = Selector::new(&scan.selection, &scan.parameters);
         for doubt in doubts {

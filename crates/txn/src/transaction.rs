@@ -157,6 +157,7 @@ impl Transaction {
     pub(crate) fn caller(&self, shard: ShardId) -> Caller {
         Caller {
             txn: self.id,
+            snapshot: self.snapshot(),
             progress: self.progress.get(&shard).copied(),
         }
     }

@@ -14,6 +14,7 @@ use storage::{Batch, Change, DiskError, Space, Visitor};
 
 use super::buffer::{Buffer, Update};
 use super::options::Tuning;
+use super::sieves::Sieves;
 use crate::failure::failure;
 
 const GROUP_BYTES: usize = size_of::<GroupId>();
@@ -64,18 +65,22 @@ fn family_name(space: Space) -> &'static str {
 
 pub struct Database {
     path: PathBuf,
-    rocks: DB,
+    pub rocks: DB,
+    pub sieves: Sieves,
 }
 
 impl Database {
     pub fn open(path: &Path, memory_bytes: usize) -> Result<Self, DiskError> {
         let tuning = Tuning::new(memory_bytes);
-        let families = Space::ALL
-            .map(|space| ColumnFamilyDescriptor::new(family_name(space), tuning.family(space)));
+        let sieves = Sieves::default();
+        let options = |space| sieves.fit(space, tuning.family(space));
+        let families =
+            Space::ALL.map(|space| ColumnFamilyDescriptor::new(family_name(space), options(space)));
         let rocks = DB::open_cf_descriptors(&tuning.database(), path, families);
         Ok(Self {
             path: path.to_owned(),
             rocks: rocks.map_err(|error| failure(path, error))?,
+            sieves,
         })
     }
 
@@ -180,7 +185,7 @@ impl Database {
         self.checked(self.rocks.flush_cfs_opt(&families, &options))
     }
 
-    fn family(&self, space: Space) -> &ColumnFamily {
+    pub fn family(&self, space: Space) -> &ColumnFamily {
         let family = self.rocks.cf_handle(family_name(space));
         family.expect("every space is opened with the database")
     }

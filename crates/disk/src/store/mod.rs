@@ -11,6 +11,8 @@ mod backlog;
 mod buffer;
 mod database;
 mod options;
+mod sieves;
+mod sifter;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -21,11 +23,12 @@ use std::thread::{self, JoinHandle};
 use base::{GroupId, LocalFuture};
 use bytes::Bytes;
 use rocksdb::{ReadOptions, Snapshot};
-use storage::{Batch, Change, DiskError, Space, Store, View, Visitor};
+use storage::{Batch, Change, DiskError, Sieve, Space, Store, View, Visitor};
 
 use self::backlog::Backlog;
 use self::buffer::Buffer;
 use self::database::{Database, Span, stored_key};
+use self::sifter::Sifter;
 use crate::failure::failure;
 use crate::worker::{Work, Worker};
 
@@ -40,6 +43,7 @@ pub struct RocksStore {
     backlog: Arc<Backlog>,
     writer: Option<JoinHandle<()>>,
     flusher: Worker<()>,
+    _sifter: Sifter,
     /// Kept, so that each read need not allocate its own.
     read_options: ReadOptions,
 }
@@ -53,6 +57,7 @@ impl RocksStore {
         let writer = thread::Builder::new().name("store".into());
         let writer = writer.spawn(move || from.pour_into(&into));
         Ok(Self {
+            _sifter: Sifter::start(database.clone()).map_err(|error| failure(path, error))?,
             database,
             filling: RefCell::default(),
             backlog,
@@ -132,6 +137,10 @@ impl Store for RocksStore {
             self.seal();
         }
         self.backlog.drain_to(MAX_BACKLOG)
+    }
+
+    fn sift(&self, group: GroupId, sieve: Arc<dyn Sieve>) {
+        self.database.sieves.set(group, sieve);
     }
 
     fn freeze(&self) -> Box<dyn View + Send + Sync> {

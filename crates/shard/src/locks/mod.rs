@@ -53,12 +53,13 @@ impl Lock {
                 return reader.progress.map(|_| Uncommitted::Own(write.row.clone()));
             }
             Hold::Exclusive(holder, Some(write)) => {
-                let edit = holder.edit_for(reader.txn, || Effect::Replace(write.row.clone()))?;
+                let edit =
+                    holder.edit_for(reader.snapshot, || Effect::Replace(write.row.clone()))?;
                 (Vec::new(), vec![edit])
             }
             Hold::Shared(tally) => (
-                tally.committed_by(reader.txn.start()),
-                tally.in_doubt_for(reader.txn),
+                tally.committed_by(reader.snapshot),
+                tally.in_doubt_for(reader.snapshot),
             ),
         };
         Some(Uncommitted::Others {

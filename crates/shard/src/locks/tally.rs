@@ -168,10 +168,10 @@ impl Tally {
         visible.map(|it| (it.at, it.increment.clone())).collect()
     }
 
-    pub fn in_doubt_for(&self, reader: TxnId) -> Vec<Edit> {
+    pub fn in_doubt_for(&self, snapshot: Timestamp) -> Vec<Edit> {
         let edit = |it: &Undecided| {
             it.holder
-                .edit_for(reader, || Effect::Add(it.increment.clone()))
+                .edit_for(snapshot, || Effect::Add(it.increment.clone()))
         };
         self.undecided.iter().filter_map(edit).collect()
     }

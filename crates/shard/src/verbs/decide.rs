@@ -14,7 +14,7 @@ pub async fn decide(leader: Rc<Leader>, request: Decide) -> Result<Outcome, Refu
     } = request;
     leader.lease.outlast_earlier_leaders().await;
     leader.undecided.at_rest(txn).await;
-    if let Some(decision) = leader.decision(txn)
+    if let Some(decision) = leader.decision(txn)?
         && !base::planted!("last-decision-wins")
     {
         base::rare!("shard: a transaction is already decided");

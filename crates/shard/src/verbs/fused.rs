@@ -11,6 +11,7 @@ pub async fn fused(leader: Rc<Leader>, Fused { txn, home, changes }: Fused) -> R
     let write = Write {
         caller: Caller {
             txn,
+            snapshot: txn.start(),
             progress: None,
         },
         footing: Footing::Latest,

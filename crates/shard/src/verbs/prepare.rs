@@ -20,6 +20,7 @@ pub async fn prepare(leader: Rc<Leader>, request: Prepare) -> Result<(), Refusal
         resumed => resumed?,
     };
     if let Stage::Writing = participant.stage() {
+        leader.check_cutoff(request.txn)?;
         participant.enter(Stage::Preparing { home: request.home });
         log_changes(&leader, &participant, request.home).await?;
     }

@@ -10,7 +10,7 @@ pub async fn read(leader: Rc<Leader>, Read { caller, keys }: Read) -> Result<Vec
     let locks = leader.locks.borrow();
     let (mut page, mut bytes) = (Vec::with_capacity(keys.len()), 0);
     for key in &keys {
-        let stored = leader.versions().row_at(key, caller.txn.start());
+        let stored = leader.versions().row_at(key, caller.snapshot);
         let stored = leader.node.host.or_halt(stored);
         let found = match locks.get(key).and_then(|lock| lock.as_seen_by(caller)) {
             Some(uncommitted) => uncommitted.over(stored)?,

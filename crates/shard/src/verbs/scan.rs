@@ -27,12 +27,12 @@ pub async fn scan(leader: Rc<Leader>, mut request: Scan) -> Result<Page, Refusal
         request.span.end.clone_from(cut);
     }
     let (frozen, group) = (leader.node.store.freeze(), leader.group());
-    let settings = leader.node.settings.clone();
+    let (snapshot, settings) = (request.caller.snapshot, leader.node.settings.clone());
     let page = leader.node.host.offload(move || {
         let store = &*frozen;
         let walk = Walk {
             versions: Versions { store, group },
-            snapshot: request.caller.txn.start(),
+            snapshot,
             uncommitted: uncommitted.into_iter().peekable(),
             selector: Selector::new(&request.selection, &request.parameters),
             doubts: Vec::new(),
@@ -42,7 +42,10 @@ pub async fn scan(leader: Rc<Leader>, mut request: Scan) -> Result<Page, Refusal
         };
         walk.page(&request, cut)
     });
-    Ok(leader.node.host.or_halt(page.await)?)
+    let page = leader.node.host.or_halt(page.await);
+    // The sieve has gone on meanwhile, in the frozen view too.
+    leader.check_horizon(snapshot)?;
+    Ok(page?)
 }
 
 /// The uncommitted rows that the page must heed, and where it must end if there are many locks.

@@ -80,7 +80,7 @@ pub async fn write_rows(
 
 fn find_or_enlist(
     leader: &Leader,
-    Caller { txn, progress }: Caller,
+    Caller { txn, progress, .. }: Caller,
     footing: Footing,
 ) -> Result<Rc<Participant>, Refusal> {
     if let Some(progress) = progress {
@@ -117,6 +117,7 @@ async fn change_rows(
     leader: &Rc<Leader>,
     participant: &Rc<Participant>,
     Write {
+        caller,
         footing,
         predecessor,
         changes,
@@ -138,7 +139,13 @@ async fn change_rows(
         let addition = as_addition(footing, &change);
         let outcome = match claim(leader, participant, &key, addition, if_locked).await? {
             Claim::Added => Written::Mutated,
-            Claim::Locked => change_row(leader, participant, footing, &key, change)?,
+            Claim::Locked => change_row(
+                leader,
+                participant,
+                (footing, caller.snapshot),
+                &key,
+                change,
+            )?,
         };
         if let Written::Updated(row) | Written::Deleted(row) = &outcome {
             echoed_bytes += row.len();
@@ -215,11 +222,12 @@ async fn claim(
 fn change_row(
     leader: &Leader,
     participant: &Rc<Participant>,
-    footing: Footing,
+    (footing, snapshot): (Footing, Timestamp),
     key: &Key,
     change: Change,
 ) -> Result<Written, Refusal> {
-    let snapshot = participant.txn.start();
+    // For each row, since it may have waited long for this one.
+    leader.check_horizon(snapshot)?;
     let own = leader.locks.borrow().write(key).cloned();
     let is_first_touch = own.is_none();
     let RowWrite { row, replaces } = own.unwrap_or_else(|| {

@@ -1,6 +1,7 @@
 //! A drive in memory, which forgets in a crash whatever it never promised to keep.
 
 mod log;
+mod sifted;
 mod store;
 
 use std::cell::{Cell, RefCell};
@@ -13,10 +14,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use base::LocalFuture;
-use storage::{Disk, DiskError, View};
+use bytes::Bytes;
+use storage::{Disk, DiskError, Space, View};
 use tokio::sync::oneshot;
 
 use self::log::LogState;
+use self::sifted::Sifted;
 use self::store::StoreState;
 use crate::world::World;
 
@@ -63,6 +66,7 @@ struct Device {
     operations: RefCell<BTreeMap<Slot, Box<dyn FnOnce()>>>,
     operations_begun: Cell<u64>,
     store_reads: Arc<AtomicU64>,
+    sifted: Sifted,
 }
 
 /// When an operation is due, and how many began before it.
@@ -94,6 +98,7 @@ impl Drive {
             operations: RefCell::default(),
             operations_begun: Cell::default(),
             store_reads: Arc::default(),
+            sifted: Sifted::default(),
         }))
     }
 
@@ -146,6 +151,11 @@ impl Drive {
     /// The store as it is now, whatever faults the drive has.
     pub fn inspect(&self) -> Box<dyn View + Send + Sync> {
         Box::new(self.0.store.borrow().contents())
+    }
+
+    /// Every key and value that a sieve has ever taken from this drive.
+    pub fn sifted(&self) -> Vec<(Space, Bytes, Bytes)> {
+        self.0.sifted.all()
     }
 
     pub fn copy(&self) -> DiskImage {

@@ -1,15 +1,18 @@
 //! The store: a crash keeps every flushed batch, and some prefix of the rest.
+//!
+//! A new sieve takes all of its leftovers, some or none, and no crash brings them back.
 
 use std::collections::BTreeMap;
-use std::ops::Bound;
+use std::ops::{Bound, ControlFlow};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use base::{GroupId, LocalFuture};
 use bytes::Bytes;
 use imbl::OrdMap;
-use storage::{Batch, Change, DiskError, Space, Store, View, Visitor};
+use storage::{Batch, Change, DiskError, Sieve, Space, Store, View, Visitor};
 
+use super::sifted::Sifted;
 use super::{DiskFault, FLUSH_LATENCY_IN_SYNCS, Handle};
 use crate::Random;
 
@@ -58,6 +61,25 @@ impl StoreState {
             self.sampled = self.current.clone();
         }
     }
+
+    fn sift(&mut self, group: GroupId, sieve: &dyn Sieve, sifted: &Sifted, random: &Random) {
+        let share = random.pick(&[0.0, 0.5, 1.0, 1.0]);
+        for space in Space::REPLICATED {
+            let rows = self.current.spaces.get(&(group, space)).cloned();
+            for (key, value) in rows.iter().flatten() {
+                if !sieve.drops(space, key, value) || !random.chance(share) {
+                    continue;
+                }
+                for contents in [&mut self.current, &mut self.flushed, &mut self.sampled] {
+                    let rows = contents.spaces.entry((group, space)).or_default();
+                    if rows.get(key) == Some(value) {
+                        rows.remove(key);
+                    }
+                }
+                sifted.add(group, space, key.clone(), value.clone());
+            }
+        }
+    }
 }
 
 impl View for Contents {
@@ -84,13 +106,14 @@ impl View for Contents {
     }
 }
 
-/// Contents whose reads are added to their drive's count.
-struct Counted(Contents, Arc<AtomicU64>);
+/// Contents whose reads are added to their drive's count, less what has been sifted since.
+struct Frozen(Contents, Arc<AtomicU64>, Sifted);
 
-impl View for Counted {
+impl View for Frozen {
     fn get(&self, group: GroupId, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
         self.1.fetch_add(1, Ordering::Relaxed);
-        self.0.get(group, space, key)
+        let value = self.0.get(group, space, key)?;
+        Ok(value.filter(|value| !self.2.has(group, space, key, value)))
     }
 
     fn scan(
@@ -103,6 +126,9 @@ impl View for Counted {
     ) -> Result<(), DiskError> {
         self.1.fetch_add(1, Ordering::Relaxed);
         self.0.scan(group, space, start, end, &mut |key, value| {
+            if self.2.has(group, space, key, value) {
+                return ControlFlow::Continue(());
+            }
             self.1.fetch_add(1, Ordering::Relaxed);
             visitor(key, value)
         })
@@ -140,9 +166,17 @@ impl Store for Handle {
         Ok(())
     }
 
+    fn sift(&self, group: GroupId, sieve: Arc<dyn Sieve>) {
+        if !self.is_stale() {
+            let (sifted, random) = (&self.device.sifted, &self.device.world.random);
+            (self.device.store.borrow_mut()).sift(group, &*sieve, sifted, random);
+        }
+    }
+
     fn freeze(&self) -> Box<dyn View + Send + Sync> {
         let contents = self.device.store.borrow().contents();
-        Box::new(Counted(contents, self.device.store_reads.clone()))
+        let reads = self.device.store_reads.clone();
+        Box::new(Frozen(contents, reads, self.device.sifted.clone()))
     }
 
     fn flush(&self) -> LocalFuture<'static, Result<(), DiskError>> {

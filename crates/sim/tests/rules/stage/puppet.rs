@@ -213,7 +213,11 @@ impl<'a> Puppet<'a> {
             .get(&first_of_shard(account))
             .copied();
         let txn = self.id;
-        Caller { txn, progress }
+        Caller {
+            txn,
+            snapshot: txn.start(),
+            progress,
+        }
     }
 
     fn change(&self, account: Account, amount: i64) -> (base::Key, Change) {

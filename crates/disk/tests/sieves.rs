@@ -1,0 +1,106 @@
+//! Leftovers leave real files, with no write to push them out.
+
+use std::fs;
+use std::ops::ControlFlow;
+use std::path::Path;
+use std::sync::Arc;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use base::GroupId;
+use disk::Folder;
+use futures_lite::future::block_on;
+use storage::{Batch, Disk, Sieve, Space};
+use tempfile::TempDir;
+
+const SIFTED: GroupId = GroupId(16);
+const SPARED: GroupId = GroupId(17);
+const ROWS: u32 = 100_000;
+const KEPT: std::ops::Range<u32> = 0..ROWS / 10;
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// Drops all but the first keys, so that the start of a file says nothing of its middle.
+struct AllButTheFirst;
+
+impl Sieve for AllButTheFirst {
+    fn drops(&self, _: Space, key: &[u8], _: &[u8]) -> bool {
+        !KEPT.contains(&u32::from_be_bytes(key.try_into().unwrap()))
+    }
+}
+
+fn fill(disk: &Disk, group: GroupId, rows: u32) {
+    let mut noise = u64::from(group.0);
+    let mut word = || {
+        noise = noise
+            .wrapping_mul(6_364_136_223_846_793_005)
+            .wrapping_add(1);
+        noise.to_be_bytes()
+    };
+    for row in 0..rows {
+        let mut batch = Batch::default();
+        let value = [(); 16].map(|()| word()).concat();
+        batch.put(group, Space::Latest, &[&row.to_be_bytes()], &[&value]);
+        disk.store.write(&batch).unwrap();
+    }
+    block_on(disk.store.flush()).unwrap();
+}
+
+fn count(disk: &Disk, group: GroupId) -> u32 {
+    let mut count = 0;
+    let mut visit = |_: &[u8], _: &[u8]| {
+        count += 1;
+        ControlFlow::Continue(())
+    };
+    (disk.store.scan(group, Space::Latest, &[], None, &mut visit)).unwrap();
+    count
+}
+
+fn table_bytes(path: &Path) -> u64 {
+    let entries = fs::read_dir(path).unwrap().flatten();
+    let size = |entry: fs::DirEntry| match entry.path() {
+        path if path.is_dir() => table_bytes(&path),
+        path if path.extension() == Some("sst".as_ref()) => {
+            entry.metadata().map_or(0, |it| it.len())
+        }
+        _ => 0,
+    };
+    entries.map(size).sum()
+}
+
+fn await_shrinking(path: &Path, to_bytes: u64) {
+    let deadline = Instant::now() + PATIENCE;
+    while table_bytes(path) > to_bytes {
+        assert!(Instant::now() < deadline, "{} bytes", table_bytes(path));
+        sleep(Duration::from_millis(50));
+    }
+}
+
+#[test]
+fn a_quiet_store_gives_back_the_room_of_one_groups_leftovers() {
+    let folder = TempDir::new().unwrap();
+    let disk = disk::open(&Folder::claim(folder.path()).unwrap(), 64 << 20).unwrap();
+    fill(&disk, SIFTED, ROWS);
+    fill(&disk, SPARED, ROWS / 5);
+    let full = table_bytes(folder.path());
+
+    disk.store.sift(SIFTED, Arc::new(AllButTheFirst));
+    await_shrinking(folder.path(), full / 3);
+    assert!(count(&disk, SIFTED) >= KEPT.end);
+    assert_eq!(count(&disk, SPARED), ROWS / 5);
+}
+
+#[test]
+fn a_quiet_store_gives_back_the_room_of_a_cleared_group() {
+    let folder = TempDir::new().unwrap();
+    let disk = disk::open(&Folder::claim(folder.path()).unwrap(), 64 << 20).unwrap();
+    fill(&disk, SIFTED, ROWS);
+    fill(&disk, SPARED, ROWS / 5);
+    let full = table_bytes(folder.path());
+
+    let mut batch = Batch::default();
+    batch.clear_space(SIFTED, Space::Latest);
+    disk.store.write(&batch).unwrap();
+    block_on(disk.store.flush()).unwrap();
+    await_shrinking(folder.path(), full / 3);
+    assert_eq!(count(&disk, SPARED), ROWS / 5);
+}

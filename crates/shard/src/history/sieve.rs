@@ -1,0 +1,36 @@
+//! Tells, from a stored key and value alone, that nobody whom the shard still serves needs them.
+
+use base::Timestamp;
+use storage::{Sieve, Space};
+
+use super::Bounds;
+use crate::machine::{self, Replicated};
+use crate::versions;
+
+pub struct Leftovers {
+    bounds: Bounds,
+}
+
+impl Leftovers {
+    pub fn of(state: &Replicated) -> Self {
+        Self {
+            bounds: state.bounds,
+        }
+    }
+}
+
+impl Sieve for Leftovers {
+    fn drops(&self, space: Space, key: &[u8], value: &[u8]) -> bool {
+        let is_past = |moment: Timestamp| moment < self.bounds.horizon;
+        match space {
+            Space::Latest => {
+                versions::split(value).is_ok_and(|(at, row)| row.is_none() && is_past(at))
+            }
+            Space::History => versions::replaced_at(key).is_some_and(is_past),
+            Space::State => {
+                machine::decision_of(key).is_some_and(|txn| txn.start() < self.bounds.mark)
+            }
+            Space::Local => false,
+        }
+    }
+}

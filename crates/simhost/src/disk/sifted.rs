@@ -1,0 +1,44 @@
+//! The keys that sieves have taken from a drive, kept where no crash or wipe reaches them.
+//!
+//! Frozen views lose them too, as real ones may. Checks find in them what the stores once held.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use base::GroupId;
+use bytes::Bytes;
+use storage::Space;
+
+/// The values that each key has had when it was taken.
+type Taken = BTreeMap<(GroupId, Space), BTreeMap<Bytes, Vec<Bytes>>>;
+
+#[derive(Clone, Default)]
+pub(super) struct Sifted(Arc<Mutex<Taken>>);
+
+impl Sifted {
+    pub fn add(&self, group: GroupId, space: Space, key: Bytes, value: Bytes) {
+        let mut taken = self.taken();
+        let keys = taken.entry((group, space)).or_default();
+        keys.entry(key).or_default().push(value);
+    }
+
+    pub fn has(&self, group: GroupId, space: Space, key: &[u8], value: &[u8]) -> bool {
+        let taken = self.taken();
+        let values = taken.get(&(group, space)).and_then(|keys| keys.get(key));
+        values.is_some_and(|values| values.iter().any(|taken| taken == value))
+    }
+
+    pub fn all(&self) -> Vec<(Space, Bytes, Bytes)> {
+        let mut all = Vec::new();
+        for ((_, space), keys) in self.taken().iter() {
+            for (key, values) in keys {
+                all.extend(values.iter().map(|it| (*space, key.clone(), it.clone())));
+            }
+        }
+        all
+    }
+
+    fn taken(&self) -> MutexGuard<'_, Taken> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}

@@ -1,0 +1,14 @@
+//! How keys that nobody needs any more leave the store, without a write for each.
+
+use crate::Space;
+
+/// Says which of a group's keys are leftovers. The store drops those as and when it suits it.
+///
+/// A leftover may vanish at any moment, from frozen views too, and stay gone after a crash that
+/// loses earlier batches. It may also linger for ever. So a sieve acts only on what its group has
+/// committed, and a reader must make sure, *after* reading, that it depended on no leftover.
+pub trait Sieve: Send + Sync {
+    /// Called on any thread, for keys of [`Space::REPLICATED`]. Dropping a key uncovers none of its
+    /// earlier values.
+    fn drops(&self, space: Space, key: &[u8], value: &[u8]) -> bool;
+}

@@ -33,7 +33,6 @@ pub enum Method {
     Finish,
     KeepAlive,
     Fused,
-    AwaitFinish,
 }
 
 impl Method {

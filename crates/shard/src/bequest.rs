@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use value::Increment;
 
 use crate::arrivals::Arrivals;
+use crate::footprint::row_cost;
 use crate::leader::Leader;
 use crate::locks::Locks;
 use crate::machine::Command;
@@ -49,7 +50,7 @@ impl Leader {
     /// Ends this leader's service, and leaves its successor what it needs to carry on unnoticed.
     pub fn bequeath(&self) {
         let bequest = codec::encode(&self.bequest());
-        let piece_bytes = self.node.settings.part_bytes;
+        let piece_bytes = self.node.settings.spill_bytes;
         for (number, piece) in bequest.chunks(piece_bytes).enumerate() {
             let offset = number * piece_bytes;
             let mut command = codec::encode(&Command::Bequeath { offset });
@@ -106,9 +107,7 @@ impl Leader {
         for (key, write) in bequeathed.locks {
             assert!(locks.try_lock(&participant, &key), "one writer to a row");
             if let Some(write) = write {
-                // It was let in once, so it is refused only if it grows.
-                let _too_large =
-                    (participant.footprint).grow(&self.node, verbs::row_cost(&key, &write));
+                (participant.footprint).grow(&self.node, row_cost(&key, &write));
                 locks.set_write(&participant, &key, write);
             }
         }
@@ -129,7 +128,7 @@ fn describe(participant: &Participant, locks: &Locks) -> Option<Bequeathed> {
         stage @ (Stage::Writing | Stage::Failed(_)) => stage,
     };
     let (keys, additions) = (participant.keys.borrow(), participant.additions.borrow());
-    let held = (keys.range(participant.logged_rows()..))
+    let held = (keys.iter().filter(|_| participant.part.get().is_none()))
         .filter(|key| locks.holder(key) == Some(participant.txn))
         .map(|key| (key.clone(), locks.write(key).cloned()))
         .filter(|(_, write)| write.is_some() || matches!(stage, Stage::Failed(_)));

@@ -3,11 +3,20 @@
 use std::cell::{Cell, OnceCell};
 use std::rc::Rc;
 
-use crate::protocol::Refusal;
-use crate::shards::DataNode;
+use base::Key;
 
-/// A transaction no larger than this is never refused for the sake of others.
+use crate::shards::DataNode;
+use crate::versions::RowWrite;
+
+/// A transaction no larger than this never has to make room for others.
 const SMALL_BYTES: usize = 64 << 10;
+/// About what a lock costs in memory, beyond its key and its rows.
+const LOCK_BYTES: usize = 256;
+
+/// About how much memory a locked and changed row takes.
+pub fn row_cost(key: &Key, write: &RowWrite) -> usize {
+    LOCK_BYTES + key.as_bytes().len() + write.size_bytes()
+}
 
 /// One transaction's share of its node's total, which it gives back when dropped.
 #[derive(Default)]
@@ -21,21 +30,30 @@ impl Footprint {
         self.bytes.get()
     }
 
-    pub fn grow(&self, node: &DataNode, bytes: usize) -> Result<(), Refusal> {
+    pub fn grow(&self, node: &DataNode, bytes: usize) {
         let node_bytes = self.node_bytes.get_or_init(|| node.locked_bytes.clone());
         node_bytes.update(|held| held + bytes);
         self.bytes.update(|held| held + bytes);
-        if self.bytes.get() > SMALL_BYTES && node_bytes.get() > node.settings.max_locked_bytes {
-            return Err(Refusal::TooLarge);
+    }
+
+    pub fn is_small(&self) -> bool {
+        self.bytes.get() <= SMALL_BYTES
+    }
+
+    pub fn is_too_large(&self, node: &DataNode) -> bool {
+        let is_crowded = || node.locked_bytes.get() > node.settings.max_locked_bytes;
+        self.bytes.get() >= node.settings.spill_bytes || (!self.is_small() && is_crowded())
+    }
+
+    pub fn clear(&self) {
+        if let Some(node_bytes) = self.node_bytes.get() {
+            node_bytes.update(|held| held - self.bytes.take());
         }
-        Ok(())
     }
 }
 
 impl Drop for Footprint {
     fn drop(&mut self) {
-        if let Some(node_bytes) = self.node_bytes.get() {
-            node_bytes.update(|held| held - self.bytes.get());
-        }
+        self.clear();
     }
 }

@@ -15,9 +15,10 @@ use crate::lease::Lease;
 use crate::locks::{Locks, Tally};
 use crate::machine::{self, Changes, Command, Part, PartId, Replicated};
 use crate::meter::Meter;
-use crate::participant::{LoggedPart, Participant, Stage};
+use crate::participant::{Participant, Stage};
 use crate::protocol::{Caller, Outcome, Progress, Refusal};
 use crate::shards::DataNode;
+use crate::spill::{Spills, UnderWay};
 use crate::versions::Versions;
 
 pub struct Leader {
@@ -27,6 +28,8 @@ pub struct Leader {
     pub lease: Lease,
     pub bounds: Cell<Bounds>,
     pub locks: RefCell<Locks>,
+    pub spills: Rc<RefCell<Spills>>,
+    pub under_way: UnderWay,
     pub undecided: Undecided,
     pub arrivals: RefCell<Arrivals>,
     pub meter: Meter,
@@ -48,6 +51,8 @@ impl Leader {
             lease: Lease::inherit(state.lease),
             bounds: state.bounds.into(),
             locks: RefCell::default(),
+            spills: state.spills.clone(),
+            under_way: UnderWay::default(),
             undecided: Undecided::above(state.lease),
             arrivals: Arrivals::above(state.lease).into(),
             meter: Meter::starting(node.host.now()),
@@ -77,12 +82,15 @@ impl Leader {
         participant.silent_sweeps.set(u32::MAX);
         match changes {
             Changes::Writes(writes) => {
-                let rows = writes.len();
-                (participant.parts.borrow_mut()).push_back(LoggedPart { number, rows });
+                participant.part.set(Some(number));
                 for (key, write) in writes {
                     assert!(locks.try_lock(&participant, &key), "one writer to a row");
                     locks.set_write(&participant, &key, write);
                 }
+            }
+            Changes::Spilled => {
+                base::rare!("shard: a new leader inherits a prepared spill");
+                participant.part.set(Some(number));
             }
             Changes::Addition(key, increment) => {
                 let open = |key: &Key| self.open_tally(key).expect("an addition has a row");

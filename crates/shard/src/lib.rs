@@ -7,6 +7,8 @@
 //! Invariants:
 //! - A row has one uncommitted write, its lock holder's, or else any number of additions that
 //!   succeed in any order. Its versions are written in the order of their timestamps.
+//! - A version bears its commit timestamp, or else the start of a large transaction that `spill`
+//!   accounts for. No transaction holds more than a few megabytes of a node's memory.
 //! - Nothing is answered at a snapshot above the leader's lease, and no prepare or commit is
 //!   acknowledged until the oracle has passed every earlier leader's lease.
 //! - Only the very next leader to serve takes up what a leader bequeaths.
@@ -35,6 +37,7 @@ pub mod protocol;
 mod router;
 mod seat;
 mod shards;
+mod spill;
 mod split;
 mod sweeper;
 mod uncommitted;
@@ -53,9 +56,9 @@ pub struct Settings {
     /// How far past a snapshot a lease reaches. Shorter than an election, so that a new leader
     /// seldom has to wait it out.
     pub lease: Duration,
-    /// A transaction's writes are logged, and finished, in parts of about this size.
-    pub part_bytes: usize,
-    /// The most memory that locked rows may take on one node, small transactions aside.
+    /// A transaction spills its rows at a shard whenever they take this much memory,
+    pub spill_bytes: usize,
+    /// or sooner, unless it is small, while all of a node's locked rows take more than this.
     pub max_locked_bytes: usize,
     /// A page of a scan ends when it has examined this many rows,
     pub page_rows: usize,
@@ -69,7 +72,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             lease: Duration::from_millis(500),
-            part_bytes: 512 << 10,
+            spill_bytes: 1 << 20,
             max_locked_bytes: 1 << 30,
             page_rows: 256 << 10,
             page_locks: 4096,

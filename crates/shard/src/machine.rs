@@ -1,7 +1,9 @@
 //! What a shard's replicas agree on, and the log commands that change it.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
+use std::rc::Rc;
 
 use base::codec::{self, Malformed};
 use base::{GroupId, Key, Slot, Term, Timestamp, TxnId};
@@ -12,6 +14,7 @@ use value::Increment;
 use crate::bequest::Bequest;
 use crate::history::Bounds;
 use crate::protocol::Outcome;
+use crate::spill::{Spills, Undo};
 use crate::split::{Holding, Step};
 use crate::versions::RowWrite;
 
@@ -21,6 +24,7 @@ const DECISION: u8 = b'd';
 const HOLDING: u8 = b's';
 const LEASE: u8 = b'l';
 const PART: u8 = b'p';
+pub const SPILL: u8 = b'x';
 
 #[derive(Serialize, Deserialize)]
 pub enum Command {
@@ -32,6 +36,9 @@ pub enum Command {
     Finish(PartId, Outcome),
     Fold(Fold),
     Advance(Bounds),
+    /// Followed by the rows.
+    Spill(TxnId),
+    Undo(Undo),
     Split(Step),
     /// Followed by the bytes of a [`Bequest`] that start at this offset.
     Bequeath {
@@ -69,8 +76,10 @@ pub struct Part<Write = (Key, RowWrite)> {
 
 #[derive(Serialize, Deserialize)]
 pub enum Changes<Write> {
-    /// All of its writes at this shard, unless it is large.
+    /// All of its writes at this shard.
     Writes(Vec<Write>),
+    /// All of its writes at this shard, which are in the store already.
+    Spilled,
     Addition(Key, Increment),
 }
 
@@ -89,6 +98,8 @@ pub struct Replicated {
     /// The latest bequest, and the term that it ended once it is whole. It is never saved: without
     /// it transactions lose their locks, and no more.
     bequest: (Vec<u8>, Option<Term>),
+    /// The leader reads this too.
+    pub spills: Rc<RefCell<Spills>>,
 }
 
 struct KeptPart {
@@ -122,6 +133,7 @@ impl Replicated {
             parts: BTreeMap::new(),
             stale: Vec::new(),
             bequest: Default::default(),
+            spills: Rc::default(),
         }
     }
 
@@ -136,6 +148,8 @@ impl Replicated {
         if let Some(bounds) = store.get(self.group, Space::State, &[BOUNDS])? {
             self.bounds = codec::decode(&bounds)?;
         }
+        self.spills.replace(Spills::load(store, self.group)?);
+        self.spills.borrow_mut().forget(self.bounds.horizon);
         let mut parts = Vec::new();
         let mut collect = |key: &[u8], part: &[u8]| {
             parts.push((codec::decode(&key[1..]), part.to_vec()));
@@ -194,6 +208,7 @@ impl Replicated {
             }
             Command::Advance(to) => {
                 self.bounds = self.bounds.raised_to(to);
+                self.spills.borrow_mut().forget(self.bounds.horizon);
                 self.is_sieve_stale = true;
             }
             Command::Prepare(id) => {
@@ -206,17 +221,25 @@ impl Replicated {
             }
             Command::Finish(id, outcome) => {
                 let part = self.take_part(id)?;
-                if let Outcome::Committed(at) = outcome
-                    && let Changes::Writes(writes) = codec::decode::<Part>(&part)?.changes
-                {
-                    for (key, write) in writes {
-                        self.commit(&key, &write, at, batch);
-                    }
+                if let Outcome::Committed(at) = outcome {
+                    self.commit_part(id.txn, codec::decode(&part)?, at, batch);
                 }
             }
             Command::Fold(fold) => {
                 self.take_part(fold.part)?;
                 self.commit(&fold.key, &fold.write, fold.at, batch);
+            }
+            Command::Spill(txn) => {
+                let rows: Vec<(Key, RowWrite)> = codec::decode(command)?;
+                for (key, write) in &rows {
+                    self.commit(key, write, txn.start(), batch);
+                }
+                let keys = rows.iter().map(|(key, _)| key);
+                self.spills.borrow_mut().cover(group, txn, keys, batch);
+            }
+            Command::Undo(undo) => {
+                self.holding.bytes = (self.holding.bytes).saturating_add_signed(undo.growth_bytes);
+                self.spills.borrow_mut().undo(group, undo, batch);
             }
             Command::Split(step) => self.holding.apply(step),
         }
@@ -227,6 +250,18 @@ impl Replicated {
         let bytes = &mut self.holding.bytes;
         *bytes = bytes.saturating_add_signed(write.growth_bytes(key));
         write.commit(self.group, key, at, batch);
+    }
+
+    fn commit_part(&mut self, txn: TxnId, part: Part, at: Timestamp, batch: &mut Batch) {
+        match part.changes {
+            Changes::Writes(writes) => {
+                for (key, write) in writes {
+                    self.commit(&key, &write, at, batch);
+                }
+            }
+            Changes::Spilled => (self.spills.borrow_mut()).commit(self.group, txn, at, batch),
+            Changes::Addition(..) => {}
+        }
     }
 
     /// What the leader of `term` left, if it handed over.

@@ -15,14 +15,16 @@ pub struct Participant {
     /// The term in which it began. It outlives that only by a bequest.
     pub term: Cell<Term>,
     stage: RefCell<Stage>,
-    /// The rows that it has locked, oldest first.
+    /// The rows that it has locked and not spilled, oldest first.
     pub keys: RefCell<VecDeque<Key>>,
-    /// Its parts that are in the log or on their way there. They cover `keys` from the front.
-    pub parts: RefCell<VecDeque<LoggedPart>>,
+    /// The number of the part that holds its writes, once that is on its way to the log.
+    pub part: Cell<Option<u32>>,
     /// The tallies that it has added to.
     pub additions: RefCell<Vec<Addition>>,
     /// The lock that it is queued for.
     pub awaited: RefCell<Option<Key>>,
+    /// Or the transaction whose spilled row it waits for.
+    pub behind: Cell<Option<TxnId>>,
     pub seniority: Cell<TxnId>,
     /// How many write requests it has begun.
     pub writes: Cell<u32>,
@@ -32,7 +34,7 @@ pub struct Participant {
     pub footprint: Footprint,
     /// Sweeps since its coordinator was last heard from.
     pub silent_sweeps: Cell<u32>,
-    /// Sweeps since it began to wait for `awaited`.
+    /// Sweeps since it began to wait.
     pub waiting_sweeps: Cell<u32>,
     pub changed: Signal,
 }
@@ -86,12 +88,6 @@ impl LastWrite {
     }
 }
 
-#[derive(Clone, Copy)]
-pub struct LoggedPart {
-    pub number: u32,
-    pub rows: usize,
-}
-
 pub struct Addition {
     pub key: Key,
     pub place: Place,
@@ -106,9 +102,10 @@ impl Participant {
             term: term.into(),
             stage: Stage::Writing.into(),
             keys: RefCell::default(),
-            parts: RefCell::default(),
+            part: Cell::default(),
             additions: RefCell::default(),
             awaited: RefCell::default(),
+            behind: Cell::default(),
             seniority: txn.into(),
             writes: Cell::default(),
             copies: Cell::default(),
@@ -129,17 +126,13 @@ impl Participant {
         self.changed.notify();
     }
 
-    /// How many of its `keys` its parts cover.
-    pub fn logged_rows(&self) -> usize {
-        self.parts.borrow().iter().map(|part| part.rows).sum()
-    }
-
     /// The number of the next part that it logs.
     pub fn next_part(&self) -> u32 {
         let additions = self.additions.borrow();
         let last_addition = additions.iter().filter_map(|it| it.part).max();
-        let last_writes = self.parts.borrow().back().map(|part| part.number);
-        last_addition.max(last_writes).map_or(0, |last| last + 1)
+        last_addition
+            .max(self.part.get())
+            .map_or(0, |last| last + 1)
     }
 
     pub fn note_addition(&self, key: Key, place: Place) {

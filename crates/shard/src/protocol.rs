@@ -50,8 +50,7 @@ pub enum Refusal {
     Conflict(Key),
     Duplicate(Key),
     Deadlock,
-    TooLarge,
-    /// A [`Fused`] request would have had to wait for a lock.
+    /// A [`Fused`] request would have had to wait for a lock, or a blind transaction to spill.
     Busy,
     /// A blind write found no row to change, which is a thing that only a snapshot can vouch for.
     Unmatched,
@@ -315,17 +314,6 @@ pub struct Finish {
 impl Verb for Finish {
     type Answer = ();
     const METHOD: Method = Method::Finish;
-}
-
-/// Is answered when the shard has finished with a transaction.
-#[derive(Serialize, Deserialize)]
-pub struct AwaitFinish {
-    pub txn: TxnId,
-}
-
-impl Verb for AwaitFinish {
-    type Answer = ();
-    const METHOD: Method = Method::AwaitFinish;
 }
 
 /// Says that these transactions' coordinator is still at work on them. It is answered, so that an

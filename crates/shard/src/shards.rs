@@ -63,7 +63,6 @@ impl Shards {
         shards.serve(server, verbs::prepare);
         shards.serve(server, verbs::fused);
         shards.serve(server, verbs::decide);
-        shards.serve(server, verbs::await_finish);
         shards.serve(server, verbs::keep_alive);
         shards.heed(server, verbs::finish);
         shards

@@ -33,6 +33,7 @@ impl Leader {
             let waits = participants.iter().filter_map(|p| self.lasting_wait(p));
             self.report(waits.collect());
             drop(participants);
+            self.undo_orphans();
             self.node.host.sleep(SWEEP_EVERY).await;
         }
     }
@@ -81,7 +82,7 @@ impl Leader {
     }
 
     fn lasting_wait(&self, participant: &Participant) -> Option<Wait> {
-        let holder = (self.locks.borrow()).holder(participant.awaited.borrow().as_ref()?)?;
+        let holder = self.locks.borrow().blocker(participant)?;
         let sweeps = &participant.waiting_sweeps;
         sweeps.update(|sweeps| sweeps.saturating_add(1));
         let (waiter, seniority) = (participant.txn, participant.seniority.get());
@@ -114,8 +115,7 @@ impl Leader {
         let Some(waiter) = locks.participant(victim.waiter).cloned() else {
             return;
         };
-        let awaited = waiter.awaited.borrow().clone();
-        if awaited.and_then(|key| locks.holder(&key)) == Some(victim.holder) {
+        if locks.blocker(&waiter) == Some(victim.holder) {
             base::rare!("shard: a deadlock is broken");
             locks.dismiss(&waiter, Refusal::Deadlock);
         }

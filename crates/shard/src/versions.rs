@@ -7,6 +7,8 @@
 //!
 //! A fresh snapshot needs one lookup in `Latest`, and an old one a single seek more, however long
 //! the row's history. An audit reads `Latest` and never wades through the rest.
+//!
+//! In both timestamps, a large transaction's start stands for its commit: see [`crate::spill`].
 
 use std::ops::ControlFlow;
 
@@ -14,6 +16,8 @@ use base::{GroupId, Key, Timestamp};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use storage::{Batch, DiskError, Space, View};
+
+use crate::spill::Sight;
 
 const TIMESTAMP_BYTES: usize = size_of::<u64>();
 
@@ -49,6 +53,10 @@ pub fn replaced_at(key: &[u8]) -> Option<Timestamp> {
     Some(Timestamp(u64::from_be_bytes(*key.last_chunk()?)))
 }
 
+pub fn key(stored: &[u8]) -> Result<Key, DiskError> {
+    Key::from_bytes(stored).ok_or_else(|| DiskError("a row's key is too short".into()))
+}
+
 /// An uncommitted change to one row. It carries the version that it replaces, so that replicas can
 /// commit it without reading.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -76,10 +84,31 @@ impl RowWrite {
         batch.put(group, Space::Latest, &[key], &[&at, row]);
         if let Some(old) = &self.replaces {
             let committed = old.committed.0.to_be_bytes();
+            // A row that is spilled again: the version before that is in the history already.
+            if committed == at {
+                return;
+            }
             let row = old.row.as_deref().unwrap_or_default();
             batch.put(group, Space::History, &[key, &at], &[&committed, row]);
         }
     }
+}
+
+/// Leaves a row as it was before the version stamped `at` replaced `old`.
+pub fn take_back(
+    group: GroupId,
+    key: &Key,
+    at: Timestamp,
+    old: Option<Version>,
+    batch: &mut Batch,
+) {
+    let key = key.as_bytes();
+    let Some(Version { committed, row }) = old else {
+        return batch.delete(group, Space::Latest, &[key]);
+    };
+    let (committed, row) = (committed.0.to_be_bytes(), row.unwrap_or_default());
+    batch.put(group, Space::Latest, &[key], &[&committed, &row]);
+    batch.delete(group, Space::History, &[key, &at.0.to_be_bytes()]);
 }
 
 /// One shard's committed rows.
@@ -95,25 +124,54 @@ impl Versions<'_> {
         stored.as_ref().map(Version::decode).transpose()
     }
 
-    /// The row as it was at `snapshot`, and since when.
-    pub fn row_at(
+    /// The row as it was at the snapshot, and since when.
+    pub(crate) fn row_in_sight(
         self,
         key: &Key,
-        snapshot: Timestamp,
+        latest: Option<Version>,
+        sight: &Sight,
     ) -> Result<Option<(Timestamp, Bytes)>, DiskError> {
-        match self.latest(key)? {
-            Some(latest) if latest.committed <= snapshot => Ok(latest.into_row()),
-            Some(_) => self.earlier_row(key.as_bytes(), snapshot),
+        match latest {
+            Some(latest) if sight.shows(latest.committed) => Ok(latest.into_row()),
+            Some(latest) => self.earlier_row(key.as_bytes(), latest.committed, sight),
             None => Ok(None),
         }
     }
 
-    /// The row as it was at `snapshot`, given that its latest version is newer than that.
+    /// The same, given the stamp of its latest version, which the snapshot does not show.
     pub(crate) fn earlier_row(
         self,
         key: &[u8],
-        snapshot: Timestamp,
+        latest: Timestamp,
+        sight: &Sight,
     ) -> Result<Option<(Timestamp, Bytes)>, DiskError> {
+        let mut hidden = latest;
+        if latest > sight.snapshot {
+            match self.first_replaced_after(key, sight.snapshot)? {
+                Some(version) if sight.shows(version.committed) => return Ok(version.into_row()),
+                Some(version) if version.committed <= sight.snapshot => hidden = version.committed,
+                _ => return Ok(None),
+            }
+        }
+        // A spill that began within the snapshot. What it replaced is older than that.
+        Ok(self.replaced_at(key, hidden)?.and_then(Version::into_row))
+    }
+
+    pub(crate) fn replaced_at(
+        self,
+        key: &[u8],
+        stamp: Timestamp,
+    ) -> Result<Option<Version>, DiskError> {
+        let key = [key, &stamp.0.to_be_bytes()].concat();
+        let stored = self.store.get(self.group, Space::History, &key)?;
+        stored.as_ref().map(Version::decode).transpose()
+    }
+
+    fn first_replaced_after(
+        self,
+        key: &[u8],
+        snapshot: Timestamp,
+    ) -> Result<Option<Version>, DiskError> {
         let start = [key, &snapshot.0.saturating_add(1).to_be_bytes()].concat();
         let end = [key, &[u8::MAX; TIMESTAMP_BYTES]].concat();
         let mut first = None;
@@ -123,9 +181,6 @@ impl Versions<'_> {
         };
         let Self { store, group } = self;
         store.scan(group, Space::History, &start, Some(&end), &mut take_first)?;
-        let version = first.as_ref().map(Version::decode).transpose()?;
-        Ok(version
-            .and_then(Version::into_row)
-            .filter(|(committed, _)| *committed <= snapshot))
+        first.as_ref().map(Version::decode).transpose()
     }
 }

@@ -161,7 +161,7 @@ fn rows_that_together_overflow_a_frame_can_be_deleted_but_not_returned() {
 }
 
 #[test]
-fn large_transactions_share_a_nodes_memory_and_leave_room_for_small_ones() {
+fn large_transactions_that_together_overflow_a_nodes_memory_all_commit() {
     let mut settings = Settings::default();
     settings.shard.max_locked_bytes = 1 << 20;
     tell(settings, async |db, other| {
@@ -173,10 +173,10 @@ fn large_transactions_share_a_nodes_memory_and_leave_room_for_small_ones() {
         )
         .await;
         run(db, &format!("BEGIN; {}", insert(1, 1_040_000))).await;
-        assert_eq!(state(other.execute(&insert(2, 500_000)).await), "54000");
+        run(other, &insert(2, 500_000)).await;
         run(other, &insert(3, 50_000)).await;
         run(db, "COMMIT").await;
-        run(db, "DELETE FROM t WHERE a = 1 AND b = 3").await;
-        run(other, &insert(2, 500_000)).await;
+        let total = run(db, "SELECT sum(length(c)) FROM t").await;
+        assert_eq!(total, [[1_590_000]]);
     });
 }

@@ -45,11 +45,6 @@ impl From<TxnError> for Failure {
                 Cause::Refused,
                 SqlError::new(SqlState::UNIQUE_VIOLATION, reason),
             ),
-            TxnError::TooLarge => (
-                Cause::Refused,
-                SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, reason)
-                    .with_hint("Split it into smaller transactions."),
-            ),
             TxnError::TooOld => (
                 Cause::Refused,
                 SqlError::new(SqlState::SNAPSHOT_TOO_OLD, reason)

@@ -1,14 +1,10 @@
 //! Two-phase commit: prepare everywhere, take a timestamp, have the home log the decision.
 
 use base::{Slot, Timestamp};
-use futures_util::future::{join_all, try_join_all};
-use shard::protocol::{AwaitFinish, Decide, Footing, Outcome, Prepare};
+use futures_util::future::try_join_all;
+use shard::protocol::{Decide, Footing, Outcome, Prepare};
 
 use crate::{Interruption, Transaction, TxnError};
-
-/// A transaction of this many rows is acknowledged only once its shards have stamped them, so that
-/// a loader cannot run ahead of them, and whoever comes next does not find its rows still locked.
-const BULK_ROWS: usize = 10_000;
 
 impl Transaction {
     /// Returns the commit timestamp, or `None` if no row was changed.
@@ -17,17 +13,7 @@ impl Transaction {
             return Ok(None);
         };
         self.prepare(home).await?;
-        let (router, txn) = (self.shared.router.clone(), self.id);
-        let is_bulk = self.rows_written >= BULK_ROWS;
-        let busy: Vec<_> = self.progress.keys().copied().filter(|_| is_bulk).collect();
-        let committed = self.decide(home).await?;
-        // It has committed whatever these say.
-        join_all(
-            busy.iter()
-                .map(|shard| router.call(*shard, AwaitFinish { txn })),
-        )
-        .await;
-        Ok(Some(committed))
+        self.decide(home).await.map(Some)
     }
 
     pub(crate) async fn prepare(&self, home: Slot) -> Result<(), TxnError> {

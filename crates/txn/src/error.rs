@@ -15,8 +15,6 @@ pub enum TxnError {
     Deadlock,
     #[error("the row already exists")]
     Duplicate(Key),
-    #[error("the transaction writes too much at one shard")]
-    TooLarge,
     #[error("snapshot too old")]
     TooOld,
     #[error("the commit was asked for, but its outcome is unknown")]
@@ -49,7 +47,6 @@ impl From<Refusal> for TxnError {
             Refusal::Conflict(key) => Self::Conflict(key),
             Refusal::Duplicate(key) => Self::Duplicate(key),
             Refusal::Deadlock => Self::Deadlock,
-            Refusal::TooLarge => Self::TooLarge,
             Refusal::TooOld => Self::TooOld,
             Refusal::Forgotten => Self::Interrupted(Interruption::Forgotten),
             Refusal::Sql(error) => Self::Sql(error),

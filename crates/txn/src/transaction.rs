@@ -33,7 +33,6 @@ pub struct Transaction {
     /// Where its decision will be logged: with the first row that it changed.
     pub(crate) home: Option<Slot>,
     pub(crate) reach: Reach,
-    pub(crate) rows_written: usize,
     /// The transaction of which this is a rerun, and a line whose dropping ends that one.
     pub(crate) predecessor: Option<(TxnId, oneshot::Sender<()>)>,
     /// What its shards are told when it is dropped. `None` while that is for the home to say.
@@ -51,7 +50,6 @@ impl Transaction {
             progress: BTreeMap::new(),
             home: None,
             reach: Reach::Rows,
-            rows_written: 0,
             predecessor: None,
             outcome: Some(Outcome::Aborted),
         }
@@ -137,7 +135,6 @@ impl Transaction {
         self.progress.extend(shards.into_iter().zip(progress));
 
         let written = in_order(written, &order);
-        self.rows_written += written.len();
         let changed = written.iter().position(|row| *row != Written::Unmatched);
         self.home = self.home.or(changed.map(|place| slots[place]));
         Ok(written)

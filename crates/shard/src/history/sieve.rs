@@ -5,23 +5,26 @@ use storage::{Sieve, Space};
 
 use super::Bounds;
 use crate::machine::{self, Replicated};
-use crate::versions;
+use crate::{spill, versions};
 
 pub struct Leftovers {
     bounds: Bounds,
+    /// The horizon, or the start of a spill that some snapshot may not show, if that is earlier.
+    row_horizon: Timestamp,
 }
 
 impl Leftovers {
     pub fn of(state: &Replicated) -> Self {
         Self {
             bounds: state.bounds,
+            row_horizon: state.spills.borrow().hold_back(state.bounds.horizon),
         }
     }
 }
 
 impl Sieve for Leftovers {
     fn drops(&self, space: Space, key: &[u8], value: &[u8]) -> bool {
-        let is_past = |moment: Timestamp| moment < self.bounds.horizon;
+        let is_past = |moment: Timestamp| moment < self.row_horizon;
         match space {
             Space::Latest => {
                 versions::split(value).is_ok_and(|(at, row)| row.is_none() && is_past(at))
@@ -29,6 +32,7 @@ impl Sieve for Leftovers {
             Space::History => versions::replaced_at(key).is_some_and(is_past),
             Space::State => {
                 machine::decision_of(key).is_some_and(|txn| txn.start() < self.bounds.mark)
+                    || spill::commit_in(key, value).is_some_and(|(_, at)| at < self.bounds.horizon)
             }
             Space::Local => false,
         }

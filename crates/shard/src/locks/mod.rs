@@ -118,11 +118,22 @@ impl Locks {
         }
     }
 
+    /// Whom `participant` is waiting for, if anyone.
+    pub fn blocker(&self, participant: &Participant) -> Option<TxnId> {
+        let holder = || self.holder(participant.awaited.borrow().as_ref()?);
+        participant.behind.get().or_else(holder)
+    }
+
     pub fn write(&self, key: &Key) -> Option<&RowWrite> {
         match &self.rows.get(key)?.hold {
             Hold::Exclusive(_, write) => write.as_ref(),
             Hold::Shared(_) => None,
         }
+    }
+
+    pub fn writes<'a>(&'a self, keys: &'a VecDeque<Key>) -> Vec<(&'a Key, &'a RowWrite)> {
+        let write = |key| self.write(key).expect("a lock is kept only for a write");
+        keys.iter().map(|key| (key, write(key))).collect()
     }
 
     pub fn set_write(&mut self, participant: &Rc<Participant>, key: &Key, write: RowWrite) {
@@ -172,8 +183,9 @@ impl Locks {
         self.pass_on(key.expect("it holds a lock"));
     }
 
-    pub fn release_oldest(&mut self, participant: &Participant, rows: usize) {
-        for key in participant.keys.borrow_mut().drain(..rows) {
+    /// Releases locks that have been taken from their holder's list.
+    pub fn release(&mut self, keys: VecDeque<Key>) {
+        for key in keys {
             self.pass_on(key);
         }
     }
@@ -183,7 +195,7 @@ impl Locks {
         if matches!(participant.stage(), Stage::Gone(_)) {
             return;
         }
-        assert!(participant.parts.borrow().is_empty());
+        assert!(participant.part.get().is_none());
         if let Some(key) = participant.awaited.take() {
             self.lock(&key).leave_queue(participant);
         }

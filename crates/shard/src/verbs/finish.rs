@@ -8,8 +8,8 @@ use base::TxnId;
 
 use crate::leader::Leader;
 use crate::machine::{Command, PartId};
-use crate::participant::{Addition, LoggedPart, Stage};
-use crate::protocol::{AwaitFinish, Finish, Outcome, Refusal};
+use crate::participant::{Addition, Stage};
+use crate::protocol::{Finish, Outcome, Refusal};
 
 pub async fn finish(leader: Rc<Leader>, Finish { txn, outcome }: Finish) {
     let Some(participant) = leader.locks.borrow().participant(txn).cloned() else {
@@ -25,25 +25,18 @@ pub async fn finish(leader: Rc<Leader>, Finish { txn, outcome }: Finish) {
     for addition in participant.additions.take() {
         finish_addition(&leader, txn, addition, outcome);
     }
-    // One part at a time, so that a large transaction leaves the log room for others.
-    for LoggedPart { number, rows } in participant.parts.take() {
+    let has_spilled = leader.has_spilled(txn);
+    if let Some(number) = participant.part.take() {
         let finish = Command::Finish(PartId { txn, number }, outcome);
         if leader.log(&finish).await.is_err() {
             return;
         }
-        leader.locks.borrow_mut().release_oldest(&participant, rows);
     }
-    let mut locks = leader.locks.borrow_mut();
-    locks.dismiss(&participant, Refusal::LocksLost);
-}
-
-pub async fn await_finish(leader: Rc<Leader>, request: AwaitFinish) -> Result<(), Refusal> {
-    let participant = leader.locks.borrow().participant(request.txn).cloned();
-    if let Some(participant) = participant {
-        let is_gone = || matches!(participant.stage(), Stage::Gone(_));
-        participant.changed.wait_until(is_gone).await;
+    (leader.locks.borrow_mut()).dismiss(&participant, Refusal::LocksLost);
+    if has_spilled {
+        leader.wake_behind(txn);
+        leader.undo_orphans();
     }
-    Ok(())
 }
 
 fn finish_addition(leader: &Leader, txn: TxnId, addition: Addition, outcome: Outcome) {

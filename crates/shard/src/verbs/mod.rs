@@ -14,10 +14,10 @@ mod write;
 
 pub use ask::ask;
 pub use decide::decide;
-pub use finish::{await_finish, finish};
+pub use finish::finish;
 pub use fused::fused;
 pub use keep_alive::keep_alive;
 pub use prepare::{log_changes, prepare};
 pub use read::read;
 pub use scan::scan;
-pub use write::{row_cost, write};
+pub use write::write;

@@ -10,9 +10,8 @@ use base::{Slot, codec};
 
 use crate::leader::Leader;
 use crate::machine::{Changes, Command, Part, PartId};
-use crate::participant::{LoggedPart, Participant, Stage};
+use crate::participant::{Participant, Stage};
 use crate::protocol::{Prepare, Refusal};
-use crate::verbs::write::row_cost;
 
 pub async fn prepare(leader: Rc<Leader>, request: Prepare) -> Result<(), Refusal> {
     let participant = match leader.resume(request.txn, request.progress) {
@@ -33,11 +32,10 @@ pub async fn prepare(leader: Rc<Leader>, request: Prepare) -> Result<(), Refusal
     participant.changed.wait_for(verdict).await
 }
 
-/// Logs what is not yet logged: its additions, and its writes a part at a time. It stops if the
-/// transaction is aborted meanwhile.
+/// Logs what is not yet logged of its additions and its writes.
 pub async fn log_changes(
-    leader: &Leader,
-    participant: &Participant,
+    leader: &Rc<Leader>,
+    participant: &Rc<Participant>,
     home: Slot,
 ) -> Result<(), Refusal> {
     check_preparing(participant)?;
@@ -49,28 +47,35 @@ pub async fn log_changes(
             codec::encode(&Command::Prepare(PartId { txn, number })),
         )
     };
-    let mut last_addition = None;
+    let mut last = None;
     for addition in (participant.additions.borrow_mut().iter_mut()).filter(|it| it.part.is_none()) {
         let (number, mut command) = next_part();
         addition.part = Some(number);
         let increment = leader.locks.borrow().increment(addition).clone();
         let changes = Changes::<()>::Addition(addition.key.clone(), increment);
         codec::encode_into(&Part { home, changes }, &mut command);
-        last_addition = Some(leader.leadership.propose(command));
+        last = Some(leader.leadership.propose(command));
     }
-    let mut logged_rows = participant.logged_rows();
-    while logged_rows < participant.keys.borrow().len() {
+    let has_spilled = leader.has_spilled(txn);
+    let has_writes = has_spilled || !participant.keys.borrow().is_empty();
+    if has_writes && participant.part.get().is_none() {
         let (number, mut command) = next_part();
-        let rows = encode_part(leader, participant, logged_rows, home, &mut command);
-        (participant.parts.borrow_mut()).push_back(LoggedPart { number, rows });
-        logged_rows += rows;
-        leader.leadership.propose(command).await?;
-        check_preparing(participant)?;
+        participant.part.set(Some(number));
+        if has_spilled {
+            leader.spill(participant);
+            let changes = Changes::<()>::Spilled;
+            codec::encode_into(&Part { home, changes }, &mut command);
+        } else {
+            let (locks, keys) = (leader.locks.borrow(), participant.keys.borrow());
+            let changes = Changes::Writes(locks.writes(&keys));
+            codec::encode_into(&Part { home, changes }, &mut command);
+        }
+        last = Some(leader.leadership.propose(command));
     }
-    if let Some(logged) = last_addition {
+    if let Some(logged) = last {
         logged.await?;
-        check_preparing(participant)?;
     }
+    check_preparing(participant)?;
     participant.enter(Stage::Prepared { home });
     Ok(())
 }
@@ -81,28 +86,4 @@ fn check_preparing(participant: &Participant) -> Result<(), Refusal> {
     }
     base::rare!("shard: a transaction is aborted while it prepares");
     Err(Refusal::LocksLost)
-}
-
-/// Appends the part that starts at the participant's row `first`, and returns how many rows it has.
-fn encode_part(
-    leader: &Leader,
-    participant: &Participant,
-    first: usize,
-    home: Slot,
-    command: &mut Vec<u8>,
-) -> usize {
-    let (locks, keys) = (leader.locks.borrow(), participant.keys.borrow());
-    let (mut writes, mut size_bytes) = (Vec::new(), 0);
-    for key in keys.range(first..) {
-        let write = locks.write(key).expect("a lock is kept only for a write");
-        writes.push((key, write));
-        size_bytes += row_cost(key, write);
-        if size_bytes >= leader.node.settings.part_bytes {
-            base::rare!("shard: a transaction fills a part");
-            break;
-        }
-    }
-    let (rows, changes) = (writes.len(), Changes::Writes(writes));
-    codec::encode_into(&Part { home, changes }, command);
-    rows
 }

@@ -16,6 +16,7 @@ use value::{Selector, SqlError};
 use crate::Settings;
 use crate::leader::Leader;
 use crate::protocol::{Doubt, Found, Page, Refusal, Scan, check_reply};
+use crate::spill::Sight;
 use crate::uncommitted::Uncommitted;
 use crate::versions::{self, Versions};
 
@@ -27,12 +28,13 @@ pub async fn scan(leader: Rc<Leader>, mut request: Scan) -> Result<Page, Refusal
         request.span.end.clone_from(cut);
     }
     let (frozen, group) = (leader.node.store.freeze(), leader.group());
-    let (snapshot, settings) = (request.caller.snapshot, leader.node.settings.clone());
+    let (sight, settings) = (leader.sight(request.caller), leader.node.settings.clone());
+    let snapshot = sight.snapshot;
     let page = leader.node.host.offload(move || {
         let store = &*frozen;
         let walk = Walk {
             versions: Versions { store, group },
-            snapshot,
+            sight,
             uncommitted: uncommitted.into_iter().peekable(),
             selector: Selector::new(&request.selection, &request.parameters),
             doubts: Vec::new(),
@@ -64,7 +66,7 @@ fn uncommitted_rows(leader: &Leader, scan: &Scan) -> (Vec<(Key, Uncommitted)>, O
 /// A merge, in key order, of committed and uncommitted rows.
 struct Walk<'a> {
     versions: Versions<'a>,
-    snapshot: Timestamp,
+    sight: Sight,
     uncommitted: Peekable<vec::IntoIter<(Key, Uncommitted)>>,
     selector: Selector<'a>,
     doubts: Vec<Doubt>,
@@ -134,12 +136,16 @@ impl Walk<'_> {
         let (committed, row) = versions::split(stored).map_err(Stop::Disk)?;
         let mut stored = row.map(|row| (committed, row));
         let earlier;
-        if committed > self.snapshot {
-            earlier = (self.versions.earlier_row(key, self.snapshot)).map_err(Stop::Disk)?;
+        let mut spilled = None;
+        if !self.sight.shows(committed) {
+            spilled = self.sight.uncommitted(committed, row);
+            let row = self.versions.earlier_row(key, committed, &self.sight);
+            earlier = row.map_err(Stop::Disk)?;
             stored = earlier.as_ref().map(|(at, row)| (*at, &row[..]));
         }
-        match self.uncommitted.next_if(|(next, _)| next.as_bytes() == key) {
-            Some((_, uncommitted)) => {
+        let locked = self.uncommitted.next_if(|(next, _)| next.as_bytes() == key);
+        match locked.map(|(_, row)| row).or(spilled) {
+            Some(uncommitted) => {
                 let stored = stored.map(|(at, row)| (at, Bytes::copy_from_slice(row)));
                 self.locked(uncommitted, stored)
             }

@@ -1,4 +1,5 @@
-//! Locks rows and works out what becomes of them. Nothing is logged until the prepare.
+//! Locks rows and works out what becomes of them. Nothing is logged until the prepare, unless
+//! there is too much to hold.
 //!
 //! A late copy of a request cannot commit a finished transaction twice. Its own versions are by
 //! then newer than its snapshot, so the copy fails on a conflict. A blind transaction has no such
@@ -6,17 +7,15 @@
 
 use std::rc::Rc;
 
-use base::{Key, Timestamp};
+use base::{Key, Timestamp, TxnId};
 use bytes::Bytes;
 use value::{Echo, Mutation, Reservation, Value};
 
+use crate::footprint::row_cost;
 use crate::leader::Leader;
 use crate::participant::{Course, Participant, Stage};
 use crate::protocol::{Caller, Change, Footing, Progress, Refusal, Write, Written, check_reply};
 use crate::versions::{RowWrite, Version};
-
-/// About what a lock costs in memory, beyond its key and its rows.
-const LOCK_BYTES: usize = 256;
 
 pub async fn write(
     leader: Rc<Leader>,
@@ -67,7 +66,7 @@ pub async fn write_rows(
             last_write.course = Course::Done;
             Ok((progress, last_write.answer().expect("it is done")))
         }
-        Err(conflict @ Refusal::Conflict(_)) => {
+        Err(conflict @ Refusal::Conflict(_)) if !leader.has_spilled(caller.txn) => {
             participant.enter(Stage::Failed(conflict.clone()));
             Err(conflict)
         }
@@ -87,6 +86,10 @@ fn find_or_enlist(
         return leader.resume(txn, progress);
     }
     let mut locks = leader.locks.borrow_mut();
+    if leader.has_spilled(txn) && locks.participant(txn).is_none() {
+        base::rare!("shard: a transaction comes back while its spilled rows are being undone");
+        return Err(Refusal::LocksLost);
+    }
     if footing == Footing::Latest
         && locks.participant(txn).is_none()
         && !leader.arrivals.borrow_mut().is_first(txn)
@@ -133,7 +136,8 @@ async fn change_rows(
     let done = participant.last_write.borrow().rows.len();
     let mut echoed_bytes = 0;
     for (key, change) in changes.into_iter().skip(done) {
-        if let Some(predecessor) = predecessor {
+        leader.await_own_row(participant, &key).await?;
+        if let Some(predecessor) = predecessor.filter(|txn| !leader.has_spilled(*txn)) {
             (leader.locks.borrow_mut()).bequeath(&key, predecessor, participant);
         }
         let addition = as_addition(footing, &change);
@@ -152,6 +156,7 @@ async fn change_rows(
             check_reply(echoed_bytes)?;
         }
         (participant.last_write.borrow_mut().rows).push((key.slot(), outcome));
+        leader.make_room(participant, footing).await?;
     }
     Ok(())
 }
@@ -181,6 +186,37 @@ async fn claim(
     addition: Option<(&Mutation, &[Value])>,
     if_locked: IfLocked,
 ) -> Result<Claim, Refusal> {
+    loop {
+        if let Claim::Added = join_or_lock(leader, participant, key, addition, if_locked).await? {
+            return Ok(Claim::Added);
+        }
+        let Some(spiller) = leader.spiller(key, participant.txn) else {
+            break;
+        };
+        leader.locks.borrow_mut().release_newest(participant);
+        if if_locked == IfLocked::Refuse {
+            return Err(Refusal::Busy);
+        }
+        leader.wait_behind(spiller, participant, key).await?;
+    }
+    if let Some((mutation, parameters)) = addition
+        && let Some(tally) = leader.open_tally(key)
+        && let Reservation::Granted(increment) = tally.judge(mutation, parameters)
+    {
+        (leader.locks.borrow_mut()).share(participant, tally, increment);
+        return Ok(Claim::Added);
+    }
+    Ok(Claim::Locked)
+}
+
+/// Joins the row's tally, if it has one, or else takes its lock in memory.
+async fn join_or_lock(
+    leader: &Leader,
+    participant: &Rc<Participant>,
+    key: &Key,
+    addition: Option<(&Mutation, &[Value])>,
+    if_locked: IfLocked,
+) -> Result<Claim, Refusal> {
     let try_add = || {
         let added = leader
             .locks
@@ -204,16 +240,7 @@ async fn claim(
                 try_add()
             }
         };
-        if let Claim::Added = participant.while_writing(turn).await?? {
-            return Ok(Claim::Added);
-        }
-    }
-    if let Some((mutation, parameters)) = addition
-        && let Some(tally) = leader.open_tally(key)
-        && let Reservation::Granted(increment) = tally.judge(mutation, parameters)
-    {
-        (leader.locks.borrow_mut()).share(participant, tally, increment);
-        return Ok(Claim::Added);
+        return Ok(participant.while_writing(turn).await??);
     }
     Ok(Claim::Locked)
 }
@@ -230,12 +257,17 @@ fn change_row(
     leader.check_horizon(snapshot)?;
     let own = leader.locks.borrow().write(key).cloned();
     let is_first_touch = own.is_none();
+    let held_bytes = own.as_ref().map_or(0, |own| row_cost(key, own));
     let RowWrite { row, replaces } = own.unwrap_or_else(|| {
         let replaces = leader.node.host.or_halt(leader.versions().latest(key));
         let row = replaces.as_ref().and_then(|latest| latest.row.clone());
         RowWrite { row, replaces }
     });
-    let is_stale = footing == Footing::Snapshot && is_newer(replaces.as_ref(), snapshot);
+    let is_newer = |old: &Version| {
+        let committed = leader.spills.borrow().commit_of(old.committed);
+        committed > snapshot && committed != participant.txn.start()
+    };
+    let is_stale = footing == Footing::Snapshot && replaces.as_ref().is_some_and(is_newer);
 
     let (row, written) = match change {
         Change::Insert(_) if row.is_some() => return Err(Refusal::Duplicate(key.clone())),
@@ -243,7 +275,7 @@ fn change_row(
         Change::Insert(new) => (Some(new), Written::Inserted),
         Change::Mutate(mutation, parameters) => {
             let seen = if is_stale {
-                row_at(leader, key, snapshot)
+                row_at(leader, (participant.txn, snapshot), key, replaces.clone())
             } else {
                 row
             };
@@ -269,23 +301,23 @@ fn change_row(
     };
 
     let write = RowWrite { row, replaces };
-    if is_first_touch {
-        (participant.footprint).grow(&leader.node, row_cost(key, &write))?;
-    }
+    let growth_bytes = row_cost(key, &write).saturating_sub(held_bytes);
+    participant.footprint.grow(&leader.node, growth_bytes);
     leader.locks.borrow_mut().set_write(participant, key, write);
     Ok(written)
 }
 
-fn is_newer(version: Option<&Version>, snapshot: Timestamp) -> bool {
-    version.is_some_and(|version| version.committed > snapshot)
-}
-
-fn row_at(leader: &Leader, key: &Key, snapshot: Timestamp) -> Option<Bytes> {
-    let row = leader.versions().earlier_row(key.as_bytes(), snapshot);
+fn row_at(
+    leader: &Leader,
+    (txn, snapshot): (TxnId, Timestamp),
+    key: &Key,
+    latest: Option<Version>,
+) -> Option<Bytes> {
+    let sight = leader.sight(Caller {
+        txn,
+        snapshot,
+        progress: None,
+    });
+    let row = leader.versions().row_in_sight(key, latest, &sight);
     leader.node.host.or_halt(row).map(|(_, row)| row)
-}
-
-/// About how much memory a locked and changed row takes.
-pub fn row_cost(key: &Key, write: &RowWrite) -> usize {
-    LOCK_BYTES + key.as_bytes().len() + write.size_bytes()
 }

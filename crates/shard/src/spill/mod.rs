@@ -1,0 +1,158 @@
+//! How a large transaction's writes leave memory.
+//!
+//! Once its locks at a shard take too much, it *spills*: its rows go through the log into the store
+//! as ordinary versions, but stamped with its own start, which is no commit's timestamp. What such a
+//! version means is looked up in [`Spills`]. While the transaction is open it is a lock, and then a
+//! prepared row. Afterwards it counts from the commit timestamp.
+//!
+//! So a commit changes one entry, however many rows there are, and they are never stamped again:
+//! when the horizon has passed the commit, every snapshot is above both timestamps, and the entry is
+//! forgotten. Only a rollback visits the rows a second time.
+
+mod sight;
+mod undo;
+mod writers;
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use base::{GroupId, Key, KeySpan, Timestamp, TxnId, codec};
+use serde::{Deserialize, Serialize};
+use storage::{Batch, DiskError, Space, View};
+
+pub use self::sight::Sight;
+pub use self::undo::Undo;
+pub use self::writers::UnderWay;
+use crate::machine::SPILL;
+
+/// The transactions whose starts stand on a shard's versions. Every change is also put in the store
+/// at once, and says how things are rather than how they change, so that it bears repeating.
+#[derive(Default)]
+pub struct Spills {
+    /// With a span for each table, outside which it has no rows.
+    open: BTreeMap<TxnId, Vec<KeySpan>>,
+    /// Shared with the scans that are under way.
+    committed: Arc<BTreeMap<TxnId, Timestamp>>,
+    last_commit: Timestamp,
+}
+
+/// What the store says of one transaction.
+#[derive(Serialize, Deserialize)]
+enum Record {
+    Open(Vec<KeySpan>),
+    Committed(Timestamp),
+}
+
+impl Spills {
+    pub fn load(store: &dyn View, group: GroupId) -> Result<Self, DiskError> {
+        let mut records = Vec::new();
+        let mut collect = |_: &[u8], record: &[u8]| {
+            records.push(codec::decode(record));
+            ControlFlow::Continue(())
+        };
+        let (start, end) = ([SPILL], [SPILL + 1]);
+        store.scan(group, Space::State, &start, Some(&end), &mut collect)?;
+        let mut spills = Self::default();
+        for record in records {
+            let (txn, record) = record?;
+            spills.note(txn, record);
+        }
+        Ok(spills)
+    }
+
+    pub fn is_open(&self, txn: TxnId) -> bool {
+        self.open.contains_key(&txn)
+    }
+
+    pub fn open(&self) -> impl Iterator<Item = TxnId> {
+        self.open.keys().copied()
+    }
+
+    /// When a version with this stamp committed, given that it has.
+    pub fn commit_of(&self, stamp: Timestamp) -> Timestamp {
+        self.committed.get(&TxnId(stamp)).copied().unwrap_or(stamp)
+    }
+
+    /// Forgets commits that every snapshot shows. The store's sieve drops their records.
+    pub fn forget(&mut self, horizon: Timestamp) {
+        while (self.committed.first_key_value()).is_some_and(|(_, at)| *at < horizon) {
+            base::rare!("shard: a spill's commit is forgotten");
+            Arc::make_mut(&mut self.committed).pop_first();
+        }
+    }
+
+    /// Below what the stamps on versions may be taken at their word, given the horizon.
+    pub fn hold_back(&self, horizon: Timestamp) -> Timestamp {
+        let oldest = [self.open.keys().next(), self.committed.keys().next()];
+        let starts = oldest.into_iter().flatten().map(|txn| txn.start());
+        starts.fold(horizon, Ord::min)
+    }
+
+    /// Notes that `txn` has spilled these rows.
+    pub fn cover<'a>(
+        &mut self,
+        group: GroupId,
+        txn: TxnId,
+        keys: impl Iterator<Item = &'a Key>,
+        batch: &mut Batch,
+    ) {
+        let mut spans = self.open.remove(&txn).unwrap_or_default();
+        keys.for_each(|key| widen(&mut spans, key));
+        self.set(group, txn, Record::Open(spans), batch);
+    }
+
+    pub fn commit(&mut self, group: GroupId, txn: TxnId, at: Timestamp, batch: &mut Batch) {
+        self.set(group, txn, Record::Committed(at), batch);
+    }
+
+    fn set(&mut self, group: GroupId, txn: TxnId, record: Record, batch: &mut Batch) {
+        let stored = codec::encode(&(txn, &record));
+        batch.put(group, Space::State, &[&record_key(txn)], &[&stored]);
+        self.note(txn, record);
+    }
+
+    fn note(&mut self, txn: TxnId, record: Record) {
+        match record {
+            Record::Open(spans) => drop(self.open.insert(txn, spans)),
+            Record::Committed(at) => {
+                self.open.remove(&txn);
+                Arc::make_mut(&mut self.committed).insert(txn, at);
+                self.last_commit = self.last_commit.max(at);
+            }
+        }
+    }
+}
+
+/// Who committed and when, if this key and value of `Space::State` record a spill's commit.
+pub fn commit_in(key: &[u8], value: &[u8]) -> Option<(TxnId, Timestamp)> {
+    match key.starts_with(&[SPILL]).then(|| codec::decode(value))? {
+        Ok((txn, Record::Committed(at))) => Some((txn, at)),
+        Ok((_, Record::Open(_))) | Err(_) => None,
+    }
+}
+
+fn record_key(txn: TxnId) -> [u8; 9] {
+    let mut key = [SPILL; 9];
+    key[1..].copy_from_slice(&txn.start().0.to_be_bytes());
+    key
+}
+
+/// Widens the span of the key's table to take it in.
+fn widen(spans: &mut Vec<KeySpan>, key: &Key) {
+    let (table, key) = (key.table().0.to_be_bytes(), key.as_bytes());
+    let place = spans.iter().position(|it| it.start.starts_with(&table));
+    let place = place.unwrap_or_else(|| {
+        let (start, end) = (key.to_vec(), Vec::new());
+        spans.push(KeySpan { start, end });
+        spans.len() - 1
+    });
+    let KeySpan { start, end } = &mut spans[place];
+    if key < &start[..] {
+        key.clone_into(start);
+    }
+    if key >= &end[..] {
+        key.clone_into(end);
+        end.push(0);
+    }
+}

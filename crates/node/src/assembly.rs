@@ -168,10 +168,10 @@ impl Assembly {
             host,
             config,
             links,
+            server,
             reporter,
-            ..
         } = self;
-        Ok(placement::Client::join(host, links, reporter, &config.join, known).await?)
+        Ok(placement::Client::join(host, links, server, reporter, &config.join, known).await?)
     }
 
     async fn await_map(

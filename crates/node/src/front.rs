@@ -3,8 +3,8 @@
 
 use std::sync::Arc;
 
-use base::{Host, NodeId};
-use placement::ClusterMap;
+use base::Host;
+use placement::Feed;
 use postgres::{Seats, Service};
 use rpc::Links;
 use shard::Router;
@@ -15,8 +15,7 @@ use crate::Settings;
 /// All that a further thread needs in order to serve SQL for a coordinator that has started.
 #[derive(Clone)]
 pub struct Front {
-    id: NodeId,
-    map: ClusterMap,
+    map: Feed,
     settings: Settings,
     seats: Arc<Seats>,
     desk: Desk,
@@ -32,8 +31,7 @@ impl Front {
     ) -> (Service, Self) {
         let coordinator = coordinator(host, links, &placement);
         let front = Self {
-            id: placement.membership().node,
-            map: ClusterMap::clone(&placement.map()),
+            map: Feed::open(host, &placement),
             settings,
             seats: Arc::default(),
             desk: coordinator.open_desk(),
@@ -44,8 +42,7 @@ impl Front {
     /// Starts serving on `host`, which is a further thread.
     pub fn open(&self, host: &Host) -> Service {
         let links = Links::new(host);
-        links.set_cluster(self.map.cluster());
-        let placement = placement::Client::beside(&links, self.id, self.map.clone());
+        let placement = self.map.follow(host, &links);
         let coordinator = coordinator(host, &links, &placement);
         coordinator.use_desk(self.desk.clone());
         self.service(host, coordinator, placement)

@@ -5,9 +5,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use base::{Address, Host, NodeId, Signal};
-use rpc::Links;
+use rpc::{Links, Server};
 
-use crate::messages::{Heartbeat, JOIN_PATIENCE, Join, PATIENCE, Setback};
+use crate::edition::{Edition, Update};
+use crate::messages::{Heartbeat, JOIN_PATIENCE, Join, News, PATIENCE, Setback};
 use crate::{ClusterMap, ClusterStatus, Membership, Refusal, Reporter, Survey, Unavailable};
 
 pub(crate) const HEARTBEAT: Duration = Duration::from_millis(500);
@@ -19,8 +20,9 @@ pub struct Client(Rc<State>);
 
 struct State {
     id: NodeId,
+    host: Host,
     links: Links,
-    map: RefCell<Rc<ClusterMap>>,
+    edition: RefCell<Edition>,
     changed: Signal,
 }
 
@@ -29,38 +31,40 @@ impl Client {
     pub async fn join(
         host: &Host,
         links: &Links,
+        server: &Server,
         reporter: &Reporter,
         seeds: &[Address],
         membership: Option<Membership>,
     ) -> Result<Self, Refusal> {
-        let mut oracles = seeds.to_vec();
+        let (mut oracles, mut pause) = (seeds.to_vec(), EAGER_PAUSE);
         let (id, map) = loop {
             let report = reporter.report();
-            match apply(links, &mut oracles, &Join { report, membership }).await {
+            let join = Join { report, membership };
+            match apply(links, &mut oracles, &mut pause, &join).await {
                 Ok(admitted) => break admitted,
                 Err(Some(Setback::Refused(refusal))) => return Err(refusal),
                 Err(Some(setback)) => reporter.waiting(setback),
                 Err(None) => reporter.waiting(Unavailable),
             }
-            host.sleep(EAGER_PAUSE).await;
+            host.sleep(pause).await;
         };
         links.set_cluster(map.cluster());
-        let client = Self::of(links, id, map);
-        host.spawn(client.clone().beat(host.clone(), reporter.clone()));
+        let client = Self::of(host, links, id, map);
+        let this = client.clone();
+        server.on_request(move |News { steps }, responder| {
+            this.absorb(Update::Steps(steps));
+            responder.reply(&this.map().version());
+        });
+        host.spawn(client.clone().beat(reporter.clone()));
         Ok(client)
     }
 
-    /// A copy for another thread of a node that has joined. It sends no heartbeats, and so keeps
-    /// this version, which is enough for as long as shards stay where they are laid out.
-    pub fn beside(links: &Links, id: NodeId, map: ClusterMap) -> Self {
-        Self::of(links, id, map.into())
-    }
-
-    fn of(links: &Links, id: NodeId, map: Rc<ClusterMap>) -> Self {
+    pub(crate) fn of(host: &Host, links: &Links, id: NodeId, map: Rc<ClusterMap>) -> Self {
         Self(Rc::new(State {
             id,
+            host: host.clone(),
             links: links.clone(),
-            map: RefCell::new(map),
+            edition: RefCell::new(Edition::new(map)),
             changed: Signal::default(),
         }))
     }
@@ -74,7 +78,7 @@ impl Client {
 
     /// The newest version that this node has seen.
     pub fn map(&self) -> Rc<ClusterMap> {
-        self.0.map.borrow().clone()
+        self.0.edition.borrow().map().clone()
     }
 
     /// Waits for a version of which `holds` is true.
@@ -88,37 +92,60 @@ impl Client {
         Ok(survey.status())
     }
 
+    pub(crate) fn absorb(&self, update: Update) {
+        let before = self.map().version();
+        if let Err(error) = self.0.edition.borrow_mut().absorb(update) {
+            tracing::warn!(%error, "cannot follow a change to the cluster map");
+        }
+        if self.map().version() > before {
+            self.0.changed.notify();
+        }
+    }
+
+    /// Waits until this copy is newer than `version`, and returns what that one lacks.
+    pub(crate) async fn update_for(&self, version: u64) -> Update {
+        let update = || self.0.edition.borrow().update_for(version);
+        self.0.changed.wait_for(update).await
+    }
+
     /// Sends heartbeats to one oracle for as long as it leads, and then tries the next.
-    async fn beat(self, host: Host, reporter: Reporter) {
-        for oracle in self.map().oracles().iter().cycle() {
-            let link = self.0.links.to(oracle);
-            loop {
-                let (report, version) = (reporter.report(), self.map().version());
-                let heartbeat = Heartbeat { report, version };
-                let Ok(Ok(newer)) = link.call(&heartbeat, PATIENCE).await else {
-                    break;
-                };
-                if let Some(map) = newer.filter(|map| map.version() > version) {
-                    self.0.map.replace(map);
-                    self.0.changed.notify();
+    async fn beat(self, reporter: Reporter) {
+        let mut spacing = Duration::ZERO;
+        for turn in 0.. {
+            let oracles = self.map().oracles();
+            let link = self.0.links.to(&oracles[turn % oracles.len()]);
+            while let Ok(Ok(reply)) = link.call(&self.heartbeat(&reporter), PATIENCE).await {
+                spacing = reply.spacing;
+                if let Some(update) = reply.update {
+                    self.absorb(update);
                 }
-                let is_established = self.map().is_established();
-                let pause = if is_established {
-                    HEARTBEAT
-                } else {
-                    EAGER_PAUSE
+                let pause = match self.map().is_established() {
+                    true => HEARTBEAT,
+                    false => EAGER_PAUSE,
                 };
-                host.sleep(pause).await;
+                self.0.host.sleep(pause.max(spacing)).await;
             }
-            host.sleep(EAGER_PAUSE).await;
+            // A crowd must not fall upon oracles that are holding an election.
+            let pause = spacing / oracles.len() as u32;
+            self.0.host.sleep(pause.max(EAGER_PAUSE)).await;
+        }
+    }
+
+    fn heartbeat(&self, reporter: &Reporter) -> Heartbeat {
+        Heartbeat {
+            node: self.0.id,
+            report: reporter.report(),
+            version: self.map().version(),
         }
     }
 }
 
-/// Asks each oracle once, and learns of the others. Fails with the most telling answer, if any.
+/// Asks each oracle once, and learns of the others and of how long to pause before asking again.
+/// Fails with the most telling answer, if any.
 async fn apply(
     links: &Links,
     oracles: &mut Vec<Address>,
+    pause: &mut Duration,
     join: &Join,
 ) -> Result<(NodeId, Rc<ClusterMap>), Option<Setback>> {
     let mut best = None;
@@ -127,6 +154,7 @@ async fn apply(
             continue;
         };
         *oracles = reply.oracles;
+        *pause = reply.spacing.max(*pause);
         match reply.outcome {
             Ok(admitted) => return Ok(admitted),
             // One oracle that has lost its disk must not make the cluster look unfounded.

@@ -2,11 +2,12 @@
 //!
 //! A keeper listens before the cluster is founded, so that `init` and `status` can see who waits.
 
+mod herald;
 mod leader;
 mod machine;
 mod roll;
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, RefCell, RefMut};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -14,10 +15,12 @@ use base::{Address, Host, Signal};
 use replica::{Founding, GroupSpec, Leadership, Replicas};
 use rpc::{Links, Server};
 
+use self::herald::Audience;
 use self::leader::Leader;
 use self::machine::Machine;
 use self::roll::Roll;
-use crate::messages::{AskView, Heartbeat, Join, JoinReply, LayOut, Setback, View};
+use crate::edition::Edition;
+use crate::messages::{AskView, Heartbeat, HeartbeatReply, Join, JoinReply, LayOut, Setback, View};
 use crate::{ClusterMap, Reporter};
 
 #[derive(Clone)]
@@ -28,11 +31,12 @@ struct State {
     links: Links,
     oracles: Vec<Address>,
     /// What this replica has applied. `None` until the node knows its cluster.
-    map: RefCell<Option<Rc<ClusterMap>>>,
+    edition: RefCell<Option<Edition>>,
     /// As it stood when the replica opened.
     founding: Cell<Founding>,
     leadership: RefCell<Option<Leadership>>,
     roll: RefCell<Roll>,
+    audience: Audience,
     /// Notified when the map changes or a heartbeat arrives.
     news: Signal,
 }
@@ -49,10 +53,11 @@ impl Keeper {
             host: host.clone(),
             links: links.clone(),
             oracles,
-            map: RefCell::default(),
+            edition: RefCell::default(),
             founding: Cell::new(Founding::Allowed),
             leadership: RefCell::default(),
             roll: RefCell::default(),
+            audience: Audience::default(),
             news: Signal::default(),
         });
         let this = state.clone();
@@ -73,6 +78,7 @@ impl Keeper {
         replicas.open(group, Box::new(machine));
         let establishing = self.0.clone().establish(replicas.clone());
         self.0.host.spawn(establishing);
+        self.0.host.spawn(self.0.clone().herald());
     }
 
     /// Resolves once this replica knows that the cluster is established.
@@ -83,7 +89,18 @@ impl Keeper {
 
 impl State {
     fn map(&self) -> Result<Rc<ClusterMap>, Setback> {
-        self.map.borrow().clone().ok_or(Setback::NotFounded)
+        let edition = self.edition.borrow();
+        Ok(edition.as_ref().ok_or(Setback::NotFounded)?.map().clone())
+    }
+
+    fn edition(&self) -> RefMut<'_, Edition> {
+        let edition = self.edition.borrow_mut();
+        RefMut::map(edition, |it| it.as_mut().expect("the replica is open"))
+    }
+
+    fn publish(&self, edition: Edition) {
+        self.edition.replace(Some(edition));
+        self.news.notify();
     }
 
     fn is_established(&self) -> bool {
@@ -108,19 +125,29 @@ impl State {
         if !matches!(outcome, Err(Setback::Refused(_))) {
             self.roll.borrow_mut().note(join.report, self.host.now());
         }
-        let oracles = self.oracles.clone();
-        JoinReply { oracles, outcome }
+        if let Ok((id, map)) = &outcome {
+            self.audience.note(*id, map.version());
+        }
+        JoinReply {
+            oracles: self.oracles.clone(),
+            spacing: self.roll.borrow().spacing(),
+            outcome,
+        }
     }
 
     async fn lay_out(self: Rc<Self>, request: LayOut) -> Result<usize, Setback> {
         self.leader()?.lay_out(request).await
     }
 
-    fn heartbeat(&self, beat: Heartbeat) -> Result<Option<Rc<ClusterMap>>, Setback> {
+    fn heartbeat(&self, beat: Heartbeat) -> Result<HeartbeatReply, Setback> {
         self.leader()?;
         self.roll.borrow_mut().note(beat.report, self.host.now());
         self.news.notify();
-        Ok(Some(self.map()?).filter(|map| map.version() > beat.version))
+        self.audience.note(beat.node, beat.version);
+        Ok(HeartbeatReply {
+            update: self.edition().update_for(beat.version),
+            spacing: self.roll.borrow().spacing(),
+        })
     }
 
     fn view(&self, reporter: &Reporter) -> View {

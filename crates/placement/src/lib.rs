@@ -15,6 +15,8 @@
 mod admission;
 mod client;
 mod diagnosis;
+mod edition;
+mod feed;
 mod keeper;
 mod layout;
 mod map;
@@ -26,6 +28,7 @@ mod survey;
 
 pub use admission::{Membership, Refusal};
 pub use client::Client;
+pub use feed::Feed;
 pub use keeper::Keeper;
 pub use layout::{MAX_SHARDS, REPLICAS};
 pub use map::{ClusterMap, NodeInfo, Profile, Role, ShardInfo, Split, Stage, Standing};

@@ -8,6 +8,7 @@ use replica::VouchError;
 use rpc::{Message, Method, Request};
 use serde::{Deserialize, Serialize};
 
+use crate::edition::{Step, Update};
 use crate::{ClusterMap, Membership, Refusal, Report};
 
 /// How long a caller waits for an answer. Short, so that one lost heartbeat is soon made good.
@@ -26,6 +27,8 @@ pub(crate) struct Join {
 pub(crate) struct JoinReply {
     /// All the oracles, since the node may have been told of only one.
     pub oracles: Vec<Address>,
+    /// The least pause before the node asks again, which grows with the cluster.
+    pub spacing: Duration,
     pub outcome: Result<(NodeId, Rc<ClusterMap>), Setback>,
 }
 
@@ -50,11 +53,26 @@ impl From<replica::Deposed> for Setback {
     }
 }
 
-/// Tells the map's leader how a node is. The reply holds the map if it has a newer version.
+/// Tells the map's leader how a node is.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Heartbeat {
+    pub node: NodeId,
     pub report: Report,
+    /// Of the node's copy of the map.
     pub version: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct HeartbeatReply {
+    pub update: Option<Update>,
+    /// The least pause before the next heartbeat, which grows with the cluster.
+    pub spacing: Duration,
+}
+
+/// Tells a node of changes to the map. The reply is the version that it then holds.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct News {
+    pub steps: Vec<Step>,
 }
 
 /// Asks the map's leader to place the shards, unless that is done. The reply is their number.
@@ -105,11 +123,8 @@ macro_rules! request {
 }
 
 request!(Join, Join, JoinReply);
-request!(
-    Heartbeat,
-    Heartbeat,
-    Result<Option<Rc<ClusterMap>>, Setback>
-);
+request!(Heartbeat, Heartbeat, Result<HeartbeatReply, Setback>);
+request!(News, MapNews, u64);
 request!(LayOut, LayOut, Result<usize, Setback>);
 request!(AskReport, Report, Report);
 request!(AskView, View, View);

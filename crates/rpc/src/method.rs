@@ -23,6 +23,9 @@ pub enum Method {
     Heartbeat,
     Waits,
 
+    // From the map's leader.
+    MapNews,
+
     // To the leader of a shard.
     Read,
     Scan,

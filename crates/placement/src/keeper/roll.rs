@@ -9,16 +9,32 @@ use crate::admission::MAX_NODES;
 use crate::client::HEARTBEAT;
 use crate::{Profile, Report};
 
-/// How long a report stands for its node. After that, whoever wants to know asks the node itself.
-const FRESH: Duration = HEARTBEAT.saturating_mul(2);
+/// Each node's part of the pause between heartbeats, so that a keeper hears at most 500 a second.
+const SPACING_PER_NODE: Duration = Duration::from_millis(2);
 
 #[derive(Default)]
 pub(super) struct Roll(BTreeMap<Profile, (Instant, Report)>);
 
 impl Roll {
+    /// The least pause that a node must make between its messages to this keeper.
+    pub fn spacing(&self) -> Duration {
+        SPACING_PER_NODE * self.0.len() as u32
+    }
+
+    /// How often each node is heard from.
+    pub fn period(&self) -> Duration {
+        self.spacing().max(HEARTBEAT)
+    }
+
+    /// How long a report stands for its node. After that, whoever wants to know asks the node.
+    fn lifetime(&self) -> Duration {
+        self.period() * 2
+    }
+
     pub fn note(&mut self, report: Report, now: Instant) {
         if self.0.len() >= MAX_NODES {
-            self.0.retain(|_, (heard, _)| now - *heard < FRESH);
+            let lifetime = self.lifetime();
+            self.0.retain(|_, (heard, _)| now - *heard < lifetime);
         }
         if self.0.len() < MAX_NODES {
             self.0.insert(report.profile.clone(), (now, report));
@@ -27,8 +43,8 @@ impl Roll {
 
     /// The reports that still stand, each with its age.
     pub fn fresh(&self, now: Instant) -> impl Iterator<Item = (Duration, &Report)> {
-        let aged = self.0.values();
+        let (aged, lifetime) = (self.0.values(), self.lifetime());
         let aged = aged.map(move |(heard, report)| (now - *heard, report));
-        aged.filter(|(age, _)| *age < FRESH)
+        aged.filter(move |(age, _)| *age < lifetime)
     }
 }

@@ -5,17 +5,29 @@ use std::path::{Path, PathBuf};
 
 use anyhow::bail;
 use local::{Cluster, LocalNode, Shape};
-use node::{ClusterStatus, NodeStatus};
+use node::{ClusterStatus, NodeStatus, Role};
 use serde_json::json;
 
 use crate::address::DEFAULT_SQL_PORT;
 use crate::output::{cell, say, table};
+use crate::start::role_parser;
 use crate::status;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Start a new cluster, or whatever is not running of an existing one, and wait until it serves
     Start(StartArgs),
+    /// Add a node to a running cluster. A data node is given its share by itself
+    Add {
+        #[command(flatten)]
+        place: Place,
+        /// What the new node does
+        #[arg(long, value_parser = role_parser(&["data", "coordinator"]))]
+        role: Role,
+        /// How many to add
+        #[arg(long, value_name = "N", default_value_t = 1)]
+        count: u8,
+    },
     /// Show each node's process, folder and ports
     Status {
         #[command(flatten)]
@@ -73,6 +85,7 @@ impl StartArgs {
 pub fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Start(args) => start(&args),
+        Command::Add { place, role, count } => (0..count).try_for_each(|_| add(&place.dir, role)),
         Command::Status { place, json: true } => say(status_json(&open(&place.dir)?)),
         Command::Status { place, .. } => say(status_text(&open(&place.dir)?)),
         Command::Restart { place, name } => match open(&place.dir)?.restart(&name)? {
@@ -121,6 +134,24 @@ fn start(args: &StartArgs) -> anyhow::Result<()> {
          stop:     ledgerline local stop --dir {dir}",
         cluster.sql_addresses().join(" and "),
     ))
+}
+
+fn add(dir: &Path, role: Role) -> anyhow::Result<()> {
+    let mut cluster = open(dir)?;
+    if !cluster.status().is_ok_and(|status| status.established) {
+        let dir = dir.display();
+        bail!(
+            "the cluster in {dir} is not running\n\
+             hint: start it first: ledgerline local start --dir {dir}"
+        );
+    }
+    let node = cluster.add(role)?;
+    let name = &node.name;
+    say(match (cluster.restart(name)?, node.sql_address()) {
+        (Some(reason), _) => format!("{name} is running, and waits for now\n{reason}"),
+        (None, Some(address)) => format!("{name} has joined, and serves SQL on {address}"),
+        (None, None) => format!("{name} has joined, and will be given its share"),
+    })
 }
 
 fn exports(cluster: &Cluster) -> String {

@@ -23,7 +23,7 @@ const MIN_MEMORY: ByteSize = ByteSize::b(Budget::MIN_BYTES as u64);
 #[derive(clap::Args)]
 pub struct Args {
     /// What this node does
-    #[arg(long, value_parser = role_parser())]
+    #[arg(long, value_parser = role_parser(&["oracle", "data", "coordinator"]))]
     role: Role,
     /// The node's own folder. A coordinator keeps nothing, and needs none
     #[arg(long, required_if_eq_any([("role", "oracle"), ("role", "data")]))]
@@ -40,6 +40,9 @@ pub struct Args {
     /// A name that no other node of the cluster has [default: ROLE-HOST:PORT]
     #[arg(long)]
     name: Option<String>,
+    /// The rack or building that it may fail with. A shard's copies go to different zones
+    #[arg(long, value_name = "NAME", env = "LEDGERLINE_ZONE")]
+    zone: Option<String>,
     /// Where a coordinator listens for SQL clients [default: port 5433 of --listen's host]
     #[arg(long, value_name = "HOST:PORT", value_parser = address::parse)]
     sql_listen: Option<Address>,
@@ -59,8 +62,8 @@ pub struct Args {
     log_level: LevelFilter,
 }
 
-fn role_parser() -> impl TypedValueParser<Value = Role> {
-    let names = PossibleValuesParser::new(["oracle", "data", "coordinator"]);
+pub fn role_parser(names: &'static [&'static str]) -> impl TypedValueParser<Value = Role> {
+    let names = PossibleValuesParser::new(names);
     names.map(|name| match name.as_str() {
         "oracle" => Role::Oracle,
         "data" => Role::Data,
@@ -116,7 +119,7 @@ impl Args {
             advertise: advertise.clone(),
             join: self.join.clone(),
             sql_address: self.sql_listen().map(reachable),
-            zone: None,
+            zone: self.zone.clone(),
             settings: Budget::of(self.memory).settings,
         })
     }

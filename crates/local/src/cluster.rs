@@ -27,8 +27,8 @@ pub struct Cluster {
     dir: PathBuf,
     shape: Shape,
     nodes: Vec<LocalNode>,
-    /// Keeps a new cluster's ports its own, even while one of its nodes is down.
-    _reservation: Option<Arc<Reservation>>,
+    /// Keeps the ports of the nodes that this handle planned their own, even while one is down.
+    reservations: Vec<Arc<Reservation>>,
 }
 
 impl Cluster {
@@ -44,7 +44,7 @@ impl Cluster {
         }
         plan.save(dir)?;
         Ok(Self {
-            _reservation: Some(Arc::new(reservation)),
+            reservations: vec![Arc::new(reservation)],
             ..Self::open(binary, dir)?
         })
     }
@@ -54,16 +54,40 @@ impl Cluster {
         let dir = dir.canonicalize().map_err(Error::at(dir))?;
         Ok(Self {
             binary: binary.to_owned(),
-            shape: Shape {
-                data_nodes: plan.data_nodes,
-                coordinators: plan.coordinators,
-                sql_port: Some(plan.sql_port),
-                wiring: plan.wiring,
-            },
+            shape: plan.shape(),
             nodes: plan.nodes(&dir),
             dir,
-            _reservation: None,
+            reservations: Vec::new(),
         })
+    }
+
+    /// Plans one more node, which is not started.
+    pub fn add(&mut self, role: Role) -> Result<LocalNode, Error> {
+        let (name, reservation) = self.revise(|plan| plan.add(role))?;
+        self.reservations.push(Arc::new(reservation));
+        self.node(&name).cloned()
+    }
+
+    /// Ends a node that the cluster has removed, and never starts it again. Its folder stays.
+    pub fn forget(&mut self, name: &str) -> Result<(), Error> {
+        self.kill(name)?;
+        self.revise(|plan| {
+            plan.remove(name);
+            Ok(())
+        })
+    }
+
+    /// Changes the plan as it now stands in the folder, and takes on the result.
+    pub(crate) fn revise<T>(
+        &mut self,
+        change: impl FnOnce(&mut Plan) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let _lock = lock(&self.dir)?;
+        let mut plan = Plan::load(&self.dir)?;
+        let outcome = change(&mut plan)?;
+        plan.save(&self.dir)?;
+        (self.shape, self.nodes) = (plan.shape(), plan.nodes(&self.dir));
+        Ok(outcome)
     }
 
     pub fn dir(&self) -> &Path {

@@ -1,7 +1,8 @@
-//! Which nodes a local cluster has, and on which ports. Decided once, and kept in its folder.
+//! Which nodes a local cluster has, and on which ports. Kept in its folder.
 
 use std::fs;
 use std::io::{self, ErrorKind, Write};
+use std::ops::RangeFrom;
 use std::path::{Path, PathBuf};
 
 use base::Address;
@@ -82,68 +83,121 @@ fn loopback(port: u16) -> Address {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Plan {
-    pub data_nodes: usize,
-    pub coordinators: usize,
-    pub sql_port: u16,
-    /// The first of the consecutive ports on which the nodes talk to each other.
-    pub node_port: u16,
-    pub wiring: Wiring,
+    seats: Vec<Seat>,
+    wiring: Wiring,
     /// Once set, `init` is never run again: emptied folders must not become a new cluster.
     pub founded: bool,
 }
 
+/// A [`LocalNode`], wherever the cluster's folder is.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Seat {
+    role: Role,
+    number: usize,
+    port: u16,
+    advertised_port: u16,
+    sql_port: Option<u16>,
+    /// It is kept in the plan, so that no newcomer is given its folder.
+    removed: bool,
+}
+
+impl Seat {
+    fn name(&self) -> String {
+        format!("{}-{}", self.role, self.number)
+    }
+}
+
 impl Plan {
     pub fn draw(shape: Shape) -> Result<(Self, Reservation), Error> {
-        let nodes = ORACLES
-            .saturating_add(shape.data_nodes)
-            .saturating_add(shape.coordinators);
-        check_size(shape.data_nodes, shape.coordinators, shape.sql_port)?;
-        for port in
-            (shape.sql_port.iter()).flat_map(|first| (*first..=u16::MAX).take(shape.coordinators))
-        {
-            ports::check_free(port)?;
-        }
-        let node_ports = match shape.wiring {
-            Wiring::Direct => nodes,
-            Wiring::Relayed => 2 * nodes,
-        };
-        let reservation = Reservation::choose(node_ports + shape.coordinators, shape.sql_port)?;
-        let plan = Self {
-            data_nodes: shape.data_nodes,
-            coordinators: shape.coordinators,
-            sql_port: (shape.sql_port).unwrap_or(reservation.first + node_ports as u16),
-            node_port: reservation.first,
+        check_size(shape)?;
+        let sql_ports = |first: u16| (first..=u16::MAX).take(shape.coordinators);
+        (shape.sql_port.into_iter().flat_map(sql_ports)).try_for_each(ports::check_free)?;
+        let mut plan = Self {
+            seats: Vec::new(),
             wiring: shape.wiring,
             founded: false,
         };
+        let node_ports = plan.ports_for(ORACLES + shape.data_nodes + shape.coordinators);
+        let count = node_ports + shape.coordinators;
+        let reservation = Reservation::choose(count, shape.sql_port, &[])?;
+        let mut ports = reservation.first..;
+        let first_sql_port = (shape.sql_port).unwrap_or(reservation.first + node_ports as u16);
+        (0..ORACLES).for_each(|_| plan.seat(Role::Oracle, &mut ports, None));
+        (0..shape.data_nodes).for_each(|_| plan.seat(Role::Data, &mut ports, None));
+        for sql_port in sql_ports(first_sql_port) {
+            plan.seat(Role::Coordinator, &mut ports, Some(sql_port));
+        }
         Ok((plan, reservation))
     }
 
-    pub fn nodes(&self, dir: &Path) -> Vec<LocalNode> {
-        let counts = [
-            (Role::Oracle, ORACLES),
-            (Role::Data, self.data_nodes),
-            (Role::Coordinator, self.coordinators),
-        ];
-        let relay_offset = match self.wiring {
-            Wiring::Direct => 0,
-            Wiring::Relayed => (ORACLES + self.data_nodes + self.coordinators) as u16,
-        };
-        let seats = counts.into_iter();
-        let seats = seats.flat_map(|(role, count)| (0..count as u16).map(move |at| (role, at)));
-        let nodes = seats.zip(self.node_port..).map(|((role, at), port)| {
-            let name = format!("{role}-{}", at + 1);
-            LocalNode {
-                dir: dir.join(&name),
-                log: dir.join("logs").join(format!("{name}.log")),
-                name,
-                role,
-                port,
-                advertised_port: port + relay_offset,
-                sql_port: (role == Role::Coordinator).then(|| self.sql_port + at),
-            }
+    /// Plans one more node, and returns its name. A coordinator's SQL port follows the others', if
+    /// that one is free.
+    pub fn add(&mut self, role: Role) -> Result<(String, Reservation), Error> {
+        let ports_of = |seat: &Seat| [Some(seat.port), Some(seat.advertised_port), seat.sql_port];
+        let own: Vec<_> = self.seats.iter().flat_map(ports_of).flatten().collect();
+        let last_sql_port = self.seats.iter().filter_map(|seat| seat.sql_port).max();
+        let reservation = Reservation::choose(self.ports_for(1) + 1, last_sql_port, &own)?;
+        let following = last_sql_port.and_then(|port| port.checked_add(1));
+        let following = following.filter(|it| !own.contains(it) && ports::is_unclaimed(*it));
+        let sql_port = (role == Role::Coordinator).then(|| following.unwrap_or(reservation.first));
+        self.seat(role, &mut (reservation.first + 1..), sql_port);
+        check_size(self.shape())?;
+        Ok((self.seats[self.seats.len() - 1].name(), reservation))
+    }
+
+    pub fn remove(&mut self, name: &str) {
+        let seats = self.seats.iter_mut().filter(|seat| seat.name() == name);
+        seats.for_each(|seat| seat.removed = true);
+    }
+
+    fn ports_for(&self, nodes: usize) -> usize {
+        match self.wiring {
+            Wiring::Direct => nodes,
+            Wiring::Relayed => 2 * nodes,
+        }
+    }
+
+    fn seat(&mut self, role: Role, ports: &mut RangeFrom<u16>, sql_port: Option<u16>) {
+        let port = ports.start;
+        ports.start += self.ports_for(1) as u16;
+        self.seats.push(Seat {
+            role,
+            number: self.seats.iter().filter(|seat| seat.role == role).count() + 1,
+            port,
+            advertised_port: ports.start - 1,
+            sql_port,
+            removed: false,
         });
-        nodes.collect()
+    }
+
+    fn present(&self) -> impl Iterator<Item = &Seat> {
+        self.seats.iter().filter(|seat| !seat.removed)
+    }
+
+    pub fn shape(&self) -> Shape {
+        let count = |role| self.present().filter(|seat| seat.role == role).count();
+        Shape {
+            data_nodes: count(Role::Data),
+            coordinators: count(Role::Coordinator),
+            sql_port: self.present().find_map(|seat| seat.sql_port),
+            wiring: self.wiring,
+        }
+    }
+
+    /// In order of role, and then of age.
+    pub fn nodes(&self, dir: &Path) -> Vec<LocalNode> {
+        let nodes = self.present().map(|seat| LocalNode {
+            name: seat.name(),
+            role: seat.role,
+            dir: dir.join(seat.name()),
+            log: dir.join("logs").join(format!("{}.log", seat.name())),
+            port: seat.port,
+            advertised_port: seat.advertised_port,
+            sql_port: seat.sql_port,
+        });
+        let mut nodes: Vec<_> = nodes.collect();
+        nodes.sort_by_key(|node| node.role);
+        nodes
     }
 
     pub fn load(dir: &Path) -> Result<Self, Error> {
@@ -152,10 +206,7 @@ impl Plan {
             ErrorKind::NotFound => Error::NoCluster(dir.to_owned()),
             _ => Error::at(&path)(error),
         })?;
-        let plan = serde_json::from_slice::<Self>(&text);
-        let plan = plan.map_err(|error| Error::at(&path)(error.into()))?;
-        check_size(plan.data_nodes, plan.coordinators, Some(plan.sql_port))?;
-        Ok(plan)
+        serde_json::from_slice(&text).map_err(|error| Error::at(&path)(error.into()))
     }
 
     pub fn save(&self, dir: &Path) -> Result<(), Error> {
@@ -171,14 +222,15 @@ impl Plan {
     }
 }
 
-fn check_size(data_nodes: usize, coordinators: usize, sql_port: Option<u16>) -> Result<(), Error> {
+fn check_size(shape: Shape) -> Result<(), Error> {
+    let (data_nodes, coordinators) = (shape.data_nodes, shape.coordinators);
     let fits = |first: u16| first > 0 && usize::from(first) + coordinators <= 1 << 16;
     Err(Error::BadShape(if !(3..=256).contains(&data_nodes) {
         "a local cluster has 3 to 256 data nodes\n\
          hint: each shard is kept on three of them; try --data-nodes 3"
     } else if !(1..=64).contains(&coordinators) {
         "a local cluster has 1 to 64 coordinators\nhint: try --coordinators 1"
-    } else if !sql_port.is_none_or(fits) {
+    } else if !shape.sql_port.is_none_or(fits) {
         "the coordinators' ports must lie between 1 and 65535\nhint: try --port 5433"
     } else {
         return Ok(());

@@ -23,11 +23,13 @@ pub struct Reservation {
 }
 
 impl Reservation {
-    pub fn choose(count: usize, away_from: Option<u16>) -> Result<Self, Error> {
+    /// `own` are the ports of the cluster's other nodes, which may be down.
+    pub fn choose(count: usize, away_from: Option<u16>, own: &[u16]) -> Result<Self, Error> {
         let starts = BAND.start..BAND.end - count as u16;
         let starts = (0..MAX_ATTEMPTS).map(|_| fastrand::u16(starts.clone()));
         let is_clear = |first: &u16| {
             away_from.is_none_or(|port| port.abs_diff(*first) > CLEARANCE + count as u16)
+                && (*first..).take(count).all(|port| !own.contains(&port))
         };
         let mut reservations = starts.filter(is_clear).flat_map(|at| Self::take(at, count));
         reservations.next().ok_or(Error::NoFreePorts(count))
@@ -40,9 +42,17 @@ impl Reservation {
         };
         Ok(Self {
             first,
-            _tokens: (first..).take(count).map(token).collect::<Result<_, _>>()?,
+            _tokens: (first..=u16::MAX)
+                .take(count)
+                .map(token)
+                .collect::<Result<_, _>>()?,
         })
     }
+}
+
+/// Whether `port` is neither in use nor reserved.
+pub fn is_unclaimed(port: u16) -> bool {
+    Reservation::take(port, 1).is_ok()
 }
 
 pub fn check_free(port: u16) -> Result<(), Error> {

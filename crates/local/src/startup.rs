@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use base::Host;
 use futures_lite::future;
-use node::{Admin, InitError, InitOptions, NodeState};
+use node::{Admin, InitError, InitOptions, NodeState, Refusal};
 
 use crate::plan::Plan;
 use crate::{Cluster, Error, LocalNode};
@@ -52,7 +52,7 @@ impl Cluster {
 }
 
 struct Startup<'a> {
-    cluster: &'a Cluster,
+    cluster: Cluster,
     host: &'a Host,
     admin: &'a Admin,
     launched: Vec<Launch>,
@@ -65,9 +65,9 @@ struct Launch {
 }
 
 impl<'a> Startup<'a> {
-    fn new(cluster: &'a Cluster, host: &'a Host, admin: &'a Admin) -> Self {
+    fn new(cluster: &Cluster, host: &'a Host, admin: &'a Admin) -> Self {
         Self {
-            cluster,
+            cluster: cluster.clone(),
             host,
             admin,
             launched: Vec::new(),
@@ -75,7 +75,7 @@ impl<'a> Startup<'a> {
     }
 
     async fn start_all(&mut self) -> Result<(), Error> {
-        for node in self.cluster.nodes() {
+        for node in self.cluster.clone().nodes() {
             // A node that was killed a moment ago has a pid, but no longer answers.
             if self.cluster.pid(&node.name).is_some() {
                 self.admin.report(&node.address()).await;
@@ -84,7 +84,18 @@ impl<'a> Startup<'a> {
                 self.launch(node)?;
             }
         }
-        future::or(self.first_death(), self.serve()).await
+        loop {
+            match future::or(self.first_death(), self.serve()).await {
+                // Whoever removed it did not do so by way of this folder.
+                Err(Error::Died {
+                    name, last_words, ..
+                }) if last_words == Refusal::Removed.to_string() => {
+                    self.launched.retain(|launch| launch.node.name != name);
+                    self.cluster.forget(&name)?;
+                }
+                outcome => return outcome,
+            }
+        }
     }
 
     fn launch(&mut self, node: &LocalNode) -> Result<(), Error> {
@@ -121,20 +132,21 @@ impl<'a> Startup<'a> {
     }
 
     async fn found(&self) -> Result<(), Error> {
-        let mut plan = Plan::load(self.cluster.dir())?;
-        if plan.founded {
+        if Plan::load(self.cluster.dir())?.founded {
             return Ok(());
         }
         let options = InitOptions {
-            data_nodes: Some(plan.data_nodes),
+            data_nodes: Some(self.cluster.shape().data_nodes),
             patience: PATIENCE,
             ..InitOptions::default()
         };
         match self.admin.init(options).await {
-            Ok(_) | Err(InitError::AlreadyFounded) => plan.founded = true,
-            Err(error) => return Err(error.into()),
+            Ok(_) | Err(InitError::AlreadyFounded) => self.cluster.clone().revise(|plan| {
+                plan.founded = true;
+                Ok(())
+            }),
+            Err(error) => Err(error.into()),
         }
-        plan.save(self.cluster.dir())
     }
 
     async fn rejoin(&self, node: &LocalNode) -> Result<Option<String>, Error> {

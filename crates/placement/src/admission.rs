@@ -45,6 +45,11 @@ pub enum Refusal {
     },
     #[error("the cluster has no record of this node; start it as a data node on an empty folder")]
     Unknown,
+    #[error(
+        "this node has been removed from the cluster, and its folder is of no further use\n\
+         hint: to have it join as a new node, start it on an empty folder"
+    )]
+    Removed,
     #[error("the cluster already has {MAX_NODES} nodes")]
     Full,
 }
@@ -99,6 +104,9 @@ impl ClusterMap {
                 folder: membership.cluster,
                 oracles: self.cluster(),
             });
+        }
+        if membership.is_some_and(|it| self.has_removed(it.node)) {
+            return Err(Refusal::Removed);
         }
         let rivals = self.nodes().iter();
         let rivals = rivals.filter(|node| node.standing != Standing::Removed);

@@ -84,6 +84,11 @@ impl ClusterMap {
         place.ok().map(|place| &self.nodes[place])
     }
 
+    pub fn has_removed(&self, id: NodeId) -> bool {
+        let node = self.find_node(id);
+        node.is_some_and(|node| node.standing == Standing::Removed)
+    }
+
     /// The shards in slot order. There are none until the cluster is laid out.
     pub fn shards(&self) -> &[ShardInfo] {
         &self.shards

@@ -282,7 +282,8 @@ async fn overtake(bank: &Bank<'_>, column: &str, start: &str, values: [&str; 2])
             "UPDATE t SET n = {it} WHERE id = 1"
         ))]
     });
-    for (client, update) in clients.iter_mut().zip(&updates) {
+    // Nobody waits for a rollback. The first client makes the last, so its update comes after both.
+    for (client, update) in clients.iter_mut().zip(&updates).rev() {
         client.execute("BEGIN").await.unwrap();
         client
             .send(update, Protocol::Prepared)

@@ -1,9 +1,9 @@
 //! The folder and the store, against real files.
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::ops::ControlFlow;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use base::GroupId;
 use disk::{Folder, FolderError};
@@ -35,16 +35,34 @@ fn scan(view: &dyn View, group: GroupId, space: Space) -> Result<Rows, DiskError
     Ok(rows)
 }
 
-/// What a killed process would leave behind.
-fn copy(from: &Path, to: &Path) {
-    fs::create_dir_all(to).unwrap();
-    for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
+/// Every file within `folder`, and its length.
+fn list(folder: &Path) -> io::Result<BTreeMap<PathBuf, u64>> {
+    let mut files = BTreeMap::new();
+    for entry in fs::read_dir(folder)? {
+        let entry = entry?;
         if entry.path().is_dir() {
-            copy(&entry.path(), &to.join(entry.file_name()));
+            files.extend(list(&entry.path())?);
         } else {
-            fs::copy(entry.path(), to.join(entry.file_name())).unwrap();
+            files.insert(entry.path(), entry.metadata()?.len());
         }
     }
+    Ok(files)
+}
+
+/// What a killed process would leave behind: a copy during which no compaction changed a file.
+fn copy(from: &Path, to: &Path) {
+    let attempt = || -> io::Result<bool> {
+        fs::remove_dir_all(to)?;
+        fs::create_dir(to)?;
+        let files = list(from)?;
+        for file in files.keys() {
+            let copy = to.join(file.strip_prefix(from).unwrap());
+            fs::create_dir_all(copy.parent().unwrap())?;
+            fs::copy(file, copy)?;
+        }
+        Ok(list(from)? == files)
+    };
+    assert!((0..1000).any(|_| attempt().unwrap_or(false)));
 }
 
 #[test]
@@ -237,7 +255,7 @@ fn assert_matches_spread(view: &dyn View, model: &Model) {
     }
 }
 
-/// A dozen rounds fill a buffer, and they come faster than RocksDB takes them.
+/// A few dozen rounds fill a run, and they come faster than runs are merged.
 #[test]
 fn reads_and_frozen_views_match_a_map_while_full_buffers_wait_their_turn() {
     let folder = TempDir::new().unwrap();
@@ -279,4 +297,23 @@ fn a_crash_amid_full_buffers_leaves_whole_batches_and_all_that_was_flushed() {
         (1..=kept).for_each(|round| drop(draw_round(&mut model, round)));
         assert_matches_spread(&*disk.store, &model);
     }
+}
+
+/// RocksDB takes a snapshot numbered zero for no snapshot at all.
+#[test]
+fn a_view_frozen_after_the_very_first_flush_outlasts_compaction() {
+    let folder = TempDir::new().unwrap();
+    let disk = open(folder.path()).unwrap();
+    put(&disk, Space::Latest, "alice", "100");
+    block_on(disk.store.flush()).unwrap();
+    let view = disk.store.freeze();
+    let mut batch = Batch::default();
+    batch.delete(GROUP, Space::Latest, &[b"alice"]);
+    // More files than the store takes before it waits for compaction.
+    for _ in 0..50 {
+        disk.store.write(&batch).unwrap();
+        block_on(disk.store.flush()).unwrap();
+    }
+    let seen = view.get(GROUP, Space::Latest, b"alice").unwrap();
+    assert_eq!(seen.unwrap(), "100");
 }

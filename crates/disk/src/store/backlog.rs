@@ -1,83 +1,171 @@
-//! Full buffers on their way into RocksDB, and the thread that takes them there, in order.
+//! The sealed runs that RocksDB does not have yet, and when to merge them, flush them, or wait.
+//!
+//! The node's thread adds runs, one thread merges the newest so that reads look in only a few, and
+//! another flushes them all. A run leaves only once RocksDB shows all of it.
 
-use std::collections::VecDeque;
-use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::ops::Range;
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError, Weak};
 
 use storage::DiskError;
 
-use super::buffer::Buffer;
-use super::database::Database;
+use super::merge;
+use super::run::Run;
 
-#[derive(Default)]
+/// A run is merged with the newer ones once they are this many times its size.
+const MERGE_RATIO: usize = 3;
+/// A run is left alone once this many like it would be due a flush.
+const LARGE_RUNS: usize = 8;
+/// Flushes come sooner when frozen views hold old runs, but at most this many times sooner.
+const MAX_HASTE: usize = 8;
+/// With this many runs a flush is due, however small they are.
+const MAX_RUNS: usize = 128;
+
 pub struct Backlog {
+    /// A flush is due at this size. With twice as much, writes wait for it.
+    flush_bytes: usize,
     state: Mutex<State>,
-    changed: Condvar,
+    merge_due: Condvar,
+    flush_ended: Condvar,
 }
 
 #[derive(Default)]
 struct State {
-    /// Oldest first. A buffer leaves only once RocksDB shows all of it.
-    buffers: VecDeque<Arc<Buffer>>,
-    /// How many have left.
-    written: u64,
+    /// Oldest first.
+    runs: Vec<Arc<Run>>,
+    /// How many of the oldest are being flushed.
+    flushing: usize,
+    is_flush_asked: bool,
+    /// Runs that have left, which frozen views may still hold, and their sizes.
+    retired: Vec<(Weak<Run>, usize)>,
     failure: Option<DiskError>,
     is_closed: bool,
 }
 
+fn size_bytes(runs: &[Arc<Run>]) -> usize {
+    runs.iter().map(|run| run.size_bytes()).sum()
+}
+
+impl State {
+    fn replace(&mut self, places: Range<usize>, merged: Option<Run>) {
+        let old = self.runs.splice(places, merged.map(Arc::new));
+        let retired = old.map(|run| (Arc::downgrade(&run), run.size_bytes()));
+        self.retired.extend(retired);
+    }
+
+    fn retired_bytes(&mut self) -> usize {
+        self.retired.retain(|(run, _)| run.strong_count() > 0);
+        self.retired.iter().map(|(_, bytes)| bytes).sum()
+    }
+}
+
 impl Backlog {
-    pub fn push(&self, buffer: Buffer) {
-        self.state().buffers.push_back(buffer.into());
-        self.changed.notify_all();
+    pub fn new(flush_bytes: usize) -> Self {
+        Self {
+            flush_bytes,
+            state: Mutex::default(),
+            merge_due: Condvar::new(),
+            flush_ended: Condvar::new(),
+        }
     }
 
-    /// Runs `read` on the buffers, oldest first. RocksDB has all that came before them.
-    pub fn read<T>(&self, read: impl FnOnce(&VecDeque<Arc<Buffer>>) -> T) -> T {
-        read(&self.state().buffers)
+    /// Returns whether the caller must now ask for a flush.
+    #[must_use]
+    pub fn push(&self, run: Run) -> bool {
+        let mut state = self.state();
+        state.runs.push(run.into());
+        if self.due_merge(&state).is_some() {
+            self.merge_due.notify_one();
+        }
+        let room = self.flush_bytes.saturating_sub(state.retired_bytes() / 2);
+        let room = room.max(self.flush_bytes / MAX_HASTE);
+        let recent = &state.runs[state.flushing..];
+        let is_due = size_bytes(recent) >= room || recent.len() >= MAX_RUNS;
+        is_due && !std::mem::replace(&mut state.is_flush_asked, true)
     }
 
-    /// Blocks until no more than `remaining` of the present buffers are unwritten.
-    pub fn drain_to(&self, remaining: usize) -> Result<(), DiskError> {
-        let state = self.state();
-        let goal = state.written + state.buffers.len().saturating_sub(remaining) as u64;
-        let state = self.wait_while(state, |it| it.written < goal && it.failure.is_none());
+    /// Blocks while the flushes are too far behind. Fails if one ever has.
+    pub fn wait_for_room(&self) -> Result<(), DiskError> {
+        let must_wait = |it: &mut State| {
+            let is_flushing = it.failure.is_none() && (it.is_flush_asked || it.flushing > 0);
+            is_flushing
+                && (size_bytes(&it.runs) > 2 * self.flush_bytes || it.runs.len() > 2 * MAX_RUNS)
+        };
+        let state = self.flush_ended.wait_while(self.state(), must_wait);
+        let state = state.unwrap_or_else(PoisonError::into_inner);
         state.failure.clone().map_or(Ok(()), Err)
+    }
+
+    /// Runs `read` on the runs, oldest first. RocksDB has all that came before them.
+    pub fn read<T>(&self, read: impl FnOnce(&[Arc<Run>]) -> T) -> T {
+        read(&self.state().runs)
+    }
+
+    /// Gives every run so far to `file`, and then forgets them. Only one thread calls this.
+    pub fn flush(
+        &self,
+        file: impl FnOnce(&[Arc<Run>]) -> Result<(), DiskError>,
+    ) -> Result<(), DiskError> {
+        let mut state = self.state();
+        (state.flushing, state.is_flush_asked) = (state.runs.len(), false);
+        let runs = state.runs.clone();
+        drop(state);
+        let outcome = file(&runs);
+        let mut state = self.state();
+        match &outcome {
+            Ok(()) => {
+                state.replace(0..runs.len(), None);
+                state.flushing = 0;
+            }
+            Err(failure) => state.failure = Some(failure.clone()),
+        }
+        drop(state);
+        self.flush_ended.notify_all();
+        outcome
+    }
+
+    /// The merging thread's work, until the backlog is closed.
+    pub fn keep_merging(&self) {
+        loop {
+            let is_idle = |it: &mut State| !it.is_closed && self.due_merge(it).is_none();
+            let state = self.merge_due.wait_while(self.state(), is_idle);
+            let state = state.unwrap_or_else(PoisonError::into_inner);
+            let Some(first) = self.due_merge(&state).filter(|_| !state.is_closed) else {
+                return;
+            };
+            let runs = state.runs[first..].to_vec();
+            drop(state);
+            let merged = merge::into_one(&runs);
+            // A flush that began meanwhile has taken them all, and one that ended has moved them.
+            let mut state = self.state();
+            let is_first = |place: &usize| Arc::ptr_eq(&state.runs[*place], &runs[0]);
+            if let Some(first) = (state.flushing..state.runs.len()).find(is_first) {
+                state.replace(first..first + runs.len(), Some(merged));
+            }
+        }
+    }
+
+    /// The place of the oldest run that is due to be merged with all the newer ones.
+    fn due_merge(&self, state: &State) -> Option<usize> {
+        let (mut newer_bytes, mut due) = (0, None);
+        for place in (state.flushing..state.runs.len()).rev() {
+            let bytes = state.runs[place].size_bytes().max(1);
+            if bytes >= self.flush_bytes / LARGE_RUNS {
+                break;
+            }
+            if newer_bytes >= MERGE_RATIO * bytes {
+                due = Some(place);
+            }
+            newer_bytes += bytes;
+        }
+        due
     }
 
     pub fn close(&self) {
         self.state().is_closed = true;
-        self.changed.notify_all();
-    }
-
-    /// The writing thread's work, until the backlog is closed or a write fails.
-    pub fn pour_into(&self, database: &Database) {
-        loop {
-            let state = self.wait_while(self.state(), |it| it.buffers.is_empty() && !it.is_closed);
-            let Some(buffer) = state.buffers.front().cloned() else {
-                return;
-            };
-            drop(state);
-            let outcome = database.write(&buffer);
-            let mut state = self.state();
-            self.changed.notify_all();
-            if let Err(failure) = outcome {
-                state.failure = Some(failure);
-                return;
-            }
-            state.buffers.pop_front();
-            state.written += 1;
-        }
+        self.merge_due.notify_one();
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
-    fn wait_while<'a>(
-        &self,
-        state: MutexGuard<'a, State>,
-        condition: impl FnMut(&mut State) -> bool,
-    ) -> MutexGuard<'a, State> {
-        let state = self.changed.wait_while(state, condition);
-        state.unwrap_or_else(PoisonError::into_inner)
     }
 }

@@ -1,60 +1,27 @@
-//! Groups, spaces and batches in RocksDB's terms. Shared by the live store and its frozen views.
+//! The store's files, which RocksDB reads and compacts. Shared with the frozen views.
 
-use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::thread;
+use std::time::Duration;
 
-use base::GroupId;
 use bytes::Bytes;
 use rocksdb::{
-    ColumnFamily, ColumnFamilyDescriptor, DB, FlushOptions, ReadOptions, Snapshot, WriteBatch,
-    WriteOptions,
+    ColumnFamily, ColumnFamilyDescriptor, DB, IngestExternalFileOptions, ReadOptions, Snapshot,
+    properties,
 };
-use smallvec::SmallVec;
-use storage::{Batch, Change, DiskError, Space, Visitor};
+use storage::{DiskError, Space, Visitor};
 
-use super::buffer::{Buffer, Update};
+use super::key::{Prefix, Span, bare, filed};
+use super::merge::Merge;
 use super::options::Tuning;
 use super::sieves::Sieves;
 use crate::failure::failure;
 
-const GROUP_BYTES: usize = size_of::<GroupId>();
+/// A space takes no more files while this many have yet to be compacted. A read looks in each.
+const MAX_FRESH_FILES: u64 = 48;
+const COMPACTION_POLL: Duration = Duration::from_millis(10);
 
-pub type StoredKey = SmallVec<[u8; 64]>;
-
-pub fn stored_key(group: GroupId, key: &[u8]) -> StoredKey {
-    let mut stored = StoredKey::from_slice(&group.0.to_be_bytes());
-    stored.extend_from_slice(key);
-    stored
-}
-
-/// The first stored key above all of `group`'s.
-fn end_of(group: GroupId) -> StoredKey {
-    let next = group.0.checked_add(1).expect("no group has the largest id");
-    stored_key(GroupId(next), &[])
-}
-
-/// The stored keys of one scan.
-pub struct Span {
-    space: Space,
-    start: StoredKey,
-    end: StoredKey,
-}
-
-impl Span {
-    pub fn new(group: GroupId, space: Space, start: &[u8], end: Option<&[u8]>) -> Self {
-        Self {
-            space,
-            start: stored_key(group, start),
-            end: end.map_or_else(|| end_of(group), |end| stored_key(group, end)),
-        }
-    }
-
-    pub fn contains(&self, space: Space, key: &[u8]) -> bool {
-        space == self.space && &self.start[..] <= key && key < &self.end[..]
-    }
-}
-
-fn family_name(space: Space) -> &'static str {
+pub fn family_name(space: Space) -> &'static str {
     match space {
         Space::Latest => "latest",
         Space::History => "history",
@@ -70,8 +37,7 @@ pub struct Database {
 }
 
 impl Database {
-    pub fn open(path: &Path, memory_bytes: usize) -> Result<Self, DiskError> {
-        let tuning = Tuning::new(memory_bytes);
+    pub fn open(path: &Path, tuning: &Tuning) -> Result<Self, DiskError> {
         let sieves = Sieves::default();
         let options = |space| sieves.fit(space, tuning.family(space));
         let families =
@@ -84,15 +50,9 @@ impl Database {
         })
     }
 
-    pub fn get(
-        &self,
-        options: &ReadOptions,
-        space: Space,
-        key: &[u8],
-    ) -> Result<Option<Bytes>, DiskError> {
-        let value = self
-            .rocks
-            .get_pinned_cf_opt(self.family(space), key, options);
+    pub fn get(&self, options: &ReadOptions, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
+        let family = self.family(Prefix::of(key).space());
+        let value = self.rocks.get_pinned_cf_opt(family, filed(key), options);
         Ok(self
             .checked(value)?
             .map(|value| Bytes::copy_from_slice(&value)))
@@ -103,17 +63,16 @@ impl Database {
         &self,
         mut options: ReadOptions,
         span: &Span,
-        updates: BTreeMap<&[u8], Update<'_>>,
+        updates: Merge<'_>,
         visitor: &mut Visitor<'_>,
     ) -> Result<(), DiskError> {
-        options.set_iterate_upper_bound(span.end.to_vec());
+        options.set_iterate_upper_bound(filed(&span.end));
         // An audit must not push the transfers' rows out of the cache.
         options.fill_cache(false);
-        let mut cursor = self
-            .rocks
-            .raw_iterator_cf_opt(self.family(span.space), options);
-        cursor.seek(&span.start);
-        let mut updates = updates.into_iter().peekable();
+        let family = self.family(span.prefix.space());
+        let mut cursor = self.rocks.raw_iterator_cf_opt(family, options);
+        cursor.seek(filed(&span.start));
+        let mut updates = updates.map(|it| (filed(it.key), it.value)).peekable();
         loop {
             let stored = cursor.item();
             if stored.is_none() {
@@ -124,7 +83,7 @@ impl Database {
             else {
                 return Ok(());
             };
-            if value.is_some_and(|value| visitor(&key[GROUP_BYTES..], value).is_break()) {
+            if value.is_some_and(|value| visitor(bare(key), value).is_break()) {
                 return Ok(());
             }
             if update.is_none() || stored.is_some_and(|(next, _)| next == key) {
@@ -133,56 +92,33 @@ impl Database {
         }
     }
 
-    pub fn write(&self, buffer: &Buffer) -> Result<(), DiskError> {
-        // In order, each insertion finds in the cache much of what the last one looked at.
-        let mut updates: Vec<_> = buffer.updates().collect();
-        updates.sort_unstable();
-        let mut encoded = WriteBatch::with_capacity_bytes(2 * buffer.size_bytes());
-        let families = Space::ALL.map(|space| self.family(space));
-        for (space, key, update) in updates {
-            match update {
-                Some(value) => encoded.put_cf(families[space as usize], key, value),
-                None => encoded.delete_cf(families[space as usize], key),
-            }
-        }
-        self.commit(encoded)
-    }
-
-    /// For a batch that clears a space, which no buffer can express.
-    pub fn write_directly(&self, batch: &Batch) -> Result<(), DiskError> {
-        // Twice the keys and values is ample room for their tags, lengths and prefixes.
-        let mut encoded = WriteBatch::with_capacity_bytes(2 * batch.size_bytes());
-        let families = Space::ALL.map(|space| self.family(space));
-        for (group, space, change) in batch.changes() {
-            let family = families[space as usize];
-            match change {
-                Change::Put { key, value } => encoded.put_cf(family, stored_key(group, key), value),
-                Change::Delete { key } => encoded.delete_cf(family, stored_key(group, key)),
-                // One tombstone, which frozen views do not see and later scans jump over.
-                Change::Clear => {
-                    encoded.delete_range_cf(family, stored_key(group, &[]), end_of(group));
-                }
-            }
-        }
-        self.commit(encoded)
-    }
-
-    fn commit(&self, batch: WriteBatch) -> Result<(), DiskError> {
-        let mut options = WriteOptions::default();
-        options.disable_wal(true);
-        self.checked(self.rocks.write_opt(batch, &options))
-    }
-
     pub fn snapshot(&self) -> Snapshot<'_> {
         self.rocks.snapshot()
     }
 
-    /// Blocks until everything written so far is durable.
-    pub fn flush(&self) -> Result<(), DiskError> {
-        let families = Space::ALL.map(|space| self.family(space));
-        let mut options = FlushOptions::default();
-        options.set_wait(true);
-        self.checked(self.rocks.flush_cfs_opt(&families, &options))
+    /// Moves a table file into `space`, durably, as its newest.
+    pub fn ingest(&self, space: Space, file: &Path) -> Result<(), rocksdb::Error> {
+        // With no snapshot open, the first file would be numbered zero, as would a snapshot taken
+        // next. Compaction takes that for no snapshot at all.
+        let _any_snapshot = self.snapshot();
+        let mut options = IngestExternalFileOptions::default();
+        options.set_move_files(true);
+        (self.rocks).ingest_external_file_cf_opts(self.family(space), &options, vec![file])
+    }
+
+    /// Blocks while compaction is too far behind, unless it has failed, which ingesting reports.
+    pub fn wait_for_compaction(&self) -> Result<(), DiskError> {
+        for family in Space::ALL.map(|space| self.family(space)) {
+            let count = |name| self.checked(self.rocks.property_int_value_cf(family, name));
+            let fresh_files = properties::num_files_at_level(0);
+            while count(&*fresh_files)? >= Some(MAX_FRESH_FILES)
+                && self.checked(self.rocks.property_int_value(properties::BACKGROUND_ERRORS))?
+                    == Some(0)
+            {
+                thread::sleep(COMPACTION_POLL);
+            }
+        }
+        Ok(())
     }
 
     pub fn family(&self, space: Space) -> &ColumnFamily {

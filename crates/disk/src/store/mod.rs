@@ -1,47 +1,54 @@
-//! The store, on RocksDB: a column family for each space, and the group's id before each key.
+//! The store: recent writes in runs of our own, over RocksDB's files.
 //!
-//! Inserting a key into RocksDB misses the processor's cache a dozen times, which is more than all
-//! the rest of a write costs. So the node's thread only fills a [`Buffer`], and another thread
-//! inserts those. Reads look in the buffers first.
+//! Inserting a key into RocksDB's write buffer misses the processor's cache a dozen times, which is
+//! more than all the rest of a write costs. So that buffer is never used. The node's thread fills a
+//! small [`Run`], which is a hash table. Another thread sorts and merges those, touching memory only
+//! in order, and a third writes them out as table files for RocksDB to read and compact.
 //!
-//! RocksDB's own write-ahead log is off. A buffer is written whole and all the spaces are flushed
-//! as one, so a crash leaves the store as it was after some whole batch.
+//! A run holds whole batches, and a flush takes the oldest runs, all or none. So a crash leaves the
+//! store as it was after some whole batch.
 
 mod backlog;
-mod buffer;
 mod database;
+mod frozen;
+mod intake;
+mod key;
+mod merge;
 mod options;
+mod run;
 mod sieves;
 mod sifter;
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::iter;
 use std::path::Path;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
 use base::{GroupId, LocalFuture};
 use bytes::Bytes;
-use rocksdb::{ReadOptions, Snapshot};
+use rocksdb::ReadOptions;
 use storage::{Batch, Change, DiskError, Sieve, Space, Store, View, Visitor};
 
 use self::backlog::Backlog;
-use self::buffer::Buffer;
-use self::database::{Database, Span, stored_key};
+use self::database::Database;
+use self::frozen::Frozen;
+use self::intake::Intake;
+use self::key::Prefix;
+use self::options::Tuning;
+use self::run::{Run, Update};
 use self::sifter::Sifter;
 use crate::failure::failure;
 use crate::worker::{Work, Worker};
 
-/// A scan looks through every buffered key, so buffers are small.
-const FULL_BUFFER_BYTES: usize = 64 << 10;
-/// With this many buffers waiting, a write blocks the node's thread.
-const MAX_BACKLOG: usize = 32;
+/// The run being filled stays in the processor's cache, and a scan can sort it in a moment.
+const FULL_RUN_BYTES: usize = 128 << 10;
 
 pub struct RocksStore {
     database: Arc<Database>,
-    filling: RefCell<Buffer>,
+    filling: RefCell<Run>,
     backlog: Arc<Backlog>,
-    writer: Option<JoinHandle<()>>,
+    merger: Option<JoinHandle<()>>,
     flusher: Worker<()>,
     _sifter: Sifter,
     /// Kept, so that each read need not allocate its own.
@@ -50,53 +57,59 @@ pub struct RocksStore {
 
 impl RocksStore {
     pub fn open(path: &Path, memory_bytes: usize) -> Result<Self, DiskError> {
-        let database = Arc::new(Database::open(path, memory_bytes)?);
-        let backlog = Arc::<Backlog>::default();
-        let flusher = Worker::start("flush", Flusher(database.clone(), backlog.clone()));
-        let (from, into) = (backlog.clone(), database.clone());
-        let writer = thread::Builder::new().name("store".into());
-        let writer = writer.spawn(move || from.pour_into(&into));
+        let tuning = Tuning::new(memory_bytes);
+        let database = Arc::new(Database::open(path, &tuning)?);
+        let intake = Intake::open(path, database.clone(), &tuning)?;
+        let backlog = Arc::new(Backlog::new(tuning.flush_bytes));
+        let flusher = Worker::start("flush", Flusher(backlog.clone(), intake));
+        let flusher = flusher.map_err(|error| failure(path, error))?;
+        let sifter = Sifter::start(database.clone()).map_err(|error| failure(path, error))?;
+        let (merger, merged) = (thread::Builder::new().name("merge".into()), backlog.clone());
+        let merger = merger.spawn(move || merged.keep_merging());
         Ok(Self {
-            _sifter: Sifter::start(database.clone()).map_err(|error| failure(path, error))?,
             database,
             filling: RefCell::default(),
             backlog,
-            writer: Some(writer.map_err(|error| failure(path, error))?),
-            flusher: flusher.map_err(|error| failure(path, error))?,
+            merger: Some(merger.map_err(|error| failure(path, error))?),
+            flusher,
+            _sifter: sifter,
             read_options: ReadOptions::default(),
         })
     }
 
-    /// Hands over whatever is in the buffer that is being filled.
+    /// Hands over whatever is in the run that is being filled.
     fn seal(&self) {
-        if self.filling.borrow().size_bytes() > 0 {
-            self.backlog
-                .push(self.filling.replace_with(|it| it.successor()));
+        if self.filling.borrow().is_empty() {
+            return;
+        }
+        let sealed = (self.filling).replace_with(|run| Run::as_large_as(iter::once(&*run)));
+        if self.backlog.push(sealed) {
+            // If it fails, so does the next write.
+            drop(self.flusher.submit(()));
         }
     }
 
-    fn backlog(&self) -> Vec<Arc<Buffer>> {
-        self.backlog
-            .read(|buffers| buffers.iter().cloned().collect())
+    fn frozen(&self) -> Frozen {
+        self.seal();
+        Frozen::new(self.backlog.read(<[_]>::to_vec), self.database.clone())
     }
 }
 
 impl Drop for RocksStore {
-    /// Waits for the writing thread, so that the files are closed when this returns.
     fn drop(&mut self) {
         self.backlog.close();
-        drop(self.writer.take().map(JoinHandle::join));
+        drop(self.merger.take().map(JoinHandle::join));
     }
 }
 
 impl View for RocksStore {
     fn get(&self, group: GroupId, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
-        let (key, filling) = (stored_key(group, key), self.filling.borrow());
-        let buffered = self.backlog.read(|buffers| {
-            let buffers = buffers.iter().map(Arc::as_ref).chain([&*filling]);
-            last_update(buffers, space, &key)
+        let (key, filling) = (Prefix::new(group, space).join(key), self.filling.borrow());
+        let recent = self.backlog.read(|sealed| {
+            let runs = iter::once(&*filling).chain(sealed.iter().rev().map(Arc::as_ref));
+            run::find(runs, &key).map(|update| update.value.map(Bytes::copy_from_slice))
         });
-        buffered.map_or_else(|| self.database.get(&self.read_options, space, &key), Ok)
+        recent.map_or_else(|| self.database.get(&self.read_options, &key), Ok)
     }
 
     fn scan(
@@ -107,36 +120,31 @@ impl View for RocksStore {
         end: Option<&[u8]>,
         visitor: &mut Visitor<'_>,
     ) -> Result<(), DiskError> {
-        let (backlog, filling) = (self.backlog(), self.filling.borrow());
-        let span = Span::new(group, space, start, end);
-        let updates = updates_within(backlog.iter().map(Arc::as_ref).chain([&*filling]), &span);
-        (self.database).scan(ReadOptions::default(), &span, updates, visitor)
+        self.frozen().scan(group, space, start, end, visitor)
     }
 }
 
 impl Store for RocksStore {
     fn write(&self, batch: &Batch) -> Result<(), DiskError> {
-        if batch.changes().any(|(.., change)| change == Change::Clear) {
-            self.seal();
-            self.backlog.drain_to(0)?;
-            return self.database.write_directly(batch);
-        }
         let mut filling = self.filling.borrow_mut();
         for (group, space, change) in batch.changes() {
-            match change {
-                Change::Put { key, value } => {
-                    filling.set(space, &stored_key(group, key), Some(value));
+            let prefix = Prefix::new(group, space);
+            let (key, value) = match change {
+                Change::Put { key, value } => (&prefix.join(key), Some(value)),
+                Change::Delete { key } => (&prefix.join(key), None),
+                Change::Clear => {
+                    filling.clear(prefix);
+                    continue;
                 }
-                Change::Delete { key } => filling.set(space, &stored_key(group, key), None),
-                Change::Clear => unreachable!("such a batch is written directly"),
-            }
+            };
+            filling.set(Update { key, value });
         }
-        let is_full = filling.size_bytes() >= FULL_BUFFER_BYTES;
+        let is_full = filling.size_bytes() >= FULL_RUN_BYTES;
         drop(filling);
         if is_full {
             self.seal();
         }
-        self.backlog.drain_to(MAX_BACKLOG)
+        self.backlog.wait_for_room()
     }
 
     fn sift(&self, group: GroupId, sieve: Arc<dyn Sieve>) {
@@ -144,11 +152,7 @@ impl Store for RocksStore {
     }
 
     fn freeze(&self) -> Box<dyn View + Send + Sync> {
-        self.seal();
-        // In this order, so that no buffer can slip into RocksDB unseen.
-        let buffers = self.backlog();
-        let snapshot = OwnedSnapshot::new(self.database.clone(), |database| database.snapshot());
-        Box::new(Frozen { snapshot, buffers })
+        Box::new(self.frozen())
     }
 
     fn flush(&self) -> LocalFuture<'static, Result<(), DiskError>> {
@@ -157,30 +161,7 @@ impl Store for RocksStore {
     }
 }
 
-/// What the newest of `buffers` that mentions `key` says of it.
-fn last_update<'a>(
-    buffers: impl DoubleEndedIterator<Item = &'a Buffer>,
-    space: Space,
-    key: &[u8],
-) -> Option<Option<Bytes>> {
-    let update = buffers.rev().find_map(|buffer| buffer.get(space, key))?;
-    Some(update.map(Bytes::copy_from_slice))
-}
-
-fn updates_within<'a>(
-    buffers: impl Iterator<Item = &'a Buffer>,
-    span: &Span,
-) -> BTreeMap<&'a [u8], buffer::Update<'a>> {
-    let mut updates = BTreeMap::new();
-    for (space, key, update) in buffers.flat_map(Buffer::updates) {
-        if span.contains(space, key) {
-            updates.insert(key, update);
-        }
-    }
-    updates
-}
-
-struct Flusher(Arc<Database>, Arc<Backlog>);
+struct Flusher(Arc<Backlog>, Intake);
 
 impl Work for Flusher {
     type Request = ();
@@ -188,51 +169,6 @@ impl Work for Flusher {
     fn perform(&mut self, requests: &mut dyn Iterator<Item = ()>) -> Result<(), DiskError> {
         // One flush answers everyone who asked before it began.
         requests.for_each(drop);
-        self.1.drain_to(0)?;
-        self.0.flush()
-    }
-}
-
-self_cell::self_cell!(
-    /// A snapshot that keeps its database open.
-    struct OwnedSnapshot {
-        owner: Arc<Database>,
-        #[covariant]
-        dependent: Snapshot,
-    }
-);
-
-/// The snapshot may show the oldest of the buffers too, which does no harm.
-struct Frozen {
-    snapshot: OwnedSnapshot,
-    buffers: Vec<Arc<Buffer>>,
-}
-
-impl Frozen {
-    fn options(&self) -> ReadOptions {
-        let mut options = ReadOptions::default();
-        options.set_snapshot(self.snapshot.borrow_dependent());
-        options
-    }
-}
-
-impl View for Frozen {
-    fn get(&self, group: GroupId, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
-        let (key, database) = (stored_key(group, key), self.snapshot.borrow_owner());
-        let buffered = last_update(self.buffers.iter().map(Arc::as_ref), space, &key);
-        buffered.map_or_else(|| database.get(&self.options(), space, &key), Ok)
-    }
-
-    fn scan(
-        &self,
-        group: GroupId,
-        space: Space,
-        start: &[u8],
-        end: Option<&[u8]>,
-        visitor: &mut Visitor<'_>,
-    ) -> Result<(), DiskError> {
-        let span = Span::new(group, space, start, end);
-        let updates = updates_within(self.buffers.iter().map(Arc::as_ref), &span);
-        (self.snapshot.borrow_owner()).scan(self.options(), &span, updates, visitor)
+        self.0.flush(|runs| self.1.file(runs))
     }
 }

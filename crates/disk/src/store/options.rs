@@ -1,46 +1,41 @@
 //! RocksDB's settings, all derived from one figure: the store's share of the node's memory.
 //!
-//! The block cache, which also holds indexes and filters, has whatever the write buffers are not
-//! using. The three busy spaces may each fill four of those, which at worst is all of it. Nothing is
-//! allocated until it is used.
+//! A third is for the runs: those being flushed, and as many again. The rest is the block cache,
+//! which also holds indexes and filters. Those are cut into blocks too, so that only the few of the
+//! freshest files must stay in memory, however much is stored. Nothing is allocated until it is used.
 
 use rocksdb::{
-    BlockBasedOptions, BlockBasedTablePinningTier, Cache, DBCompressionType, DataBlockIndexType,
-    LogLevel, Options, WriteBufferManager,
+    BlockBasedIndexType, BlockBasedOptions, BlockBasedTablePinningTier, Cache, DBCompressionType,
+    DataBlockIndexType, LogLevel, Options,
 };
 use storage::Space;
 
-const BUSY_SPACES: usize = 3;
-const MAX_WRITE_BUFFERS: i32 = 4;
-/// One flush and two compactions.
+/// A node that restarts must apply again what it had not flushed.
+const MAX_FLUSH_BYTES: usize = 256 << 20;
+/// RocksDB keeps one of these for flushes of its own, which leaves two compactions.
 const BACKGROUND_JOBS: i32 = 3;
 const FILTER_BITS_PER_KEY: f64 = 10.0;
-/// The share of a write buffer given to its filter.
-const BUFFER_FILTER_RATIO: f64 = 0.02;
-/// A stalled write stops the node's whole thread, heartbeats included, so compaction may fall
-/// this many files behind before RocksDB slows writes, and twice as many before it stops them.
-const SLOW_WRITES_AT_LEVEL_0_FILES: i32 = 64;
+/// Large blocks make for small indexes, which stay in the processor's cache.
+const BLOCK_BYTES: usize = 16 << 10;
+const INDEX_BLOCK_BYTES: usize = 32 << 10;
+/// How many fresh files are compacted together. More cost less to compact, and more to read.
+const FILES_IN_A_COMPACTION: i32 = 8;
 /// Files are written out in steps, so that the log's fsync never queues behind a whole one.
 const SYNC_STEP_BYTES: u64 = 1 << 20;
 
 pub struct Tuning {
     cache: Cache,
-    buffers: WriteBufferManager,
-    write_buffer_bytes: usize,
+    /// How much gathers in runs before it is flushed.
+    pub flush_bytes: usize,
 }
 
 impl Tuning {
     pub fn new(memory_bytes: usize) -> Self {
-        let cache = Cache::new_lru_cache(memory_bytes);
-        let may_stall = false;
+        let flush_bytes = (memory_bytes / 6).min(MAX_FLUSH_BYTES);
+        let any_block_size = 0;
         Self {
-            buffers: WriteBufferManager::new_write_buffer_manager_with_cache(
-                memory_bytes,
-                may_stall,
-                cache.clone(),
-            ),
-            cache,
-            write_buffer_bytes: memory_bytes / BUSY_SPACES / MAX_WRITE_BUFFERS as usize,
+            cache: Cache::new_hyper_clock_cache(memory_bytes - 2 * flush_bytes, any_block_size),
+            flush_bytes,
         }
     }
 
@@ -48,10 +43,7 @@ impl Tuning {
         let mut options = Options::default();
         options.create_if_missing(true);
         options.create_missing_column_families(true);
-        options.set_write_buffer_manager(&self.buffers);
-        options.set_atomic_flush(true);
         options.set_paranoid_checks(true);
-        options.set_allow_concurrent_memtable_write(false);
         options.set_avoid_unnecessary_blocking_io(true);
         options.set_max_background_jobs(BACKGROUND_JOBS);
         options.set_max_file_opening_threads(1);
@@ -62,28 +54,41 @@ impl Tuning {
         options
     }
 
+    /// For a space, and the files that compaction makes in it.
     pub fn family(&self, space: Space) -> Options {
         use DBCompressionType::{None, Snappy};
 
         let mut options = Options::default();
-        options.set_write_buffer_size(self.write_buffer_bytes);
-        options.set_max_write_buffer_number(MAX_WRITE_BUFFERS);
-        options.set_level_zero_slowdown_writes_trigger(SLOW_WRITES_AT_LEVEL_0_FILES);
-        options.set_level_zero_stop_writes_trigger(2 * SLOW_WRITES_AT_LEVEL_0_FILES);
-        // The top two levels are rewritten too often to be worth compressing.
-        options.set_compression_per_level(&[None, None, Snappy]);
+        options.set_level_zero_file_num_compaction_trigger(FILES_IN_A_COMPACTION);
+        // The first few gigabytes are rewritten too often to be worth compressing.
+        options.set_compression_per_level(&[None, None, None, Snappy]);
+        let mut table = self.table(space);
+        table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
+        table.set_partition_filters(true);
+        table.set_metadata_block_size(INDEX_BLOCK_BYTES);
+        options.set_block_based_table_factory(&table);
+        options
+    }
 
+    /// For the files that a flush makes. Every read looks in each, so their filters are in one piece.
+    pub fn fresh_file(&self, space: Space) -> Options {
+        let mut options = Options::default();
+        options.set_compression_type(DBCompressionType::None);
+        options.set_block_based_table_factory(&self.table(space));
+        options
+    }
+
+    fn table(&self, space: Space) -> BlockBasedOptions {
         let mut table = BlockBasedOptions::default();
         table.set_block_cache(&self.cache);
+        table.set_block_size(BLOCK_BYTES);
         table.set_cache_index_and_filter_blocks(true);
-        table.set_unpartitioned_pinning_tier(BlockBasedTablePinningTier::All);
+        table.set_top_level_index_pinning_tier(BlockBasedTablePinningTier::All);
+        table.set_unpartitioned_pinning_tier(BlockBasedTablePinningTier::FlushAndSimilar);
         if matches!(space, Space::Latest | Space::State) {
             table.set_bloom_filter(FILTER_BITS_PER_KEY, false);
             table.set_data_block_index_type(DataBlockIndexType::BinaryAndHash);
-            options.set_memtable_whole_key_filtering(true);
-            options.set_memtable_prefix_bloom_ratio(BUFFER_FILTER_RATIO);
         }
-        options.set_block_based_table_factory(&table);
-        options
+        table
     }
 }

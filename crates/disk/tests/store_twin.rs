@@ -1,0 +1,221 @@
+//! The store against its plain twin, a map: through merges, flushes, reopenings and killed processes.
+
+use std::collections::BTreeMap;
+use std::io::{BufRead, BufReader};
+use std::ops::ControlFlow;
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::time::Duration;
+use std::{env, fs, thread};
+
+use base::GroupId;
+use disk::Folder;
+use fastrand::Rng;
+use futures_lite::future::block_on;
+use proptest::prelude::*;
+use storage::{Batch, Disk, Space, View};
+use tempfile::TempDir;
+
+const GROUPS: [GroupId; 2] = [GroupId(255), GroupId(256)];
+
+fn open(path: &Path, memory_bytes: usize) -> Disk {
+    disk::open(&Folder::claim(path).unwrap(), memory_bytes).unwrap()
+}
+
+fn places() -> impl Iterator<Item = (GroupId, Space)> {
+    (GROUPS.into_iter()).flat_map(|group| Space::ALL.map(|space| (group, space)))
+}
+
+/// Keys of any length up to three words, many of them prefixes of others.
+fn draw_key(random: &mut Rng) -> Vec<u8> {
+    let mut key = vec![7; random.usize(..24)];
+    key.extend((0..random.usize(..3)).map(|_| [0, 7, 255][random.usize(..3)]));
+    key
+}
+
+#[derive(Clone, Default)]
+struct Twin(BTreeMap<(GroupId, Space), BTreeMap<Vec<u8>, Vec<u8>>>);
+
+impl Twin {
+    /// Applies the batch that `seed` stands for, and returns it.
+    fn draw_batch(&mut self, seed: u64) -> Batch {
+        let (mut batch, random) = (Batch::default(), &mut Rng::with_seed(seed));
+        for _ in 0..random.usize(..60) {
+            let (group, space) = (GROUPS[random.usize(..2)], Space::ALL[random.usize(..4)]);
+            let (rows, key) = (self.0.entry((group, space)).or_default(), draw_key(random));
+            match random.usize(..1000) {
+                0 => {
+                    batch.clear_space(group, space);
+                    rows.clear();
+                }
+                1..250 => {
+                    batch.delete(group, space, &[&key]);
+                    rows.remove(&key);
+                }
+                _ => {
+                    let value = random.u32(..).to_be_bytes().repeat(random.usize(..100));
+                    batch.put(group, space, &[&key], &[&value]);
+                    rows.insert(key, value);
+                }
+            }
+        }
+        batch
+    }
+
+    fn assert_matches(&self, view: &dyn View, random: &mut Rng) {
+        for (group, space) in places() {
+            let rows = self.0.get(&(group, space)).cloned().unwrap_or_default();
+            for key in (0..50).map(|_| draw_key(random)) {
+                let found = view.get(group, space, &key).unwrap();
+                assert!(found.as_deref() == rows.get(&key).map(Vec::as_slice));
+            }
+            let some = (
+                draw_key(random),
+                Some(draw_key(random)),
+                random.usize(1..40),
+            );
+            for (start, end, limit) in [(Vec::new(), None, usize::MAX), some] {
+                let mut found = Vec::new();
+                let mut collect = |key: &[u8], value: &[u8]| {
+                    found.push((key.to_vec(), value.to_vec()));
+                    if found.len() == limit {
+                        return ControlFlow::Break(());
+                    }
+                    ControlFlow::Continue(())
+                };
+                let scanned = view.scan(group, space, &start, end.as_deref(), &mut collect);
+                scanned.unwrap();
+                let is_before_end = |key: &Vec<u8>| end.as_ref().is_none_or(|end| key < end);
+                let expected = rows.range(start..).filter(|(key, _)| is_before_end(key));
+                let found = found.iter().map(|(key, value)| (key, value));
+                assert!(
+                    found.eq(expected.take(limit)),
+                    "{group} differs in {space:?}"
+                );
+            }
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+enum Step {
+    Write { batches: usize },
+    Read,
+    Freeze,
+    BeginFlush,
+    Flush,
+    Reopen,
+}
+
+fn steps() -> impl Strategy<Value = Vec<Step>> {
+    let step = prop_oneof![
+        8 => (1..3usize).prop_map(|batches| Step::Write { batches }),
+        4 => (1..200usize).prop_map(|batches| Step::Write { batches }),
+        6 => Just(Step::Read),
+        4 => Just(Step::Freeze),
+        1 => Just(Step::BeginFlush),
+        1 => Just(Step::Flush),
+        1 => Just(Step::Reopen),
+    ];
+    prop::collection::vec(step, 0..80)
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(24))]
+
+    /// With little memory the store flushes by itself and writes wait for it. With more, it merges.
+    #[test]
+    fn every_view_matches_the_twin(steps in steps(), seed: u64, memory_bits in 20..28usize) {
+        let (folder, random) = (TempDir::new().unwrap(), &mut Rng::with_seed(seed));
+        let mut disk = open(folder.path(), 1usize << memory_bits);
+        let (mut twin, mut views) = (Twin::default(), Vec::new());
+        for step in steps.into_iter().chain([Step::Reopen, Step::Read]) {
+            match step {
+                Step::Write { batches } => for _ in 0..batches {
+                    disk.store.write(&twin.draw_batch(random.u64(..))).unwrap();
+                },
+                Step::Read => twin.assert_matches(&*disk.store, random),
+                Step::Freeze => views.push((disk.store.freeze(), twin.clone())),
+                Step::BeginFlush => drop(disk.store.flush()),
+                Step::Flush => block_on(disk.store.flush()).unwrap(),
+                Step::Reopen => {
+                    block_on(disk.store.flush()).unwrap();
+                    views.drain(..).for_each(|(view, then)| then.assert_matches(&*view, random));
+                    drop(disk);
+                    disk = open(folder.path(), 1usize << memory_bits);
+                }
+            }
+        }
+    }
+}
+
+const VICTIM_FOLDER: &str = "VICTIM_FOLDER";
+const VICTIM_MEMORY_BYTES: usize = 4 << 20;
+/// Holds, in every space, how many batches have been written.
+const COUNTER: GroupId = GroupId(16);
+
+fn batches_kept(disk: &Disk) -> u64 {
+    let counts = Space::ALL.map(|space| disk.store.get(COUNTER, space, &[]).unwrap());
+    assert!(counts.iter().all(|it| *it == counts[0]), "torn: {counts:?}");
+    let count = counts[0].as_deref();
+    count.map_or(0, |count| u64::from_be_bytes(count.try_into().unwrap()))
+}
+
+/// Carries on from whatever was kept, and says what it has flushed, until it is killed.
+fn write_until_killed(folder: &Path) -> ! {
+    let (disk, mut twin) = (open(folder, VICTIM_MEMORY_BYTES), Twin::default());
+    let mut count = batches_kept(&disk);
+    loop {
+        count += 1;
+        let mut batch = twin.draw_batch(count);
+        for space in Space::ALL {
+            batch.put(COUNTER, space, &[], &[&count.to_be_bytes()]);
+        }
+        disk.store.write(&batch).unwrap();
+        if count.is_multiple_of(250) {
+            block_on(disk.store.flush()).unwrap();
+            println!("flushed {count}");
+        }
+    }
+}
+
+/// Kills a copy of this program at any moment, and returns the last count that it had flushed.
+fn run_and_kill(folder: &Path, random: &mut Rng) -> u64 {
+    let mut victim = Command::new(env::current_exe().unwrap());
+    victim.args(["a_killed_process", "--nocapture"]);
+    victim.env(VICTIM_FOLDER, folder).stdout(Stdio::piped());
+    let mut victim = victim.spawn().unwrap();
+    let lines = BufReader::new(victim.stdout.take().unwrap()).lines();
+    let mut flushed = lines.filter_map(|line| line.ok()?.split_once("flushed ")?.1.parse().ok());
+    let first = flushed.next().expect("the victim flushes");
+    thread::sleep(Duration::from_micros(random.u64(..100_000)));
+    victim.kill().unwrap();
+    victim.wait().unwrap();
+    flushed.last().unwrap_or(first)
+}
+
+/// It goes on until several kills have fallen between one space's file and the next.
+#[test]
+fn a_killed_process_leaves_whole_batches_and_all_that_was_flushed() {
+    if let Some(folder) = env::var_os(VICTIM_FOLDER) {
+        write_until_killed(folder.as_ref());
+    }
+    let (folder, random) = (TempDir::new().unwrap(), &mut Rng::new());
+    let (mut twin, mut count, mut half_taken) = (Twin::default(), 0, 0);
+    for _ in 0..500 {
+        let flushed = run_and_kill(folder.path(), random);
+        let waiting = fs::read_dir(folder.path().join("store/ready")).map_or(0, Iterator::count);
+        half_taken += usize::from((1..Space::ALL.len()).contains(&waiting));
+
+        let disk = open(folder.path(), VICTIM_MEMORY_BYTES);
+        let kept = batches_kept(&disk);
+        assert!(kept >= flushed);
+        (count + 1..=kept).for_each(|seed| drop(twin.draw_batch(seed)));
+        count = kept;
+        twin.assert_matches(&*disk.store, random);
+        if half_taken == 5 {
+            return;
+        }
+    }
+    panic!("only {half_taken} kills fell while files were being taken in");
+}

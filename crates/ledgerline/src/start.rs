@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::io::{self, ErrorKind};
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{anyhow, bail};
 use base::{Address, Host};
@@ -10,7 +11,7 @@ use bytesize::ByteSize;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use disk::Folder;
 use host::Acceptor;
-use node::{Budget, Config, Role, StartError};
+use node::{Budget, Config, Role, Settings, StartError};
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
@@ -52,6 +53,12 @@ pub struct Args {
     /// How many threads a coordinator runs [default: one for every two cores, up to 3]
     #[arg(long, value_name = "N", env = "LEDGERLINE_THREADS", value_parser = clap::value_parser!(u8).range(1..))]
     threads: Option<u8>,
+    /// For oracles: how long old versions stay readable [default: 5m]
+    #[arg(long, value_name = "TIME", env = "LEDGERLINE_RETENTION", value_parser = parse_period)]
+    retention: Option<Duration>,
+    /// For oracles: the age at which an open transaction stops keeping old versions [default: 6h]
+    #[arg(long, value_name = "TIME", env = "LEDGERLINE_LONGEST_SNAPSHOT", value_parser = parse_period)]
+    longest_snapshot: Option<Duration>,
     /// How much to log: error, warn, info, debug or trace
     #[arg(
         long,
@@ -80,7 +87,22 @@ fn parse_memory(text: &str) -> Result<usize, String> {
     }
 }
 
+fn parse_period(text: &str) -> Result<Duration, String> {
+    let period = text.parse::<jiff::SignedDuration>().ok();
+    let period = period.filter(|period| period.as_secs() >= 1);
+    let hint = || "expected a time of at least a second, such as 90s, 10m or 24h".to_owned();
+    period.map(|period| period.unsigned_abs()).ok_or_else(hint)
+}
+
 impl Args {
+    fn settings(&self) -> Settings {
+        let mut settings = Budget::of(self.memory).settings;
+        let history = &mut settings.history;
+        history.retention = self.retention.unwrap_or(history.retention);
+        history.longest_snapshot = self.longest_snapshot.unwrap_or(history.longest_snapshot);
+        settings
+    }
+
     fn sql_listen(&self) -> Option<Address> {
         let host = address::split(&self.listen).0;
         let default = || format!("{host}:{DEFAULT_SQL_PORT}").as_str().into();
@@ -120,7 +142,7 @@ impl Args {
             join: self.join.clone(),
             sql_address: self.sql_listen().map(reachable),
             zone: self.zone.clone(),
-            settings: Budget::of(self.memory).settings,
+            settings: self.settings(),
         })
     }
 }

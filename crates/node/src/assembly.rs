@@ -109,6 +109,7 @@ impl Assembly {
         let settings = config.settings.oracle.clone();
         oracle::serve(host, &replicas, server, group(GroupId::ORACLE), settings);
         shard::serve_deadlock_detector(host, server);
+        shard::history::serve_reckoner(host, server, config.settings.history.clone());
         keeper.open(&replicas, group(GroupId::MAP), map.clone());
         host.spawn(async move {
             keeper.established().await;

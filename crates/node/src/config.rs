@@ -31,6 +31,7 @@ pub struct Settings {
     pub replica: replica::Settings,
     pub oracle: oracle::Settings,
     pub shard: shard::Settings,
+    pub history: shard::history::Settings,
     pub sql: sql::Settings,
     pub postgres: postgres::Settings,
 }

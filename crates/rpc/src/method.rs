@@ -22,6 +22,8 @@ pub enum Method {
     ChangeCatalog,
     Heartbeat,
     Waits,
+    Hold,
+    Reckon,
 
     // From the map's leader.
     MapNews,

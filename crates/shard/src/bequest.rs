@@ -112,7 +112,7 @@ impl Leader {
             }
         }
         for addition in bequeathed.additions {
-            let open = |key: &Key| self.open_tally(key).expect("an addition has a row");
+            let open = |key: &Key| self.reopen_tally(key);
             locks.inherit_addition(&participant, addition, open);
         }
         participant

@@ -2,31 +2,67 @@
 
 use std::ops::ControlFlow;
 
-use base::{GroupId, Key, Timestamp};
+use base::{GroupId, HashMap, Key, Timestamp};
 use bytes::Bytes;
 use storage::{DiskError, Space, View};
 
-use crate::machine::Replicated;
-use crate::spill::Spills;
+use crate::machine::{self, Replicated};
+use crate::spill;
 use crate::versions::{self, Version};
 
-/// Every committed version of every row of a shard, deletions included, in no order.
-pub fn versions(store: &dyn View, group: GroupId) -> Result<Vec<(Key, Version)>, DiskError> {
-    let mut found = Vec::new();
-    for (space, suffix_bytes) in [(Space::Latest, 0), (Space::History, size_of::<Timestamp>())] {
-        store.scan(group, space, &[], None, &mut |key, stored| {
-            let key = versions::key(&key[..key.len().saturating_sub(suffix_bytes)]);
-            found.push((key, Bytes::copy_from_slice(stored)));
+/// A key and its value, as a store holds them or once did.
+pub type Record = (Space, Bytes, Bytes);
+
+/// All that is replicated of a group, in order.
+pub fn records(store: &dyn View, group: GroupId) -> Result<Vec<Record>, DiskError> {
+    let mut records = Vec::new();
+    for space in Space::REPLICATED {
+        store.scan(group, space, &[], None, &mut |key, value| {
+            let [key, value] = [key, value].map(Bytes::copy_from_slice);
+            records.push((space, key, value));
             ControlFlow::Continue(())
         })?;
     }
-    let spills = Spills::load(store, group)?;
-    let decode = |(key, stored): (Result<Key, _>, Bytes)| {
-        let mut version = Version::decode(&stored)?;
-        version.committed = spills.commit_of(version.committed);
-        Ok((key?, version))
-    };
-    found.into_iter().map(decode).collect()
+    Ok(records)
+}
+
+/// Every committed version of every row of a shard, deletions included, in no order.
+pub fn versions(store: &dyn View, group: GroupId) -> Result<Vec<(Key, Version)>, DiskError> {
+    versions_among(&records(store, group)?)
+}
+
+/// The same, of any shards' records.
+pub fn versions_among(records: &[Record]) -> Result<Vec<(Key, Version)>, DiskError> {
+    let states = records.iter().filter(|(space, ..)| *space == Space::State);
+    let spills = states.filter_map(|(_, key, value)| spill::commit_in(key, value));
+    let commits: HashMap<_, _> = spills.map(|(txn, at)| (txn.start(), at)).collect();
+    let mut found = Vec::new();
+    for (space, key, stored) in records {
+        let suffix_bytes = match space {
+            Space::Latest => 0,
+            Space::History => size_of::<Timestamp>(),
+            Space::State | Space::Local => continue,
+        };
+        let key = versions::key(&key[..key.len().saturating_sub(suffix_bytes)])?;
+        let mut version = Version::decode(stored)?;
+        version.committed = *commits
+            .get(&version.committed)
+            .unwrap_or(&version.committed);
+        found.push((key, version));
+    }
+    Ok(found)
+}
+
+/// Whether a record is of the past: an old version, a tombstone or a decision.
+pub fn is_history((space, key, value): &Record) -> bool {
+    match space {
+        Space::Latest => versions::split(value).is_ok_and(|(_, row)| row.is_none()),
+        Space::History => true,
+        Space::State => {
+            machine::decision_of(key).is_some() || spill::commit_in(key, value).is_some()
+        }
+        Space::Local => false,
+    }
 }
 
 /// Whether any transaction is prepared or has spilled, and is not yet finished.

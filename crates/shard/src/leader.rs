@@ -3,7 +3,8 @@
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
-use base::{GroupId, Key, ShardId, Term, TxnId, codec};
+use base::{GroupId, Key, ShardId, Term, Timestamp, TxnId, codec};
+use bytes::Bytes;
 use futures_lite::future::or;
 use replica::{Deposed, Leadership};
 use tokio::sync::Notify;
@@ -93,7 +94,7 @@ impl Leader {
                 participant.part.set(Some(number));
             }
             Changes::Addition(key, increment) => {
-                let open = |key: &Key| self.open_tally(key).expect("an addition has a row");
+                let open = |key: &Key| self.reopen_tally(key);
                 locks.inherit_addition(&participant, (key, increment), open);
                 let mut additions = participant.additions.borrow_mut();
                 additions.last_mut().expect("it was just added").part = Some(number);
@@ -105,6 +106,12 @@ impl Leader {
     pub fn open_tally(&self, key: &Key) -> Option<Tally> {
         let latest = self.node.host.or_halt(self.versions().latest(key))?;
         Some(Tally::new(latest.committed, latest.row?))
+    }
+
+    /// The same for an inherited addition, whose row is gone only if its table has been dropped.
+    pub fn reopen_tally(&self, key: &Key) -> Tally {
+        let on_nothing = || Tally::new(Timestamp::ZERO, Bytes::new());
+        self.open_tally(key).unwrap_or_else(on_nothing)
     }
 
     pub fn end(&self) {

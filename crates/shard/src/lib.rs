@@ -25,7 +25,7 @@ mod deadlock;
 mod decisions;
 mod folder;
 mod footprint;
-mod history;
+pub mod history;
 pub mod inspect;
 mod leader;
 mod lease;

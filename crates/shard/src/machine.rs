@@ -92,6 +92,8 @@ pub struct Replicated {
     pub bounds: Bounds,
     /// Whether more has become a leftover since the store was last given a sieve.
     pub is_sieve_stale: bool,
+    /// Whether anything may have been left to reclaim since the node last looked.
+    pub has_changed: bool,
     parts: BTreeMap<PartId, KeptPart>,
     /// Parts that are finished, and that the store still has.
     stale: Vec<PartId>,
@@ -130,6 +132,7 @@ impl Replicated {
             lease: Timestamp::ZERO,
             bounds: Bounds::default(),
             is_sieve_stale: false,
+            has_changed: true,
             parts: BTreeMap::new(),
             stale: Vec::new(),
             bequest: Default::default(),
@@ -183,7 +186,9 @@ impl Replicated {
 
     pub fn apply(&mut self, mut command: &[u8], batch: &mut Batch) -> Result<(), Misfit> {
         let group = self.group;
-        match codec::take(&mut command)? {
+        let head = codec::take(&mut command)?;
+        self.has_changed |= !matches!(head, Command::Advance(_));
+        match head {
             Command::Lease(until) => {
                 self.lease = self.lease.max(until);
                 // Someone is serving, so this is only in the way.
@@ -206,11 +211,7 @@ impl Replicated {
                 // A replica that started in the middle of a bequest has only its end.
                 self.bequest.1 = (self.bequest.0.len() == bequest_bytes).then_some(term);
             }
-            Command::Advance(to) => {
-                self.bounds = self.bounds.raised_to(to);
-                self.spills.borrow_mut().forget(self.bounds.horizon);
-                self.is_sieve_stale = true;
-            }
+            Command::Advance(to) => self.advance(to),
             Command::Prepare(id) => {
                 let (bytes, is_saved) = (command.to_vec(), false);
                 self.parts.insert(id, KeptPart { bytes, is_saved });
@@ -272,12 +273,22 @@ impl Replicated {
         is_due.then(|| codec::decode(bytes)).transpose()
     }
 
+    fn advance(&mut self, to: Bounds) {
+        self.bounds = self.bounds.raised_to(to);
+        self.spills.borrow_mut().forget(self.bounds.horizon);
+        self.is_sieve_stale = true;
+    }
+
     fn take_part(&mut self, id: PartId) -> Result<Vec<u8>, Misfit> {
         let part = self.parts.remove(&id).ok_or(Misfit::Diverged(self.group))?;
         if part.is_saved {
             self.stale.push(id);
         }
         Ok(part.bytes)
+    }
+
+    pub fn oldest_prepared(&self) -> Option<TxnId> {
+        self.parts.keys().next().map(|id| id.txn)
     }
 
     /// The parts that are prepared and not finished, each transaction's in order.

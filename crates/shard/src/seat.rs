@@ -53,7 +53,7 @@ impl Seat {
     fn sift(&self) {
         let mut state = self.state.borrow_mut();
         state.is_sieve_stale = false;
-        let leftovers = Arc::new(Leftovers::of(&state));
+        let leftovers = Arc::new(Leftovers::of(&state, self.node.graves.dropped()));
         self.node.store.sift(self.shard.into(), leftovers);
     }
 

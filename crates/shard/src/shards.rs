@@ -9,6 +9,7 @@ use replica::{Deposed, GroupSpec, Member, Replicas};
 use rpc::Server;
 use storage::Store;
 
+use crate::history::{self, Graves};
 use crate::leader::Leader;
 use crate::protocol::{Refusal, ToShard, Verb};
 use crate::seat::{Machine, Seat};
@@ -21,6 +22,7 @@ pub struct DataNode {
     pub oracle: oracle::Client,
     pub router: Router,
     pub settings: Settings,
+    pub graves: Graves,
     /// The sum of all the participants' footprints.
     pub locked_bytes: Rc<Cell<usize>>,
 }
@@ -49,6 +51,7 @@ impl Shards {
             oracle,
             router,
             settings,
+            graves: Graves::default(),
             locked_bytes: Rc::default(),
         };
         let shards = Self {
@@ -65,6 +68,8 @@ impl Shards {
         shards.serve(server, verbs::decide);
         shards.serve(server, verbs::keep_alive);
         shards.heed(server, verbs::finish);
+        let this = shards.clone();
+        host.spawn(history::go_round(shards.node.clone(), move || this.seats()));
         shards
     }
 
@@ -97,12 +102,15 @@ impl Shards {
 
     /// One for each open replica, in order of shard.
     pub fn reports(&self) -> Vec<ShardReport> {
-        let mut seats = self.seats.borrow_mut();
-        seats.retain(|_, seat| seat.strong_count() > 0);
-        let seats = seats.values().filter_map(Weak::upgrade);
-        let mut reports: Vec<_> = seats.map(|seat| seat.report()).collect();
+        let mut reports: Vec<_> = self.seats().iter().map(|seat| seat.report()).collect();
         reports.sort_unstable_by_key(|report| report.shard);
         reports
+    }
+
+    fn seats(&self) -> Vec<Rc<Seat>> {
+        let mut seats = self.seats.borrow_mut();
+        seats.retain(|_, seat| seat.strong_count() > 0);
+        seats.values().filter_map(Weak::upgrade).collect()
     }
 
     fn seat(&self, shard: ShardId) -> Option<Rc<Seat>> {

@@ -39,6 +39,11 @@ impl Leader {
     }
 
     fn check_on(self: &Rc<Self>, participant: &Rc<Participant>) {
+        if let (Stage::Writing, Err(too_old)) =
+            (participant.stage(), self.check_cutoff(participant.txn))
+        {
+            return self.locks.borrow_mut().dismiss(participant, too_old);
+        }
         let silent_sweeps = &participant.silent_sweeps;
         silent_sweeps.update(|sweeps| sweeps.saturating_add(1));
         if silent_sweeps.get() <= ABANDONED_SWEEPS {

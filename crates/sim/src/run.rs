@@ -157,7 +157,11 @@ impl<'a> Trial<'a> {
         self.settle().await?;
         let versions = cluster.versions().into_iter();
         let versions: Vec<_> = versions.filter_map(|it| self.decode(it)).collect();
-        check::check(&clients.history(), &versions)?;
+        check::check(
+            &clients.history(),
+            &versions,
+            cluster.history.writers_grace(),
+        )?;
         Ok(Summary {
             transactions: clients.history().len(),
             commits: clients.commits(),
@@ -202,7 +206,11 @@ impl<'a> Trial<'a> {
         let deadline = self.sim.now() + MAX_RECOVERY;
         loop {
             self.sim.sleep(SETTLE_POLL).await;
-            match self.cluster.check_settled() {
+            let reclaimed = || match self.cluster.history.retention < MAX_RECOVERY / 4 {
+                true => self.cluster.check_reclaimed(),
+                false => Ok(()),
+            };
+            match self.cluster.check_settled().and_then(|()| reclaimed()) {
                 Ok(()) => return Ok(()),
                 Err(why) if self.sim.now() > deadline => {
                     return Err(self.stuck(&format!("does not settle: {why}")));

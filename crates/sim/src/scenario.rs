@@ -55,6 +55,7 @@ fn draw_settings(random: &Random) -> Settings {
         replica,
         oracle,
         shard,
+        history,
         sql,
         postgres,
     } = &mut settings;
@@ -72,6 +73,12 @@ fn draw_settings(random: &Random) -> Settings {
     vary(random, &mut shard.page_rows, &[3, 10]);
     vary(random, &mut shard.page_locks, &[1, 3]);
     vary(random, &mut shard.page_bytes, &[100, 400]);
+    vary(
+        random,
+        &mut history.retention,
+        &[ms(0), ms(0), ms(200), ms(1500)],
+    );
+    vary(random, &mut history.longest_snapshot, &[ms(2000), ms(5000)]);
     vary(random, &mut sql.max_batch_rows, &[1, 3]);
     vary(
         random,

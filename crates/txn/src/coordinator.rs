@@ -11,6 +11,7 @@ use shard::Router;
 use shard::protocol::{Footing, KEEP_ALIVE_EVERY, KeepAlive};
 use tokio::sync::oneshot;
 
+use crate::holds::Holds;
 use crate::{Desk, Transaction, TxnError};
 
 /// How long a rerun has to take over its predecessor's locks. If it goes another way it may wait for
@@ -26,6 +27,7 @@ pub struct Shared {
     pub host: Host,
     pub oracle: oracle::Client,
     pub router: Router,
+    pub holds: Rc<Holds>,
     /// Where blind transactions are committed, if not on this thread.
     pub desk: RefCell<Option<Desk>>,
     /// The shards at which each running transaction may hold locks.
@@ -38,10 +40,13 @@ impl Coordinator {
             host: host.clone(),
             oracle,
             router,
+            holds: Rc::default(),
             desk: RefCell::default(),
             writers: RefCell::default(),
         });
         host.spawn(shared.clone().keep_writers_alive());
+        let holds = shared.holds.clone();
+        host.spawn(holds.keep_telling(host.clone(), shared.oracle.clone()));
         Self(shared)
     }
 

@@ -15,6 +15,7 @@ mod coordinator;
 mod desk;
 mod doubts;
 mod error;
+mod holds;
 mod scan;
 mod transaction;
 
@@ -24,5 +25,6 @@ pub use desk::Desk;
 pub use error::{Interruption, TxnError};
 pub use oracle::CatalogEpoch;
 pub use scan::{Pages, Scan};
+pub use shard::history::grave;
 pub use shard::protocol::{Change, Written};
 pub use transaction::Transaction;

@@ -25,6 +25,7 @@ const MAX_READ_KEYS: usize = 1024;
 pub struct Transaction {
     pub(crate) shared: Rc<Shared>,
     pub(crate) id: TxnId,
+    snapshot: Timestamp,
     /// The first of its runs.
     pub(crate) seniority: TxnId,
     pub(crate) footing: Footing,
@@ -41,10 +42,15 @@ pub struct Transaction {
 
 impl Transaction {
     pub(crate) fn new(shared: &Rc<Shared>, start: Stamp, footing: Footing) -> Self {
+        let (id, snapshot) = (TxnId(start.timestamp), start.timestamp);
+        if footing == Footing::Snapshot {
+            shared.holds.snapshots.borrow_mut().insert(id, snapshot);
+        }
         Self {
             shared: shared.clone(),
-            id: TxnId(start.timestamp),
-            seniority: TxnId(start.timestamp),
+            id,
+            snapshot,
+            seniority: id,
             footing,
             catalog: start.catalog,
             progress: BTreeMap::new(),
@@ -56,7 +62,19 @@ impl Transaction {
     }
 
     pub fn snapshot(&self) -> Timestamp {
-        self.id.start()
+        self.snapshot
+    }
+
+    /// Has a transaction that has yet to read or write do so as of an earlier time.
+    pub fn import_snapshot(&mut self, snapshot: Timestamp) {
+        assert!(snapshot <= self.id.start(), "a snapshot is of the past");
+        self.snapshot = snapshot;
+        (self.shared.holds.snapshots.borrow_mut()).insert(self.id, snapshot);
+    }
+
+    /// If so, its [epoch](Self::catalog_epoch) is not that of its snapshot.
+    pub fn has_imported_snapshot(&self) -> bool {
+        self.snapshot != self.id.start()
     }
 
     pub fn catalog_epoch(&self) -> CatalogEpoch {
@@ -196,6 +214,9 @@ fn in_order<T>(answers: Vec<Vec<T>>, order: &[usize]) -> Vec<T> {
 
 impl Drop for Transaction {
     fn drop(&mut self) {
+        if self.footing == Footing::Snapshot {
+            self.shared.holds.snapshots.borrow_mut().remove(&self.id);
+        }
         self.release();
     }
 }

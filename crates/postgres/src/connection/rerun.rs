@@ -52,7 +52,8 @@ impl Connection<'_> {
         let Some(start) = attempt.start.take() else {
             return false;
         };
-        if !is_worth_a_rerun(cause) || !self.output.is_unseen_since(start.output) {
+        let is_hopeless = cause == Cause::Conflict && self.session.has_imported_snapshot();
+        if is_hopeless || !is_worth_a_rerun(cause) || !self.output.is_unseen_since(start.output) {
             return false;
         }
         let host = &self.service.host;

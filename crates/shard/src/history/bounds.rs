@@ -41,7 +41,7 @@ impl Leader {
 
     /// Whatever has been read at `snapshot` before this succeeds was whole.
     pub fn check_horizon(&self, snapshot: Timestamp) -> Result<(), Refusal> {
-        if snapshot >= self.bounds.get().horizon {
+        if snapshot >= self.bounds.get().horizon || base::planted!("read-below-the-horizon") {
             return Ok(());
         }
         base::rare!("shard: a snapshot is below the horizon");
@@ -59,7 +59,7 @@ impl Leader {
 
     /// Only if this succeeds, after a decision was looked for and not found, is `txn` undecided.
     pub fn check_mark(&self, txn: TxnId) -> Result<(), Refusal> {
-        if txn.start() >= self.bounds.get().mark {
+        if txn.start() >= self.bounds.get().mark || base::planted!("forgotten-is-undecided") {
             return Ok(());
         }
         base::rare!("shard: a home has forgotten a transaction");

@@ -1,10 +1,60 @@
 //! What a shard may let go of: old versions, tombstones, decisions and dropped tables' rows.
 //!
 //! Nothing is deleted. A shard logs its [`Bounds`], refuses whoever falls below them, and gives its
-//! store a sieve for all that only those could have needed.
+//! store a sieve for all that only those could have needed. In rounds, each data node learns how far
+//! the bounds may rise from the reckoners on the oracle nodes, to which coordinators tell their
+//! oldest snapshots.
+//!
+//! A horizon or a cutoff that rises too soon costs someone a 72000, never a promise. Only the mark
+//! must be true, and it is worked out from facts that stay true for ever.
 
 mod bounds;
+mod graves;
+mod mark;
+mod reckoner;
+mod rounds;
 mod sieve;
 
-pub use bounds::Bounds;
-pub use sieve::Leftovers;
+use std::time::Duration;
+
+pub(crate) use bounds::Bounds;
+pub(crate) use graves::Graves;
+pub use graves::grave;
+pub use reckoner::{Hold, Terms, serve_reckoner};
+pub(crate) use rounds::go_round;
+pub(crate) use sieve::Leftovers;
+
+const ROUNDS_IN_RETENTION: u32 = 30;
+const MIN_ROUND: Duration = Duration::from_millis(50);
+const MAX_ROUND: Duration = Duration::from_secs(10);
+/// Longer than a coordinator goes on asking for a decision.
+const MAX_WRITERS_GRACE: Duration = Duration::from_secs(20);
+
+/// Only those of the oracle nodes count.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// How far the horizon trails the oldest snapshot in use, or else the present.
+    pub retention: Duration,
+    /// A snapshot older than this no longer counts as in use.
+    pub longest_snapshot: Duration,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            retention: Duration::from_secs(5 * 60),
+            longest_snapshot: Duration::from_secs(6 * 60 * 60),
+        }
+    }
+}
+
+impl Settings {
+    /// How far the cutoff trails likewise.
+    pub fn writers_grace(&self) -> Duration {
+        self.retention.min(MAX_WRITERS_GRACE)
+    }
+
+    fn round(&self) -> Duration {
+        (self.retention / ROUNDS_IN_RETENTION).clamp(MIN_ROUND, MAX_ROUND)
+    }
+}

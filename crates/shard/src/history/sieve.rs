@@ -1,9 +1,10 @@
 //! Tells, from a stored key and value alone, that nobody whom the shard still serves needs them.
 
-use base::Timestamp;
+use base::{TableId, Timestamp};
 use storage::{Sieve, Space};
 
 use super::Bounds;
+use super::graves::Dropped;
 use crate::machine::{self, Replicated};
 use crate::{spill, versions};
 
@@ -11,14 +12,21 @@ pub struct Leftovers {
     bounds: Bounds,
     /// The horizon, or the start of a spill that some snapshot may not show, if that is earlier.
     row_horizon: Timestamp,
+    dropped: Dropped,
 }
 
 impl Leftovers {
-    pub fn of(state: &Replicated) -> Self {
+    pub fn of(state: &Replicated, dropped: Dropped) -> Self {
         Self {
             bounds: state.bounds,
             row_horizon: state.spills.borrow().hold_back(state.bounds.horizon),
+            dropped,
         }
+    }
+
+    fn dropped_by(&self, key: &[u8]) -> Option<Timestamp> {
+        let table = TableId(u64::from_be_bytes(*key.first_chunk()?));
+        self.dropped.get(&table).copied()
     }
 }
 
@@ -26,8 +34,12 @@ impl Sieve for Leftovers {
     fn drops(&self, space: Space, key: &[u8], value: &[u8]) -> bool {
         let is_past = |moment: Timestamp| moment < self.row_horizon;
         match space {
+            Space::Latest | Space::History if self.dropped_by(key).is_some_and(is_past) => true,
             Space::Latest => {
                 versions::split(value).is_ok_and(|(at, row)| row.is_none() && is_past(at))
+            }
+            Space::History if base::planted!("drop-a-version-by-its-own-age") => {
+                versions::split(value).is_ok_and(|(at, _)| is_past(at))
             }
             Space::History => versions::replaced_at(key).is_some_and(is_past),
             Space::State => {

@@ -82,7 +82,7 @@ pub fn resolve<'a>(
             commit: record.reported_commit,
         };
         let told = fate.told(|one| matches!(one, Statement::Snapshot)).next();
-        fate.snapshot = told;
+        fate.snapshot = record.plan.imported().or(told);
         fates.insert(record.plan.id, fate);
     }
     for version in versions {

@@ -3,6 +3,7 @@
 //! The committed transactions are replayed in timestamp order on a plain map. Every answer of every
 //! transaction, committed or not, must be the one that the map gives at its snapshot.
 
+mod ages;
 mod fates;
 mod model;
 #[cfg(test)]
@@ -10,6 +11,7 @@ mod tests;
 mod timeline;
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use base::Timestamp;
 
@@ -19,8 +21,8 @@ use self::timeline::Timeline;
 use crate::workload::{Answer, Record, Row, Shape, Statement, Table};
 
 /// Failures that say nothing of the data: a conflict or outage, an unknown outcome, a deadlock, a
-/// statement timeout.
-const TRANSIENT: [&str; 4] = ["40001", "40003", "40P01", "57014"];
+/// statement timeout, a snapshot too old.
+const TRANSIENT: [&str; 5] = ["40001", "40003", "40P01", "57014", ages::TOO_OLD];
 
 /// A broken promise, in words.
 #[derive(Debug, thiserror::Error)]
@@ -37,16 +39,23 @@ pub struct Version {
     pub row: Option<Row>,
 }
 
-/// A run is right if every check passes under one of the guesses.
-pub fn check(history: &[Record], versions: &[Version]) -> Result<(), Violation> {
-    let under = |guess| check_under(guess, history, versions);
+/// A run is right if every check passes under one of the guesses. No transaction is too old
+/// within `grace` of its snapshot.
+pub fn check(history: &[Record], versions: &[Version], grace: Duration) -> Result<(), Violation> {
+    let under = |guess| check_under(guess, history, versions, grace);
     under(Guess::Earliest).or_else(|violation| under(Guess::Latest).map_err(|_| violation))
 }
 
-fn check_under(guess: Guess, history: &[Record], versions: &[Version]) -> Result<(), Violation> {
+fn check_under(
+    guess: Guess,
+    history: &[Record],
+    versions: &[Version],
+    grace: Duration,
+) -> Result<(), Violation> {
     let fates = fates::resolve(history, versions, guess)?;
     let timeline = Timeline::of(&fates);
     timeline.check(&fates)?;
+    ages::check(&fates, &timeline, grace)?;
     let (mut committed, others): (Vec<_>, Vec<_>) =
         fates.iter().partition(|fate| fate.commit.is_some());
     committed.sort_by_key(|fate| fate.commit);

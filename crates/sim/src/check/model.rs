@@ -70,6 +70,7 @@ impl Twin<'_> {
         let snapshot = self.snapshot.0 as i64;
         Ok(match statement {
             Statement::Snapshot | Statement::Now => Answer::Rows(vec![vec![snapshot]]),
+            Statement::Import(_) => Answer::Rows(Vec::new()),
             Statement::Select(table, filter, shape) => {
                 Answer::Rows(shaped(self.matching(*table, filter)?, *shape))
             }

@@ -6,6 +6,8 @@ use super::*;
 use crate::client::{Failure, Protocol};
 use crate::workload::{Delivery, Ending, Filter, Outcome, Plan};
 
+const GRACE: Duration = Duration::from_nanos(100);
+
 /// Transactions on item 1, which transaction 1 inserts with the value 5, at timestamp 10.
 struct History {
     records: Vec<Record>,
@@ -56,7 +58,7 @@ impl History {
     }
 
     fn verdict(&self) -> String {
-        let verdict = check(&self.records, &self.versions);
+        let verdict = check(&self.records, &self.versions, GRACE);
         verdict.map_or_else(|violation| violation.0, |()| "sound".to_owned())
     }
 }
@@ -94,6 +96,35 @@ fn a_snapshot_below_an_acknowledged_commit_is_caught() {
     let mut history = History::new();
     history.run(2..3, vec![snapshot(9)]);
     assert!(history.verdict().contains("time went back"));
+}
+
+#[test]
+fn an_imported_snapshot_is_of_the_past_and_must_show_the_past() {
+    let verdict = |value| {
+        let mut history = History::new();
+        history.run(2..3, vec![snapshot(20), add_one()]);
+        history.store(30, 6, 2);
+        let import = (Statement::Import(Timestamp(20)), Answer::Rows(Vec::new()));
+        history.run(4..5, vec![import, snapshot(20), read(value)]);
+        history.verdict()
+    };
+    assert_eq!(verdict(5), "sound");
+    assert!(verdict(6).contains("statement 3 should give"));
+}
+
+#[test]
+fn a_snapshot_may_be_called_too_old_only_if_it_can_be() {
+    let verdict = |afterwards| {
+        let mut history = History::new();
+        let record = history.run(2..3, vec![snapshot(20)]);
+        let (state, message) = (ages::TOO_OLD.into(), String::new());
+        record.failure = Some(Failure::Sql { state, message });
+        record.outcome = Outcome::Aborted;
+        history.run(4..5, vec![snapshot(afterwards)]);
+        history.verdict()
+    };
+    assert_eq!(verdict(200), "sound");
+    assert!(verdict(100).contains("too old, and is not"));
 }
 
 #[test]
@@ -201,7 +232,7 @@ impl History {
 fn an_unanswered_delete_may_have_made_the_earlier_of_two_deletions() {
     let mut history = History::with_two_deletions();
     history.abandon_delete(2..3);
-    assert!(check_under(Guess::Earliest, &history.records, &history.versions).is_err());
+    assert!(check_under(Guess::Earliest, &history.records, &history.versions, GRACE).is_err());
     assert_eq!(history.verdict(), "sound");
 }
 

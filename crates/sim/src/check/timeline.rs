@@ -38,7 +38,7 @@ impl Timeline {
                 Outcome::Unknown => Duration::MAX,
                 Outcome::Committed | Outcome::Aborted => record.ended,
             };
-            if let Some(snapshot) = fate.snapshot {
+            if let (Some(snapshot), None) = (fate.snapshot, record.plan.imported()) {
                 let heard = !record.answers.is_empty();
                 let known = if heard { record.ended } else { settled };
                 sight(snapshot, record.began, known);

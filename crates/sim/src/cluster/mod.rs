@@ -44,6 +44,7 @@ pub struct Cluster {
     pub coordinators: Rc<[Member]>,
     /// As they were laid out. Ask [`Cluster::leader`] who leads one now.
     pub shards: Rc<[ShardStatus]>,
+    pub history: shard::history::Settings,
     pub network: Network,
     /// Where clients and the operator sit.
     pub outside: Machine,
@@ -88,6 +89,7 @@ impl Cluster {
             data_nodes: members(Role::Data, machines(Role::Data, layout.data_nodes)),
             coordinators: members(Role::Coordinator, coordinators),
             shards: Rc::default(),
+            history: layout.settings.history.clone(),
             network: sim.network().clone(),
             outside: sim.machine("outside"),
         };

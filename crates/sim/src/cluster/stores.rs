@@ -1,10 +1,10 @@
 //! Looks into the members' stores, behind their backs.
 
-use std::ops::ControlFlow;
+use std::collections::BTreeSet;
 
 use base::{GroupId, Key};
-use shard::inspect;
-use storage::{Space, View};
+use shard::inspect::{self, Record};
+use storage::View;
 
 use super::{Cluster, Member};
 
@@ -12,11 +12,12 @@ const READABLE: &str = "an inspected store can be read";
 
 impl Cluster {
     /// Says why not, unless every replica has caught up, each group's replicas hold the very same
-    /// bytes, and no row is left prepared.
+    /// bytes but for what sieves have taken, and no row is left prepared.
     pub fn check_settled(&self) -> Result<(), String> {
         if let Some(member) = self.members().find(|member| !member.has_caught_up()) {
             return Err(format!("{} has not caught up", member.name()));
         }
+        let sifted = self.sifted();
         for group in self.groups() {
             let holders = self.holders(group);
             let stores: Vec<_> = holders.iter().map(|it| it.drive().inspect()).collect();
@@ -28,34 +29,52 @@ impl Cluster {
             {
                 return Err(format!("group {group} still has prepared rows"));
             }
-            let first = contents(&*stores[0], group);
-            if stores[1..].iter().any(|it| contents(&**it, group) != first) {
+            let unsifted = |store: &dyn View| {
+                let records = contents(store, group).into_iter();
+                Vec::from_iter(records.filter(|it| !sifted.contains(it)))
+            };
+            let first = unsifted(&*stores[0]);
+            if stores[1..].iter().any(|it| unsifted(&**it) != first) {
                 return Err(format!("the replicas of group {group} differ"));
             }
         }
         Ok(())
     }
 
-    /// Every committed version of every row, according to one replica of each shard.
+    /// Says why not, unless every replica's sieve drops all of its history.
+    pub fn check_reclaimed(&self) -> Result<(), String> {
+        for group in self.groups().filter(|it| it.shard().is_some()) {
+            for holder in self.holders(group) {
+                let (store, sieve) = (holder.drive().inspect(), holder.drive().sieve(group));
+                let is_kept = |(space, key, value): &Record| {
+                    sieve
+                        .as_ref()
+                        .is_none_or(|it| !it.drops(*space, key, value))
+                };
+                let mut records = contents(&*store, group).into_iter();
+                if let Some(kept) = records.find(|it| inspect::is_history(it) && is_kept(it)) {
+                    return Err(format!("{} keeps {kept:?} of group {group}", holder.name()));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Every committed version of every row, according to one replica of each shard and to what
+    /// sieves have taken.
     pub fn versions(&self) -> Vec<(Key, shard::Version)> {
-        let of_shard = |group| {
-            let store = &*self.holders(group)[0].drive().inspect();
-            inspect::versions(store, group).expect(READABLE)
-        };
+        let of_shard = |group| contents(&*self.holders(group)[0].drive().inspect(), group);
         let groups = self.shards.iter().map(|shard| shard.id.into());
-        groups.flat_map(of_shard).collect()
+        let mut records = self.sifted();
+        records.extend(groups.flat_map(of_shard));
+        inspect::versions_among(&Vec::from_iter(records)).expect(READABLE)
+    }
+
+    fn sifted(&self) -> BTreeSet<Record> {
+        self.members().flat_map(|it| it.drive().sifted()).collect()
     }
 }
 
-fn contents(store: &dyn View, group: GroupId) -> Vec<(Space, Vec<u8>, Vec<u8>)> {
-    let mut contents = Vec::new();
-    for space in Space::REPLICATED {
-        let mut collect = |key: &[u8], value: &[u8]| {
-            contents.push((space, key.to_vec(), value.to_vec()));
-            ControlFlow::Continue(())
-        };
-        let scanned = store.scan(group, space, &[], None, &mut collect);
-        scanned.expect(READABLE);
-    }
-    contents
+fn contents(store: &dyn View, group: GroupId) -> Vec<Record> {
+    inspect::records(store, group).expect(READABLE)
 }

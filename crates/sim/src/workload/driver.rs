@@ -4,7 +4,7 @@ use std::cell::{Cell, Ref, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{Host, Signal};
+use base::{Host, Signal, Timestamp};
 use futures_lite::future::or;
 use simhost::Random;
 
@@ -30,6 +30,8 @@ pub struct Load {
     pub patience: Duration,
     /// The chance that a transaction is interrupted on purpose, by a hang-up or a statement timeout.
     pub interruptions: f64,
+    /// The chance that a transaction which tells its snapshot imports an earlier one.
+    pub imports: f64,
 }
 
 impl Load {
@@ -41,6 +43,7 @@ impl Load {
             burst_length: random.pick(&[1, 2, 3]),
             patience: Duration::from_millis(random.pick(&[150, 500, 2000, 30_000])),
             interruptions: random.pick(&[0.0, 0.0, 0.05, 0.2]),
+            imports: random.pick(&[0.0, 0.1, 0.5]),
         }
     }
 }
@@ -173,6 +176,7 @@ impl Clients {
             }
             for _ in 0..self.random.within(1..=self.load.burst_length) {
                 let plan = self.load.mix.plan(self.next_id(), &self.random);
+                let plan = self.perhaps_in_the_past(plan);
                 let coordinator = self.random.below(self.cluster.coordinators.len());
                 let interruption = self.draw_interruption();
                 self.run(&mut line, coordinator, plan, interruption).await;
@@ -189,6 +193,29 @@ impl Clients {
                 self.run(&mut line, 0, plan, None).await;
             }
         }
+    }
+
+    fn perhaps_in_the_past(&self, mut plan: Plan) -> Plan {
+        if matches!(plan.statements[0], Statement::Snapshot)
+            && self.random.chance(self.load.imports)
+            && let Some(snapshot) = self.past_moment()
+        {
+            plan.statements.insert(0, Statement::Import(snapshot));
+        }
+        plan
+    }
+
+    /// A timestamp that some client was told, or one between two such.
+    fn past_moment(&self) -> Option<Timestamp> {
+        let (history, reach) = (self.history(), self.random.pick(&[2, 10, 50, usize::MAX]));
+        let recent = history
+            .iter()
+            .rev()
+            .flat_map(Record::timestamps)
+            .take(reach);
+        let recent = Some(Vec::from_iter(recent)).filter(|it| !it.is_empty())?;
+        let [one, other] = [(); 2].map(|()| self.random.pick(&recent).0);
+        Some(Timestamp(self.random.pick(&[one, one.midpoint(other)])))
     }
 
     fn draw_interruption(&self) -> Option<Interruption> {

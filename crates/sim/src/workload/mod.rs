@@ -28,6 +28,15 @@ pub struct Plan {
     pub thinking: Duration,
 }
 
+impl Plan {
+    pub fn imported(&self) -> Option<Timestamp> {
+        match self.statements.first()? {
+            Statement::Import(snapshot) => Some(*snapshot),
+            _ => None,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Delivery {
     /// Between BEGIN and the ending, with a round trip for each statement.
@@ -82,6 +91,18 @@ pub struct Record {
 impl Record {
     pub fn steps(&self) -> impl Iterator<Item = (&Statement, &Answer)> {
         self.plan.statements.iter().zip(&self.answers)
+    }
+
+    /// The timestamps that it was told, unless it chose its own snapshot.
+    fn timestamps(&self) -> impl Iterator<Item = Timestamp> {
+        let snapshot = match (self.plan.statements.first(), self.answers.first()) {
+            (Some(Statement::Snapshot), Some(Answer::Rows(rows))) => Some(rows[0][0] as u64),
+            _ => None,
+        };
+        snapshot
+            .map(Timestamp)
+            .into_iter()
+            .chain(self.reported_commit)
     }
 
     /// Whether any answer shows that it wrote something.

@@ -3,6 +3,8 @@
 use std::fmt;
 use std::ops::RangeInclusive;
 
+use base::Timestamp;
+
 use crate::client::Request;
 
 /// Every column is a bigint, and the first is the primary key.
@@ -96,6 +98,8 @@ pub enum Shape {
 
 #[derive(Clone, Debug)]
 pub enum Statement {
+    /// Only ever the first of its transaction.
+    Import(Timestamp),
     Snapshot,
     Now,
     Select(Table, Filter, Shape),
@@ -118,13 +122,14 @@ pub enum Statement {
 impl Statement {
     pub fn writes(&self) -> bool {
         use Statement::*;
-        !matches!(self, Snapshot | Now | Select(..) | CopyOut(_))
+        !matches!(self, Import(_) | Snapshot | Now | Select(..) | CopyOut(_))
     }
 
     /// The SQL that transaction `id` sends for this.
     pub fn request(&self, id: i64) -> Request {
         let mut values = Parameters::default();
         let sql = match self {
+            Self::Import(snapshot) => format!("SET TRANSACTION SNAPSHOT '{snapshot}'"),
             Self::Snapshot => "SELECT ledgerline.snapshot_timestamp()".to_owned(),
             Self::Now => "SELECT ledgerline.now()".to_owned(),
             Self::Select(table, filter, shape) => values.select(*table, filter, *shape),

@@ -13,9 +13,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use base::LocalFuture;
+use base::{GroupId, LocalFuture};
 use bytes::Bytes;
-use storage::{Disk, DiskError, Space, View};
+use storage::{Disk, DiskError, Sieve, Space, View};
 use tokio::sync::oneshot;
 
 use self::log::LogState;
@@ -66,6 +66,7 @@ struct Device {
     operations: RefCell<BTreeMap<Slot, Box<dyn FnOnce()>>>,
     operations_begun: Cell<u64>,
     store_reads: Arc<AtomicU64>,
+    sieves: RefCell<BTreeMap<GroupId, Arc<dyn Sieve>>>,
     sifted: Sifted,
 }
 
@@ -98,6 +99,7 @@ impl Drive {
             operations: RefCell::default(),
             operations_begun: Cell::default(),
             store_reads: Arc::default(),
+            sieves: RefCell::default(),
             sifted: Sifted::default(),
         }))
     }
@@ -117,6 +119,7 @@ impl Drive {
     pub(crate) fn lose_power(&self) {
         self.0.life.update(|life| life + 1);
         self.0.operations.take();
+        self.0.sieves.take();
         if self.0.in_use.replace(false) {
             self.0.log.borrow_mut().lose_power(&self.0.world.random);
             self.0.store.borrow_mut().lose_power(&self.0.world.random);
@@ -151,6 +154,10 @@ impl Drive {
     /// The store as it is now, whatever faults the drive has.
     pub fn inspect(&self) -> Box<dyn View + Send + Sync> {
         Box::new(self.0.store.borrow().contents())
+    }
+
+    pub fn sieve(&self, group: GroupId) -> Option<Arc<dyn Sieve>> {
+        self.0.sieves.borrow().get(&group).cloned()
     }
 
     /// Every key and value that a sieve has ever taken from this drive.

@@ -170,6 +170,7 @@ impl Store for Handle {
         if !self.is_stale() {
             let (sifted, random) = (&self.device.sifted, &self.device.world.random);
             (self.device.store.borrow_mut()).sift(group, &*sieve, sifted, random);
+            self.device.sieves.borrow_mut().insert(group, sieve);
         }
     }
 

@@ -8,6 +8,7 @@ pub enum SessionStatement {
     Commit,
     Rollback,
     SetTransaction(Vec<TransactionMode>),
+    SetTransactionSnapshot(String),
     /// `SET SESSION CHARACTERISTICS AS TRANSACTION ...`
     SetTransactionDefaults(Vec<TransactionMode>),
     Set {

@@ -58,6 +58,7 @@ impl Scope<'_> {
             (Schema::Ledgerline, "now") => (Fact::Now, Type::BigInt),
             (Schema::Ledgerline, "snapshot_timestamp") => (Fact::Snapshot, Type::BigInt),
             (Schema::Ledgerline, "last_commit_timestamp") => (Fact::LastCommit, Type::BigInt),
+            (Schema::Postgres, "pg_export_snapshot") => (Fact::SnapshotName, Type::Text),
             (Schema::Postgres, "current_user" | "current_role" | "session_user" | "user") => {
                 (Fact::User, Type::Text)
             }

@@ -13,6 +13,7 @@ const MAX_EXPRESSIONS: usize = 2_000_000;
 pub enum Fact {
     Now,
     Snapshot,
+    SnapshotName,
     LastCommit,
     User,
     Database,

@@ -36,9 +36,11 @@ pub struct Catalog {
 }
 
 /// The epoch whose cached tables and plans `txn` may use and add to. A transaction that has
-/// changed the catalog sees a schema that is nobody else's, and has none.
+/// changed the catalog sees a schema that is nobody else's, and has none. Nor is the epoch of an
+/// imported snapshot known.
 pub fn shared_epoch(txn: &Transaction) -> Option<CatalogEpoch> {
-    (!txn.has_changed_catalog()).then(|| txn.catalog_epoch())
+    let is_imported = txn.has_imported_snapshot() && !base::planted!("import-under-todays-schema");
+    (!txn.has_changed_catalog() && !is_imported).then(|| txn.catalog_epoch())
 }
 
 impl Catalog {
@@ -79,14 +81,18 @@ pub async fn create(txn: &mut Transaction, table: &Table) -> Result<(), Failure>
     write(txn, &table.name, Change::Insert(row)).await
 }
 
-/// Forgets a table. Its rows become unreachable, since its id is never used again.
+/// Forgets a table. Its rows become unreachable, since its id is never used again, and its grave
+/// has the shards reclaim them.
 pub async fn remove(txn: &mut Transaction, table: &Table) -> Result<(), Failure> {
     let delete = Arc::new(Mutation {
         filter: None,
         action: Action::Delete,
         echo: Echo::Nothing,
     });
-    write(txn, &table.name, Change::Mutate(delete, Arc::default())).await
+    write(txn, &table.name, Change::Mutate(delete, Arc::default())).await?;
+    let (key, row) = txn::grave(table.id);
+    txn.write(vec![(key, Change::Insert(row))]).await?;
+    Ok(())
 }
 
 async fn write(txn: &mut Transaction, name: &str, change: Change) -> Result<(), Failure> {

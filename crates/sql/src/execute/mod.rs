@@ -85,6 +85,7 @@ impl Executor {
             parameters.push(match fact {
                 Fact::Now => bigint(self.coordinator.now().await?),
                 Fact::Snapshot => bigint(txn.snapshot()),
+                Fact::SnapshotName => txn.snapshot().to_string().into(),
                 Fact::LastCommit => caller.last_commit.map(bigint).into(),
                 Fact::User => caller.user.as_str().into(),
                 Fact::Database => caller.database.as_str().into(),

@@ -85,6 +85,10 @@ pub fn set(statement: pg::VariableSetStmt) -> Parsed<SessionStatement> {
         (Kind::VarSetMulti, "transaction", _) => {
             node::each(args, mode).map(SessionStatement::SetTransaction)
         }
+        (Kind::VarSetMulti, "transaction snapshot", SetScope::Session) => {
+            let name = node::each(args, node::constant_text)?.concat();
+            Ok(SessionStatement::SetTransactionSnapshot(name))
+        }
         (Kind::VarSetMulti, "session characteristics", SetScope::Session) => {
             node::each(args, mode).map(SessionStatement::SetTransactionDefaults)
         }

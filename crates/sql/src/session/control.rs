@@ -15,7 +15,7 @@ pub struct Completion {
 }
 
 impl Session {
-    /// Runs a session statement. Only COMMIT waits: drop that, and its outcome is unknown.
+    /// Runs a session statement. Drop a COMMIT, and its outcome is unknown.
     pub async fn control(
         &mut self,
         statement: &SessionStatement,
@@ -40,6 +40,13 @@ impl Session {
                 self.open_implicit_block();
                 self.show(statement, sink).await?;
                 "SHOW"
+            }
+            SessionStatement::SetTransactionSnapshot(name) => {
+                self.refuse_if_failed()?;
+                self.open_implicit_block();
+                // Boxed, so that it does not swell the future of every COMMIT.
+                Box::pin(self.import_snapshot(name)).await?;
+                "SET"
             }
             _ => {
                 self.refuse_if_failed()?;
@@ -91,7 +98,12 @@ impl Session {
             Discard(self::Discard::Plans) => Ok("DISCARD PLANS"),
             Discard(self::Discard::Sequences) => Ok("DISCARD SEQUENCES"),
             Discard(self::Discard::Temp) => Ok("DISCARD TEMP"),
-            Commit | Rollback | Discard(self::Discard::All) | Show(_) | ShowAll => {
+            Commit
+            | Rollback
+            | Discard(self::Discard::All)
+            | Show(_)
+            | ShowAll
+            | SetTransactionSnapshot(_) => {
                 unreachable!("{statement:?} is no adjustment")
             }
         }
@@ -201,7 +213,7 @@ fn misplaced(statement: &SessionStatement, block: Block) -> Option<SqlError> {
         (Commit | Rollback, Block::Idle | Block::Implicit) => {
             (outside, "there is no transaction in progress")
         }
-        (SetTransaction(_), Block::Idle) => (
+        (SetTransaction(_) | SetTransactionSnapshot(_), Block::Idle) => (
             outside,
             "SET TRANSACTION can only be used in transaction blocks",
         ),

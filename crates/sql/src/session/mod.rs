@@ -7,6 +7,7 @@
 mod control;
 mod course;
 mod guess;
+mod snapshot;
 mod statements;
 mod variable;
 mod variables;

@@ -27,6 +27,7 @@ fn under_load(bugs: &[&'static str], story: impl AsyncFn(&Sim, &Trial)) {
                 burst_length: 3,
                 patience: SECOND / 2,
                 interruptions: 0.0,
+                imports: 0.0,
             };
             sim.run(async {
                 let trial = Trial::begin(&sim, &Layout::default(), load).await;

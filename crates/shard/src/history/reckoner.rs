@@ -1,0 +1,158 @@
+//! Hears from coordinators and data nodes, and says how far the shards' bounds may rise.
+//!
+//! Every oracle node runs one. It saves nothing, and needs no leader. Silence is counted in rounds
+//! that it has run itself, so its own pauses cost nobody a snapshot.
+
+use std::cell::RefCell;
+use std::cmp;
+use std::rc::Rc;
+use std::time::Duration;
+
+use base::{HashMap, Host, SlotRange, Timestamp};
+use oracle::Stamp;
+use rpc::{Message, Method, Request, Server};
+use serde::{Deserialize, Serialize};
+
+use super::mark::Mark;
+use super::{Bounds, ROUNDS_IN_RETENTION, Settings};
+
+/// A coordinator says what it holds this many times in a round.
+const HOLDS_IN_A_ROUND: u32 = 3;
+/// After this many rounds a new reckoner has heard from every coordinator that can reach it.
+const LISTENING_ROUNDS: u32 = 3;
+/// Far more than a cluster's coordinators have threads.
+const MAX_HOLDERS: usize = 1 << 16;
+
+/// The oldest snapshot in use on one of a coordinator's threads.
+#[derive(Serialize, Deserialize)]
+pub struct Hold {
+    /// Drawn at random by that thread.
+    pub holder: u64,
+    pub oldest: Option<Timestamp>,
+}
+
+/// What a holder is told.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Terms {
+    pub repeat_after: Duration,
+    /// Snapshots below this are held no longer, so the holder should name its next oldest.
+    pub expired: Timestamp,
+}
+
+impl Message for Hold {
+    const METHOD: Method = Method::Hold;
+}
+
+impl Request for Hold {
+    type Reply = Terms;
+}
+
+/// A data node's question, and its news.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Reckon {
+    /// The latest that it has taken. It takes none while it has nothing to reclaim.
+    pub now: Stamp,
+    /// All that it has to reclaim will have become a leftover once the bounds reach this.
+    pub goal: Timestamp,
+    /// For each replica, the time below which nothing is prepared in its slots, or ever will be.
+    pub settled: Vec<(SlotRange, Timestamp)>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Reckoning {
+    pub repeat_after: Duration,
+    pub now: Stamp,
+    /// `None` from a reckoner that has only just started.
+    pub bounds: Option<Bounds>,
+}
+
+impl Message for Reckon {
+    const METHOD: Method = Method::Reckon;
+}
+
+impl Request for Reckon {
+    type Reply = Reckoning;
+}
+
+pub fn serve_reckoner(host: &Host, server: &Server, settings: Settings) {
+    let round = settings.round();
+    let reckoner = Rc::new(RefCell::new(Reckoner {
+        settings,
+        ..Reckoner::default()
+    }));
+    let this = reckoner.clone();
+    server.on_request(move |hold, responder| responder.reply(&this.borrow_mut().hold(hold)));
+    let this = reckoner.clone();
+    server.on_request(move |news, responder| responder.reply(&this.borrow_mut().reckon(news)));
+    let clock = host.clone();
+    host.spawn(async move {
+        loop {
+            clock.sleep(round).await;
+            reckoner.borrow_mut().end_round();
+        }
+    });
+}
+
+#[derive(Default)]
+struct Reckoner {
+    settings: Settings,
+    rounds: u32,
+    /// Each holder's snapshot, and the rounds since it said so.
+    holds: HashMap<u64, (Timestamp, u32)>,
+    /// The highest of the data nodes' presents, and of their goals.
+    now: Stamp,
+    goal: Timestamp,
+    mark: Mark,
+}
+
+impl Reckoner {
+    fn hold(&mut self, Hold { holder, oldest }: Hold) -> Terms {
+        self.holds.remove(&holder);
+        if let Some(oldest) = oldest.filter(|_| self.holds.len() < MAX_HOLDERS) {
+            self.holds.insert(holder, (oldest, 0));
+        }
+        Terms {
+            repeat_after: self.settings.round() / HOLDS_IN_A_ROUND,
+            expired: self.now.timestamp - self.settings.longest_snapshot,
+        }
+    }
+
+    fn reckon(&mut self, Reckon { now, goal, settled }: Reckon) -> Reckoning {
+        self.now = cmp::max_by_key(self.now, now, |stamp| stamp.timestamp);
+        self.goal = self.goal.max(goal);
+        for (slots, below) in settled {
+            self.mark.note(slots, below);
+        }
+        Reckoning {
+            repeat_after: self.settings.round(),
+            now: self.now,
+            bounds: (self.rounds >= LISTENING_ROUNDS).then(|| self.bounds()),
+        }
+    }
+
+    /// They stop at the goal, so that the shards of an idle cluster log nothing.
+    fn bounds(&self) -> Bounds {
+        let now = self.now.timestamp;
+        let held = self.holds.values().map(|(oldest, _)| *oldest);
+        let oldest = (held.fold(now, Ord::min)).max(now - self.settings.longest_snapshot);
+        // A snapshot that has just been taken, or imported, is heard of within a round.
+        let oldest = oldest - self.settings.round();
+        Bounds {
+            horizon: self.goal.min(oldest - self.settings.retention),
+            cutoff: self.goal.min(oldest - self.settings.writers_grace()),
+            mark: self.mark.reached,
+        }
+    }
+
+    fn end_round(&mut self) {
+        self.rounds = self.rounds.saturating_add(1);
+        let retention = self.settings.retention;
+        let patience = retention.div_duration_f64(self.settings.round()) as u32;
+        let patience = patience.clamp(LISTENING_ROUNDS, ROUNDS_IN_RETENTION);
+        self.holds.retain(|_, (_, silent_rounds)| {
+            *silent_rounds += 1;
+            *silent_rounds <= patience
+        });
+        self.mark.rise();
+    }
+}

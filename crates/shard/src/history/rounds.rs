@@ -1,0 +1,89 @@
+//! A data node's rounds: it tells the reckoners what has settled, and has its leaders raise their
+//! bounds as far as every reckoner that answers allows.
+
+use std::mem;
+use std::rc::Rc;
+use std::time::Duration;
+
+use base::{SlotRange, Timestamp};
+
+use super::Bounds;
+use super::reckoner::{Reckon, Reckoning};
+use crate::seat::Seat;
+use crate::shards::DataNode;
+
+/// How long a reckoner has to answer, and the pause after a round in which none did.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+pub async fn go_round(node: Rc<DataNode>, seats: impl Fn() -> Vec<Rc<Seat>>) {
+    let (mut news, mut reached, mut has_changed) = (Reckon::default(), Bounds::default(), true);
+    loop {
+        // Looked at first, so that the timestamp is above all that has changed.
+        for seat in seats() {
+            has_changed |= mem::take(&mut seat.state.borrow_mut().has_changed);
+        }
+        if has_changed || reached.horizon.min(reached.mark) < news.goal {
+            let Ok(now) = node.oracle.now().await else {
+                continue;
+            };
+            news.now = now;
+        }
+        if mem::take(&mut has_changed) {
+            news.goal = news.now.timestamp;
+        }
+        news.settled = seats().iter().filter_map(|seat| seat.settled()).collect();
+
+        let answers = ask_reckoners(&node, &news).await;
+        if let Some(bounds) = (answers.iter().filter_map(|it| it.bounds)).reduce(cautious) {
+            reached = bounds;
+            seats().iter().for_each(|seat| seat.raise(bounds));
+        }
+        if let Some(now) = answers
+            .iter()
+            .map(|it| it.now)
+            .max_by_key(|it| it.timestamp)
+        {
+            has_changed = node.graves.refresh(&node.router, now).await;
+        }
+        let pause = answers.iter().map(|answer| answer.repeat_after).min();
+        node.host.sleep(pause.unwrap_or(PATIENCE)).await;
+    }
+}
+
+async fn ask_reckoners(node: &DataNode, news: &Reckon) -> Vec<Reckoning> {
+    let links = node.oracle.links();
+    let calls: Vec<_> = links.iter().map(|link| link.call(news, PATIENCE)).collect();
+    let mut answers = Vec::new();
+    for call in calls {
+        answers.extend(call.await);
+    }
+    answers
+}
+
+/// Either reckoner may have heard of a snapshot that the other has not. Both marks are true.
+fn cautious(one: Bounds, other: Bounds) -> Bounds {
+    Bounds {
+        horizon: one.horizon.min(other.horizon),
+        cutoff: one.cutoff.min(other.cutoff),
+        mark: one.mark.max(other.mark),
+    }
+}
+
+impl Seat {
+    fn raise(&self, to: Bounds) {
+        if let Some(leader) = self.leader()
+            && leader.bounds.get().raised_to(to) != leader.bounds.get()
+        {
+            drop(leader.advance(to));
+        }
+    }
+
+    /// Its slots, and the time below which nothing is prepared in them, or ever will be.
+    fn settled(&self) -> Option<(SlotRange, Timestamp)> {
+        let state = self.state.borrow();
+        let prepared = state.oldest_prepared().map(|txn| txn.start());
+        let prepared = prepared.filter(|_| !base::planted!("forget-what-is-still-prepared"));
+        let below = prepared.into_iter().fold(state.bounds.cutoff, Ord::min);
+        Some((state.holding.slots()?, below))
+    }
+}

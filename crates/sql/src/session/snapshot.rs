@@ -1,0 +1,79 @@
+//! `SET TRANSACTION SNAPSHOT`: reads as another transaction does, or as of an earlier time.
+//!
+//! A snapshot is only a timestamp, so its name works on any coordinator, and outlives its exporter.
+
+use base::Timestamp;
+use jiff::SignedDuration;
+use txn::Transaction;
+use value::{SqlError, SqlState};
+
+use super::Session;
+use crate::Failure;
+
+impl Session {
+    /// Whether a rerun would have the same snapshot, and so meet the same conflict.
+    pub fn has_imported_snapshot(&self) -> bool {
+        (self.transaction.as_ref()).is_some_and(Transaction::has_imported_snapshot)
+    }
+
+    pub(super) async fn import_snapshot(&mut self, name: &str) -> Result<(), Failure> {
+        if self.transaction.is_some() {
+            let message = "SET TRANSACTION SNAPSHOT must be called before any query";
+            return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message).into());
+        }
+        self.course.turn_ordinary()?;
+        let mut transaction = self.engine.begin().await?;
+        let now = transaction.snapshot();
+        let snapshot = moment(name, now).ok_or_else(|| {
+            invalid(name).with_hint(
+                "Give what pg_export_snapshot() returned, a time such as \
+                 '2031-05-17 09:30:00+00', or one such as '2 minutes ago'.",
+            )
+        })?;
+        if snapshot > now {
+            return Err(invalid(name).with_detail("It is in the future.").into());
+        }
+        transaction.import_snapshot(snapshot);
+        self.transaction = Some(transaction);
+        Ok(())
+    }
+}
+
+fn moment(name: &str, now: Timestamp) -> Option<Timestamp> {
+    if let Ok(timestamp) = name.parse() {
+        return Some(Timestamp(timestamp));
+    }
+    let nanoseconds = match name.parse::<jiff::Timestamp>() {
+        Ok(time) => time.as_nanosecond(),
+        Err(_) => i128::from(now.0) + name.parse::<SignedDuration>().ok()?.as_nanos(),
+    };
+    Some(Timestamp(nanoseconds.clamp(0, u64::MAX.into()) as u64))
+}
+
+fn invalid(name: &str) -> SqlError {
+    let message = format!("invalid snapshot identifier: \"{name}\"");
+    SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: u64 = 1_000_000_000;
+
+    #[test]
+    fn a_moment_is_a_timestamp_a_time_with_its_zone_or_a_time_ago() {
+        let at = |name| moment(name, Timestamp(1000 * SECOND)).map(|it| it.0);
+        assert_eq!(at("77"), Some(77));
+        assert_eq!(
+            at("1970-01-01 00:01:00.5+00"),
+            Some(60 * SECOND + SECOND / 2)
+        );
+        assert_eq!(at("1970-01-01T02:01:00+02:00"), Some(60 * SECOND));
+        assert_eq!(at("2 minutes ago"), Some(880 * SECOND));
+        assert_eq!(at("9999-01-01 00:00:00Z"), Some(u64::MAX));
+        for name in ["", "1970-01-01 00:01:00", "00000003-0000001B-1", "-5"] {
+            assert_eq!(at(name), None, "{name}");
+        }
+    }
+}

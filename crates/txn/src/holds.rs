@@ -1,0 +1,53 @@
+//! Tells the reckoners of this thread's oldest snapshot, so that the shards keep what it reads.
+//!
+//! If they do not hear, the snapshot falls below the horizon, and its transaction is told so.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use base::{HashMap, Host, Timestamp, TxnId};
+use shard::history::{Hold, Terms};
+
+/// The pause between holds, until a reckoner has said how often it wants to hear.
+const FIRST_PAUSE: Duration = Duration::from_millis(200);
+const PATIENCE: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Holds {
+    /// Of the running transactions that have one.
+    pub snapshots: RefCell<HashMap<TxnId, Timestamp>>,
+    terms: Cell<Option<Terms>>,
+}
+
+impl Holds {
+    /// A thread with no snapshots says so once, and then nothing.
+    pub async fn keep_telling(self: Rc<Self>, host: Host, oracle: oracle::Client) {
+        let (holder, mut told) = (host.random(), None);
+        loop {
+            let (terms, oldest) = (self.terms.get(), self.oldest());
+            if oldest.or(told).is_some() || terms.is_none() {
+                for link in oracle.links().iter() {
+                    let answer = link.call(&Hold { holder, oldest }, PATIENCE);
+                    host.spawn(self.clone().heed(answer));
+                }
+            }
+            told = oldest;
+            let pause = terms.map_or(FIRST_PAUSE, |terms| terms.repeat_after);
+            host.sleep(pause).await;
+        }
+    }
+
+    fn oldest(&self) -> Option<Timestamp> {
+        let expired = self.terms.get().map(|terms| terms.expired);
+        let snapshots = self.snapshots.borrow();
+        let held = snapshots.values().filter(|it| Some(**it) >= expired);
+        held.min().copied()
+    }
+
+    async fn heed<E>(self: Rc<Self>, answer: impl Future<Output = Result<Terms, E>>) {
+        if let Ok(terms) = answer.await {
+            self.terms.set(Some(terms));
+        }
+    }
+}

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{BootId, Host, NodeId, Signal};
+use base::{Host, NodeId, Signal};
 use rpc::Links;
 use storage::Disk;
 
@@ -53,7 +53,6 @@ impl Default for Settings {
 pub struct Context {
     pub host: Host,
     pub node: NodeId,
-    pub boot: BootId,
     pub disk: Disk,
     pub links: Links,
     pub settings: Settings,

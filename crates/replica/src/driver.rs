@@ -11,12 +11,12 @@ use std::mem;
 use std::rc::Rc;
 use std::task::{self, Poll};
 
-use base::{GroupId, LocalFuture};
+use base::{BootId, GroupId, LocalFuture};
 use storage::{DiskError, Durability};
 
 use crate::agenda::Mail;
 use crate::context::{Context, TICK};
-use crate::group::{Group, Opening, Writes};
+use crate::group::{Group, Writes};
 
 pub type Groups = BTreeMap<GroupId, Group>;
 
@@ -26,7 +26,7 @@ pub struct Driver {
     context: Rc<Context>,
     writes: Writes,
     /// Log writes under way, oldest first, each with the groups that wait for its sync.
-    log_writes: VecDeque<(DiskWork, Vec<(GroupId, Opening)>)>,
+    log_writes: VecDeque<(DiskWork, Vec<(GroupId, BootId)>)>,
     flush: Option<DiskWork>,
     next_tick: LocalFuture<'static, ()>,
 }
@@ -34,7 +34,7 @@ pub struct Driver {
 /// What the disk and the clock have done since the last turn.
 #[derive(Default)]
 struct Events {
-    synced: Vec<(GroupId, Opening)>,
+    synced: Vec<(GroupId, BootId)>,
     flushed: bool,
     ticked: bool,
 }
@@ -93,9 +93,9 @@ impl Driver {
     /// so that no peer is thought silent while its message lies unread.
     fn take_in(&mut self, events: &Events, groups: &mut Groups) {
         let agenda = self.context.agenda.clone();
-        for &(id, opening) in &events.synced {
+        for &(id, boot) in &events.synced {
             if let Some(group) = due(&self.context, groups, id) {
-                group.log_synced(opening);
+                group.log_synced(boot);
             }
         }
         if events.flushed {

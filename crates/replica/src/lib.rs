@@ -8,17 +8,20 @@
 //!
 //! - No vote, acknowledgement or report leaves a replica before what it speaks of is synced.
 //! - Any start may be from an old or empty disk. So a replica takes no part until every other
-//!   member has told it how far the log had got, and then votes as if it had all that.
+//!   voter of the latest configuration that anyone names has told it how far the log had got, and
+//!   then votes as if it had all that.
+//! - A group moves to a later [`Roster`] one voter at a time, and a voter leaves only for a
+//!   learner that holds the data. A leader never removes itself.
 //! - Once a replica has heard of a peer's new boot, nothing from an earlier one counts.
 //! - The store holds a prefix of the committed commands and says which, or says that it is half
 //!   installed. It may also show later commands, which are applied again. The log is cut only up to
 //!   what the store has saved and flushed.
 //! - Clocks decide only how soon things happen.
 //!
-//! This crate must not know what a command means, nor how groups are placed. A group's members
-//! are fixed.
+//! This crate must not know what a command means, nor how groups are placed.
 
 mod agenda;
+mod configuration;
 mod context;
 mod discard;
 mod driver;

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use storage::{DiskError, Durability, Entry, LogChange};
 
 use crate::GroupSpec;
+use crate::configuration::Configuration;
 use crate::context::Context;
 use crate::message::Position;
 
@@ -30,16 +31,18 @@ enum Record {
     V1 {
         term: Term,
         landmarks: Vec<Position>,
+        configurations: Vec<(u64, Rc<Configuration>)>,
     },
 }
 
 pub struct GroupLog {
     context: Rc<Context>,
     group: GroupId,
-    voters: Vec<u64>,
     term: Term,
     /// The position before the first entry, and then that of the first entry of each later term.
     landmarks: Vec<Position>,
+    /// The configuration as of the base, and then each later one, with the index of its entry.
+    configurations: Vec<(u64, Rc<Configuration>)>,
     /// A running total of sizes: one for the base, then one for each entry. Entries from before
     /// this boot count only their overhead.
     totals: VecDeque<usize>,
@@ -54,11 +57,17 @@ impl GroupLog {
     pub fn recover(context: &Rc<Context>, spec: &GroupSpec) -> Result<Self, DiskError> {
         let damaged = || DiskError(format!("the log of group {} is damaged", spec.id));
         let found = context.disk.log.recover(spec.id)?;
-        let Record::V1 { term, landmarks } = match &found.record {
+        let stand_in = Rc::new(Configuration::stand_in(&spec.roster));
+        let Record::V1 {
+            term,
+            landmarks,
+            mut configurations,
+        } = match &found.record {
             Some(record) => codec::decode(record).map_err(|_| damaged())?,
             None => Record::V1 {
                 term: Term(0),
                 landmarks: vec![Position::ORIGIN],
+                configurations: vec![(0, stand_in.clone())],
             },
         };
         let base = landmarks.first().ok_or_else(damaged)?.index;
@@ -68,16 +77,15 @@ impl GroupLog {
         if has_gap || lacks_terms || landmarks.iter().any(|landmark| landmark.index > last) {
             return Err(damaged());
         }
+        let (_, first) = configurations.first_mut().ok_or_else(damaged)?;
+        if first.number == 0 {
+            *first = stand_in;
+        }
         let counts = 0..=(last - base) as usize;
         Ok(Self {
             context: context.clone(),
             group: spec.id,
-            voters: spec
-                .roster
-                .members
-                .iter()
-                .map(|m| m.node.0.into())
-                .collect(),
+            configurations,
             term,
             landmarks,
             totals: counts.map(|count| count * ENTRY_OVERHEAD_BYTES).collect(),
@@ -105,6 +113,16 @@ impl GroupLog {
 
     pub fn contains(&self, position: Position) -> bool {
         self.position(position.index) == Some(position)
+    }
+
+    /// The latest configuration, committed or not.
+    pub fn configuration(&self) -> &Rc<Configuration> {
+        self.configuration_at(u64::MAX)
+    }
+
+    pub fn configuration_at(&self, index: u64) -> &Rc<Configuration> {
+        let found = self.configurations.iter().rfind(|(at, _)| *at <= index);
+        &found.unwrap_or(&self.configurations[0]).1
     }
 
     /// The size of the entries after `index`.
@@ -154,6 +172,11 @@ impl GroupLog {
                     .push(Position::new(entry.term.0, entry.index));
                 self.record_change = Some(Durability::Synced);
             }
+            if let Some(configuration) = Configuration::from_entry(&entry.data) {
+                self.configurations
+                    .push((entry.index, configuration.into()));
+                self.record_change = Some(Durability::Synced);
+            }
             let total = self.totals[self.totals.len() - 1];
             self.totals.push_back(total + size(entry));
             self.cache.push_back(entry.clone());
@@ -167,14 +190,18 @@ impl GroupLog {
         self.totals.drain(..(index - self.base().index) as usize);
         self.landmarks.retain(|landmark| landmark.index > index);
         self.landmarks.insert(0, base);
+        let configuration = self.configuration_at(index).clone();
+        self.configurations.retain(|(at, _)| *at > index);
+        self.configurations.insert(0, (index, configuration));
         self.cache.retain(|entry| entry.index > index);
         self.unwritten.push(LogChange::CutBefore(index + 1));
         self.record_change = self.record_change.max(Some(Durability::Buffered));
     }
 
     /// Drops every entry. The next will follow `base`.
-    pub fn restart_at(&mut self, base: Position) {
+    pub fn restart_at(&mut self, base: Position, configuration: Rc<Configuration>) {
         self.landmarks = vec![base];
+        self.configurations = vec![(base.index, configuration)];
         self.totals = VecDeque::from([0]);
         self.cache.clear();
         self.unwritten.push(LogChange::Clear);
@@ -202,6 +229,7 @@ impl GroupLog {
             let record = codec::encode(&Record::V1 {
                 term: self.term,
                 landmarks: self.landmarks.clone(),
+                configurations: self.configurations.clone(),
             });
             changes.push((self.group, LogChange::SetRecord(record.into())));
             durability = durability.max(needed);
@@ -218,6 +246,7 @@ impl GroupLog {
         self.cache.truncate(cached as usize);
         self.totals.truncate((index - self.base().index) as usize);
         self.landmarks.retain(|landmark| landmark.index < index);
+        self.configurations.retain(|(at, _)| *at < index);
         self.record_change = Some(Durability::Synced);
     }
 
@@ -255,8 +284,8 @@ impl raft::Storage for GroupLog {
             commit: self.base().index,
             ..Default::default()
         };
-        let members = ConfState::from((self.voters.clone(), []));
-        Ok(RaftState::new(hard_state, members))
+        // `raft` is told its members afterwards, as it is whenever they change.
+        Ok(RaftState::new(hard_state, ConfState::default()))
     }
 
     fn entries(

@@ -1,11 +1,15 @@
 //! What replicas say to each other. These are our own types, so that no byte from the network
 //! reaches the parser behind `raft`'s messages.
 
-use base::{BootId, GroupId, NodeId, Term, codec};
+use std::rc::Rc;
+
+use base::{Address, BootId, GroupId, NodeId, Term, codec};
 use bytes::Bytes;
 use rpc::Method;
 use serde::{Deserialize, Serialize};
 use storage::Entry;
+
+use crate::configuration::Configuration;
 
 /// The place of an entry in a log. Of two logs, the one whose last position is greater is better.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -45,11 +49,14 @@ impl rpc::Message for Envelope {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Body {
-    Question(BootId, Nonce),
+    /// With the asker's address, for a peer that has never heard of it.
+    Question(BootId, Nonce, Option<Address>),
     Answer(Answer),
     /// A message was dropped because it showed this ticket.
     Void(Ticket),
     Ticketed(Ticket, Term, Message),
+    /// From a leader to a learner. The reply will count for nothing, so any replica may give it.
+    Lesson(Ticket, Term, Message),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -61,10 +68,14 @@ pub struct Answer {
 }
 
 /// How far a replica had got, durably, at some time after it was asked.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
     pub term: Term,
     pub last: Position,
+    /// The latest in its log.
+    pub configuration: Rc<Configuration>,
+    /// A roster that it was told the group has reached. It may have discarded what came before.
+    pub reached: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -127,6 +138,8 @@ pub enum Condition {
 pub struct Chunk {
     pub label: Label,
     pub sequence: u64,
+    /// The group's as of the snapshot.
+    pub configuration: Rc<Configuration>,
     /// For each key: its space, then the key and the value as [`push_bytes`] writes them.
     pub records: Bytes,
     pub is_last: bool,

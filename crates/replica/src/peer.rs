@@ -1,4 +1,4 @@
-//! Another member of a group, and the tickets that tell its boots apart.
+//! Another replica of a group, and the tickets that tell its boots apart.
 //!
 //! Boot ids are random, so they cannot say which of two boots is the later. Instead, whenever a
 //! peer speaks under a boot id other than the last, its ticket is voided and a new one drawn,
@@ -6,7 +6,7 @@
 //! dropped for ever. If a dead boot's late question voids a live boot's ticket, the live one is
 //! told, and asks again.
 
-use base::{Address, BootId, Host, NodeId};
+use base::{Address, BootId, Host};
 use rpc::Link;
 
 use crate::Member;
@@ -14,7 +14,6 @@ use crate::context::Context;
 use crate::message::{Nonce, Report, Ticket};
 
 pub struct Peer {
-    pub node: NodeId,
     pub address: Address,
     pub link: Link,
     boot: Option<BootId>,
@@ -26,12 +25,12 @@ pub struct Peer {
     pub question: Option<Nonce>,
     /// The peer's latest answer to this boot.
     pub report: Option<Report>,
+    pub quiet_ticks: u32,
 }
 
 impl Peer {
     pub fn new(context: &Context, member: &Member) -> Self {
         Self {
-            node: member.node,
             address: member.address.clone(),
             link: context.links.to(&member.address),
             boot: None,
@@ -39,6 +38,7 @@ impl Peer {
             held: None,
             question: Some(Nonce(context.host.random())),
             report: None,
+            quiet_ticks: 0,
         }
     }
 

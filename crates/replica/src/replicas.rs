@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use base::{BootId, GroupId, Host, NodeId, Signal};
+use base::{GroupId, Host, NodeId, Signal};
 use rpc::{Links, Server};
 use storage::Disk;
 
@@ -49,7 +49,6 @@ impl Replicas {
         let context = Rc::new(Context {
             host: host.clone(),
             node,
-            boot: BootId(host.random()),
             disk,
             links: links.clone(),
             throttle: Throttle::new(host, settings.copy_bytes_per_second),
@@ -109,9 +108,17 @@ impl Replicas {
         self.with_groups(|groups| groups.get_mut(&group).map(|group| group.aim(roster)));
     }
 
-    /// Closes this node's replica, if it is open, and frees its log and store. Allowed only once
-    /// the group has reached a roster later than any that names this node, or is no longer wanted.
-    pub fn discard(&self, group: GroupId) {
+    /// Closes this node's replica, if it is open, and frees its log and store. The group must
+    /// have reached a roster later than any up to `version` that names this node, or be unwanted.
+    ///
+    /// Does nothing if the replica has logged a roster after `version`, which may have taken it back.
+    pub fn discard(&self, group: GroupId, version: u64) {
+        let is_back = |replica: &Group| replica.has_logged_roster_after(version);
+        if self.with_groups(|groups| groups.get(&group).is_some_and(is_back))
+            && !base::planted!("discard-on-stale-word")
+        {
+            return;
+        }
         if let Some(replica) = self.with_groups(|groups| groups.remove(&group)) {
             replica.close();
         }

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use base::{Host, Instant};
+use base::{Host, Instant, LocalFuture};
 
 pub struct Throttle {
     host: Host,
@@ -22,7 +22,7 @@ impl Throttle {
     }
 
     /// Takes a place in the queue now, and resolves once all before it have been paid for.
-    pub fn admit(&self, bytes: usize) -> impl Future<Output = ()> + use<> {
+    pub fn admit(&self, bytes: usize) -> LocalFuture<'static, ()> {
         let turn = self.paid_at.get().max(self.host.now());
         let cost = Duration::from_secs_f64(bytes as f64 / self.bytes_per_second as f64);
         self.paid_at.set(turn + cost);

@@ -1,12 +1,14 @@
 //! What the store holds of a group, and applying committed entries to it.
 
 use std::ops::Range;
+use std::rc::Rc;
 
 use base::{GroupId, codec};
 use serde::{Deserialize, Serialize};
 use storage::{Batch, DiskError, Entry, Space, View};
 
 use super::{Group, Writes};
+use crate::configuration::Configuration;
 use crate::log::{self, GroupLog};
 use crate::message::{Label, Position};
 
@@ -15,7 +17,7 @@ const MARK_KEY: &[u8] = b"applied";
 /// The store's own word on what it holds, written whenever the state machine is saved.
 #[derive(Serialize, Deserialize)]
 pub enum Mark {
-    Applied(Position),
+    Applied(Position, Rc<Configuration>),
     HalfInstalled,
 }
 
@@ -24,12 +26,12 @@ impl Mark {
         batch.put(group, Space::Local, &[MARK_KEY], &[&codec::encode(self)]);
     }
 
-    fn read(store: &dyn View, group: GroupId) -> Result<Self, DiskError> {
+    pub fn read(store: &dyn View, group: GroupId) -> Result<Option<Self>, DiskError> {
         let Some(bytes) = store.get(group, Space::Local, MARK_KEY)? else {
-            return Ok(Self::Applied(Position::ORIGIN));
+            return Ok(None);
         };
         let damaged = |_| DiskError(format!("the store of group {group} is damaged"));
-        codec::decode(&bytes).map_err(damaged)
+        codec::decode(&bytes).map(Some).map_err(damaged)
     }
 }
 
@@ -49,7 +51,9 @@ pub enum Contents {
 impl Contents {
     /// Finds what the store holds, and fits the log to it if it can.
     pub fn recover(store: &dyn View, id: GroupId, log: &mut GroupLog) -> Result<Self, DiskError> {
-        let Mark::Applied(applied) = Mark::read(store, id)? else {
+        let unmarked = || Mark::Applied(Position::ORIGIN, log.configuration_at(0).clone());
+        let mark = Mark::read(store, id)?.unwrap_or_else(unmarked);
+        let Mark::Applied(applied, configuration) = mark else {
             base::rare!("replica: started with half a snapshot");
             return Ok(Self::Useless);
         };
@@ -60,7 +64,7 @@ impl Contents {
         if !log.contains(applied) {
             // Whatever of this log was committed, the store has.
             base::rare!("replica: started with the store ahead of the log");
-            log.restart_at(applied);
+            log.restart_at(applied, configuration);
         }
         Ok(Self::saved_at(applied))
     }
@@ -125,7 +129,8 @@ impl Group {
             && applied != saved
         {
             self.machine.save(&mut writes.store);
-            Mark::Applied(applied).write(self.id, &mut writes.store);
+            let configuration = self.log().configuration_at(applied.index).clone();
+            Mark::Applied(applied, configuration).write(self.id, &mut writes.store);
             self.contents = Contents::saved_at(applied);
         }
     }
@@ -142,6 +147,9 @@ impl Group {
     }
 
     fn apply_entry(&mut self, entry: &Entry, batch: &mut Batch) -> Result<(), DiskError> {
+        if Configuration::is_in(&entry.data) {
+            return Ok(());
+        }
         let damaged = |_| DiskError(format!("an entry of group {} is damaged", self.id));
         let mut commands = &entry.data[..];
         while !commands.is_empty() {

@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use base::Term;
+use base::{NodeId, Term};
 
 use super::Group;
 use crate::leadership::Outcome;
@@ -46,26 +46,26 @@ impl Group {
             && !office.rounds.open.is_empty()
         {
             let round = office.rounds.latest;
-            self.tell_all(&Message::Confirm { round });
+            self.tell_voters(&Message::Confirm { round });
         }
     }
 
-    pub(super) fn answer_confirmation(&mut self, peer: usize, term: Term, round: u64) {
+    pub(super) fn answer_confirmation(&mut self, peer: NodeId, term: Term, round: u64) {
         if self.recovery.is_over() && term >= self.term() {
             self.tell(peer, term, Message::Confirmed { round });
         }
     }
 
     pub(super) fn settle_confirmations(&mut self) {
-        let needed = self.peers_needed();
         let Some(office) = &mut self.office else {
             return;
         };
         let rounds = &mut office.rounds;
         while let Some(outcome) = rounds.open.front() {
             let round = rounds.latest + 1 - rounds.open.len() as u64;
-            let followers = office.followers.iter();
-            if followers.filter(|f| f.confirmed_round >= round).count() < needed {
+            let follower = |node| office.followers.get(&node);
+            let has_echoed = |node| follower(node).is_none_or(|it| it.confirmed_round >= round);
+            if !self.configuration.is_quorum(has_echoed) {
                 return;
             }
             outcome.settle(Ok(()));

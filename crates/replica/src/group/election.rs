@@ -4,7 +4,7 @@
 //! win. Every candidacy begins with a pre-vote, which a member loyal to a living leader ignores, so
 //! standing too soon does no harm.
 
-use base::Term;
+use base::{NodeId, Term};
 use raft::{CAMPAIGN_PRE_ELECTION, CAMPAIGN_TRANSFER, INVALID_ID, StateRole};
 
 use super::Group;
@@ -44,7 +44,7 @@ impl Group {
         let patience = self.patience();
         let is_time = elapsed > patience
             || elapsed == patience && self.context.host.random().is_multiple_of(2);
-        if is_time && self.recovery.is_over() {
+        if is_time && self.recovery.is_over() && self.is_voter() {
             if self.raft.state == StateRole::Candidate {
                 base::rare!("replica: an election came to nothing");
                 self.ambition.candidacies += 1;
@@ -68,17 +68,23 @@ impl Group {
     }
 
     pub(super) fn take_over(&mut self, term: Term) {
-        let is_able = self.recovery.is_over() && self.contents.applied().is_some();
+        let is_able =
+            self.recovery.is_over() && self.is_voter() && self.contents.applied().is_some();
         if is_able && term == self.term() && self.raft.state == StateRole::Follower {
             self.stand(CAMPAIGN_TRANSFER);
         }
     }
 
     /// Two members that grant each other's pre-votes would split the vote, so one withdraws.
-    pub(super) fn defer_to(&mut self, peer: usize) {
-        if self.raft.state == StateRole::PreCandidate && peer < self.rank {
+    pub(super) fn defer_to(&mut self, peer: NodeId) {
+        if self.raft.state == StateRole::PreCandidate && self.configuration.rank(peer) < self.rank()
+        {
             self.raft.become_follower(self.raft.term, INVALID_ID);
         }
+    }
+
+    fn rank(&self) -> usize {
+        self.configuration.rank(self.context.node)
     }
 
     fn patience(&self) -> usize {
@@ -86,10 +92,10 @@ impl Group {
         if self.contents.applied().is_none() || self.context.is_leaving.get() {
             RELUCTANT_TICKS
         } else if is_vacant {
-            1 + 2 * self.rank
+            1 + 2 * self.rank()
         } else {
             let backoffs = self.ambition.candidacies.min(MAX_BACKOFFS);
-            ELECTION_TICKS * (1 + backoffs) + self.rank * 3 / 2
+            ELECTION_TICKS * (1 + backoffs) + self.rank() * 3 / 2
         }
     }
 

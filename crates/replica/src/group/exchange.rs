@@ -10,7 +10,8 @@ use base::{NodeId, Term};
 use raft::eraftpb::{self, MessageType};
 use raft::{CAMPAIGN_TRANSFER, StateRole};
 
-use super::Group;
+use super::{Group, raft_id};
+use crate::configuration::Configuration;
 use crate::log;
 use crate::message::{Ballot, Body, Condition, Envelope, Message, Position};
 
@@ -18,14 +19,15 @@ use crate::message::{Ballot, Body, Condition, Envelope, Message, Position};
 const MAX_COUNT: u64 = 1 << 62;
 
 impl Group {
-    pub(super) fn take_message(&mut self, peer: usize, term: Term, message: Message) {
+    pub(super) fn take_message(&mut self, peer: NodeId, term: Term, message: Message) {
         if !(1..MAX_COUNT).contains(&term.0) || !self.is_acceptable(term, &message) {
             return;
         }
         if let Some(office) = &mut self.office
             && office.leadership.term() == term
+            && let Some(follower) = office.followers.get_mut(&peer)
         {
-            office.followers[peer].hear(&message);
+            follower.hear(&message);
         }
         match message {
             Message::Confirm { round } => return self.answer_confirmation(peer, term, round),
@@ -37,10 +39,11 @@ impl Group {
             _ => {}
         }
         let mut message = to_raft(message);
-        (message.from, message.to, message.term) = (self.raft_id(peer), self.raft.id, term.0);
+        (message.from, message.to, message.term) = (raft_id(peer), self.raft.id, term.0);
         self.raft.step(message).expect("only proposals can fail");
         self.clamp_progress(peer);
         self.follow_raft();
+        self.take_entries_from_raft();
     }
 
     /// Acts on whatever `raft` has just decided. This follows every call into it, so that each
@@ -49,8 +52,7 @@ impl Group {
         self.match_office_to_role();
         let mut outgoing = mem::take(&mut self.raft.msgs);
         for message in outgoing.drain(..) {
-            let peer = self.find_peer(NodeId(message.to as u32));
-            let peer = peer.expect("`raft` speaks only to members");
+            let peer = NodeId(message.to as u32);
             let term = Term(message.term);
             let message = self.translate(&message);
             if let Message::Vote { granted: true, .. } = message {
@@ -62,8 +64,8 @@ impl Group {
     }
 
     /// Loses the message if the peer has given us no ticket.
-    pub(super) fn tell(&mut self, peer: usize, term: Term, message: Message) {
-        let Some(ticket) = self.peers[peer].held else {
+    pub(super) fn tell(&mut self, peer: NodeId, term: Term, message: Message) {
+        let Some(ticket) = self.peers.get(&peer).and_then(|peer| peer.held) else {
             return;
         };
         let is_promise = match message {
@@ -71,33 +73,46 @@ impl Group {
             Message::Canvass(ballot, _) | Message::Vote { ballot, .. } => ballot != Ballot::PreVote,
             _ => false,
         };
-        let body = Body::Ticketed(ticket, term, message);
-        if is_promise {
-            self.send_after_sync(peer, body);
-        } else {
-            self.send(peer, body);
+        let is_learner = self.office.is_some() && !self.configuration.is_voter(peer);
+        match &message {
+            Message::Append { entries, .. } if is_learner => {
+                let bytes = entries.iter().map(log::size).sum();
+                self.send_lesson(peer, bytes, Body::Lesson(ticket, term, message));
+            }
+            Message::Heartbeat { .. } if is_learner => {
+                self.send(peer, Body::Lesson(ticket, term, message));
+            }
+            _ if is_promise => self.send_after_sync(peer, Body::Ticketed(ticket, term, message)),
+            _ => self.send(peer, Body::Ticketed(ticket, term, message)),
         }
     }
 
-    pub(super) fn tell_all(&mut self, message: &Message) {
-        for peer in 0..self.peers.len() {
-            self.tell(peer, self.term(), message.clone());
+    pub(super) fn tell_voters(&mut self, message: &Message) {
+        let configuration = self.configuration.clone();
+        let members = configuration.members().map(|member| member.node);
+        for voter in members.filter(|&node| configuration.is_voter(node)) {
+            self.tell(voter, self.term(), message.clone());
         }
     }
 
-    pub(super) fn send(&self, peer: usize, body: Body) {
-        self.peers[peer].link.send(&Envelope {
-            group: self.id,
-            from: self.context.node,
-            body,
-        });
+    pub(super) fn send(&self, peer: NodeId, body: Body) {
+        if let Some(peer) = self.peers.get(&peer) {
+            peer.link.send(&self.envelope(body));
+        }
+    }
+
+    pub(super) fn envelope(&self, body: Body) -> Envelope {
+        let (group, from) = (self.id, self.context.node);
+        Envelope { group, from, body }
     }
 
     fn is_acceptable(&self, term: Term, message: &Message) -> bool {
         let log = &self.raft.raft_log;
         match message {
             Message::Append { after, entries, .. } => {
-                is_sequence(*after, entries, term) && self.has_room_for_entries()
+                is_sequence(*after, entries, term)
+                    && entries.iter().all(is_sound)
+                    && self.has_room_for_entries()
             }
             Message::Appended { index } => *index <= log.last_index(),
             Message::Rejected { index, hint } => hint.index.max(*index) <= log.last_index(),
@@ -183,6 +198,10 @@ fn is_sequence(after: Position, entries: &[storage::Entry], term: Term) -> bool 
         })
     };
     is_position && last().is_some_and(|last| last.term <= term)
+}
+
+fn is_sound(entry: &storage::Entry) -> bool {
+    !Configuration::is_in(&entry.data) || Configuration::from_entry(&entry.data).is_some()
 }
 
 fn to_raft(message: Message) -> eraftpb::Message {

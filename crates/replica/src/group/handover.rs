@@ -1,4 +1,5 @@
-//! Giving up the lead on purpose: to the preferred member, or because this node is stopping.
+//! Giving up the lead on purpose: to the preferred member, or because this node is stopping or
+//! is being removed from the group.
 //!
 //! The leader waits until a successor has been fit for a while and is keeping up. Then its state
 //! machine makes its last proposals, and its leadership ends. Once all that was proposed has
@@ -14,7 +15,7 @@ use crate::message::{Condition, Message};
 
 /// How long a member must have been fit before it is given the lead.
 const STEADY_TICKS: u32 = 30;
-/// A node that is stopping cannot wait as long as that.
+/// A node that is stopping, or holds up a swap of voters, cannot wait as long as that.
 const HURRIED_TICKS: u32 = 2;
 /// How long a handover may go without committing anything before the leader gives it up.
 const HANDOVER_TICKS: u32 = 5;
@@ -46,7 +47,7 @@ impl Group {
         let Some(office) = &mut self.office else {
             return;
         };
-        for follower in &mut office.followers {
+        for follower in office.followers.values_mut() {
             let is_fit = follower.is_prompt() && follower.condition == Some(Condition::Fit);
             let longer = follower.steady_ticks.saturating_add(1);
             follower.steady_ticks = if is_fit { longer } else { 0 };
@@ -82,9 +83,7 @@ impl Group {
         if has_whole_log && is_all_applied && !attempt.is_offered {
             base::rare!("replica: a leader handed over");
             attempt.is_offered = true;
-            if let Some(successor) = self.find_peer(successor) {
-                self.tell(successor, self.term(), Message::TakeOver);
-            }
+            self.tell(successor, self.term(), Message::TakeOver);
         }
     }
 
@@ -100,15 +99,15 @@ impl Group {
     pub fn likely_leader(&self) -> Option<Member> {
         let is_electing = self.raft.election_elapsed < HANDOVER_TICKS as usize;
         let chosen = is_electing.then_some(NodeId(self.raft.vote as u32));
-        let peer = &self.peers[self.find_peer(self.leader().or(chosen)?)?];
-        let (node, address) = (peer.node, peer.address.clone());
+        let node = self.leader().or(chosen)?;
+        let address = self.peers.get(&node)?.address.clone();
         Some(Member { node, address })
     }
 
-    fn begin_handover(&mut self, successor: usize) {
+    fn begin_handover(&mut self, successor: NodeId) {
         let office = self.office.as_mut().expect("only a leader has a successor");
         office.handover.attempt = Some(Attempt {
-            successor: self.peers[successor].node,
+            successor,
             committed: self.raft.raft_log.committed,
             ticks: 0,
             is_offered: false,
@@ -127,23 +126,27 @@ impl Group {
         self.take_over(self.term());
     }
 
-    fn find_successor(&self) -> Option<usize> {
+    fn find_successor(&self) -> Option<NodeId> {
         let office = self.office.as_ref()?;
-        let is_ready = |peer: usize, steady_ticks| {
-            office.followers[peer].steady_ticks >= steady_ticks
+        let is_ready = |peer, steady_ticks| {
+            office.followers[&peer].steady_ticks >= steady_ticks
                 && self.progress(peer).matched >= office.handover.last_index_at_tick
         };
-        if office.is_serving && self.context.is_leaving.get() {
-            return (0..self.peers.len()).find(|&peer| is_ready(peer, HURRIED_TICKS));
+        let outgoing = (self.configuration.joint_swap()).and_then(|swap| swap.outgoing);
+        let voters = self.other_voters().into_iter();
+        let mut staying = voters.filter(|&node| Some(node) != outgoing);
+        let must_go = self.context.is_leaving.get() || outgoing == Some(self.context.node);
+        if office.is_serving && must_go {
+            return staying.find(|&peer| is_ready(peer, HURRIED_TICKS));
         }
-        if office.followers.iter().any(|f| f.shipment.is_some()) {
+        if office.followers.values().any(|f| f.shipment.is_some()) {
             return None;
         }
-        let mut eligible = match self.contents.applied() {
-            None => 0..self.peers.len(),
-            Some(_) if self.rank > 0 && office.is_serving => 0..1,
-            Some(_) => return None,
+        let preferred = self.configuration.goal.members.first()?.node;
+        let is_eligible = |peer| match self.contents.applied() {
+            None => true,
+            Some(_) => office.is_serving && peer == preferred,
         };
-        eligible.find(|&peer| is_ready(peer, STEADY_TICKS))
+        staying.find(|&peer| is_eligible(peer) && is_ready(peer, STEADY_TICKS))
     }
 }

@@ -15,7 +15,7 @@ use crate::message::{Chunk, Label, Position, Receipt};
 
 impl Group {
     pub fn receive_chunk(&mut self, chunk: &Chunk, writes: &mut Writes) -> Receipt {
-        if !self.is_from_leader(&chunk.label) {
+        if !self.is_from_leader(&chunk.label) || !chunk.configuration.is_sound() {
             return Receipt::Refused;
         }
         let offer = chunk.label;
@@ -52,8 +52,8 @@ impl Group {
     }
 
     fn is_from_leader(&self, label: &Label) -> bool {
-        let peer = self.find_peer(label.from);
-        peer.is_some_and(|peer| self.admits(peer, label.ticket))
+        self.peers.contains_key(&label.from)
+            && self.admits(label.from, label.ticket)
             && label.term == self.term()
             && self.raft.state == StateRole::Follower
             && label.log_base.index <= label.position.index
@@ -85,7 +85,8 @@ impl Group {
             self.contents = Contents::Receiving { label, next };
             return Receipt::SendNext;
         }
-        Mark::Applied(label.position).write(self.id, &mut writes.store);
+        Mark::Applied(label.position, chunk.configuration.clone())
+            .write(self.id, &mut writes.store);
         self.contents = Contents::Received(label.position);
         writes.snapshot_awaits_flush = true;
         Receipt::AskAgain
@@ -98,15 +99,20 @@ impl Group {
             self.raft.become_follower(self.raft.term, INVALID_ID);
             self.follow_raft();
         }
+        let mark = Mark::read(&*self.context.disk.store, self.id);
+        let Some(Mark::Applied(_, configuration)) = self.context.host.or_halt(mark) else {
+            unreachable!("the last chunk came with a mark");
+        };
         let mut snapshot = eraftpb::Snapshot::default();
         snapshot.mut_metadata().index = position.index;
         snapshot.mut_metadata().term = position.term.0;
         let raft_log = &mut self.raft.raft_log;
         raft_log.restore(snapshot);
         raft_log.stable_snap(position.index);
-        raft_log.store.restart_at(position);
+        raft_log.store.restart_at(position, configuration);
         raft_log.persisted = position.index;
         self.syncs.discount_from(position.index + 1);
+        self.follow_configuration();
     }
 }
 

@@ -9,15 +9,18 @@ mod election;
 mod exchange;
 mod handover;
 mod install;
+mod members;
 mod office;
 mod persist;
 mod restart;
 mod ship;
+mod teach;
 mod truncate;
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use base::{GroupId, NodeId, Term};
+use base::{BootId, GroupId, NodeId, Term};
 use raft::{INVALID_ID, Raft, StateRole};
 use storage::{Batch, DiskError, LogChange};
 
@@ -27,11 +30,12 @@ use self::office::Office;
 use self::persist::Syncs;
 use self::restart::Recovery;
 use self::truncate::Retention;
+use crate::configuration::Configuration;
 use crate::context::Context;
 use crate::log::GroupLog;
 use crate::message::{Body, Envelope, Position};
 use crate::peer::Peer;
-use crate::{GroupSpec, ReplicaStatus, Role, Roster, StateMachine, Wait};
+use crate::{GroupSpec, Member, ReplicaStatus, Role, Roster, StateMachine, Wait};
 
 /// How many appends may be on their way to one follower. Later entries wait and share a message.
 /// It is also all that a follower that is catching up can put ahead of a heartbeat.
@@ -40,16 +44,16 @@ const MAX_APPENDS_IN_FLIGHT: usize = 16;
 pub struct Group {
     context: Rc<Context>,
     id: GroupId,
-    /// Tells this replica from one that the node has discarded, whose writes may be under way.
-    opening: Opening,
+    /// Drawn at each opening: a replica that was discarded has forgotten as much as any.
+    boot: BootId,
     /// The latest roster that this replica has been told of.
     aim: Roster,
     raft: Raft<GroupLog>,
     machine: Box<dyn StateMachine>,
-    /// The other members, in order of preference.
-    peers: Vec<Peer>,
-    /// How many members are preferred to this one as leader.
-    rank: usize,
+    /// The latest in the log, which is the one that `raft` goes by.
+    configuration: Rc<Configuration>,
+    /// The other members, and any other replica that this one is talking to.
+    peers: BTreeMap<NodeId, Peer>,
     recovery: Recovery,
     contents: Contents,
     pace: Pace,
@@ -60,14 +64,11 @@ pub struct Group {
     office: Option<Office>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub struct Opening(u64);
-
 /// What the groups want of the disk, gathered over a turn.
 #[derive(Default)]
 pub struct Writes {
     pub log: Vec<(GroupId, LogChange)>,
-    pub awaiting_sync: Vec<(GroupId, Opening)>,
+    pub awaiting_sync: Vec<(GroupId, BootId)>,
     pub store: Batch,
     /// How much log has been applied since the last flush began.
     pub unflushed_bytes: usize,
@@ -82,32 +83,22 @@ impl Group {
     ) -> Result<Self, DiskError> {
         let mut log = GroupLog::recover(context, spec)?;
         let contents = Contents::recover(&*context.disk.store, spec.id, &mut log)?;
-        let recovery = Recovery::new(spec.founding, log.last());
+        let recovery = Recovery::new(spec, log.last());
         let mut raft = new_raft(context, log);
         if let Some(applied) = contents.applied() {
             machine.load(&*context.disk.store)?;
             raft.raft_log.commit_to(applied.index);
             raft.raft_log.applied = applied.index;
         }
-        let others = spec
-            .roster
-            .members
-            .iter()
-            .filter(|m| m.node != context.node);
-        let rank = spec
-            .roster
-            .members
-            .iter()
-            .position(|m| m.node == context.node);
         let mut group = Self {
             context: context.clone(),
             id: spec.id,
-            opening: Opening(context.host.random()),
+            boot: BootId(context.host.random()),
             aim: spec.roster.clone(),
+            configuration: raft.store().configuration().clone(),
             raft,
             machine,
-            peers: others.map(|member| Peer::new(context, member)).collect(),
-            rank: rank.expect("a node opens only groups that it is a member of"),
+            peers: BTreeMap::new(),
             recovery,
             contents,
             pace: Pace::default(),
@@ -116,14 +107,10 @@ impl Group {
             retention: Retention::default(),
             office: None,
         };
+        group.adopt_configuration();
+        (spec.roster.members.iter()).for_each(|member| group.add_peer(member));
         group.begin_recovery();
         Ok(group)
-    }
-
-    pub fn aim(&mut self, roster: Roster) {
-        if roster.version > self.aim.version {
-            self.aim = roster;
-        }
     }
 
     /// Ends any leadership, so that nothing reads the store again.
@@ -133,14 +120,25 @@ impl Group {
     }
 
     pub fn receive(&mut self, envelope: Envelope) {
-        let Some(peer) = self.find_peer(envelope.from) else {
+        let peer = envelope.from;
+        if let Body::Question(.., Some(address)) = &envelope.body {
+            let (node, address) = (peer, address.clone());
+            self.add_stranger(&Member { node, address });
+        }
+        let Some(known) = self.peers.get_mut(&peer) else {
             return;
         };
+        known.quiet_ticks = 0;
         match envelope.body {
-            Body::Question(boot, nonce) => self.answer(peer, boot, nonce),
-            Body::Answer(answer) => self.take_answer(peer, &answer),
+            Body::Question(boot, nonce, _) => self.answer(peer, boot, nonce),
+            Body::Answer(answer) => self.take_answer(peer, answer),
             Body::Void(ticket) => self.renew_ticket(peer, ticket),
             Body::Ticketed(ticket, term, message) => {
+                if self.admits(peer, ticket) && !self.recovery.is_asking() {
+                    self.take_message(peer, term, message);
+                }
+            }
+            Body::Lesson(ticket, term, message) => {
                 if self.admits(peer, ticket) {
                     self.take_message(peer, term, message);
                 }
@@ -160,6 +158,7 @@ impl Group {
         } else {
             self.tick_election();
         }
+        self.tick_members();
         self.cut_log();
     }
 
@@ -185,6 +184,7 @@ impl Group {
             _ => Role::Candidate,
         };
         let applied = self.contents.applied();
+        let committed = self.committed_configuration();
         let lacks_store = applied.is_none().then_some(Wait::Snapshot);
         ReplicaStatus {
             group: self.id,
@@ -192,8 +192,8 @@ impl Group {
             term: self.term(),
             leader: self.leader(),
             applied: applied.map_or(0, |position| position.index),
-            established: self.raft.raft_log.committed > 0 || applied.is_none(),
-            roster: 0,
+            established: committed.number > 0 || applied.is_none(),
+            roster: committed.reached,
             waiting: self
                 .wait_for_answers()
                 .or(lacks_store)
@@ -215,18 +215,13 @@ impl Group {
         Position::new(log.last_term(), log.last_index())
     }
 
-    fn find_peer(&self, node: NodeId) -> Option<usize> {
-        self.peers.iter().position(|peer| peer.node == node)
+    fn peer_mut(&mut self, peer: NodeId) -> &mut Peer {
+        self.peers.get_mut(&peer).expect("the peer is known")
     }
+}
 
-    fn raft_id(&self, peer: usize) -> u64 {
-        self.peers[peer].node.0.into()
-    }
-
-    /// How many peers make a majority with this replica.
-    fn peers_needed(&self) -> usize {
-        self.peers.len().div_ceil(2)
-    }
+fn raft_id(node: NodeId) -> u64 {
+    node.0.into()
 }
 
 /// `raft` is never ticked. Its timers would draw on ambient randomness, and would take too long to

@@ -1,15 +1,16 @@
 //! What a replica keeps only while it leads: its followers, and the proposals in its log.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
-use base::Term;
+use base::{NodeId, Term};
 use raft::{INVALID_ID, Progress, StateRole, eraftpb};
 
 use super::confirm::Rounds;
 use super::election::Ambition;
 use super::handover::Handover;
 use super::ship::Shipment;
-use super::{Group, MAX_APPENDS_IN_FLIGHT};
+use super::teach::{Chase, Lessons};
+use super::{Group, MAX_APPENDS_IN_FLIGHT, raft_id};
 use crate::leadership::Outcome;
 use crate::log::ENTRY_OVERHEAD_BYTES;
 use crate::message::{Condition, Message};
@@ -22,8 +23,8 @@ pub struct Office {
     pub leadership: Leadership,
     /// Whether the state machine has been given the leadership.
     pub is_serving: bool,
-    /// One for each peer, in the same order.
-    pub followers: Vec<Follower>,
+    /// Every other member of the latest configuration.
+    pub followers: BTreeMap<NodeId, Follower>,
     /// Proposals that are in the log and not yet applied, by index.
     pub proposals: VecDeque<(u64, Outcome)>,
     pub rounds: Rounds,
@@ -41,6 +42,8 @@ pub struct Follower {
     pub shipment: Option<Shipment>,
     /// More log than usual to keep for it, while it makes up the time that a snapshot took.
     pub grace_bytes: usize,
+    pub lessons: Lessons,
+    pub chase: Chase,
 }
 
 impl Office {
@@ -83,11 +86,15 @@ impl Group {
             self.office = Some(Office {
                 leadership: Leadership::new(&self.context, self.id, self.term(), previous),
                 is_serving: false,
-                followers: self.peers.iter().map(|_| Follower::default()).collect(),
+                followers: BTreeMap::new(),
                 proposals: VecDeque::new(),
                 rounds: Rounds::default(),
                 handover: Handover::default(),
             });
+            self.match_followers_to_members();
+            if self.configuration.number == 0 {
+                self.log_next_configuration();
+            }
         } else if let Some(office) = self.office.take_if(|_| !leads) {
             let term = office.leadership.term();
             tracing::info!(group = %self.id, %term, "no longer leads");
@@ -108,15 +115,27 @@ impl Group {
         let Some(office) = &mut self.office else {
             return;
         };
-        for follower in &mut office.followers {
+        for (&node, follower) in &mut office.followers {
             follower.silent_ticks = follower.silent_ticks.saturating_add(1);
+            let matched = self
+                .raft
+                .prs()
+                .get(raft_id(node))
+                .map_or(0, |it| it.matched);
+            follower
+                .chase
+                .tick(matched, self.raft.raft_log.last_index());
+            // It may have restarted with no idea who we are, and so cannot void our ticket.
+            if let Some(peer) = self.peers.get_mut(&node).filter(|_| follower.is_silent()) {
+                peer.raise_question(&self.context.host);
+            }
         }
-        let heard = office.followers.iter().filter(|f| !f.is_silent()).count();
-        if heard >= self.peers_needed() && !self.is_disk_stuck() {
+        let is_heard = |node| !office.followers.get(&node).is_some_and(Follower::is_silent);
+        if self.configuration.is_quorum(is_heard) && !self.is_disk_stuck() {
             self.raft.ping();
         } else {
             base::rare!("replica: a leader resigned");
-            self.tell_all(&Message::Resigned);
+            self.tell_voters(&Message::Resigned);
             self.raft.become_follower(self.raft.term, INVALID_ID);
         }
         self.follow_raft();
@@ -156,7 +175,9 @@ impl Group {
         while let Some((_, outcome)) = office.proposals.pop_front_if(is_applied) {
             outcome.settle(Ok(()));
         }
-        let has_applied_own_entry = applied.term == office.leadership.term();
+        // A new group's first leader logs its members before it serves.
+        let has_applied_own_entry = applied.term == office.leadership.term()
+            && self.raft.store().configuration_at(applied.index).number > 0;
         if !office.is_serving && (has_applied_own_entry || base::planted!("serve-once-elected")) {
             tracing::info!(group = %self.id, term = self.raft.term, "leads");
             office.is_serving = true;
@@ -166,10 +187,12 @@ impl Group {
 
     /// Forgets all that a follower has said. Otherwise the leader could commit an entry that the
     /// follower no longer has, or tell it to commit one that is not the leader's.
-    pub(super) fn forget_follower(&mut self, peer: usize) {
-        if let Some(office) = &mut self.office {
-            office.followers[peer] = Follower {
-                silent_ticks: office.followers[peer].silent_ticks,
+    pub(super) fn forget_follower(&mut self, peer: NodeId) {
+        if let Some(office) = &mut self.office
+            && let Some(follower) = office.followers.get_mut(&peer)
+        {
+            *follower = Follower {
+                silent_ticks: follower.silent_ticks,
                 ..Follower::default()
             };
             let next = self.raft.raft_log.last_index() + 1;
@@ -178,19 +201,19 @@ impl Group {
     }
 
     /// `raft` 0.7 lets a late rejection send a probe back past what is known to match.
-    pub(super) fn clamp_progress(&mut self, peer: usize) {
-        let progress = self.progress_mut(peer);
-        progress.next_idx = progress.next_idx.max(progress.matched + 1);
+    pub(super) fn clamp_progress(&mut self, peer: NodeId) {
+        if let Some(progress) = self.raft.mut_prs().get_mut(raft_id(peer)) {
+            progress.next_idx = progress.next_idx.max(progress.matched + 1);
+        }
     }
 
-    pub(super) fn progress(&self, peer: usize) -> &Progress {
-        let progress = self.raft.prs().get(self.raft_id(peer));
+    pub(super) fn progress(&self, peer: NodeId) -> &Progress {
+        let progress = self.raft.prs().get(raft_id(peer));
         progress.expect("`raft` tracks every member")
     }
 
-    pub(super) fn progress_mut(&mut self, peer: usize) -> &mut Progress {
-        let id = self.raft_id(peer);
-        let progress = self.raft.mut_prs().get_mut(id);
+    pub(super) fn progress_mut(&mut self, peer: NodeId) -> &mut Progress {
+        let progress = self.raft.mut_prs().get_mut(raft_id(peer));
         progress.expect("`raft` tracks every member")
     }
 

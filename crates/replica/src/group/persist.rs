@@ -3,9 +3,10 @@
 use std::collections::VecDeque;
 use std::mem;
 
+use base::{BootId, NodeId};
 use storage::Durability;
 
-use super::{Group, Opening, Writes};
+use super::{Group, Writes};
 use crate::log;
 use crate::message::Body;
 
@@ -19,7 +20,7 @@ pub struct Syncs {
     /// The latest term that is known to be synced.
     pub term: u64,
     /// Messages that wait for whatever this turn will write, each with its peer.
-    fresh: Vec<(usize, Body)>,
+    fresh: Vec<(NodeId, Body)>,
     /// This group's writes that are under way, oldest first.
     pending: VecDeque<Write>,
     /// Ticks since the last sync in which the others had committed more than is synced here.
@@ -30,7 +31,7 @@ struct Write {
     term: u64,
     /// Once this write is synced, the disk holds the present log up to here.
     last_index: u64,
-    held: Vec<(usize, Body)>,
+    held: Vec<(NodeId, Body)>,
 }
 
 impl Syncs {
@@ -48,7 +49,7 @@ impl Syncs {
 
 impl Group {
     /// Sends `body` once the term and the log, as they are now, are synced.
-    pub(super) fn send_after_sync(&mut self, peer: usize, body: Body) {
+    pub(super) fn send_after_sync(&mut self, peer: NodeId, body: Body) {
         self.syncs.fresh.push((peer, body));
     }
 
@@ -61,7 +62,7 @@ impl Group {
         let log = self.raft.mut_store();
         log.raise_term(term);
         if log.take_changes(&mut writes.log) == Durability::Synced {
-            writes.awaiting_sync.push((self.id, self.opening));
+            writes.awaiting_sync.push((self.id, self.boot));
             self.syncs.pending.push_back(Write {
                 term: term.0,
                 last_index: log.last(),
@@ -78,9 +79,9 @@ impl Group {
         }
     }
 
-    /// The oldest of this group's pending writes is synced.
-    pub fn log_synced(&mut self, opening: Opening) {
-        if opening != self.opening {
+    /// The oldest of this group's pending writes is synced, unless it was a discarded replica's.
+    pub fn log_synced(&mut self, boot: BootId) {
+        if boot != self.boot {
             return;
         }
         let write = self.syncs.pending.pop_front().expect("a write was pending");
@@ -105,7 +106,8 @@ impl Group {
         self.syncs.overtaken_ticks >= STUCK_TICKS
     }
 
-    fn take_entries_from_raft(&mut self) {
+    /// A configuration holds from the moment that it is in the log, so this is never put off.
+    pub(super) fn take_entries_from_raft(&mut self) {
         let raft_log = &mut self.raft.raft_log;
         let unstable = raft_log.unstable_entries().iter();
         let entries: Vec<_> = unstable.map(log::from_raft).collect();
@@ -113,10 +115,11 @@ impl Group {
             self.syncs.discount_from(first.index);
             raft_log.stable_entries(last.index, last.term.0);
             raft_log.store.append(entries);
+            self.follow_configuration();
         }
     }
 
-    fn release(&self, messages: Vec<(usize, Body)>) {
+    fn release(&self, messages: Vec<(NodeId, Body)>) {
         for (peer, body) in messages {
             self.send(peer, body);
         }

@@ -12,22 +12,32 @@
 //! A reported log may end in entries that never commit and later vanish. A replica that stays
 //! behind with no leader therefore asks again: any answer given after this boot is as safe as the
 //! first. Reports never include the reporter's own floor, which would keep such entries alive.
+//!
+//! An old disk is also wrong about who the others are. So each report names the latest
+//! configuration in its log, and "all the others" are the *witnesses* of those with the highest
+//! number. Had a later one been committed, one of them would have named it. Those who left earlier
+//! are not waited for. One that left, discarded its replica and came back has forgotten with no
+//! fault, so it says which roster it knows to be reached, and no older configuration will do.
 
-use base::{BootId, Term};
+use std::rc::Rc;
+
+use base::{BootId, NodeId, Term};
 use raft::INVALID_ID;
 
 use super::Group;
+use crate::configuration::Configuration;
 use crate::message::{Answer, Body, Nonce, Position, Report, Ticket};
-use crate::{Founding, VouchError, Wait};
+use crate::{Founding, GroupSpec, Member, VouchError, Wait};
 
-/// How long a replica stays behind with no leader before it asks again.
+/// How long a replica goes without a leader, or without enough answers, before it asks again.
 const ASK_AGAIN_TICKS: u32 = 10;
 
 pub struct Recovery {
-    founding: Founding,
+    /// The version of a roster that the group is known to have reached, unless it may be new.
+    reached: Option<u64>,
     began_empty: bool,
     stage: Stage,
-    leaderless_ticks: u32,
+    stuck_ticks: u32,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -38,12 +48,12 @@ enum Stage {
 }
 
 impl Recovery {
-    pub fn new(founding: Founding, last_index: u64) -> Self {
+    pub fn new(spec: &GroupSpec, last_index: u64) -> Self {
         Self {
-            founding,
+            reached: (spec.founding == Founding::Over).then_some(spec.roster.version),
             began_empty: last_index == 0,
             stage: Stage::Asking,
-            leaderless_ticks: 0,
+            stuck_ticks: 0,
         }
     }
 
@@ -74,13 +84,13 @@ impl Group {
     }
 
     pub(super) fn tick_recovery(&mut self) {
-        let is_stuck = !self.recovery.is_over() && self.leader().is_none();
-        let ticks = &mut self.recovery.leaderless_ticks;
+        let is_stuck = self.recovery.is_asking() || self.leader().is_none();
+        let ticks = &mut self.recovery.stuck_ticks;
         *ticks = if is_stuck { *ticks + 1 } else { 0 };
         if *ticks >= ASK_AGAIN_TICKS {
             base::rare!("replica: a restarted replica asked again");
             *ticks = 0;
-            for peer in &mut self.peers {
+            for peer in self.peers.values_mut() {
                 peer.raise_question(&self.context.host);
             }
         }
@@ -88,49 +98,49 @@ impl Group {
     }
 
     /// Even a replica that is asking answers, or a whole group could never restart.
-    pub(super) fn answer(&mut self, peer: usize, boot: BootId, nonce: Nonce) {
+    pub(super) fn answer(&mut self, peer: NodeId, boot: BootId, nonce: Nonce) {
         if self.meet(peer, boot) {
             self.send_question(peer);
         }
         let answer = Answer {
-            boot: self.context.boot,
+            boot: self.boot,
             nonce,
-            ticket: self.peers[peer].issued,
-            report: Report {
-                term: self.term(),
-                last: self.last_position(),
-            },
+            ticket: self.peers[&peer].issued,
+            report: self.own_report(),
         };
         self.send_after_sync(peer, Body::Answer(answer));
     }
 
-    pub(super) fn take_answer(&mut self, peer: usize, answer: &Answer) {
-        if self.peers[peer].question != Some(answer.nonce) {
+    pub(super) fn take_answer(&mut self, peer: NodeId, answer: Answer) {
+        if self.peers[&peer].question != Some(answer.nonce)
+            || !answer.report.configuration.is_sound()
+        {
             return;
         }
         self.meet(peer, answer.boot);
-        let peer = &mut self.peers[peer];
+        let peer = self.peer_mut(peer);
         peer.question = None;
         peer.held = Some(answer.ticket);
         peer.report = Some(answer.report);
         self.weigh_reports();
     }
 
-    pub(super) fn renew_ticket(&mut self, peer: usize, void: Ticket) {
-        if self.peers[peer].held == Some(void) {
-            self.peers[peer].lose_ticket(&self.context.host);
+    pub(super) fn renew_ticket(&mut self, peer: NodeId, void: Ticket) {
+        if self.peers[&peer].held == Some(void) {
+            let host = self.context.host.clone();
+            self.peer_mut(peer).lose_ticket(&host);
             self.send_question(peer);
         }
     }
 
     /// Whether to heed a message that shows `ticket`.
-    pub(super) fn admits(&self, peer: usize, ticket: Ticket) -> bool {
-        if ticket != self.peers[peer].issued {
+    pub(super) fn admits(&self, peer: NodeId, ticket: Ticket) -> bool {
+        if ticket != self.peers[&peer].issued {
             base::rare!("replica: dropped a message from or for an earlier boot");
             self.send(peer, Body::Void(ticket));
             return false;
         }
-        !self.recovery.is_asking()
+        true
     }
 
     /// Only a log and a term that are synced count, so that recovery is never undone by a crash.
@@ -161,8 +171,11 @@ impl Group {
 
     pub(super) fn wait_for_answers(&self) -> Option<Wait> {
         self.recovery.is_asking().then(|| {
-            let silent = self.peers.iter().filter(|peer| peer.report.is_none());
-            let nodes: Vec<_> = silent.map(|peer| peer.node).collect();
+            let mut nodes: Vec<_> = self.silent_witnesses().iter().map(|it| it.node).collect();
+            if nodes.is_empty() {
+                let silent = self.peers.iter().filter(|(_, peer)| peer.report.is_none());
+                nodes.extend(silent.map(|(node, _)| node));
+            }
             if nodes.is_empty() {
                 Wait::DataLost
             } else {
@@ -176,8 +189,9 @@ impl Group {
     }
 
     /// A peer's new boot may have forgotten anything that the last one acknowledged.
-    fn meet(&mut self, peer: usize, boot: BootId) -> bool {
-        let is_new = self.peers[peer].meet(&self.context.host, boot);
+    fn meet(&mut self, peer: NodeId, boot: BootId) -> bool {
+        let host = self.context.host.clone();
+        let is_new = self.peer_mut(peer).meet(&host, boot);
         if is_new && !base::planted!("remember-what-an-earlier-boot-held") {
             self.forget_follower(peer);
         }
@@ -185,25 +199,78 @@ impl Group {
     }
 
     fn send_questions(&self) {
-        (0..self.peers.len()).for_each(|peer| self.send_question(peer));
+        self.peers.keys().for_each(|&peer| self.send_question(peer));
     }
 
-    fn send_question(&self, peer: usize) {
-        if let Some(nonce) = self.peers[peer].question {
-            self.send(peer, Body::Question(self.context.boot, nonce));
+    fn send_question(&self, peer: NodeId) {
+        if let Some(nonce) = self.peers[&peer].question {
+            let address = self.own_member().map(|member| member.address.clone());
+            self.send(peer, Body::Question(self.boot, nonce, address));
         }
+    }
+
+    fn own_report(&self) -> Report {
+        Report {
+            term: self.term(),
+            last: self.last_position(),
+            configuration: self.configuration.clone(),
+            reached: self.recovery.reached,
+        }
+    }
+
+    /// Of all the configurations that anyone names, those with the highest number.
+    fn latest_configurations(&self) -> Vec<Rc<Configuration>> {
+        let mut latest = vec![self.configuration.clone()];
+        if !base::planted!("ask-only-the-members-on-disk") {
+            latest.extend(self.reports().map(|(_, it)| it.configuration.clone()));
+        }
+        let highest = latest.iter().map(|it| it.number).max();
+        latest.retain(|it| Some(it.number) == highest);
+        latest
+    }
+
+    fn silent_witnesses(&self) -> Vec<Member> {
+        let latest = self.latest_configurations();
+        let has_answered = |node| self.reports().any(|(reporter, _)| reporter == node);
+        let witnesses = latest.iter().flat_map(|it| it.witnesses());
+        let silent = witnesses.filter(|it| it.node != self.context.node && !has_answered(it.node));
+        let mut silent: Vec<_> = silent.cloned().collect();
+        silent.sort_by_key(|member| member.node);
+        silent.dedup();
+        silent
+    }
+
+    /// Whether someone's log shows the group to have got as far as anyone has been told.
+    fn is_history_found(&self) -> bool {
+        let is_heeded = !base::planted!("trust-a-rejoined-replica");
+        let theirs = self
+            .reports()
+            .filter(|_| is_heeded)
+            .map(|(_, it)| it.reached);
+        let told = theirs.fold(self.recovery.reached, Option::max);
+        let latest = self.latest_configurations();
+        let logged = latest.iter().filter(|it| it.number > 0);
+        logged.map(|it| it.reached).max() >= told
     }
 
     fn weigh_reports(&mut self) {
-        if self.recovery.is_over() || self.peers.iter().any(|peer| peer.report.is_none()) {
+        if self.recovery.is_over() {
             return;
         }
-        let best = self.reports().map(|report| report.last).max();
-        let floor = best.unwrap_or(Position::ORIGIN);
-        let are_all_empty = floor.max(self.last_position()) == Position::ORIGIN;
-        if are_all_empty && self.recovery.founding == Founding::Over {
+        let silent = self.silent_witnesses();
+        for witness in &silent {
+            if !self.peers.contains_key(&witness.node) {
+                base::rare!("replica: a restarted replica learnt of a member from an answer");
+                self.add_peer(witness);
+                self.send_question(witness.node);
+            }
+        }
+        if !silent.is_empty() || !self.is_history_found() {
             return;
         }
+        // A learner's log could be the best and yet never lead, and none of it is committed alone.
+        let voters = (self.reports()).filter(|(node, it)| it.configuration.is_voter(*node));
+        let floor = voters.fold(Position::ORIGIN, |best, (_, it)| best.max(it.last));
         self.adopt_reported_term();
         tracing::debug!(group = %self.id, ?floor, term = self.raft.term, "all have answered");
         self.recovery.stage = Stage::Behind { floor };
@@ -212,15 +279,16 @@ impl Group {
     /// Only once: this boot remembers the votes that it casts afterwards.
     fn adopt_reported_term(&mut self) {
         if self.recovery.is_asking() {
-            let reported = self.reports().map(|report| report.term);
+            let reported = self.reports().map(|(_, report)| report.term);
             let highest = reported.fold(self.term(), Term::max);
             self.raft.become_follower(highest.0, INVALID_ID);
             self.raft.vote = self.raft.id;
         }
     }
 
-    fn reports(&self) -> impl Iterator<Item = Report> {
-        self.peers.iter().filter_map(|peer| peer.report)
+    fn reports(&self) -> impl Iterator<Item = (NodeId, &Report)> {
+        let peers = self.peers.iter();
+        peers.filter_map(|(&node, peer)| Some((node, peer.report.as_ref()?)))
     }
 
     fn finish_recovery(&mut self) {

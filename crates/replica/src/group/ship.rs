@@ -9,12 +9,13 @@ use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::time::Duration;
 
-use base::{GroupId, codec};
+use base::{GroupId, NodeId, codec};
 use bytes::Bytes;
 use rpc::Link;
 use storage::{DiskError, Space, View};
 
-use super::Group;
+use super::{Group, raft_id};
+use crate::configuration::Configuration;
 use crate::context::{Context, TICK};
 use crate::message::{Chunk, Condition, Label, Position, Receipt, push_bytes};
 
@@ -37,29 +38,37 @@ enum End {
 
 impl Group {
     pub(super) fn tick_shipments(&mut self) {
-        for peer in 0..self.peers.len() {
+        for peer in self.followers() {
             self.close_shipment(peer);
             self.open_shipment(peer);
         }
     }
 
-    fn open_shipment(&mut self, peer: usize) {
+    fn followers(&self) -> Vec<NodeId> {
+        let followers = self
+            .office
+            .iter()
+            .flat_map(|office| office.followers.keys());
+        followers.copied().collect()
+    }
+
+    fn open_shipment(&mut self, peer: NodeId) {
         let log_base = self.log().base();
         let needs_cut_entries = self.progress(peer).next_idx <= log_base.index;
         let (Some(office), Some(position), Some(ticket)) = (
             &mut self.office,
             self.contents.saved(),
-            self.peers[peer].held,
+            self.peers[&peer].held,
         ) else {
             return;
         };
-        let follower = &mut office.followers[peer];
+        let follower = office.followers.get_mut(&peer).expect("it is a follower");
         let is_needed = needs_cut_entries || follower.condition == Some(Condition::NeedsSnapshot);
         if !is_needed || !follower.is_prompt() || follower.shipment.is_some() {
             return;
         }
-        let to = &self.peers[peer];
-        tracing::info!(group = %self.id, to = %to.node, position.index, "sending a snapshot");
+        let to = &self.peers[&peer];
+        tracing::info!(group = %self.id, to = %peer, position.index, "sending a snapshot");
         let end = Rc::default();
         let courier = Courier {
             context: self.context.clone(),
@@ -73,18 +82,19 @@ impl Group {
                 position,
                 log_base,
             },
+            configuration: self.raft.store().configuration_at(position.index).clone(),
             end: Rc::downgrade(&end),
         };
         follower.shipment = Some(Shipment { position, end });
         self.context.host.spawn(courier.run());
     }
 
-    fn close_shipment(&mut self, peer: usize) {
+    fn close_shipment(&mut self, peer: NodeId) {
         let lag_bytes = self.log().bytes_after(self.progress(peer).matched);
         let Some(office) = &mut self.office else {
             return;
         };
-        let follower = &mut office.followers[peer];
+        let follower = office.followers.get_mut(&peer).expect("it is a follower");
         let is_silent = follower.is_silent();
         if is_silent || lag_bytes <= self.context.settings.log_tail_bytes {
             follower.grace_bytes = 0;
@@ -102,7 +112,7 @@ impl Group {
         let progress = self.progress_mut(peer);
         progress.become_probe();
         progress.next_idx = progress.next_idx.max(position.index + 1);
-        self.raft.send_append(self.raft_id(peer));
+        self.raft.send_append(raft_id(peer));
         self.follow_raft();
     }
 }
@@ -112,6 +122,7 @@ struct Courier {
     link: Link,
     view: Arc<dyn View + Send + Sync>,
     label: Label,
+    configuration: Rc<Configuration>,
     end: Weak<Cell<Option<End>>>,
 }
 
@@ -137,6 +148,7 @@ impl Courier {
             let chunk = Chunk {
                 label: self.label,
                 sequence,
+                configuration: self.configuration.clone(),
                 records,
                 is_last: reading.is_none(),
             };

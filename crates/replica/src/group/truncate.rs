@@ -51,7 +51,11 @@ impl Group {
 
     /// On a leader, how much of the log every follower has.
     pub(super) fn held_by_all(&self) -> u64 {
-        let matched = (0..self.peers.len()).map(|peer| self.progress(peer).matched);
+        let followers = self
+            .office
+            .iter()
+            .flat_map(|office| office.followers.keys());
+        let matched = followers.map(|&peer| self.progress(peer).matched);
         matched.min().unwrap_or(0)
     }
 
@@ -62,8 +66,8 @@ impl Group {
             let held_by_all = self.retention.held_by_all;
             return self.log().start_of_tail(tail_bytes).max(held_by_all);
         };
-        let followers = office.followers.iter().enumerate();
-        let unneeded = followers.map(|(peer, follower)| match &follower.shipment {
+        let followers = office.followers.iter();
+        let unneeded = followers.map(|(&peer, follower)| match &follower.shipment {
             Some(shipment) => shipment.position.index,
             None => {
                 let tail = self.log().start_of_tail(tail_bytes + follower.grace_bytes);

@@ -2,8 +2,11 @@
 //!
 //! The toy state machine checks that replicas agree and that each leader has every command. The
 //! clients here check acknowledgements and confirmations, and each run ends by demanding recovery.
+//! Each seed runs twice: once with the groups staying put, and once with them moving among five
+//! nodes, which hear of each plan late.
 //! `SEEDS=1000..50000 cargo test -p replica random_faults` tries others.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::panic::catch_unwind;
 use std::time::Duration;
@@ -11,7 +14,8 @@ use std::time::Duration;
 use replica::{Leadership, Settings};
 use simhost::{Conditions, DiskImage, Random};
 
-use crate::cluster::{Cluster, NODES, tiny};
+use crate::cluster::{ALL_NODES, Cluster, NODES, tiny};
+use crate::plan::Plan;
 
 const USUAL_SEEDS: Range<u64> = 0..200;
 const SEEDS_THAT_ONCE_FAILED: [u64; 2] = [300_531, 301_122];
@@ -20,41 +24,53 @@ const MAX_RECOVERY: Duration = Duration::from_secs(30);
 
 #[test]
 fn random_faults_lose_nothing_and_the_groups_recover() {
+    search(&NODES);
+}
+
+#[test]
+fn random_faults_among_moves_lose_nothing_and_the_groups_recover() {
+    search(&ALL_NODES);
+}
+
+fn search(nodes: &[usize]) {
     let chosen = std::env::var("SEEDS").ok().map(|range| {
         let (start, end) = range.split_once("..").expect("SEEDS is like 0..100");
         start.parse().unwrap()..end.parse().unwrap()
     });
     let seeds = chosen.unwrap_or(USUAL_SEEDS).chain(SEEDS_THAT_ONCE_FAILED);
-    let failed: Vec<_> = seeds.filter(|&seed| fails(seed)).collect();
+    let failed: Vec<_> = seeds.filter(|&seed| fails(seed, nodes)).collect();
     assert!(failed.is_empty(), "these seeds failed: {failed:?}");
 }
 
 #[test]
 fn a_seed_replays_exactly() {
-    assert_eq!(run(1), run(1));
+    assert_eq!(run(1, &ALL_NODES), run(1, &ALL_NODES));
 }
 
-fn fails(seed: u64) -> bool {
-    catch_unwind(|| run(seed)).is_err()
+fn fails(seed: u64, nodes: &[usize]) -> bool {
+    catch_unwind(|| run(seed, nodes)).is_err()
 }
 
-fn run(seed: u64) -> u64 {
+fn run(seed: u64, nodes: &[usize]) -> u64 {
     let cluster = Cluster::new(seed, draw_settings(&Random::new(!seed)));
     cluster.sim.run(async {
         cluster.found().await;
         let mut chaos = Chaos {
             cluster: &cluster,
+            nodes,
+            unheard: Default::default(),
             copies: Default::default(),
             damaged: None,
         };
+        chaos.revive();
         for _ in 0..FAULTS {
             chaos.strike().await;
             chaos.load().await;
         }
         chaos.mend();
         let is_stuck = cluster.is_slower_than(MAX_RECOVERY, cluster.settle()).await;
-        let statuses = NODES.map(|node| cluster.replicas(node).statuses());
-        assert!(!is_stuck, "no recovery: {statuses:#?}");
+        let statuses = Vec::from_iter(nodes.iter().map(|&node| cluster.replicas(node).statuses()));
+        assert!(!is_stuck, "no recovery: {:?} {statuses:#?}", cluster.plans);
     });
     assert!(cluster.machines.iter().all(|m| m.halts().is_empty()));
     cluster.sim.fingerprint()
@@ -79,8 +95,11 @@ fn draw_settings(random: &Random) -> Settings {
 
 struct Chaos<'a> {
     cluster: &'a Cluster,
+    nodes: &'a [usize],
+    /// For each node, the plans that it has yet to hear, oldest first.
+    unheard: [VecDeque<(usize, Plan)>; 5],
     /// An old copy of each node's disk.
-    copies: [DiskImage; 3],
+    copies: [DiskImage; 5],
     /// The node whose disk last lost what it had synced. No other may until it has recovered.
     damaged: Option<usize>,
 }
@@ -89,14 +108,17 @@ impl Chaos<'_> {
     async fn strike(&mut self) {
         let (cluster, sim) = (self.cluster, &self.cluster.sim);
         let random = sim.random();
-        let node = random.below(3);
+        let node = random.pick(self.nodes);
         let machine = &cluster.machines[node];
-        let other = &cluster.machines[(node + 1 + random.below(2)) % 3];
+        let other = &cluster.machines[self.other_than(node)];
         match random.below(20) {
             0 => machine.crash(),
             1 => machine.cut_power(),
-            2 | 3 => cluster.restart(node),
-            4 => cluster.restart_all(),
+            2 | 3 => self.restart(node),
+            4 => {
+                self.unheard = Default::default();
+                cluster.restart_all();
+            }
             5 if machine.is_up() => machine.pause(),
             6 => cluster.isolate(node),
             7 => sim.network().cut(machine, other),
@@ -128,13 +150,13 @@ impl Chaos<'_> {
             2 => cluster.lose_store(node).await,
             _ => machine.drive().restore(&self.copies[node]),
         }
-        cluster.restart(node);
+        self.restart(node);
         if random.chance(0.5) {
             // The worst moment to lose another member is while this one is finding its feet.
             let moment = Duration::ZERO..=Duration::from_millis(5);
             cluster.sim.sleep(random.span(moment)).await;
             cluster.sim.network().heal();
-            cluster.isolate((node + 1 + random.below(2)) % 3);
+            cluster.isolate(self.other_than(node));
         }
     }
 
@@ -143,17 +165,61 @@ impl Chaos<'_> {
         self.cluster.slow_disk(node, latency);
     }
 
-    fn revive(&self) {
-        for (node, machine) in self.cluster.machines.iter().enumerate() {
-            if machine.is_paused() {
-                machine.resume();
-            } else if !machine.is_up() {
-                self.cluster.restart(node);
+    fn other_than(&self, node: usize) -> usize {
+        let count = self.nodes.len();
+        (node + 1 + self.cluster.sim.random().below(count - 1)) % count
+    }
+
+    /// A node starts with the latest plans.
+    fn restart(&mut self, node: usize) {
+        self.unheard[node].clear();
+        self.cluster.restart(node);
+    }
+
+    /// Sometimes changes a plan, and lets some nodes hear of an earlier change.
+    fn replan(&mut self) {
+        let (cluster, random) = (self.cluster, self.cluster.sim.random());
+        let place = random.below(2);
+        let has_arrived = cluster.is_plan_reached(place);
+        let mut plan = cluster.plans[place].borrow_mut();
+        let before = (plan.version, plan.reached);
+        if has_arrived && !plan.is_reached() {
+            plan.note_reached();
+        } else if random.chance(if has_arrived { 0.3 } else { 0.02 }) {
+            let mut members = plan.members.clone();
+            for _ in 0..random.within(1..=3) {
+                let node = random.pick(self.nodes);
+                match members.iter().position(|&it| it == node) {
+                    Some(rank) => members.swap(0, rank),
+                    None => members[random.below(3)] = node,
+                }
+            }
+            plan.aim(&members);
+        }
+        for (node, unheard) in self.unheard.iter_mut().enumerate() {
+            if before != (plan.version, plan.reached) {
+                unheard.push_back((place, plan.clone()));
+            }
+            let machine = &cluster.machines[node];
+            let can_hear = machine.is_up() && !machine.is_paused();
+            if let Some((place, plan)) = unheard.pop_front_if(|_| can_hear && random.chance(0.4)) {
+                cluster.follow(node, place, &plan);
             }
         }
     }
 
-    fn mend(&self) {
+    fn revive(&mut self) {
+        for &node in self.nodes {
+            let machine = &self.cluster.machines[node];
+            if machine.is_paused() {
+                machine.resume();
+            } else if !machine.is_up() {
+                self.restart(node);
+            }
+        }
+    }
+
+    fn mend(&mut self) {
         let network = self.cluster.sim.network();
         network.heal();
         network.set_conditions(Conditions::default());
@@ -164,12 +230,15 @@ impl Chaos<'_> {
     }
 
     /// Sends requests for a while to every replica that believes it leads.
-    async fn load(&self) {
+    async fn load(&mut self) {
         let (cluster, random) = (self.cluster, self.cluster.sim.random());
         let pause = Duration::from_millis(random.pick(&[1, 20, 150, 300]));
         for _ in 0..random.within(1..=20) {
             cluster.sim.sleep(random.span(Duration::ZERO..=pause)).await;
-            for (node, place) in NODES.into_iter().flat_map(|node| [(node, 0), (node, 1)]) {
+            if self.nodes.len() > NODES.len() {
+                self.replan();
+            }
+            for (node, place) in self.nodes.iter().flat_map(|&node| [(node, 0), (node, 1)]) {
                 if let Some(leadership) = cluster.leadership(node, place) {
                     self.request(node, place, &leadership);
                 }

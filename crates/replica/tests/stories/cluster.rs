@@ -1,4 +1,4 @@
-//! Three nodes, and the verbs of a story.
+//! Three nodes and two spares, and the verbs of a story.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -13,12 +13,17 @@ use rpc::{Links, Server};
 use simhost::{DiskImage, Machine, Sim};
 use storage::{Batch, Space};
 
+use crate::plan::Plan;
 use crate::toy::{self, Toy, Window, Witness};
 
 pub const A: usize = 0;
 pub const B: usize = 1;
 pub const C: usize = 2;
+pub const D: usize = 3;
+pub const E: usize = 4;
+/// Those that start, and hold both groups at first.
 pub const NODES: [usize; 3] = [A, B, C];
+pub const ALL_NODES: [usize; 5] = [A, B, C, D, E];
 
 /// The group that stories follow. It prefers A, then B.
 pub const GROUP: GroupId = GroupId(0x10);
@@ -30,11 +35,12 @@ pub const A_LONG_TIME: Duration = Duration::from_secs(20);
 
 pub struct Cluster {
     pub sim: Sim,
-    pub machines: [Machine; 3],
+    pub machines: [Machine; 5],
     pub witnesses: [Rc<RefCell<Witness>>; 2],
+    pub plans: [RefCell<Plan>; 2],
     pub founding: Cell<Founding>,
     settings: Settings,
-    boots: [RefCell<Option<Boot>>; 3],
+    boots: [RefCell<Option<Boot>>; 5],
     commands_made: Cell<u64>,
 }
 
@@ -76,9 +82,10 @@ impl Cluster {
     pub fn new(seed: u64, settings: Settings) -> Self {
         let sim = Sim::new(seed);
         Self {
-            machines: ["a", "b", "c"].map(|name| sim.machine(name)),
+            machines: ["a", "b", "c", "d", "e"].map(|name| sim.machine(name)),
             sim,
             witnesses: Default::default(),
+            plans: [[A, B, C], [B, C, A]].map(|members| Plan::first(&members).into()),
             founding: Cell::new(Founding::Allowed),
             settings,
             boots: Default::default(),
@@ -100,34 +107,69 @@ impl Cluster {
         let links = Links::new(&host);
         let server = Server::listen(&links, &machine.address()).unwrap();
         let replicas = Replicas::start(&host, id(node), machine.disk(), &links, &server, settings);
-        let windows: [Rc<RefCell<Window>>; 2] = Default::default();
-        for (place, group) in GROUPS.into_iter().enumerate() {
-            let members = NODES.map(|rank| (place + rank) % 3).map(|member| Member {
-                node: id(member),
-                address: self.machines[member].address(),
-            });
-            let spec = GroupSpec {
-                id: group,
-                roster: Roster {
-                    version: 0,
-                    members: members.into(),
-                },
-                founding: self.founding.get(),
-            };
-            let toy = Toy {
-                group,
-                witness: self.witnesses[place].clone(),
-                window: windows[place].clone(),
-                unsaved: Vec::new(),
-            };
-            replicas.open(spec, Box::new(toy));
-        }
+        let windows = Default::default();
         self.boots[node].replace(Some(Boot { replicas, windows }));
+        for (place, plan) in self.plans.iter().enumerate() {
+            self.follow(node, place, &plan.borrow());
+        }
+    }
+
+    /// Has a node do what `plan` asks of it, for the group at `place` in [`GROUPS`].
+    pub fn follow(&self, node: usize, place: usize, plan: &Plan) {
+        let (replicas, group) = (self.replicas(node), GROUPS[place]);
+        if !plan.holders.contains(&node) {
+            if replicas.held().contains(&group) {
+                replicas.discard(group, plan.version);
+            }
+            return;
+        }
+        let spec = GroupSpec {
+            id: group,
+            roster: self.roster(plan.reached, &plan.holders),
+            founding: self.founding.get(),
+        };
+        let toy = Toy {
+            group,
+            witness: self.witnesses[place].clone(),
+            window: self.window(node, place),
+            unsaved: Vec::new(),
+        };
+        replicas.open(spec, Box::new(toy));
+        replicas.aim(group, self.roster(plan.version, &plan.members));
+    }
+
+    pub fn follow_plans(&self) {
+        for node in self.nodes_up() {
+            for (place, plan) in self.plans.iter().enumerate() {
+                self.follow(node, place, &plan.borrow());
+            }
+        }
+    }
+
+    /// Whether any replica says that the group has reached its plan's latest roster.
+    pub fn is_plan_reached(&self, place: usize) -> bool {
+        let goal = (GROUPS[place], self.plans[place].borrow().version);
+        let mut statuses = self.nodes_up().flat_map(|it| self.replicas(it).statuses());
+        statuses.any(|status| (status.group, status.roster) == goal)
+    }
+
+    pub fn nodes_up(&self) -> impl Iterator<Item = usize> {
+        (ALL_NODES.into_iter()).filter(|&node| self.machines[node].is_up())
+    }
+
+    fn roster(&self, version: u64, nodes: &[usize]) -> Roster {
+        let members = nodes.iter().map(|&node| Member {
+            node: id(node),
+            address: self.machines[node].address(),
+        });
+        let members = members.collect();
+        Roster { version, members }
     }
 
     pub fn restart_all(&self) {
         self.machines.iter().for_each(Machine::crash);
-        NODES.into_iter().for_each(|node| self.restart(node));
+        let has_run = |&node: &usize| NODES.contains(&node) || self.boots[node].borrow().is_some();
+        (ALL_NODES.into_iter().filter(has_run)).for_each(|node| self.restart(node));
     }
 
     pub fn copy_disk(&self, node: usize) -> DiskImage {
@@ -174,8 +216,8 @@ impl Cluster {
     }
 
     pub fn is_recovered(&self, node: usize) -> bool {
-        let statuses = self.replicas(node).statuses();
-        self.machines[node].is_up() && statuses.iter().all(|status| status.waiting.is_none())
+        let is_over = |status: &ReplicaStatus| status.waiting.is_none();
+        self.machines[node].is_up() && self.replicas(node).statuses().iter().all(is_over)
     }
 
     pub fn window(&self, node: usize, place: usize) -> Rc<RefCell<Window>> {
@@ -184,8 +226,8 @@ impl Cluster {
 
     /// The leadership that `node` believes it has, of the group at `place` in [`GROUPS`].
     pub fn leadership(&self, node: usize, place: usize) -> Option<Leadership> {
-        let leadership = self.window(node, place).borrow().leadership.clone();
-        leadership.filter(|_| self.machines[node].is_up())
+        let window = (self.machines[node].is_up()).then(|| self.window(node, place))?;
+        window.borrow().leadership.clone()
     }
 
     pub async fn leadership_of(&self, node: usize) -> Leadership {
@@ -239,14 +281,30 @@ impl Cluster {
         }
     }
 
-    /// Mends the network, and demands that in each group the preferred member leads, a command
-    /// commits, and every store comes to hold every command that was ever applied.
+    /// Mends the network, and demands that each group gets where its plan says, the preferred
+    /// member leads, a command commits, every member's store comes to hold every command that was
+    /// ever applied, and no other holds anything.
     pub async fn settle(&self) {
         self.sim.network().heal();
+        self.follow_plans();
+        for (place, plan) in self.plans.iter().enumerate() {
+            if !plan.borrow().is_reached() {
+                self.sim.wait_until(|| self.is_plan_reached(place)).await;
+                plan.borrow_mut().note_reached();
+                self.follow_plans();
+            }
+        }
         for (place, group) in GROUPS.into_iter().enumerate() {
-            self.commit_in(place, &[place]).await;
+            let members = self.plans[place].borrow().members.clone();
+            self.commit_in(place, &members[..1]).await;
             let witness = &self.witnesses[place];
-            for node in NODES {
+            for node in self.nodes_up().filter(|node| !members.contains(node)) {
+                let drive = self.machines[node].drive();
+                let is_empty = || toy::contents(&*drive.inspect(), group).unwrap() == (vec![], 0);
+                let is_held = || self.machines[node].disk().log.groups().contains(&group);
+                self.sim.wait_until(|| is_empty() && !is_held()).await;
+            }
+            for node in members {
                 let window = self.window(node, place);
                 let has_all = || window.borrow().length == witness.borrow().commands.len();
                 let stored = || toy::contents(&*self.machines[node].drive().inspect(), group);

@@ -32,7 +32,7 @@ fn a_frozen_leader_is_soon_replaced() {
 #[test]
 fn a_leader_that_cannot_speak_is_soon_replaced() {
     commits_resume_within_two_seconds_of(|cluster| {
-        let [a, b, c] = &cluster.machines;
+        let [a, b, c, ..] = &cluster.machines;
         cluster.sim.network().cut_one_way(a, b);
         cluster.sim.network().cut_one_way(a, c);
     });
@@ -41,7 +41,7 @@ fn a_leader_that_cannot_speak_is_soon_replaced() {
 #[test]
 fn a_leader_that_cannot_hear_is_soon_replaced() {
     commits_resume_within_two_seconds_of(|cluster| {
-        let [a, b, c] = &cluster.machines;
+        let [a, b, c, ..] = &cluster.machines;
         cluster.sim.network().cut_one_way(b, a);
         cluster.sim.network().cut_one_way(c, a);
     });
@@ -135,9 +135,13 @@ fn nodes_that_were_all_starved_do_not_blame_each_other() {
     tell(&Settings::default(), async |cluster| {
         let leadership = cluster.leadership_of(A).await;
         for _ in 0..10 {
-            cluster.machines.iter().for_each(simhost::Machine::pause);
+            cluster.machines[..=C]
+                .iter()
+                .for_each(simhost::Machine::pause);
             cluster.sim.sleep(Duration::from_secs(5)).await;
-            cluster.machines.iter().for_each(simhost::Machine::resume);
+            cluster.machines[..=C]
+                .iter()
+                .for_each(simhost::Machine::resume);
             assert_eq!(cluster.propose(&leadership).await, Ok(()));
         }
     });

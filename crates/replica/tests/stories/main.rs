@@ -1,9 +1,11 @@
-//! Three simulated nodes, running a toy state machine that checks every step that it takes.
+//! Simulated nodes, running a toy state machine that checks every step that it takes.
 
 mod chaos;
 mod cluster;
 mod disks;
 mod leading;
+mod moves;
+mod plan;
 #[cfg(debug_assertions)]
 mod planted;
 mod restarts;

@@ -4,16 +4,24 @@ use std::panic::catch_unwind;
 
 use base::probe;
 
-use crate::{disks, restarts, snapshots};
+use crate::{disks, moves, restarts, snapshots};
 
-const CATCHERS: [(&str, fn()); 8] = [
+const CATCHERS: [(&str, fn()); 13] = [
     (
         "acknowledge-before-fsync",
         disks::a_follower_acknowledges_only_what_it_has_synced,
     ),
     (
+        "ask-only-the-members-on-disk",
+        moves::an_old_disk_waits_for_members_that_it_has_never_heard_of,
+    ),
+    (
         "cut-log-past-flush",
         snapshots::the_log_outlasts_whatever_the_store_has_not_flushed,
+    ),
+    (
+        "discard-on-stale-word",
+        moves::a_node_that_hears_late_of_its_removal_keeps_a_replica_that_was_taken_back,
     ),
     (
         "leave-half-a-snapshot-unmarked",
@@ -26,6 +34,18 @@ const CATCHERS: [(&str, fn()); 8] = [
     (
         "serve-once-elected",
         restarts::replicas_that_all_restart_together_answer_each_other_and_go_on,
+    ),
+    (
+        "swap-for-a-learner-with-no-copy",
+        moves::a_voter_leaves_only_for_a_learner_that_has_the_data,
+    ),
+    (
+        "swap-voters-unannounced",
+        moves::a_newcomer_is_a_witness_before_it_can_stand,
+    ),
+    (
+        "trust-a-rejoined-replica",
+        moves::an_old_disk_a_stale_member_and_one_that_has_rejoined_make_no_majority,
     ),
     (
         "trust-messages-of-an-earlier-boot",

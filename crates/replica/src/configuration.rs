@@ -1,0 +1,237 @@
+//! Who a group's members are at one point of its log, and the next step towards its goal.
+//!
+//! A configuration is a log entry, and holds as soon as it is in the log. A leader logs one only
+//! when the last is committed. Voters change one swap at a time, and each swap takes these steps:
+//!
+//! 1. the newcomer is a *learner*, which is sent the data and counts for nothing;
+//! 2. the swap is *announced*, so that the newcomer is named in a committed entry before it can
+//!    stand, and a replica that has forgotten voting for it still hears of it;
+//! 3. the swap is *joint*: everything needs a majority of the old voters and one of the new;
+//! 4. the new voters are alone, and the one that left is `former`;
+//! 5. it is dropped. Any log with this entry proves that the last one was committed.
+
+use base::{NodeId, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::{Member, Roster};
+
+/// Begins an entry that holds a configuration. As the length of a command, it would be absurd.
+const TAG: [u8; 5] = [0xff, 0xff, 0xff, 0xff, 0x0f];
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Configuration {
+    /// How many have been logged, with this one. Number 0 stands in until the first is.
+    pub number: u64,
+    pub goal: Roster,
+    /// The version of the latest roster that the group has wholly reached.
+    pub reached: u64,
+    pub voters: Vec<Member>,
+    pub learners: Vec<Member>,
+    pub swap: Option<(Swap, Stage)>,
+    /// Those who were electors in the last configuration, and are not in this one.
+    former: Vec<Member>,
+}
+
+/// A learner that becomes a voter, or a voter that leaves, or both at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Swap {
+    pub incoming: Option<NodeId>,
+    pub outgoing: Option<NodeId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stage {
+    Announced,
+    Joint,
+}
+
+/// What the leader makes of a member.
+#[derive(Clone, Copy)]
+pub struct Health {
+    /// It holds the data, and keeps up with the log.
+    pub has_copy: bool,
+    /// As a voter, it would help to commit.
+    pub can_vote: bool,
+}
+
+impl Configuration {
+    pub fn stand_in(roster: &Roster) -> Self {
+        Self {
+            number: 0,
+            goal: roster.clone(),
+            reached: roster.version,
+            voters: roster.members.clone(),
+            learners: Vec::new(),
+            swap: None,
+            former: Vec::new(),
+        }
+    }
+
+    pub fn is_in(entry: &[u8]) -> bool {
+        entry.starts_with(&TAG)
+    }
+
+    /// Returns nothing if the entry holds commands, or is malformed.
+    pub fn from_entry(entry: &[u8]) -> Option<Self> {
+        let configuration = codec::decode(entry.strip_prefix(&TAG)?).ok();
+        configuration.filter(Self::is_sound)
+    }
+
+    pub fn to_entry(&self) -> Vec<u8> {
+        let mut entry = TAG.to_vec();
+        codec::encode_into(self, &mut entry);
+        entry
+    }
+
+    /// Whether a sound leader could have made this. `raft` would panic on any other.
+    pub fn is_sound(&self) -> bool {
+        let is_unique = |node| self.members().filter(|it| it.node == node).count() == 1;
+        let mut nodes = self.members().map(|member| member.node);
+        let is_swap_sound = self.swap.is_none_or(|(swap, _)| {
+            swap.incoming.is_none_or(|node| names(&self.learners, node))
+                && swap.outgoing.is_none_or(|node| names(&self.voters, node))
+                && self.voters_after(swap).next().is_some()
+        });
+        !self.voters.is_empty() && nodes.all(|node| node.0 > 0 && is_unique(node)) && is_swap_sound
+    }
+
+    /// Those that a leader sends its log to.
+    pub fn members(&self) -> impl Iterator<Item = &Member> + Clone {
+        self.voters.iter().chain(&self.learners)
+    }
+
+    pub fn has_member(&self, node: NodeId) -> bool {
+        self.members().any(|member| member.node == node)
+    }
+
+    pub fn joint_swap(&self) -> Option<Swap> {
+        let (swap, stage) = self.swap?;
+        (stage == Stage::Joint).then_some(swap)
+    }
+
+    pub fn is_voter(&self, node: NodeId) -> bool {
+        names(&self.voters, node)
+            || self
+                .joint_swap()
+                .is_some_and(|it| it.incoming == Some(node))
+    }
+
+    /// Whether the members of which `agrees` is true could commit an entry.
+    pub fn is_quorum(&self, agrees: impl Fn(NodeId) -> bool) -> bool {
+        let is_new_majority = |swap| is_majority(self.voters_after(swap), &agrees);
+        is_majority(self.voters.iter(), &agrees) && self.joint_swap().is_none_or(is_new_majority)
+    }
+
+    /// Those who may vote under this configuration, under the next, or under any rival for its
+    /// place in the log. A restarted replica must hear from them all.
+    pub fn witnesses(&self) -> impl Iterator<Item = &Member> {
+        self.electors().chain(&self.former)
+    }
+
+    /// How many voters are preferred to `node` as leader.
+    pub fn rank(&self, node: NodeId) -> usize {
+        let preference = |node| {
+            let place = self.goal.members.iter().position(|it| it.node == node);
+            (place.unwrap_or(usize::MAX), node)
+        };
+        let voters = self.members().filter(|it| self.is_voter(it.node));
+        voters
+            .filter(|it| preference(it.node) < preference(node))
+            .count()
+    }
+
+    /// What `leader` logs once this configuration is committed, if anything.
+    pub fn next(
+        &self,
+        aim: &Roster,
+        leader: NodeId,
+        health: impl Fn(NodeId) -> Health,
+    ) -> Option<Self> {
+        let mut next = self.clone();
+        if self.number > 0 {
+            if aim.version > self.goal.version {
+                next.goal = aim.clone();
+            }
+            next.advance(leader, health)?;
+            let has_left = |it: &&Member| !next.electors().any(|elector| elector == *it);
+            next.former = self.electors().filter(has_left).cloned().collect();
+            if next.is_at_goal() {
+                next.reached = next.goal.version;
+            }
+        }
+        (self.number == 0 || next != *self).then(|| Self {
+            number: self.number + 1,
+            ..next
+        })
+    }
+
+    /// Returns nothing if the next step is for another leader to take.
+    fn advance(&mut self, leader: NodeId, health: impl Fn(NodeId) -> Health) -> Option<()> {
+        self.swap = match self.swap {
+            Some((swap, Stage::Joint)) if swap.outgoing == Some(leader) => return None,
+            Some((swap, Stage::Joint)) => {
+                self.voters = self.voters_after(swap).cloned().collect();
+                None
+            }
+            Some((announced, Stage::Announced)) => {
+                let swap = self.choose_swap(leader, health);
+                (swap == Some(announced)).then_some((announced, Stage::Joint))
+            }
+            None if base::planted!("swap-voters-unannounced") => {
+                (self.choose_swap(leader, health)).map(|swap| (swap, Stage::Joint))
+            }
+            None => (self.choose_swap(leader, health)).map(|swap| (swap, Stage::Announced)),
+        };
+        let wanted = self.goal.members.iter();
+        let learners = wanted.filter(|it| !names(&self.voters, it.node));
+        self.learners = learners.cloned().collect();
+        Some(())
+    }
+
+    /// A voter leaves only for a learner that has a copy, unless no more are wanted. The first to
+    /// go is one that is of no help, and the last is the leader.
+    fn choose_swap(&self, leader: NodeId, health: impl Fn(NodeId) -> Health) -> Option<Swap> {
+        let wanted = self.goal.members.iter().map(|member| member.node);
+        let mut missing = wanted.filter(|&node| !names(&self.voters, node)).peekable();
+        let is_ready = |&node: &NodeId| names(&self.learners, node) && health(node).has_copy;
+        let incoming = match missing.peek() {
+            Some(_) => Some(missing.find(is_ready)?),
+            None => None,
+        };
+        let voters = self.voters.iter().map(|member| member.node);
+        let unwanted = voters.filter(|&node| !names(&self.goal.members, node));
+        let outgoing = unwanted.min_by_key(|&node| (health(node).can_vote, node == leader));
+        incoming.or(outgoing)?;
+        let swap = Swap { incoming, outgoing };
+        is_majority(self.voters_after(swap), |node| health(node).can_vote).then_some(swap)
+    }
+
+    fn is_at_goal(&self) -> bool {
+        let is_wanted = |member: &Member| names(&self.goal.members, member.node);
+        self.learners.is_empty() && self.witnesses().all(is_wanted) && self.former.is_empty()
+    }
+
+    /// Those who may vote under this configuration or the next.
+    fn electors(&self) -> impl Iterator<Item = &Member> {
+        let incoming = self.swap.and_then(|(swap, _)| swap.incoming);
+        let learners = self.learners.iter();
+        (self.voters.iter()).chain(learners.filter(move |it| Some(it.node) == incoming))
+    }
+
+    fn voters_after(&self, swap: Swap) -> impl Iterator<Item = &Member> + Clone {
+        let (voters, learners) = (self.voters.iter(), self.learners.iter());
+        let staying = voters.filter(move |it| Some(it.node) != swap.outgoing);
+        staying.chain(learners.filter(move |it| Some(it.node) == swap.incoming))
+    }
+}
+
+fn names(members: &[Member], node: NodeId) -> bool {
+    members.iter().any(|member| member.node == node)
+}
+
+fn is_majority<'a>(
+    voters: impl Iterator<Item = &'a Member> + Clone,
+    agrees: impl Fn(NodeId) -> bool,
+) -> bool {
+    2 * voters.clone().filter(|it| agrees(it.node)).count() > voters.count()
+}

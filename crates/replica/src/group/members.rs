@@ -1,0 +1,194 @@
+//! Keeping `raft`, the peers and the followers in step with the log's latest [`Configuration`],
+//! and, on a leader, logging the next.
+
+use std::rc::Rc;
+
+use base::NodeId;
+use raft::eraftpb::{self, ConfChangeSingle, ConfChangeType};
+use raft::{Changer, ProgressTracker};
+
+use super::{Group, MAX_APPENDS_IN_FLIGHT};
+use crate::configuration::{Configuration, Health};
+use crate::message::Condition;
+use crate::peer::Peer;
+use crate::{Member, Roster};
+
+/// A peer that is no member is forgotten once it has said nothing for this long.
+const STRANGER_TICKS: u32 = 50;
+/// With this many peers, a replica ignores further strangers.
+const MAX_PEERS: usize = 64;
+
+impl Group {
+    pub fn aim(&mut self, roster: Roster) {
+        if roster.version > self.aim.version {
+            assert!(Configuration::stand_in(&roster).is_sound());
+            (roster.members.iter()).for_each(|member| self.add_peer(member));
+            self.aim = roster;
+        }
+    }
+
+    /// Whether a leader may have been counting on this replica under a roster after `version`.
+    pub fn has_logged_roster_after(&self, version: u64) -> bool {
+        self.configuration.number > 0 && self.configuration.goal.version > version
+    }
+
+    pub(super) fn is_voter(&self) -> bool {
+        self.configuration.is_voter(self.context.node)
+    }
+
+    /// The latest configuration that this replica knows to be committed.
+    pub(super) fn committed_configuration(&self) -> &Configuration {
+        self.log().configuration_at(self.raft.raft_log.committed)
+    }
+
+    /// The other voters, best leader first.
+    pub(super) fn other_voters(&self) -> Vec<NodeId> {
+        let members = self.configuration.members().map(|member| member.node);
+        let others = members.filter(|&node| node != self.context.node);
+        let mut voters: Vec<_> = others
+            .filter(|&it| self.configuration.is_voter(it))
+            .collect();
+        voters.sort_by_key(|&node| self.configuration.rank(node));
+        voters
+    }
+
+    /// This node as others reach it, if anything that it knows names it.
+    pub(super) fn own_member(&self) -> Option<&Member> {
+        let mut known = self.configuration.members().chain(&self.aim.members);
+        known.find(|member| member.node == self.context.node)
+    }
+
+    pub(super) fn add_peer(&mut self, member: &Member) {
+        if member.node != self.context.node {
+            let peer = self.peers.entry(member.node);
+            peer.or_insert_with(|| Peer::new(&self.context, member));
+        }
+    }
+
+    /// Whoever asks is answered: it may be of a configuration that this replica has yet to hear of.
+    pub(super) fn add_stranger(&mut self, stranger: &Member) {
+        if stranger.node.0 > 0 && self.peers.len() < MAX_PEERS {
+            self.add_peer(stranger);
+        }
+    }
+
+    pub(super) fn tick_members(&mut self) {
+        let (configuration, needs_reports) = (&self.configuration, !self.recovery.is_over());
+        self.peers.retain(|&node, peer| {
+            peer.quiet_ticks = peer.quiet_ticks.saturating_add(1);
+            needs_reports || peer.quiet_ticks < STRANGER_TICKS || configuration.has_member(node)
+        });
+        let Some(office) = &self.office else {
+            return;
+        };
+        let is_settled = office.is_serving
+            && self.raft.commit_to_current_term()
+            && *self.committed_configuration() == *self.configuration;
+        if is_settled && !office.handover.is_under_way() {
+            self.log_next_configuration();
+        }
+    }
+
+    pub(super) fn log_next_configuration(&mut self) {
+        let (leader, health) = (self.context.node, |node| self.health(node));
+        let Some(next) = self.configuration.next(&self.aim, leader, health) else {
+            return;
+        };
+        tracing::debug!(group = %self.id, ?next, "logging a configuration");
+        let entry = eraftpb::Entry {
+            data: next.to_entry().into(),
+            ..Default::default()
+        };
+        let is_logged = self.raft.append_entry(&mut [entry]);
+        assert!(is_logged, "`raft` is given no bound of its own");
+        self.take_entries_from_raft();
+        self.raft.bcast_append();
+        self.follow_raft();
+    }
+
+    /// Follows every change to the log.
+    pub(super) fn follow_configuration(&mut self) {
+        if !Rc::ptr_eq(&self.configuration, self.log().configuration()) {
+            self.configuration = self.log().configuration().clone();
+            self.adopt_configuration();
+        }
+    }
+
+    pub(super) fn adopt_configuration(&mut self) {
+        let configuration = self.configuration.clone();
+        (configuration.members()).for_each(|member| self.add_peer(member));
+        let mut tracker = track(&configuration, self.raft.raft_log.last_index().max(1));
+        for (&id, progress) in tracker.iter_mut() {
+            if let Some(known) = self.raft.prs().get(id) {
+                *progress = known.clone();
+            }
+        }
+        *self.raft.mut_prs() = tracker;
+        self.match_followers_to_members();
+    }
+
+    pub(super) fn match_followers_to_members(&mut self) {
+        let Some(office) = &mut self.office else {
+            return;
+        };
+        let (configuration, followers) = (&self.configuration, &mut office.followers);
+        followers.retain(|&node, _| configuration.has_member(node));
+        for member in configuration.members() {
+            if member.node != self.context.node {
+                followers.entry(member.node).or_default();
+            }
+        }
+    }
+
+    fn health(&self, node: NodeId) -> Health {
+        let Some(follower) = (self.office.as_ref()).and_then(|it| it.followers.get(&node)) else {
+            let is_leader = node == self.context.node;
+            return Health {
+                has_copy: is_leader,
+                can_vote: is_leader,
+            };
+        };
+        let takes_entries = follower.is_prompt()
+            && follower.shipment.is_none()
+            && follower.condition != Some(Condition::NeedsSnapshot);
+        // A voter that is still asking is silent, but a learner is not.
+        let takes_part =
+            self.configuration.is_voter(node) || follower.condition == Some(Condition::Fit);
+        Health {
+            has_copy: takes_entries && follower.chase.is_keeping_up()
+                || base::planted!("swap-for-a-learner-with-no-copy"),
+            can_vote: takes_entries && takes_part,
+        }
+    }
+}
+
+/// `configuration` as `raft` has it, with nothing known of any member.
+fn track(configuration: &Configuration, next_index: u64) -> ProgressTracker {
+    let change = |change_type, node: NodeId| ConfChangeSingle {
+        change_type,
+        node_id: node.0.into(),
+        ..Default::default()
+    };
+    let add = |change_type| move |member: &Member| change(change_type, member.node);
+    let voters = configuration
+        .voters
+        .iter()
+        .map(add(ConfChangeType::AddNode));
+    let learners = (configuration.learners.iter()).map(add(ConfChangeType::AddLearnerNode));
+
+    let mut tracker = ProgressTracker::new(MAX_APPENDS_IN_FLIGHT);
+    for addition in voters.chain(learners) {
+        let changed = Changer::new(&tracker).simple(&[addition]);
+        let (members, changes) = changed.expect("a configuration is sound");
+        tracker.apply_conf(members, changes, next_index);
+    }
+    if let Some(swap) = configuration.joint_swap() {
+        let incoming = swap.incoming.map(|it| change(ConfChangeType::AddNode, it));
+        let outgoing = (swap.outgoing).map(|it| change(ConfChangeType::RemoveNode, it));
+        let swap: Vec<_> = incoming.into_iter().chain(outgoing).collect();
+        let changed = Changer::new(&tracker).enter_joint(false, &swap);
+        let (members, changes) = changed.expect("a configuration is sound");
+        tracker.apply_conf(members, changes, next_index);
+    }
+    tracker
+}

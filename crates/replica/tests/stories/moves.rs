@@ -1,0 +1,302 @@
+//! Groups whose members change.
+
+use std::time::Duration;
+
+use base::GroupId;
+use replica::{Role, Settings, Wait};
+use simhost::Fate;
+
+use crate::cluster::{A, A_LONG_TIME, B, C, Cluster, D, E, GROUP, id, tell, tiny};
+
+/// Starts the spare nodes, and tells every node that is up where the group should go.
+fn aim(cluster: &Cluster, members: &[usize]) {
+    cluster.plans[0].borrow_mut().aim(members);
+    for spare in [D, E] {
+        if !cluster.machines[spare].is_up() {
+            cluster.restart(spare);
+        }
+    }
+    cluster.follow_plans();
+}
+
+/// Waits for the group to get there, and tells nobody that it has.
+async fn reach(cluster: &Cluster) {
+    cluster.sim.wait_until(|| cluster.is_plan_reached(0)).await;
+    cluster.plans[0].borrow_mut().note_reached();
+}
+
+/// So much data that a copy of it takes some seconds.
+fn slow_copies() -> Settings {
+    Settings {
+        copy_bytes_per_second: 4_000,
+        ..tiny()
+    }
+}
+
+#[test]
+fn a_follower_is_replaced_from_the_log_or_a_snapshot_with_no_election() {
+    for settings in [Settings::default(), tiny()] {
+        tell(&settings, async |cluster| {
+            cluster.commit(200).await;
+            let leadership = cluster.leadership_of(A).await;
+            aim(cluster, &[A, B, D]);
+            while !cluster.is_plan_reached(0) {
+                assert_eq!(cluster.propose(&leadership).await, Ok(()));
+            }
+            cluster.settle().await;
+            assert!(leadership.is_current());
+        });
+    }
+}
+
+#[test]
+fn a_leader_that_is_replaced_hands_over_once() {
+    tell(&Settings::default(), async |cluster| {
+        let before = cluster.leadership_of(A).await.term();
+        aim(cluster, &[D, B, C]);
+        cluster.settle().await;
+        assert_eq!(cluster.leadership_of(D).await.term().0, before.0 + 1);
+    });
+}
+
+#[test]
+fn another_member_can_be_preferred_with_no_copy_made() {
+    tell(&Settings::default(), async |cluster| {
+        aim(cluster, &[C, A, B]);
+        cluster.settle().await;
+        assert_eq!(cluster.window(C, 0).borrow().loads, 1);
+    });
+}
+
+#[test]
+fn a_dead_member_is_replaced_and_holds_up_no_later_restart() {
+    tell(&tiny(), async |cluster| {
+        cluster.commit(100).await;
+        cluster.machines[C].crash();
+        aim(cluster, &[A, B, D]);
+        reach(cluster).await;
+        [A, B, D]
+            .iter()
+            .for_each(|&it| cluster.machines[it].cut_power());
+        [A, B, D].iter().for_each(|&it| cluster.restart(it));
+        cluster.commit_among(&[A, B, D], 1).await;
+        cluster.machines[A].crash();
+        cluster.commit_among(&[B, D], 1).await;
+    });
+}
+
+#[test]
+pub fn a_voter_leaves_only_for_a_learner_that_has_the_data() {
+    tell(&slow_copies(), async |cluster| {
+        cluster.commit(300).await;
+        aim(cluster, &[A, B, D]);
+        reach(cluster).await;
+        assert!(cluster.window(D, 0).borrow().length >= 300);
+    });
+}
+
+#[test]
+fn a_copy_keeps_to_its_rate_and_slows_no_commit() {
+    let whole_log_kept = Settings {
+        flush_every_bytes: 1 << 20,
+        ..slow_copies()
+    };
+    for settings in [slow_copies(), whole_log_kept] {
+        tell(&settings, async |cluster| {
+            cluster.commit(300).await;
+            let bytes: usize = (cluster.witnesses[0].borrow().commands.iter().map(Vec::len)).sum();
+            let (leadership, began) = (cluster.leadership_of(A).await, cluster.sim.now());
+            aim(cluster, &[A, B, D]);
+            while !cluster.is_plan_reached(0) {
+                let a_few_round_trips = Duration::from_millis(20);
+                let proposal = cluster.propose(&leadership);
+                assert!(!cluster.is_slower_than(a_few_round_trips, proposal).await);
+                cluster.sim.sleep(Duration::from_millis(200)).await;
+            }
+            let seconds = (cluster.sim.now() - began).as_secs_f64();
+            assert!(seconds > bytes as f64 / settings.copy_bytes_per_second as f64);
+        });
+    }
+}
+
+#[test]
+fn a_move_can_be_called_off_or_sent_elsewhere_at_any_point() {
+    for members in [[A, B, C], [A, B, E], [E, D, C]] {
+        for ticks in 0..12 {
+            tell(&tiny(), async |cluster| {
+                aim(cluster, &[B, A, D]);
+                cluster.sim.sleep(Duration::from_millis(100) * ticks).await;
+                aim(cluster, &members);
+                cluster.settle().await;
+            });
+        }
+    }
+}
+
+#[test]
+fn a_newcomer_that_dies_at_any_point_is_dropped_again() {
+    for ticks in 0..12 {
+        tell(&tiny(), async |cluster| {
+            aim(cluster, &[A, B, D]);
+            cluster.sim.sleep(Duration::from_millis(100) * ticks).await;
+            cluster.machines[D].crash();
+            cluster.plans[0].borrow_mut().aim(&[A, B, C]);
+            cluster.follow_plans();
+            reach(cluster).await;
+            cluster.restart(A);
+            cluster.commit_among(&[A], 1).await;
+        });
+    }
+}
+
+#[test]
+fn a_node_can_come_back_before_it_has_finished_discarding() {
+    tell(&tiny(), async |cluster| {
+        cluster.commit(50).await;
+        aim(cluster, &[A, B, D]);
+        reach(cluster).await;
+        cluster.follow_plans();
+        aim(cluster, &[C, B, D]);
+        cluster.settle().await;
+    });
+}
+
+#[test]
+pub fn a_node_that_hears_late_of_its_removal_keeps_a_replica_that_was_taken_back() {
+    tell(&Settings::default(), async |cluster| {
+        aim(cluster, &[A, B, D]);
+        reach(cluster).await;
+        let late = cluster.plans[0].borrow().clone();
+        cluster.plans[0].borrow_mut().aim(&[A, B, C]);
+        cluster.follow(A, 0, &cluster.plans[0].borrow());
+        reach(cluster).await;
+        cluster.follow(C, 0, &late);
+        assert_eq!(cluster.status(C).group, GROUP);
+    });
+}
+
+#[test]
+fn a_crash_at_any_point_of_a_discard_leaves_nothing_that_is_not_found_again() {
+    for step in 0..12 {
+        tell(&tiny(), async |cluster| {
+            cluster.commit(100).await;
+            aim(cluster, &[A, B, D]);
+            reach(cluster).await;
+            cluster.slow_disk(C, Duration::from_millis(10));
+            cluster.follow_plans();
+            cluster.sim.sleep(Duration::from_millis(5) * step).await;
+            cluster.machines[C].cut_power();
+            cluster.restart(C);
+            cluster.settle().await;
+            assert_eq!(cluster.replicas(C).held(), [GroupId(0x11)]);
+        });
+    }
+}
+
+/// The group leaves C, which hears nothing of it, and then B, and commits on A and D alone.
+async fn the_group_moves_on_from_b_and_c(cluster: &Cluster) {
+    cluster.isolate(C);
+    for members in [[A, B, D], [A, E, D]] {
+        cluster.plans[0].borrow_mut().aim(&members);
+        [D, E].into_iter().for_each(|node| cluster.restart(node));
+        cluster.follow(A, 0, &cluster.plans[0].borrow());
+        reach(cluster).await;
+    }
+    cluster.commit_among(&[A], 5).await;
+}
+
+/// Only these can reach each other.
+fn confine(cluster: &Cluster, nodes: [usize; 3]) {
+    cluster.sim.network().heal();
+    let others = (0..cluster.machines.len()).filter(|node| !nodes.contains(node));
+    others.for_each(|node| cluster.isolate(node));
+}
+
+#[test]
+fn a_disk_from_before_two_moves_waits_for_none_of_those_who_left() {
+    tell(&tiny(), async |cluster| {
+        let old = cluster.copy_disk(A);
+        the_group_moves_on_from_b_and_c(cluster).await;
+        cluster.machines[B].crash();
+        cluster.machines[C].crash();
+        cluster.restart_from(A, &old);
+        cluster.commit_among(&[A], 1).await;
+    });
+}
+
+#[test]
+pub fn an_old_disk_waits_for_members_that_it_has_never_heard_of() {
+    tell(&Settings::default(), async |cluster| {
+        let old = cluster.copy_disk(A);
+        aim(cluster, &[A, B, D]);
+        reach(cluster).await;
+        cluster.isolate(B);
+        cluster.commit_among(&[A], 5).await;
+        confine(cluster, [A, B, C]);
+        cluster.restart_from(A, &old);
+        cluster.assert_no_leader_among(&[A, B, C]).await;
+        assert_eq!(cluster.status(A).waiting, Some(Wait::Answers(vec![id(D)])));
+        cluster.settle().await;
+    });
+}
+
+#[test]
+pub fn an_old_disk_a_stale_member_and_one_that_has_rejoined_make_no_majority() {
+    tell(&Settings::default(), async |cluster| {
+        let (old, first_plan) = (cluster.copy_disk(A), cluster.plans[0].borrow().clone());
+        the_group_moves_on_from_b_and_c(cluster).await;
+        cluster.follow(B, 0, &cluster.plans[0].borrow());
+        confine(cluster, [A, B, C]);
+        cluster.machines[A].cut_power();
+        cluster.plans[0].borrow_mut().aim(&[A, B, D]);
+        cluster.follow(B, 0, &cluster.plans[0].borrow());
+
+        // A is told no more than its disk knows, as an oracle is when all of them restart.
+        let plan = cluster.plans[0].replace(first_plan);
+        cluster.restart_from(A, &old);
+        cluster.plans[0].replace(plan);
+        cluster.assert_no_leader_among(&[A, B, C]).await;
+        cluster.settle().await;
+    });
+}
+
+#[test]
+pub fn a_newcomer_is_a_witness_before_it_can_stand() {
+    for ticks in 0..12 {
+        tell(&Settings::default(), async |cluster| {
+            aim(cluster, &[A, B, D]);
+            cluster.sim.sleep(Duration::from_millis(100) * ticks).await;
+            let old = cluster.copy_disk(A);
+            // Only D hears what A logs next.
+            let network = cluster.sim.network();
+            network.intercept(|frame| match (frame.from, frame.to) {
+                ("a", "b" | "c") => Fate::Lose,
+                _ => Fate::Deliver,
+            });
+            cluster.sim.sleep(Duration::from_millis(150)).await;
+            network.intercept(|_| Fate::Deliver);
+            confine(cluster, [A, B, C]);
+            cluster.restart_from(A, &old);
+            cluster.sim.sleep(A_LONG_TIME).await;
+
+            // If D may stand, A may have voted for it.
+            let d_stands = cluster.status(D).role == Role::Candidate;
+            assert!(!d_stands || cluster.status(A).waiting.is_some());
+            cluster.settle().await;
+        });
+    }
+}
+
+#[test]
+fn the_heartbeats_of_groups_that_share_two_nodes_share_a_frame() {
+    tell(&Settings::default(), async |cluster| {
+        cluster.plans[1].borrow_mut().aim(&[A, B, C]);
+        cluster.settle().await;
+        cluster.sim.sleep(Duration::from_secs(10)).await;
+        let (frames, ticks) = (cluster.sim.network().frames_sent(), 100);
+        cluster.sim.sleep(Duration::from_millis(100) * ticks).await;
+        let per_tick = (cluster.sim.network().frames_sent() - frames) as f64 / ticks as f64;
+        // To each of two followers and back, however many groups there are.
+        assert!(per_tick < 4.2, "{per_tick} frames a tick");
+    });
+}

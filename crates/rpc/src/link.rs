@@ -26,6 +26,9 @@ const SILENT_TICKS: u32 = 6;
 /// Each time it stays silent for this long, the connection is made anew: after a partition, the
 /// old one would wait out TCP's ever longer retransmissions.
 const RECONNECT_TICKS: u32 = 20;
+/// Messages that nobody waits on, such as heartbeats, prompt a ping only once the peer has been
+/// quiet for this long. Otherwise pings would double the packets of an idle cluster.
+const QUIET_TICKS: u32 = 5;
 /// The pause before a failed connection is tried again.
 const RECONNECT_PAUSE: Duration = Duration::from_millis(20);
 
@@ -43,6 +46,8 @@ struct State {
     connection: Cell<Phase>,
     /// Ticks since something was sent, if nothing has been heard since.
     unanswered_ticks: Cell<Option<u32>>,
+    /// Ticks for which the peer is still taken to be there.
+    trusted_ticks: Cell<u32>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -70,6 +75,7 @@ impl Link {
             last_call: Cell::new(0),
             connection: Cell::new(Phase::Unused),
             unanswered_ticks: Cell::new(None),
+            trusted_ticks: Cell::new(0),
         }))
     }
 
@@ -108,7 +114,9 @@ impl Link {
 
     fn push(&self, label: Label, body: &impl Message) -> Result<(), CallError> {
         let link = &self.0;
-        link.unanswered_ticks.update(|ticks| ticks.or(Some(0)));
+        if link.trusted_ticks.get() == 0 || matches!(label, Label::Request(..)) {
+            link.unanswered_ticks.update(|ticks| ticks.or(Some(0)));
+        }
         let before = link.connection.replace(Phase::Running);
         if before != Phase::Running {
             link.host.spawn(link.clone().run(before));
@@ -143,6 +151,7 @@ impl State {
         loop {
             let frame = poll_fn(|context| connection.poll_receive(context)).await?;
             self.unanswered_ticks.set(None);
+            self.trusted_ticks.set(QUIET_TICKS);
             let mut parcels = Parcels::open(&frame)?;
             while let Some((label, body)) = parcels.take()? {
                 match label {
@@ -164,6 +173,7 @@ impl State {
     async fn watch(&self) -> io::Result<()> {
         loop {
             self.host.sleep(TICK).await;
+            self.trusted_ticks.update(|ticks| ticks.saturating_sub(1));
             let is_waiting = !self.calls.borrow().is_empty();
             let unanswered = match self.unanswered_ticks.get() {
                 Some(ticks) => ticks.saturating_add(1),

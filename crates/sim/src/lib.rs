@@ -24,5 +24,5 @@ pub use cluster::{Cluster, Layout, Member};
 pub use faults::Fault;
 pub use run::{Summary, Trial, run_seed};
 pub use scenario::Scenario;
-pub use search::{Finding, Findings, Search};
+pub use search::{Finding, Findings, Search, bugs_to_catch};
 pub use workload::{Load, Mix, Skew};

@@ -71,7 +71,7 @@ fn main() -> ExitCode {
         }
         (Some(seed), _) => replay(seed, &options),
         (None, Some(bug)) => catch(&[bug], &options),
-        (None, None) if options.planted => catch(&probe::plantable_bugs(), &options),
+        (None, None) if options.planted => catch(&sim::bugs_to_catch(), &options),
         (None, None) => hunt(&options),
     };
     ExitCode::from(u8::from(!passed))

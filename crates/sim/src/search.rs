@@ -18,6 +18,23 @@ use crate::run::{Summary, run_seed};
 /// Deep futures in an unoptimised build need more than a thread's usual stack.
 const STACK_BYTES: usize = 16 << 20;
 
+/// These need a run of coincidences across several moves of one group, which random faults do not
+/// make. The stories of the `replica` crate stage each, and fail if it goes unnoticed.
+const STAGED_BUGS: [&str; 5] = [
+    "ask-only-the-members-on-disk",
+    "discard-on-stale-word",
+    "swap-for-a-learner-with-no-copy",
+    "swap-voters-unannounced",
+    "trust-a-rejoined-replica",
+];
+
+/// The planted bugs that a search must catch.
+pub fn bugs_to_catch() -> Vec<&'static str> {
+    let mut bugs = probe::plantable_bugs();
+    bugs.retain(|bug| !STAGED_BUGS.contains(bug));
+    bugs
+}
+
 /// A seed that failed, and how.
 #[derive(Clone, Debug)]
 pub struct Finding {

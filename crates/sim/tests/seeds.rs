@@ -1,6 +1,5 @@
 //! The simulator's fixed seeds, and the proof that its checks can fail.
 
-use base::probe;
 use sim::{Fault, Finding, Search};
 use simhost::Sim;
 
@@ -65,7 +64,7 @@ fn each_planted_bug_is_caught() {
         let findings = search.run(|findings| findings.failures.is_empty());
         findings.failures.is_empty()
     };
-    let bugs = probe::plantable_bugs();
+    let bugs = sim::bugs_to_catch();
     assert!(bugs.len() >= 10);
     let escaped: Vec<_> = bugs.into_iter().filter(escapes).collect();
     assert!(escaped.is_empty(), "never caught: {escaped:?}");

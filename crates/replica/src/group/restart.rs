@@ -221,16 +221,17 @@ impl Group {
     /// Of all the configurations that anyone names, those with the highest number.
     fn latest_configurations(&self) -> Vec<Rc<Configuration>> {
         let mut latest = vec![self.configuration.clone()];
-        if !base::planted!("ask-only-the-members-on-disk") {
-            latest.extend(self.reports().map(|(_, it)| it.configuration.clone()));
-        }
+        latest.extend(self.reports().map(|(_, it)| it.configuration.clone()));
         let highest = latest.iter().map(|it| it.number).max();
         latest.retain(|it| Some(it.number) == highest);
         latest
     }
 
     fn silent_witnesses(&self) -> Vec<Member> {
-        let latest = self.latest_configurations();
+        let latest = match base::planted!("ask-only-the-members-on-disk") {
+            true => vec![self.configuration.clone()],
+            false => self.latest_configurations(),
+        };
         let has_answered = |node| self.reports().any(|(reporter, _)| reporter == node);
         let witnesses = latest.iter().flat_map(|it| it.witnesses());
         let silent = witnesses.filter(|it| it.node != self.context.node && !has_answered(it.node));

@@ -1,15 +1,19 @@
-//! The engine's files, with failed syncs turned from panics into errors.
+//! The engine's files, with failed syncs turned from panics into errors, and quicker syncs.
 //!
 //! The engine panics if a sync fails. So it is told that the sync worked, and the failure is kept
 //! for the writer, which checks before it acknowledges anything. From then on no file is freed.
 
-use std::io;
+use std::io::{self, Seek, SeekFrom, Write};
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
-use raft_engine::env::{DefaultFileSystem, FileSystem, Handle, Permission};
+use raft_engine::env::{DefaultFileSystem, FileSystem, Handle, Permission, WriteExt};
 
 type RealHandle = <DefaultFileSystem as FileSystem>::Handle;
+type RealWriter = <DefaultFileSystem as FileSystem>::Writer;
+
+/// Larger writes would be cached in larger pieces, which makes each small write to them dearer.
+const ZEROS: &[u8] = &[0; 16 << 10];
 
 #[derive(Default)]
 pub struct Files {
@@ -49,7 +53,7 @@ impl Files {
 impl FileSystem for Files {
     type Handle = File;
     type Reader = <DefaultFileSystem as FileSystem>::Reader;
-    type Writer = <DefaultFileSystem as FileSystem>::Writer;
+    type Writer = FileWriter;
 
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<File> {
         self.check()?;
@@ -75,7 +79,7 @@ impl FileSystem for Files {
     }
 
     fn new_writer(&self, file: Arc<File>) -> io::Result<Self::Writer> {
-        DefaultFileSystem.new_writer(file.real.clone())
+        Ok(FileWriter(DefaultFileSystem.new_writer(file.real.clone())?))
     }
 }
 
@@ -108,5 +112,42 @@ impl Handle for File {
             self.health.failed_sync.get_or_init(|| error);
         }
         Ok(())
+    }
+}
+
+/// Makes room ahead of the log by writing zeros. Room that was only reserved takes twice as long to
+/// sync, since the file system must record each time that more of it is written. A file that is
+/// reused needs neither.
+pub struct FileWriter(RealWriter);
+
+impl WriteExt for FileWriter {
+    fn truncate(&mut self, offset: usize) -> io::Result<()> {
+        self.0.truncate(offset)
+    }
+
+    fn allocate(&mut self, offset: usize, size: usize) -> io::Result<()> {
+        let position = self.stream_position()?;
+        self.seek(SeekFrom::Start(offset as u64))?;
+        let mut pieces = (0..size).step_by(ZEROS.len());
+        let filled = pieces.try_for_each(|at| self.write_all(&ZEROS[..ZEROS.len().min(size - at)]));
+        // The engine carries on after a failure here.
+        self.seek(SeekFrom::Start(position))?;
+        filled
+    }
+}
+
+impl Write for FileWriter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.0.flush()
+    }
+}
+
+impl Seek for FileWriter {
+    fn seek(&mut self, position: SeekFrom) -> io::Result<u64> {
+        self.0.seek(position)
     }
 }

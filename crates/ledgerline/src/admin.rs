@@ -7,21 +7,22 @@ use base::Address;
 use node::{Admin, InitOptions};
 
 use crate::output::say;
+use crate::status::Detail;
 use crate::{address, status};
 
 /// Which cluster a command is for.
 #[derive(clap::Args)]
-struct Target {
+pub struct Target {
     /// One or more of the cluster's oracles, separated by commas
     #[arg(long, value_name = "HOST:PORT", env = "LEDGERLINE_JOIN", default_value = address::DEFAULT, value_delimiter = ',', value_parser = address::parse)]
     join: Vec<Address>,
     /// The folder of a local cluster, instead of --join
     #[arg(long)]
-    dir: Option<PathBuf>,
+    pub dir: Option<PathBuf>,
 }
 
 impl Target {
-    fn ask<T: Send + 'static>(
+    pub fn ask<T: Send + 'static>(
         self,
         request: impl AsyncFnOnce(Admin) -> anyhow::Result<T> + Send + 'static,
     ) -> anyhow::Result<T> {
@@ -55,7 +56,7 @@ pub fn init(args: InitArgs) -> anyhow::Result<()> {
         patience: Duration::from_secs(args.wait.into()),
     };
     let founded = (args.target).ask(async move |admin| Ok(admin.init(options).await?))?;
-    say(status::render(&founded))
+    say(status::render(&founded, Detail::Brief))
 }
 
 #[derive(clap::Args)]
@@ -65,6 +66,9 @@ pub struct StatusArgs {
     /// Print JSON
     #[arg(long)]
     json: bool,
+    /// List every node and shard, however many there are
+    #[arg(long)]
+    all: bool,
 }
 
 pub fn status(args: StatusArgs) -> anyhow::Result<()> {
@@ -72,7 +76,12 @@ pub fn status(args: StatusArgs) -> anyhow::Result<()> {
     if args.json {
         return say(serde_json::to_string_pretty(&status)?);
     }
-    say(status::render(&status))
+    let detail = if args.all {
+        Detail::Full
+    } else {
+        Detail::Brief
+    };
+    say(status::render(&status, detail))
 }
 
 #[derive(clap::Args)]

@@ -11,7 +11,7 @@ use serde_json::json;
 use crate::address::DEFAULT_SQL_PORT;
 use crate::output::{cell, say, table};
 use crate::start::role_parser;
-use crate::status;
+use crate::status::{self, Detail};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -225,7 +225,11 @@ fn status_text(cluster: &Cluster) -> String {
     });
     let header = ["NODE", "ROLE", "STATE", "PID", "ADDRESS", "SQL"];
     let mut parts = vec![table(header, rows)];
-    parts.extend(status.as_ref().and_then(status::waits));
+    parts.extend(
+        status
+            .as_ref()
+            .and_then(|it| status::notes(it, Detail::Brief)),
+    );
     parts.push(format!(
         "logs are in {}",
         cluster.dir().join("logs").display()

@@ -7,6 +7,7 @@ mod address;
 mod admin;
 mod demo;
 mod local;
+mod nodes;
 mod output;
 mod serve;
 mod start;
@@ -33,6 +34,9 @@ enum Command {
     Init(admin::InitArgs),
     /// Show a cluster's nodes and shards, and what any of them is waiting for
     Status(admin::StatusArgs),
+    /// List, drain and remove nodes. To add one, `ledgerline start --join` is enough
+    #[command(subcommand)]
+    Node(nodes::Command),
     /// Give your word that a restarted node's disk is not an old copy
     ///
     /// A restarted replica takes no part until it has heard from both of its peers, in case its
@@ -65,6 +69,7 @@ fn main() -> ExitCode {
         Command::Start(args) => start::run(args),
         Command::Init(args) => admin::init(args),
         Command::Status(args) => admin::status(args),
+        Command::Node(command) => nodes::run(command),
         Command::Vouch(args) => admin::vouch(args),
         Command::Local(command) => local::run(command),
         Command::Workload(Workload::Sql(workload)) => workload::main(workload),

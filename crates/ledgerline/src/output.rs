@@ -36,3 +36,8 @@ pub fn table<const COLUMNS: usize>(
 pub fn cell(value: Option<impl Display>) -> String {
     value.map_or("-".to_owned(), |value| value.to_string())
 }
+
+/// Such as "1 shard" or "2 shards".
+pub fn counted(count: usize, noun: &str) -> String {
+    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
+}

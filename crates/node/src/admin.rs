@@ -1,13 +1,23 @@
 //! What an operator can ask of a cluster, from a process that is no part of it.
 
+mod drain;
 mod init;
+mod objection;
 
-use base::{Address, Host};
+use std::time::Duration;
+
+use base::{Address, Host, Instant};
 use placement::messages::{AskReport, PATIENCE, Vouch};
 use placement::{ClusterStatus, Report, Survey, Unavailable};
 use rpc::Links;
 
+pub use self::drain::{Drain, Progress};
 pub use self::init::{InitError, InitOptions};
+pub use self::objection::{Objection, Spread};
+
+/// How many times longer than a step took a command rests, before it asks the oracles again.
+const REST_PER_STEP: u32 = 4;
+const MAX_REST: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub struct Admin {
@@ -80,6 +90,12 @@ impl Admin {
             Some(&Err(why)) if freed == 0 => Err(VouchError::Unfit(name.into(), why)),
             Some(_) => Ok(freed),
         }
+    }
+
+    /// Pauses after a step that `began`. A large cluster is slow to survey, and is asked less often.
+    async fn rest(&self, began: Instant, least: Duration) {
+        let rest = (self.host.now() - began) * REST_PER_STEP;
+        self.host.sleep(rest.clamp(least, MAX_REST)).await;
     }
 
     async fn survey(&self) -> Result<Survey, Unavailable> {

@@ -20,11 +20,12 @@ mod founding;
 mod front;
 mod identity;
 
-pub use admin::{Admin, InitError, InitOptions, VouchError};
+pub use admin::{Admin, Drain, InitError, InitOptions, Objection, Progress, Spread, VouchError};
 pub use assembly::{Node, start};
 pub use budget::Budget;
 pub use config::{Config, Settings, StartError};
 pub use front::Front;
 pub use placement::{
-    ClusterStatus, GroupStatus, NodeState, NodeStatus, Refusal, Role, ShardStatus, Unavailable,
+    ClusterStatus, GroupStatus, NodeState, NodeStatus, Refusal, Role, ShardStatus, Standing,
+    Unavailable,
 };

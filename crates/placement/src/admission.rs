@@ -6,7 +6,7 @@
 use base::{Address, ClusterId, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterMap, NodeInfo, Profile, Role, Standing};
+use crate::{ClusterMap, NodeInfo, Profile, Role};
 
 /// The most nodes that a map lists, or that a keeper keeps track of.
 pub(crate) const MAX_NODES: usize = 4096;
@@ -43,10 +43,16 @@ pub enum Refusal {
         role: Role,
         address: Address,
     },
+    #[error(
+        "this node joined {}, and cannot change zone\n\
+         hint: start it as before, or remove it and have it join again on an empty folder",
+        .0.as_ref().map_or("with no --zone".into(), |zone| format!("with --zone {zone}"))
+    )]
+    OtherZone(Option<String>),
     #[error("the cluster has no record of this node; start it as a data node on an empty folder")]
     Unknown,
     #[error(
-        "this node has been removed from the cluster, and its folder is of no further use\n\
+        "this node has been removed from the cluster\n\
          hint: to have it join as a new node, start it on an empty folder"
     )]
     Removed,
@@ -108,8 +114,7 @@ impl ClusterMap {
         if membership.is_some_and(|it| self.has_removed(it.node)) {
             return Err(Refusal::Removed);
         }
-        let rivals = self.nodes().iter();
-        let rivals = rivals.filter(|node| node.standing != Standing::Removed);
+        let rivals = self.members();
         let rivals =
             rivals.filter(|node| node.name == applicant.name || node.address == applicant.address);
         let mut displaced = Vec::new();
@@ -121,6 +126,11 @@ impl ClusterMap {
                 };
             }
             if rival.role != Role::Coordinator {
+                let is_itself = (&rival.name, &rival.address, rival.role)
+                    == (&applicant.name, &applicant.address, applicant.role);
+                if is_itself {
+                    return Err(Refusal::OtherZone(rival.zone.clone()));
+                }
                 return Err(Refusal::taken(applicant, rival.profile()));
             }
             displaced.push(rival.clone());
@@ -128,7 +138,7 @@ impl ClusterMap {
         if membership.is_some() || applicant.role == Role::Oracle {
             return Err(Refusal::Unknown);
         }
-        if self.nodes().len() - displaced.len() >= MAX_NODES {
+        if self.members().count() - displaced.len() >= MAX_NODES {
             return Err(Refusal::Full);
         }
         Ok(Verdict::New { displaced })

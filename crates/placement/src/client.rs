@@ -97,6 +97,9 @@ impl Client {
         if let Err(error) = self.0.edition.borrow_mut().absorb(update) {
             tracing::warn!(%error, "cannot follow a change to the cluster map");
         }
+        if self.map().has_removed(self.0.id) {
+            self.0.host.halt(Refusal::Removed);
+        }
         if self.map().version() > before {
             self.0.changed.notify();
         }

@@ -1,14 +1,17 @@
-//! Turns a survey into a status, and explains in plain words whatever is waiting.
+//! Turns a survey into a status.
+
+mod words;
 
 use std::collections::BTreeMap;
 
-use base::{Address, GroupId, NodeId};
+use base::{Address, GroupId};
 use replica::{ReplicaStatus, Wait};
 
+use self::words::{describe, explain, list};
 use crate::messages::Setback;
 use crate::{
     ClusterMap, ClusterStatus, GroupStatus, NodeInfo, NodeState, NodeStatus, Profile, Report, Role,
-    ShardStatus, Survey,
+    ShardInfo, ShardStatus, Standing, Survey,
 };
 
 /// One member of a group, as far as it could be heard.
@@ -24,35 +27,21 @@ impl Survey {
             return self.status_before_founding();
         };
         let oracles = || map.nodes_of(Role::Oracle);
-        let shards = map.shards().iter().map(|shard| {
-            let nodes = shard.replicas.iter().map(|&id| map.node(id));
-            ShardStatus {
-                id: shard.id,
-                slots: shard.slots,
-                group: self.group(map, shard.id.into(), nodes),
-            }
-        });
+        let shards = map.shards().iter().map(|shard| self.shard(map, shard));
         let mut status = ClusterStatus {
             cluster: Some(map.cluster()),
             established: self.established,
-            nodes: self.nodes(map.nodes()),
+            nodes: self.nodes(),
             oracle: self.group(map, GroupId::ORACLE, oracles()),
             map: self.group(map, GroupId::MAP, oracles()),
             shards: shards.collect(),
         };
-        for node in status.nodes.iter_mut().filter(|node| node.id.is_some()) {
-            let leads = |group: &GroupStatus| group.leader.as_ref() == Some(&node.name);
-            let groups = status.shards.iter().map(|shard| &shard.group);
-            let held = groups.filter(|group| group.replicas.contains(&node.name));
-            node.primary = leads(&status.oracle);
-            node.replicas = held.clone().count();
-            node.leaders = held.filter(|group| leads(group)).count();
-        }
+        status.add_up_shares();
         status
     }
 
     fn status_before_founding(&self) -> ClusterStatus {
-        let mut nodes = self.nodes(&[]);
+        let mut nodes = self.nodes();
         let is_heard = |oracle: &&Address| self.reports.keys().any(|it| it.address == **oracle);
         let silent: Vec<_> = self.oracles.iter().filter(|it| !is_heard(it)).collect();
         let waiting = if silent.is_empty() {
@@ -69,7 +58,7 @@ impl Survey {
                 sql_address: None,
                 zone: None,
             };
-            self.node(None, profile, &[])
+            self.node(None, profile)
         }));
         nodes.sort_by_key(|node| node.role);
         let group = GroupStatus {
@@ -86,41 +75,74 @@ impl Survey {
         }
     }
 
-    /// The nodes that are `admitted` and those that ask to be, in order of role and name.
-    fn nodes(&self, admitted: &[NodeInfo]) -> Vec<NodeStatus> {
-        let applicants = self.reports.keys().map(|profile| (profile.clone(), None));
-        let members = admitted.iter().map(|node| (node.profile(), Some(node.id)));
+    /// The nodes that have been admitted and those that ask to be, in order of role and name.
+    fn nodes(&self) -> Vec<NodeStatus> {
+        let applicants = self.reports.values().filter(|it| it.starting.is_some());
+        let applicants = applicants.map(|report| (report.profile.clone(), None));
+        let members = self.map.iter().flat_map(|map| map.members());
+        let members = members.map(|node| (node.profile(), Some(node)));
         let all: BTreeMap<_, _> = applicants.chain(members).collect();
         let all = all
             .into_iter()
-            .map(|(profile, id)| self.node(id, profile, admitted));
+            .map(|(profile, info)| self.node(info, profile));
         let mut nodes: Vec<_> = all.collect();
         nodes.sort_by_key(|node| node.role);
         nodes
     }
 
-    fn node(&self, id: Option<NodeId>, profile: Profile, admitted: &[NodeInfo]) -> NodeStatus {
+    fn node(&self, info: Option<&NodeInfo>, profile: Profile) -> NodeStatus {
         let report = self.reports.get(&profile);
-        let waiting = report.and_then(|report| {
-            let mut waits = report.replicas.iter().flat_map(|replica| &replica.waiting);
-            let first = waits.next().map(|wait| describe(wait, admitted));
-            report.starting.clone().or(first)
-        });
+        let waiting = report.and_then(|report| self.waiting(report));
         NodeStatus {
-            id,
+            id: info.map(|node| node.id),
             name: profile.name,
             role: profile.role,
             address: profile.address,
             sql_address: profile.sql_address,
+            zone: profile.zone,
             state: match (report, &waiting) {
                 (None, _) => NodeState::Down,
                 (Some(_), Some(_)) => NodeState::Waiting,
                 (Some(_), None) => NodeState::Up,
             },
+            standing: info.map_or(Standing::Active, |node| node.standing),
             waiting,
             primary: false,
             replicas: 0,
             leaders: 0,
+            bytes: 0,
+            requests_per_second: 0,
+        }
+    }
+
+    /// That a replica is being filled, as part of a move or a split, is nothing amiss.
+    fn waiting(&self, report: &Report) -> Option<String> {
+        let (None, Some(map)) = (&report.starting, &self.map) else {
+            return report.starting.clone();
+        };
+        let is_settled = |id| map.shard(id).is_some_and(|shard| !shard.is_moving());
+        report.replicas.iter().find_map(|replica| {
+            let wait = replica.waiting.as_ref()?;
+            let is_filling = matches!(wait, Wait::Snapshot | Wait::CatchingUp);
+            let is_amiss = !is_filling || replica.group.shard().is_none_or(is_settled);
+            is_amiss.then(|| describe(wait, map))
+        })
+    }
+
+    fn shard(&self, map: &ClusterMap, shard: &ShardInfo) -> ShardStatus {
+        let holders = || shard.holders().map(|id| map.node(id));
+        let reports = holders().filter_map(|node| self.of(node));
+        let reports = reports.flat_map(|report| &report.shards);
+        let reports: Vec<_> = reports.filter(|it| it.shard == shard.id).collect();
+        let load = reports.iter().map(|it| it.requests_per_second).max();
+        ShardStatus {
+            id: shard.id,
+            slots: shard.slots,
+            group: self.group(map, shard.id.into(), holders()),
+            bytes: reports.iter().map(|it| it.bytes).max().unwrap_or(0),
+            requests_per_second: load.unwrap_or(0).into(),
+            moving: shard.is_moving().then(|| words::moving(shard, map)),
+            splitting: map.split_of(shard.id).map(|it| words::splitting(it, map)),
         }
     }
 
@@ -144,69 +166,31 @@ impl Survey {
             replicas: members.iter().map(|member| member.name.into()).collect(),
             leader: leader.map(|member| member.name.into()),
             term,
-            waiting: leader.is_none().then(|| explain(&members, map.nodes())),
+            waiting: leader.is_none().then(|| explain(&members, map)),
         }
     }
 }
 
-impl Member<'_> {
-    fn wait(&self) -> Option<&Wait> {
-        self.replica?.waiting.as_ref()
-    }
-
-    fn trouble(&self, nodes: &[NodeInfo]) -> Option<String> {
-        let name = self.name;
-        let Some(report) = self.report else {
-            return Some(format!("{name} is down or out of reach"));
-        };
-        match &report.starting {
-            Some(reason) => Some(format!("{name} has yet to start ({reason})")),
-            None => Some(format!("{name} {}", describe(self.wait()?, nodes))),
+impl ClusterStatus {
+    /// Gives each node the sum of its shards.
+    fn add_up_shares(&mut self) {
+        let members = self.nodes.iter_mut().filter(|node| node.id.is_some());
+        let mut nodes: BTreeMap<_, _> = members.map(|node| (node.name.clone(), node)).collect();
+        if let Some(primary) = self.oracle.leader.as_ref().and_then(|it| nodes.get_mut(it)) {
+            primary.primary = true;
+        }
+        for shard in &self.shards {
+            for name in &shard.group.replicas {
+                let Some(node) = nodes.get_mut(name) else {
+                    continue;
+                };
+                node.replicas += 1;
+                node.bytes = node.bytes.saturating_add(shard.bytes);
+                if shard.group.leader.as_ref() == Some(name) {
+                    node.leaders += 1;
+                    node.requests_per_second += shard.requests_per_second;
+                }
+            }
         }
     }
-}
-
-/// Says why a group has no leader, and what to do about it.
-fn explain(members: &[Member], nodes: &[NodeInfo]) -> String {
-    let troubles: Vec<_> = members.iter().filter_map(|it| it.trouble(nodes)).collect();
-    if troubles.is_empty() {
-        return "an election is under way; if this lasts, check the network".into();
-    }
-    let names = |chosen: fn(&&Member) -> bool| -> Vec<_> {
-        members.iter().filter(chosen).map(|it| it.name).collect()
-    };
-    let down = names(|member| member.report.is_none());
-    let doubted = names(|member| matches!(member.wait(), Some(Wait::Answers(_))));
-    let lost = names(|member| member.wait() == Some(&Wait::DataLost));
-
-    let mut text = troubles.join("; ") + ".";
-    if !lost.is_empty() {
-        text += " Put back a disk that holds the data.";
-    }
-    if !down.is_empty() {
-        text += &format!(" Bring back {}.", list(down.iter().copied()));
-    }
-    if let [gone] = down[..] {
-        for name in doubted {
-            text += &format!(
-                " If {gone} is gone for good, and you are sure that the disk of {name} is not an \
-                 old copy, run `ledgerline vouch {name}`."
-            );
-        }
-    }
-    text
-}
-
-/// What a replica waits for, with nodes by name.
-fn describe(wait: &Wait, nodes: &[NodeInfo]) -> String {
-    let Wait::Answers(awaited) = wait else {
-        return wait.to_string();
-    };
-    let awaited = nodes.iter().filter(|node| awaited.contains(&node.id));
-    let awaited = list(awaited.map(|node| node.name.as_str()));
-    format!("restarted, and waits for {awaited} to show that its disk is not old")
-}
-
-fn list<'a>(names: impl Iterator<Item = &'a str>) -> String {
-    names.collect::<Vec<_>>().join(" and ")
 }

@@ -20,8 +20,10 @@ use self::leader::Leader;
 use self::machine::Machine;
 use self::roll::Roll;
 use crate::edition::Edition;
-use crate::messages::{AskView, Heartbeat, HeartbeatReply, Join, JoinReply, LayOut, Setback, View};
-use crate::{ClusterMap, Reporter};
+use crate::messages::{
+    AskView, Heartbeat, HeartbeatReply, Join, JoinReply, LayOut, Setback, Stand, View,
+};
+use crate::{ClusterMap, Reporter, Standing};
 
 #[derive(Clone)]
 pub struct Keeper(Rc<State>);
@@ -64,6 +66,8 @@ impl Keeper {
         server.serve(move |join| this.clone().join(join));
         let this = state.clone();
         server.serve(move |request| this.clone().lay_out(request));
+        let this = state.clone();
+        server.serve(move |request| this.clone().stand(request));
         let this = state.clone();
         server.on_request(move |beat, responder| responder.reply(&this.heartbeat(beat)));
         let (this, reporter) = (state.clone(), reporter.clone());
@@ -139,9 +143,16 @@ impl State {
         self.leader()?.lay_out(request).await
     }
 
+    async fn stand(self: Rc<Self>, request: Stand) -> Result<Standing, Setback> {
+        self.leader()?.stand(request).await
+    }
+
     fn heartbeat(&self, beat: Heartbeat) -> Result<HeartbeatReply, Setback> {
         self.leader()?;
-        self.roll.borrow_mut().note(beat.report, self.host.now());
+        // A node that has been removed may have a namesake by now.
+        if !self.map()?.has_removed(beat.node) {
+            self.roll.borrow_mut().note(beat.report, self.host.now());
+        }
         self.news.notify();
         self.audience.note(beat.node, beat.version);
         Ok(HeartbeatReply {

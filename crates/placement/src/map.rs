@@ -60,10 +60,15 @@ impl ClusterMap {
         &self.nodes
     }
 
+    /// The nodes that have not been removed, in order of id.
+    pub fn members(&self) -> impl Iterator<Item = &NodeInfo> {
+        let nodes = self.nodes.iter();
+        nodes.filter(|node| node.standing != Standing::Removed)
+    }
+
     /// The nodes of one role that have not been removed, in order of id.
     pub fn nodes_of(&self, role: Role) -> impl Iterator<Item = &NodeInfo> {
-        let nodes = self.nodes.iter();
-        nodes.filter(move |node| node.role == role && node.standing != Standing::Removed)
+        self.members().filter(move |node| node.role == role)
     }
 
     /// The addresses of the oracles.

@@ -9,7 +9,7 @@ use rpc::{Message, Method, Request};
 use serde::{Deserialize, Serialize};
 
 use crate::edition::{Step, Update};
-use crate::{ClusterMap, Membership, Refusal, Report};
+use crate::{ClusterMap, Membership, Refusal, Report, Standing};
 
 /// How long a caller waits for an answer. Short, so that one lost heartbeat is soon made good.
 pub const PATIENCE: Duration = Duration::from_millis(600);
@@ -83,6 +83,15 @@ pub struct LayOut {
     pub shards: Option<usize>,
 }
 
+/// Asks the map's leader to change a node's standing, if that is still `from`. The reply is its
+/// standing afterwards, which is not `to` if the map would not have it.
+#[derive(Serialize, Deserialize)]
+pub struct Stand {
+    pub node: NodeId,
+    pub from: Standing,
+    pub to: Standing,
+}
+
 /// Asks any node how it is.
 #[derive(Serialize, Deserialize)]
 pub struct AskReport;
@@ -126,6 +135,7 @@ request!(Join, Join, JoinReply);
 request!(Heartbeat, Heartbeat, Result<HeartbeatReply, Setback>);
 request!(News, MapNews, u64);
 request!(LayOut, LayOut, Result<usize, Setback>);
+request!(Stand, Stand, Result<Standing, Setback>);
 request!(AskReport, Report, Report);
 request!(AskView, View, View);
 request!(Vouch, Vouch, Option<Vec<Result<(), VouchError>>>);

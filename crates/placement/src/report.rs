@@ -9,8 +9,8 @@ use replica::{ReplicaStatus, Replicas, VouchError, Wait};
 use rpc::Server;
 use serde::{Deserialize, Serialize};
 
-use crate::Profile;
 use crate::messages::{AskReport, Vouch};
+use crate::{Profile, ShardReport};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
@@ -19,6 +19,7 @@ pub struct Report {
     /// What the node is waiting for, until it has started.
     pub starting: Option<String>,
     pub replicas: Vec<ReplicaStatus>,
+    pub shards: Vec<ShardReport>,
 }
 
 impl Report {
@@ -35,6 +36,7 @@ struct State {
     boot: BootId,
     starting: RefCell<Option<String>>,
     replicas: OnceCell<Replicas>,
+    shards: RefCell<Box<dyn Fn() -> Vec<ShardReport>>>,
 }
 
 impl Reporter {
@@ -44,6 +46,7 @@ impl Reporter {
             boot: BootId(host.random()),
             starting: RefCell::new(Some("it is starting".into())),
             replicas: OnceCell::new(),
+            shards: RefCell::new(Box::new(Vec::new)),
         }));
         let this = reporter.clone();
         server.on_request(move |AskReport, responder| responder.reply(&this.report()));
@@ -66,6 +69,11 @@ impl Reporter {
         }
     }
 
+    /// Gives a data node's reporter the way to ask its shards how they are.
+    pub fn report_shards(&self, reports: impl Fn() -> Vec<ShardReport> + 'static) {
+        *self.0.shards.borrow_mut() = Box::new(reports);
+    }
+
     pub fn started(&self, replicas: Option<Replicas>) {
         self.0.starting.take();
         if let Some(replicas) = replicas {
@@ -82,6 +90,7 @@ impl Reporter {
             boot: self.0.boot,
             starting: self.0.starting.borrow().clone(),
             replicas: replicas.map(Replicas::statuses).unwrap_or_default(),
+            shards: self.0.shards.borrow()(),
         }
     }
 

@@ -5,7 +5,7 @@ use std::fmt;
 use base::{Address, ClusterId, NodeId, ShardId, SlotRange, Term};
 use serde::{Deserialize, Serialize};
 
-use crate::Role;
+use crate::{Role, Standing};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterStatus {
@@ -29,7 +29,10 @@ pub struct NodeStatus {
     pub role: Role,
     pub address: Address,
     pub sql_address: Option<Address>,
+    pub zone: Option<String>,
     pub state: NodeState,
+    /// Never [`Standing::Removed`]: such a node is not shown.
+    pub standing: Standing,
     /// What it waits for, in plain words.
     pub waiting: Option<String>,
     /// Whether it is the oracle that issues timestamps.
@@ -38,6 +41,10 @@ pub struct NodeStatus {
     pub replicas: usize,
     /// How many shards it leads.
     pub leaders: usize,
+    /// The size of the shards that it holds.
+    pub bytes: u64,
+    /// The load on the shards that it leads.
+    pub requests_per_second: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,7 +61,15 @@ pub enum NodeState {
 pub struct ShardStatus {
     pub id: ShardId,
     pub slots: SlotRange,
+    /// While it moves, its replicas are both those that are arriving and those that are leaving.
     pub group: GroupStatus,
+    /// About how much its rows' newest versions take, in one copy.
+    pub bytes: u64,
+    pub requests_per_second: u64,
+    /// The move that is under way, in plain words.
+    pub moving: Option<String>,
+    /// The split that is under way, in plain words.
+    pub splitting: Option<String>,
 }
 
 /// One Raft group, with its nodes by name.

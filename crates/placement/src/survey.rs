@@ -49,14 +49,14 @@ impl Survey {
         };
         survey.note(heard.into_iter().map(|(_, report)| report));
 
-        let nodes = survey.map.iter().flat_map(|map| map.nodes());
+        let nodes = survey.map.iter().flat_map(|map| map.members());
         let silent = nodes.filter(|node| node.role != Role::Oracle && survey.of(node).is_none());
         let answers = ask_each(links, silent.map(|node| &node.address), &AskReport).await;
         survey.note(answers);
         Ok(survey)
     }
 
-    pub(crate) fn of(&self, node: &NodeInfo) -> Option<&Report> {
+    pub fn of(&self, node: &NodeInfo) -> Option<&Report> {
         self.reports.get(&node.profile())
     }
 

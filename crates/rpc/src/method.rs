@@ -12,6 +12,7 @@ pub enum Method {
     Report,
     View,
     Vouch,
+    Stand,
 
     // Between the replicas of a group.
     Raft,
@@ -52,6 +53,7 @@ impl Method {
                 | Self::Report
                 | Self::View
                 | Self::Vouch
+                | Self::Stand
         )
     }
 }

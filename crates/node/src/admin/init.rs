@@ -13,7 +13,7 @@ use super::Admin;
 use crate::charter::Obstacle;
 use crate::founding::{self, AskStance, Found};
 
-/// The pause before a step is tried again.
+/// The least pause before a step is tried again.
 const PAUSE: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Debug)]
@@ -160,13 +160,14 @@ impl Admin {
         step: impl Fn() -> Step,
     ) -> Result<T, InitError> {
         loop {
+            let began = self.host.now();
             match step().await {
                 Ok(done) => return Ok(done),
                 Err(Hitch::Fatal(error)) => return Err(error),
                 Err(Hitch::NotYet(reason)) if self.host.now() >= deadline => {
                     return Err(InitError::GaveUp(reason));
                 }
-                Err(Hitch::NotYet(_)) => self.host.sleep(PAUSE).await,
+                Err(Hitch::NotYet(_)) => self.rest(began, PAUSE).await,
             }
         }
     }

@@ -13,8 +13,8 @@ use super::State;
 use crate::admission::Verdict;
 use crate::layout::{DEFAULT_SHARDS_PER_NODE, lay_out};
 use crate::map::Change;
-use crate::messages::{AskReport, Join, LayOut, PATIENCE, Setback};
-use crate::{ClusterMap, MAX_SHARDS, NodeInfo, REPLICAS, Refusal, Report, Role};
+use crate::messages::{AskReport, Join, LayOut, PATIENCE, Setback, Stand};
+use crate::{ClusterMap, MAX_SHARDS, NodeInfo, REPLICAS, Refusal, Report, Role, Standing};
 
 pub(super) struct Leader<'a> {
     pub keeper: &'a State,
@@ -72,6 +72,14 @@ impl Leader<'_> {
             self.propose(&Change::LayOut(shards)).await?;
         }
         Ok(self.keeper.map()?.shards().len())
+    }
+
+    pub async fn stand(&self, Stand { node, from, to }: Stand) -> Result<Standing, Setback> {
+        self.propose(&Change::Stand { node, from, to }).await?;
+        let map = self.keeper.map()?;
+        Ok(map
+            .find_node(node)
+            .map_or(Standing::Removed, |it| it.standing))
     }
 
     /// In order of name, so that the layout does not depend on who joined first.

@@ -15,7 +15,7 @@ pub(crate) enum Change {
     Admit(Profile),
     LayOut(Vec<ShardInfo>),
     Establish,
-    /// Changes a data node's standing.
+    /// Changes a data node's standing, or removes a coordinator.
     Stand {
         node: NodeId,
         from: Standing,
@@ -100,6 +100,10 @@ impl ClusterMap {
         let others = self.nodes_of(Role::Data).filter(|it| it.id != node);
         let active = others.filter(|it| it.standing == Standing::Active).count();
         let is_allowed = match (from, to) {
+            _ if self.nodes[place].role == Role::Oracle => false,
+            _ if self.nodes[place].role == Role::Coordinator => {
+                to == Standing::Removed && from != to
+            }
             (Standing::Active | Standing::Lost, Standing::Draining) => active >= REPLICAS,
             (Standing::Draining | Standing::Lost, Standing::Removed) => {
                 !self.groups().any(|shard| shard.is_held_by(node))
@@ -109,8 +113,7 @@ impl ClusterMap {
             _ => false,
         };
         let node = &mut self.nodes[place];
-        (is_allowed && self.established && node.role == Role::Data && node.standing == from)
-            .then(|| node.standing = to)
+        (is_allowed && self.established && node.standing == from).then(|| node.standing = to)
     }
 
     fn aim(&mut self, id: ShardId, roster: u64, replicas: Vec<NodeId>) -> Option<()> {

@@ -50,6 +50,17 @@ pub enum Standing {
     Removed,
 }
 
+impl fmt::Display for Standing {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::Active => "active",
+            Self::Draining => "draining",
+            Self::Lost => "lost",
+            Self::Removed => "removed",
+        })
+    }
+}
+
 /// A [`Profile`] that has been admitted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeInfo {
@@ -86,7 +97,7 @@ impl NodeInfo {
     }
 
     /// The host in its address. Several nodes often share one.
-    pub(crate) fn machine(&self) -> &str {
+    pub fn machine(&self) -> &str {
         let address = self.address.as_str();
         address.rsplit_once(':').map_or(address, |(host, _)| host)
     }

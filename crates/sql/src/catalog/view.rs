@@ -16,16 +16,20 @@ const NODES: &[Field<NodeStatus>] = &[
     ("name", Type::Text, |node| node.name.as_str().into()),
     ("role", Type::Text, |node| node.role.to_string().into()),
     ("state", Type::Text, |node| node.state.to_string().into()),
+    ("standing", Type::Text, |node| {
+        node.standing.to_string().into()
+    }),
+    ("zone", Type::Text, |node| node.zone.as_deref().into()),
     ("address", Type::Text, |node| node.address.as_str().into()),
     ("sql_address", Type::Text, |node| {
         node.sql_address.as_ref().map(Address::as_str).into()
     }),
     ("is_primary", Type::Boolean, |node| node.primary.into()),
-    ("replicas", Type::BigInt, |node| {
-        i64::try_from(node.replicas).ok().into()
-    }),
-    ("leaders", Type::BigInt, |node| {
-        i64::try_from(node.leaders).ok().into()
+    ("replicas", Type::BigInt, |node| count(node.replicas)),
+    ("leaders", Type::BigInt, |node| count(node.leaders)),
+    ("bytes", Type::BigInt, |node| count(node.bytes)),
+    ("requests_per_second", Type::BigInt, |node| {
+        count(node.requests_per_second)
     }),
     ("waiting", Type::Text, |node| node.waiting.as_deref().into()),
 ];
@@ -50,6 +54,14 @@ const SHARDS: &[Field<ShardStatus>] = &[
             .term
             .and_then(|term| i64::try_from(term.0).ok())
             .into()
+    }),
+    ("bytes", Type::BigInt, |shard| count(shard.bytes)),
+    ("requests_per_second", Type::BigInt, |shard| {
+        count(shard.requests_per_second)
+    }),
+    ("moving", Type::Text, |shard| shard.moving.as_deref().into()),
+    ("splitting", Type::Text, |shard| {
+        shard.splitting.as_deref().into()
     }),
     ("waiting", Type::Text, |shard| {
         shard.group.waiting.as_deref().into()
@@ -84,6 +96,10 @@ impl View {
             Self::Shards => rows(SHARDS, &status.shards),
         }
     }
+}
+
+fn count(count: impl TryInto<i64>) -> Value {
+    count.try_into().ok().into()
 }
 
 fn columns<Shown>(fields: &[Field<Shown>]) -> Vec<Column> {

@@ -1,0 +1,141 @@
+//! `ledgerline node`: seeing a cluster's nodes, and taking them out of it.
+
+use std::io::{self, Write};
+
+use bytesize::ByteSize;
+use node::{Progress, Spread};
+
+use crate::admin::Target;
+use crate::output::{counted, say};
+use crate::status;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Show every node, with what it holds and how busy it is
+    List {
+        #[command(flatten)]
+        target: Target,
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Move everything off a data node, and give it nothing more
+    ///
+    /// Each shard keeps three copies throughout. The drain goes on if this command is interrupted.
+    Drain {
+        #[command(flatten)]
+        leaver: Leaver,
+        /// Return once the drain has begun
+        #[arg(long)]
+        no_wait: bool,
+    },
+    /// Call off a drain, so that the node is given its share again
+    Undrain(Named),
+    /// Take a node out of the cluster for good, draining it first if need be
+    ///
+    /// The node may be running or dead. If it is running, it stops. A new node may then use its
+    /// name and address.
+    Remove(Leaver),
+}
+
+#[derive(clap::Args)]
+pub struct Named {
+    #[command(flatten)]
+    target: Target,
+    /// The node, as `ledgerline node list` names it
+    name: String,
+}
+
+#[derive(clap::Args)]
+pub struct Leaver {
+    #[command(flatten)]
+    node: Named,
+    /// Go on even if copies of a shard must then share a machine or a zone
+    #[arg(long)]
+    force: bool,
+}
+
+impl Leaver {
+    fn spread(&self) -> Spread {
+        if self.force {
+            Spread::Forgo
+        } else {
+            Spread::Keep
+        }
+    }
+}
+
+pub fn run(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::List { target, json } => {
+            let nodes = target.ask(async |admin| Ok(admin.status().await?))?.nodes;
+            say(match json {
+                true => serde_json::to_string_pretty(&nodes)?,
+                false => status::node_table(nodes.iter()),
+            })
+        }
+        Command::Drain { leaver, no_wait } => {
+            let (spread, Named { target, name }) = (leaver.spread(), leaver.node);
+            say(target.ask(async move |admin| {
+                let drain = admin.drain(&name, spread).await?;
+                if no_wait {
+                    return Ok(format!("{name} is being drained"));
+                }
+                drain.finish(narrate(&name)).await?;
+                Ok(format!(
+                    "{name} is drained, and may be stopped\n\n  \
+                     remove it for good:  ledgerline node remove {name}\n  \
+                     or use it again:     ledgerline node undrain {name}"
+                ))
+            })?)
+        }
+        Command::Undrain(Named { target, name }) => say(target.ask(async move |admin| {
+            admin.undrain(&name).await?;
+            Ok(format!("{name} will be given its share again"))
+        })?),
+        Command::Remove(leaver) => remove(leaver),
+    }
+}
+
+fn remove(leaver: Leaver) -> anyhow::Result<()> {
+    let (spread, Named { target, name }) = (leaver.spread(), leaver.node);
+    let dir = target.dir.clone();
+    let name = target.ask(async move |admin| {
+        admin.remove(&name, spread, narrate(&name)).await?;
+        Ok(name)
+    })?;
+    if let Some(mut cluster) = dir.as_deref().map(crate::local::open).transpose()?
+        && cluster.node(&name).is_ok()
+    {
+        cluster.forget(&name)?;
+    }
+    say(format_args!(
+        "{name} is removed, and its folder may be deleted"
+    ))
+}
+
+/// Prints a line whenever a replica has left, or something has got in the way.
+fn narrate(name: &str) -> impl FnMut(&Progress) {
+    let mut last = None;
+    move |progress| {
+        let news = Some((progress.replicas, progress.obstacle.clone()));
+        if news == last {
+            return;
+        }
+        last = news;
+        let (replicas, size) = (
+            counted(progress.replicas, "replica"),
+            ByteSize(progress.bytes),
+        );
+        let obstacle = progress
+            .obstacle
+            .iter()
+            .map(|it| format!("\nwaiting: {it}"));
+        let obstacle: String = obstacle.collect();
+        // The drain goes on, whether or not anyone can be told.
+        let _ = writeln!(
+            io::stderr(),
+            "draining {name}: {replicas} ({size}) to go{obstacle}"
+        );
+    }
+}

@@ -1,0 +1,147 @@
+//! Empties a node, and takes it out of the cluster.
+//!
+//! An operator only changes a node's standing in the map, and the balancer does the rest. So a
+//! command may be interrupted at any point, and run again by anyone.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use base::NodeId;
+use placement::messages::{PATIENCE, Stand};
+use placement::{ClusterMap, NodeInfo, Role, Standing, Survey};
+
+use super::objection::{check_dismissal, check_drain};
+use super::{Admin, Objection, Spread};
+
+const PAUSE: Duration = Duration::from_millis(250);
+/// How long the map may be without a leader: time enough for a failover.
+const LEADER_PATIENCE: Duration = Duration::from_secs(5);
+
+/// A node that is being emptied, whether or not this is kept.
+pub struct Drain {
+    admin: Admin,
+    node: NodeInfo,
+}
+
+/// What a node has yet to give up.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Progress {
+    pub replicas: usize,
+    pub bytes: u64,
+    /// Why it cannot go on for now.
+    pub obstacle: Option<String>,
+}
+
+impl Admin {
+    /// Has the cluster move everything off the data node `name`, and give it nothing more.
+    pub async fn drain(&self, name: &str, spread: Spread) -> Result<Drain, Objection> {
+        let (survey, map, node) = self.find(name).await?;
+        match (node.role, node.standing) {
+            (Role::Oracle, _) => return Err(Objection::Oracle(node.name)),
+            (Role::Coordinator, _) => return Err(Objection::Coordinator(node.name)),
+            (Role::Data, Standing::Draining) => {}
+            (Role::Data, _) => {
+                check_drain(&survey, &map, &node, spread)?;
+                self.stand(&survey, &node, Standing::Draining).await?;
+            }
+        }
+        let admin = self.clone();
+        Ok(Drain { admin, node })
+    }
+
+    /// Lets a node that is being drained, or has been, take its share again.
+    pub async fn undrain(&self, name: &str) -> Result<(), Objection> {
+        let (survey, _, node) = self.find(name).await?;
+        if node.standing != Standing::Draining {
+            return Err(Objection::NotDraining(node.name));
+        }
+        self.stand(&survey, &node, Standing::Active).await
+    }
+
+    /// Takes a node out of the cluster for good, draining it first if it holds anything.
+    pub async fn remove(
+        &self,
+        name: &str,
+        spread: Spread,
+        show: impl FnMut(&Progress),
+    ) -> Result<(), Objection> {
+        let (survey, map, mut node) = self.find(name).await?;
+        if node.role == Role::Coordinator {
+            check_dismissal(&survey, &map, &node)?;
+        } else if node.standing != Standing::Lost || count_held(&map, node.id) > 0 {
+            self.drain(name, spread).await?.finish(show).await?;
+            node.standing = Standing::Draining;
+        }
+        self.stand(&survey, &node, Standing::Removed).await
+    }
+
+    async fn find(&self, name: &str) -> Result<(Survey, Rc<ClusterMap>, NodeInfo), Objection> {
+        let survey = self.survey().await?;
+        let map = survey.map.clone().filter(|_| survey.established);
+        let map = map.ok_or(Objection::NotFounded)?;
+        let node = map.members().find(|node| node.name == name).cloned();
+        let node = node.ok_or_else(|| Objection::NoSuchNode(name.into()))?;
+        Ok((survey, map, node))
+    }
+
+    async fn stand(&self, survey: &Survey, node: &NodeInfo, to: Standing) -> Result<(), Objection> {
+        let request = Stand {
+            node: node.id,
+            from: node.standing,
+            to,
+        };
+        let deadline = self.host.now() + LEADER_PATIENCE;
+        while self.host.now() < deadline {
+            for oracle in &survey.oracles {
+                match self.links.to(oracle).call(&request, PATIENCE).await {
+                    Ok(Ok(standing)) if standing == to => return Ok(()),
+                    Ok(Ok(_)) => return Err(Objection::Overtaken(node.name.clone())),
+                    _ => {}
+                }
+            }
+            self.host.sleep(PAUSE).await;
+        }
+        Err(Objection::NoLeader)
+    }
+}
+
+impl Drain {
+    /// Waits, for as long as it takes, until the node holds nothing.
+    pub async fn finish(&self, mut show: impl FnMut(&Progress)) -> Result<(), Objection> {
+        loop {
+            let began = self.admin.host.now();
+            if let Ok(survey) = self.admin.survey().await
+                && let Some(map) = &survey.map
+                && let Some(node) = map.find_node(self.node.id)
+            {
+                // A survey that misses the map's leader may bring a version from before the drain.
+                let is_fresh = || survey.status().map.leader.is_some();
+                if matches!(node.standing, Standing::Draining | Standing::Removed) {
+                    match progress(&survey, map, node) {
+                        Progress { replicas: 0, .. } => return Ok(()),
+                        progress => show(&progress),
+                    }
+                } else if is_fresh() {
+                    return Err(Objection::CalledOff(node.name.clone()));
+                }
+            }
+            self.admin.rest(began, PAUSE).await;
+        }
+    }
+}
+
+fn count_held(map: &ClusterMap, node: NodeId) -> usize {
+    map.groups().filter(|shard| shard.is_held_by(node)).count()
+}
+
+fn progress(survey: &Survey, map: &ClusterMap, node: &NodeInfo) -> Progress {
+    let status = survey.status();
+    let shown = status.nodes.iter().find(|it| it.id == Some(node.id));
+    let objection = check_drain(survey, map, node, Spread::Forgo).err();
+    let leaderless = status.map.leader.is_none().then_some(Objection::NoLeader);
+    Progress {
+        replicas: count_held(map, node.id),
+        bytes: shown.map_or(0, |node| node.bytes),
+        obstacle: leaderless.or(objection).map(|it| it.to_string()),
+    }
+}

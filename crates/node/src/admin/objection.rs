@@ -1,0 +1,152 @@
+//! What is checked before a node is drained or removed, and how a refusal is put.
+//!
+//! These checks spare an operator a drain that could never end. Safety does not rest on them: the
+//! map itself keeps three data nodes active, and removes none that holds anything.
+
+use std::collections::BTreeSet;
+
+use base::{Address, ShardId};
+use placement::{ClusterMap, NodeInfo, REPLICAS, Role, Standing, Survey, Unavailable};
+
+/// What to do if a node's leaving would put a shard's copies closer together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Spread {
+    Keep,
+    Forgo,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Objection {
+    #[error(transparent)]
+    Unavailable(#[from] Unavailable),
+    #[error("the cluster is not founded yet\nhint: run `ledgerline init`")]
+    NotFounded,
+    #[error("the cluster map has no leader\nhint: `ledgerline status` says what it waits for")]
+    NoLeader,
+    #[error("the cluster has no node named {0}\nhint: `ledgerline node list` shows them all")]
+    NoSuchNode(String),
+    #[error("{0} is an oracle, and a cluster needs all {REPLICAS}")]
+    Oracle(String),
+    #[error(
+        "{0} is a coordinator, which holds nothing to drain\n\
+         hint: send its clients elsewhere, then: ledgerline node remove {0}"
+    )]
+    Coordinator(String),
+    #[error(
+        "{name} is the last coordinator running, and clients need one\n\
+         hint: add another first: ledgerline start --role coordinator --join {join}"
+    )]
+    LastCoordinator { name: String, join: Address },
+    #[error(
+        "removing {name} would leave {left} data nodes, and each shard needs {REPLICAS}\n\
+         hint: add a node first: ledgerline start --role data --join {join}"
+    )]
+    TooFew {
+        name: String,
+        left: usize,
+        join: Address,
+    },
+    #[error(
+        "only {running} other data nodes are running, and the shards of {name} need {REPLICAS}\n\
+         hint: bring back {down}, or add a node: ledgerline start --role data --join {join}"
+    )]
+    TooFewRunning {
+        name: String,
+        running: usize,
+        down: String,
+        join: Address,
+    },
+    #[error(
+        "without {name}, a shard's {REPLICAS} copies would have to share {left} {place}, \
+         and could fail together\n\
+         hint: first add a node in its place, or accept that with --force"
+    )]
+    Crowded {
+        name: String,
+        left: usize,
+        place: &'static str,
+    },
+    #[error("shard {shard} cannot leave {name} while it has no leader\nhint: {why}")]
+    Leaderless {
+        name: String,
+        shard: ShardId,
+        why: String,
+    },
+    #[error("{0} is not being drained")]
+    NotDraining(String),
+    #[error("someone has called off the drain of {0}")]
+    CalledOff(String),
+    #[error("the cluster changed meanwhile, and {0} was left as it is\nhint: try again")]
+    Overtaken(String),
+}
+
+/// Checks that the data node `node` can be emptied, and that the cluster can do without it.
+pub(super) fn check_drain(
+    survey: &Survey,
+    map: &ClusterMap,
+    node: &NodeInfo,
+    spread: Spread,
+) -> Result<(), Objection> {
+    let (name, join) = (node.name.clone(), survey.oracles[0].clone());
+    let others = map.nodes_of(Role::Data).filter(|it| it.id != node.id);
+    let others: Vec<_> = others
+        .filter(|it| it.standing == Standing::Active)
+        .collect();
+    if others.len() < REPLICAS {
+        let left = others.len();
+        return Err(Objection::TooFew { name, left, join });
+    }
+    let (running, down): (Vec<&NodeInfo>, Vec<_>) =
+        others.iter().partition(|it| survey.of(it).is_some());
+    if running.len() < REPLICAS {
+        let (running, down) = (running.len(), down[0].name.clone());
+        return Err(Objection::TooFewRunning {
+            name,
+            running,
+            down,
+            join,
+        });
+    }
+    for shard in survey.status().shards {
+        if let Some(why) = shard.group.waiting
+            && shard.group.replicas.contains(&name)
+        {
+            let shard = shard.id;
+            return Err(Objection::Leaderless { name, shard, why });
+        }
+    }
+    match spread {
+        Spread::Keep => check_spread(node, &others),
+        Spread::Forgo => Ok(()),
+    }
+}
+
+fn check_spread(node: &NodeInfo, others: &[&NodeInfo]) -> Result<(), Objection> {
+    let check = |[one, many]: [&'static str; 2], place_of: fn(&NodeInfo) -> Option<&str>| {
+        let places: BTreeSet<_> = others.iter().map(|other| place_of(other)).collect();
+        if places.len() >= REPLICAS || places.contains(&place_of(node)) {
+            return Ok(());
+        }
+        let (name, left) = (node.name.clone(), places.len());
+        let place = if left == 1 { one } else { many };
+        Err(Objection::Crowded { name, left, place })
+    };
+    check(["machine", "machines"], |node| Some(node.machine()))?;
+    check(["zone", "zones"], |node| node.zone.as_deref())
+}
+
+/// Checks that clients can do without the coordinator `node`.
+pub(super) fn check_dismissal(
+    survey: &Survey,
+    map: &ClusterMap,
+    node: &NodeInfo,
+) -> Result<(), Objection> {
+    let running = map
+        .nodes_of(Role::Coordinator)
+        .filter(|it| survey.of(it).is_some());
+    if running.map(|it| it.id).eq([node.id]) {
+        let (name, join) = (node.name.clone(), survey.oracles[0].clone());
+        return Err(Objection::LastCoordinator { name, join });
+    }
+    Ok(())
+}

@@ -1,0 +1,99 @@
+//! Says in plain words what is waiting or under way, and what an operator can do about it.
+
+use base::{NodeId, SlotRange};
+use replica::Wait;
+
+use super::Member;
+use crate::{ClusterMap, ShardInfo, Split, Stage};
+
+impl Member<'_> {
+    fn wait(&self) -> Option<&Wait> {
+        self.replica?.waiting.as_ref()
+    }
+
+    fn trouble(&self, map: &ClusterMap) -> Option<String> {
+        let name = self.name;
+        let Some(report) = self.report else {
+            return Some(format!("{name} is down or out of reach"));
+        };
+        match &report.starting {
+            Some(reason) => Some(format!("{name} has yet to start ({reason})")),
+            None => Some(format!("{name} {}", describe(self.wait()?, map))),
+        }
+    }
+}
+
+/// Says why a group has no leader, and what to do about it.
+pub fn explain(members: &[Member], map: &ClusterMap) -> String {
+    let troubles: Vec<_> = members.iter().filter_map(|it| it.trouble(map)).collect();
+    if troubles.is_empty() {
+        return "an election is under way; if this lasts, check the network".into();
+    }
+    let names = |chosen: fn(&&Member) -> bool| -> Vec<_> {
+        members.iter().filter(chosen).map(|it| it.name).collect()
+    };
+    let down = names(|member| member.report.is_none());
+    let doubted = names(|member| matches!(member.wait(), Some(Wait::Answers(_))));
+    let lost = names(|member| member.wait() == Some(&Wait::DataLost));
+
+    let mut text = troubles.join("; ") + ".";
+    if !lost.is_empty() {
+        text += " Put back a disk that holds the data.";
+    }
+    if !down.is_empty() {
+        text += &format!(" Bring back {}.", list(down.iter().copied()));
+    }
+    if let [gone] = down[..] {
+        for name in doubted {
+            text += &format!(
+                " If {gone} is gone for good, and you are sure that the disk of {name} is not an \
+                 old copy, run `ledgerline vouch {name}`."
+            );
+        }
+    }
+    text
+}
+
+/// What a replica waits for, with nodes by name.
+pub fn describe(wait: &Wait, map: &ClusterMap) -> String {
+    let Wait::Answers(awaited) = wait else {
+        return wait.to_string();
+    };
+    let awaited = names(awaited, map);
+    format!("restarted, and waits for {awaited} to show that its disk is not old")
+}
+
+pub fn moving(shard: &ShardInfo, map: &ClusterMap) -> String {
+    if shard.leaving.is_empty() {
+        return format!("moving its lead to {}", names(&shard.replicas[..1], map));
+    }
+    let (leaving, staying) = (names(&shard.leaving, map), names(&shard.replicas, map));
+    format!("moving off {leaving}, to be held by {staying}")
+}
+
+pub fn splitting(Split { heir, stage, .. }: &Split, map: &ClusterMap) -> String {
+    let heir_is = format!(
+        "the new shard {} on {}",
+        heir.id,
+        names(&heir.replicas, map)
+    );
+    let size = |slots: SlotRange| f64::from(slots.last.0 - slots.first.0) + 1.0;
+    let percent = 100.0 * size(heir.slots) / size(map.shard_for(heir.slots.first).slots);
+    match stage {
+        Stage::Founding => format!("about to split: starting {heir_is}"),
+        Stage::Copying => format!("splitting: copying {percent:.0}% of its rows to {heir_is}"),
+        Stage::CallingOff => format!("calling off a split, and giving up {heir_is}"),
+    }
+}
+
+fn names(nodes: &[NodeId], map: &ClusterMap) -> String {
+    let nodes = nodes.iter().filter_map(|&id| map.find_node(id));
+    list(nodes.map(|node| node.name.as_str()))
+}
+
+pub fn list<'a>(names: impl Iterator<Item = &'a str>) -> String {
+    match &names.collect::<Vec<_>>()[..] {
+        [first @ .., last] if !first.is_empty() => format!("{} and {last}", first.join(", ")),
+        few => few.concat(),
+    }
+}

@@ -68,8 +68,12 @@ impl Key {
     }
 
     pub fn slot(&self) -> Slot {
-        let bytes = self.0.last_chunk().expect("a key ends with its slot");
-        Slot(u32::from_be_bytes(*bytes))
+        Self::slot_in(&self.0).expect("a key ends with its slot")
+    }
+
+    /// The slot of the key whose bytes these are.
+    pub fn slot_in(bytes: &[u8]) -> Option<Slot> {
+        Some(Slot(u32::from_be_bytes(*bytes.last_chunk()?)))
     }
 }
 

@@ -39,6 +39,8 @@ pub enum Method {
     Finish,
     KeepAlive,
     Fused,
+    Parcel,
+    Inherit,
 }
 
 impl Method {

@@ -147,7 +147,6 @@ fn describe(participant: &Participant, locks: &Locks) -> Option<Bequeathed> {
 
 impl Bequest {
     /// Keeps only what concerns some of the slots. Every participant stays, with its progress.
-    #[expect(dead_code, reason = "shards do not split yet")]
     pub fn retain(&mut self, is_kept: impl Fn(Slot) -> bool) {
         for participant in &mut self.participants {
             participant.locks.retain(|(key, _)| is_kept(key.slot()));

@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use base::{GroupId, HashMap, Key, Timestamp};
+use base::{GroupId, HashMap, Key, SlotRange, Timestamp};
 use bytes::Bytes;
 use storage::{DiskError, Space, View};
 
@@ -13,13 +13,17 @@ use crate::versions::{self, Version};
 /// A key and its value, as a store holds them or once did.
 pub type Record = (Space, Bytes, Bytes);
 
-/// All that is replicated of a group, in order.
+/// All that is replicated of a group, in order, but for rows that it has ceded.
 pub fn records(store: &dyn View, group: GroupId) -> Result<Vec<Record>, DiskError> {
+    let held = group.shard().map(|_| slots(store, group)).transpose()?;
+    let is_ceded = |slot| held.flatten().is_some_and(|held| !held.contains(slot));
     let mut records = Vec::new();
     for space in Space::REPLICATED {
         store.scan(group, space, &[], None, &mut |key, value| {
-            let [key, value] = [key, value].map(Bytes::copy_from_slice);
-            records.push((space, key, value));
+            if !versions::slot_of(space, key).is_some_and(is_ceded) {
+                let [key, value] = [key, value].map(Bytes::copy_from_slice);
+                records.push((space, key, value));
+            }
             ControlFlow::Continue(())
         })?;
     }
@@ -63,6 +67,13 @@ pub fn is_history((space, key, value): &Record) -> bool {
         }
         Space::Local => false,
     }
+}
+
+/// The slots that a shard holds, if any.
+pub fn slots(store: &dyn View, group: GroupId) -> Result<Option<SlotRange>, DiskError> {
+    let mut state = Replicated::new(group);
+    state.load(store)?;
+    Ok(state.holding.slots())
 }
 
 /// Whether any transaction is prepared or has spilled, and is not yet finished.

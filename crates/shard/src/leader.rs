@@ -1,23 +1,25 @@
-//! A shard's leader, for the length of one term. All that it holds and runs ends with that term.
+//! A shard's leader, until its term ends or it splits. All that it holds and runs ends with it.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
-use base::{GroupId, Key, ShardId, Term, Timestamp, TxnId, codec};
+use base::{GroupId, Key, ShardId, SlotRange, Term, Timestamp, TxnId, codec};
 use bytes::Bytes;
 use futures_lite::future::or;
 use replica::{Deposed, Leadership};
 use tokio::sync::Notify;
 
 use crate::arrivals::Arrivals;
+use crate::bequest::Bequest;
 use crate::decisions::Undecided;
 use crate::history::Bounds;
 use crate::lease::Lease;
 use crate::locks::{Locks, Tally};
-use crate::machine::{self, Changes, Command, Part, PartId, Replicated};
+use crate::machine::{self, Changes, Command, Part, PartId};
 use crate::meter::Meter;
 use crate::participant::{Participant, Stage};
-use crate::protocol::{Caller, Outcome, Progress, Refusal};
+use crate::protocol::{Caller, Heir, Outcome, Progress, Refusal};
+use crate::seat::Seat;
 use crate::shards::DataNode;
 use crate::spill::{Spills, UnderWay};
 use crate::versions::Versions;
@@ -25,6 +27,8 @@ use crate::versions::Versions;
 pub struct Leader {
     pub node: Rc<DataNode>,
     pub shard: ShardId,
+    pub slots: SlotRange,
+    pub heirs: Vec<Heir>,
     pub leadership: Leadership,
     pub lease: Lease,
     pub bounds: Cell<Bounds>,
@@ -34,20 +38,24 @@ pub struct Leader {
     pub undecided: Undecided,
     pub arrivals: RefCell<Arrivals>,
     pub meter: Meter,
+    has_ended: Cell<bool>,
     ended: Notify,
 }
 
 impl Leader {
-    /// Takes over from earlier leaders, all of whose commands `state` has applied.
+    /// Takes over from earlier leaders, all of whose commands the seat has applied.
     pub fn start(
-        node: &Rc<DataNode>,
-        shard: ShardId,
+        seat: &Seat,
         leadership: Leadership,
-        state: &Replicated,
+        slots: SlotRange,
+        bequest: Option<Bequest>,
     ) -> Rc<Self> {
+        let (node, state) = (&seat.node, seat.state.borrow());
         let leader = Rc::new(Self {
             node: node.clone(),
-            shard,
+            shard: seat.shard,
+            slots,
+            heirs: state.holding.heirs.clone(),
             leadership,
             lease: Lease::inherit(state.lease),
             bounds: state.bounds.into(),
@@ -57,14 +65,14 @@ impl Leader {
             undecided: Undecided::above(state.lease),
             arrivals: Arrivals::above(state.lease).into(),
             meter: Meter::starting(node.host.now()),
+            has_ended: Cell::default(),
             ended: Notify::new(),
         });
         for part in state.parts() {
             let (id, part) = node.host.or_halt(part);
             leader.inherit(id, part);
         }
-        let bequest = state.bequest_of(leader.leadership.previous_term());
-        if let Some(bequest) = node.host.or_halt(bequest) {
+        if let Some(bequest) = bequest {
             leader.honour(bequest);
         }
         leader.spawn(leader.clone().watch_inherited_lease());
@@ -115,13 +123,14 @@ impl Leader {
     }
 
     pub fn end(&self) {
+        self.has_ended.set(true);
         self.ended.notify_waiters();
     }
 
-    /// Runs `work`, but not one step further once the term has ended.
+    /// Runs `work`, but not one step further once this leader has ended.
     pub async fn within_term<T>(&self, work: impl Future<Output = T>) -> Result<T, Deposed> {
         let ending = async {
-            if self.leadership.is_current() {
+            if !self.has_ended.get() && self.leadership.is_current() {
                 self.ended.notified().await;
             }
             Err(Deposed)

@@ -15,6 +15,7 @@
 //! - A transaction has at most one decision, logged at its home. None means undecided, unless the
 //!   transaction is below the mark, where it means nothing.
 //! - Nothing is answered at a snapshot below the horizon, and nothing is prepared below the cutoff.
+//! - A slot is served by at most one shard, whose own log says so. Slots never come back to it.
 //! - Every request may arrive twice, or late.
 //!
 //! This crate knows nothing of tables, SQL or clients.
@@ -23,6 +24,7 @@ mod arrivals;
 mod bequest;
 mod deadlock;
 mod decisions;
+mod dispatch;
 mod folder;
 mod footprint;
 pub mod history;
@@ -66,6 +68,10 @@ pub struct Settings {
     pub page_locks: usize,
     /// or gathered this much.
     pub page_bytes: usize,
+    /// A shard that splits sends its heir parcels of about this size,
+    pub parcel_bytes: usize,
+    /// and starts afresh if so many are waiting.
+    pub max_waiting_parcels: usize,
 }
 
 impl Default for Settings {
@@ -77,6 +83,8 @@ impl Default for Settings {
             page_rows: 256 << 10,
             page_locks: 4096,
             page_bytes: 512 << 10,
+            parcel_bytes: 128 << 10,
+            max_waiting_parcels: 256,
         }
     }
 }

@@ -1,5 +1,7 @@
 //! What a shard's replicas agree on, and the log commands that change it.
 
+mod estate;
+
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
@@ -11,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use storage::{Batch, DiskError, Space, View};
 use value::Increment;
 
+pub use self::estate::Estate;
 use crate::bequest::Bequest;
 use crate::history::Bounds;
 use crate::protocol::Outcome;
@@ -242,7 +245,7 @@ impl Replicated {
                 self.holding.bytes = (self.holding.bytes).saturating_add_signed(undo.growth_bytes);
                 self.spills.borrow_mut().undo(group, undo, batch);
             }
-            Command::Split(step) => self.holding.apply(step),
+            Command::Split(step) => self.apply_step(step, batch)?,
         }
         Ok(())
     }

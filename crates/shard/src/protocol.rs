@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use base::{Key, KeySpan, NodeId, ShardId, Slot, Term, Timestamp, TxnId};
+use base::{Address, Key, KeySpan, ShardId, Slot, SlotRange, Term, Timestamp, TxnId};
 use bytes::Bytes;
 use oracle::Stamp;
 use rpc::{Message, Method, Request};
@@ -26,9 +26,23 @@ pub trait Verb: Serialize + DeserializeOwned + 'static {
     const WAITS_FOR_LOCKS: bool = false;
 }
 
+/// A shard, and all the slots that the caller takes it to hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Route {
+    pub shard: ShardId,
+    pub slots: SlotRange,
+}
+
+/// A shard that another has ceded slots to, as it was then.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Heir {
+    pub route: Route,
+    pub replicas: Vec<Address>,
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct ToShard<V> {
-    pub shard: ShardId,
+    pub route: Route,
     pub verb: V,
 }
 
@@ -43,7 +57,12 @@ impl<V: Verb> Request for ToShard<V> {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Refusal {
     /// Ask another replica, perhaps this one. The request may have taken effect.
-    NotLeader(Option<NodeId>),
+    NotLeader(Option<Address>),
+    /// This replica has started a new leader since the request came, which may have taken effect.
+    AskAgain,
+    /// Some of the route's slots have gone to these. If an earlier copy of the request took effect,
+    /// each of them knows, and must be sent its share of the request even if that is nothing.
+    Ceded(Vec<Heir>),
     /// The transaction's locks went with an earlier leader, or it was taken for abandoned.
     LocksLost,
     /// A version newer than the snapshot has committed. The locks are kept, for a rerun.
@@ -242,7 +261,7 @@ impl Verb for Write {
 }
 
 /// Logs a transaction's writes, so that it can commit whatever happens to this leader.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Prepare {
     pub txn: TxnId,
     pub progress: Progress,
@@ -305,7 +324,7 @@ impl Verb for Decide {
 }
 
 /// Tells a shard how a transaction ended. If this is lost, the shard asks the home.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Finish {
     pub txn: TxnId,
     pub outcome: Outcome,

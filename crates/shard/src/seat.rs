@@ -1,19 +1,24 @@
 //! One node's replica of one shard: its replicated state, and its leader while it has one.
+//!
+//! Being elected is not quite serving. An heir has no [`Leader`] until it inherits, and a source
+//! ends one and starts another, within the same term, as it splits.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 
-use base::{ShardId, SlotRange};
-use placement::{ShardInfo, ShardReport};
-use replica::{Leadership, StateMachine};
+use base::{ShardId, Signal, SlotRange, codec};
+use futures_lite::future::or;
+use placement::ShardReport;
+use replica::{Deposed, Leadership, StateMachine};
 use storage::{Batch, DiskError, View};
 
+use crate::bequest::Bequest;
 use crate::history::Leftovers;
 use crate::leader::Leader;
 use crate::machine::{Command, Replicated};
 use crate::shards::DataNode;
-use crate::split::Step;
+use crate::split::{Ceding, Step};
 
 pub struct Seat {
     pub node: Rc<DataNode>,
@@ -21,7 +26,24 @@ pub struct Seat {
     /// What it starts with if its log is empty. An heir starts with nothing.
     founding_slots: Option<SlotRange>,
     pub state: RefCell<Replicated>,
+    tenure: RefCell<Option<Rc<Tenure>>>,
     leader: RefCell<Option<Rc<Leader>>>,
+    changed: Signal,
+    pub is_discarded: Cell<bool>,
+}
+
+/// One term in which this replica leads its group.
+pub struct Tenure {
+    pub leadership: Leadership,
+    pub has_served: Cell<bool>,
+    pub ceding: Ceding,
+}
+
+impl Tenure {
+    /// Proposes `command` now, and resolves once it is applied.
+    pub fn log(&self, command: &Command) -> impl Future<Output = Result<(), Deposed>> + use<> {
+        self.leadership.propose(codec::encode(command))
+    }
 }
 
 impl Seat {
@@ -31,30 +53,69 @@ impl Seat {
             shard,
             founding_slots,
             state: Replicated::new(shard.into()).into(),
+            tenure: RefCell::default(),
             leader: RefCell::default(),
+            changed: Signal::default(),
+            is_discarded: Cell::default(),
         }
+    }
+
+    pub fn tenure(&self) -> Option<Rc<Tenure>> {
+        self.tenure.borrow().clone()
     }
 
     pub fn leader(&self) -> Option<Rc<Leader>> {
         self.leader.borrow().clone()
     }
 
-    pub fn cede(&self, _heir: &ShardInfo) {}
+    /// Starts a leader, who takes up `bequest`.
+    pub fn serve(&self, tenure: &Tenure, slots: SlotRange, bequest: Option<Bequest>) {
+        tenure.has_served.set(true);
+        let leader = Leader::start(self, tenure.leadership.clone(), slots, bequest);
+        self.leader.replace(Some(leader));
+        self.changed.notify();
+    }
 
-    pub fn call_off(&self, heir: ShardId) {
-        if let Some(leader) = self.leader()
-            && self.state.borrow().holding.last_heir < Some(heir)
-        {
-            drop(leader.log(&Command::Split(Step::CallOff(heir))));
+    /// Ends the leader, if there is one.
+    pub fn pause(&self) {
+        if let Some(leader) = self.leader.take() {
+            leader.end();
         }
     }
 
-    /// Tells the store what it may drop.
-    fn sift(&self) {
-        let mut state = self.state.borrow_mut();
-        state.is_sieve_stale = false;
-        let leftovers = Arc::new(Leftovers::of(&state, self.node.graves.dropped()));
-        self.node.store.sift(self.shard.into(), leftovers);
+    /// Waits for as long as this replica is elected and does not serve.
+    pub async fn await_service(&self) {
+        let is_settled = || self.leader.borrow().is_some() || self.tenure.borrow().is_none();
+        self.changed.wait_until(is_settled).await;
+    }
+
+    /// Runs `work`, but not one step further once `tenure` has ended.
+    pub async fn within<T>(
+        &self,
+        tenure: &Rc<Tenure>,
+        work: impl Future<Output = T>,
+    ) -> Result<T, Deposed> {
+        let has_ended = || self.tenure().is_none_or(|it| !Rc::ptr_eq(&it, tenure));
+        let ending = async {
+            self.changed.wait_until(has_ended).await;
+            Err(Deposed)
+        };
+        or(ending, async { Ok(work.await) }).await
+    }
+
+    pub fn spawn(self: &Rc<Self>, tenure: &Rc<Tenure>, task: impl Future<Output = ()> + 'static) {
+        let (seat, tenure) = (self.clone(), tenure.clone());
+        self.node.host.spawn(async move {
+            let _deposed = seat.within(&tenure, task).await;
+        });
+    }
+
+    pub fn call_off(&self, heir: ShardId) {
+        if let Some(tenure) = self.tenure()
+            && self.state.borrow().holding.last_heir < Some(heir)
+        {
+            drop(tenure.log(&Command::Split(Step::CallOff(heir))));
+        }
     }
 
     pub fn report(&self) -> ShardReport {
@@ -67,9 +128,23 @@ impl Seat {
             requests_per_second: self.leader().map_or(0, |it| it.meter.per_second(now)),
         }
     }
+
+    /// Tells the store what it may drop.
+    fn sift(&self) {
+        let mut state = self.state.borrow_mut();
+        state.is_sieve_stale = false;
+        let leftovers = Arc::new(Leftovers::of(&state, self.node.graves.dropped()));
+        self.node.store.sift(self.shard.into(), leftovers);
+    }
+
+    fn step_down(&self) {
+        self.pause();
+        self.tenure.take();
+        self.changed.notify();
+    }
 }
 
-/// The group's hold on its seat, which is the only one that lasts.
+/// The seat, as its Raft group sees it.
 pub struct Machine(pub Rc<Seat>);
 
 impl StateMachine for Machine {
@@ -80,8 +155,12 @@ impl StateMachine for Machine {
     }
 
     fn apply(&mut self, command: &[u8], batch: &mut Batch) {
+        let before = batch.len();
         let applied = self.0.state.borrow_mut().apply(command, batch);
         self.0.node.host.or_halt(applied);
+        if let Some(tenure) = &*self.0.tenure.borrow() {
+            tenure.ceding.note(batch, before);
+        }
     }
 
     fn save(&mut self, batch: &mut Batch) {
@@ -93,25 +172,37 @@ impl StateMachine for Machine {
 
     fn lead(&mut self, leadership: Leadership) {
         let (seat, state) = (&self.0, self.0.state.borrow());
-        if state.holding.slots().or(seat.founding_slots).is_none() {
-            return;
+        let bequest = state.bequest_of(leadership.previous_term());
+        let tenure = Rc::new(Tenure {
+            leadership,
+            has_served: Cell::default(),
+            ceding: Ceding::default(),
+        });
+        seat.tenure.replace(Some(tenure.clone()));
+        let founding = seat.founding_slots.filter(|_| state.holding.is_empty());
+        if let Some(slots) = founding {
+            drop(tenure.log(&Command::Split(Step::Found(slots))));
         }
-        let leader = Leader::start(&seat.node, seat.shard, leadership, &state);
-        if let (None, Some(slots)) = (state.holding.slots(), seat.founding_slots) {
-            drop(leader.log(&Command::Split(Step::Found(slots))));
+        if let Some(slots) = state.holding.slots().or(founding) {
+            seat.serve(&tenure, slots, seat.node.host.or_halt(bequest));
         }
-        seat.leader.replace(Some(leader));
+        seat.remind_heir(&tenure);
     }
 
     fn bequeath(&mut self) {
-        if let Some(leader) = self.0.leader.take() {
+        if let Some(leader) = self.0.leader() {
             leader.bequeath();
         }
+        self.0.step_down();
     }
 
     fn follow(&mut self) {
-        if let Some(leader) = self.0.leader.take() {
-            leader.end();
-        }
+        self.0.step_down();
+    }
+}
+
+impl Drop for Machine {
+    fn drop(&mut self) {
+        self.0.is_discarded.set(true);
     }
 }

@@ -1,24 +1,23 @@
-//! The shards of one data node: opens their replicas and hands each request to the right leader.
+//! The shards of one data node: opens their replicas, and tells them what the map wants.
 
 use std::cell::{Cell, RefCell};
-use std::rc::{Rc, Weak};
+use std::rc::Rc;
 
-use base::{HashMap, Host, LocalFuture, ShardId, SlotRange};
+use base::{HashMap, Host, ShardId, SlotRange};
 use placement::{ShardInfo, ShardReport};
-use replica::{Deposed, GroupSpec, Member, Replicas};
+use replica::{GroupSpec, Replicas};
 use rpc::Server;
 use storage::Store;
 
 use crate::history::{self, Graves};
-use crate::leader::Leader;
-use crate::protocol::{Refusal, ToShard, Verb};
 use crate::seat::{Machine, Seat};
-use crate::{Router, Settings, verbs};
+use crate::{Router, Settings};
 
 /// What all the leaders on a data node share.
 pub struct DataNode {
     pub host: Host,
     pub store: Rc<dyn Store>,
+    pub replicas: Replicas,
     pub oracle: oracle::Client,
     pub router: Router,
     pub settings: Settings,
@@ -29,10 +28,8 @@ pub struct DataNode {
 
 #[derive(Clone)]
 pub struct Shards {
-    node: Rc<DataNode>,
-    replicas: Replicas,
-    /// A seat goes when its replica is discarded.
-    seats: Rc<RefCell<HashMap<ShardId, Weak<Seat>>>>,
+    pub(crate) node: Rc<DataNode>,
+    seats: Rc<RefCell<HashMap<ShardId, Rc<Seat>>>>,
 }
 
 impl Shards {
@@ -48,6 +45,7 @@ impl Shards {
         let node = DataNode {
             host: host.clone(),
             store,
+            replicas: replicas.clone(),
             oracle,
             router,
             settings,
@@ -56,18 +54,9 @@ impl Shards {
         };
         let shards = Self {
             node: node.into(),
-            replicas: replicas.clone(),
             seats: Rc::default(),
         };
-        shards.serve(server, verbs::read);
-        shards.serve(server, verbs::scan);
-        shards.serve(server, verbs::ask);
-        shards.serve(server, verbs::write);
-        shards.serve(server, verbs::prepare);
-        shards.serve(server, verbs::fused);
-        shards.serve(server, verbs::decide);
-        shards.serve(server, verbs::keep_alive);
-        shards.heed(server, verbs::finish);
+        shards.listen(server);
         let this = shards.clone();
         host.spawn(history::go_round(shards.node.clone(), move || this.seats()));
         shards
@@ -79,8 +68,8 @@ impl Shards {
         let shard = group.id.shard().expect("the group is a shard's");
         if self.seat(shard).is_none() {
             let seat = Rc::new(Seat::new(&self.node, shard, slots));
-            self.seats.borrow_mut().insert(shard, Rc::downgrade(&seat));
-            self.replicas.open(group, Box::new(Machine(seat)));
+            self.seats.borrow_mut().insert(shard, seat.clone());
+            self.node.replicas.open(group, Box::new(Machine(seat)));
         }
     }
 
@@ -88,7 +77,7 @@ impl Shards {
     /// Only a leader acts, so this is to be repeated until a report shows how it ended.
     pub fn cede(&self, source: ShardId, heir: &ShardInfo) {
         if let Some(seat) = self.seat(source) {
-            seat.cede(heir);
+            seat.cede(self.node.router.introduce(heir));
         }
     }
 
@@ -109,75 +98,15 @@ impl Shards {
 
     fn seats(&self) -> Vec<Rc<Seat>> {
         let mut seats = self.seats.borrow_mut();
-        seats.retain(|_, seat| seat.strong_count() > 0);
-        seats.values().filter_map(Weak::upgrade).collect()
+        seats.retain(|_, seat| !seat.is_discarded.get());
+        seats.values().cloned().collect()
     }
 
-    fn seat(&self, shard: ShardId) -> Option<Rc<Seat>> {
-        self.seats.borrow().get(&shard)?.upgrade()
+    pub(crate) fn seat(&self, shard: ShardId) -> Option<Rc<Seat>> {
+        let seats = self.seats.borrow();
+        seats
+            .get(&shard)
+            .filter(|it| !it.is_discarded.get())
+            .cloned()
     }
-
-    fn leader(&self, shard: ShardId) -> Option<Rc<Leader>> {
-        self.seat(shard)?.leader()
-    }
-
-    /// The leader here, even if it is only about to take over; or else where it most likely is.
-    async fn find_leader(&self, shard: ShardId) -> Result<Rc<Leader>, Option<Member>> {
-        if let Some(leader) = self.leader(shard) {
-            return Ok(leader);
-        }
-        let hint = self.await_leader(shard).await;
-        self.leader(shard).ok_or(hint)
-    }
-
-    /// Boxed, so that it does not swell the task of every request.
-    fn await_leader(&self, shard: ShardId) -> LocalFuture<'_, Option<Member>> {
-        Box::pin(self.replicas.await_leader(shard.into()))
-    }
-
-    fn serve<V: Verb, Work>(&self, server: &Server, work: fn(Rc<Leader>, V) -> Work)
-    where
-        Work: Future<Output = Result<V::Answer, Refusal>> + 'static,
-    {
-        let shards = self.clone();
-        server.on_request(move |ToShard { shard, verb }, responder| {
-            let (host, shards) = (&shards.node.host, shards.clone());
-            host.spawn(async move {
-                let answer = match shards.find_leader(shard).await {
-                    Ok(leader) => {
-                        leader.meter.count();
-                        leader.within_term(work(leader.clone(), verb)).await
-                    }
-                    Err(hint) => return responder.reply(&Err(redirection(hint))),
-                };
-                responder.reply(&match answer {
-                    Ok(answer) => answer,
-                    Err(Deposed) => Err(redirection(shards.await_leader(shard).await)),
-                });
-            });
-        });
-    }
-
-    /// Like `serve`, for messages that nobody waits for. Their senders cannot be redirected, so
-    /// they are passed on.
-    fn heed<V: Verb, Work>(&self, server: &Server, work: fn(Rc<Leader>, V) -> Work)
-    where
-        Work: Future<Output = ()> + 'static,
-    {
-        let shards = self.clone();
-        server.on_message(move |ToShard { shard, verb }| {
-            let (host, shards) = (&shards.node.host, shards.clone());
-            host.spawn(async move {
-                match shards.find_leader(shard).await {
-                    Ok(leader) => drop(leader.within_term(work(leader.clone(), verb)).await),
-                    Err(Some(other)) => shards.node.router.pass_on(&other.address, shard, verb),
-                    Err(None) => {}
-                }
-            });
-        });
-    }
-}
-
-fn redirection(hint: Option<Member>) -> Refusal {
-    Refusal::NotLeader(hint.map(|member| member.node))
 }

@@ -71,7 +71,7 @@ impl Leader {
             proposal: Outcome::Aborted,
             reach: Reach::Rows,
         };
-        let outcome = match router.call(router.shard_for(home), abort).await {
+        let outcome = match router.call_at(home, abort).await {
             Ok(_) if base::planted!("abort-without-the-home") => Outcome::Aborted,
             Ok(outcome) => outcome,
             // If this still leads, the rows were never finished, and so never counted as prepared.

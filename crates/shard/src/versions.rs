@@ -12,7 +12,7 @@
 
 use std::ops::ControlFlow;
 
-use base::{GroupId, Key, Timestamp};
+use base::{GroupId, Key, Slot, Timestamp};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use storage::{Batch, DiskError, Space, View};
@@ -46,6 +46,15 @@ pub fn split(stored: &[u8]) -> Result<(Timestamp, Option<&[u8]>), DiskError> {
     let (committed, row) = stored.split_first_chunk().ok_or_else(too_short)?;
     let committed = Timestamp(u64::from_be_bytes(*committed));
     Ok((committed, (!row.is_empty()).then_some(row)))
+}
+
+/// The slot of the row whose version a stored key holds, if it holds one.
+pub fn slot_of(space: Space, key: &[u8]) -> Option<Slot> {
+    match space {
+        Space::Latest => Key::slot_in(key),
+        Space::History => Key::slot_in(key.split_last_chunk::<TIMESTAMP_BYTES>()?.0),
+        Space::State | Space::Local => None,
+    }
 }
 
 /// When the version under a key of `Space::History` was replaced.

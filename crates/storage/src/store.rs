@@ -106,6 +106,10 @@ impl Batch {
         self.steps.push((group, space, Step::Clear));
     }
 
+    pub fn len(&self) -> usize {
+        self.steps.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.steps.is_empty()
     }
@@ -121,8 +125,13 @@ impl Batch {
     }
 
     pub fn changes(&self) -> impl Iterator<Item = (GroupId, Space, Change<'_>)> {
+        self.changes_after(0)
+    }
+
+    /// The changes that were added since it had `len` of them.
+    pub fn changes_after(&self, len: usize) -> impl Iterator<Item = (GroupId, Space, Change<'_>)> {
         let at = |range: &Range<usize>| &self.bytes[range.clone()];
-        self.steps.iter().map(move |(group, space, step)| {
+        self.steps[len..].iter().map(move |(group, space, step)| {
             let change = match step {
                 Step::Put(key, value) => Change::Put {
                     key: at(key),

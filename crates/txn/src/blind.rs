@@ -14,8 +14,9 @@ use std::time::Duration;
 use base::{Key, Slot, Timestamp};
 use futures_util::future::try_join_all;
 use oracle::{CatalogEpoch, Stamp};
-use shard::protocol::{Change, Footing, Fused, Refusal};
+use shard::protocol::{Change, Footing, Fused, Refusal, ToShard};
 
+use crate::deal::{across_splits, deal};
 use crate::{Coordinator, Transaction, TxnError};
 
 /// The most rows that a blind transaction changes.
@@ -124,13 +125,18 @@ impl Coordinator {
             catalog: blind.catalog,
         };
         let transaction = Transaction::new(&self.0, start, Footing::Latest);
-        let changes = blind.statements.iter().flatten().cloned();
-        let (shares, _) = transaction.by_shard(changes, |(key, _)| key.slot());
-        let shards: Vec<_> = shares.iter().map(|(shard, _)| *shard).collect();
-        transaction.enlist(&shards);
-        let (txn, home) = (transaction.id, blind.home());
-        let prepare = |(shard, changes)| self.0.router.call(shard, Fused { txn, home, changes });
-        try_join_all(shares.into_iter().map(prepare)).await?;
+        let (router, txn, home) = (&self.0.router, transaction.id, blind.home());
+        let prepare = |(route, changes)| async move {
+            let verb = Fused { txn, home, changes };
+            router.call(&ToShard { route, verb }).await
+        };
+        across_splits(|| {
+            let changes = blind.statements.iter().flatten().cloned();
+            let (shares, _) = deal(router, changes, |(key, _)| key.slot());
+            transaction.enlist(shares.iter().map(|(route, _)| route.slots));
+            try_join_all(shares.into_iter().map(prepare))
+        })
+        .await?;
         Ok(transaction)
     }
 

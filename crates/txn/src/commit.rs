@@ -4,6 +4,7 @@ use base::{Slot, Timestamp};
 use futures_util::future::try_join_all;
 use shard::protocol::{Decide, Footing, Outcome, Prepare};
 
+use crate::deal::tell_all;
 use crate::{Interruption, Transaction, TxnError};
 
 impl Transaction {
@@ -17,13 +18,13 @@ impl Transaction {
     }
 
     pub(crate) async fn prepare(&self, home: Slot) -> Result<(), TxnError> {
-        let prepares = self.progress.iter().map(|(&shard, &progress)| {
+        let prepares = self.progress.iter().map(|(slots, progress)| {
             let prepare = Prepare {
                 txn: self.id,
                 progress,
                 home,
             };
-            self.shared.router.call(shard, prepare)
+            tell_all(&self.shared.router, slots, prepare)
         });
         try_join_all(prepares).await?;
         Ok(())
@@ -52,7 +53,7 @@ impl Transaction {
             proposal,
             reach,
         };
-        let Ok(outcome) = router.call(router.shard_for(home), decide).await else {
+        let Ok(outcome) = router.call_at(home, decide).await else {
             base::rare!("txn: the outcome is unknown");
             return Err(TxnError::OutcomeUnknown);
         };

@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{HashMap, Host, ShardId, Timestamp, TxnId};
+use base::{HashMap, Host, SlotRange, Timestamp, TxnId};
 use oracle::{Stamp, Unavailable};
 use shard::Router;
-use shard::protocol::{Footing, KEEP_ALIVE_EVERY, KeepAlive};
+use shard::protocol::{Footing, KEEP_ALIVE_EVERY, KeepAlive, ToShard};
 use tokio::sync::oneshot;
 
 use crate::holds::Holds;
@@ -30,8 +30,8 @@ pub struct Shared {
     pub holds: Rc<Holds>,
     /// Where blind transactions are committed, if not on this thread.
     pub desk: RefCell<Option<Desk>>,
-    /// The shards at which each running transaction may hold locks.
-    pub writers: RefCell<HashMap<TxnId, Vec<ShardId>>>,
+    /// The slots in which each running transaction may hold locks.
+    pub writers: RefCell<HashMap<TxnId, Vec<SlotRange>>>,
 }
 
 impl Coordinator {
@@ -91,16 +91,22 @@ impl Shared {
     async fn keep_writers_alive(self: Rc<Self>) {
         loop {
             self.host.sleep(KEEP_ALIVE_EVERY).await;
-            let mut by_shard = BTreeMap::<_, Vec<_>>::new();
-            for (txn, shards) in self.writers.borrow().iter() {
-                for shard in shards {
-                    by_shard.entry(*shard).or_default().push(*txn);
+            let mut by_shard = BTreeMap::new();
+            for (txn, enlisted) in self.writers.borrow().iter() {
+                for route in enlisted.iter().flat_map(|slots| self.router.routes(*slots)) {
+                    let verb = KeepAlive { txns: Vec::new() };
+                    let request = by_shard.entry(route.shard);
+                    request
+                        .or_insert(ToShard { route, verb })
+                        .verb
+                        .txns
+                        .push(*txn);
                 }
             }
-            for (shard, txns) in by_shard {
+            for request in by_shard.into_values() {
                 let shared = self.clone();
                 self.host.spawn(async move {
-                    let call = shared.router.call(shard, KeepAlive { txns });
+                    let call = shared.router.call(&request);
                     let _repeated_soon = shared.host.timeout(KEEP_ALIVE_EVERY, call).await;
                 });
             }

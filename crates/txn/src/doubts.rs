@@ -1,14 +1,15 @@
 //! Settles prepared rows by asking their writers' homes, many writers to a message.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use base::{HashSet, Timestamp, TxnId};
+use base::{HashSet, Slot, Timestamp, TxnId};
 use bytes::Bytes;
 use futures_util::future::try_join_all;
 use shard::Router;
-use shard::protocol::{Ask, Doubt};
+use shard::protocol::{Ask, Doubt, Refusal, ToShard};
 
 use crate::TxnError;
+use crate::deal::{across_splits, deal, in_order};
 
 /// Which writers one snapshot sees. The rest it never will.
 pub struct Verdicts {
@@ -21,17 +22,23 @@ impl Verdicts {
         snapshot: Timestamp,
         doubts: impl Iterator<Item = &Doubt>,
     ) -> Result<Self, TxnError> {
-        let mut by_home = BTreeMap::<_, BTreeSet<_>>::new();
-        for edit in doubts.flat_map(|doubt| &doubt.edits) {
-            let home = router.shard_for(edit.home);
-            by_home.entry(home).or_default().insert(edit.writer);
-        }
-        let questions = by_home.iter().map(|(home, writers)| {
-            let writers = writers.iter().copied().collect();
-            router.call(*home, Ask { snapshot, writers })
+        let edits = doubts.flat_map(|doubt| &doubt.edits);
+        let writers: BTreeMap<_, _> = edits.map(|edit| (edit.writer, edit.home)).collect();
+        Ok(across_splits(|| Self::ask_homes(router, snapshot, &writers)).await?)
+    }
+
+    async fn ask_homes(
+        router: &Router,
+        snapshot: Timestamp,
+        writers: &BTreeMap<TxnId, Slot>,
+    ) -> Result<Self, Refusal> {
+        let (shares, order) = deal(router, writers.keys().copied(), |writer| writers[writer]);
+        let questions = shares.into_iter().map(|(route, writers)| async move {
+            let verb = Ask { snapshot, writers };
+            router.call(&ToShard { route, verb }).await
         });
-        let answers = try_join_all(questions).await?.into_iter().flatten();
-        let verdicts = by_home.values().flatten().zip(answers);
+        let answers = in_order(try_join_all(questions).await?, &order);
+        let verdicts = writers.keys().zip(answers);
         let visible = verdicts.filter_map(|(writer, is_visible)| is_visible.then_some(*writer));
         Ok(Self {
             visible: visible.collect(),

@@ -41,7 +41,9 @@ pub enum Interruption {
 impl From<Refusal> for TxnError {
     fn from(refusal: Refusal) -> Self {
         match refusal {
-            Refusal::NotLeader(_) => Self::Interrupted(Interruption::ShardUnavailable),
+            Refusal::NotLeader(_) | Refusal::AskAgain | Refusal::Ceded(_) => {
+                Self::Interrupted(Interruption::ShardUnavailable)
+            }
             Refusal::LocksLost => Self::Interrupted(Interruption::LocksLost),
             Refusal::Busy | Refusal::Unmatched => Self::Interrupted(Interruption::NotBlind),
             Refusal::Conflict(key) => Self::Conflict(key),

@@ -12,9 +12,11 @@
 mod blind;
 mod commit;
 mod coordinator;
+mod deal;
 mod desk;
 mod doubts;
 mod error;
+mod footholds;
 mod holds;
 mod scan;
 mod transaction;

@@ -1,12 +1,14 @@
 //! Runs a selection on many shards at once, a page at a time.
+//!
+//! Shards keep their rows in one order, so where one splits both halves go on from the same key.
 
 use std::rc::Rc;
 use std::sync::Arc;
 
-use base::{KeySpan, LocalFuture, ShardId, Slot};
+use base::{KeySpan, LocalFuture, Slot, SlotRange};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use shard::protocol::{self, Page};
+use shard::protocol::{self, Page, Refusal, ToShard};
 use value::{Selected, Selection, Selector, Value};
 
 use crate::coordinator::Shared;
@@ -25,64 +27,83 @@ pub struct Scan {
 /// way. With a limit, the pages hold more than the answer, which the caller sorts and cuts.
 pub struct Pages {
     shared: Rc<Shared>,
+    slots: SlotRange,
     fetches: FuturesUnordered<LocalFuture<'static, Result<Fetched, TxnError>>>,
     ready: Vec<Selected>,
 }
 
 struct Fetched {
     selected: Vec<Selected>,
-    rest: Option<(ShardId, protocol::Scan)>,
+    rest: Option<ToShard<protocol::Scan>>,
 }
 
 impl Pages {
     pub(crate) fn new(transaction: &Transaction, scan: Scan) -> Self {
+        let only = |slot| SlotRange {
+            first: slot,
+            last: slot,
+        };
         let pages = Self {
             shared: transaction.shared.clone(),
+            slots: scan.slot.map_or(SlotRange::ALL, only),
             fetches: FuturesUnordered::new(),
             ready: Vec::new(),
         };
-        let router = &pages.shared.router;
-        let one_shard = |slot| vec![router.shard_for(slot)];
-        for shard in scan.slot.map_or_else(|| router.shards(), one_shard) {
-            let request = protocol::Scan {
-                caller: transaction.caller(shard),
+        for route in pages.shared.router.routes(pages.slots) {
+            let verb = protocol::Scan {
+                caller: transaction.caller(route.slots),
                 span: scan.span.clone(),
                 selection: scan.selection.clone(),
                 parameters: scan.parameters.clone(),
             };
-            pages.request(shard, request);
+            pages.request(&ToShard { route, verb });
         }
         pages
     }
 
     pub async fn next(&mut self) -> Result<Option<Selected>, TxnError> {
-        if self.ready.is_empty()
+        while self.ready.is_empty()
             && let Some(fetched) = self.fetches.next().await.transpose()?
         {
             self.ready = fetched.selected;
-            if let Some((shard, rest)) = fetched.rest {
-                self.request(shard, rest);
+            if let Some(rest) = fetched.rest {
+                self.request(&rest);
             }
         }
         Ok(self.ready.pop())
     }
 
-    fn request(&self, shard: ShardId, scan: protocol::Scan) {
-        let fetch = fetch(self.shared.clone(), shard, scan);
-        self.fetches.push(Box::pin(fetch));
+    /// Asks for the next page from each shard that now holds any of the slots that `scan` was for.
+    fn request(&self, scan: &ToShard<protocol::Scan>) {
+        let slots = SlotRange {
+            first: scan.route.slots.first.max(self.slots.first),
+            last: scan.route.slots.last.min(self.slots.last),
+        };
+        for route in self.shared.router.routes(slots) {
+            let verb = scan.verb.clone();
+            let fetch = fetch(self.shared.clone(), ToShard { route, verb });
+            self.fetches.push(Box::pin(fetch));
+        }
     }
 }
 
 async fn fetch(
     shared: Rc<Shared>,
-    shard: ShardId,
-    mut scan: protocol::Scan,
+    mut request: ToShard<protocol::Scan>,
 ) -> Result<Fetched, TxnError> {
     let Page {
         selected,
         doubts,
         resume,
-    } = shared.router.call(shard, scan.clone()).await?;
+    } = match shared.router.call(&request).await {
+        Err(Refusal::Ceded(_)) => {
+            base::rare!("txn: a scan goes on in both halves of a shard");
+            let (selected, rest) = (Vec::new(), Some(request));
+            return Ok(Fetched { selected, rest });
+        }
+        page => page?,
+    };
+    let scan = &request.verb;
     let mut selected = vec![selected];
     if !doubts.is_empty() {
         base::rare!("txn: a scan meets prepared rows");
@@ -99,8 +120,8 @@ async fn fetch(
         selected.push(selector.finish());
     }
     let rest = resume.map(|start| {
-        scan.span.start = start;
-        (shard, scan)
+        request.verb.span.start = start;
+        request
     });
     Ok(Fetched { selected, rest })
 }

@@ -1,20 +1,22 @@
 //! A running transaction: its snapshot, and how far it has got at each shard.
 
-use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use base::{Key, ShardId, Slot, Timestamp, TxnId};
+use base::{Key, Slot, SlotRange, Timestamp, TxnId};
 use bytes::Bytes;
 use futures_util::future::try_join_all;
 use oracle::{CatalogEpoch, Stamp};
 use shard::protocol::{
-    Caller, Change, Finish, Footing, Found, Outcome, Progress, Reach, Read, Write, Written,
+    Caller, Change, Finish, Footing, Found, Outcome, Reach, Read, Refusal, Route, ToShard, Write,
+    Written,
 };
 
 use tokio::sync::oneshot;
 
 use crate::coordinator::Shared;
+use crate::deal::{across_splits, deal, in_order};
 use crate::doubts::Verdicts;
+use crate::footholds::Footholds;
 use crate::{Pages, Scan, TxnError};
 
 /// The most keys in one read, so that the reply stays well within a frame.
@@ -30,7 +32,7 @@ pub struct Transaction {
     pub(crate) seniority: TxnId,
     pub(crate) footing: Footing,
     pub(crate) catalog: CatalogEpoch,
-    pub(crate) progress: BTreeMap<ShardId, Progress>,
+    pub(crate) progress: Footholds,
     /// Where its decision will be logged: with the first row that it changed.
     pub(crate) home: Option<Slot>,
     pub(crate) reach: Reach,
@@ -53,7 +55,7 @@ impl Transaction {
             seniority: id,
             footing,
             catalog: start.catalog,
-            progress: BTreeMap::new(),
+            progress: Footholds::default(),
             home: None,
             reach: Reach::Rows,
             predecessor: None,
@@ -94,9 +96,7 @@ impl Transaction {
     pub async fn get(&self, keys: &[Key]) -> Result<Vec<Option<Bytes>>, TxnError> {
         let mut rows = Vec::with_capacity(keys.len());
         for keys in keys.chunks(MAX_READ_KEYS) {
-            let (shares, order) = self.by_shard(keys.iter().cloned(), Key::slot);
-            let reads = shares.iter().map(|(shard, keys)| self.read(*shard, keys));
-            let found = in_order(try_join_all(reads).await?, &order);
+            let found = across_splits(|| self.read_all(keys)).await?;
             let doubts = found.iter().filter_map(|found| match found {
                 Found::Certain(_) => None,
                 Found::InDoubt(doubt) => Some(doubt),
@@ -112,16 +112,18 @@ impl Transaction {
         Ok(rows)
     }
 
-    async fn read(&self, shard: ShardId, keys: &[Key]) -> Result<Vec<Found>, TxnError> {
+    async fn read_all(&self, keys: &[Key]) -> Result<Vec<Found>, Refusal> {
+        let (shares, order) = deal(&self.shared.router, keys.iter().cloned(), Key::slot);
+        let reads = shares.iter().map(|(route, keys)| self.read(*route, keys));
+        Ok(in_order(try_join_all(reads).await?, &order))
+    }
+
+    async fn read(&self, route: Route, keys: &[Key]) -> Result<Vec<Found>, Refusal> {
         let mut found = Vec::new();
         while found.len() < keys.len() {
-            let (caller, keys) = (self.caller(shard), keys[found.len()..].to_vec());
-            found.extend(
-                self.shared
-                    .router
-                    .call(shard, Read { caller, keys })
-                    .await?,
-            );
+            let (caller, keys) = (self.caller(route.slots), keys[found.len()..].to_vec());
+            let verb = Read { caller, keys };
+            found.extend(self.shared.router.call(&ToShard { route, verb }).await?);
         }
         Ok(found)
     }
@@ -133,83 +135,80 @@ impl Transaction {
     /// Makes the changes, at all their shards at once, and says what each did.
     pub async fn write(&mut self, changes: Vec<(Key, Change)>) -> Result<Vec<Written>, TxnError> {
         let slots: Vec<_> = changes.iter().map(|(key, _)| key.slot()).collect();
-        let (shares, order) = self.by_shard(changes, |(key, _)| key.slot());
-        let shards: Vec<_> = shares.iter().map(|(shard, _)| *shard).collect();
-        self.enlist(&shards);
-        let writes = shares.into_iter().map(|(shard, changes)| {
-            let (caller, footing) = (self.caller(shard), self.footing);
-            self.shared.router.call(
-                shard,
-                Write {
-                    caller,
-                    footing,
-                    predecessor: self.predecessor.as_ref().map(|(txn, _)| *txn),
-                    seniority: self.seniority,
-                    changes,
-                },
-            )
-        });
-        let (progress, written): (Vec<_>, _) = try_join_all(writes).await?.into_iter().unzip();
-        self.progress.extend(shards.into_iter().zip(progress));
-
-        let written = in_order(written, &order);
+        let written = self.write_all(changes).await?;
         let changed = written.iter().position(|row| *row != Written::Unmatched);
         self.home = self.home.or(changed.map(|place| slots[place]));
         Ok(written)
     }
 
-    /// Tells its shards that it has ended, as dropping it would. It is then good only for a rerun.
-    pub fn release(&mut self) {
-        let shards = self.shared.writers.borrow_mut().remove(&self.id);
-        if let (Some(shards), Some(outcome)) = (shards, self.outcome) {
-            for shard in shards {
-                let txn = self.id;
-                self.shared.router.send(shard, Finish { txn, outcome });
+    async fn write_all(&mut self, changes: Vec<(Key, Change)>) -> Result<Vec<Written>, Refusal> {
+        let (router, slot) = (&self.shared.router, |(key, _): &(Key, Change)| key.slot());
+        let (mut shares, mut order) = deal(router, changes, slot);
+        self.enlist(shares.iter().map(|(route, _)| route.slots));
+        loop {
+            let writes: Vec<_> = shares.into_iter().map(|it| self.to_write(it)).collect();
+            let routes = writes.iter().map(|write| write.route);
+            match try_join_all(writes.iter().map(|write| router.call(write))).await {
+                Err(Refusal::Ceded(_)) => {}
+                answers => {
+                    let written = routes.zip(answers?).map(|(route, (progress, written))| {
+                        self.progress.set(route.slots, progress);
+                        written
+                    });
+                    return Ok(in_order(written, &order));
+                }
+            }
+            base::rare!("txn: a write is dealt again after a split");
+            let pieces: Vec<_> = routes.flat_map(|it| router.routes(it.slots)).collect();
+            let changes = in_order(writes.into_iter().map(|write| write.verb.changes), &order);
+            (shares, order) = deal(router, changes, slot);
+            // Both halves may have counted this write, so both must be seen to.
+            for piece in pieces {
+                if shares.iter().all(|(route, _)| *route != piece)
+                    && !base::planted!("deal-a-write-to-one-half")
+                {
+                    shares.push((piece, Vec::new()));
+                }
             }
         }
     }
 
-    pub(crate) fn caller(&self, shard: ShardId) -> Caller {
+    fn to_write(&self, (route, changes): (Route, Vec<(Key, Change)>)) -> ToShard<Write> {
+        let verb = Write {
+            caller: self.caller(route.slots),
+            footing: self.footing,
+            predecessor: self.predecessor.as_ref().map(|(txn, _)| *txn),
+            seniority: self.seniority,
+            changes,
+        };
+        ToShard { route, verb }
+    }
+
+    /// Tells its shards that it has ended, as dropping it would. It is then good only for a rerun.
+    pub fn release(&mut self) {
+        let enlisted = self.shared.writers.borrow_mut().remove(&self.id);
+        if let (Some(enlisted), Some(outcome)) = (enlisted, self.outcome) {
+            let (router, txn) = (&self.shared.router, self.id);
+            for route in enlisted.into_iter().flat_map(|slots| router.routes(slots)) {
+                router.send(route, Finish { txn, outcome });
+            }
+        }
+    }
+
+    pub(crate) fn caller(&self, slots: SlotRange) -> Caller {
         Caller {
             txn: self.id,
             snapshot: self.snapshot(),
-            progress: self.progress.get(&shard).copied(),
+            progress: self.progress.get(slots),
         }
     }
 
     /// Notes where locks may be taken, before any is.
-    pub(crate) fn enlist(&self, shards: &[ShardId]) {
+    pub(crate) fn enlist(&self, ranges: impl Iterator<Item = SlotRange>) {
         let mut writers = self.shared.writers.borrow_mut();
         let enlisted = writers.entry(self.id).or_default();
-        enlisted.extend(shards.iter().filter(|new| !self.progress.contains_key(new)));
+        enlisted.extend(ranges.filter(|new| self.progress.get(*new).is_none()));
     }
-
-    /// Deals items into a share for each shard, and says which share each went to.
-    pub(crate) fn by_shard<T>(
-        &self,
-        items: impl IntoIterator<Item = T>,
-        slot: impl Fn(&T) -> Slot,
-    ) -> (Vec<(ShardId, Vec<T>)>, Vec<usize>) {
-        let (mut shares, mut places) = (Vec::new(), BTreeMap::new());
-        let order = items.into_iter().map(|item| {
-            let shard = self.shared.router.shard_for(slot(&item));
-            let place = *places.entry(shard).or_insert_with(|| {
-                shares.push((shard, Vec::new()));
-                shares.len() - 1
-            });
-            shares[place].1.push(item);
-            place
-        });
-        let order = order.collect();
-        (shares, order)
-    }
-}
-
-/// Undoes [`Transaction::by_shard`] for the shards' answers.
-fn in_order<T>(answers: Vec<Vec<T>>, order: &[usize]) -> Vec<T> {
-    let mut answers: Vec<_> = answers.into_iter().map(Vec::into_iter).collect();
-    let next = |share: &usize| answers[*share].next().expect("a shard answers every item");
-    order.iter().map(next).collect()
 }
 
 impl Drop for Transaction {

@@ -53,10 +53,7 @@ impl Graves {
     async fn read(&self, router: &Router, snapshot: Timestamp) -> Option<()> {
         let mut scan = every_grave(snapshot);
         loop {
-            let page = router
-                .call(router.shard_for(SLOT), scan.clone())
-                .await
-                .ok()?;
+            let page = router.call_at(SLOT, scan.clone()).await.ok()?;
             let Selected::Rows(rows) = page.selected else {
                 return None;
             };

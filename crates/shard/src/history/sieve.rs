@@ -1,6 +1,6 @@
 //! Tells, from a stored key and value alone, that nobody whom the shard still serves needs them.
 
-use base::{TableId, Timestamp};
+use base::{SlotRange, TableId, Timestamp};
 use storage::{Sieve, Space};
 
 use super::Bounds;
@@ -13,6 +13,8 @@ pub struct Leftovers {
     /// The horizon, or the start of a spill that some snapshot may not show, if that is earlier.
     row_horizon: Timestamp,
     dropped: Dropped,
+    /// None while an heir is receiving, and nothing is dropped.
+    slots: Option<SlotRange>,
 }
 
 impl Leftovers {
@@ -21,6 +23,7 @@ impl Leftovers {
             bounds: state.bounds,
             row_horizon: state.spills.borrow().hold_back(state.bounds.horizon),
             dropped,
+            slots: state.holding.slots(),
         }
     }
 
@@ -32,6 +35,12 @@ impl Leftovers {
 
 impl Sieve for Leftovers {
     fn drops(&self, space: Space, key: &[u8], value: &[u8]) -> bool {
+        let Some(slots) = self.slots else {
+            return false;
+        };
+        if versions::slot_of(space, key).is_some_and(|slot| !slots.contains(slot)) {
+            return true;
+        }
         let is_past = |moment: Timestamp| moment < self.row_horizon;
         match space {
             Space::Latest | Space::History if self.dropped_by(key).is_some_and(is_past) => true,

@@ -17,6 +17,7 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
+use base::codec::Malformed;
 use base::{GroupId, Key, KeySpan, Timestamp, TxnId, codec};
 use serde::{Deserialize, Serialize};
 use storage::{Batch, DiskError, Space, View};
@@ -106,6 +107,21 @@ impl Spills {
         self.set(group, txn, Record::Committed(at), batch);
     }
 
+    /// Follows a change that is copied into the store from another shard's.
+    pub fn mirror(
+        &mut self,
+        space: Space,
+        key: &[u8],
+        value: Option<&[u8]>,
+    ) -> Result<(), Malformed> {
+        match (record_of(key).filter(|_| space == Space::State), value) {
+            (Some(txn), Some(value)) => self.note(txn, codec::decode::<(TxnId, _)>(value)?.1),
+            (Some(txn), None) => drop(self.open.remove(&txn)),
+            (None, _) => {}
+        }
+        Ok(())
+    }
+
     fn set(&mut self, group: GroupId, txn: TxnId, record: Record, batch: &mut Batch) {
         let stored = codec::encode(&(txn, &record));
         batch.put(group, Space::State, &[&record_key(txn)], &[&stored]);
@@ -130,6 +146,12 @@ pub fn commit_in(key: &[u8], value: &[u8]) -> Option<(TxnId, Timestamp)> {
         Ok((txn, Record::Committed(at))) => Some((txn, at)),
         Ok((_, Record::Open(_))) | Err(_) => None,
     }
+}
+
+/// Whose record a key of `Space::State` holds, if anyone's.
+pub fn record_of(key: &[u8]) -> Option<TxnId> {
+    let start = key.strip_prefix(&[SPILL])?.try_into().ok()?;
+    Some(TxnId(Timestamp(u64::from_be_bytes(start))))
 }
 
 fn record_key(txn: TxnId) -> [u8; 9] {

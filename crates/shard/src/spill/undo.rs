@@ -7,7 +7,7 @@
 use std::ops::ControlFlow;
 use std::rc::Rc;
 
-use base::{GroupId, Key, KeySpan, TxnId};
+use base::{GroupId, Key, KeySpan, SlotRange, TxnId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use storage::{Batch, DiskError, Space};
@@ -62,10 +62,10 @@ impl Leader {
         let spans = || self.spills.borrow().open.get(&txn).cloned();
         while let Some(spans) = spans() {
             let (frozen, group) = (self.node.store.freeze(), self.group());
-            let settings = self.node.settings.clone();
+            let (slots, settings) = (self.slots, self.node.settings.clone());
             let page = self.node.host.offload(move || {
                 let store = &*frozen;
-                next_page(Versions { store, group }, txn, spans, &settings)
+                next_page(Versions { store, group }, slots, txn, spans, &settings)
             });
             let undo = self.node.host.or_halt(page.await);
             if self.log(&Command::Undo(undo)).await.is_err() {
@@ -80,6 +80,7 @@ impl Leader {
 /// Looks through the start of the last of the spans.
 fn next_page(
     versions: Versions<'_>,
+    slots: SlotRange,
     txn: TxnId,
     mut rest: Vec<KeySpan>,
     settings: &Settings,
@@ -96,7 +97,7 @@ fn next_page(
         }
         examined += 1;
         let (stamp, row) = versions::split(stored)?;
-        if stamp == txn.start() {
+        if stamp == txn.start() && Key::slot_in(key).is_some_and(|slot| slots.contains(slot)) {
             let replaces = versions.replaced_at(key, stamp)?;
             let (key, row) = (versions::key(key)?, row.map(Bytes::copy_from_slice));
             let write = RowWrite { row, replaces };

@@ -1,15 +1,30 @@
 //! Which slots a shard holds, as its own log says.
 
-use base::{ShardId, SlotRange};
+use base::{ShardId, Slot, SlotRange, Timestamp};
 use serde::{Deserialize, Serialize};
+
+use super::parcel::{Parcel, Position};
+use crate::protocol::Heir;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Holding {
-    slots: Option<SlotRange>,
+    title: Title,
+    /// Those that it has ceded slots to, oldest first.
+    pub heirs: Vec<Heir>,
+    /// How much the newest of them had received.
+    handed: Option<Position>,
     /// It cedes nothing more to this heir, or to an older one.
     pub last_heir: Option<ShardId>,
     /// About how much its rows' newest versions take.
     pub bytes: u64,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+enum Title {
+    #[default]
+    Empty,
+    Receiving(Position),
+    Holds(SlotRange),
 }
 
 /// A command that changes what a shard holds.
@@ -17,20 +32,104 @@ pub struct Holding {
 pub enum Step {
     /// The first command of a shard that the cluster was laid out with.
     Found(SlotRange),
+    /// A source's leader has stopped, having served no snapshot above this.
+    Pause(Timestamp),
+    /// A source gives up the heir's slots, unless that was called off.
+    Cede {
+        heir: Heir,
+        handed: Position,
+        bytes: u64,
+    },
     /// Nothing will be ceded to this heir.
     CallOff(ShardId),
+    /// An heir takes in a parcel, if it is the next.
+    Receive(Parcel),
+    /// An heir takes up its slots, if it has received exactly what was handed.
+    Inherit(SlotRange, Position),
 }
 
 impl Holding {
     /// The slots that it serves.
     pub fn slots(&self) -> Option<SlotRange> {
-        self.slots
+        match self.title {
+            Title::Holds(slots) => Some(slots),
+            Title::Empty | Title::Receiving(_) => None,
+        }
     }
 
-    pub fn apply(&mut self, step: Step) {
-        match step {
-            Step::Found(slots) => self.slots = self.slots.or(Some(slots)),
-            Step::CallOff(heir) => self.last_heir = self.last_heir.max(Some(heir)),
+    pub fn is_empty(&self) -> bool {
+        self.title == Title::Empty
+    }
+
+    pub fn found(&mut self, slots: SlotRange) {
+        if self.is_empty() {
+            self.title = Title::Holds(slots);
+        }
+    }
+}
+
+/// As a source.
+impl Holding {
+    /// What would be left if it ceded to `heir`, provided that it may.
+    pub fn without(&self, heir: &Heir) -> Option<SlotRange> {
+        let (SlotRange { first, last }, ceded) = (self.slots()?, heir.route.slots);
+        let is_upper_part = first < ceded.first && ceded.first <= last && ceded.last == last;
+        let is_open =
+            self.last_heir < Some(heir.route.shard) || base::planted!("cede-after-calling-off");
+        let last = Slot(ceded.first.0.saturating_sub(1));
+        (is_upper_part && is_open).then_some(SlotRange { first, last })
+    }
+
+    /// Returns the slots that are left, if it cedes.
+    pub fn cede(&mut self, heir: Heir, handed: Position, bytes: u64) -> Option<SlotRange> {
+        let kept = self.without(&heir)?;
+        self.title = Title::Holds(kept);
+        self.close(heir.route.shard);
+        self.heirs.push(heir);
+        self.handed = Some(handed);
+        self.bytes = self.bytes.saturating_sub(bytes);
+        Some(kept)
+    }
+
+    pub fn close(&mut self, heir: ShardId) {
+        self.last_heir = self.last_heir.max(Some(heir));
+    }
+
+    /// The one heir that may not know yet that it has inherited.
+    pub fn newest_heir(&self) -> Option<(Heir, Position)> {
+        self.heirs.last().cloned().zip(self.handed)
+    }
+}
+
+/// As an heir.
+impl Holding {
+    pub fn received(&self) -> Option<Position> {
+        match self.title {
+            Title::Receiving(position) => Some(position),
+            Title::Empty | Title::Holds(_) => None,
+        }
+    }
+
+    /// Whether a parcel that starts at `from` comes next. A later attempt replaces an earlier, and
+    /// a source begins none once it has proposed to cede: so what was ceded is never replaced.
+    pub fn awaits(&self, from: Position) -> bool {
+        match self.title {
+            Title::Empty => from.is_start(),
+            Title::Receiving(at) if base::planted!("heed-an-earlier-attempt") => {
+                from == at || (from.is_start() && from.attempt != at.attempt)
+            }
+            Title::Receiving(at) => from == at || (from.is_start() && from.attempt > at.attempt),
+            Title::Holds(_) => false,
+        }
+    }
+
+    pub fn receive_up_to(&mut self, position: Position) {
+        self.title = Title::Receiving(position);
+    }
+
+    pub fn inherit(&mut self, slots: SlotRange, handed: Position) {
+        if self.title == Title::Receiving(handed) {
+            self.title = Title::Holds(slots);
         }
     }
 }

@@ -8,7 +8,7 @@ use std::ops::ControlFlow::{self, Break, Continue};
 use std::rc::Rc;
 use std::vec;
 
-use base::{Key, Timestamp};
+use base::{Key, SlotRange, Timestamp};
 use bytes::Bytes;
 use storage::{DiskError, Space};
 use value::{Selector, SqlError};
@@ -30,10 +30,12 @@ pub async fn scan(leader: Rc<Leader>, mut request: Scan) -> Result<Page, Refusal
     let (frozen, group) = (leader.node.store.freeze(), leader.group());
     let (sight, settings) = (leader.sight(request.caller), leader.node.settings.clone());
     let snapshot = sight.snapshot;
+    let slots = leader.slots;
     let page = leader.node.host.offload(move || {
         let store = &*frozen;
         let walk = Walk {
             versions: Versions { store, group },
+            slots,
             sight,
             uncommitted: uncommitted.into_iter().peekable(),
             selector: Selector::new(&request.selection, &request.parameters),
@@ -66,6 +68,7 @@ fn uncommitted_rows(leader: &Leader, scan: &Scan) -> (Vec<(Key, Uncommitted)>, O
 /// A merge, in key order, of committed and uncommitted rows.
 struct Walk<'a> {
     versions: Versions<'a>,
+    slots: SlotRange,
     sight: Sight,
     uncommitted: Peekable<vec::IntoIter<(Key, Uncommitted)>>,
     selector: Selector<'a>,
@@ -133,6 +136,11 @@ impl Walk<'_> {
     fn committed(&mut self, key: &[u8], stored: &[u8]) -> Result<(), Stop> {
         self.inserted_before(key)?;
         self.make_room(key)?;
+        // Ceded rows linger until the store's sieve comes to them.
+        let is_ceded = Key::slot_in(key).is_some_and(|slot| !self.slots.contains(slot));
+        if is_ceded && !base::planted!("scan-ceded-rows") {
+            return Ok(());
+        }
         let (committed, row) = versions::split(stored).map_err(Stop::Disk)?;
         let mut stored = row.map(|row| (committed, row));
         let earlier;

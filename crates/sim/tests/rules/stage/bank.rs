@@ -5,7 +5,7 @@ use std::time::Duration;
 use base::{GroupId, Key, TableId, Timestamp};
 use node::{Settings, ShardStatus};
 use rpc::Links;
-use shard::protocol::{Refusal, ToShard, Verb};
+use shard::protocol::{Refusal, Route, ToShard, Verb};
 use sim::{Cluster, Layout, Member};
 use simhost::Sim;
 use value::Value;
@@ -112,6 +112,10 @@ impl<'a> Bank<'a> {
         &self.cluster.shards[usize::from(account != Account::Alice)]
     }
 
+    pub fn route(&self, account: Account) -> Route {
+        route_to(self.shard(account))
+    }
+
     pub fn group(&self, account: Account) -> GroupId {
         self.shard(account).id.into()
     }
@@ -151,10 +155,12 @@ impl<'a> Bank<'a> {
 
     /// Asks whoever leads the account's shard, until one answers.
     pub async fn call<V: Verb>(&self, account: Account, verb: V) -> Result<V::Answer, Refusal> {
-        let shard = self.shard(account).id;
-        let request = ToShard { shard, verb };
+        let route = self.route(account);
+        let request = ToShard { route, verb };
         loop {
-            let leader = self.sim.wait_for(|| self.cluster.leader(shard.into()));
+            let leader = self
+                .sim
+                .wait_for(|| self.cluster.leader(route.shard.into()));
             let link = self.links.to(&leader.await.address());
             match link.call(&request, 2 * LEASE).await {
                 Err(_) | Ok(Err(Refusal::NotLeader(_))) => self.sim.sleep(MILLISECOND).await,
@@ -170,9 +176,14 @@ impl<'a> Bank<'a> {
         account: Account,
         verb: V,
     ) -> Option<Result<V::Answer, Refusal>> {
-        let (shard, link) = (self.shard(account).id, self.links.to(&node.address()));
-        link.call(&ToShard { shard, verb }, SECOND).await.ok()
+        let (route, link) = (self.route(account), self.links.to(&node.address()));
+        link.call(&ToShard { route, verb }, SECOND).await.ok()
     }
+}
+
+pub fn route_to(shard: &ShardStatus) -> Route {
+    let (shard, slots) = (shard.id, shard.slots);
+    Route { shard, slots }
 }
 
 pub fn balance_in(row: &[u8]) -> i64 {

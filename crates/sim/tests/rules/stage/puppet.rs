@@ -16,7 +16,7 @@ use value::{
     Operation, Output, Selection, Type, Value,
 };
 
-use super::bank::{Account, balance_in};
+use super::bank::{Account, balance_in, route_to};
 use super::{Alice, Bank, Bob, Carol, MILLISECOND};
 
 /// Its home is always Alice's shard.
@@ -75,10 +75,10 @@ impl<'a> Puppet<'a> {
         bank.cluster.host().spawn(async move {
             while alive.strong_count() > 0 {
                 for node in &*cluster.data_nodes {
-                    for shard in cluster.shards.iter().map(|it| it.id) {
+                    for route in cluster.shards.iter().map(route_to) {
                         let verb = KeepAlive { txns: vec![id] };
                         let link = links.to(&node.address());
-                        drop(link.call(&ToShard { shard, verb }, KEEP_ALIVE_EVERY));
+                        drop(link.call(&ToShard { route, verb }, KEEP_ALIVE_EVERY));
                     }
                 }
                 host.sleep(KEEP_ALIVE_EVERY).await;
@@ -168,10 +168,10 @@ impl<'a> Puppet<'a> {
     /// Tells both shards how it ended, and gives them time to log what they can.
     pub async fn finish(&self, outcome: Outcome) {
         for account in [Alice, Bob] {
-            let (shard, txn) = (self.bank.shard(account).id, self.id);
+            let (route, txn) = (self.bank.route(account), self.id);
             let link = self.bank.links.to(&self.bank.leader(account).address());
             let verb = Finish { txn, outcome };
-            link.send(&ToShard { shard, verb });
+            link.send(&ToShard { route, verb });
         }
         self.bank.sim.sleep(20 * MILLISECOND).await;
     }

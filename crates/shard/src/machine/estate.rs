@@ -1,0 +1,160 @@
+//! How a split divides the replicated state, and how an heir builds its own from parcels.
+
+use std::mem;
+
+use base::codec::{self, Malformed};
+use base::{Key, SlotRange, Timestamp};
+use serde::{Deserialize, Serialize};
+use storage::{Batch, Space};
+
+use super::{Changes, KeptPart, Part, PartId, Replicated};
+use crate::history::Bounds;
+use crate::split::{Item, Parcel, Step};
+
+/// What an heir takes over from its source's memory, apart from prepared rows.
+#[derive(Serialize, Deserialize)]
+pub struct Estate {
+    lease: Timestamp,
+    bounds: Bounds,
+    bytes: u64,
+}
+
+impl Replicated {
+    /// Lists what the heir of `slots` takes over, given that its rows take `bytes`.
+    pub fn estate_for(
+        &self,
+        slots: SlotRange,
+        bytes: u64,
+        mut list: impl FnMut(&Item<'_>),
+    ) -> Result<(), Malformed> {
+        // Every field is named, so that none can be added without a thought for heirs.
+        let Self {
+            lease,
+            bounds,
+            parts,
+            group: _,
+            holding: _,
+            is_sieve_stale: _,
+            has_changed: _,
+            stale: _,
+            bequest: _,
+            // Their records are among the stored keys.
+            spills: _,
+        } = self;
+        let lease = match base::planted!("split-without-the-lease") {
+            true => Timestamp::ZERO,
+            false => *lease,
+        };
+        let bounds = *bounds;
+        list(&Item::Estate(Estate {
+            lease,
+            bounds,
+            bytes,
+        }));
+        for (id, part) in parts {
+            if let Some(share) = share(&part.bytes, slots)?
+                && !base::planted!("split-without-prepared-rows")
+            {
+                base::rare!("shard: an heir is handed prepared rows");
+                list(&Item::Part(*id, &share));
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn apply_step(&mut self, step: Step, batch: &mut Batch) -> Result<(), Malformed> {
+        match step {
+            Step::Found(slots) => self.holding.found(slots),
+            Step::Pause(served) => self.lease = served,
+            Step::Cede {
+                heir,
+                handed,
+                bytes,
+            } => {
+                if let Some(kept) = self.holding.cede(heir, handed, bytes) {
+                    for (id, part) in self.take_parts() {
+                        if let Some(share) = share(&part, kept)? {
+                            self.keep_part(id, share);
+                        }
+                    }
+                    self.is_sieve_stale = true;
+                }
+            }
+            Step::CallOff(heir) => self.holding.close(heir),
+            Step::Receive(parcel) => self.receive(&parcel, batch)?,
+            Step::Inherit(slots, handed) => {
+                self.holding.inherit(slots, handed);
+                self.is_sieve_stale = true;
+            }
+        }
+        Ok(())
+    }
+
+    fn receive(
+        &mut self,
+        Parcel { from, items }: &Parcel,
+        batch: &mut Batch,
+    ) -> Result<(), Malformed> {
+        if !self.holding.awaits(*from) {
+            return Ok(());
+        }
+        let group = self.group;
+        // Even if it seems empty: after a crash the store may show more than the state that it saved.
+        if from.is_start() && !base::planted!("keep-an-earlier-attempt") {
+            *self = Self::new(group);
+            (Space::REPLICATED.iter()).for_each(|space| batch.clear_space(group, *space));
+        }
+        self.holding.receive_up_to(from.next());
+        let mut items = &items[..];
+        while !items.is_empty() {
+            match codec::take(&mut items)? {
+                Item::Put(space, key, value) => {
+                    batch.put(group, space, &[key], &[value]);
+                    self.spills.borrow_mut().mirror(space, key, Some(value))?;
+                }
+                Item::Delete(space, key) => {
+                    batch.delete(group, space, &[key]);
+                    self.spills.borrow_mut().mirror(space, key, None)?;
+                }
+                Item::Estate(estate) => {
+                    self.take_parts();
+                    (self.lease, self.bounds) = (estate.lease, estate.bounds);
+                    self.holding.bytes = estate.bytes;
+                    self.spills.borrow_mut().forget(self.bounds.horizon);
+                }
+                Item::Part(id, part) => self.keep_part(id, part.to_vec()),
+            }
+        }
+        Ok(())
+    }
+
+    fn take_parts(&mut self) -> Vec<(PartId, Vec<u8>)> {
+        let take = |(id, KeptPart { bytes, is_saved })| {
+            if is_saved {
+                self.stale.push(id);
+            }
+            (id, bytes)
+        };
+        mem::take(&mut self.parts).into_iter().map(take).collect()
+    }
+
+    fn keep_part(&mut self, id: PartId, bytes: Vec<u8>) {
+        let is_saved = false;
+        self.parts.insert(id, KeptPart { bytes, is_saved });
+    }
+}
+
+/// As much of a part as lies within `slots`, if any does.
+fn share(part: &[u8], slots: SlotRange) -> Result<Option<Vec<u8>>, Malformed> {
+    let mut part: Part = codec::decode(part)?;
+    let is_within = |key: &Key| slots.contains(key.slot());
+    let is_any = match &mut part.changes {
+        Changes::Writes(writes) => {
+            writes.retain(|(key, _)| is_within(key));
+            !writes.is_empty()
+        }
+        Changes::Spilled => true,
+        Changes::Addition(key, _) => is_within(key),
+    };
+    Ok(is_any.then(|| codec::encode(&part)))
+}

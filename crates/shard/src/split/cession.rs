@@ -1,0 +1,269 @@
+//! The source's side of a split, for one term of leading.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use base::network::MAX_FRAME_BYTES;
+use base::{SlotRange, codec};
+use replica::Deposed;
+use storage::Batch;
+
+use super::Step;
+use super::heir::Inherit;
+use super::parcel::{Attempt, Parcel, Position};
+use super::stream::{Backlog, Overflowed, Pages};
+use crate::Router;
+use crate::bequest::Bequest;
+use crate::machine::Command;
+use crate::protocol::{Heir, ToShard};
+use crate::seat::{Seat, Tenure};
+
+/// How long a source that has stopped serving waits for its heir, before it serves again.
+const CUT_PATIENCE: Duration = Duration::from_millis(300);
+/// The pause before a cut, or the news of one, is tried again.
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// The cut is put off while unprepared locks take more than this, since they go in one message.
+const MAX_BEQUEST_BYTES: usize = MAX_FRAME_BYTES / 2;
+
+/// A source does one thing at a time: it copies to an heir, or tells one that it has inherited.
+#[derive(Default)]
+pub struct Ceding {
+    is_busy: Cell<bool>,
+    attempts: Cell<u32>,
+    backlog: RefCell<Option<Backlog>>,
+}
+
+impl Ceding {
+    /// Notes what a command has added to `batch`, which had `before` changes.
+    pub fn note(&self, batch: &Batch, before: usize) {
+        if let Some(backlog) = &mut *self.backlog.borrow_mut() {
+            for (_, space, change) in batch.changes_after(before) {
+                backlog.note(space, change);
+            }
+        }
+    }
+}
+
+impl Seat {
+    /// Begins an attempt to cede to `heir`, unless there is no call for one.
+    pub fn cede(self: &Rc<Self>, heir: Heir) {
+        let (Some(tenure), holding) = (self.tenure(), &self.state.borrow().holding) else {
+            return;
+        };
+        let (Some(held), Some(_)) = (holding.slots(), holding.without(&heir)) else {
+            return;
+        };
+        if !tenure.ceding.is_busy.get() {
+            let cession = Cession::new(self, &tenure, heir);
+            self.occupy(&tenure, async move {
+                if cession.run(held).await.is_err() {
+                    base::rare!("shard: an attempt to split is dropped");
+                }
+            });
+        }
+    }
+
+    /// An earlier leader may have ceded, and died before it could say so.
+    pub fn remind_heir(self: &Rc<Self>, tenure: &Rc<Tenure>) {
+        if let Some((heir, handed)) = self.state.borrow().holding.newest_heir()
+            && !base::planted!("leave-an-heir-waiting")
+        {
+            let (seat, courier) = (self.clone(), self.node.router.for_copying_to(&heir));
+            self.occupy(tenure, async move {
+                seat.tell_heir(&courier, &heir, handed, None).await;
+            });
+        }
+    }
+
+    fn occupy(self: &Rc<Self>, tenure: &Rc<Tenure>, task: impl Future<Output = ()> + 'static) {
+        tenure.ceding.is_busy.set(true);
+        let own = tenure.clone();
+        self.spawn(tenure, async move {
+            task.await;
+            own.ceding.backlog.take();
+            own.ceding.is_busy.set(false);
+        });
+    }
+
+    async fn tell_heir(
+        &self,
+        courier: &Router,
+        &Heir { route, .. }: &Heir,
+        handed: Position,
+        bequest: Option<Bequest>,
+    ) {
+        let verb = Inherit {
+            slots: route.slots,
+            handed,
+            bequest,
+        };
+        let news = ToShard { route, verb };
+        while !matches!(courier.call(&news).await, Ok(true)) {
+            self.node.host.sleep(RETRY_PAUSE).await;
+        }
+    }
+}
+
+/// One attempt.
+struct Cession {
+    seat: Rc<Seat>,
+    tenure: Rc<Tenure>,
+    heir: Heir,
+    courier: Router,
+    /// How far the heir has acknowledged.
+    handed: Position,
+    /// The parcel on its way. It outlives a cut that runs out of patience.
+    parcel: Option<ToShard<Parcel>>,
+}
+
+/// The attempt is over, and nothing was ceded by this leader's own word.
+struct Dropped;
+
+impl From<Deposed> for Dropped {
+    fn from(_: Deposed) -> Self {
+        Self
+    }
+}
+
+impl From<Overflowed> for Dropped {
+    fn from(_: Overflowed) -> Self {
+        Self
+    }
+}
+
+impl Cession {
+    fn new(seat: &Rc<Seat>, tenure: &Rc<Tenure>, heir: Heir) -> Self {
+        let Ceding {
+            attempts, backlog, ..
+        } = &tenure.ceding;
+        attempts.update(|attempts| attempts + 1);
+        backlog.replace(Some(Backlog::new(heir.route.slots, &seat.node.settings)));
+        let (term, number) = (tenure.leadership.term(), attempts.get());
+        Self {
+            seat: seat.clone(),
+            tenure: tenure.clone(),
+            courier: seat.node.router.for_copying_to(&heir),
+            heir,
+            handed: Position::start(Attempt { term, number }),
+            parcel: None,
+        }
+    }
+
+    async fn run(mut self, held: SlotRange) -> Result<(), Dropped> {
+        let pages = self.copy(held).await?;
+        let bequest = loop {
+            // So that the cut is left with about one lot, to an heir that has just answered.
+            self.send_backlog(1).await?;
+            let last = self.backlog(|backlog| backlog.take_beyond(0))?;
+            self.send(last.unwrap_or_default()).await?;
+            if let Some(bequest) = self.cut(&pages).await? {
+                break bequest;
+            }
+            base::rare!("shard: a cut is put off");
+            self.seat.node.host.sleep(RETRY_PAUSE).await;
+        };
+        self.tenure.ceding.backlog.take();
+        let (seat, heir) = (&self.seat, &self.heir);
+        tracing::info!(source = %seat.shard, heir = %heir.route.shard, "split");
+        (seat.tell_heir(&self.courier, heir, self.handed, Some(bequest))).await;
+        Ok(())
+    }
+
+    async fn copy(&mut self, held: SlotRange) -> Result<Pages, Dropped> {
+        let (node, group) = (self.seat.node.clone(), self.seat.shard.into());
+        let mut pages = Pages::new(group, held, self.heir.route.slots, &node.settings);
+        while !pages.is_over() {
+            let frozen = node.store.freeze();
+            let read = node.host.offload(move || (pages.read(&*frozen), pages));
+            let items;
+            (items, pages) = read.await;
+            let items = node.host.or_halt(items);
+            if !items.is_empty() {
+                node.replicas.throttle(items.len()).await;
+                self.send(items).await?;
+            }
+            self.send_backlog(1).await?;
+        }
+        Ok(pages)
+    }
+
+    /// Stops serving, hands over the rest, cedes, and serves again. Returns the heir's share of the
+    /// locks, or `None` if nothing was ceded this time.
+    async fn cut(&mut self, pages: &Pages) -> Result<Option<Bequest>, Dropped> {
+        let seat = self.seat.clone();
+        let leader = seat.leader().ok_or(Dropped)?;
+        let mut bequest = leader.bequest();
+        if codec::encode(&bequest).len() > MAX_BEQUEST_BYTES {
+            return Ok(None);
+        }
+        seat.pause();
+        // Once this is applied, so is all that the leader proposed.
+        self.log(Step::Pause(leader.lease.served())).await?;
+        let (ceded, state) = (self.heir.route.slots, &seat.state);
+        let bytes = pages.share_of(state.borrow().holding.bytes);
+        let estate = |backlog: &mut Backlog| {
+            (state.borrow()).estate_for(ceded, bytes, |item| backlog.push(item))
+        };
+        seat.node.host.or_halt(self.backlog(estate));
+
+        let rest = seat.node.host.timeout(CUT_PATIENCE, self.send_backlog(0));
+        let sent = rest.await;
+        if let Ok(Ok(())) = sent {
+            let (heir, handed) = (self.heir.clone(), self.handed);
+            let cede = Step::Cede {
+                heir,
+                handed,
+                bytes,
+            };
+            self.log(cede).await?;
+        }
+
+        let held = state.borrow().holding.slots().expect("a source has slots");
+        let mut kept = bequest.clone();
+        kept.retain(|slot| held.contains(slot));
+        seat.serve(&self.tenure, held, Some(kept));
+        sent.unwrap_or(Ok(()))?;
+        bequest.retain(|slot| ceded.contains(slot));
+        Ok((!held.contains(ceded.first)).then_some(bequest))
+    }
+
+    /// Sends lots until at most `lots` are waiting.
+    async fn send_backlog(&mut self, lots: usize) -> Result<(), Dropped> {
+        self.deliver().await?;
+        while let Some(items) = self.backlog(|backlog| backlog.take_beyond(lots))? {
+            self.send(items).await?;
+        }
+        Ok(())
+    }
+
+    async fn send(&mut self, items: Vec<u8>) -> Result<(), Dropped> {
+        let (route, from, items) = (self.heir.route, self.handed, items.into());
+        let verb = Parcel { from, items };
+        assert!(self.parcel.replace(ToShard { route, verb }).is_none());
+        self.deliver().await
+    }
+
+    /// Repeats the parcel on its way, if there is one, for as long as the heir is wanted.
+    async fn deliver(&mut self) -> Result<(), Dropped> {
+        while let Some(parcel) = &self.parcel {
+            let is_wanted = self.seat.state.borrow().holding.without(&self.heir);
+            is_wanted.ok_or(Dropped)?;
+            match self.courier.call(parcel).await {
+                Ok(true) => (self.handed, self.parcel) = (self.handed.next(), None),
+                Ok(false) => return Err(Dropped),
+                Err(_) => self.seat.node.host.sleep(RETRY_PAUSE).await,
+            }
+        }
+        Ok(())
+    }
+
+    fn backlog<T>(&self, act: impl FnOnce(&mut Backlog) -> T) -> T {
+        let mut backlog = self.tenure.ceding.backlog.borrow_mut();
+        act(backlog.as_mut().expect("an attempt has a backlog"))
+    }
+
+    async fn log(&self, step: Step) -> Result<(), Deposed> {
+        self.tenure.log(&Command::Split(step)).await
+    }
+}

@@ -1,0 +1,149 @@
+//! The stored keys that an heir is owed: pages of the store, and a backlog of what is written since.
+//!
+//! Each page is read as of its own instant, so no old view of the store is pinned. It is sent before
+//! every change that is still waiting, older or newer. So the last that the heir hears of a key is
+//! its last change, or else a page that nothing has overtaken.
+
+use std::collections::VecDeque;
+use std::ops::ControlFlow;
+
+use base::{GroupId, SlotRange};
+use storage::{Change, DiskError, Space, View};
+
+use super::parcel::Item;
+use crate::{Settings, machine, spill, versions};
+
+/// Whether the heir of `slots` needs a key. Decisions and the records of spills name no slot, so
+/// both halves keep them all. The rest of `Space::State` is handed on from memory, at the cut.
+fn is_owed(slots: SlotRange, space: Space, key: &[u8]) -> bool {
+    match versions::slot_of(space, key) {
+        Some(slot) => slots.contains(slot),
+        None if spill::record_of(key).is_some() => true,
+        None => machine::decision_of(key).is_some() && !base::planted!("split-without-decisions"),
+    }
+}
+
+/// What is waiting to be sent, in lots of about a parcel.
+pub struct Backlog {
+    slots: SlotRange,
+    lots: VecDeque<Vec<u8>>,
+    lot_bytes: usize,
+    max_lots: usize,
+    has_overflowed: bool,
+}
+
+/// The heir took in writes more slowly than the source made them, for too long.
+pub struct Overflowed;
+
+impl Backlog {
+    pub fn new(slots: SlotRange, settings: &Settings) -> Self {
+        Self {
+            slots,
+            lots: VecDeque::new(),
+            lot_bytes: settings.parcel_bytes,
+            max_lots: settings.max_waiting_parcels,
+            has_overflowed: false,
+        }
+    }
+
+    /// Notes a change that the source has made to its store.
+    pub fn note(&mut self, space: Space, change: Change<'_>) {
+        let (key, item) = match change {
+            Change::Put { key, value } => (key, Item::Put(space, key, value)),
+            Change::Delete { key } => (key, Item::Delete(space, key)),
+            Change::Clear => unreachable!("a shard that holds slots clears nothing"),
+        };
+        self.has_overflowed |= self.lots.len() > self.max_lots;
+        if is_owed(self.slots, space, key)
+            && !self.has_overflowed
+            && !base::planted!("miss-writes-during-a-copy")
+        {
+            self.push(&item);
+        }
+    }
+
+    pub fn push(&mut self, item: &Item<'_>) {
+        match self.lots.back_mut() {
+            Some(lot) if lot.len() < self.lot_bytes => item.append_to(lot),
+            _ => self.lots.push_back(base::codec::encode(item)),
+        }
+    }
+
+    /// The oldest lot, if more than `lots` are waiting. The newest may have room.
+    pub fn take_beyond(&mut self, lots: usize) -> Result<Option<Vec<u8>>, Overflowed> {
+        if self.has_overflowed {
+            return Err(Overflowed);
+        }
+        let is_due = self.lots.len() > lots;
+        Ok(self.lots.pop_front_if(|_| is_due))
+    }
+}
+
+/// A walk through a source's store.
+pub struct Pages {
+    group: GroupId,
+    held: SlotRange,
+    ceded: SlotRange,
+    page_bytes: usize,
+    /// Those that it has yet to finish, and its next key in the first.
+    spaces: &'static [Space],
+    next: Vec<u8>,
+    /// Of the newest versions that it has passed.
+    held_bytes: u64,
+    ceded_bytes: u64,
+}
+
+impl Pages {
+    pub fn new(group: GroupId, held: SlotRange, ceded: SlotRange, settings: &Settings) -> Self {
+        Self {
+            group,
+            held,
+            ceded,
+            // About half of what is read is sent.
+            page_bytes: 2 * settings.parcel_bytes,
+            spaces: &Space::REPLICATED,
+            next: Vec::new(),
+            held_bytes: 0,
+            ceded_bytes: 0,
+        }
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.spaces.is_empty()
+    }
+
+    /// The items of the next page.
+    pub fn read(&mut self, store: &dyn View) -> Result<Vec<u8>, DiskError> {
+        let (group, space, start) = (self.group, self.spaces[0], std::mem::take(&mut self.next));
+        let (mut items, mut read_bytes) = (Vec::new(), 0);
+        store.scan(group, space, &start, None, &mut |key, value| {
+            if read_bytes >= self.page_bytes {
+                self.next = key.to_vec();
+                return ControlFlow::Break(());
+            }
+            read_bytes += key.len() + value.len();
+            self.weigh(space, key, value);
+            if is_owed(self.ceded, space, key) {
+                Item::Put(space, key, value).append_to(&mut items);
+            }
+            ControlFlow::Continue(())
+        })?;
+        if self.next.is_empty() {
+            self.spaces = &self.spaces[1..];
+        }
+        Ok(items)
+    }
+
+    /// The heir's share of a shard of `bytes`, going by what was passed.
+    pub fn share_of(&self, bytes: u64) -> u64 {
+        (bytes as f64 * self.ceded_bytes as f64 / self.held_bytes.max(1) as f64) as u64
+    }
+
+    fn weigh(&mut self, space: Space, key: &[u8], value: &[u8]) {
+        if let (Space::Latest, Some(slot)) = (space, versions::slot_of(space, key)) {
+            let bytes = (key.len() + value.len()) as u64;
+            self.held_bytes += bytes * u64::from(self.held.contains(slot));
+            self.ceded_bytes += bytes * u64::from(self.ceded.contains(slot));
+        }
+    }
+}

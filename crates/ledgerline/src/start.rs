@@ -59,6 +59,9 @@ pub struct Args {
     /// For oracles: the age at which an open transaction stops keeping old versions [default: 6h]
     #[arg(long, value_name = "TIME", env = "LEDGERLINE_LONGEST_SNAPSHOT", value_parser = parse_period)]
     longest_snapshot: Option<Duration>,
+    /// For oracles: how long a data node may be silent before its copies are made again [default: 1m]
+    #[arg(long, value_name = "TIME", env = "LEDGERLINE_REPLACE_AFTER", value_parser = parse_period)]
+    replace_after: Option<Duration>,
     /// How much to log: error, warn, info, debug or trace
     #[arg(
         long,
@@ -100,6 +103,9 @@ impl Args {
         let history = &mut settings.history;
         history.retention = self.retention.unwrap_or(history.retention);
         history.longest_snapshot = self.longest_snapshot.unwrap_or(history.longest_snapshot);
+        if let Some(span) = self.replace_after {
+            settings.placement.replace_after = span;
+        }
         settings
     }
 

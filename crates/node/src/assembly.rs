@@ -10,6 +10,7 @@ use shard::{Router, Shards};
 use storage::Disk;
 
 use crate::charter::Stance;
+use crate::follower::Follower;
 use crate::founding::Notary;
 use crate::identity::Identity;
 use crate::{Config, Front, StartError};
@@ -19,6 +20,7 @@ use crate::{Config, Front, StartError};
 pub struct Node {
     id: NodeId,
     reporter: Reporter,
+    placement: Option<placement::Client>,
     sql: Option<(postgres::Service, Front)>,
 }
 
@@ -35,6 +37,11 @@ impl Node {
     /// What lets other threads serve a coordinator's clients too.
     pub fn front(&self) -> Option<&Front> {
         self.sql.as_ref().map(|(_, front)| front)
+    }
+
+    /// The newest version that a data node or coordinator has seen.
+    pub fn map(&self) -> Option<Rc<ClusterMap>> {
+        self.placement.as_ref().map(placement::Client::map)
     }
 
     pub fn replica_statuses(&self) -> Vec<ReplicaStatus> {
@@ -110,7 +117,8 @@ impl Assembly {
         oracle::serve(host, &replicas, server, group(GroupId::ORACLE), settings);
         shard::serve_deadlock_detector(host, server);
         shard::history::serve_reckoner(host, server, config.settings.history.clone());
-        keeper.open(&replicas, group(GroupId::MAP), map.clone());
+        let settings = config.settings.placement.clone();
+        keeper.open(&replicas, group(GroupId::MAP), map.clone(), settings);
         host.spawn(async move {
             keeper.established().await;
             notary.note_established(charter).await;
@@ -140,14 +148,17 @@ impl Assembly {
         let id = membership.node;
         let store = disk.store.clone();
         let replicas = self.replicas(id, disk);
-        let router = Router::new(host, links, placement);
+        let router = Router::new(host, links, placement.clone());
         let oracle = oracle::Client::new(host, links, map.oracles());
         let settings = config.settings.shard.clone();
         let shards = Shards::start(host, &replicas, store, server, router, oracle, settings);
-        for shard in map.shards().iter().filter(|it| it.replicas.contains(&id)) {
-            shards.open(map.shard_group(shard), Some(shard.slots));
-        }
-        Ok(self.started(id, Some(replicas)))
+        let reported = shards.clone();
+        reporter.report_shards(move || reported.reports());
+        Follower::start(host, placement.clone(), &replicas, shards);
+        Ok(Node {
+            placement: Some(placement),
+            ..self.started(id, Some(replicas))
+        })
     }
 
     async fn coordinator(self) -> Result<Node, StartError> {
@@ -157,9 +168,10 @@ impl Assembly {
         self.await_map(&placement, ClusterMap::is_established).await;
 
         let id = placement.membership().node;
-        let sql = Some(Front::start(host, links, placement, settings));
+        let sql = Some(Front::start(host, links, placement.clone(), settings));
         Ok(Node {
             sql,
+            placement: Some(placement),
             ..self.started(id, None)
         })
     }
@@ -196,6 +208,7 @@ impl Assembly {
         Node {
             id,
             reporter: self.reporter,
+            placement: None,
             sql: None,
         }
     }

@@ -30,6 +30,7 @@ pub struct Config {
 pub struct Settings {
     pub replica: replica::Settings,
     pub oracle: oracle::Settings,
+    pub placement: placement::Settings,
     pub shard: shard::Settings,
     pub history: shard::history::Settings,
     pub sql: sql::Settings,

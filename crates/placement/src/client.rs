@@ -12,7 +12,8 @@ use crate::messages::{Heartbeat, JOIN_PATIENCE, Join, News, PATIENCE, Setback};
 use crate::{ClusterMap, ClusterStatus, Membership, Refusal, Reporter, Survey, Unavailable};
 
 pub(crate) const HEARTBEAT: Duration = Duration::from_millis(500);
-/// The pause between tries while the node is kept waiting, to join or for founding to end.
+/// The pause between tries while the node is kept waiting: to join, for founding to end, or for
+/// the next step of a move or split.
 const EAGER_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
@@ -122,10 +123,8 @@ impl Client {
                 if let Some(update) = reply.update {
                     self.absorb(update);
                 }
-                let pause = match self.map().is_established() {
-                    true => HEARTBEAT,
-                    false => EAGER_PAUSE,
-                };
+                let is_awaited = !self.map().is_established() || self.map().is_busy(self.0.id);
+                let pause = if is_awaited { EAGER_PAUSE } else { HEARTBEAT };
                 self.0.host.sleep(pause.max(spacing)).await;
             }
             // A crowd must not fall upon oracles that are holding an election.

@@ -6,6 +6,7 @@ mod herald;
 mod leader;
 mod machine;
 mod roll;
+mod rounds;
 
 use std::cell::{Cell, RefCell, RefMut};
 use std::rc::Rc;
@@ -23,7 +24,7 @@ use crate::edition::Edition;
 use crate::messages::{
     AskView, Heartbeat, HeartbeatReply, Join, JoinReply, LayOut, Setback, Stand, View,
 };
-use crate::{ClusterMap, Reporter, Standing};
+use crate::{ClusterMap, Reporter, Settings, Standing};
 
 #[derive(Clone)]
 pub struct Keeper(Rc<State>);
@@ -76,12 +77,19 @@ impl Keeper {
     }
 
     /// Opens this node's replica of the map, whose log starts from the version `first`.
-    pub fn open(&self, replicas: &Replicas, group: GroupSpec, first: ClusterMap) {
+    pub fn open(
+        &self,
+        replicas: &Replicas,
+        group: GroupSpec,
+        first: ClusterMap,
+        settings: Settings,
+    ) {
         self.0.founding.set(group.founding);
         let machine = Machine::new(self.0.clone(), first);
         replicas.open(group, Box::new(machine));
         let establishing = self.0.clone().establish(replicas.clone());
         self.0.host.spawn(establishing);
+        self.0.host.spawn(self.0.clone().make_rounds(settings));
         self.0.host.spawn(self.0.clone().herald());
     }
 

@@ -1,12 +1,12 @@
 //! Where the shards of a new cluster go.
 //!
-//! The data nodes stand in a ring, with those of one machine as far apart as they can be. Shards
-//! are spaced evenly round it, and each is held by its leader and the next nodes on other machines.
+//! The data nodes stand in a ring, with those of one machine or zone as far apart as they can be. Shards
+//! are spaced evenly round it, and each is held by its leader and the next nodes that are apart.
 //! So a node shares shards with only four neighbours, whatever the size of the cluster: its Raft
 //! traffic batches well, and few triples of failed nodes can take a shard with them.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use base::{ShardId, Slot, SlotRange};
 
@@ -35,36 +35,79 @@ pub(crate) fn lay_out(nodes: &[&NodeInfo], count: usize) -> Vec<ShardInfo> {
     shards.collect()
 }
 
-/// Deals the nodes like cards, largest machine first, into as many hands as that machine has nodes.
-/// No hand then holds two nodes of a machine, and the ring is one hand after another.
-fn ring<'a>(nodes: &[&'a NodeInfo]) -> Vec<&'a NodeInfo> {
-    let mut machines = BTreeMap::<_, Vec<_>>::new();
+/// Orders `nodes` so that neighbours are in different zones and on different machines.
+pub(crate) fn ring<'a>(nodes: &[&'a NodeInfo]) -> Vec<&'a NodeInfo> {
+    let by_machine = deal(nodes, NodeInfo::machine);
+    deal(&by_machine, |node| &node.zone)
+}
+
+/// Deals the nodes like cards, largest suit first, into as many hands as that suit has cards. No
+/// hand then holds two of a suit, and the result is one hand after another.
+fn deal<'a, Suit: Ord>(
+    nodes: &[&'a NodeInfo],
+    suit: impl Fn(&'a NodeInfo) -> Suit,
+) -> Vec<&'a NodeInfo> {
+    let mut suits = BTreeMap::<_, Vec<_>>::new();
     for &node in nodes {
-        machines.entry(node.machine()).or_default().push(node);
+        suits.entry(suit(node)).or_default().push(node);
     }
-    let mut machines: Vec<_> = machines.into_values().collect();
-    machines.sort_by_key(|nodes| Reverse(nodes.len()));
-    let hands = machines[0].len();
-    let deck = machines.concat();
+    let mut suits: Vec<_> = suits.into_values().collect();
+    suits.sort_by_key(|nodes| Reverse(nodes.len()));
+    let hands = suits[0].len();
+    let deck = suits.concat();
     let hand = |hand| deck.iter().skip(hand).step_by(hands).copied();
     (0..hands).flat_map(hand).collect()
 }
 
-fn replica_set<'a>(ring: &[&'a NodeInfo], leader: usize) -> Vec<&'a NodeInfo> {
+/// The node at `leader` in the ring, and the next ones that are as far apart as any.
+pub(crate) fn replica_set<'a>(ring: &[&'a NodeInfo], leader: usize) -> Vec<&'a NodeInfo> {
     let mut candidates = [&ring[leader..], &ring[..leader]].concat();
     let mut chosen: Vec<&NodeInfo> = Vec::new();
     while chosen.len() < REPLICAS {
-        let is_apart = |node: &&NodeInfo| chosen.iter().all(|c| c.machine() != node.machine());
-        let next = candidates.iter().position(is_apart).unwrap_or(0);
-        chosen.push(candidates.remove(next));
+        let with = |place: &usize| likeness(&chosen, candidates[*place]);
+        let next = (0..candidates.len()).min_by_key(with);
+        chosen.push(candidates.remove(next.expect("a ring has enough nodes")));
     }
     chosen
 }
 
+/// How many copies are on the machine, and in the zone, of an earlier one. The first matters more.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Crowding {
+    machines: usize,
+    zones: usize,
+}
+
+pub(crate) fn crowding(nodes: &[&NodeInfo]) -> Crowding {
+    let each = (1..nodes.len()).map(|place| likeness(&nodes[..place], nodes[place]));
+    each.fold(Crowding::default(), |sum, it| Crowding {
+        machines: sum.machines + it.machines,
+        zones: sum.zones + it.zones,
+    })
+}
+
+/// No replica set of these nodes is less crowded than this.
+pub(crate) fn least_crowding(nodes: &[&NodeInfo]) -> Crowding {
+    let machines: BTreeSet<_> = nodes.iter().map(|node| node.machine()).collect();
+    let zones: BTreeSet<_> = nodes.iter().map(|node| &node.zone).collect();
+    Crowding {
+        machines: REPLICAS.saturating_sub(machines.len()),
+        zones: REPLICAS.saturating_sub(zones.len()),
+    }
+}
+
+fn likeness(earlier: &[&NodeInfo], node: &NodeInfo) -> Crowding {
+    Crowding {
+        machines: earlier
+            .iter()
+            .any(|it| it.machine() == node.machine())
+            .into(),
+        zones: earlier.iter().any(|it| it.zone == node.zone).into(),
+    }
+}
+
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use base::NodeId;
     use proptest::collection::vec;
     use proptest::prelude::*;

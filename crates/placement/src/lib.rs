@@ -4,15 +4,21 @@
 //! other node joins through a [`Client`], whose heartbeats keep its copy fresh. How the nodes are
 //! faring is never logged: each has a [`Reporter`], and a [`Survey`] gathers what they say.
 //!
+//! The map says where shards should be, nodes work towards that and report how far they are, and
+//! the map's leader logs the next step: the `steward` sees what is done, and the `balancer` plans.
+//!
 //! - The map is on no transaction's path.
 //! - Only committed versions leave a keeper, and a copy never goes back to an older one.
 //! - A node joins with a version that was the newest after it asked. So a deposed leader cannot
 //!   tell it that a shard in use is still to be founded.
 //! - A data node or oracle keeps its id, name and address for as long as the cluster lasts.
+//! - A node is left out of a shard's holders, and an heir is forgotten, only on the word of the
+//!   shard's own log. No promise depends on the load, or on who is thought to be up.
 //!
 //! This crate knows nothing of rows, transactions or SQL, nor of what a node keeps on its disk.
 
 mod admission;
+mod balancer;
 mod client;
 mod diagnosis;
 mod edition;
@@ -22,8 +28,10 @@ mod layout;
 mod map;
 pub mod messages;
 mod report;
+mod settings;
 mod shard_report;
 mod status;
+mod steward;
 mod survey;
 
 pub use admission::{Membership, Refusal};
@@ -33,6 +41,7 @@ pub use keeper::Keeper;
 pub use layout::{MAX_SHARDS, REPLICAS};
 pub use map::{ClusterMap, NodeInfo, Profile, Role, ShardInfo, Split, Stage, Standing};
 pub use report::{Report, Reporter};
+pub use settings::Settings;
 pub use shard_report::ShardReport;
 pub use status::{ClusterStatus, GroupStatus, NodeState, NodeStatus, ShardStatus};
 pub use survey::{Survey, Unavailable};

@@ -141,6 +141,16 @@ impl ClusterMap {
         self.splits.is_empty() && !self.shards.iter().any(ShardInfo::is_moving)
     }
 
+    /// Whether a move or split is under way in which `node` has a part.
+    pub(crate) fn is_busy(&self, node: NodeId) -> bool {
+        let moving = self.shards.iter().filter(|shard| shard.is_moving());
+        let sources = self.splits.iter().flat_map(|split| {
+            let source = self.shard_for(split.heir.slots.first);
+            [source, &split.heir]
+        });
+        moving.chain(sources).any(|shard| shard.is_held_by(node))
+    }
+
     /// Whether the group of this shard or heir may still start afresh.
     fn is_founding(&self, id: ShardId) -> bool {
         let mut splits = self.splits.iter();
@@ -156,36 +166,39 @@ impl ClusterMap {
 
     /// The Raft group of a shard or heir.
     pub fn shard_group(&self, shard: &ShardInfo) -> GroupSpec {
-        let nodes = shard.replicas.iter().map(|&id| self.node(id));
         GroupSpec {
+            id: shard.id.into(),
+            roster: self.roster_of(shard.reached, shard.holders()),
             founding: match self.is_founding(shard.id) {
                 true => Founding::Allowed,
                 false => Founding::Over,
             },
-            ..self.group(shard.id.into(), nodes)
         }
+    }
+
+    /// What the group of `shard` should become.
+    pub fn roster(&self, shard: &ShardInfo) -> Roster {
+        self.roster_of(shard.roster, shard.replicas.iter().copied())
     }
 
     /// One of the Raft groups that the oracle nodes hold.
     pub fn oracle_group(&self, id: GroupId) -> GroupSpec {
-        self.group(id, self.nodes_of(Role::Oracle))
-    }
-
-    fn group<'a>(&self, id: GroupId, nodes: impl Iterator<Item = &'a NodeInfo>) -> GroupSpec {
-        let members = nodes.map(|node| Member {
-            node: node.id,
-            address: node.address.clone(),
-        });
         GroupSpec {
             id,
-            roster: Roster {
-                version: 0,
-                members: members.collect(),
-            },
+            roster: self.roster_of(0, self.nodes_of(Role::Oracle).map(|node| node.id)),
             founding: match self.established {
                 true => Founding::Over,
                 false => Founding::Allowed,
             },
         }
+    }
+
+    fn roster_of(&self, version: u64, nodes: impl Iterator<Item = NodeId>) -> Roster {
+        let members = nodes.map(|node| Member {
+            node,
+            address: self.node(node).address.clone(),
+        });
+        let members = members.collect();
+        Roster { version, members }
     }
 }

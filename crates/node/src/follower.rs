@@ -1,0 +1,91 @@
+//! Keeps a data node's replicas as the map would have them.
+//!
+//! It remembers nothing. On each version of the map it says all that it wants again, and the
+//! replicas ignore what they have heard before or what their own logs have overtaken.
+
+use std::time::Duration;
+
+use base::{Host, NodeId};
+use placement::{ClusterMap, Stage};
+use replica::Replicas;
+use shard::Shards;
+
+/// Only a leader acts on a split, and the lead may come to this node at any time.
+const REMINDER: Duration = Duration::from_millis(100);
+
+pub(crate) struct Follower {
+    id: NodeId,
+    replicas: Replicas,
+    shards: Shards,
+}
+
+impl Follower {
+    /// Opens what the map now gives this node, and follows later versions in the background.
+    pub fn start(host: &Host, placement: placement::Client, replicas: &Replicas, shards: Shards) {
+        let this = Self {
+            id: placement.membership().node,
+            replicas: replicas.clone(),
+            shards,
+        };
+        let mut map = placement.map();
+        this.follow(&map);
+        let sleeper = host.clone();
+        host.spawn(async move {
+            loop {
+                let newer = placement.map_when(|it| it.version() > map.version());
+                let newer = match this.press_splits(&map) {
+                    true => sleeper.timeout(REMINDER, newer).await.ok(),
+                    false => Some(newer.await),
+                };
+                if let Some(newer) = newer {
+                    map = newer;
+                    this.follow(&map);
+                }
+            }
+        });
+    }
+
+    fn follow(&self, map: &ClusterMap) {
+        self.discard_the_unwanted(map);
+        for shard in map.shards().iter().filter(|it| it.is_held_by(self.id)) {
+            self.shards.open(map.shard_group(shard), Some(shard.slots));
+            self.replicas.aim(shard.id.into(), map.roster(shard));
+        }
+        let heirs = map.splits().iter().map(|split| &split.heir);
+        for heir in heirs.filter(|heir| heir.is_held_by(self.id)) {
+            self.shards.open(map.shard_group(heir), None);
+        }
+    }
+
+    /// The map may be older than the disk. So a replica is told which roster leaves it out, and
+    /// stays if it has logged a later one, as does a group that this map has yet to hear of.
+    fn discard_the_unwanted(&self, map: &ClusterMap) {
+        for group in self.replicas.held() {
+            let Some(id) = group.shard() else {
+                continue;
+            };
+            match map.group_of(id) {
+                Some(shard) if !shard.is_held_by(self.id) => {
+                    self.replicas.discard(group, shard.roster);
+                }
+                None if map.has_abandoned(id) => self.replicas.discard(group, u64::MAX),
+                _ => {}
+            }
+        }
+    }
+
+    /// Returns whether any of this node's shards is being split.
+    fn press_splits(&self, map: &ClusterMap) -> bool {
+        let is_here = |source| map.shard(source).is_some_and(|it| it.is_held_by(self.id));
+        let mut is_any = false;
+        for split in map.splits().iter().filter(|split| is_here(split.source)) {
+            is_any = true;
+            match split.stage {
+                Stage::Founding => {}
+                Stage::Copying => self.shards.cede(split.source, &split.heir),
+                Stage::CallingOff => self.shards.call_off(split.source, split.heir.id),
+            }
+        }
+        is_any
+    }
+}

@@ -1,0 +1,58 @@
+//! Decides where shards go next: a pure function from the map and the load to changes.
+//!
+//! Mending comes first (`mend`): a copy on a lost node, then one on a draining node, then two copies
+//! that could fail together. Only when nothing is left to mend or under way does it even things out
+//! (`level`), in waves, each of which is measured before the next is planned.
+//!
+//! It settles because each step narrows the gap between two nodes by far more than noise can widen
+//! it, and because evening out the data never moves a leader, so never undoes evening out the work.
+
+mod draft;
+mod heirs;
+mod level;
+mod mend;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeSet;
+
+use base::{NodeId, ShardId};
+
+use self::draft::Draft;
+use crate::map::Change;
+use crate::{ClusterMap, Settings, Standing};
+
+/// How the cluster is faring, as far as the map's leader has heard.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Load {
+    /// The data nodes that are running.
+    pub up: BTreeSet<NodeId>,
+    /// The shards that have a leader. No other can be moved.
+    pub led: BTreeSet<ShardId>,
+    /// For each of the map's shards, in order. `None` until it has been measured for long enough,
+    /// with nothing under way.
+    pub usage: Option<Vec<Usage>>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct Usage {
+    pub bytes: f64,
+    pub requests_per_second: f64,
+}
+
+/// Whether it is worth planning, which in a large cluster takes a while.
+pub(crate) fn has_cause(map: &ClusterMap, load: &Load) -> bool {
+    let mut holders = map.shards().iter().flat_map(|shard| &shard.replicas);
+    load.usage.is_some() || holders.any(|&node| map.node(node).standing != Standing::Active)
+}
+
+/// The moves and splits to begin now. All of them can be under way at once.
+pub(crate) fn plan(map: &ClusterMap, load: &Load, settings: &Settings) -> Vec<Change> {
+    let mut draft = Draft::new(map, load);
+    let is_sound = mend::mend(&mut draft);
+    if let Some(usage) = load.usage.as_ref().filter(|_| is_sound && map.is_still()) {
+        heirs::halve_the_large(&mut draft, usage, settings.max_shard_bytes);
+        level::level(&mut draft);
+    }
+    draft.changes()
+}

@@ -1,0 +1,104 @@
+//! Moves copies off the nodes that are lost or draining, and away from each other.
+
+use std::cmp::Reverse;
+
+use super::draft::{Draft, Fate, Measure, Seats};
+use crate::REPLICAS;
+use crate::layout::{Crowding, least_crowding};
+
+/// A node is as good a choice as one with this much less data, for each new neighbour that it spares.
+const STRANGER: f64 = 0.1;
+
+/// Plans as much as the nodes have time for. True if there was nothing that could be mended.
+pub(super) fn mend(draft: &mut Draft) -> bool {
+    let nodes: Vec<_> = draft.available().map(|it| draft.nodes[it].info).collect();
+    let attainable = least_crowding(&nodes);
+    let mut pieces: Vec<_> = (0..draft.pieces.len()).collect();
+    pieces.retain(|&piece| draft.pieces[piece].fate != Fate::Stalled);
+    pieces.sort_by_cached_key(|&piece| {
+        let seats = draft.pieces[piece].seats;
+        Reverse(seats.iter().map(|&it| urgency(draft, it)).sum::<usize>())
+    });
+    let mut is_sound = true;
+    for piece in pieces {
+        let seats = vacate(draft, piece).or_else(|| spread(draft, piece, attainable));
+        let Some(seats) = seats else {
+            continue;
+        };
+        is_sound = false;
+        if draft.has_time(piece, &seats) {
+            draft.seat(piece, seats);
+        }
+    }
+    is_sound
+}
+
+/// How badly a node's copies need replacing. One that is gone outweighs any number still running.
+fn urgency(draft: &Draft, node: usize) -> usize {
+    match (draft.nodes[node].is_active(), draft.nodes[node].is_up) {
+        (true, _) => 0,
+        (false, true) => 1,
+        (false, false) => REPLICAS + 1,
+    }
+}
+
+/// The piece's roster without the nodes that are not active, as far as there are others.
+fn vacate(draft: &Draft, piece: usize) -> Option<Seats> {
+    let before = draft.pieces[piece].seats;
+    let mut order: Vec<_> = (0..REPLICAS).collect();
+    order.retain(|&seat| !draft.nodes[before[seat]].is_active());
+    order.sort_by_key(|&seat| Reverse(urgency(draft, before[seat])));
+    let mut seats = before;
+    for seat in order {
+        seats = refill(draft, piece, seats, seat).unwrap_or(seats);
+    }
+    (seats != before).then(|| choose_leader(draft, before, seats))
+}
+
+/// The piece's roster with one copy further from the rest, if there is such a roster.
+fn spread(draft: &Draft, piece: usize, attainable: Crowding) -> Option<Seats> {
+    let before = draft.pieces[piece].seats;
+    let crowding = draft.crowding(&before);
+    let is_whole = before.iter().all(|&node| draft.nodes[node].is_available());
+    if crowding <= attainable || !is_whole || draft.pieces[piece].fate != Fate::Stays {
+        return None;
+    }
+    let rosters = (1..REPLICAS).filter_map(|seat| refill(draft, piece, before, seat));
+    let best = rosters.min_by_key(|seats| draft.crowding(seats))?;
+    (draft.crowding(&best) < crowding).then_some(best)
+}
+
+/// Gives one seat to another node: one apart from the rest, with time, little data and old neighbours.
+fn refill(draft: &Draft, piece: usize, seats: Seats, seat: usize) -> Option<Seats> {
+    let with = |node| {
+        let mut seats = seats;
+        seats[seat] = node;
+        seats
+    };
+    let shard = draft.pieces[piece].shard;
+    let rank = |&node: &usize| {
+        let has_a_copy = shard.is_held_by(draft.nodes[node].info.id);
+        let is_busy = !draft.has_time(piece, &[node]);
+        (draft.crowding(&with(node)), !has_a_copy, is_busy)
+    };
+    let cost = |node| {
+        draft.level(node, Measure::Data) + STRANGER * draft.strangers(node, &with(node)) as f64
+    };
+    let candidates = || draft.available().filter(|node| !seats.contains(node));
+    let best = candidates().map(|node| rank(&node)).min()?;
+    let finalists = candidates().filter(|node| rank(node) == best);
+    let costs = finalists.map(|node| (cost(node), node));
+    let (_, node) = costs.min_by(|a, b| a.0.total_cmp(&b.0))?;
+    Some(with(node))
+}
+
+/// If the leader has left, puts first the running member with the least work.
+fn choose_leader(draft: &Draft, before: Seats, mut seats: Seats) -> Seats {
+    if seats[0] != before[0] {
+        let work = |seat: &usize| draft.level(seats[*seat], Measure::Work);
+        let fit = (0..REPLICAS).filter(|&seat| draft.nodes[seats[seat]].is_available());
+        let idlest = fit.min_by(|a, b| work(a).total_cmp(&work(b)));
+        seats.swap(0, idlest.unwrap_or(0));
+    }
+    seats
+}

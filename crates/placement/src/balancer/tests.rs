@@ -1,0 +1,291 @@
+//! The balancer at work on imagined clusters.
+
+mod world;
+
+use std::collections::BTreeSet;
+
+use base::{NodeId, Slot};
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+use self::world::{BYTES, Cost, World, share};
+use crate::map::Change;
+use crate::{NodeInfo, REPLICAS, Standing};
+
+const EVEN: f64 = 0.15;
+
+fn assert_even(world: &World) {
+    let (work, data) = world.unevenness();
+    assert!(work <= EVEN && data <= EVEN, "work {work}, data {data}");
+}
+
+/// Run with `--nocapture`, this prints the table in `journal/balancing.md`.
+fn tell(story: &str, world: &World, cost: Cost) {
+    let (work, data) = world.unevenness();
+    println!(
+        "| {story} | {} | {} | {} | {:.2} | {:.0}% | {:.0}% | {} | {} |",
+        cost.waves,
+        cost.splits,
+        cost.moves,
+        cost.copied * world.active().len() as f64 / REPLICAS as f64,
+        work * 100.0,
+        data * 100.0,
+        world.most_led(),
+        world.most_neighbours()
+    );
+}
+
+#[test]
+fn a_new_cluster_is_left_alone() {
+    for nodes in 3..40 {
+        assert_eq!(World::of(nodes).plan(), []);
+    }
+}
+
+#[test]
+fn doubling_splits_each_shard_once_and_moves_nothing() {
+    for nodes in [3, 4, 5, 8, 32, 500] {
+        let mut world = World::of(nodes);
+        world.noise = 0.05;
+        world.join(nodes);
+        let cost = world.settle();
+        tell(&format!("{nodes} to {}", 2 * nodes), &world, cost);
+        assert_eq!(
+            (cost.waves, cost.splits, cost.moves),
+            (1, nodes as usize, 0)
+        );
+        assert_eq!((world.most_led(), world.most_neighbours() <= 4), (1, true));
+        assert!(
+            world
+                .active()
+                .iter()
+                .all(|it| world.held_by(it.id).count() == REPLICAS)
+        );
+        assert_even(&world);
+    }
+}
+
+#[test]
+fn a_few_more_nodes_take_their_shares_at_modest_cost() {
+    for (nodes, more) in [(3, 1), (3, 2), (8, 1), (8, 4), (64, 1), (3, 21), (999, 1)] {
+        let mut world = World::of(nodes);
+        world.join(more);
+        let cost = world.settle();
+        tell(&format!("{nodes} to {}", nodes + more), &world, cost);
+        assert_even(&world);
+        assert!(
+            cost.splits <= 16 * more as usize && world.most_led() <= 4,
+            "{cost:?}"
+        );
+    }
+}
+
+#[test]
+fn growing_one_node_at_a_time_reuses_small_shards() {
+    let (mut world, mut total) = (World::of(3), Cost::default());
+    for _ in 3..64 {
+        world.join(1);
+        while world.begin(&mut total) {
+            world.finish();
+        }
+        assert_even(&world);
+    }
+    tell("3 to 64, one at a time", &world, total);
+    assert!(world.map.shards().len() <= 5 * 64);
+}
+
+#[test]
+fn a_lost_node_is_replaced_in_one_wave_and_before_anything_is_evened() {
+    for nodes in [4, 8, 64] {
+        let mut world = World::of(nodes);
+        world.stand(NodeId(2), Standing::Lost);
+        let mut cost = Cost::default();
+        world.begin(&mut cost);
+        assert_eq!((cost.moves, cost.splits), (REPLICAS, 0));
+        assert_eq!(world.plan(), []);
+        let cost = world.settle();
+        tell(
+            &format!("{nodes} to {}, after the repair", nodes - 1),
+            &world,
+            cost,
+        );
+        assert_eq!(world.held_by(NodeId(2)).count(), 0);
+        assert_even(&world);
+    }
+}
+
+#[test]
+fn a_spare_node_takes_exactly_the_place_of_a_lost_one() {
+    let mut world = World::of(8);
+    world.join(1);
+    world.stand(NodeId(2), Standing::Lost);
+    let cost = world.settle();
+    assert_eq!((cost.waves, cost.moves, cost.splits), (1, REPLICAS, 0));
+    assert_eq!(world.unevenness(), (0.0, 0.0));
+}
+
+#[test]
+fn repair_comes_before_drain() {
+    let places: Vec<_> = (0..6).map(|machine| (0, machine)).collect();
+    let mut world = World::on(&places, 120);
+    let (lost, draining) = (NodeId(1), NodeId(4));
+    world.stand(draining, Standing::Draining);
+    world.stand(lost, Standing::Lost);
+    let is_repair = |change: &Change| matches!(change, Change::Move { shard, .. } if world.held_by(lost).any(|it| it.id == *shard));
+    let plan = world.clone().plan();
+    assert!(!plan.is_empty() && plan.iter().all(is_repair));
+}
+
+#[test]
+fn a_move_whose_target_is_lost_turns_back() {
+    let mut world = World::on(&[(0, 0), (0, 0), (0, 1)], 1);
+    let before = BTreeSet::from_iter(world.map.shards()[0].replicas.clone());
+    world.join_at((0, 2));
+    world.begin(&mut Cost::default());
+    assert!(world.map.shards()[0].replicas.contains(&NodeId(4)));
+    world.stand(NodeId(4), Standing::Lost);
+    world.begin(&mut Cost::default());
+    assert_eq!(
+        BTreeSet::from_iter(world.map.shards()[0].replicas.clone()),
+        before
+    );
+}
+
+#[test]
+fn a_hot_row_gets_a_node_to_itself_and_then_the_splitting_stops() {
+    for part in [0.03, 0.1, 0.2, 0.7] {
+        let mut world = World::of(8);
+        world.hot = vec![(Slot(1_234_567_890), part)];
+        let cost = world.settle();
+        tell(&format!("8, one row with {part} of the work"), &world, cost);
+        let (work, data) = world.unevenness();
+        assert!(
+            work <= (part * 8.0 - 1.0).max(0.0) + EVEN && data <= EVEN,
+            "{work} {data}"
+        );
+        assert!(cost.splits <= 20, "{cost:?}");
+    }
+}
+
+#[test]
+fn large_shards_are_halved_in_place_unless_one_slot_makes_them_so() {
+    let mut world = World::of(3);
+    world.settings.max_shard_bytes = (BYTES / 20.0) as u64;
+    world.fat = vec![(Slot(77), 0.1)];
+    let cost = world.settle();
+    let sizes = world
+        .map
+        .shards()
+        .iter()
+        .map(|it| share(it.slots, &world.fat));
+    assert_eq!(sizes.filter(|&size| size > 1.0 / 20.0).count(), 1);
+    assert!(cost.splits <= 24 && cost.moves <= 3, "{cost:?}");
+}
+
+#[derive(Clone, Debug)]
+enum Event {
+    Join(Vec<(u32, u32)>),
+    Stand(prop::sample::Index, Standing),
+    /// Rows become hot, each with this part of one node's share of the work.
+    Heat(Vec<(u32, f64)>),
+}
+
+fn events(zones: u32, machines: u32) -> impl Strategy<Value = Vec<(Event, bool)>> {
+    let standing =
+        prop::sample::select(&[Standing::Active, Standing::Draining, Standing::Lost][..]);
+    let event = prop_oneof![
+        vec((0..zones, 0..machines), 1..8).prop_map(Event::Join),
+        (any::<prop::sample::Index>(), standing).prop_map(|(node, to)| Event::Stand(node, to)),
+        vec((any::<u32>(), 0.0..0.7), 0..3).prop_map(Event::Heat),
+    ];
+    vec((event, any::<bool>()), 0..8)
+}
+
+/// Each event either finds the cluster settled, or strikes while a wave is under way.
+fn live_through(world: &mut World, events: Vec<(Event, bool)>) {
+    for (event, is_sudden) in events {
+        match is_sudden {
+            true => drop(world.begin(&mut Cost::default())),
+            false => drop(world.settle()),
+        }
+        let nodes = world.active().len();
+        match event {
+            Event::Join(places) => places.into_iter().for_each(|it| world.join_at(it)),
+            Event::Stand(node, to) => {
+                let node = node.get(world.map.nodes());
+                let is_possible = match node.standing {
+                    Standing::Active => to != Standing::Active && nodes > REPLICAS,
+                    _ => to == Standing::Active,
+                };
+                if is_possible {
+                    world.stand(node.id, to);
+                }
+            }
+            Event::Heat(rows) => {
+                let rows = rows.into_iter();
+                world.hot = rows.map(|(slot, part)| (Slot(slot), part / 80.0)).collect();
+            }
+        }
+    }
+    world.settle();
+}
+
+/// Noise may yet tip a node that was left at the edge of the tolerance, but only once.
+fn assert_stays_still(world: &mut World) {
+    let (mut cost, nodes) = (Cost::default(), world.active().len());
+    for _ in 0..60 {
+        world.begin(&mut cost);
+        world.finish();
+    }
+    assert!(cost.moves + cost.splits <= nodes, "{cost:?}");
+    world.noise = 0.0;
+    world.settle();
+    assert_eq!(world.plan(), []);
+}
+
+fn assert_copies_are_safe(world: &World) {
+    let active = world.active();
+    let kinds = |nodes: &[&NodeInfo]| {
+        let machines: BTreeSet<_> = nodes.iter().map(|it| it.machine()).collect();
+        let zones: BTreeSet<_> = nodes.iter().map(|it| &it.zone).collect();
+        (machines.len().min(REPLICAS), zones.len().min(REPLICAS))
+    };
+    for shard in world.map.shards() {
+        let holders: Vec<_> = shard.holders().map(|id| world.map.node(id)).collect();
+        assert!(holders.len() == REPLICAS && holders.iter().all(|it| active.contains(it)));
+        assert_eq!(kinds(&holders), kinds(&active), "{holders:?}");
+    }
+}
+
+proptest! {
+    #[test]
+    fn whatever_happens_it_ends_even_and_stays_still(
+        nodes in 3..24_u32,
+        shards in 1..40_usize,
+        events in events(1, u32::MAX),
+    ) {
+        let places: Vec<_> = (0..nodes).map(|machine| (0, machine)).collect();
+        let mut world = World::on(&places, shards);
+        world.noise = 0.02;
+        live_through(&mut world, events);
+        assert_even(&world);
+        assert_copies_are_safe(&world);
+        assert_stays_still(&mut world);
+    }
+
+    /// Here evenness may be out of reach: a lone node in its zone must hold every shard.
+    #[test]
+    fn on_any_machines_and_under_any_load_copies_end_apart_and_stay_still(
+        places in vec((0..4_u32, 0..3_u32), 3..24),
+        shards in 1..40_usize,
+        events in events(4, 3),
+        hot in vec((any::<u32>().prop_map(Slot), 0.0..0.3), 0..4),
+        fat in vec((any::<u32>().prop_map(Slot), 0.0..0.3), 0..4),
+    ) {
+        let mut world = World::on(&places, shards);
+        (world.hot, world.fat, world.noise) = (hot, fat, 0.02);
+        live_through(&mut world, events);
+        assert_copies_are_safe(&world);
+        assert_stays_still(&mut world);
+    }
+}

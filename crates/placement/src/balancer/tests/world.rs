@@ -1,0 +1,218 @@
+//! A cluster reduced to its map and to where its load lies, in which every step takes one round.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use base::{ClusterId, NodeId, Slot, SlotRange};
+
+use crate::balancer::draft::MAX_STEPS_PER_NODE;
+use crate::balancer::{Load, Usage, plan};
+use crate::layout::lay_out;
+use crate::map::Change;
+use crate::{ClusterMap, NodeInfo, Profile, Role, Settings, ShardInfo, Standing};
+
+const MAX_WAVES: usize = 60;
+/// Of the whole cluster, and enough not to be taken for noise.
+const REQUESTS_PER_SECOND: f64 = 1e7;
+pub const BYTES: f64 = 3e10;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Cost {
+    pub waves: usize,
+    pub splits: usize,
+    pub moves: usize,
+    /// As a part of one copy of all the data.
+    pub copied: f64,
+}
+
+#[derive(Clone)]
+pub struct World {
+    pub map: ClusterMap,
+    pub settings: Settings,
+    pub down: BTreeSet<NodeId>,
+    /// Slots that draw this part of all requests, or hold this part of all bytes.
+    pub hot: Vec<(Slot, f64)>,
+    pub fat: Vec<(Slot, f64)>,
+    /// Each shard's requests are misread by up to this part, anew each time.
+    pub noise: f64,
+    dice: u64,
+}
+
+impl World {
+    /// Each node is given as its zone and its machine.
+    pub fn on(places: &[(u32, u32)], shards: usize) -> Self {
+        let mut world = Self {
+            map: ClusterMap::founded(ClusterId(1), &[]),
+            settings: Settings::default(),
+            down: BTreeSet::new(),
+            hot: Vec::new(),
+            fat: Vec::new(),
+            noise: 0.0,
+            dice: 1,
+        };
+        places.iter().for_each(|&place| world.join_at(place));
+        let nodes: Vec<_> = world.map.nodes().iter().collect();
+        world.make(Change::LayOut(lay_out(&nodes, shards)));
+        world.make(Change::Establish);
+        world
+    }
+
+    /// One shard and one machine to a node.
+    pub fn of(nodes: u32) -> Self {
+        let places: Vec<_> = (0..nodes).map(|machine| (0, machine)).collect();
+        Self::on(&places, nodes as usize)
+    }
+
+    pub fn join_at(&mut self, (zone, machine): (u32, u32)) {
+        let number = self.map.nodes().len();
+        self.make(Change::Admit(Profile {
+            name: number.to_string(),
+            role: Role::Data,
+            address: format!("z{zone}m{machine}:{number}").as_str().into(),
+            sql_address: None,
+            zone: Some(zone.to_string()),
+        }));
+    }
+
+    pub fn join(&mut self, nodes: u32) {
+        (0..nodes).for_each(|_| self.join_at((0, self.map.nodes().len() as u32)));
+    }
+
+    pub fn stand(&mut self, node: NodeId, to: Standing) {
+        let from = self.map.node(node).standing;
+        self.make(Change::Stand { node, from, to });
+        match to {
+            Standing::Lost => self.down.insert(node),
+            _ => self.down.remove(&node),
+        };
+    }
+
+    pub fn active(&self) -> Vec<&NodeInfo> {
+        let nodes = self.map.nodes().iter();
+        nodes.filter(|it| it.standing == Standing::Active).collect()
+    }
+
+    pub fn plan(&mut self) -> Vec<Change> {
+        let shards = self.map.shards().to_vec();
+        let usage = shards.iter().map(|shard| Usage {
+            bytes: BYTES * share(shard.slots, &self.fat),
+            requests_per_second: REQUESTS_PER_SECOND * share(shard.slots, &self.hot) * self.error(),
+        });
+        let usage = Some(usage.collect());
+        let nodes = self.map.nodes().iter().map(|node| node.id);
+        let load = Load {
+            up: nodes.filter(|node| !self.down.contains(node)).collect(),
+            led: shards.iter().map(|shard| shard.id).collect(),
+            usage,
+        };
+        plan(&self.map, &load, &self.settings)
+    }
+
+    /// Begins what the balancer asks for, and counts it.
+    pub fn begin(&mut self, cost: &mut Cost) -> bool {
+        let (changes, mut steps) = (self.plan(), BTreeMap::<NodeId, usize>::new());
+        for change in &changes {
+            let (replicas, slots, copies) = match change {
+                Change::Split {
+                    slots, replicas, ..
+                } => {
+                    cost.splits += 1;
+                    (replicas, *slots, replicas.len())
+                }
+                Change::Move {
+                    shard, replicas, ..
+                } => {
+                    cost.moves += 1;
+                    let shard = self.map.shard(*shard).unwrap();
+                    let new = replicas.iter().filter(|it| !shard.is_held_by(**it));
+                    (replicas, shard.slots, new.count())
+                }
+                other => panic!("the balancer asks for {other:?}"),
+            };
+            cost.copied += copies as f64 * share(slots, &self.fat);
+            replicas
+                .iter()
+                .for_each(|it| *steps.entry(*it).or_default() += 1);
+            self.make(change.clone());
+        }
+        assert!(steps.values().all(|&steps| steps <= MAX_STEPS_PER_NODE));
+        cost.waves += usize::from(!changes.is_empty());
+        !changes.is_empty()
+    }
+
+    pub fn finish(&mut self) {
+        for split in self.map.splits().to_vec() {
+            self.make(Change::EstablishHeir(split.heir.id));
+            self.make(Change::Inherit(split.heir.id));
+        }
+        for shard in self
+            .map
+            .shards()
+            .to_vec()
+            .iter()
+            .filter(|it| it.is_moving())
+        {
+            let (shard, roster) = (shard.id, shard.roster);
+            self.make(Change::Arrive { shard, roster });
+        }
+    }
+
+    pub fn settle(&mut self) -> Cost {
+        let mut cost = Cost::default();
+        self.finish();
+        while self.begin(&mut cost) {
+            assert!(cost.waves < MAX_WAVES, "it does not settle: {cost:?}");
+            self.finish();
+        }
+        cost
+    }
+
+    /// How far the worst node is from its share of the requests, and of the bytes.
+    pub fn unevenness(&self) -> (f64, f64) {
+        let worst = |peaks: &[(Slot, f64)], copies: usize| {
+            let nodes = self.active();
+            let distance = |node: &&NodeInfo| {
+                let held = self.map.shards().iter();
+                let held = held.filter(|it| it.replicas[..copies].contains(&node.id));
+                let sum: f64 = held.map(|it| share(it.slots, peaks)).sum();
+                (sum * nodes.len() as f64 / copies as f64 - 1.0).abs()
+            };
+            nodes.iter().map(distance).fold(0.0, f64::max)
+        };
+        (worst(&self.hot, 1), worst(&self.fat, 3))
+    }
+
+    pub fn held_by(&self, node: NodeId) -> impl Iterator<Item = &ShardInfo> {
+        let shards = self.map.shards().iter();
+        shards.filter(move |shard| shard.is_held_by(node))
+    }
+
+    pub fn most_led(&self) -> usize {
+        let led = |id| self.held_by(id).filter(|it| it.replicas[0] == id).count();
+        self.active().iter().map(|it| led(it.id)).max().unwrap()
+    }
+
+    /// The most others that any node shares a shard with.
+    pub fn most_neighbours(&self) -> usize {
+        let peers = |id| BTreeSet::from_iter(self.held_by(id).flat_map(|it| &it.replicas)).len();
+        self.active().iter().map(|it| peers(it.id)).max().unwrap() - 1
+    }
+
+    fn make(&mut self, change: Change) {
+        let before = self.map.version();
+        self.map.apply(change.clone());
+        assert!(self.map.version() > before, "the map refuses {change:?}");
+    }
+
+    fn error(&mut self) -> f64 {
+        self.dice = self.dice.wrapping_mul(6364136223846793005).wrapping_add(1);
+        1.0 + self.noise * ((self.dice >> 33) as f64 / f64::from(1 << 30) - 1.0)
+    }
+}
+
+/// The part that `slots` have of something that is spread evenly but for these peaks.
+pub fn share(slots: SlotRange, peaks: &[(Slot, f64)]) -> f64 {
+    let width = (f64::from(slots.last.0 - slots.first.0) + 1.0) / 2_f64.powi(32);
+    let spread = 1.0 - peaks.iter().map(|(_, part)| part).sum::<f64>();
+    let within = peaks.iter().filter(|(slot, _)| slots.contains(*slot));
+    width * spread + within.map(|(_, part)| part).sum::<f64>()
+}

@@ -1,0 +1,69 @@
+//! The leader's rounds: it logs what the steward has seen, or else what the balancer plans.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use base::codec;
+use futures_util::future::join_all;
+
+use super::{Leader, State};
+use crate::map::Change;
+use crate::steward::{Hearing, Steward};
+use crate::{ClusterMap, Settings, balancer};
+
+const LEAST_PAUSE: Duration = Duration::from_millis(100);
+/// In a large cluster, where heartbeats are far apart, rounds are too.
+const ROUNDS_PER_HEARTBEAT: u32 = 5;
+
+impl State {
+    pub(super) async fn make_rounds(self: Rc<Self>, settings: Settings) {
+        loop {
+            let leader = || self.leader().ok().filter(|_| self.is_established());
+            let leader = self.news.wait_for(leader).await;
+            let mut steward = Steward::new(settings.clone());
+            while leader.leadership.is_current() {
+                // A round counts for its pause and no more, so that a keeper that was itself
+                // frozen does not blame the nodes for their silence.
+                let pause = LEAST_PAUSE.max(self.roll.borrow().period() / ROUNDS_PER_HEARTBEAT);
+                self.host.sleep(pause).await;
+                let changes = self.round(&mut steward, &settings, pause).await;
+                leader.propose_all(&changes).await;
+            }
+        }
+    }
+
+    async fn round(
+        &self,
+        steward: &mut Steward,
+        settings: &Settings,
+        span: Duration,
+    ) -> Vec<Change> {
+        let (map, load) = {
+            let (map, roll) = (self.edition().map().clone(), self.roll.borrow());
+            let heard = Hearing::of(&map, roll.fresh(self.host.now()).map(|(_, it)| it));
+            let seen = steward.review(&map, &heard, span);
+            if !seen.is_empty() {
+                return seen;
+            }
+            let load = steward.load(&map, &heard, span);
+            if !balancer::has_cause(&map, &load) {
+                return Vec::new();
+            }
+            (ClusterMap::clone(&map), load)
+        };
+        let settings = settings.clone();
+        let plan = move || balancer::plan(&map, &load, &settings);
+        self.host.offload(plan).await
+    }
+}
+
+impl Leader<'_> {
+    /// If this leader is deposed first, its successor will come to the same, or to something better.
+    async fn propose_all(&self, changes: &[Change]) {
+        let proposals = changes.iter().map(|change| {
+            tracing::info!(?change, "changing the map");
+            self.leadership.propose(codec::encode(change))
+        });
+        join_all(proposals).await;
+    }
+}

@@ -1,0 +1,24 @@
+//! When the map's leader acts of its own accord. Only the oracles' settings count.
+
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// How long a data node may be silent before its replicas are made again elsewhere.
+    pub replace_after: Duration,
+    /// How long the load is measured, with no node joining and nothing moving, before it is evened
+    /// out. Nodes that join less than this apart are given their shares together.
+    pub calm: Duration,
+    /// A shard that is larger is split. This bounds how long one copy takes.
+    pub max_shard_bytes: u64,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            replace_after: Duration::from_secs(60),
+            calm: Duration::from_secs(10),
+            max_shard_bytes: 32 << 30,
+        }
+    }
+}

@@ -103,9 +103,8 @@ impl Args {
         let history = &mut settings.history;
         history.retention = self.retention.unwrap_or(history.retention);
         history.longest_snapshot = self.longest_snapshot.unwrap_or(history.longest_snapshot);
-        if let Some(span) = self.replace_after {
-            settings.placement.replace_after = span;
-        }
+        let placement = &mut settings.placement;
+        placement.replace_after = self.replace_after.unwrap_or(placement.replace_after);
         settings
     }
 

@@ -20,7 +20,7 @@ mod workload;
 
 pub use check::Violation;
 pub use client::{Client, Failure, Protocol, Replies, Reply, Request};
-pub use cluster::{Cluster, Layout, Member};
+pub use cluster::{Balancing, Cluster, Layout, Member};
 pub use faults::Fault;
 pub use run::{Summary, Trial, run_seed};
 pub use scenario::Scenario;

@@ -17,6 +17,8 @@ use crate::workload::{Clients, Delivery, Filter, Load, Shape, Statement, Table};
 
 /// How long a healed cluster has for each thing that is then demanded of it.
 const MAX_RECOVERY: Duration = Duration::from_secs(20);
+/// How long it has to make good a dead node, and then to even itself out: many waves of moves.
+const MAX_REBALANCING: Duration = Duration::from_secs(90);
 /// The longest that a read may take while only other coordinators fail.
 const MAX_AUDIT: Duration = Duration::from_millis(100);
 const SETTLE_POLL: Duration = Duration::from_millis(100);
@@ -154,6 +156,8 @@ impl<'a> Trial<'a> {
             let reads = self.read_every_row(coordinator);
             self.demand("read every row", reads).await?;
         }
+        self.allow(MAX_REBALANCING, "come to rest", cluster.at_rest())
+            .await?;
         self.settle().await?;
         let versions = cluster.versions().into_iter();
         let versions: Vec<_> = versions.filter_map(|it| self.decode(it)).collect();
@@ -174,8 +178,13 @@ impl<'a> Trial<'a> {
         let (cluster, random) = (&self.cluster, self.sim.random().fork());
         let saboteur = Saboteur::new(cluster, &self.clients, faults.clone(), random);
         _ = self.sim.host().timeout(*span, saboteur.rampage()).await;
+        cluster.heal();
+        let mourning = self.undisturbed(saboteur.see_off_the_dead());
+        self.allow(MAX_REBALANCING, "replace its dead", mourning)
+            .await?;
         if faults.lasting {
-            cluster.heal();
+            let rest = self.undisturbed(cluster.at_rest());
+            self.allow(MAX_REBALANCING, "come to rest", rest).await?;
             self.demand("catch up", cluster.caught_up()).await?;
             saboteur.disable_minority().await;
             self.demand_progress().await?;
@@ -195,7 +204,16 @@ impl<'a> Trial<'a> {
     }
 
     async fn demand(&self, what: &str, work: impl Future<Output = ()>) -> Result<(), Violation> {
-        let outcome = self.sim.host().timeout(MAX_RECOVERY, work).await;
+        self.allow(MAX_RECOVERY, what, work).await
+    }
+
+    async fn allow(
+        &self,
+        span: Duration,
+        what: &str,
+        work: impl Future<Output = ()>,
+    ) -> Result<(), Violation> {
+        let outcome = self.sim.host().timeout(span, work).await;
         outcome.map_err(|_| {
             let last = self.clients.history().last().map(ToString::to_string);
             self.stuck(&format!("does not {what}\n{}", last.unwrap_or_default()))

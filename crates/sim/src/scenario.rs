@@ -26,6 +26,7 @@ impl Scenario {
                 coordinators: random.pick(&[2, 2, 3]),
                 shards: random.pick(&[1, 2, 2, 3, 3, 5]),
                 settings: draw_settings(random),
+                balancing: None,
             },
             load: Load::draw(random),
             faults: Faults::draw(random),
@@ -54,6 +55,7 @@ fn draw_settings(random: &Random) -> Settings {
     let Settings {
         replica,
         oracle,
+        placement: _,
         shard,
         history,
         sql,

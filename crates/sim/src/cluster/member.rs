@@ -9,6 +9,13 @@ use node::{Config, Node, Role};
 use replica::ReplicaStatus;
 use simhost::Machine;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Life {
+    Spare,
+    Living,
+    Buried,
+}
+
 /// A [`Machine`], with every fault that one can have, and the node that runs on it.
 #[derive(Clone)]
 pub struct Member {
@@ -16,6 +23,7 @@ pub struct Member {
     config: Rc<Config>,
     node: Rc<RefCell<Option<Node>>>,
     starts: Rc<Cell<u64>>,
+    life: Rc<Cell<Life>>,
 }
 
 impl Member {
@@ -25,6 +33,7 @@ impl Member {
             config: config.into(),
             node: Rc::default(),
             starts: Rc::default(),
+            life: Rc::new(Life::Spare.into()),
         }
     }
 
@@ -32,8 +41,32 @@ impl Member {
         self.config.role
     }
 
+    /// Makes it a part of the cluster, and starts it.
+    pub fn enlist(&self) {
+        self.life.set(Life::Living);
+        self.start();
+    }
+
+    /// Crashes it, never to be started again.
+    pub fn bury(&self) {
+        self.life.set(Life::Buried);
+        self.crash();
+    }
+
+    /// Whether it is enlisted and not buried. It may be down.
+    pub fn is_living(&self) -> bool {
+        self.life.get() == Life::Living
+    }
+
+    pub fn is_buried(&self) -> bool {
+        self.life.get() == Life::Buried
+    }
+
     /// Starts the node on whatever its drive now holds, after crashing it if it is up.
     pub fn start(&self) {
+        if !self.is_living() {
+            return;
+        }
         self.machine.restart();
         self.node.take();
         self.starts.update(|starts| starts + 1);

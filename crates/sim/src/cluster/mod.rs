@@ -2,18 +2,22 @@
 
 mod member;
 mod stores;
+mod whereabouts;
 
+use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
 use base::{GroupId, Host};
 use node::{Admin, Config, InitOptions, Role, Settings, ShardStatus};
+use placement::ClusterMap;
 use simhost::{Conditions, Machine, Network, Sim};
 
 pub use self::member::Member;
 use crate::client::{Client, Failure};
 
 const ORACLES: usize = 3;
+const NEVER: Duration = Duration::from_secs(1 << 30);
 const CATCH_UP_POLL: Duration = Duration::from_millis(20);
 
 /// A cluster's size and settings.
@@ -23,6 +27,18 @@ pub struct Layout {
     pub coordinators: usize,
     pub shards: usize,
     pub settings: Settings,
+    /// Without this, shards stay as they are laid out.
+    pub balancing: Option<Balancing>,
+}
+
+/// For a cluster that may grow, shrink and heal.
+#[derive(Clone, Debug)]
+pub struct Balancing {
+    /// Further data nodes, which do nothing until they are enlisted.
+    pub spares: usize,
+    /// How many zones the data nodes are dealt into.
+    pub zones: usize,
+    pub settings: placement::Settings,
 }
 
 impl Default for Layout {
@@ -32,6 +48,21 @@ impl Default for Layout {
             coordinators: 2,
             shards: 3,
             settings: Settings::default(),
+            balancing: None,
+        }
+    }
+}
+
+impl Layout {
+    fn node_settings(&self) -> Settings {
+        let fixed = placement::Settings {
+            replace_after: NEVER,
+            calm: NEVER,
+            ..Default::default()
+        };
+        Settings {
+            placement: (self.balancing.clone()).map_or(fixed, |it| it.settings),
+            ..self.settings.clone()
         }
     }
 }
@@ -40,14 +71,18 @@ impl Default for Layout {
 #[derive(Clone)]
 pub struct Cluster {
     pub oracles: Rc<[Member]>,
+    /// With the spares, and any that are buried.
     pub data_nodes: Rc<[Member]>,
     pub coordinators: Rc<[Member]>,
-    /// As they were laid out. Ask [`Cluster::leader`] who leads one now.
+    /// As they were laid out. Ask [`Cluster::map`] and [`Cluster::leader`] how they are now.
     pub shards: Rc<[ShardStatus]>,
     pub history: shard::history::Settings,
     pub network: Network,
     /// Where clients and the operator sit.
     pub outside: Machine,
+    map: Rc<RefCell<Option<Rc<ClusterMap>>>>,
+    /// The balancer's, if it is on.
+    calm: Option<Duration>,
 }
 
 impl Cluster {
@@ -64,10 +99,11 @@ impl Cluster {
             let machine = |number| sim.machine(&format!("{role}-{number}"));
             (1..=count).map(machine).collect()
         };
+        let (balancing, settings) = (layout.balancing.as_ref(), layout.node_settings());
         let oracles = machines(Role::Oracle, ORACLES);
         let join: Vec<_> = oracles.iter().map(Machine::address).collect();
         let members = |role, machines: Vec<Machine>| {
-            let member = |machine: Machine| {
+            let member = |(place, machine): (usize, Machine)| {
                 let mut config = Config {
                     role,
                     name: machine.name().to_owned(),
@@ -75,25 +111,33 @@ impl Cluster {
                     advertise: machine.address(),
                     join: join.clone(),
                     sql_address: None,
-                    zone: None,
-                    settings: layout.settings.clone(),
+                    zone: (balancing.filter(|_| role == Role::Data))
+                        .map(|it| format!("zone-{}", place % it.zones)),
+                    settings: settings.clone(),
                 };
                 vary(&mut config.settings);
                 Member::new(machine, config)
             };
-            machines.into_iter().map(member).collect()
+            machines.into_iter().enumerate().map(member).collect()
         };
         let coordinators = machines(Role::Coordinator, layout.coordinators);
+        let data_nodes = layout.data_nodes + balancing.map_or(0, |it| it.spares);
         let cluster = Self {
             oracles: members(Role::Oracle, oracles),
-            data_nodes: members(Role::Data, machines(Role::Data, layout.data_nodes)),
+            data_nodes: members(Role::Data, machines(Role::Data, data_nodes)),
             coordinators: members(Role::Coordinator, coordinators),
             shards: Rc::default(),
             history: layout.settings.history.clone(),
             network: sim.network().clone(),
             outside: sim.machine("outside"),
+            map: Rc::default(),
+            calm: balancing.map(|it| it.settings.calm),
         };
-        cluster.members().for_each(Member::start);
+        let founders = cluster
+            .oracles
+            .iter()
+            .chain(&cluster.data_nodes[..layout.data_nodes]);
+        (founders.chain(&*cluster.coordinators)).for_each(Member::enlist);
         cluster
     }
 
@@ -113,26 +157,22 @@ impl Cluster {
         while !self.members().all(Member::has_caught_up) {
             self.host().sleep(CATCH_UP_POLL).await;
         }
+        self.map();
     }
 
+    /// All but the spares and the buried.
     pub fn members(&self) -> impl Iterator<Item = &Member> {
-        let durable = self.oracles.iter().chain(&*self.data_nodes);
+        let durable = self.oracles.iter().chain(self.living_data_nodes());
         durable.chain(&*self.coordinators)
     }
 
-    /// The oracle's group, the map's, and each shard's.
-    pub fn groups(&self) -> impl Iterator<Item = GroupId> {
-        let shards = self.shards.iter().map(|shard| shard.id.into());
-        [GroupId::ORACLE, GroupId::MAP].into_iter().chain(shards)
+    pub fn living_data_nodes(&self) -> impl Iterator<Item = &Member> {
+        self.data_nodes.iter().filter(|member| member.is_living())
     }
 
-    /// The members that hold a replica of `group`, up or not.
-    pub fn holders(&self, group: GroupId) -> Vec<Member> {
-        let Some(shard) = self.shards.iter().find(|it| Some(it.id) == group.shard()) else {
-            return self.oracles.to_vec();
-        };
-        let holds = |node: &&Member| shard.group.replicas.iter().any(|name| name == node.name());
-        self.data_nodes.iter().filter(holds).cloned().collect()
+    /// The next data node that has yet to be enlisted.
+    pub fn spare(&self) -> Option<&Member> {
+        (self.data_nodes.iter()).find(|it| !it.is_living() && !it.is_buried())
     }
 
     /// Of the members that think they lead `group`, the one with the latest term.
@@ -184,7 +224,7 @@ impl Cluster {
 
     /// What each member is doing, a line for each of its replicas.
     pub fn describe(&self) -> String {
-        let mut lines = Vec::new();
+        let mut lines = self.describe_map();
         for member in self.members() {
             let name = member.name();
             if member.node().is_none() {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use base::{GroupId, Key};
+use base::{GroupId, Key, ShardId};
 use shard::inspect::{self, Record};
 use storage::View;
 
@@ -18,6 +18,7 @@ impl Cluster {
             return Err(format!("{} has not caught up", member.name()));
         }
         let sifted = self.sifted();
+        self.check_nothing_is_left_behind()?;
         for group in self.groups() {
             let holders = self.holders(group);
             let stores: Vec<_> = holders.iter().map(|it| it.drive().inspect()).collect();
@@ -60,18 +61,36 @@ impl Cluster {
         Ok(())
     }
 
+    /// A node keeps nothing of a shard that has moved away, nor of an heir that was given up.
+    fn check_nothing_is_left_behind(&self) -> Result<(), String> {
+        let map = self.map();
+        let was_made = |id: &ShardId| map.group_of(*id).is_some() || map.has_abandoned(*id);
+        for group in (0..).map(ShardId).take_while(was_made).map(GroupId::from) {
+            let holders = self.holders(group);
+            let is_outsider = |it: &&Member| holders.iter().all(|held| held.name() != it.name());
+            for member in self.living_data_nodes().filter(is_outsider) {
+                let is_empty = contents(&*member.drive().inspect(), group).is_empty();
+                if member.replica(group).is_some() || !is_empty {
+                    return Err(format!("{} still has group {group}", member.name()));
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Every committed version of every row, according to one replica of each shard and to what
     /// sieves have taken.
     pub fn versions(&self) -> Vec<(Key, shard::Version)> {
         let of_shard = |group| contents(&*self.holders(group)[0].drive().inspect(), group);
-        let groups = self.shards.iter().map(|shard| shard.id.into());
+        let groups = self.groups().filter(|group| group.shard().is_some());
         let mut records = self.sifted();
         records.extend(groups.flat_map(of_shard));
         inspect::versions_among(&Vec::from_iter(records)).expect(READABLE)
     }
 
     fn sifted(&self) -> BTreeSet<Record> {
-        self.members().flat_map(|it| it.drive().sifted()).collect()
+        let drives = self.data_nodes.iter().map(|member| member.drive());
+        drives.flat_map(|drive| drive.sifted()).collect()
     }
 }
 

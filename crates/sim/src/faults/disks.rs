@@ -156,18 +156,30 @@ impl Saboteur {
     /// The name of the member in the role of `like` that may still lack data that it lost.
     fn bereaved(&self, like: &Member) -> Option<String> {
         let mut bereaved = self.bereaved.borrow_mut();
-        bereaved.retain(|_, member| !member.has_caught_up());
+        bereaved.retain(|_, member| match member.is_buried() {
+            true => self.cluster.is_holder(member),
+            false => !member.has_caught_up(),
+        });
         Some(bereaved.get(&like.role())?.name().to_owned())
+    }
+
+    /// Notes that `member` is about to lose data, unless that would go beyond the promises.
+    pub(super) fn bereave(&self, member: &Member) -> bool {
+        let is_another = self.bereaved(member).is_some_and(|it| it != member.name());
+        let is_allowed = self.vouching.get() == 0 && !is_another;
+        if is_allowed {
+            (self.bereaved.borrow_mut()).insert(member.role(), member.clone());
+        }
+        is_allowed
     }
 
     /// Kills `member` and, unless that would go beyond the promises, takes some of its data.
     fn damage(&self, member: &Member) {
         self.kill(member);
         let name = member.name();
-        if self.vouching.get() > 0 || self.bereaved(member).is_some_and(|other| other != name) {
+        if member.is_buried() || !self.bereave(member) {
             return;
         }
-        (self.bereaved.borrow_mut()).insert(member.role(), member.clone());
         match self.random.below(4) {
             0 => {
                 tracing::info!("{name}'s disk is wiped");

@@ -2,6 +2,7 @@
 //!
 //! Faults overlap, so each takes things as it finds them, and may be ended early by another.
 
+mod churn;
 mod disks;
 mod founding;
 mod outages;
@@ -13,7 +14,7 @@ use std::time::Duration;
 
 use base::{GroupId, Host, Term};
 use clap::ValueEnum;
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
 use node::Role;
 use simhost::{DiskImage, Random};
 
@@ -141,7 +142,13 @@ impl Saboteur {
             random,
             bereaved: RefCell::default(),
             vouching: Cell::default(),
-            old_disks: RefCell::new(cluster.members().map(copy).collect()),
+            old_disks: RefCell::new(
+                cluster
+                    .members()
+                    .chain(&*cluster.data_nodes)
+                    .map(copy)
+                    .collect(),
+            ),
         }
     }
 
@@ -157,7 +164,11 @@ impl Saboteur {
                 self.idle(rest_ms.min(self.faults.longest_ms)).await;
             }
         };
-        join_all((0..self.faults.overlap).map(strike_for_ever)).await;
+        let strikes = join_all((0..self.faults.overlap).map(strike_for_ever));
+        match self.cluster.is_balanced() {
+            true => drop(join(strikes, self.churn()).await),
+            false => drop(strikes.await),
+        }
     }
 
     async fn strike(&self, fault: Fault) {
@@ -270,7 +281,9 @@ impl Saboteur {
         match self.random.below(16) {
             0 => GroupId::MAP,
             1..=4 => GroupId::ORACLE,
-            _ => self.random.pick(&self.cluster.shards).id.into(),
+            _ => self
+                .random
+                .pick(&Vec::from_iter(self.cluster.groups().skip(2))),
         }
     }
 }

@@ -107,7 +107,8 @@ impl Saboteur {
     pub async fn disable_minority(&self) {
         let (cluster, network) = (&self.cluster, &self.cluster.network);
         self.mid_burst().await;
-        for role in [&cluster.oracles, &cluster.data_nodes] {
+        let data_nodes: Vec<_> = cluster.living_data_nodes().cloned().collect();
+        for role in [&*cluster.oracles, &data_nodes] {
             let (victim, others) = (self.random.pick(role), cluster.members());
             match self.random.below(5) {
                 0 => self.kill(&victim),

@@ -1,0 +1,99 @@
+//! Data nodes that join, drain and die for good, alongside whatever other faults a run has.
+
+use std::time::Duration;
+
+use base::GroupId;
+use node::VouchError;
+use placement::REPLICAS;
+use replica::Wait;
+
+use super::Saboteur;
+use crate::cluster::Member;
+
+/// Longer than an election.
+const STALL: Duration = Duration::from_secs(2);
+
+impl Saboteur {
+    pub(super) async fn churn(&self) {
+        loop {
+            self.idle(self.random.pick(&[100, 1000, 2500])).await;
+            match self.random.below(4) {
+                0 => self.bury(),
+                _ => self.join(),
+            }
+        }
+    }
+
+    fn join(&self) {
+        if let Some(spare) = self.cluster.spare() {
+            tracing::info!("{} joins", spare.name());
+            spare.enlist();
+        }
+    }
+
+    /// Its disk is lost with it, so no other may lose data until all that it held is copied.
+    fn bury(&self) {
+        let living: Vec<_> = self.cluster.living_data_nodes().cloned().collect();
+        let victim = self.random.pick(&living);
+        let has_successor = living.len() > REPLICAS || self.cluster.spare().is_some();
+        if !has_successor || !self.bereave(&victim) {
+            return;
+        }
+        tracing::info!("{} dies for good", victim.name());
+        self.kill(&victim);
+        victim.bury();
+        if living.len() == REPLICAS {
+            self.join();
+        }
+    }
+
+    /// Does what is left to an operator of a healed cluster, until the dead hold nothing.
+    ///
+    /// That is nothing, unless a shard has had a replica restart while another was dead. The restart
+    /// rule then wants to hear from the dead one, or else the operator's word.
+    pub async fn see_off_the_dead(&self) {
+        let cluster = &self.cluster;
+        let is_missed = |it: &&Member| it.is_buried() && cluster.is_holder(it);
+        while let Some(dead) = cluster.data_nodes.iter().find(is_missed) {
+            let before = self.stalled();
+            let has_left = async {
+                while is_missed(&dead) {
+                    self.idle(100).await;
+                }
+            };
+            _ = self.host.timeout(STALL, has_left).await;
+            for group in self.stalled().into_iter().filter(|it| before.contains(it)) {
+                self.unstall(group, dead).await;
+            }
+        }
+    }
+
+    fn stalled(&self) -> Vec<GroupId> {
+        let map = self.cluster.map();
+        let groups = map.shards().iter().map(|shard| shard.id.into());
+        groups
+            .filter(|&it| self.cluster.leader(it).is_none())
+            .collect()
+    }
+
+    async fn unstall(&self, group: GroupId, dead: &Member) {
+        let dead_id = self.cluster.id_of(dead);
+        let awaits_the_dead = |member: &Member| {
+            let wait = member.replica(group).and_then(|it| it.waiting);
+            matches!(wait, Some(Wait::Answers(nodes)) if nodes.iter().any(|it| Some(*it) == dead_id))
+        };
+        let mut outcomes = Vec::new();
+        for member in self.cluster.holders(group) {
+            if awaits_the_dead(&member) {
+                outcomes.push(self.cluster.admin().vouch(member.name()).await);
+                tracing::info!("vouched for {}: {:?}", member.name(), outcomes.last());
+            }
+        }
+        // Two of three copies are then gone or partial, which is beyond the promises.
+        let is_unfit = |it: &Result<_, _>| matches!(it, Err(VouchError::Unfit(..)));
+        if !outcomes.is_empty() && outcomes.iter().all(is_unfit) {
+            tracing::info!("{} is brought back after all", dead.name());
+            dead.enlist();
+        }
+    }
+}

@@ -4,6 +4,7 @@ use std::io::{self, Write};
 use std::panic;
 
 use rustix::process::{self, Resource};
+use tokio::signal::unix::{SignalKind, signal};
 
 /// How much lower than the node's own thread an offloaded job runs.
 const OFFLOAD_NICENESS: i32 = 5;
@@ -29,14 +30,29 @@ pub fn raise_open_file_limit() {
     }
 }
 
+/// From now on SIGTERM does not end the process, but resolves the future.
+pub fn catch_termination() -> io::Result<impl Future<Output = ()>> {
+    let mut requests = signal(SignalKind::terminate())?;
+    Ok(async move { requests.recv().await.unwrap_or_default() })
+}
+
+/// Ends the process in success, but otherwise as a crash would.
+pub fn end() -> ! {
+    exit(0)
+}
+
 /// Says why, and ends the process as a crash would.
-#[expect(unsafe_code, reason = "the standard library has no `_exit`")]
 pub fn halt(reason: &str) -> ! {
     // The disk may be full, and there is nowhere else to say so.
     let _ = io::stderr().write_all(format!("error: {reason}\n").as_bytes());
-    // `exit` would run the store's static destructors under its running threads.
+    exit(1)
+}
+
+#[expect(unsafe_code, reason = "the standard library has no `_exit`")]
+fn exit(status: i32) -> ! {
+    // The standard `exit` would run the store's static destructors under its running threads.
     // SAFETY: `_exit` has no preconditions.
-    unsafe { libc::_exit(1) }
+    unsafe { libc::_exit(status) }
 }
 
 pub(crate) fn lower_thread_priority() {

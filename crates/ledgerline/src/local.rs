@@ -96,7 +96,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         },
         Command::Env(place) => say(exports(&open(&place.dir)?)),
         Command::Stop(place) => {
-            open(&place.dir)?.stop()?;
+            open(&place.dir)?.shut_down()?;
             say("stopped")
         }
     }

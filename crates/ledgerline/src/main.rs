@@ -29,6 +29,9 @@ enum Command {
     /// Start a throwaway cluster, and watch it carry a payments company's transfers
     Demo(demo::Args),
     /// Run one node, in the foreground
+    ///
+    /// On SIGTERM, an oracle or a data node first hands over all that it leads, and a coordinator
+    /// lets open transactions end, for up to 10 seconds.
     Start(start::Args),
     /// Found a cluster, once, when its oracles and data nodes are running
     Init(admin::InitArgs),
@@ -43,6 +46,12 @@ enum Command {
     /// disk has been rolled back. If one of them is gone for good, this lets it go on. If the disk
     /// is in fact old, acknowledged transactions may be lost.
     Vouch(admin::VouchArgs),
+    /// Succeed if stopping a node now would interrupt nothing
+    ///
+    /// That is so when the other replicas of all that it holds are up to date. For a rolling
+    /// restart, take each node in turn: run this with --wait, send the node SIGTERM, and start it
+    /// again once it has ended.
+    MayStop(admin::MayStopArgs),
     /// Run a whole cluster on this machine, in the background
     #[command(subcommand)]
     Local(local::Command),
@@ -71,6 +80,7 @@ fn main() -> ExitCode {
         Command::Status(args) => admin::status(args),
         Command::Node(command) => nodes::run(command),
         Command::Vouch(args) => admin::vouch(args),
+        Command::MayStop(args) => admin::may_stop(args),
         Command::Local(command) => local::run(command),
         Command::Workload(Workload::Sql(workload)) => workload::main(workload),
         Command::Workload(Workload::Oracle(args)) => timestamps::run(args),

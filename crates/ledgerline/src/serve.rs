@@ -39,6 +39,8 @@ fn start_thread(front: Front) -> io::Result<mpsc::Sender<TcpStream>> {
                 Err(error) => tracing::warn!("cannot take on a client: {error}"),
             }
         }
+        // The coordinator is stopping, and its clients must outlast its port.
+        std::future::pending::<()>().await;
     };
     thread::Builder::new().name("clients".into()).spawn(|| {
         host::run(serve).unwrap_or_else(|error| host::process::halt(&error.to_string()))

@@ -10,8 +10,9 @@ use base::{Address, Host};
 use bytesize::ByteSize;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use disk::Folder;
+use futures_lite::future::or;
 use host::Acceptor;
-use node::{Budget, Config, Role, Settings, StartError};
+use node::{Budget, Config, Node, Role, Settings, StartError};
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
@@ -152,7 +153,7 @@ impl Args {
     }
 }
 
-/// Runs until the node is killed or fails.
+/// Runs until the node is stopped or fails.
 pub fn run(args: Args) -> anyhow::Result<()> {
     let config = args.config()?;
     config.check()?;
@@ -167,9 +168,6 @@ async fn serve(host: &Host, config: Config, args: &Args) -> anyhow::Result<Infal
     let (name, role) = (config.name.clone(), config.role);
     tracing::info!(%name, %role, listen = %config.listen, pid = std::process::id(), "starting");
     let folder = args.dir.as_deref().map(Folder::claim).transpose()?;
-    let bind_sql = |address: Address| {
-        Acceptor::bind(&address).map_err(|error| cannot_listen(&address, &error, "--sql-listen"))
-    };
     // Try the port now, but refuse clients rather than keep them waiting until the node serves.
     drop(args.sql_listen().map(bind_sql).transpose()?);
     let disk = match &folder {
@@ -184,13 +182,31 @@ async fn serve(host: &Host, config: Config, args: &Args) -> anyhow::Result<Infal
         }
         started => started?,
     };
+    let termination = host::process::catch_termination()?;
+    let terminated = async {
+        termination.await;
+        Ok(())
+    };
+    or(terminated, take_clients(&node, args)).await?;
+    tracing::info!("stopping");
+    node.wind_down().await;
+    tracing::info!("stopped");
+    host::process::end()
+}
+
+/// Ends only in failure. Dropping it closes the port, and leaves its clients connected.
+async fn take_clients(node: &Node, args: &Args) -> anyhow::Result<()> {
     let (Some(service), Some(front), Some(address)) = (node.sql(), node.front(), args.sql_listen())
     else {
         return std::future::pending().await;
     };
     let clients = bind_sql(address.clone())?;
     tracing::info!(%address, "serving SQL");
-    deal_clients(clients, service, front, args.threads()).await
+    match deal_clients(clients, service, front, args.threads()).await? {}
+}
+
+fn bind_sql(address: Address) -> anyhow::Result<Acceptor> {
+    Acceptor::bind(&address).map_err(|error| cannot_listen(&address, &error, "--sql-listen"))
 }
 
 fn cannot_listen(address: &Address, error: &io::Error, flag: &str) -> anyhow::Error {

@@ -18,6 +18,8 @@ use crate::{Error, LocalNode, Shape};
 
 /// How long a killed process may take to end.
 const KILL_PATIENCE: Duration = Duration::from_secs(30);
+/// Longer than any node takes to wind down.
+const STOP_PATIENCE: Duration = Duration::from_secs(12);
 const KILL_POLL: Duration = Duration::from_millis(5);
 
 /// A handle on a local cluster. Dropping it leaves the nodes running.
@@ -166,6 +168,28 @@ impl Cluster {
     /// Ends every node. They are killed: whatever was acknowledged is already on their disks.
     pub fn stop(&self) -> Result<(), Error> {
         self.kill_all(&self.nodes)
+    }
+
+    /// Ends every node gently: first the coordinators, once their transactions have ended.
+    pub fn shut_down(&self) -> Result<(), Error> {
+        let nodes = self.nodes.iter().cloned();
+        let (coordinators, rest): (Vec<_>, Vec<_>) =
+            nodes.partition(|it| it.role == Role::Coordinator);
+        let first = self.terminate(&coordinators);
+        self.terminate(&rest).and(first)
+    }
+
+    /// Asks the nodes to wind down, waking any that is frozen, and kills those that do not.
+    pub fn terminate(&self, nodes: &[LocalNode]) -> Result<(), Error> {
+        for node in nodes {
+            self.signal(&node.name, Signal::TERM)?;
+            self.signal(&node.name, Signal::CONT)?;
+        }
+        let deadline = Instant::now() + STOP_PATIENCE;
+        while nodes.iter().any(|node| self.pid(&node.name).is_some()) && Instant::now() < deadline {
+            thread::sleep(KILL_POLL);
+        }
+        self.kill_all(nodes)
     }
 
     pub(crate) fn kill_all(&self, nodes: &[LocalNode]) -> Result<(), Error> {

@@ -42,7 +42,7 @@ impl Cluster {
     /// or else, after a few seconds, with what it is waiting for.
     pub fn restart(&self, name: &str) -> Result<Option<String>, Error> {
         let node = self.node(name)?.clone();
-        self.kill(name)?;
+        self.terminate(std::slice::from_ref(&node))?;
         self.administer(async move |cluster, host, admin| {
             let mut startup = Startup::new(cluster, host, admin);
             startup.launch(&node)?;

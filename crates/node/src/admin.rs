@@ -3,6 +3,7 @@
 mod drain;
 mod init;
 mod objection;
+mod spare;
 
 use std::time::Duration;
 
@@ -14,6 +15,7 @@ use rpc::Links;
 pub use self::drain::{Drain, Progress};
 pub use self::init::{InitError, InitOptions};
 pub use self::objection::{Objection, Spread};
+pub use self::spare::SpareError;
 
 /// How many times longer than a step took a command rests, before it asks the oracles again.
 const REST_PER_STEP: u32 = 4;

@@ -13,11 +13,13 @@ use crate::charter::Stance;
 use crate::follower::Follower;
 use crate::founding::Notary;
 use crate::identity::Identity;
-use crate::{Config, Front, StartError};
+use crate::{Config, Front, StartError, stop};
 
 /// A running node. It runs for as long as its host does, whether or not this is kept.
 #[derive(Clone)]
 pub struct Node {
+    host: Host,
+    replicas: Option<Replicas>,
     id: NodeId,
     reporter: Reporter,
     placement: Option<placement::Client>,
@@ -42,6 +44,16 @@ impl Node {
     /// The newest version that a data node or coordinator has seen.
     pub fn map(&self) -> Option<Rc<ClusterMap>> {
         self.placement.as_ref().map(placement::Client::map)
+    }
+
+    /// Passes on the node's work, for a bounded time. The caller then ends the process.
+    pub async fn wind_down(&self) {
+        if let Some(replicas) = &self.replicas {
+            stop::hand_over(&self.host, replicas).await;
+        }
+        if let Some((service, _)) = &self.sql {
+            stop::dismiss_clients(&self.host, service).await;
+        }
     }
 
     pub fn replica_statuses(&self) -> Vec<ReplicaStatus> {
@@ -204,8 +216,10 @@ impl Assembly {
     }
 
     fn started(self, id: NodeId, replicas: Option<Replicas>) -> Node {
-        self.reporter.started(replicas);
+        self.reporter.started(replicas.clone());
         Node {
+            host: self.host,
+            replicas,
             id,
             reporter: self.reporter,
             placement: None,

@@ -20,8 +20,11 @@ mod follower;
 mod founding;
 mod front;
 mod identity;
+mod stop;
 
-pub use admin::{Admin, Drain, InitError, InitOptions, Objection, Progress, Spread, VouchError};
+pub use admin::{
+    Admin, Drain, InitError, InitOptions, Objection, Progress, SpareError, Spread, VouchError,
+};
 pub use assembly::{Node, start};
 pub use budget::Budget;
 pub use config::{Config, Settings, StartError};

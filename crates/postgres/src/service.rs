@@ -1,4 +1,5 @@
-//! What a coordinator's connections share: the engine, and the list by which they are cancelled.
+//! What a coordinator's connections share: the engine, and the list by which they are cancelled
+//! or dismissed.
 
 use std::collections::hash_map::Entry;
 use std::future::poll_fn;
@@ -10,13 +11,15 @@ use std::time::Duration;
 
 use base::{HashMap, Host};
 use futures_util::task::AtomicWaker;
-use sql::Engine;
+use sql::{Block, Engine};
 use tokio::io::{AsyncRead, AsyncWrite};
 use value::{SqlError, SqlState};
 
 use crate::admission::Admission;
 use crate::socket;
 use crate::startup;
+
+const DRAIN_POLL: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -68,9 +71,27 @@ impl Service {
         self.host.spawn(startup::serve(self.clone(), input, output));
     }
 
+    /// Admits no more clients, on any thread, and dismisses each once it is between transactions.
+    /// Resolves when all are gone.
+    pub async fn drain(&self) {
+        self.seats.announce(&self.seats.is_draining);
+        while !self.seats.taken().is_empty() {
+            self.host.sleep(DRAIN_POLL).await;
+        }
+    }
+
+    /// Dismisses also those that are idle within a transaction.
+    pub fn close(&self) {
+        self.seats.announce(&self.seats.is_closed);
+    }
+
     /// Finds room for a connection.
     pub(crate) fn admit(&self) -> Result<Seat, SqlError> {
         let mut taken = self.seats.taken();
+        if self.seats.is_draining.load(Ordering::SeqCst) {
+            let message = "the database system is shutting down";
+            return Err(SqlError::new(SqlState::CANNOT_CONNECT_NOW, message));
+        }
         if taken.len() >= self.settings.max_connections {
             let message = "sorry, too many clients already";
             return Err(SqlError::new(SqlState::TOO_MANY_CONNECTIONS, message));
@@ -98,7 +119,11 @@ pub struct CancelKey(pub u64);
 
 /// The connections that have been admitted, on all of a coordinator's threads.
 #[derive(Default)]
-pub struct Seats(Mutex<HashMap<CancelKey, Arc<Cancellation>>>);
+pub struct Seats {
+    taken: Mutex<HashMap<CancelKey, Arc<Cancellation>>>,
+    is_draining: AtomicBool,
+    is_closed: AtomicBool,
+}
 
 impl Seats {
     pub(crate) fn cancel(&self, key: CancelKey) {
@@ -108,8 +133,15 @@ impl Seats {
         }
     }
 
+    fn announce(&self, news: &AtomicBool) {
+        news.store(true, Ordering::SeqCst);
+        for cancellation in self.taken().values() {
+            cancellation.waiter.wake();
+        }
+    }
+
     fn taken(&self) -> MutexGuard<'_, HashMap<CancelKey, Arc<Cancellation>>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.taken.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
@@ -133,6 +165,24 @@ impl Seat {
         self.cancellation
             .is_requested
             .store(false, Ordering::Relaxed);
+    }
+
+    /// Resolves, to its last words, when a connection that is idle in `block` must end.
+    pub async fn dismissed(&self, block: Block) -> SqlError {
+        let news = match block {
+            Block::Idle => &self.seats.is_draining,
+            Block::Implicit | Block::Explicit | Block::Failed => &self.seats.is_closed,
+        };
+        poll_fn(|context| {
+            self.cancellation.waiter.register(context.waker());
+            if news.load(Ordering::SeqCst) {
+                let message = "terminating connection due to administrator command";
+                let error = SqlError::new(SqlState::ADMIN_SHUTDOWN, message);
+                return Poll::Ready(error.with_hint("Connect to another coordinator."));
+            }
+            Poll::Pending
+        })
+        .await
     }
 
     /// Resolves, once for each request to cancel, to the error that answers it.

@@ -131,6 +131,8 @@ pub enum Condition {
     Fit,
     Behind,
     NeedsSnapshot,
+    /// Its node is stopping.
+    Leaving,
 }
 
 /// A piece of a snapshot.

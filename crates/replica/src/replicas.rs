@@ -16,7 +16,7 @@ use crate::driver::{Driver, Groups};
 use crate::group::Group;
 use crate::message::Chunk;
 use crate::throttle::Throttle;
-use crate::{GroupSpec, Member, ReplicaStatus, Role, Roster, Settings, StateMachine, VouchError};
+use crate::{GroupSpec, Member, ReplicaStatus, Roster, Settings, StateMachine, VouchError};
 
 /// How long a request is held while the lead changes hands.
 const CHANGE_PATIENCE: Duration = Duration::from_millis(300);
@@ -170,12 +170,17 @@ impl Replicas {
     }
 
     /// Hands over each group that this node leads, and from now on takes the lead of none unless no
-    /// other member can. Resolves once it leads nothing, which needs a fit successor for each.
+    /// other member can. Resolves once it leads none that has anyone to take it.
     pub async fn leave(&self) {
         self.context.is_leaving.set(true);
-        let is_free = |group: &Group| group.status().role == Role::Follower;
-        let leads_nothing = || self.with_groups(|groups| groups.values().all(is_free));
-        self.context.turn_ended.wait_until(leads_nothing).await;
+        self.with_groups(|groups| {
+            for (&id, group) in groups {
+                group.hasten_handover();
+                self.context.agenda.add(id);
+            }
+        });
+        let is_done = || !self.with_groups(|groups| groups.values().any(Group::could_hand_over));
+        self.context.turn_ended.wait_until(is_done).await;
     }
 
     /// One for each open group, in order of id.

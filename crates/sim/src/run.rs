@@ -10,10 +10,11 @@ use simhost::Sim;
 use value::Value;
 
 use crate::check::{self, Version, Violation};
+use crate::client::Failure;
 use crate::cluster::{Cluster, Layout};
 use crate::faults::{Fault, Faults, Saboteur, Targets, trouble_founding};
 use crate::scenario::{self, Scenario};
-use crate::workload::{Clients, Delivery, Filter, Load, Shape, Statement, Table};
+use crate::workload::{Clients, Delivery, Filter, Load, Record, Shape, Statement, Table};
 
 /// How long a healed cluster has for each thing that is then demanded of it.
 const MAX_RECOVERY: Duration = Duration::from_secs(20);
@@ -109,6 +110,13 @@ impl<'a> Trial<'a> {
             .expect(HEALTHY);
         trial.clients.start();
         trial
+    }
+
+    /// The errors that clients have been given, each with its transaction.
+    pub fn failures(&self) -> Vec<(Failure, String)> {
+        let history = self.clients.history();
+        let failure = |it: &Record| Some((it.failure.clone()?, it.to_string()));
+        history.iter().filter_map(failure).collect()
     }
 
     /// Waits until clients have had `count` more writing transactions acknowledged.

@@ -48,6 +48,9 @@ fn shortcut(bug: &str) -> Option<Fault> {
         }
         "leave-half-a-snapshot-unmarked" => Fault::InterruptSnapshot,
         "rerun-unknown-outcome" | "roll-back-unknown-outcome" => Fault::Maroon,
+        "honour-an-old-bequest" | "restart-an-interrupted-write" | "shorten-a-lease-too-far" => {
+            Fault::Terminate
+        }
         "trust-messages-of-an-earlier-boot" => Fault::Haunt,
         _ => return None,
     })

@@ -10,4 +10,5 @@ mod drills;
 mod fixture;
 mod protocol;
 mod quillpay;
+mod rolling;
 mod sql;

@@ -12,6 +12,7 @@ mod statement;
 
 use std::convert::Infallible;
 
+use futures_lite::future::or;
 use sql::{Block, Reported, Session, Severity};
 use value::SqlError;
 
@@ -83,7 +84,9 @@ impl<'a> Connection<'a> {
             self.output.flush().await?;
             self.output.shrink();
             self.input.shrink();
-            self.progress.batch = self.input.read_batch().await?;
+            let dismissal = self.seat.dismissed(self.session.block());
+            let dismissal = async { Err(Error::Fatal(dismissal.await)) };
+            self.progress.batch = or(dismissal, self.input.read_batch()).await?;
             self.seat.ignore_cancellation();
             // Boxed, so that an idle connection does not hold the state of a running statement.
             Box::pin(self.run_batch()).await?;

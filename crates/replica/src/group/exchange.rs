@@ -143,10 +143,9 @@ impl Group {
     fn condition(&self) -> Condition {
         if self.contents.applied().is_none() {
             Condition::NeedsSnapshot
-        } else if self.recovery.is_over()
-            && self.pace.is_keeping_up
-            && !self.context.is_leaving.get()
-        {
+        } else if self.context.is_leaving.get() {
+            Condition::Leaving
+        } else if self.recovery.is_over() && self.pace.is_keeping_up {
             Condition::Fit
         } else {
             Condition::Behind

@@ -10,6 +10,7 @@ use base::NodeId;
 use raft::{INVALID_ID, StateRole};
 
 use super::Group;
+use super::office::Follower;
 use crate::Member;
 use crate::message::{Condition, Message};
 
@@ -85,6 +86,20 @@ impl Group {
             attempt.is_offered = true;
             self.tell(successor, self.term(), Message::TakeOver);
         }
+    }
+
+    /// Begins a handover now, if one is due, rather than at the next tick.
+    pub fn hasten_handover(&mut self) {
+        if let Some(successor) = self.find_successor().filter(|_| !self.is_changing_hands()) {
+            self.begin_handover(successor);
+        }
+    }
+
+    /// Whether this replica leads, and another might yet take over.
+    pub fn could_hand_over(&self) -> bool {
+        let is_staying =
+            |it: &Follower| !it.is_silent() && it.condition != Some(Condition::Leaving);
+        (self.office.as_ref()).is_some_and(|office| office.followers.values().any(is_staying))
     }
 
     /// Whether this replica is giving up the lead or taking it, and so will soon know who serves.

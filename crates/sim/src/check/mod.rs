@@ -21,8 +21,8 @@ use self::timeline::Timeline;
 use crate::workload::{Answer, Record, Row, Shape, Statement, Table};
 
 /// Failures that say nothing of the data: a conflict or outage, an unknown outcome, a deadlock, a
-/// statement timeout, a snapshot too old.
-const TRANSIENT: [&str; 5] = ["40001", "40003", "40P01", "57014", ages::TOO_OLD];
+/// statement timeout, a snapshot too old, a coordinator that is stopping.
+const TRANSIENT: [&str; 6] = ["40001", "40003", "40P01", "57014", "57P01", ages::TOO_OLD];
 
 /// A broken promise, in words.
 #[derive(Debug, thiserror::Error)]

@@ -131,6 +131,16 @@ impl Client {
         self.exchange(rows).await
     }
 
+    /// Sends nothing, and waits for the server to end the connection. Returns its SQLSTATE, if any.
+    pub async fn last_words(&mut self) -> String {
+        let failure = self.exchange("").await.failure;
+        failure
+            .as_ref()
+            .and_then(Failure::state)
+            .unwrap_or_default()
+            .to_owned()
+    }
+
     /// Queues a Parse unless the server has the statement already, and returns its name.
     fn parse(&mut self, request: &Request, protocol: Protocol) -> String {
         let sql = request.sql.as_str();

@@ -3,11 +3,14 @@
 use std::cell::{Cell, RefCell};
 use std::ops::Deref;
 use std::rc::Rc;
+use std::time::Duration;
 
-use base::GroupId;
+use base::{GroupId, Host};
 use node::{Config, Node, Role};
 use replica::ReplicaStatus;
 use simhost::Machine;
+
+const EXIT_POLL: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Life {
@@ -24,6 +27,7 @@ pub struct Member {
     node: Rc<RefCell<Option<Node>>>,
     starts: Rc<Cell<u64>>,
     life: Rc<Cell<Life>>,
+    is_stopping: Rc<Cell<bool>>,
 }
 
 impl Member {
@@ -34,6 +38,7 @@ impl Member {
             node: Rc::default(),
             starts: Rc::default(),
             life: Rc::new(Life::Spare.into()),
+            is_stopping: Rc::default(),
         }
     }
 
@@ -69,6 +74,7 @@ impl Member {
         }
         self.machine.restart();
         self.node.take();
+        self.is_stopping.set(false);
         self.starts.update(|starts| starts + 1);
         let (host, config, node) = (self.host(), Config::clone(&self.config), self.node.clone());
         let disk = (self.role() != Role::Coordinator).then(|| self.disk());
@@ -78,14 +84,34 @@ impl Member {
         });
     }
 
+    /// Stops the node as SIGTERM would. Returns once that life has ended, in whatever way.
+    pub async fn terminate(&self, outside: &Host) {
+        let (Some(node), life) = (self.node(), self.starts()) else {
+            return self.crash();
+        };
+        self.is_stopping.set(true);
+        let has_wound_down = Rc::new(Cell::new(false));
+        let flag = has_wound_down.clone();
+        self.host().spawn(async move {
+            node.wind_down().await;
+            flag.set(true);
+        });
+        while self.is_up() && self.starts() == life {
+            if has_wound_down.get() {
+                return self.crash();
+            }
+            outside.sleep(EXIT_POLL).await;
+        }
+    }
+
     /// How many times it has been started.
     pub fn starts(&self) -> u64 {
         self.starts.get()
     }
 
-    /// Starts the node unless it is up.
+    /// Starts the node unless it is up and means to stay so.
     pub fn revive(&self) {
-        if !self.is_up() {
+        if !self.is_up() || self.is_stopping.get() {
             self.start();
         }
     }

@@ -31,6 +31,8 @@ const LONGEST_MS: u64 = 30_000;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Fault {
     Crash,
+    /// A node is stopped gently, and hands over what it leads. Its successor may then fail.
+    Terminate,
     Freeze,
     Isolate,
     CrashAll,
@@ -174,6 +176,7 @@ impl Saboteur {
     async fn strike(&self, fault: Fault) {
         match fault {
             Fault::Crash => self.crash(&[self.victim()]).await,
+            Fault::Terminate => self.terminate().await,
             Fault::Freeze => self.freeze().await,
             Fault::Isolate => self.isolate().await,
             Fault::CrashAll => self.crash_all().await,

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use futures_util::future::join;
 use simhost::Conditions;
 
-use super::Saboteur;
+use super::{BURST_MS, Saboteur};
 use crate::cluster::Member;
 
 const HOUR: Duration = Duration::from_secs(3600);
@@ -24,6 +25,53 @@ impl Saboteur {
             member.revive();
             self.idle(20).await;
         }
+    }
+
+    pub(super) async fn terminate(&self) {
+        let group = self.group();
+        let leader = self
+            .cluster
+            .leader(group)
+            .filter(|_| self.random.chance(0.8));
+        let victim = leader.unwrap_or_else(|| self.victim());
+        let stop = async {
+            victim.terminate(&self.host).await;
+            self.idle(100).await;
+            victim.revive();
+        };
+        let holder = self.random.pick(&self.cluster.holders(group));
+        let mishap = async {
+            match self.random.below(10) {
+                0 => {
+                    self.cluster.isolate(&holder);
+                    self.heal_later().await;
+                }
+                1 => {
+                    self.idle(self.random.pick(&[3, 30])).await;
+                    self.crash(&[holder]).await;
+                }
+                2 => {
+                    self.idle(300).await;
+                    self.crash(&Vec::from_iter(self.cluster.leader(group)))
+                        .await;
+                }
+                3..=5 => self.delay_requests(&victim).await,
+                _ => {}
+            }
+        };
+        join(mishap, async {
+            self.idle(BURST_MS / 2).await;
+            stop.await;
+        })
+        .await;
+    }
+
+    /// What one coordinator sends to `victim` now gets through only after it has handed over.
+    async fn delay_requests(&self, victim: &Member) {
+        let coordinator = self.random.pick(&self.cluster.coordinators);
+        self.cluster.network.cut_one_way(&coordinator, victim);
+        self.idle(200).await;
+        self.cluster.network.heal();
     }
 
     pub(super) async fn crash_all(&self) {

@@ -10,6 +10,7 @@ mod blind;
 mod decisions;
 mod drivers;
 mod flat;
+mod handovers;
 mod hard_cases;
 mod leases;
 mod reads;

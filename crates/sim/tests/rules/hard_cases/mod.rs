@@ -3,6 +3,7 @@
 mod coordinators;
 mod disks;
 mod oracles;
+mod rolling;
 
 use base::probe;
 use sim::{Layout, Load, Mix, Skew, Trial};

@@ -147,6 +147,16 @@ impl<'a> Bank<'a> {
         old
     }
 
+    /// Has the group's leader wind down, and returns it, still up, once its successor serves.
+    pub async fn hand_over(&self, group: GroupId) -> Member {
+        let old = self.cluster.leader(group).unwrap();
+        let node = old.node().unwrap();
+        old.host().spawn(async move { node.wind_down().await });
+        let is_replaced = || (self.cluster.leader(group)).is_some_and(|it| it.name() != old.name());
+        self.sim.wait_until(is_replaced).await;
+        old
+    }
+
     pub fn slow_down_disks(&self, sync: Duration) {
         for node in &*self.cluster.data_nodes {
             node.drive().set_latency(sync..=sync);

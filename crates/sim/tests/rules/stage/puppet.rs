@@ -168,12 +168,17 @@ impl<'a> Puppet<'a> {
     /// Tells both shards how it ended, and gives them time to log what they can.
     pub async fn finish(&self, outcome: Outcome) {
         for account in [Alice, Bob] {
-            let (route, txn) = (self.bank.route(account), self.id);
-            let link = self.bank.links.to(&self.bank.leader(account).address());
-            let verb = Finish { txn, outcome };
-            link.send(&ToShard { route, verb });
+            self.tell_node(&self.bank.leader(account), account, outcome);
         }
         self.bank.sim.sleep(20 * MILLISECOND).await;
+    }
+
+    /// Tells one replica of the account's shard how it ended.
+    pub fn tell_node(&self, node: &Member, account: Account, outcome: Outcome) {
+        let (route, txn) = (self.bank.route(account), self.id);
+        let link = self.bank.links.to(&node.address());
+        let verb = Finish { txn, outcome };
+        link.send(&ToShard { route, verb });
     }
 
     pub fn read(&self, account: Account) -> Read {

@@ -1,0 +1,97 @@
+//! Tells an operator whether the cluster can spare a node, by asking the nodes that would stand in.
+//!
+//! The oracles' word is not enough: just after a restart they still remember a node's last life.
+
+use std::time::Duration;
+
+use base::GroupId;
+use futures_util::future::join_all;
+use placement::{ClusterStatus, GroupStatus, Report, Unavailable};
+use replica::ReplicaStatus;
+
+use super::Admin;
+
+/// A replica is keeping up if it applies, within this time, all that any other had.
+const KEEPING_UP: Duration = Duration::from_millis(300);
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SpareError {
+    #[error(transparent)]
+    Unavailable(#[from] Unavailable),
+    #[error("the cluster has no node named {0}")]
+    NoSuchNode(String),
+    #[error("{name} is needed for now: {reason}\nhint: wait for that to pass, as --wait does")]
+    Needed { name: String, reason: String },
+}
+
+impl Admin {
+    /// Succeeds once the other replicas of all that `name` holds are up to date, so that stopping
+    /// it interrupts nothing. It tries at least once, and for as long as `patience`.
+    pub async fn may_stop(&self, name: &str, patience: Duration) -> Result<(), SpareError> {
+        let deadline = self.host.now() + patience;
+        loop {
+            match self.check_spare(name).await {
+                Err(SpareError::Needed { .. } | SpareError::Unavailable(_))
+                    if self.host.now() < deadline =>
+                {
+                    self.host.sleep(KEEPING_UP).await
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn check_spare(&self, name: &str) -> Result<(), SpareError> {
+        let status = self.status().await?;
+        if status.nodes.iter().all(|node| node.name != name) {
+            return Err(SpareError::NoSuchNode(name.into()));
+        }
+        let holds = |group: &GroupStatus, name: &str| group.replicas.iter().any(|it| it == name);
+        let held: Vec<_> = groups(&status).filter(|(_, it)| holds(it, name)).collect();
+        let nodes = status.nodes.iter();
+        let holders = nodes.filter(|node| held.iter().any(|(_, it)| holds(it, &node.name)));
+        let ask_all = async || -> Vec<Report> {
+            let reports = join_all(holders.clone().map(|node| self.report(&node.address)));
+            reports.await.into_iter().flatten().collect()
+        };
+        let before = ask_all().await;
+        self.host.sleep(KEEPING_UP).await;
+        let after = ask_all().await;
+
+        for (id, group) in &held {
+            let earlier = before.iter().filter_map(|report| replica(report, *id));
+            let goal = earlier.map(|it| it.applied).max().unwrap_or_default();
+            for other in group.replicas.iter().filter(|other| *other != name) {
+                let report = after.iter().find(|it| it.profile.name == *other);
+                check_ready(report, *id, goal).map_err(|why| SpareError::Needed {
+                    name: name.into(),
+                    reason: format!("{other} {why}"),
+                })?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn groups(status: &ClusterStatus) -> impl Iterator<Item = (GroupId, &GroupStatus)> {
+    let shards = status.shards.iter().map(|it| (it.id.into(), &it.group));
+    shards.chain([
+        (GroupId::ORACLE, &status.oracle),
+        (GroupId::MAP, &status.map),
+    ])
+}
+
+fn replica(report: &Report, group: GroupId) -> Option<&ReplicaStatus> {
+    report.replicas.iter().find(|it| it.group == group)
+}
+
+fn check_ready(report: Option<&Report>, group: GroupId, applied: u64) -> Result<(), String> {
+    let report = report.ok_or("does not answer")?;
+    let replica = replica(report, group).ok_or("has yet to open its replicas")?;
+    match &replica.waiting {
+        Some(wait) => Err(wait.to_string()),
+        None if replica.leader.is_none() => Err("knows no leader".into()),
+        None if replica.applied < applied => Err("is catching up with the others".into()),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,42 @@
+//! Stopping a node so that nobody notices. None of it is needed for safety: a node may also be
+//! killed at any time.
+
+use std::time::Duration;
+
+use base::Host;
+use postgres::Service;
+use replica::Replicas;
+
+/// How long a node looks for others to take over what it leads.
+const HANDOVER_PATIENCE: Duration = Duration::from_secs(5);
+/// How long it then stays to say where the lead has gone. In that time it hears from every
+/// coordinator that has locks there.
+const FORWARDING: Duration = shard::protocol::KEEP_ALIVE_EVERY.saturating_mul(2);
+/// How long a coordinator lets open transactions run on.
+const TRANSACTION_PATIENCE: Duration = Duration::from_secs(10);
+/// How long it gives clients, and shards, to be told the last news.
+const LAST_WORDS: Duration = Duration::from_millis(100);
+
+pub async fn hand_over(host: &Host, replicas: &Replicas) {
+    let leaving = async {
+        replicas.leave().await;
+        host.sleep(FORWARDING).await;
+        // It may have won an election that was under way.
+        replicas.leave().await;
+    };
+    if host.timeout(HANDOVER_PATIENCE, leaving).await.is_err() {
+        tracing::warn!("stopping while it leads, since no other replica was fit to take over");
+    }
+}
+
+pub async fn dismiss_clients(host: &Host, service: &Service) {
+    if host
+        .timeout(TRANSACTION_PATIENCE, service.drain())
+        .await
+        .is_err()
+    {
+        tracing::warn!("stopping with transactions still open");
+        service.close();
+    }
+    host.sleep(LAST_WORDS).await;
+}

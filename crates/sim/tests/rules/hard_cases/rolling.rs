@@ -1,0 +1,94 @@
+//! Every data node and oracle is restarted in turn, gently, under a load that never pauses.
+
+use std::time::Duration;
+
+use base::probe;
+use futures_lite::future::or;
+use sim::{Layout, Load, Mix, Skew, Trial};
+use simhost::Sim;
+
+use crate::stage::{MILLISECOND, SECOND};
+
+/// What transfers may be told by a cluster in which nothing ever fails.
+const ORDINARY: [&str; 3] = ["concurrent update", "deadlock", "check constraint"];
+
+#[test]
+fn a_rolling_restart_fails_no_transaction() {
+    for seed in 0..4 {
+        let sim = Sim::new(seed);
+        let load = Load {
+            mix: Mix::transfers(Skew::Hot),
+            clients: 4,
+            burst_every: 10 * MILLISECOND,
+            burst_length: 3,
+            patience: 30 * SECOND,
+            interruptions: 0.0,
+            imports: 0.0,
+        };
+        let mut layout = Layout::default();
+        // So that no failure is hidden by a rerun.
+        layout.settings.postgres.rerun_patience = Duration::ZERO;
+        sim.run(async {
+            let trial = Trial::begin(&sim, &layout, load).await;
+            let mut long = trial.cluster.connect(1).await.unwrap();
+            long.execute("CREATE TABLE notes (id int PRIMARY KEY)")
+                .await
+                .unwrap();
+            long.execute("BEGIN; INSERT INTO notes VALUES (1), (2), (3), (4), (5), (6)")
+                .await
+                .unwrap();
+            probe::take_rare_counts();
+
+            or(restart_each(&trial), read_promptly(&sim, &trial)).await;
+            long.execute("COMMIT").await.unwrap();
+            assert_eq!(long.integer("SELECT count(*) FROM notes").await, Ok(6));
+            for (failure, transaction) in trial.failures() {
+                let is_ordinary = ORDINARY.iter().any(|it| failure.to_string().contains(it));
+                assert!(is_ordinary, "seed {seed}: {transaction}");
+            }
+            let reached = probe::take_rare_counts();
+            assert!(reached["shard: a new leader carries on with a transaction"] > 3);
+            assert_eq!(reached["shard: a transaction finds its locks lost"], 0);
+            assert_eq!(
+                reached["shard: a blind transaction may have been here before"],
+                0
+            );
+            if let Err(violation) = trial.conclude().await {
+                panic!("seed {seed}: {violation}");
+            }
+        });
+    }
+}
+
+/// Ends once each lead has also gone back to where it was.
+async fn restart_each(trial: &Trial<'_>) {
+    let (cluster, host) = (&trial.cluster, trial.cluster.host());
+    let leaders = || -> Vec<_> {
+        let leader = |group| Some(cluster.leader(group)?.name().to_owned());
+        cluster.groups().map(leader).collect()
+    };
+    let before = leaders();
+    for member in cluster.data_nodes.iter().chain(&*cluster.oracles) {
+        cluster
+            .admin()
+            .may_stop(member.name(), 10 * SECOND)
+            .await
+            .unwrap();
+        member.terminate(&host).await;
+        member.start();
+    }
+    while leaders() != before {
+        trial.await_commits(1).await;
+    }
+}
+
+async fn read_promptly(sim: &Sim, trial: &Trial<'_>) {
+    loop {
+        let read = sim
+            .host()
+            .timeout(100 * MILLISECOND, trial.read_every_row(0))
+            .await;
+        read.expect("a read stalled");
+        sim.sleep(20 * MILLISECOND).await;
+    }
+}

@@ -1,10 +1,10 @@
-//! `ledgerline init`, `status` and `vouch`: an operator's requests to a running cluster.
+//! `ledgerline init`, `status`, `split` and `vouch`: an operator's requests to a running cluster.
 
 use std::path::PathBuf;
 use std::time::Duration;
 
-use base::Address;
-use node::{Admin, InitOptions};
+use base::{Address, ShardId, Slot};
+use node::{Admin, InitOptions, SplitOrder};
 
 use crate::output::say;
 use crate::status::Detail;
@@ -82,6 +82,31 @@ pub fn status(args: StatusArgs) -> anyhow::Result<()> {
         Detail::Brief
     };
     say(status::render(&status, detail))
+}
+
+#[derive(clap::Args)]
+pub struct SplitArgs {
+    #[command(flatten)]
+    target: Target,
+    /// The shard, as `ledgerline status` numbers it
+    shard: u32,
+    /// The first slot that it gives up [default: it gives up half]
+    #[arg(long, value_name = "SLOT")]
+    at: Option<u32>,
+    /// The three data nodes that take those slots, their leader first [default: the shard's own]
+    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+    onto: Vec<String>,
+}
+
+pub fn split(args: SplitArgs) -> anyhow::Result<()> {
+    let (shard, at, onto) = (ShardId(args.shard), args.at.map(Slot), args.onto);
+    say(args.target.ask(async move |admin| {
+        let heir = admin.split(&SplitOrder { shard, at, onto }).await?;
+        admin.await_heir(heir).await?;
+        Ok(format!(
+            "shard {shard} has split, and shard {heir} is its heir"
+        ))
+    })?)
 }
 
 #[derive(clap::Args)]

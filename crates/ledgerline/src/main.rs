@@ -40,6 +40,11 @@ enum Command {
     /// List, drain and remove nodes. To add one, `ledgerline start --join` is enough
     #[command(subcommand)]
     Node(nodes::Command),
+    /// Split a shard in two, while it serves
+    ///
+    /// Shards split by themselves as they grow or get busy. This is for doing so ahead of time. The
+    /// split goes on if this command is interrupted.
+    Split(admin::SplitArgs),
     /// Give your word that a restarted node's disk is not an old copy
     ///
     /// A restarted replica takes no part until it has heard from both of its peers, in case its
@@ -79,6 +84,7 @@ fn main() -> ExitCode {
         Command::Init(args) => admin::init(args),
         Command::Status(args) => admin::status(args),
         Command::Node(command) => nodes::run(command),
+        Command::Split(args) => admin::split(args),
         Command::Vouch(args) => admin::vouch(args),
         Command::MayStop(args) => admin::may_stop(args),
         Command::Local(command) => local::run(command),

@@ -4,6 +4,7 @@ mod drain;
 mod init;
 mod objection;
 mod spare;
+mod split;
 
 use std::time::Duration;
 
@@ -16,6 +17,7 @@ pub use self::drain::{Drain, Progress};
 pub use self::init::{InitError, InitOptions};
 pub use self::objection::{Objection, Spread};
 pub use self::spare::SpareError;
+pub use self::split::{SplitError, SplitOrder};
 
 /// How many times longer than a step took a command rests, before it asks the oracles again.
 const REST_PER_STEP: u32 = 4;

@@ -23,7 +23,8 @@ mod identity;
 mod stop;
 
 pub use admin::{
-    Admin, Drain, InitError, InitOptions, Objection, Progress, SpareError, Spread, VouchError,
+    Admin, Drain, InitError, InitOptions, Objection, Progress, SpareError, SplitError, SplitOrder,
+    Spread, VouchError,
 };
 pub use assembly::{Node, start};
 pub use budget::Budget;

@@ -12,7 +12,7 @@ use std::cell::{Cell, RefCell, RefMut};
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{Address, Host, Signal};
+use base::{Address, Host, ShardId, Signal};
 use replica::{Founding, GroupSpec, Leadership, Replicas};
 use rpc::{Links, Server};
 
@@ -22,7 +22,7 @@ use self::machine::Machine;
 use self::roll::Roll;
 use crate::edition::Edition;
 use crate::messages::{
-    AskView, Heartbeat, HeartbeatReply, Join, JoinReply, LayOut, Setback, Stand, View,
+    AskView, Divide, Heartbeat, HeartbeatReply, Join, JoinReply, LayOut, Setback, Stand, View,
 };
 use crate::{ClusterMap, Reporter, Settings, Standing};
 
@@ -69,6 +69,8 @@ impl Keeper {
         server.serve(move |request| this.clone().lay_out(request));
         let this = state.clone();
         server.serve(move |request| this.clone().stand(request));
+        let this = state.clone();
+        server.serve(move |request| this.clone().divide(request));
         let this = state.clone();
         server.on_request(move |beat, responder| responder.reply(&this.heartbeat(beat)));
         let (this, reporter) = (state.clone(), reporter.clone());
@@ -153,6 +155,10 @@ impl State {
 
     async fn stand(self: Rc<Self>, request: Stand) -> Result<Standing, Setback> {
         self.leader()?.stand(request).await
+    }
+
+    async fn divide(self: Rc<Self>, request: Divide) -> Result<Option<ShardId>, Setback> {
+        self.leader()?.divide(request).await
     }
 
     fn heartbeat(&self, beat: Heartbeat) -> Result<HeartbeatReply, Setback> {

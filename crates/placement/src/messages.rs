@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{Address, BootId, NodeId};
+use base::{Address, BootId, NodeId, ShardId, SlotRange};
 use replica::VouchError;
 use rpc::{Message, Method, Request};
 use serde::{Deserialize, Serialize};
@@ -92,6 +92,15 @@ pub struct Stand {
     pub to: Standing,
 }
 
+/// Asks the map's leader to have `source` cede its upper `slots` to a new shard on `replicas`. The
+/// reply names that shard, unless the map would not have it.
+#[derive(Serialize, Deserialize)]
+pub struct Divide {
+    pub source: ShardId,
+    pub slots: SlotRange,
+    pub replicas: Vec<NodeId>,
+}
+
 /// Asks any node how it is.
 #[derive(Serialize, Deserialize)]
 pub struct AskReport;
@@ -136,6 +145,7 @@ request!(Heartbeat, Heartbeat, Result<HeartbeatReply, Setback>);
 request!(News, MapNews, u64);
 request!(LayOut, LayOut, Result<usize, Setback>);
 request!(Stand, Stand, Result<Standing, Setback>);
+request!(Divide, Divide, Result<Option<ShardId>, Setback>);
 request!(AskReport, Report, Report);
 request!(AskView, View, View);
 request!(Vouch, Vouch, Option<Vec<Result<(), VouchError>>>);

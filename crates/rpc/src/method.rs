@@ -13,6 +13,7 @@ pub enum Method {
     View,
     Vouch,
     Stand,
+    Divide,
 
     // Between the replicas of a group.
     Raft,
@@ -56,6 +57,7 @@ impl Method {
                 | Self::View
                 | Self::Vouch
                 | Self::Stand
+                | Self::Divide
         )
     }
 }

@@ -11,4 +11,10 @@ pub trait Sieve: Send + Sync {
     /// Called on any thread, for keys of [`Space::REPLICATED`]. Dropping a key uncovers none of its
     /// earlier values.
     fn drops(&self, space: Space, key: &[u8], value: &[u8]) -> bool;
+
+    /// Whether a key is dropped because another group has taken it over. Such a key has not had its
+    /// last value, so the simulator's checks must not take it for history.
+    fn has_moved(&self, _space: Space, _key: &[u8]) -> bool {
+        false
+    }
 }

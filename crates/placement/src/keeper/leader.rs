@@ -6,14 +6,14 @@
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use base::{GroupId, NodeId, codec};
+use base::{GroupId, NodeId, ShardId, codec};
 use replica::{Deposed, Leadership, Replicas};
 
 use super::State;
 use crate::admission::Verdict;
 use crate::layout::{DEFAULT_SHARDS_PER_NODE, lay_out};
 use crate::map::Change;
-use crate::messages::{AskReport, Join, LayOut, PATIENCE, Setback, Stand};
+use crate::messages::{AskReport, Divide, Join, LayOut, PATIENCE, Setback, Stand};
 use crate::{ClusterMap, MAX_SHARDS, NodeInfo, REPLICAS, Refusal, Report, Role, Standing};
 
 pub(super) struct Leader<'a> {
@@ -80,6 +80,23 @@ impl Leader<'_> {
         Ok(map
             .find_node(node)
             .map_or(Standing::Removed, |it| it.standing))
+    }
+
+    pub async fn divide(&self, request: Divide) -> Result<Option<ShardId>, Setback> {
+        let Divide {
+            source,
+            slots,
+            replicas,
+        } = request;
+        let split = Change::Split {
+            source,
+            slots,
+            replicas,
+        };
+        self.propose(&split).await?;
+        let map = self.keeper.map()?;
+        let heir = map.groups().find(|it| it.slots == slots && it.id != source);
+        Ok(heir.map(|heir| heir.id))
     }
 
     /// In order of name, so that the layout does not depend on who joined first.

@@ -35,14 +35,12 @@ impl Leftovers {
 
 impl Sieve for Leftovers {
     fn drops(&self, space: Space, key: &[u8], value: &[u8]) -> bool {
-        let Some(slots) = self.slots else {
+        if self.slots.is_none() {
             return false;
-        };
-        if versions::slot_of(space, key).is_some_and(|slot| !slots.contains(slot)) {
-            return true;
         }
         let is_past = |moment: Timestamp| moment < self.row_horizon;
         match space {
+            _ if self.has_moved(space, key) => true,
             Space::Latest | Space::History if self.dropped_by(key).is_some_and(is_past) => true,
             Space::Latest => {
                 versions::split(value).is_ok_and(|(at, row)| row.is_none() && is_past(at))
@@ -57,5 +55,10 @@ impl Sieve for Leftovers {
             }
             Space::Local => false,
         }
+    }
+
+    fn has_moved(&self, space: Space, key: &[u8]) -> bool {
+        let slot = versions::slot_of(space, key);
+        (self.slots.zip(slot)).is_some_and(|(held, slot)| !held.contains(slot))
     }
 }

@@ -18,6 +18,7 @@ impl Cluster {
             return Err(format!("{} has not caught up", member.name()));
         }
         let sifted = self.sifted();
+        self.check_slots()?;
         self.check_nothing_is_left_behind()?;
         for group in self.groups() {
             let holders = self.holders(group);
@@ -55,6 +56,24 @@ impl Cluster {
                 let mut records = contents(&*store, group).into_iter();
                 if let Some(kept) = records.find(|it| inspect::is_history(it) && is_kept(it)) {
                     return Err(format!("{} keeps {kept:?} of group {group}", holder.name()));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// No split is under way, and each replica's own store gives it the slots that the map does.
+    fn check_slots(&self) -> Result<(), String> {
+        let map = self.map();
+        if let Some(split) = map.splits().first() {
+            return Err(format!("shard {} is splitting", split.source));
+        }
+        for shard in map.shards() {
+            for holder in self.holders(shard.id.into()) {
+                let slots = inspect::slots(&*holder.drive().inspect(), shard.id.into());
+                if slots.expect(READABLE) != Some(shard.slots) {
+                    let name = holder.name();
+                    return Err(format!("{name} has other slots of shard {}", shard.id));
                 }
             }
         }

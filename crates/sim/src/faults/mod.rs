@@ -6,6 +6,7 @@ mod churn;
 mod disks;
 mod founding;
 mod outages;
+mod splits;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -61,6 +62,8 @@ pub enum Fault {
     InterruptSnapshot,
     /// Two replicas crash, and an operator vouches, truthfully, for the one that comes back.
     Vouch,
+    /// A shard is split, and either side is held up, crashed or deposed at one of the steps.
+    HarrySplit,
 }
 
 /// Which faults a run has.
@@ -76,6 +79,8 @@ pub struct Faults {
     pub at_founding: bool,
     /// Whether, after the rest, an oracle and a data node fail and the others must go on without them.
     pub lasting: bool,
+    /// Whether an operator keeps splitting shards meanwhile.
+    pub splitting: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -103,6 +108,7 @@ impl Faults {
             longest_ms: random.pick(&[200, 1500, LONGEST_MS, LONGEST_MS]),
             at_founding: targets == Targets::Everything && random.chance(0.15),
             lasting: targets == Targets::Everything && random.chance(0.25),
+            splitting: targets == Targets::Everything && random.chance(0.4),
         }
     }
 
@@ -115,6 +121,7 @@ impl Faults {
             longest_ms: 4000,
             at_founding: false,
             lasting: false,
+            splitting: false,
         }
     }
 }
@@ -166,7 +173,15 @@ impl Saboteur {
                 self.idle(rest_ms.min(self.faults.longest_ms)).await;
             }
         };
-        let strikes = join_all((0..self.faults.overlap).map(strike_for_ever));
+        let splits = async {
+            if self.faults.splitting {
+                self.keep_splitting().await;
+            }
+        };
+        let strikes = join(
+            join_all((0..self.faults.overlap).map(strike_for_ever)),
+            splits,
+        );
         match self.cluster.is_balanced() {
             true => drop(join(strikes, self.churn()).await),
             false => drop(strikes.await),
@@ -196,6 +211,7 @@ impl Saboteur {
             Fault::Haunt => self.haunt().await,
             Fault::InterruptSnapshot => self.interrupt_snapshot().await,
             Fault::Vouch => self.vouch().await,
+            Fault::HarrySplit => self.harry_split().await,
         }
     }
 

@@ -162,7 +162,7 @@ impl Drive {
 
     /// Every key and value that a sieve has ever taken from this drive.
     pub fn sifted(&self) -> Vec<(Space, Bytes, Bytes)> {
-        self.0.sifted.all()
+        self.0.sifted.obsolete()
     }
 
     pub fn copy(&self) -> DiskImage {

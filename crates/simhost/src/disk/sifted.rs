@@ -10,29 +10,37 @@ use bytes::Bytes;
 use storage::Space;
 
 /// The values that each key has had when it was taken.
-type Taken = BTreeMap<(GroupId, Space), BTreeMap<Bytes, Vec<Bytes>>>;
+type Taken = BTreeMap<(GroupId, Space), BTreeMap<Bytes, Vec<(Bytes, Reason)>>>;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Reason {
+    Obsolete,
+    /// Another group has the key now, and may yet take back this value.
+    Moved,
+}
 
 #[derive(Clone, Default)]
 pub(super) struct Sifted(Arc<Mutex<Taken>>);
 
 impl Sifted {
-    pub fn add(&self, group: GroupId, space: Space, key: Bytes, value: Bytes) {
+    pub fn add(&self, group: GroupId, space: Space, key: Bytes, value: Bytes, why: Reason) {
         let mut taken = self.taken();
         let keys = taken.entry((group, space)).or_default();
-        keys.entry(key).or_default().push(value);
+        keys.entry(key).or_default().push((value, why));
     }
 
     pub fn has(&self, group: GroupId, space: Space, key: &[u8], value: &[u8]) -> bool {
         let taken = self.taken();
         let values = taken.get(&(group, space)).and_then(|keys| keys.get(key));
-        values.is_some_and(|values| values.iter().any(|taken| taken == value))
+        values.is_some_and(|values| values.iter().any(|(taken, _)| taken == value))
     }
 
-    pub fn all(&self) -> Vec<(Space, Bytes, Bytes)> {
+    pub fn obsolete(&self) -> Vec<(Space, Bytes, Bytes)> {
         let mut all = Vec::new();
         for ((_, space), keys) in self.taken().iter() {
             for (key, values) in keys {
-                all.extend(values.iter().map(|it| (*space, key.clone(), it.clone())));
+                let values = values.iter().filter(|(_, why)| *why == Reason::Obsolete);
+                all.extend(values.map(|(it, _)| (*space, key.clone(), it.clone())));
             }
         }
         all

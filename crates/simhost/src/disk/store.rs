@@ -12,7 +12,7 @@ use bytes::Bytes;
 use imbl::OrdMap;
 use storage::{Batch, Change, DiskError, Sieve, Space, Store, View, Visitor};
 
-use super::sifted::Sifted;
+use super::sifted::{Reason, Sifted};
 use super::{DiskFault, FLUSH_LATENCY_IN_SYNCS, Handle};
 use crate::Random;
 
@@ -76,7 +76,11 @@ impl StoreState {
                         rows.remove(key);
                     }
                 }
-                sifted.add(group, space, key.clone(), value.clone());
+                let why = match sieve.has_moved(space, key) {
+                    true => Reason::Moved,
+                    false => Reason::Obsolete,
+                };
+                sifted.add(group, space, key.clone(), value.clone(), why);
             }
         }
     }

@@ -1,0 +1,93 @@
+//! Splits a shard on an operator's word: ahead of a large load, say, or around a busy row.
+
+use std::time::Duration;
+
+use base::{ShardId, Slot, SlotRange};
+use placement::messages::{Divide, PATIENCE};
+use placement::{ClusterMap, REPLICAS, Role, Standing, Unavailable};
+
+use super::Admin;
+
+const PAUSE: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Debug)]
+pub struct SplitOrder {
+    pub shard: ShardId,
+    /// The first slot that it gives up. By default, it gives up half.
+    pub at: Option<Slot>,
+    /// The nodes that take those slots, their leader first. By default, the shard's own.
+    pub onto: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SplitError {
+    #[error(transparent)]
+    Unavailable(#[from] Unavailable),
+    #[error("the cluster has no shard {0}\nhint: `ledgerline status --all` lists them")]
+    NoSuchShard(ShardId),
+    #[error("shard {} holds slots {} to {}, and must keep some and give up some", .0, .1.first.0, .1.last.0)]
+    NothingToPart(ShardId, SlotRange),
+    #[error("the cluster has no active data node named {0}\nhint: see `ledgerline node list`")]
+    NoSuchNode(String),
+    #[error(
+        "the cluster map would not split shard {0}\n\
+         hint: it must not be splitting already, and its heir needs {REPLICAS} different active nodes"
+    )]
+    Refused(ShardId),
+    #[error("the cluster map has no leader\nhint: `ledgerline status` says what it waits for")]
+    NoLeader,
+    #[error("the split was called off, since a node that it needed is lost or draining")]
+    CalledOff,
+}
+
+impl Admin {
+    /// Begins a split, and returns the heir.
+    pub async fn split(&self, order: &SplitOrder) -> Result<ShardId, SplitError> {
+        let survey = self.survey().await?;
+        let map = survey.map.ok_or(SplitError::NoSuchShard(order.shard))?;
+        let request = resolve(order, &map)?;
+        for oracle in &survey.oracles {
+            if let Ok(Ok(heir)) = self.links.to(oracle).call(&request, PATIENCE).await {
+                return heir.ok_or(SplitError::Refused(order.shard));
+            }
+        }
+        Err(SplitError::NoLeader)
+    }
+
+    /// Waits, for as long as it takes, until `heir` holds its slots.
+    pub async fn await_heir(&self, heir: ShardId) -> Result<(), SplitError> {
+        loop {
+            let began = self.host.now();
+            match self.survey().await.ok().and_then(|survey| survey.map) {
+                Some(map) if map.shard(heir).is_some() => return Ok(()),
+                Some(map) if map.has_abandoned(heir) => return Err(SplitError::CalledOff),
+                _ => self.rest(began, PAUSE).await,
+            }
+        }
+    }
+}
+
+fn resolve(order: &SplitOrder, map: &ClusterMap) -> Result<Divide, SplitError> {
+    let source = order.shard;
+    let shard = map.shard(source).ok_or(SplitError::NoSuchShard(source))?;
+    let SlotRange { first, last } = shard.slots;
+    let middle = Slot(first.0.midpoint(last.0).saturating_add(1));
+    let at = order.at.unwrap_or(middle);
+    if at <= first || at > last {
+        return Err(SplitError::NothingToPart(source, shard.slots));
+    }
+    let find = |name: &String| {
+        let mut nodes = map.nodes_of(Role::Data);
+        let node = nodes.find(|it| it.name == *name && it.standing == Standing::Active);
+        node.map(|it| it.id)
+            .ok_or_else(|| SplitError::NoSuchNode(name.clone()))
+    };
+    Ok(Divide {
+        source,
+        slots: SlotRange { first: at, last },
+        replicas: match order.onto.is_empty() {
+            true => shard.replicas.clone(),
+            false => order.onto.iter().map(find).collect::<Result<_, _>>()?,
+        },
+    })
+}

@@ -1,0 +1,120 @@
+//! Shards that an operator splits, and harm done at the steps of a split.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use base::{Signal, Slot};
+use node::SplitOrder;
+use placement::REPLICAS;
+use rpc::{Label, Method};
+use simhost::Fate;
+
+use super::{MAX_AMBUSH, Saboteur};
+use crate::cluster::Member;
+
+/// Beyond this, a run's few rows would seldom share a shard.
+const MAX_SHARDS: usize = 9;
+
+/// Holds back a source's messages to its heir, from some step on.
+#[derive(Default)]
+struct Trap {
+    /// The sender and the receiver of the first that was held.
+    caught: RefCell<Option<[String; 2]>>,
+    sprung: Signal,
+    is_open: Cell<bool>,
+}
+
+impl Saboteur {
+    pub(super) async fn keep_splitting(&self) {
+        loop {
+            self.idle(self.random.pick(&[300, 1500])).await;
+            self.order_split().await;
+        }
+    }
+
+    async fn order_split(&self) {
+        let (map, random) = (self.cluster.map(), &self.random);
+        if map.groups().count() >= MAX_SHARDS {
+            return;
+        }
+        let any_slot = || Slot(random.within(0..=u32::MAX.into()) as u32);
+        let (at, mut onto) = (any_slot(), Vec::from_iter(self.cluster.living_data_nodes()));
+        random.shuffle(&mut onto);
+        let onto = onto.iter().take(REPLICAS).map(|it| it.name().to_owned());
+        let order = SplitOrder {
+            shard: map.shard_for(at).id,
+            at: random.chance(0.3).then_some(at),
+            onto: onto.collect(),
+        };
+        let heir = self.cluster.admin().split(&order).await;
+        tracing::info!("{order:?}: {heir:?}");
+    }
+
+    pub(super) async fn harry_split(&self) {
+        let (network, trap) = (&self.cluster.network, self.lay_trap());
+        self.order_split().await;
+        let caught = trap.sprung.wait_for(|| trap.caught.borrow().clone());
+        let Ok(caught) = self.host.timeout(MAX_AMBUSH * 2, caught).await else {
+            return network.release();
+        };
+        let named = |name: String| {
+            let mut nodes = self.cluster.data_nodes.iter();
+            nodes.find(|it| it.name() == name).cloned()
+        };
+        let [source, heir] = caught.map(|name| named(name).expect("data nodes split"));
+        // So that the rest of the split meets transactions in flight.
+        _ = self.host.timeout(MAX_AMBUSH / 2, self.mid_burst()).await;
+        let victim = self.random.pick(&[source.clone(), source.clone(), heir]);
+        match self.random.below(5) {
+            0 | 1 => network.release(),
+            2 => {
+                network.release();
+                self.idle(10).await;
+                self.crash(&[victim]).await;
+            }
+            3 => {
+                trap.is_open.set(true);
+                self.crash(&[victim]).await;
+                network.release();
+            }
+            _ => self.overtake(&source, &trap).await,
+        }
+    }
+
+    /// The source's leader is replaced without knowing, and what it had sent arrives late.
+    async fn overtake(&self, source: &Member, trap: &Trap) {
+        let network = &self.cluster.network;
+        network.isolate(source, self.cluster.data_nodes.iter().map(|it| &**it));
+        source.set_clock_rate(0);
+        trap.is_open.set(true);
+        self.host.sleep(MAX_AMBUSH / 2).await;
+        self.idle(1500).await;
+        network.heal();
+        network.release();
+        source.set_clock_rate(100);
+    }
+
+    fn lay_trap(&self) -> Rc<Trap> {
+        let (method, mut to_pass) = match self.random.below(3) {
+            0 => (Method::Inherit, 0),
+            _ => (Method::Parcel, self.random.pick(&[0, 1, 2, 3, 4, 5, 8, 20])),
+        };
+        let trap = Rc::new(Trap::default());
+        let set = trap.clone();
+        self.cluster.network.intercept(move |frame| {
+            let is_step = |label| matches!(label, Label::Request(it, _) if it == method);
+            if set.is_open.get() || !rpc::labels(frame.bytes).any(is_step) {
+                return Fate::Deliver;
+            }
+            if to_pass > 0 {
+                to_pass -= 1;
+                return Fate::Deliver;
+            }
+            let ends = || [frame.from, frame.to].map(str::to_owned);
+            set.caught.borrow_mut().get_or_insert_with(ends);
+            set.sprung.notify();
+            Fate::Hold
+        });
+        trap
+    }
+}

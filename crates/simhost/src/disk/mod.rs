@@ -67,6 +67,7 @@ struct Device {
     operations_begun: Cell<u64>,
     store_reads: Arc<AtomicU64>,
     sieves: RefCell<BTreeMap<GroupId, Arc<dyn Sieve>>>,
+    newly_sieved: RefCell<Vec<GroupId>>,
     sifted: Sifted,
 }
 
@@ -100,6 +101,7 @@ impl Drive {
             operations_begun: Cell::default(),
             store_reads: Arc::default(),
             sieves: RefCell::default(),
+            newly_sieved: RefCell::default(),
             sifted: Sifted::default(),
         }))
     }
@@ -120,6 +122,7 @@ impl Drive {
         self.0.life.update(|life| life + 1);
         self.0.operations.take();
         self.0.sieves.take();
+        self.0.newly_sieved.take();
         if self.0.in_use.replace(false) {
             self.0.log.borrow_mut().lose_power(&self.0.world.random);
             self.0.store.borrow_mut().lose_power(&self.0.world.random);

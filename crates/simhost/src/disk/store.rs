@@ -165,16 +165,22 @@ impl Store for Handle {
         if !self.is_stale() {
             self.check(DiskFault::Full)?;
             let random = &self.device.world.random;
-            self.device.store.borrow_mut().write(batch, random);
+            let mut store = self.device.store.borrow_mut();
+            store.write(batch, random);
+            for group in self.device.newly_sieved.take() {
+                let sieve = &*self.device.sieves.borrow()[&group];
+                store.sift(group, sieve, &self.device.sifted, random);
+            }
         }
         Ok(())
     }
 
+    /// It acts after the next batch, which has the commands that called for it. Before, it could
+    /// take a value that they replace, which is harmless but would pass for history with the checks.
     fn sift(&self, group: GroupId, sieve: Arc<dyn Sieve>) {
         if !self.is_stale() {
-            let (sifted, random) = (&self.device.sifted, &self.device.world.random);
-            (self.device.store.borrow_mut()).sift(group, &*sieve, sifted, random);
             self.device.sieves.borrow_mut().insert(group, sieve);
+            self.device.newly_sieved.borrow_mut().push(group);
         }
     }
 

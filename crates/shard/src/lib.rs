@@ -62,6 +62,10 @@ pub struct Settings {
     pub spill_bytes: usize,
     /// or sooner, unless it is small, while all of a node's locked rows take more than this.
     pub max_locked_bytes: usize,
+    /// While more than this many wait for a row,
+    pub max_crowd: usize,
+    /// whoever has seen others served for this long is refused.
+    pub crowd_patience: Duration,
     /// A page of a scan ends when it has examined this many rows,
     pub page_rows: usize,
     /// or passed this many locks,
@@ -80,6 +84,8 @@ impl Default for Settings {
             lease: Duration::from_millis(500),
             spill_bytes: 1 << 20,
             max_locked_bytes: 1 << 30,
+            max_crowd: 64,
+            crowd_patience: Duration::from_secs(2),
             page_rows: 256 << 10,
             page_locks: 4096,
             page_bytes: 512 << 10,

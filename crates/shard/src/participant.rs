@@ -36,6 +36,9 @@ pub struct Participant {
     pub silent_sweeps: Cell<u32>,
     /// Sweeps since it began to wait.
     pub waiting_sweeps: Cell<u32>,
+    /// Those of them in which others had turns at that row, and the count of turns at the last.
+    pub passed_sweeps: Cell<u32>,
+    pub turns_seen: Cell<u32>,
     pub changed: Signal,
 }
 
@@ -113,6 +116,8 @@ impl Participant {
             footprint: Footprint::default(),
             silent_sweeps: Cell::default(),
             waiting_sweeps: Cell::default(),
+            passed_sweeps: Cell::default(),
+            turns_seen: Cell::default(),
             changed: Signal::default(),
         }
     }

@@ -222,7 +222,17 @@ pub struct Write {
     pub predecessor: Option<TxnId>,
     /// The first of its runs, by whose age it is judged in a deadlock.
     pub seniority: TxnId,
+    pub on_conflict: OnConflict,
     pub changes: Vec<(Key, Change)>,
+}
+
+/// What becomes of a transaction that meets a version newer than its snapshot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OnConflict {
+    /// It may be run again, so it waits its turn even so, and keeps its locks for the rerun.
+    Rerun,
+    /// Its client has seen its snapshot. It fails as soon as that is certain, and holds up nobody.
+    Fail,
 }
 
 /// Which version of a row a write starts from.

@@ -1,10 +1,13 @@
-//! A leader's rounds: it clears up after silent coordinators, and reports waits that last.
+//! A leader's rounds: it clears up after silent coordinators, thins crowds, and reports waits
+//! that last.
 //!
 //! Silence is counted in sweeps that this node has run, so its own pauses blame nobody. Being wrong
 //! about a coordinator costs it a transaction, never a promise.
 
 use std::rc::Rc;
 use std::time::Duration;
+
+use value::{SqlError, SqlState};
 
 use crate::deadlock::{Wait, Waits};
 use crate::leader::Leader;
@@ -29,6 +32,7 @@ impl Leader {
             let participants: Vec<_> = self.locks.borrow().participants().cloned().collect();
             for participant in &participants {
                 self.check_on(participant);
+                self.thin_crowd(participant);
             }
             let waits = participants.iter().filter_map(|p| self.lasting_wait(p));
             self.report(waits.collect());
@@ -84,6 +88,29 @@ impl Leader {
             base::rare!("shard: an abandoned prepare turns out committed");
         }
         verbs::finish(self, Finish { txn, outcome }).await;
+    }
+
+    /// Time spent behind one holder does not count, so a long transaction fails none of its waiters.
+    fn thin_crowd(&self, participant: &Rc<Participant>) {
+        let mut locks = self.locks.borrow_mut();
+        let awaited = participant.awaited.borrow().clone();
+        let Some(queue) = awaited.and_then(|key| Some(&locks.get(&key)?.queue)) else {
+            return;
+        };
+        if participant.turns_seen.replace(queue.turns) != queue.turns {
+            participant.passed_sweeps.update(|sweeps| sweeps + 1);
+        }
+        let (passed, settings) = (
+            SWEEP_EVERY * participant.passed_sweeps.get(),
+            &self.node.settings,
+        );
+        if queue.len() > settings.max_crowd && passed >= settings.crowd_patience {
+            base::rare!("shard: a waiter in a crowd is refused");
+            let message = "more transactions want this row than can be served";
+            let error = SqlError::new(SqlState::INSUFFICIENT_RESOURCES, message)
+                .with_hint("Nothing was committed. Try again later.");
+            locks.dismiss(participant, error.into());
+        }
     }
 
     fn lasting_wait(&self, participant: &Participant) -> Option<Wait> {

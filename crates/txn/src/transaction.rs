@@ -7,8 +7,8 @@ use bytes::Bytes;
 use futures_util::future::try_join_all;
 use oracle::{CatalogEpoch, Stamp};
 use shard::protocol::{
-    Caller, Change, Finish, Footing, Found, Outcome, Reach, Read, Refusal, Route, ToShard, Write,
-    Written,
+    Caller, Change, Finish, Footing, Found, OnConflict, Outcome, Reach, Read, Refusal, Route,
+    ToShard, Write, Written,
 };
 
 use tokio::sync::oneshot;
@@ -30,6 +30,7 @@ pub struct Transaction {
     snapshot: Timestamp,
     /// The first of its runs.
     pub(crate) seniority: TxnId,
+    on_conflict: OnConflict,
     pub(crate) footing: Footing,
     pub(crate) catalog: CatalogEpoch,
     pub(crate) progress: Footholds,
@@ -53,6 +54,7 @@ impl Transaction {
             id,
             snapshot,
             seniority: id,
+            on_conflict: OnConflict::Rerun,
             footing,
             catalog: start.catalog,
             progress: Footholds::default(),
@@ -81,6 +83,11 @@ impl Transaction {
 
     pub fn catalog_epoch(&self) -> CatalogEpoch {
         self.catalog
+    }
+
+    /// Notes that it will not be run again, whatever it meets.
+    pub fn forgo_rerun(&mut self) {
+        self.on_conflict = OnConflict::Fail;
     }
 
     /// Makes its commit start a new [`CatalogEpoch`].
@@ -179,6 +186,7 @@ impl Transaction {
             footing: self.footing,
             predecessor: self.predecessor.as_ref().map(|(txn, _)| *txn),
             seniority: self.seniority,
+            on_conflict: self.on_conflict,
             changes,
         };
         ToShard { route, verb }

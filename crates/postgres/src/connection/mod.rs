@@ -113,6 +113,7 @@ impl<'a> Connection<'a> {
             }
         }
         self.turn = None;
+        self.session.note_answered();
         // Even when empty, a batch shares the input's buffer, and would keep it from being reused.
         self.progress.batch = Batch::default();
         if self.progress.owes_ready {

@@ -1,8 +1,9 @@
 //! A leader's row locks, with the uncommitted change that each one guards.
 //!
-//! Only writers take locks, and waiters are served in the order they came. A lock is exclusive,
+//! Only writers take locks, and waiters take turns in a [`Queue`]. A lock is exclusive,
 //! unless its holder turns it into a [`Tally`], which others may then add to as well.
 
+mod queue;
 mod shared;
 mod tally;
 
@@ -12,6 +13,7 @@ use std::rc::Rc;
 
 use base::{HashMap, Key, KeySpan, Signal, Term, TxnId};
 
+pub use self::queue::{Queue, Wish};
 pub use self::tally::{Place, Tally};
 use crate::participant::{Participant, Stage};
 use crate::protocol::{Caller, Effect, Refusal};
@@ -29,14 +31,7 @@ pub struct Locks {
 
 pub struct Lock {
     hold: Hold,
-    queue: VecDeque<Waiter>,
-}
-
-struct Waiter {
-    participant: Rc<Participant>,
-    /// Set if it needs not the lock but only news of the tally's additions, since this place. Such
-    /// a watcher holds up nobody: on a hot row, that would start a convoy.
-    watching_since: Option<Place>,
+    pub queue: Queue,
 }
 
 enum Hold {
@@ -66,21 +61,6 @@ impl Lock {
             committed,
             prepared,
         })
-    }
-
-    /// Lets the watchers, and the first waiter behind them, see whether they can join the tally.
-    fn nudge(&self) {
-        for waiter in &self.queue {
-            waiter.participant.changed.notify();
-            if waiter.watching_since.is_none() {
-                break;
-            }
-        }
-    }
-
-    fn leave_queue(&mut self, participant: &Rc<Participant>) {
-        (self.queue).retain(|waiter| !Rc::ptr_eq(&waiter.participant, participant));
-        self.nudge();
     }
 }
 
@@ -146,7 +126,7 @@ impl Locks {
             participant.keys.borrow_mut().push_back(key.clone());
             Lock {
                 hold: Hold::Exclusive(participant.clone(), None),
-                queue: VecDeque::new(),
+                queue: Queue::default(),
             }
         });
         matches!(&lock.hold, Hold::Exclusive(holder, _) if Rc::ptr_eq(holder, participant))
@@ -168,11 +148,11 @@ impl Locks {
     }
 
     /// Queues for a lock that another has. `participant.awaited` is cleared when its turn comes.
-    pub fn queue(&mut self, participant: &Rc<Participant>, key: &Key) {
-        self.lock(key).queue.push_back(Waiter {
-            participant: participant.clone(),
-            watching_since: None,
-        });
+    pub fn queue(&mut self, participant: &Rc<Participant>, key: &Key, wish: Wish) {
+        let queue = &mut self.lock(key).queue;
+        queue.join(participant, wish);
+        participant.turns_seen.set(queue.turns);
+        participant.passed_sweeps.set(0);
         participant.awaited.replace(Some(key.clone()));
         participant.waiting_sweeps.set(0);
     }
@@ -197,7 +177,7 @@ impl Locks {
         }
         assert!(participant.part.get().is_none());
         if let Some(key) = participant.awaited.take() {
-            self.lock(&key).leave_queue(participant);
+            self.lock(&key).queue.leave(participant);
         }
         for key in participant.keys.take() {
             if self.holder(&key) == Some(participant.txn) {
@@ -214,7 +194,7 @@ impl Locks {
 
     fn pass_on(&mut self, key: Key) {
         let mut lock = self.rows.remove(&key).expect("a held key has a lock");
-        if let Some(next) = lock.queue.pop_front().map(|waiter| waiter.participant) {
+        if let Some(next) = lock.queue.next() {
             next.awaited.take();
             next.keys.borrow_mut().push_back(key.clone());
             next.changed.notify();

@@ -6,7 +6,8 @@ use std::rc::Rc;
 use base::{Key, Timestamp};
 use value::{Increment, Mutation, Reservation, SqlError, Value};
 
-use super::{Hold, Lock, Locks, Tally, Waiter};
+use super::queue::Waiter;
+use super::{Hold, Lock, Locks, Tally};
 use crate::machine::{Fold, PartId};
 use crate::participant::{Addition, Participant};
 
@@ -18,10 +19,10 @@ impl Locks {
         let place = tally.reserve(participant, increment);
         let lock = self.lock(&key);
         lock.hold = Hold::Shared(tally.into());
-        for waiter in &mut lock.queue {
+        for waiter in &mut lock.queue.waiters {
             waiter.watching_since = None;
         }
-        lock.nudge();
+        lock.queue.nudge();
         participant.note_addition(key, place);
     }
 
@@ -35,7 +36,7 @@ impl Locks {
     ) -> Option<Result<(), SqlError>> {
         let lock = self.rows.get_mut(key)?;
         let is_ours = |waiter: &&mut Waiter| Rc::ptr_eq(&waiter.participant, participant);
-        let mut waiters = lock.queue.iter_mut();
+        let mut waiters = lock.queue.waiters.iter_mut();
         let first = waiters.find(|waiter| is_ours(waiter) || waiter.watching_since.is_none());
         let (Hold::Shared(tally), true) = (&mut lock.hold, first.as_ref().is_none_or(is_ours))
         else {
@@ -50,7 +51,7 @@ impl Locks {
                 let watching_since = &mut first?.watching_since;
                 let Some(since) = *watching_since else {
                     *watching_since = Some(tally.next_place());
-                    lock.nudge();
+                    lock.queue.nudge();
                     return None;
                 };
                 // Those that came later are its contemporaries, and it may fail before them all.
@@ -59,7 +60,7 @@ impl Locks {
             }
         };
         if participant.awaited.take().is_some() {
-            lock.leave_queue(participant);
+            lock.queue.leave(participant);
         }
         participant.note_addition(key.clone(), place);
         Some(Ok(()))
@@ -117,6 +118,7 @@ impl Locks {
 
     pub fn retire(&mut self, key: Key) {
         self.tally(&key).retire();
+        self.lock(&key).queue.note_turn();
         self.review(key);
     }
 
@@ -128,7 +130,7 @@ impl Locks {
     /// The tally has shrunk, so a waiter may fit now.
     fn review(&mut self, key: Key) {
         let lock = self.lock(&key);
-        lock.nudge();
+        lock.queue.nudge();
         if lock.tally().is_some_and(|tally| tally.is_empty()) {
             self.pass_on(key);
         }

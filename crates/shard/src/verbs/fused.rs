@@ -3,9 +3,10 @@
 use std::rc::Rc;
 
 use crate::leader::Leader;
-use crate::protocol::{Caller, Footing, Fused, Prepare, Progress, Refusal, Write};
+use crate::protocol::{Caller, Footing, Fused, OnConflict, Prepare, Progress, Refusal, Write};
+use crate::verbs::claim::IfLocked;
 use crate::verbs::prepare;
-use crate::verbs::write::{IfLocked, write_rows};
+use crate::verbs::write::write_rows;
 
 pub async fn fused(leader: Rc<Leader>, Fused { txn, home, changes }: Fused) -> Result<(), Refusal> {
     let write = Write {
@@ -17,6 +18,7 @@ pub async fn fused(leader: Rc<Leader>, Fused { txn, home, changes }: Fused) -> R
         footing: Footing::Latest,
         predecessor: None,
         seniority: txn,
+        on_conflict: OnConflict::Fail,
         changes,
     };
     let earlier = leader.locks.borrow().participant(txn).cloned();

@@ -3,6 +3,7 @@
 //! Other requests run whenever one of these waits, and none of them runs on after the term ends.
 
 mod ask;
+mod claim;
 mod decide;
 mod finish;
 mod fused;

@@ -9,25 +9,24 @@ use std::rc::Rc;
 
 use base::{Key, Timestamp, TxnId};
 use bytes::Bytes;
-use value::{Echo, Mutation, Reservation, Value};
+use futures_lite::future::or;
+use value::Echo;
 
 use crate::footprint::row_cost;
 use crate::leader::Leader;
 use crate::participant::{Course, Participant, Stage};
-use crate::protocol::{Caller, Change, Footing, Progress, Refusal, Write, Written, check_reply};
+use crate::protocol::{
+    Caller, Change, Footing, OnConflict, Progress, Refusal, Write, Written, check_reply,
+};
+use crate::verbs::claim::{Claim, IfLocked, as_addition, claim};
 use crate::versions::{RowWrite, Version};
 
 pub async fn write(
     leader: Rc<Leader>,
     request: Write,
 ) -> Result<(Progress, Vec<Written>), Refusal> {
-    write_rows(&leader, request, IfLocked::Wait).await
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum IfLocked {
-    Wait,
-    Refuse,
+    let if_locked = IfLocked::Wait(request.on_conflict);
+    write_rows(&leader, request, if_locked).await
 }
 
 pub async fn write_rows(
@@ -66,7 +65,10 @@ pub async fn write_rows(
             last_write.course = Course::Done;
             Ok((progress, last_write.answer().expect("it is done")))
         }
-        Err(conflict @ Refusal::Conflict(_)) if !leader.has_spilled(caller.txn) => {
+        Err(conflict @ Refusal::Conflict(_))
+            if if_locked == IfLocked::Wait(OnConflict::Rerun)
+                && !leader.has_spilled(caller.txn) =>
+        {
             participant.enter(Stage::Failed(conflict.clone()));
             Err(conflict)
         }
@@ -141,7 +143,15 @@ async fn change_rows(
             (leader.locks.borrow_mut()).bequeath(&key, predecessor, participant);
         }
         let addition = as_addition(footing, &change);
-        let outcome = match claim(leader, participant, &key, addition, if_locked).await? {
+        let claiming = claim(leader, participant, &key, addition, if_locked);
+        let losing = async {
+            let gives_up = if_locked == IfLocked::Wait(OnConflict::Fail);
+            let has_lost = || gives_up && has_lost(leader, caller, &key, &change);
+            participant.changed.wait_until(has_lost).await;
+            base::rare!("shard: a waiter gives up a race that it has lost");
+            Err(Refusal::Conflict(key.clone()))
+        };
+        let outcome = match or(claiming, losing).await? {
             Claim::Added => Written::Mutated,
             Claim::Locked => change_row(
                 leader,
@@ -161,88 +171,19 @@ async fn change_rows(
     Ok(())
 }
 
-/// The change, if it only adds to its row and nobody needs to see the sum.
-fn as_addition(footing: Footing, change: &Change) -> Option<(&Mutation, &[Value])> {
-    match (footing, change) {
-        (Footing::Latest, Change::Mutate(mutation, parameters))
-            if mutation.echo == Echo::Nothing && mutation.is_additive() =>
-        {
-            Some((mutation, parameters))
-        }
-        _ => None,
-    }
-}
-
-enum Claim {
-    Added,
-    Locked,
-}
-
-/// Makes `addition` beside others, if there is one and it can be; or else locks the row.
-async fn claim(
-    leader: &Leader,
-    participant: &Rc<Participant>,
-    key: &Key,
-    addition: Option<(&Mutation, &[Value])>,
-    if_locked: IfLocked,
-) -> Result<Claim, Refusal> {
-    loop {
-        if let Claim::Added = join_or_lock(leader, participant, key, addition, if_locked).await? {
-            return Ok(Claim::Added);
-        }
-        let Some(spiller) = leader.spiller(key, participant.txn) else {
-            break;
-        };
-        leader.locks.borrow_mut().release_newest(participant);
-        if if_locked == IfLocked::Refuse {
-            return Err(Refusal::Busy);
-        }
-        leader.wait_behind(spiller, participant, key).await?;
-    }
-    if let Some((mutation, parameters)) = addition
-        && let Some(tally) = leader.open_tally(key)
-        && let Reservation::Granted(increment) = tally.judge(mutation, parameters)
-    {
-        (leader.locks.borrow_mut()).share(participant, tally, increment);
-        return Ok(Claim::Added);
-    }
-    Ok(Claim::Locked)
-}
-
-/// Joins the row's tally, if it has one, or else takes its lock in memory.
-async fn join_or_lock(
-    leader: &Leader,
-    participant: &Rc<Participant>,
-    key: &Key,
-    addition: Option<(&Mutation, &[Value])>,
-    if_locked: IfLocked,
-) -> Result<Claim, Refusal> {
-    let try_add = || {
-        let added = leader
-            .locks
-            .borrow_mut()
-            .try_add(participant, key, addition?)?;
-        Some(added.map(|()| Claim::Added))
+/// Whether `change` is certain to meet a conflict once it has the lock.
+fn has_lost(leader: &Leader, caller: Caller, key: &Key, change: &Change) -> bool {
+    let Change::Mutate(mutation, parameters) = change else {
+        return false;
     };
-    if !leader.locks.borrow_mut().try_lock(participant, key) {
-        if let Some(added) = try_add() {
-            return Ok(added?);
-        }
-        if if_locked == IfLocked::Refuse {
-            return Err(Refusal::Busy);
-        }
-        leader.locks.borrow_mut().queue(participant, key);
-        let turn = || {
-            let is_granted = participant.awaited.borrow().is_none();
-            if is_granted {
-                Some(Ok(Claim::Locked))
-            } else {
-                try_add()
-            }
-        };
-        return Ok(participant.while_writing(turn).await??);
-    }
-    Ok(Claim::Locked)
+    let latest = leader.node.host.or_halt(leader.versions().latest(key));
+    // A spilled version may yet be undone.
+    let is_newer =
+        |it: &Version| it.committed > caller.snapshot && !leader.has_spilled(TxnId(it.committed));
+    latest.as_ref().is_some_and(is_newer)
+        && leader.check_horizon(caller.snapshot).is_ok()
+        && row_at(leader, (caller.txn, caller.snapshot), key, latest)
+            .is_some_and(|seen| mutation.matches(&seen, parameters).unwrap_or(false))
 }
 
 /// Changes a row whose lock the participant holds.

@@ -21,8 +21,16 @@ use self::timeline::Timeline;
 use crate::workload::{Answer, Record, Row, Shape, Statement, Table};
 
 /// Failures that say nothing of the data: a conflict or outage, an unknown outcome, a deadlock, a
-/// statement timeout, a snapshot too old, a coordinator that is stopping.
-const TRANSIENT: [&str; 6] = ["40001", "40003", "40P01", "57014", "57P01", ages::TOO_OLD];
+/// statement timeout, a snapshot too old, a coordinator that is stopping, a crowded row.
+const TRANSIENT: [&str; 7] = [
+    "40001",
+    "40003",
+    "40P01",
+    "53000",
+    "57014",
+    "57P01",
+    ages::TOO_OLD,
+];
 
 /// A broken promise, in words.
 #[derive(Debug, thiserror::Error)]

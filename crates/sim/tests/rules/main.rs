@@ -7,6 +7,7 @@
 
 mod additions;
 mod blind;
+mod crowds;
 mod decisions;
 mod drivers;
 mod flat;

@@ -134,6 +134,13 @@ impl Session {
         self.transaction.is_none() && !self.course.is_provisional()
     }
 
+    /// The client is being answered, so there is no going back to any checkpoint.
+    pub fn note_answered(&mut self) {
+        self.transaction
+            .iter_mut()
+            .for_each(Transaction::forgo_rerun);
+    }
+
     /// Undoes all since the checkpoint. Nothing may have committed since.
     pub fn rewind(&mut self, Checkpoint(state): Checkpoint, cause: Cause) {
         let mut failed = self.transaction.take();

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use base::{KeySpan, Timestamp, TxnId};
 use shard::protocol::{
     Ask, Caller, Change, Decide, Finish, Footing, Found, Fused, KEEP_ALIVE_EVERY, KeepAlive,
-    Outcome, Prepare, Progress, Reach, Read, Refusal, Scan, ToShard, Write,
+    OnConflict, Outcome, Prepare, Progress, Reach, Read, Refusal, Scan, ToShard, Write,
 };
 use sim::Member;
 use value::{
@@ -110,6 +110,7 @@ impl<'a> Puppet<'a> {
             footing: self.footing,
             predecessor: None,
             seniority: self.id,
+            on_conflict: OnConflict::Rerun,
             changes: changes.collect(),
         }
     }

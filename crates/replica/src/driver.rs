@@ -18,6 +18,10 @@ use crate::agenda::Mail;
 use crate::context::{Context, TICK};
 use crate::group::{Group, Writes};
 
+/// A node is quiet if in this many ticks it applies less than its [`Driver::trickle_bytes`].
+const QUIET_TICKS: u32 = 100;
+const TRICKLES_IN_A_FLUSH: usize = 128;
+
 pub type Groups = BTreeMap<GroupId, Group>;
 
 type DiskWork = LocalFuture<'static, Result<(), DiskError>>;
@@ -28,6 +32,8 @@ pub struct Driver {
     /// Log writes under way, oldest first, each with the groups that wait for its sync.
     log_writes: VecDeque<(DiskWork, Vec<(GroupId, BootId)>)>,
     flush: Option<DiskWork>,
+    /// How much was unflushed when the present lull began, and for how many ticks that has lasted.
+    lull: (usize, u32),
     next_tick: LocalFuture<'static, ()>,
 }
 
@@ -46,6 +52,7 @@ impl Driver {
             writes: Writes::default(),
             log_writes: VecDeque::new(),
             flush: None,
+            lull: (0, 0),
             next_tick: context.host.sleep(TICK),
         }
     }
@@ -136,6 +143,9 @@ impl Driver {
         for_each(groups, &due, |group| group.write_log(&mut self.writes));
         self.write_log();
         for_each(groups, &due, |group| group.apply(&mut self.writes));
+        if events.ticked {
+            self.tick_lull();
+        }
         let is_flush_due = self.is_flush_due();
         if events.ticked || is_flush_due {
             (groups.values_mut()).for_each(|group| group.save(&mut self.writes));
@@ -170,8 +180,25 @@ impl Driver {
         }
     }
 
+    fn trickle_bytes(&self) -> usize {
+        (self.context.settings.flush_every_bytes).div_ceil(TRICKLES_IN_A_FLUSH)
+    }
+
+    fn tick_lull(&mut self) {
+        let (before, ticks) = self.lull;
+        self.lull = match self.writes.unflushed_bytes {
+            now if now.abs_diff(before) < self.trickle_bytes() => (before, ticks.saturating_add(1)),
+            now => (now, 0),
+        };
+    }
+
+    /// A quiet node flushes sooner, since nothing is reclaimed of what is not flushed.
     fn is_flush_due(&self) -> bool {
-        let has_gathered = self.writes.unflushed_bytes >= self.context.settings.flush_every_bytes;
+        let enough = match self.lull {
+            (_, QUIET_TICKS..) => self.trickle_bytes(),
+            _ => self.context.settings.flush_every_bytes,
+        };
+        let has_gathered = self.writes.unflushed_bytes >= enough;
         self.flush.is_none() && (has_gathered || self.writes.snapshot_awaits_flush)
     }
 

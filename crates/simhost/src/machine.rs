@@ -21,6 +21,7 @@ pub(crate) struct Hardware {
     pub clocks: Rc<Clocks>,
     pub drive: Drive,
     pub has_power: Cell<bool>,
+    pub offload_delay: Cell<Duration>,
     pub halts: RefCell<Vec<String>>,
 }
 
@@ -41,6 +42,7 @@ impl Machine {
             clocks: Clocks::new(world),
             drive: Drive::new(world),
             has_power: Cell::new(true),
+            offload_delay: Cell::default(),
             halts: RefCell::default(),
         });
         let process = Rc::new(RefCell::new(Process::start(&hardware)));
@@ -98,6 +100,11 @@ impl Machine {
     /// True unless the process has crashed or halted. A paused process is up.
     pub fn is_up(&self) -> bool {
         !self.process().has_ended()
+    }
+
+    /// Has work that is moved off the main thread wait this much longer before it runs.
+    pub fn delay_offloaded_work(&self, delay: Duration) {
+        self.hardware.offload_delay.set(delay);
     }
 
     pub fn is_paused(&self) -> bool {

@@ -267,7 +267,8 @@ impl Scheduler for Process {
 
     fn offload(&self, job: Box<dyn FnOnce() + Send>) {
         let delay = self.world().random.span(Duration::ZERO..=MAX_OFFLOAD_DELAY);
-        self.world().after(delay, job);
+        self.world()
+            .after(delay + self.hardware.offload_delay.get(), job);
     }
 
     fn halt(&self, reason: &str) -> ! {

@@ -8,6 +8,7 @@ mod damage;
 mod demo;
 mod drills;
 mod fixture;
+mod history;
 mod protocol;
 mod quillpay;
 mod rolling;

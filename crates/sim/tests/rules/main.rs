@@ -13,6 +13,7 @@ mod drivers;
 mod flat;
 mod handovers;
 mod hard_cases;
+mod history;
 mod leases;
 mod reads;
 mod stage;

@@ -1,0 +1,328 @@
+//! Old versions, tombstones, decisions and dropped tables go, and nobody is told a lie for it.
+
+use std::time::Duration;
+
+use base::Timestamp;
+use node::Settings;
+use rpc::Method;
+use shard::protocol::{Outcome, Refusal};
+use simhost::Fate;
+use storage::Space;
+
+use crate::stage::{
+    Alice, Bank, Bob, MILLISECOND, Passage, SECOND, Teller, divert, state, tell_with,
+};
+
+const RETENTION: Duration = SECOND;
+const LONGEST_SNAPSHOT: Duration = Duration::from_secs(60);
+/// Time enough for whatever is not held to go.
+const AGES: Duration = Duration::from_secs(10);
+
+const READ: &str = "SELECT balance FROM accounts WHERE id = alice";
+const SCAN: &str = "SELECT sum(balance) FROM accounts";
+const WRITE: &str = "UPDATE accounts SET balance = 0 WHERE id = alice";
+
+fn tell(bugs: &[&'static str], story: impl AsyncFn(&Bank)) {
+    let mut settings = Settings::default();
+    settings.history.retention = RETENTION;
+    settings.history.longest_snapshot = LONGEST_SNAPSHOT;
+    tell_with(settings, bugs, story);
+}
+
+impl Bank<'_> {
+    async fn pay_bob(&self) {
+        let mut teller = self.teller().await;
+        teller.transfer(&[(Alice, -10), (Bob, 10)]).await.unwrap();
+    }
+
+    /// Lets ages pass, in which the stores are given many a sieve.
+    async fn pass_ages(&self) {
+        let mut teller = self.teller().await;
+        let end = self.sim.now() + AGES;
+        while self.sim.now() < end {
+            // A read renews a lease, so the cluster is never idle.
+            teller
+                .run("SELECT count(*) FROM missing")
+                .await
+                .unwrap_err();
+            self.sim.sleep(200 * MILLISECOND).await;
+        }
+    }
+
+    fn has_sifted(&self, space: Space) -> bool {
+        let mut nodes = self.cluster.data_nodes.iter();
+        nodes.any(|node| node.drive().sifted().iter().any(|it| it.0 == space))
+    }
+
+    async fn reader_at(&self, snapshot: Timestamp) -> Teller {
+        let mut reader = self.teller().await;
+        let import = format!("BEGIN; SET TRANSACTION SNAPSHOT '{snapshot}'");
+        reader.run(&import).await.unwrap();
+        reader
+    }
+}
+
+#[test]
+fn a_quiet_cluster_lets_go_of_all_its_history_and_then_logs_nothing() {
+    tell(&[], async |bank| {
+        bank.pay_bob().await;
+        let delete = "DELETE FROM accounts WHERE id = carol";
+        bank.teller().await.run(delete).await.unwrap();
+        bank.settled().await;
+        bank.sim.sleep(AGES).await;
+        bank.cluster.check_reclaimed().unwrap();
+
+        let applied = || {
+            bank.leader(Alice)
+                .replica(bank.group(Alice))
+                .unwrap()
+                .applied
+        };
+        let before = applied();
+        bank.sim.sleep(AGES).await;
+        assert_eq!(applied(), before);
+        assert_eq!(bank.balances().await, [90, 110]);
+    });
+}
+
+#[test]
+fn a_snapshot_in_use_keeps_its_versions_far_beyond_the_retention() {
+    tell(&["drop-a-version-by-its-own-age"], async |bank| {
+        bank.pass_ages().await;
+        let mut auditor = bank.reader().await;
+        bank.pay_bob().await;
+        bank.pass_ages().await;
+        for oracle in &*bank.cluster.oracles {
+            oracle.crash();
+            oracle.revive();
+        }
+        bank.cluster.caught_up().await;
+        bank.pass_ages().await;
+        assert_eq!(auditor.balances().await, [100, 100]);
+
+        auditor.run("COMMIT").await.unwrap();
+        bank.sim.sleep(AGES).await;
+        bank.cluster.check_reclaimed().unwrap();
+    });
+}
+
+#[test]
+fn a_frozen_coordinator_holds_nothing_and_wakes_to_find_its_snapshots_too_old() {
+    for statement in [READ, SCAN, WRITE] {
+        tell(&["read-below-the-horizon"], async |bank| {
+            let mut sleeper = bank.reader().await;
+            sleeper.balances().await;
+            bank.sim.sleep(RETENTION).await;
+            bank.cluster.coordinators[1].pause();
+            bank.pay_bob().await;
+            bank.pass_ages().await;
+            assert!(bank.has_sifted(Space::History));
+            bank.cluster.coordinators[1].resume();
+            assert_eq!(state(sleeper.run(statement).await), "72000");
+        });
+    }
+}
+
+#[test]
+fn a_forgotten_transaction_loses_its_snapshot_and_its_locks_and_a_younger_one_does_not() {
+    tell(&[], async |bank| {
+        let mut forgotten = bank.reader().await;
+        forgotten.run(WRITE).await.unwrap();
+        bank.sim.sleep(LONGEST_SNAPSHOT / 2).await;
+        let mut younger = bank.reader().await;
+        bank.sim.sleep(LONGEST_SNAPSHOT / 2).await;
+        bank.pass_ages().await;
+
+        bank.pay_bob().await;
+        bank.pass_ages().await;
+        assert_eq!(state(forgotten.run("COMMIT").await), "72000");
+        assert_eq!(younger.balances().await, [100, 100]);
+    });
+}
+
+#[test]
+fn a_page_that_the_horizon_overtakes_while_it_is_being_read_is_refused() {
+    tell(&[], async |bank| {
+        let (reader, leader) = (bank.begin().await, bank.leader(Alice));
+        bank.pay_bob().await;
+        leader.delay_offloaded_work(AGES / 2);
+        let page = bank.call(Alice, reader.scan(Alice));
+        let (page, ()) = futures_util::join!(page, bank.pass_ages());
+        assert!(matches!(page, Err(Refusal::TooOld)));
+    });
+}
+
+#[test]
+fn a_prepare_that_arrives_below_the_cutoff_is_refused() {
+    tell(&[], async |bank| {
+        // This keeps the horizon below the writer, but cannot hold the cutoff back from it.
+        let writer = bank.begin_blind().await;
+        bank.pass_ages().await;
+        let late = bank.call(Bob, writer.fused(Bob, 10)).await;
+        assert!(matches!(late, Err(Refusal::TooOld)), "{late:?}");
+        assert_eq!(bank.balances().await, [100, 100]);
+    });
+}
+
+#[test]
+fn a_decision_is_kept_for_as_long_as_any_shard_has_yet_to_finish() {
+    tell(&["forget-what-is-still-prepared"], async |bank| {
+        let transfer = bank.prepared_transfer().await;
+        let committed = Outcome::Committed(transfer.commit().await);
+        transfer.tell_node(&bank.leader(Alice), Alice, committed);
+        bank.pass_ages().await;
+        bank.kill_leader(Alice).await.revive();
+        bank.pass_ages().await;
+        assert_eq!(bank.balances().await, [90, 110]);
+
+        transfer.fall_silent();
+        bank.pass_ages().await;
+        bank.sim.sleep(AGES).await;
+        bank.cluster.check_reclaimed().unwrap();
+        assert_eq!(bank.balances().await, [90, 110]);
+    });
+}
+
+#[test]
+fn a_coordinator_that_asks_again_for_a_forgotten_decision_reports_an_unknown_outcome() {
+    tell(&["forgotten-is-undecided"], async |bank| {
+        let (cluster, mut payer) = (&bank.cluster, bank.reader().await);
+        payer.add(Alice, -10).await.unwrap();
+        payer.add(Bob, 10).await.unwrap();
+        let coordinator = &cluster.coordinators[1];
+        let answer = Passage::Answered(Method::Decide);
+        divert(cluster, coordinator, answer, Fate::Hold);
+        let freeze = async {
+            let is_decided = || cluster.network.frames_held() > 0;
+            bank.sim.wait_until(is_decided).await;
+            coordinator.pause();
+            cluster.network.intercept(|_| Fate::Deliver);
+            bank.pass_ages().await;
+            coordinator.resume();
+        };
+        let (outcome, ()) = futures_util::join!(payer.run("COMMIT"), freeze);
+        assert_eq!(state(outcome), "40003");
+        assert_eq!(bank.balances().await, [90, 110]);
+    });
+}
+
+#[test]
+fn a_reader_whose_question_comes_after_the_home_has_forgotten_reads_again() {
+    for query in [READ, "SELECT balance FROM accounts WHERE id + 0 = alice"] {
+        tell(&["forgotten-is-undecided"], async |bank| {
+            let transfer = bank.prepared_transfer().await;
+            let committed = Outcome::Committed(transfer.commit().await);
+            bank.pass_ages().await;
+            let (cluster, mut reader) = (&bank.cluster, bank.reader().await);
+            let question = Passage::Sent(Method::Ask);
+            divert(cluster, &cluster.coordinators[1], question, Fate::Hold);
+            let forget = async {
+                let has_asked = || cluster.network.frames_held() > 0;
+                bank.sim.wait_until(has_asked).await;
+                transfer.finish(committed).await;
+                bank.sim.sleep(RETENTION / 2).await;
+                cluster.network.intercept(|_| Fate::Deliver);
+                cluster.network.release();
+            };
+            let (balance, ()) = futures_util::join!(reader.run(query), forget);
+            assert_eq!(balance.unwrap().integers(), [[90]]);
+        });
+    }
+}
+
+#[test]
+fn the_horizon_outlives_a_power_cut_and_travels_with_a_shipped_store() {
+    tell(&["read-below-the-horizon"], async |bank| {
+        let past = bank.now().await;
+        bank.pay_bob().await;
+        bank.pass_ages().await;
+        let nodes = &bank.cluster.data_nodes;
+        nodes.iter().for_each(|node| node.cut_power());
+        nodes.iter().for_each(|node| node.revive());
+        for node in &**nodes {
+            bank.cluster.caught_up().await;
+            assert_eq!(state(bank.reader_at(past).await.run(READ).await), "72000");
+            assert_eq!(bank.balances().await, [90, 110]);
+            node.crash();
+            node.drive().wipe();
+            node.revive();
+        }
+    });
+}
+
+#[test]
+fn a_dropped_tables_rows_go_once_no_snapshot_has_the_table() {
+    tell(&[], async |bank| {
+        let mut owner = bank.teller().await;
+        let undone = "BEGIN; DROP TABLE accounts; ROLLBACK";
+        owner.run(undone).await.unwrap();
+        bank.pass_ages().await;
+        let mut auditor = bank.reader().await;
+        owner.run("DROP TABLE accounts").await.unwrap();
+        bank.pass_ages().await;
+        assert_eq!(auditor.balances().await, [100, 100]);
+
+        auditor.run("COMMIT").await.unwrap();
+        bank.pass_ages().await;
+        assert_eq!([bank.history(Alice), bank.history(Bob)], [[], []]);
+    });
+}
+
+#[test]
+fn a_new_leader_inherits_an_addition_whose_row_has_gone_with_its_table() {
+    tell(&[], async |bank| {
+        let addition = bank.prepared_addition(10).await.unwrap();
+        bank.teller()
+            .await
+            .run("DROP TABLE accounts")
+            .await
+            .unwrap();
+        bank.pass_ages().await;
+        addition.fall_silent();
+        bank.kill_leader(Bob).await.revive();
+        assert_eq!(bank.history(Bob), []);
+        bank.settled().await;
+    });
+}
+
+#[test]
+fn an_importer_sees_the_rows_and_the_tables_of_its_snapshot() {
+    tell(&["import-under-todays-schema"], async |bank| {
+        let mut exporter = bank.reader().await;
+        let name = exporter.run("SELECT pg_export_snapshot()").await.unwrap();
+        bank.pay_bob().await;
+        let replace =
+            "DROP TABLE accounts; CREATE TABLE accounts (id int PRIMARY KEY, balance int)";
+        let mut owner = bank.teller().await;
+        owner.run(replace).await.unwrap();
+        owner.run(READ).await.unwrap();
+
+        let mut importer = bank
+            .reader_at(Timestamp(name.integers()[0][0] as u64))
+            .await;
+        exporter.run("COMMIT").await.unwrap();
+        bank.pass_ages().await;
+        assert_eq!(importer.balances().await, [100, 100]);
+    });
+}
+
+#[test]
+fn importers_of_one_snapshot_write_apart_and_fail_at_once_on_a_newer_version() {
+    tell(&[], async |bank| {
+        let past = bank.now().await;
+        let (mut one, mut other) = (bank.reader_at(past).await, bank.reader_at(past).await);
+        one.add(Alice, -10).await.unwrap();
+        other.add(Bob, 10).await.unwrap();
+        assert_eq!(one.balances().await, [90, 100]);
+        one.run("COMMIT").await.unwrap();
+        other.run("ROLLBACK").await.unwrap();
+        assert_eq!(bank.balances().await, [90, 100]);
+
+        let (began, whole) = (
+            bank.sim.now(),
+            format!("SET TRANSACTION SNAPSHOT '{past}'; {WRITE}"),
+        );
+        assert_eq!(state(one.run(&whole).await), "40001");
+        assert!(bank.sim.now() - began < 100 * MILLISECOND);
+    });
+}

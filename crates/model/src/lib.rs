@@ -3,7 +3,7 @@
 //! Two writers each add one to two rows, which are on two shards. One reader takes a snapshot and
 //! reads either row. Any coordinator may stop for good at any point, and a shard may take any
 //! coordinator for dead. One shard may change its leader, and the old one, not knowing, goes on
-//! answering readers under its lease.
+//! answering readers under its lease. A home may forget a decision that is finished everywhere.
 //!
 //! A read is compared with the homes' decisions, then and ever after. If each read is right by
 //! that one standard then any set of reads is whole, so one read is enough.
@@ -61,6 +61,8 @@ pub enum Rule {
     EarlierLeasesAreAFloor,
     FoldsWaitForEarlierArrivals,
     BlindWritersArriveOnce,
+    DecisionsOutliveTheirRows,
+    ForgottenProvesNothing,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -105,6 +107,7 @@ impl World {
         self.time
     }
 
+    /// The truth, whether or not the home still knows it.
     fn decision(&self, writer: usize) -> Option<Outcome> {
         self.shards[writer].decision
     }

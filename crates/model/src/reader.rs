@@ -86,11 +86,17 @@ impl Protocol {
             }
             Step::Ask(writer, leader) => {
                 let home = leader.of(world, writer);
+                if home.is_forgotten && self.keeps(Rule::ForgottenProvesNothing) {
+                    // It reads again. A deposed leader would only give it the same doubt again.
+                    (world.reader.row, world.reader.doubts) = Default::default();
+                    world.deposed = None;
+                    return;
+                }
                 if home.decision.is_none() && self.keeps(Rule::HomesNoteSnapshots) {
                     home.floor = home.floor.max(snapshot);
                 }
-                let is_seen =
-                    matches!(home.decision, Some(Outcome::Committed(at)) if at <= snapshot);
+                let known = home.decision.filter(|_| !home.is_forgotten);
+                let is_seen = matches!(known, Some(Outcome::Committed(at)) if at <= snapshot);
                 let doubt = std::mem::take(&mut world.reader.doubts[writer]);
                 match (doubt, &mut world.reader.row) {
                     (Hold::Prepared(Some(new)), Some(row)) if is_seen => *row = new,

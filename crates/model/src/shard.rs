@@ -14,6 +14,8 @@ pub struct Shard {
     pub versions: SmallVec<[(Timestamp, Row); 2]>,
     pub holds: [Hold; 2],
     pub decision: Option<Outcome>,
+    /// The mark has passed its writer, so the decision is not known, and no shard prepares that.
+    pub is_forgotten: bool,
     /// A decision on its way to the log.
     pub deciding: Option<Outcome>,
     /// The note: its writer may not commit at or below this.
@@ -44,6 +46,7 @@ pub enum Step {
     /// As a home, starts to log the abort that a clean-up has asked for.
     BeginAbort,
     LogDecision,
+    Forget,
     /// Acts on news from a writer's coordinator or home.
     Finish(usize, Outcome),
     Fold(usize, Timestamp),
@@ -90,6 +93,9 @@ impl Protocol {
             match shard.holds[writer] {
                 Hold::Free => {}
                 Hold::Locked(_) => offer(Step::Dismiss(writer)),
+                Hold::Prepared(_) if world.shards[writer].is_forgotten => {
+                    offer(Step::Dismiss(writer));
+                }
                 Hold::Prepared(_) => match (world.writers[writer].phase, world.decision(writer)) {
                     (Phase::Ended(outcome), _) | (_, Some(outcome)) => {
                         offer(Step::Finish(writer, outcome));
@@ -114,6 +120,13 @@ impl Protocol {
         if shard.deciding.is_some() {
             offer(Step::LogDecision);
         }
+        let is_logged =
+            |it: &Shard| matches!(it.holds[number], Hold::Prepared(_) | Hold::Unfolded { .. });
+        let is_needed =
+            world.shards.iter().any(is_logged) && self.keeps(Rule::DecisionsOutliveTheirRows);
+        if shard.decision.is_some() && !shard.is_forgotten && !is_needed {
+            offer(Step::Forget);
+        }
         if let Some(lease) = shard.earlier_lease {
             offer(Step::OutlastEarlierLease(lease));
         }
@@ -130,6 +143,7 @@ impl Protocol {
             Step::Dismiss(writer) => shard.finish(writer, Outcome::Aborted),
             Step::BeginAbort => shard.deciding = Some(Outcome::Aborted),
             Step::LogDecision => (shard.decision, shard.floor) = (shard.deciding.take(), 0),
+            Step::Forget => shard.is_forgotten = true,
             Step::Finish(writer, outcome) => shard.finish(writer, outcome),
             Step::Fold(writer, at) => {
                 let (_, mut row) = shard.newest();

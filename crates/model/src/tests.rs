@@ -43,6 +43,8 @@ fn without_any_one_rule_a_promise_breaks() {
         (Rule::EarlierLeasesAreAFloor, Snapshot, READ),
         (Rule::FoldsWaitForEarlierArrivals, Blind, VERSIONS),
         (Rule::BlindWritersArriveOnce, Blind, VERSIONS),
+        (Rule::DecisionsOutliveTheirRows, Snapshot, SAVED),
+        (Rule::ForgottenProvesNothing, Snapshot, READ),
     ] {
         let (footings, without) = ([footing; 2], Some(rule));
         let checker = Protocol { footings, without }.checker();

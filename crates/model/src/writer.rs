@@ -59,6 +59,8 @@ impl Protocol {
                 let next = |shard: usize| self.next_request(world, writer, shard, progress[shard]);
                 BOTH.into_iter().filter_map(next).for_each(&mut offer);
             }
+            // Its client is told that the outcome is unknown.
+            Phase::Proposing(_) if world.shards[writer].is_forgotten => {}
             Phase::Proposing(at) => match world.decision(writer) {
                 Some(outcome) => offer(Step::End(outcome)),
                 None if self.may_decide(&world.shards[writer]) => offer(Step::Propose(at)),
@@ -94,7 +96,8 @@ impl Protocol {
     fn may_repeat(&self, world: &World, writer: usize, shard: usize) -> bool {
         let is_barred = self.is_blind(writer) && self.keeps(Rule::BlindWritersArriveOnce);
         let is_finished = world.shards[shard].holds[writer] == Hold::Free;
-        is_finished && !is_barred && self.may_write(world, writer, shard)
+        let is_cut_off = world.shards[writer].is_forgotten;
+        is_finished && !is_barred && !is_cut_off && self.may_write(world, writer, shard)
     }
 
     /// The writer's next request to a shard, if the shard would grant it now.
@@ -112,6 +115,7 @@ impl Protocol {
         let has_lock = matches!(shard.holds[writer], Hold::Locked(_))
             || !self.keeps(Rule::PreparesNeedTheirLocks);
         match progress {
+            _ if world.shards[writer].is_forgotten => None,
             Progress::Untouched if self.is_blind(writer) => {
                 (may_write && may_prepare).then_some(Step::Fuse(number))
             }

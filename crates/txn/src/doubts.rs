@@ -8,8 +8,28 @@ use futures_util::future::try_join_all;
 use shard::Router;
 use shard::protocol::{Ask, Doubt, Refusal, ToShard};
 
-use crate::TxnError;
 use crate::deal::{across_splits, deal, in_order};
+use crate::{Interruption, TxnError};
+
+/// Only a deposed leader shows the same forgotten writer twice.
+const MAX_REREADS: usize = 3;
+
+/// Repeats a read if a home has forgotten a writer that it met. That says nothing of how the writer
+/// ended, only that its rows have been finished since.
+pub async fn rereading<T, Read>(read: impl Fn() -> Read) -> Result<T, TxnError>
+where
+    Read: Future<Output = Result<T, TxnError>>,
+{
+    let mut rereads = 0;
+    loop {
+        match read().await {
+            Err(TxnError::Interrupted(Interruption::Forgotten)) if rereads < MAX_REREADS => {
+                rereads += 1;
+            }
+            outcome => return outcome,
+        }
+    }
+}
 
 /// Which writers one snapshot sees. The rest it never will.
 pub struct Verdicts {

@@ -12,7 +12,7 @@ use shard::protocol::{self, Page, Refusal, ToShard};
 use value::{Selected, Selection, Selector, Value};
 
 use crate::coordinator::Shared;
-use crate::doubts::Verdicts;
+use crate::doubts::{Verdicts, rereading};
 use crate::{Transaction, TxnError};
 
 pub struct Scan {
@@ -80,9 +80,12 @@ impl Pages {
             last: scan.route.slots.last.min(self.slots.last),
         };
         for route in self.shared.router.routes(slots) {
-            let verb = scan.verb.clone();
-            let fetch = fetch(self.shared.clone(), ToShard { route, verb });
-            self.fetches.push(Box::pin(fetch));
+            let (shared, verb) = (self.shared.clone(), scan.verb.clone());
+            let fetch = move || {
+                let verb = verb.clone();
+                fetch(shared.clone(), ToShard { route, verb })
+            };
+            self.fetches.push(Box::pin(rereading(fetch)));
         }
     }
 }

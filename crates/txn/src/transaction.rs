@@ -15,7 +15,7 @@ use tokio::sync::oneshot;
 
 use crate::coordinator::Shared;
 use crate::deal::{across_splits, deal, in_order};
-use crate::doubts::Verdicts;
+use crate::doubts::{Verdicts, rereading};
 use crate::footholds::Footholds;
 use crate::{Pages, Scan, TxnError};
 
@@ -103,20 +103,23 @@ impl Transaction {
     pub async fn get(&self, keys: &[Key]) -> Result<Vec<Option<Bytes>>, TxnError> {
         let mut rows = Vec::with_capacity(keys.len());
         for keys in keys.chunks(MAX_READ_KEYS) {
-            let found = across_splits(|| self.read_all(keys)).await?;
-            let doubts = found.iter().filter_map(|found| match found {
-                Found::Certain(_) => None,
-                Found::InDoubt(doubt) => Some(doubt),
-            });
-            let verdicts = Verdicts::ask(&self.shared.router, self.snapshot(), doubts).await?;
-            for found in found {
-                rows.push(match found {
-                    Found::Certain(row) => row,
-                    Found::InDoubt(doubt) => verdicts.settle(doubt)?,
-                });
-            }
+            rows.extend(rereading(|| self.get_some(keys)).await?);
         }
         Ok(rows)
+    }
+
+    async fn get_some(&self, keys: &[Key]) -> Result<Vec<Option<Bytes>>, TxnError> {
+        let found = across_splits(|| self.read_all(keys)).await?;
+        let doubts = found.iter().filter_map(|found| match found {
+            Found::Certain(_) => None,
+            Found::InDoubt(doubt) => Some(doubt),
+        });
+        let verdicts = Verdicts::ask(&self.shared.router, self.snapshot(), doubts).await?;
+        let settle = |found| match found {
+            Found::Certain(row) => Ok(row),
+            Found::InDoubt(doubt) => verdicts.settle(doubt),
+        };
+        found.into_iter().map(settle).collect()
     }
 
     async fn read_all(&self, keys: &[Key]) -> Result<Vec<Found>, Refusal> {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use base::Timestamp;
+use futures_util::future::join;
 use node::Settings;
 use rpc::Method;
 use shard::protocol::{Outcome, Refusal};
@@ -35,18 +36,24 @@ impl Bank<'_> {
         teller.transfer(&[(Alice, -10), (Bob, 10)]).await.unwrap();
     }
 
-    /// Lets ages pass, in which the stores are given many a sieve.
+    /// Lets ages pass, and all leftovers go.
     async fn pass_ages(&self) {
         let mut teller = self.teller().await;
         let end = self.sim.now() + AGES;
         while self.sim.now() < end {
-            // A read renews a lease, so the cluster is never idle.
+            // Reads renew leases, so the bounds go on rising.
             teller
                 .run("SELECT count(*) FROM missing")
                 .await
                 .unwrap_err();
             self.sim.sleep(200 * MILLISECOND).await;
         }
+        self.compact();
+    }
+
+    fn compact(&self) {
+        let nodes = self.cluster.data_nodes.iter();
+        nodes.for_each(|node| node.drive().compact());
     }
 
     fn has_sifted(&self, space: Space) -> bool {
@@ -147,20 +154,26 @@ fn a_page_that_the_horizon_overtakes_while_it_is_being_read_is_refused() {
         bank.pay_bob().await;
         leader.delay_offloaded_work(AGES / 2);
         let page = bank.call(Alice, reader.scan(Alice));
-        let (page, ()) = futures_util::join!(page, bank.pass_ages());
+        let (page, ()) = join(page, bank.pass_ages()).await;
         assert!(matches!(page, Err(Refusal::TooOld)));
     });
 }
 
 #[test]
 fn a_prepare_that_arrives_below_the_cutoff_is_refused() {
-    tell(&[], async |bank| {
-        // This keeps the horizon below the writer, but cannot hold the cutoff back from it.
+    tell_with(Settings::default(), &[], async |bank| {
         let writer = bank.begin_blind().await;
-        bank.pass_ages().await;
+        bank.pay_bob().await;
+        bank.sim
+            .sleep(Settings::default().history.retention / 3)
+            .await;
+        // It is still above the horizon, and yet decisions of its age have gone.
+        assert!(bank.call(Bob, writer.read(Bob)).await.is_ok());
+        bank.compact();
+        assert!(bank.has_sifted(Space::State));
         let late = bank.call(Bob, writer.fused(Bob, 10)).await;
         assert!(matches!(late, Err(Refusal::TooOld)), "{late:?}");
-        assert_eq!(bank.balances().await, [100, 100]);
+        assert_eq!(bank.balances().await, [90, 110]);
     });
 }
 
@@ -200,7 +213,7 @@ fn a_coordinator_that_asks_again_for_a_forgotten_decision_reports_an_unknown_out
             bank.pass_ages().await;
             coordinator.resume();
         };
-        let (outcome, ()) = futures_util::join!(payer.run("COMMIT"), freeze);
+        let (outcome, ()) = join(payer.run("COMMIT"), freeze).await;
         assert_eq!(state(outcome), "40003");
         assert_eq!(bank.balances().await, [90, 110]);
     });
@@ -221,10 +234,11 @@ fn a_reader_whose_question_comes_after_the_home_has_forgotten_reads_again() {
                 bank.sim.wait_until(has_asked).await;
                 transfer.finish(committed).await;
                 bank.sim.sleep(RETENTION / 2).await;
+                bank.compact();
                 cluster.network.intercept(|_| Fate::Deliver);
                 cluster.network.release();
             };
-            let (balance, ()) = futures_util::join!(reader.run(query), forget);
+            let (balance, ()) = join(reader.run(query), forget).await;
             assert_eq!(balance.unwrap().integers(), [[90]]);
         });
     }

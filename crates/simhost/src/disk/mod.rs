@@ -163,6 +163,13 @@ impl Drive {
         self.0.sieves.borrow().get(&group).cloned()
     }
 
+    /// Takes every leftover at once.
+    pub fn compact(&self) {
+        for (group, sieve) in &*self.0.sieves.borrow() {
+            (self.0.store.borrow_mut()).sift(*group, &**sieve, &self.0.sifted, || true);
+        }
+    }
+
     /// Every key and value that a sieve has ever taken from this drive.
     pub fn sifted(&self) -> Vec<(Space, Bytes, Bytes)> {
         self.0.sifted.obsolete()

@@ -62,12 +62,18 @@ impl StoreState {
         }
     }
 
-    fn sift(&mut self, group: GroupId, sieve: &dyn Sieve, sifted: &Sifted, random: &Random) {
-        let share = random.pick(&[0.0, 0.5, 1.0, 1.0]);
+    /// Takes the leftovers that `is_taken` picks.
+    pub fn sift(
+        &mut self,
+        group: GroupId,
+        sieve: &dyn Sieve,
+        sifted: &Sifted,
+        is_taken: impl Fn() -> bool,
+    ) {
         for space in Space::REPLICATED {
             let rows = self.current.spaces.get(&(group, space)).cloned();
             for (key, value) in rows.iter().flatten() {
-                if !sieve.drops(space, key, value) || !random.chance(share) {
+                if !sieve.drops(space, key, value) || !is_taken() {
                     continue;
                 }
                 for contents in [&mut self.current, &mut self.flushed, &mut self.sampled] {
@@ -169,7 +175,8 @@ impl Store for Handle {
             store.write(batch, random);
             for group in self.device.newly_sieved.take() {
                 let sieve = &*self.device.sieves.borrow()[&group];
-                store.sift(group, sieve, &self.device.sifted, random);
+                let share = random.pick(&[0.0, 0.5, 1.0, 1.0]);
+                store.sift(group, sieve, &self.device.sifted, || random.chance(share));
             }
         }
         Ok(())

@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use base::{HashMap, Key, TableId};
 use txn::CatalogEpoch;
-use txn::{Change, Transaction, TxnError};
+use txn::{Change, Transaction, TxnError, Written};
 use value::{Action, Columns, Echo, Mutation, SqlError, Value, key, row};
 
 pub use by_epoch::ByEpoch;
@@ -78,7 +78,7 @@ impl Catalog {
 pub async fn create(txn: &mut Transaction, table: &Table) -> Result<(), Failure> {
     let definition = serde_json::to_string(table).map_err(damaged)?;
     let row = row::encode(&[table.name.as_str().into(), definition.into()]);
-    write(txn, &table.name, Change::Insert(row)).await
+    write(txn, &table.name, Change::Insert(row)).await.map(drop)
 }
 
 /// Forgets a table. Its rows become unreachable, since its id is never used again, and its grave
@@ -89,16 +89,19 @@ pub async fn remove(txn: &mut Transaction, table: &Table) -> Result<(), Failure>
         action: Action::Delete,
         echo: Echo::Nothing,
     });
-    write(txn, &table.name, Change::Mutate(delete, Arc::default())).await?;
-    let (key, row) = txn::grave(table.id);
-    txn.write(vec![(key, Change::Insert(row))]).await?;
+    let written = write(txn, &table.name, Change::Mutate(delete, Arc::default())).await?;
+    // One statement may name a table twice.
+    if written != [Written::Unmatched] {
+        let (key, row) = txn::grave(table.id);
+        txn.write(vec![(key, Change::Insert(row))]).await?;
+    }
     Ok(())
 }
 
-async fn write(txn: &mut Transaction, name: &str, change: Change) -> Result<(), Failure> {
+async fn write(txn: &mut Transaction, name: &str, change: Change) -> Result<Vec<Written>, Failure> {
     txn.changes_catalog();
     match txn.write(vec![(key_of(name), change)]).await {
-        Ok(_) => Ok(()),
+        Ok(written) => Ok(written),
         Err(TxnError::Conflict(_) | TxnError::Duplicate(_)) => {
             Err(Failure::concurrent_definition(name))
         }

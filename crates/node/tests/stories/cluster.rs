@@ -7,7 +7,8 @@ use std::time::Duration;
 use base::Address;
 use node::{Admin, ClusterStatus, Config, InitError, InitOptions, Node, NodeState, NodeStatus};
 use node::{Role, Settings, StartError};
-use simhost::{Machine, Sim};
+use simhost::{Machine, Sim, Stream};
+use workload::connection::{Connection, Login};
 
 pub const ORACLES: [&str; 3] = ["oracle-1", "oracle-2", "oracle-3"];
 pub const DATA: [&str; 3] = ["data-1", "data-2", "data-3"];
@@ -26,8 +27,7 @@ pub fn tell(story: impl AsyncFn(&Cluster)) {
     for seed in 0..SEEDS {
         println!("seed {seed}");
         let sim = &Sim::new(seed);
-        let machines = RefCell::default();
-        sim.run(story(&Cluster { sim, machines }));
+        sim.run(story(&Cluster::new(sim)));
     }
 }
 
@@ -47,7 +47,16 @@ pub fn has_leaders(status: &ClusterStatus) -> bool {
     status.established && groups.all(|group| group.leader.is_some())
 }
 
-impl Cluster<'_> {
+pub async fn integers<const N: usize>(connection: &mut Connection<Stream>, sql: &str) -> [i64; N] {
+    connection.query(sql).await.unwrap().integers().unwrap()
+}
+
+impl<'a> Cluster<'a> {
+    pub fn new(sim: &'a Sim) -> Self {
+        let machines = RefCell::default();
+        Self { sim, machines }
+    }
+
     pub fn machine(&self, name: &str) -> Machine {
         let mut machines = self.machines.borrow_mut();
         let machine = machines.entry(name.into());
@@ -104,6 +113,16 @@ impl Cluster<'_> {
         for name in names {
             drop(self.launch(name, self.config(name)));
         }
+    }
+
+    /// Starts the coordinator afresh, and connects to it.
+    pub async fn connect(&self) -> Connection<Stream> {
+        let name = "coordinator-1";
+        let node = self.launch(name, self.config(name)).await.unwrap();
+        let (client, server) = (self.machine("client"), self.machine(name));
+        let (near, far) = self.sim.network().stream(&client, &server);
+        node.sql().unwrap().serve(far);
+        Connection::open(near, &Login::default()).await.unwrap()
     }
 
     pub fn crash(&self, names: &[&str]) {

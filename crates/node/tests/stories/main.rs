@@ -4,5 +4,7 @@ mod cluster;
 mod disks;
 mod founding;
 mod joining;
+mod leaving;
+mod scale;
 mod serving;
 mod status;

@@ -10,7 +10,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use base::network::Incoming;
-use base::{Address, ClusterId, HashMap, Host, codec};
+use base::{Address, ClusterId, HashMap, Host, Signal, codec};
 use bytes::Bytes;
 use futures_lite::future::or;
 use tokio::sync::oneshot;
@@ -48,6 +48,7 @@ struct State {
     unanswered_ticks: Cell<Option<u32>>,
     /// Ticks for which the peer is still taken to be there.
     trusted_ticks: Cell<u32>,
+    used: Signal,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -76,6 +77,7 @@ impl Link {
             connection: Cell::new(Phase::Unused),
             unanswered_ticks: Cell::new(None),
             trusted_ticks: Cell::new(0),
+            used: Signal::default(),
         }))
     }
 
@@ -117,6 +119,7 @@ impl Link {
         if link.trusted_ticks.get() == 0 || matches!(label, Label::Request(..)) {
             link.unanswered_ticks.update(|ticks| ticks.or(Some(0)));
         }
+        link.used.notify();
         let before = link.connection.replace(Phase::Running);
         if before != Phase::Running {
             link.host.spawn(link.clone().run(before));
@@ -172,7 +175,8 @@ impl State {
     /// Pings a quiet peer and fails calls that have waited enough. Ends when the peer seems gone.
     async fn watch(&self) -> io::Result<()> {
         loop {
-            self.host.sleep(TICK).await;
+            self.used.wait_until(|| !self.is_at_rest()).await;
+            self.next_tick().await;
             self.trusted_ticks.update(|ticks| ticks.saturating_sub(1));
             let is_waiting = !self.calls.borrow().is_empty();
             let unanswered = match self.unanswered_ticks.get() {
@@ -189,6 +193,20 @@ impl State {
                 let _lost = self.outbox.push(Label::Ping, &());
             }
         }
+    }
+
+    /// A node may have thousands of links, and one that is not in use needs no timer.
+    fn is_at_rest(&self) -> bool {
+        let is_owed_a_word = self.unanswered_ticks.get().is_some();
+        !is_owed_a_word && self.trusted_ticks.get() == 0 && self.calls.borrow().is_empty()
+    }
+
+    /// All of a thread's links tick together, so that they wake it once.
+    async fn next_tick(&self) {
+        let past = self.host.now().since_start.as_nanos() % TICK.as_nanos();
+        self.host
+            .sleep(TICK - Duration::from_nanos(past as u64))
+            .await;
     }
 
     fn expire_calls(&self, unanswered_ticks: u32) {

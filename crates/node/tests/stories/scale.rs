@@ -9,10 +9,11 @@ use simhost::{Fate, Sim};
 
 use crate::cluster::{Cluster, ORACLES, has_leaders, integers};
 
-const IDLE: Duration = Duration::from_secs(5);
+/// A whole round of reclaiming.
+const IDLE: Duration = Duration::from_secs(10);
 const NODES_TO_A_MACHINE: usize = 10;
 /// Heartbeats, and the data nodes' rounds of reclaiming.
-const MAX_FRAMES_TO_AN_ORACLE_PER_SECOND: u64 = 800;
+const MAX_FRAMES_TO_AN_ORACLE_PER_SECOND: u64 = 700;
 const MAX_BYTES_TO_TELL_A_NODE_OF_A_JOIN: u64 = 200;
 
 #[derive(Clone, Copy, Default)]

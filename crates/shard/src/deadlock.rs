@@ -21,11 +21,19 @@ pub struct Wait {
     pub holder: TxnId,
 }
 
-/// All of a shard's lasting waits. The reply is those of them that must be broken.
+/// All of a shard's waits that are worth reporting.
 #[derive(Serialize, Deserialize)]
 pub struct Waits {
     pub shard: ShardId,
     pub waits: Vec<Wait>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Verdict {
+    /// The reported waits that must be broken.
+    pub victims: Vec<Wait>,
+    /// A deadlock has just been found, at this shard or another.
+    pub is_alert: bool,
 }
 
 impl Message for Waits {
@@ -33,22 +41,32 @@ impl Message for Waits {
 }
 
 impl Request for Waits {
-    type Reply = Vec<Wait>;
+    type Reply = Verdict;
 }
 
 pub fn serve_deadlock_detector(host: &Host, server: &Server) {
     let (host, detector) = (host.clone(), RefCell::new(Detector::default()));
     server.on_request(move |report: Waits, responder| {
-        responder.reply(&detector.borrow_mut().victims(report, host.now()));
+        responder.reply(&detector.borrow_mut().judge(report, host.now()));
     });
 }
 
 #[derive(Default)]
 struct Detector {
     reports: HashMap<ShardId, (Instant, Vec<Wait>)>,
+    last_deadlock: Option<Instant>,
 }
 
 impl Detector {
+    fn judge(&mut self, report: Waits, now: Instant) -> Verdict {
+        let victims = self.victims(report, now);
+        if !victims.is_empty() {
+            self.last_deadlock = Some(now);
+        }
+        let is_alert = self.last_deadlock.is_some_and(|at| now - at < REPORT_LIFE);
+        Verdict { victims, is_alert }
+    }
+
     fn victims(&mut self, Waits { shard, waits }: Waits, now: Instant) -> Vec<Wait> {
         self.reports.retain(|_, (at, _)| now - *at < REPORT_LIFE);
         self.reports.insert(shard, (now, waits.clone()));

@@ -39,6 +39,8 @@ pub struct Leader {
     pub arrivals: RefCell<Arrivals>,
     pub meter: Meter,
     has_ended: Cell<bool>,
+    /// How many more times it will report its waits in haste.
+    pub alert_looks: Cell<u32>,
     ended: Notify,
 }
 
@@ -66,6 +68,7 @@ impl Leader {
             arrivals: Arrivals::above(state.lease).into(),
             meter: Meter::starting(node.host.now()),
             has_ended: Cell::default(),
+            alert_looks: Cell::default(),
             ended: Notify::new(),
         });
         for part in state.parts() {

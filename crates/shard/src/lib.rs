@@ -45,6 +45,7 @@ mod sweeper;
 mod uncommitted;
 mod verbs;
 mod versions;
+mod waits;
 
 use std::time::Duration;
 

@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use value::{SqlError, SqlState};
 
-use crate::deadlock::{Wait, Waits};
 use crate::leader::Leader;
 use crate::participant::{Participant, Stage};
 use crate::protocol::{Decide, Finish, Outcome, Reach, Refusal};
@@ -18,8 +17,6 @@ use crate::verbs;
 const SWEEP_EVERY: Duration = Duration::from_millis(50);
 /// A transaction of which nothing is heard for this long is abandoned.
 const ABANDONED_SWEEPS: u32 = 24;
-/// A wait that lasts this long may be a deadlock.
-const LASTING_SWEEPS: u32 = 2;
 /// A blind transaction has at least this long to reach all of its shards.
 const GENERATION_SWEEPS: u64 = 30;
 
@@ -34,8 +31,7 @@ impl Leader {
                 self.check_on(participant);
                 self.thin_crowd(participant);
             }
-            let waits = participants.iter().filter_map(|p| self.lasting_wait(p));
-            self.report(waits.collect());
+            self.report_lasting_waits();
             drop(participants);
             self.undo_orphans();
             self.node.host.sleep(SWEEP_EVERY).await;
@@ -110,46 +106,6 @@ impl Leader {
             let error = SqlError::new(SqlState::INSUFFICIENT_RESOURCES, message)
                 .with_hint("Nothing was committed. Try again later.");
             locks.dismiss(participant, error.into());
-        }
-    }
-
-    fn lasting_wait(&self, participant: &Participant) -> Option<Wait> {
-        let holder = self.locks.borrow().blocker(participant)?;
-        let sweeps = &participant.waiting_sweeps;
-        sweeps.update(|sweeps| sweeps.saturating_add(1));
-        let (waiter, seniority) = (participant.txn, participant.seniority.get());
-        (sweeps.get() >= LASTING_SWEEPS).then_some(Wait {
-            waiter,
-            seniority,
-            holder,
-        })
-    }
-
-    /// Every oracle node runs a detector. They choose the same victims, so any one will do.
-    fn report(self: &Rc<Self>, waits: Vec<Wait>) {
-        if waits.is_empty() {
-            return;
-        }
-        let shard = self.shard;
-        let waits = Waits { shard, waits };
-        for link in self.node.oracle.links() {
-            let (leader, victims) = (self.clone(), link.call(&waits, SWEEP_EVERY * 4));
-            self.spawn(async move {
-                for victim in victims.await.unwrap_or_default() {
-                    leader.break_deadlock(victim);
-                }
-            });
-        }
-    }
-
-    fn break_deadlock(&self, victim: Wait) {
-        let mut locks = self.locks.borrow_mut();
-        let Some(waiter) = locks.participant(victim.waiter).cloned() else {
-            return;
-        };
-        if locks.blocker(&waiter) == Some(victim.holder) {
-            base::rare!("shard: a deadlock is broken");
-            locks.dismiss(&waiter, Refusal::Deadlock);
         }
     }
 }

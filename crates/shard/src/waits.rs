@@ -1,0 +1,90 @@
+//! Tells the deadlock detectors who waits for whom, and fails the victims that they pick.
+//!
+//! Most applications never deadlock, so only waits that last are reported. But deadlocks come in
+//! runs, and each stops its rows until it is found. So while the detectors are finding any, every
+//! wait is reported, and often.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use crate::deadlock::{Wait, Waits};
+use crate::leader::Leader;
+use crate::participant::Participant;
+use crate::protocol::Refusal;
+
+/// A wait that lasts this long may be a deadlock.
+const LASTING_SWEEPS: u32 = 2;
+const ALERT_LOOK_EVERY: Duration = Duration::from_millis(10);
+/// How long a leader stays alert after it last heard of a deadlock.
+const ALERT_LOOKS: u32 = 100;
+const DETECTOR_PATIENCE: Duration = Duration::from_millis(200);
+
+impl Leader {
+    /// Is called once a sweep.
+    pub fn report_lasting_waits(self: &Rc<Self>) {
+        let lasts = |participant: &Participant| {
+            let sweeps = &participant.waiting_sweeps;
+            sweeps.update(|sweeps| sweeps.saturating_add(1));
+            sweeps.get() >= LASTING_SWEEPS
+        };
+        let waits = self.waits(lasts);
+        if !waits.is_empty() && self.alert_looks.get() == 0 {
+            self.report(waits);
+        }
+    }
+
+    async fn stay_alert(self: Rc<Self>) {
+        let mut had_waits = true;
+        while self.alert_looks.get() > 0 {
+            let waits = self.waits(|_| true);
+            // An empty report withdraws the last.
+            if std::mem::replace(&mut had_waits, !waits.is_empty()) || had_waits {
+                self.report(waits);
+            }
+            self.node.host.sleep(ALERT_LOOK_EVERY).await;
+            self.alert_looks.update(|looks| looks - 1);
+        }
+    }
+
+    fn waits(&self, is_chosen: impl Fn(&Participant) -> bool) -> Vec<Wait> {
+        let locks = self.locks.borrow();
+        let wait = |participant: &Rc<Participant>| {
+            let holder = locks.blocker(participant)?;
+            is_chosen(participant).then(|| Wait {
+                waiter: participant.txn,
+                seniority: participant.seniority.get(),
+                holder,
+            })
+        };
+        locks.participants().filter_map(wait).collect()
+    }
+
+    /// Every oracle node runs a detector. They choose the same victims, so any one will do.
+    fn report(self: &Rc<Self>, waits: Vec<Wait>) {
+        let shard = self.shard;
+        let waits = Waits { shard, waits };
+        for link in self.node.oracle.links() {
+            let (leader, verdict) = (self.clone(), link.call(&waits, DETECTOR_PATIENCE));
+            self.spawn(async move {
+                let verdict = verdict.await.unwrap_or_default();
+                for victim in verdict.victims {
+                    leader.break_deadlock(victim);
+                }
+                if verdict.is_alert && leader.alert_looks.replace(ALERT_LOOKS) == 0 {
+                    leader.spawn(leader.clone().stay_alert());
+                }
+            });
+        }
+    }
+
+    fn break_deadlock(&self, victim: Wait) {
+        let mut locks = self.locks.borrow_mut();
+        let Some(waiter) = locks.participant(victim.waiter).cloned() else {
+            return;
+        };
+        if locks.blocker(&waiter) == Some(victim.holder) {
+            base::rare!("shard: a deadlock is broken");
+            locks.dismiss(&waiter, Refusal::Deadlock);
+        }
+    }
+}

@@ -22,11 +22,23 @@ pub trait Clock {
     fn sleep_until(&self, deadline: Instant) -> LocalFuture<'static, ()>;
 }
 
+/// What happens, in this order, when a thread has dealt with all that had arrived.
+#[derive(Clone, Copy)]
+pub enum Phase {
+    /// What has gathered is acted on, which may make more to send.
+    Act,
+    Send,
+}
+
+impl Phase {
+    pub const ALL: [Self; 2] = [Self::Act, Self::Send];
+}
+
 pub trait Scheduler {
     /// Runs `task` on this thread until it ends or the process does.
     fn spawn(&self, task: LocalFuture<'static, ()>);
-    /// Resolves once the tasks that are ready to run have had their turn.
-    fn end_of_turn(&self) -> LocalFuture<'static, ()>;
+    /// Resolves once the tasks that are ready to run, and any earlier phase, have had their turn.
+    fn end_of_turn(&self, phase: Phase) -> LocalFuture<'static, ()>;
     /// Runs `job` where it cannot hold up this thread.
     fn offload(&self, job: Box<dyn FnOnce() + Send>);
     /// Ends the process at once, saying why.
@@ -89,8 +101,8 @@ impl Host {
     }
 
     /// Lets every ready task run first. This is how work gathers into batches without a timer.
-    pub fn end_of_turn(&self) -> LocalFuture<'static, ()> {
-        self.0.end_of_turn()
+    pub fn end_of_turn(&self, phase: Phase) -> LocalFuture<'static, ()> {
+        self.0.end_of_turn(phase)
     }
 
     /// Runs `job` off this thread, and resolves to its result.

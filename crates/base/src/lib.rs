@@ -12,7 +12,7 @@ pub mod probe;
 mod signal;
 mod time;
 
-pub use host::{Host, LocalFuture};
+pub use host::{Host, LocalFuture, Phase};
 pub use ids::{Address, BootId, ClusterId, GroupId, NodeId, ShardId, TableId, Term, TxnId};
 pub use key::{Key, KeySpan, Slot, SlotRange};
 pub use rustc_hash::{FxHashMap as HashMap, FxHashSet as HashSet};

@@ -7,7 +7,7 @@ use std::{io, panic, thread};
 
 use base::host::{Clock, Entropy, Scheduler};
 use base::network::{Connection, Listener, Network};
-use base::{Address, Host, Instant, LocalFuture};
+use base::{Address, Host, Instant, LocalFuture, Phase};
 use tokio::runtime::{self, LocalOptions, LocalRuntime};
 use tokio::task;
 
@@ -88,8 +88,8 @@ impl Scheduler for Machine {
         task::spawn_local(self.turns.clone().watch(task));
     }
 
-    fn end_of_turn(&self) -> LocalFuture<'static, ()> {
-        Box::pin(self.turns.clone().end())
+    fn end_of_turn(&self, phase: Phase) -> LocalFuture<'static, ()> {
+        Box::pin(self.turns.clone().reach(phase))
     }
 
     fn offload(&self, job: Box<dyn FnOnce() + Send>) {

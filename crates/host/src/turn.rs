@@ -1,29 +1,33 @@
-//! Finds the end of a turn: the moment when nothing that has arrived is still waiting to run.
+//! Divides the thread's time into turns: read the sockets, work, log, send.
 //!
-//! Tokio's `yield_now` is not enough. It returns just behind the tasks that the sockets woke, but
-//! ahead of the tasks that those wake or spawn, so a batch would leave without their work. One
-//! keeper task therefore yields once, to have the sockets polled, and then laps the run queue
-//! until a whole lap passes in which no other task ran. A lap costs no system call.
+//! Under load a message waits a whole turn at every hop, so whatever a turn's arrivals set off must
+//! leave before the sockets are read again. One keeper task laps the run queue until a whole lap
+//! passes in which no other task ran, and then starts the next [`Phase`]. A lap costs no system call.
 
 use std::cell::Cell;
 use std::future::poll_fn;
 use std::rc::Rc;
 use std::task::Poll;
 
-use base::{LocalFuture, Signal};
+use base::{LocalFuture, Phase, Signal};
 
-/// Ends a turn even if tasks keep waking each other.
+/// Starts a phase even if tasks keep waking each other.
 const MAX_LAPS: usize = 16;
 
 #[derive(Default)]
 pub struct Turns {
     /// How many times any task has run.
     polls: Cell<u64>,
-    /// Whether a task is waiting for the current turn to end.
-    awaited: Cell<bool>,
     became_awaited: Signal,
-    turns_ended: Cell<u64>,
-    ended: Signal,
+    gates: [Gate; Phase::ALL.len()],
+}
+
+/// Where tasks wait for one phase.
+#[derive(Default)]
+struct Gate {
+    is_awaited: Cell<bool>,
+    openings: Cell<u64>,
+    opened: Signal,
 }
 
 impl Turns {
@@ -35,30 +39,43 @@ impl Turns {
         })
     }
 
-    /// Resolves when the current turn ends.
-    pub async fn end(self: Rc<Self>) {
-        let turn = self.turns_ended.get();
-        self.awaited.set(true);
+    /// Resolves when `phase` next starts.
+    pub async fn reach(self: Rc<Self>, phase: Phase) {
+        let gate = &self.gates[phase as usize];
+        let openings = gate.openings.get();
+        gate.is_awaited.set(true);
         self.became_awaited.notify();
-        let has_ended = || self.turns_ended.get() > turn;
-        self.ended.wait_until(has_ended).await;
+        let has_opened = || gate.openings.get() > openings;
+        gate.opened.wait_until(has_opened).await;
     }
 
     /// The keeper task.
     pub async fn keep(self: Rc<Self>) {
+        let is_awaited = || self.gates.iter().any(|gate| gate.is_awaited.get());
         loop {
-            self.became_awaited.wait_until(|| self.awaited.get()).await;
-            tokio::task::yield_now().await;
-            for _ in 0..MAX_LAPS {
-                let polls = self.polls.get();
-                lap().await;
-                if self.polls.get() == polls {
-                    break;
+            self.became_awaited.wait_until(is_awaited).await;
+            for gate in &self.gates {
+                self.let_others_run().await;
+                if gate.is_awaited.take() {
+                    gate.openings.update(|count| count + 1);
+                    gate.opened.notify();
                 }
             }
-            self.awaited.set(false);
-            self.turns_ended.set(self.turns_ended.get() + 1);
-            self.ended.notify();
+            lap().await;
+            if is_awaited() {
+                // The thread will not come to rest, which is when it would read its sockets.
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+
+    async fn let_others_run(&self) {
+        for _ in 0..MAX_LAPS {
+            let polls = self.polls.get();
+            lap().await;
+            if self.polls.get() == polls {
+                return;
+            }
         }
     }
 }

@@ -7,7 +7,7 @@ use std::net::{TcpListener, TcpStream};
 use std::rc::Rc;
 
 use base::network::{Connection, Listener};
-use base::{Address, Host};
+use base::{Address, Host, Phase};
 use bytes::Bytes;
 
 fn listen(host: &Host) -> (Box<dyn Listener>, Address) {
@@ -77,7 +77,7 @@ fn a_turn_ends_after_every_ready_task_however_many() {
             let ran = ran.clone();
             host.spawn(async move { ran.set(ran.get() + 1) });
         }
-        host.end_of_turn().await;
+        host.end_of_turn(Phase::Act).await;
         assert_eq!(ran.get(), 10_000);
     };
     host::run(story).unwrap();
@@ -93,22 +93,38 @@ fn hand_on(host: &Host, tasks: u32, handled: Rc<Cell<u32>>) {
 }
 
 #[test]
-fn a_turn_ends_after_the_work_that_arrived_frames_set_off() {
+fn a_turn_sends_only_after_all_that_its_arrivals_and_its_acts_set_off() {
     let story = async |host: Host| {
         let (mut near, mut far) = pair(&host).await;
+        near.outgoing.send(b"request").await.unwrap();
+        receive(&mut far).await.unwrap();
         let handled = Rc::new(Cell::new(0));
-        let (reader_host, reader_handled) = (host.clone(), handled.clone());
+        hand_on(&host, 4, handled.clone());
+        let (actor, acted) = (host.clone(), handled.clone());
         host.spawn(async move {
-            while receive(&mut far).await.is_ok() {
-                hand_on(&reader_host, 4, reader_handled.clone());
-            }
+            actor.end_of_turn(Phase::Act).await;
+            assert_eq!(acted.get(), 1);
+            hand_on(&actor, 4, acted);
         });
-        host.end_of_turn().await;
-        for _ in 0..5 {
-            near.outgoing.send(b"request").await.unwrap();
+        host.end_of_turn(Phase::Send).await;
+        assert_eq!(handled.get(), 2);
+    };
+    host::run(story).unwrap();
+}
+
+#[test]
+fn sockets_are_read_between_turns_that_follow_without_rest() {
+    let story = async |host: Host| {
+        let (mut near, mut far) = pair(&host).await;
+        let has_arrived = Rc::new(Cell::new(false));
+        let noted = has_arrived.clone();
+        host.spawn(async move { noted.set(receive(&mut far).await.is_ok()) });
+        host.end_of_turn(Phase::Act).await;
+        near.outgoing.send(b"request").await.unwrap();
+        for _ in 0..2 {
+            host.end_of_turn(Phase::Act).await;
         }
-        host.end_of_turn().await;
-        assert_eq!(handled.get(), 5);
+        assert!(has_arrived.get());
     };
     host::run(story).unwrap();
 }
@@ -120,7 +136,7 @@ fn a_task_that_never_rests_cannot_hold_a_turn_open() {
             context.waker().wake_by_ref();
             std::task::Poll::Pending
         }));
-        host.end_of_turn().await;
+        host.end_of_turn(Phase::Act).await;
     };
     host::run(story).unwrap();
 }
@@ -130,7 +146,7 @@ fn an_offloaded_job_does_not_hold_up_the_thread() {
     let story = async |host: Host| {
         let (release, released) = std::sync::mpsc::channel();
         let job = host.offload(move || released.recv().unwrap());
-        host.end_of_turn().await;
+        host.end_of_turn(Phase::Act).await;
         release.send(7).unwrap();
         assert_eq!(job.await, 7);
     };

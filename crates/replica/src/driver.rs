@@ -11,7 +11,7 @@ use std::mem;
 use std::rc::Rc;
 use std::task::{self, Poll};
 
-use base::{BootId, GroupId, LocalFuture};
+use base::{BootId, GroupId, LocalFuture, Phase};
 use storage::{DiskError, Durability};
 
 use crate::agenda::Mail;
@@ -60,7 +60,7 @@ impl Driver {
     pub async fn run(mut self, groups: Rc<RefCell<Groups>>) {
         loop {
             let events = poll_fn(|task| self.poll_events(task)).await;
-            self.context.host.end_of_turn().await;
+            self.context.host.end_of_turn(Phase::Act).await;
             let groups = &mut groups.borrow_mut();
             self.take_in(&events, groups);
             self.respond(&events, groups);

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::io;
 
 use base::network::{MAX_FRAME_BYTES, Outgoing};
-use base::{ClusterId, Host, Signal};
+use base::{ClusterId, Host, Phase, Signal};
 use serde::Serialize;
 
 use crate::CallError;
@@ -67,7 +67,7 @@ impl Outbox {
             if let Some(pacer) = pacer {
                 pacer.await_slot(host).await;
             }
-            host.end_of_turn().await;
+            host.end_of_turn(Phase::Send).await;
             for mut frame in self.frames.take() {
                 frame::seal(&mut frame, cluster.get());
                 connection.send(&frame).await?;

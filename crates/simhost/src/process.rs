@@ -13,7 +13,7 @@ use std::{io, mem};
 
 use base::host::{Clock, Entropy, Scheduler};
 use base::network::{Connection, Listener};
-use base::{Address, Instant, LocalFuture};
+use base::{Address, Instant, LocalFuture, Phase};
 
 use crate::machine::Hardware;
 use crate::network::Socket;
@@ -250,7 +250,7 @@ impl Scheduler for Process {
         });
     }
 
-    fn end_of_turn(&self) -> LocalFuture<'static, ()> {
+    fn end_of_turn(&self, _: Phase) -> LocalFuture<'static, ()> {
         let process = self.shared();
         let mut asked_in = None;
         Box::pin(poll_fn(move |context| {

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use base::Host;
+use base::{Host, Phase};
 use futures_lite::future::or;
 use sql::{CommandTag, Loader};
 use txn::Transaction;
@@ -76,7 +76,7 @@ impl<'a> Source<'a> {
     /// Resolves only if something goes wrong.
     async fn read_ahead(&mut self, host: &Host) -> Result<(), Error> {
         // The write must leave first, or the shards would sit idle while we decode.
-        host.end_of_turn().await;
+        host.end_of_turn(Phase::Act).await;
         while self.ahead_bytes < READ_AHEAD_BYTES
             && let Some(row) = self.read_row().await?
         {

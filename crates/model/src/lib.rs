@@ -63,6 +63,9 @@ pub enum Rule {
     BlindWritersArriveOnce,
     DecisionsOutliveTheirRows,
     ForgottenProvesNothing,
+    ReadsRaiseTheFloor,
+    CommitsRaiseTheFloor,
+    SuccessorsRaiseTheFloor,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

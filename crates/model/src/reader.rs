@@ -70,6 +70,9 @@ impl Protocol {
             Step::Begin => world.reader.snapshot = Some(world.timestamp()),
             Step::Read(number, leader) => {
                 let shard = leader.of(world, number);
+                if self.keeps(Rule::ReadsRaiseTheFloor) {
+                    shard.floor = shard.floor.max(snapshot);
+                }
                 let (mut row, holds) = (shard.row_at(snapshot), shard.holds);
                 for writer in BOTH {
                     let may_pass = world.writers[writer].start > snapshot
@@ -93,7 +96,7 @@ impl Protocol {
                     return;
                 }
                 if home.decision.is_none() && self.keeps(Rule::HomesNoteSnapshots) {
-                    home.floor = home.floor.max(snapshot);
+                    home.note = home.note.max(snapshot);
                 }
                 let known = home.decision.filter(|_| !home.is_forgotten);
                 let is_seen = matches!(known, Some(Outcome::Committed(at)) if at <= snapshot);

@@ -18,7 +18,9 @@ pub struct Shard {
     pub is_forgotten: bool,
     /// A decision on its way to the log.
     pub deciding: Option<Outcome>,
-    /// The note: its writer may not commit at or below this.
+    /// Its writer may not commit at or below this.
+    pub note: Timestamp,
+    /// Nor may any writer that prepares from now on.
     pub floor: Timestamp,
     /// Until the oracle is known to have passed it.
     pub earlier_lease: Option<Timestamp>,
@@ -142,9 +144,16 @@ impl Protocol {
         match step {
             Step::Dismiss(writer) => shard.finish(writer, Outcome::Aborted),
             Step::BeginAbort => shard.deciding = Some(Outcome::Aborted),
-            Step::LogDecision => (shard.decision, shard.floor) = (shard.deciding.take(), 0),
             Step::Forget => shard.is_forgotten = true,
-            Step::Finish(writer, outcome) => shard.finish(writer, outcome),
+            Step::LogDecision => (shard.decision, shard.note) = (shard.deciding.take(), 0),
+            Step::Finish(writer, outcome) => {
+                if let Outcome::Committed(at) = outcome
+                    && self.keeps(Rule::CommitsRaiseTheFloor)
+                {
+                    shard.floor = shard.floor.max(at);
+                }
+                shard.finish(writer, outcome);
+            }
             Step::Fold(writer, at) => {
                 let (_, mut row) = shard.newest();
                 row[writer] += 1;
@@ -154,6 +163,9 @@ impl Protocol {
             Step::OutlastEarlierLease(lease) => {
                 shard.earlier_lease = None;
                 world.time = world.time.max(lease);
+                if self.keeps(Rule::SuccessorsRaiseTheFloor) {
+                    shard.floor = world.time;
+                }
             }
         }
     }
@@ -175,6 +187,7 @@ impl Protocol {
         shard.deciding = None;
         shard.earlier_lease = Some(lease);
         let has_floor = shard.decision.is_none() && self.keeps(Rule::EarlierLeasesAreAFloor);
-        shard.floor = if has_floor { lease } else { 0 };
+        shard.note = if has_floor { lease } else { 0 };
+        shard.floor = 0;
     }
 }

@@ -45,6 +45,9 @@ fn without_any_one_rule_a_promise_breaks() {
         (Rule::BlindWritersArriveOnce, Blind, VERSIONS),
         (Rule::DecisionsOutliveTheirRows, Snapshot, SAVED),
         (Rule::ForgottenProvesNothing, Snapshot, READ),
+        (Rule::ReadsRaiseTheFloor, Snapshot, READ),
+        (Rule::CommitsRaiseTheFloor, Blind, VERSIONS),
+        (Rule::SuccessorsRaiseTheFloor, Snapshot, READ),
     ] {
         let (footings, without) = ([footing; 2], Some(rule));
         let checker = Protocol { footings, without }.checker();

@@ -13,8 +13,8 @@ pub struct Writer {
 pub enum Phase {
     #[default]
     Idle,
-    /// With what it has been told by each shard.
-    Running([Progress; 2]),
+    /// With what it has been told by each shard, and a commit timestamp that no floor has ruled out.
+    Running([Progress; 2], Option<Timestamp>),
     /// It has this commit timestamp, and may have asked for the decision.
     Proposing(Timestamp),
     /// What its client and its shards are told.
@@ -52,10 +52,11 @@ impl Protocol {
                     offer(Step::Begin);
                 }
             }
-            Phase::Running([Progress::Prepared, Progress::Prepared]) => {
-                offer(Step::TakeCommitTimestamp);
-            }
-            Phase::Running(progress) => {
+            Phase::Running(progress, early) => {
+                let has_written = self.is_blind(writer) || !progress.contains(&Progress::Untouched);
+                if early.is_none() && has_written {
+                    offer(Step::TakeCommitTimestamp);
+                }
                 let next = |shard: usize| self.next_request(world, writer, shard, progress[shard]);
                 BOTH.into_iter().filter_map(next).for_each(&mut offer);
             }
@@ -77,7 +78,7 @@ impl Protocol {
         }
         // It may give up for any reason: a conflict, a lost lock, a deadlock, a shard out of reach.
         match world.writers[writer].phase {
-            Phase::Running(_) => offer(Step::End(Outcome::Aborted)),
+            Phase::Running(..) => offer(Step::End(Outcome::Aborted)),
             Phase::Proposing(_) if !self.keeps(Rule::UnknownIsNotAborted) => {
                 offer(Step::End(Outcome::Aborted));
             }
@@ -138,35 +139,39 @@ impl Protocol {
                 } else {
                     world.timestamp()
                 };
-                phase = Phase::Running([Progress::Untouched; 2]);
+                phase = Phase::Running([Progress::Untouched; 2], None);
             }
-            (Step::Write(shard), Phase::Running(progress)) => {
+            (Step::Write(shard), Phase::Running(progress, _)) => {
                 progress[shard] = Progress::Written;
                 self.lock(world, writer, shard);
             }
-            (Step::Fuse(shard), Phase::Running(progress)) => {
+            (Step::Fuse(shard) | Step::Prepare(shard), Phase::Running(progress, early)) => {
+                if step == Step::Fuse(shard) {
+                    self.lock(world, writer, shard);
+                }
                 progress[shard] = Progress::Prepared;
-                self.lock(world, writer, shard);
-                world.shards[shard].prepare(writer);
-            }
-            (Step::Prepare(shard), Phase::Running(progress)) => {
-                progress[shard] = Progress::Prepared;
+                early.take_if(|at| *at <= world.shards[shard].floor);
                 world.shards[shard].prepare(writer);
             }
             (Step::Repeat(shard), _) => {
                 self.lock(world, writer, shard);
                 world.shards[shard].prepare(writer);
             }
-            (Step::TakeCommitTimestamp, _) => phase = Phase::Proposing(world.timestamp()),
+            (Step::TakeCommitTimestamp, Phase::Running(_, early)) => {
+                *early = Some(world.timestamp())
+            }
             (Step::Propose(at), _) => {
-                let is_too_low = at <= world.shards[writer].floor;
+                let is_too_low = at <= world.shards[writer].note;
                 let at = if is_too_low { world.timestamp() } else { at };
                 world.shards[writer].deciding = Some(Outcome::Committed(at));
             }
             (Step::End(outcome), _) => phase = Phase::Ended(outcome),
-            (Step::Write(_) | Step::Fuse(_) | Step::Prepare(_), _) => {
+            (Step::Write(_) | Step::Fuse(_) | Step::Prepare(_) | Step::TakeCommitTimestamp, _) => {
                 unreachable!("only a running writer writes")
             }
+        }
+        if let Phase::Running([Progress::Prepared, Progress::Prepared], Some(at)) = phase {
+            phase = Phase::Proposing(at);
         }
         world.writers[writer] = Writer { start, phase };
     }

@@ -75,11 +75,14 @@ impl Client {
     }
 
     /// A timestamp above all that were issued, to anyone, before this call.
-    pub async fn now(&self) -> Result<Stamp, Unavailable> {
+    /// It is asked for now, whether or not the future is polled.
+    pub fn now(&self) -> impl Future<Output = Result<Stamp, Unavailable>> + use<> {
         let batch = self.batch_with_room();
         let place = batch.count.replace(batch.count.get() + 1);
-        let first = batch.answered.wait_for(|| batch.first.get().copied());
-        Ok(first.await?.plus(place))
+        async move {
+            let first = batch.answered.wait_for(|| batch.first.get().copied());
+            Ok(first.await?.plus(place))
+        }
     }
 
     /// A timestamp that nobody else has, issued not long ago. Under load it costs no round trip.

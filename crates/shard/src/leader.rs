@@ -18,7 +18,7 @@ use crate::locks::{Locks, Tally};
 use crate::machine::{self, Changes, Command, Part, PartId};
 use crate::meter::Meter;
 use crate::participant::{Participant, Stage};
-use crate::protocol::{Caller, Heir, Outcome, Progress, Refusal};
+use crate::protocol::{Caller, Floor, Heir, Outcome, Progress, Refusal};
 use crate::seat::Seat;
 use crate::shards::DataNode;
 use crate::spill::{Spills, UnderWay};
@@ -31,6 +31,7 @@ pub struct Leader {
     pub heirs: Vec<Heir>,
     pub leadership: Leadership,
     pub lease: Lease,
+    pub floor: Cell<Floor>,
     pub bounds: Cell<Bounds>,
     pub locks: RefCell<Locks>,
     pub spills: Rc<RefCell<Spills>>,
@@ -60,6 +61,7 @@ impl Leader {
             heirs: state.holding.heirs.clone(),
             leadership,
             lease: Lease::inherit(state.lease),
+            floor: Cell::default(),
             bounds: state.bounds.into(),
             locks: RefCell::default(),
             spills: state.spills.clone(),
@@ -192,8 +194,16 @@ impl Leader {
         Ok(participant.clone())
     }
 
+    /// Binds whatever prepares from now on to commit above a snapshot or commit seen here.
+    pub fn raise_floor(&self, seen: Timestamp) {
+        self.floor.update(|floor| floor.max(Floor(seen)));
+    }
+
     /// Waits until `reader` may be answered from this leader's locks and store.
     pub async fn admit(self: &Rc<Self>, reader: Caller) -> Result<(), Refusal> {
+        if !base::planted!("leave-a-read-off-the-floor") {
+            self.raise_floor(reader.snapshot);
+        }
         self.lease_for(reader.snapshot).await;
         self.check_horizon(reader.snapshot)?;
         if let Some(progress) = reader.progress {

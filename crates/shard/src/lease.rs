@@ -19,7 +19,8 @@ const MAX_PAUSE: Duration = Duration::from_millis(100);
 pub struct Lease {
     /// The highest snapshot at which an earlier leader may answer.
     pub inherited: Timestamp,
-    is_inherited_over: Cell<bool>,
+    /// A timestamp above that, and issued since this leader began. `None` until there is one.
+    outlasted_at: Cell<Option<Timestamp>>,
     logged: Cell<Timestamp>,
     proposed: Cell<Timestamp>,
     served: Cell<Timestamp>,
@@ -30,7 +31,7 @@ impl Lease {
     pub fn inherit(until: Timestamp) -> Self {
         Self {
             inherited: until,
-            is_inherited_over: false.into(),
+            outlasted_at: Cell::default(),
             logged: until.into(),
             proposed: until.into(),
             served: until.into(),
@@ -44,9 +45,9 @@ impl Lease {
     }
 
     /// Waits until every timestamp still to be issued is above every earlier leader's lease.
-    pub async fn outlast_earlier_leaders(&self) {
-        let is_over = || self.is_inherited_over.get();
-        self.changed.wait_until(is_over).await;
+    /// Returns one that is above all the snapshots and commits that they can have seen.
+    pub async fn outlast_earlier_leaders(&self) -> Timestamp {
+        self.changed.wait_for(|| self.outlasted_at.get()).await
     }
 }
 
@@ -74,18 +75,21 @@ impl Leader {
 
     /// Asks the oracle until it has passed the inherited lease.
     pub async fn watch_inherited_lease(self: Rc<Self>) {
-        while !base::planted!("ignore-earlier-lease") {
+        let outlasted_at = loop {
+            if base::planted!("ignore-earlier-lease") {
+                break Timestamp::ZERO;
+            }
             let Ok(now) = self.node.oracle.now().await else {
                 continue;
             };
             let Some(left) = self.lease.inherited.0.checked_sub(now.timestamp.0) else {
-                break;
+                break now.timestamp;
             };
             base::rare!("shard: a new leader waits out an earlier lease");
             let pause = Duration::from_nanos(left).clamp(MAX_PAUSE / 20, MAX_PAUSE);
             self.node.host.sleep(pause).await;
-        }
-        self.lease.is_inherited_over.set(true);
+        };
+        self.lease.outlasted_at.set(Some(outlasted_at));
         self.lease.changed.notify();
     }
 }

@@ -279,8 +279,13 @@ pub struct Prepare {
     pub home: Slot,
 }
 
+/// What a transaction must commit above, for the sake of one shard: every snapshot and commit that
+/// the shard had seen when the transaction prepared. Any timestamp taken afterwards is high enough.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Floor(pub Timestamp);
+
 impl Verb for Prepare {
-    type Answer = ();
+    type Answer = Floor;
     const METHOD: Method = Method::Prepare;
 }
 
@@ -294,7 +299,7 @@ pub struct Fused {
 }
 
 impl Verb for Fused {
-    type Answer = ();
+    type Answer = Floor;
     const METHOD: Method = Method::Fused;
 }
 

@@ -14,7 +14,7 @@ use std::time::Duration;
 use base::{Key, Slot, Timestamp};
 use futures_util::future::try_join_all;
 use oracle::{CatalogEpoch, Stamp};
-use shard::protocol::{Change, Footing, Fused, Refusal, ToShard};
+use shard::protocol::{Change, Floor, Footing, Fused, Refusal, ToShard};
 
 use crate::deal::{across_splits, deal};
 use crate::{Coordinator, Transaction, TxnError};
@@ -102,26 +102,36 @@ impl Coordinator {
         patience: Option<Duration>,
     ) -> Result<Timestamp, BlindError> {
         let home = blind.home();
+        let oracle = &self.0.oracle;
         let preparing = async {
-            match self.prepare_at_once(&blind).await {
-                Ok(transaction) => Ok(transaction),
-                Err(Refusal::Unmatched) => Err(BlindError::NeedsSnapshot),
-                Err(_) => Box::pin(self.prepare_in_order(blind)).await,
-            }
+            let name = oracle.recent().await.or(Err(BlindError::NeedsSnapshot))?;
+            let early = oracle.now();
+            let prepared = match self.prepare_at_once(name, &blind).await {
+                Ok(prepared) => prepared,
+                Err(Refusal::Unmatched) => return Err(BlindError::NeedsSnapshot),
+                Err(_) => Box::pin(self.prepare_in_order(blind)).await?,
+            };
+            Ok((prepared, early))
         };
         let patience = patience.map_or(PATIENCE, |patience| patience.min(PATIENCE));
         let prepared = self.0.host.timeout(patience, preparing).await;
-        let transaction = prepared.unwrap_or(Err(BlindError::OutOfPatience))?;
-        transaction.decide(home).await.map_err(|error| match error {
-            TxnError::OutcomeUnknown => BlindError::OutcomeUnknown,
-            _ => BlindError::NeedsSnapshot,
-        })
+        let ((transaction, floor), early) = prepared.unwrap_or(Err(BlindError::OutOfPatience))?;
+        transaction
+            .decide(home, floor, early)
+            .await
+            .map_err(|error| match error {
+                TxnError::OutcomeUnknown => BlindError::OutcomeUnknown,
+                _ => BlindError::NeedsSnapshot,
+            })
     }
 
-    async fn prepare_at_once(&self, blind: &Blind) -> Result<Transaction, Refusal> {
-        let name = self.0.oracle.recent().await;
+    async fn prepare_at_once(
+        &self,
+        name: Timestamp,
+        blind: &Blind,
+    ) -> Result<(Transaction, Floor), Refusal> {
         let start = Stamp {
-            timestamp: name.map_err(|_| Refusal::NotLeader(None))?,
+            timestamp: name,
             catalog: blind.catalog,
         };
         let transaction = Transaction::new(&self.0, start, Footing::Latest);
@@ -130,19 +140,19 @@ impl Coordinator {
             let verb = Fused { txn, home, changes };
             router.call(&ToShard { route, verb }).await
         };
-        across_splits(|| {
+        let floors = across_splits(|| {
             let changes = blind.statements.iter().flatten().cloned();
             let (shares, _) = deal(router, changes, |(key, _)| key.slot());
             transaction.enlist(shares.iter().map(|(route, _)| route.slots));
             try_join_all(shares.into_iter().map(prepare))
         })
         .await?;
-        Ok(transaction)
+        Ok((transaction, floors.into_iter().max().unwrap_or_default()))
     }
 
     /// An error is confirmed by no commit, so it rests on a fresh timestamp: that checks the
     /// schema, and makes each leader show by its lease that it is not out of date.
-    async fn prepare_in_order(&self, blind: Blind) -> Result<Transaction, BlindError> {
+    async fn prepare_in_order(&self, blind: Blind) -> Result<(Transaction, Floor), BlindError> {
         base::rare!("txn: a blind transaction is run in order");
         let start = self.0.oracle.now().await.ok();
         let start = start.filter(|start| start.catalog == blind.catalog);
@@ -159,7 +169,6 @@ impl Coordinator {
             }
         }
         let prepared = transaction.prepare(home).await;
-        prepared.map_err(|_| BlindError::NeedsSnapshot)?;
-        Ok(transaction)
+        Ok((transaction, prepared.or(Err(BlindError::NeedsSnapshot))?))
     }
 }

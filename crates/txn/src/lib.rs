@@ -1,7 +1,7 @@
 //! The coordinator's half of a transaction: snapshot isolation, by two-phase commit over shards.
 //!
 //! Invariants:
-//! - The commit timestamp is taken after every shard has prepared.
+//! - The commit timestamp is above the floor that each shard gave when it prepared.
 //! - Once a decision has been asked for, only the home's answer says how the transaction ended.
 //!   Without one the outcome is unknown, and nothing is rolled back.
 //! - A read settles each prepared row that it meets with the writer's home, and waits for no

@@ -5,8 +5,8 @@
 //!
 //! News of their commits arrives in any order, but versions must be written in timestamp order. So
 //! a committed increment is *folded* into a version only when none can still commit below it. Those
-//! that could are the ones that were already here when its news came: any later arrival has yet to
-//! take its timestamp. Until then, readers add it for themselves.
+//! that could are the ones that were already here when its news came: any later arrival is given a
+//! floor above it. Until then, readers add it for themselves.
 
 use std::collections::VecDeque;
 use std::rc::Rc;

@@ -22,6 +22,11 @@ pub async fn finish(leader: Rc<Leader>, Finish { txn, outcome }: Finish) {
         }
         Stage::Finishing { .. } | Stage::Gone(_) => return,
     }
+    if let Outcome::Committed(at) = outcome
+        && !base::planted!("leave-a-commit-off-the-floor")
+    {
+        leader.raise_floor(at);
+    }
     for addition in participant.additions.take() {
         finish_addition(&leader, txn, addition, outcome);
     }

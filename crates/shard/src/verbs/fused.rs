@@ -3,12 +3,17 @@
 use std::rc::Rc;
 
 use crate::leader::Leader;
-use crate::protocol::{Caller, Footing, Fused, OnConflict, Prepare, Progress, Refusal, Write};
+use crate::protocol::{
+    Caller, Floor, Footing, Fused, OnConflict, Prepare, Progress, Refusal, Write,
+};
 use crate::verbs::claim::IfLocked;
 use crate::verbs::prepare;
 use crate::verbs::write::write_rows;
 
-pub async fn fused(leader: Rc<Leader>, Fused { txn, home, changes }: Fused) -> Result<(), Refusal> {
+pub async fn fused(
+    leader: Rc<Leader>,
+    Fused { txn, home, changes }: Fused,
+) -> Result<Floor, Refusal> {
     let write = Write {
         caller: Caller {
             txn,

@@ -11,22 +11,24 @@ use base::{Slot, codec};
 use crate::leader::Leader;
 use crate::machine::{Changes, Command, Part, PartId};
 use crate::participant::{Participant, Stage};
-use crate::protocol::{Prepare, Refusal};
+use crate::protocol::{Floor, Prepare, Refusal};
 
-pub async fn prepare(leader: Rc<Leader>, request: Prepare) -> Result<(), Refusal> {
+pub async fn prepare(leader: Rc<Leader>, request: Prepare) -> Result<Floor, Refusal> {
     let participant = match leader.resume(request.txn, request.progress) {
-        Err(_) if base::planted!("prepare-without-locks") => return Ok(()),
+        Err(_) if base::planted!("prepare-without-locks") => return Ok(leader.floor.get()),
         resumed => resumed?,
     };
+    // Later readers will meet its rows, and later commits queue behind them.
+    let floor = leader.floor.get();
     if let Stage::Writing = participant.stage() {
         leader.check_cutoff(request.txn)?;
         participant.enter(Stage::Preparing { home: request.home });
         log_changes(&leader, &participant, request.home).await?;
     }
-    leader.lease.outlast_earlier_leaders().await;
+    let floor = floor.max(Floor(leader.lease.outlast_earlier_leaders().await));
     let verdict = || match participant.stage() {
         Stage::Preparing { .. } => None,
-        Stage::Prepared { .. } => Some(Ok(())),
+        Stage::Prepared { .. } => Some(Ok(floor)),
         _ => Some(Err(Refusal::LocksLost)),
     };
     participant.changed.wait_for(verdict).await

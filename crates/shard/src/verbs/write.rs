@@ -130,6 +130,10 @@ async fn change_rows(
     }: Write,
     if_locked: IfLocked,
 ) -> Result<(), Refusal> {
+    // A fused write tells nothing of a row unless it keeps it locked. Any other may be a read.
+    if if_locked != IfLocked::Refuse {
+        leader.raise_floor(participant.txn.start());
+    }
     leader.lease_for(participant.txn.start()).await;
     participant.check_writing()?;
     if base::planted!("restart-an-interrupted-write") {

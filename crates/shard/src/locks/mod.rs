@@ -101,7 +101,8 @@ impl Locks {
     /// Whom `participant` is waiting for, if anyone.
     pub fn blocker(&self, participant: &Participant) -> Option<TxnId> {
         let holder = || self.holder(participant.awaited.borrow().as_ref()?);
-        participant.behind.get().or_else(holder)
+        let is_writing = |_: &TxnId| participant.check_writing().is_ok();
+        participant.behind.get().filter(is_writing).or_else(holder)
     }
 
     pub fn write(&self, key: &Key) -> Option<&RowWrite> {
@@ -145,6 +146,19 @@ impl Locks {
             *hold = Hold::Exclusive(heir.clone(), None);
             heir.keys.borrow_mut().push_back(key.clone());
         }
+    }
+
+    /// Gives `spiller` the lock from one who holds it only to wait for that spiller.
+    pub fn cut_in(&mut self, spiller: &Rc<Participant>, key: &Key) {
+        let lock = self.lock(key);
+        let hold = std::mem::replace(&mut lock.hold, Hold::Exclusive(spiller.clone(), None));
+        let Hold::Exclusive(participant, None) = hold else {
+            unreachable!("nobody changes a row that another has spilled");
+        };
+        spiller.keys.borrow_mut().push_back(key.clone());
+        participant.keys.borrow_mut().retain(|held| held != key);
+        participant.awaited.replace(Some(key.clone()));
+        lock.queue.put_back(&participant);
     }
 
     /// Queues for a lock that another has. `participant.awaited` is cleared when its turn comes.

@@ -51,6 +51,12 @@ impl Queue {
         });
     }
 
+    /// Puts one whose turn had come at the front again.
+    pub(super) fn put_back(&mut self, participant: &Rc<Participant>) {
+        self.join(participant, Wish::Lock);
+        self.waiters.rotate_right(1);
+    }
+
     pub(super) fn leave(&mut self, participant: &Rc<Participant>) {
         let mut waiters = self.waiters.iter();
         if let Some(place) = waiters.position(|it| Rc::ptr_eq(&it.participant, participant)) {

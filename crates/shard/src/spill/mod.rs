@@ -87,6 +87,7 @@ impl Spills {
     pub fn hold_back(&self, horizon: Timestamp) -> Timestamp {
         let oldest = [self.open.keys().next(), self.committed.keys().next()];
         let starts = oldest.into_iter().flatten().map(|txn| txn.start());
+        let starts = starts.filter(|_| !base::planted!("sift-under-a-spill"));
         starts.fold(horizon, Ord::min)
     }
 

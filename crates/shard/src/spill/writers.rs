@@ -1,4 +1,7 @@
 //! The leader spills a writer's rows, and makes other writers wait for them.
+//!
+//! A spilled row has no lock of its own. So the first other writer to come takes one, waits with it,
+//! and the rest queue behind as usual. Only the spiller goes ahead of them all.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -51,11 +54,21 @@ impl Leader {
         Ok(())
     }
 
-    /// A row that is on its way to the store cannot be changed again until it is there.
-    pub async fn await_own_row(&self, writer: &Participant, key: &Key) -> Result<(), Refusal> {
-        if self.is_spilling(writer.txn) && self.locks.borrow().holder(key) == Some(writer.txn) {
+    /// Sees to it that `writer` can lock the row at once, if it has spilled it.
+    pub async fn come_back_to(&self, writer: &Rc<Participant>, key: &Key) -> Result<(), Refusal> {
+        let holder = || self.locks.borrow().holder(key);
+        if !self.has_spilled(writer.txn) || holder().is_none() {
+            return Ok(());
+        }
+        if holder() == Some(writer.txn) && self.is_spilling(writer.txn) {
             base::rare!("shard: a transaction comes back to a row that it is spilling");
             self.await_spill(writer).await?;
+        }
+        if holder().is_some_and(|holder| holder != writer.txn)
+            && self.stamp(key) == Some(writer.txn)
+        {
+            base::rare!("shard: a spiller goes ahead of those who wait for its row");
+            self.locks.borrow_mut().cut_in(writer, key);
         }
         Ok(())
     }
@@ -93,24 +106,25 @@ impl Leader {
         {
             return None;
         }
-        let latest = self.node.host.or_halt(self.versions().latest(key))?;
-        Some(TxnId(latest.committed)).filter(|txn| *txn != writer && spills.is_open(*txn))
+        (self.stamp(key)).filter(|txn| *txn != writer && spills.is_open(*txn))
     }
 
-    /// Waits until `spiller` has committed the row, or it is undone.
-    pub async fn wait_behind(
-        &self,
-        spiller: TxnId,
-        participant: &Participant,
-        key: &Key,
-    ) -> Result<(), Refusal> {
+    /// Whose start the row's newest version bears, if it is a spilled one.
+    fn stamp(&self, key: &Key) -> Option<TxnId> {
+        let latest = self.node.host.or_halt(self.versions().latest(key))?;
+        Some(TxnId(latest.committed))
+    }
+
+    /// Waits, with the row's lock or first in its queue, until its spiller has committed it or it
+    /// is undone.
+    pub async fn outwait_spiller(&self, writer: &Participant, key: &Key) -> Result<(), Refusal> {
         base::rare!("shard: a writer waits for a spilled row");
-        participant.behind.set(Some(spiller));
-        participant.waiting_sweeps.set(0);
-        let is_free = || (self.spiller(key, participant.txn) != Some(spiller)).then_some(());
-        let freed = participant.while_writing(is_free).await;
-        participant.behind.set(None);
-        freed
+        writer.waiting_sweeps.set(0);
+        let is_free = || {
+            writer.behind.set(self.spiller(key, writer.txn));
+            (writer.behind.get().is_none() && writer.awaited.borrow().is_none()).then_some(())
+        };
+        writer.while_writing(is_free).await
     }
 
     /// Lets those who wait for `spiller`'s rows look at them again.

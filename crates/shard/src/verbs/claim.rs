@@ -41,18 +41,14 @@ pub async fn claim(
     addition: Option<(&Mutation, &[Value])>,
     if_locked: IfLocked,
 ) -> Result<Claim, Refusal> {
-    loop {
-        if let Claim::Added = join_or_lock(leader, participant, key, addition, if_locked).await? {
-            return Ok(Claim::Added);
-        }
-        let Some(spiller) = leader.spiller(key, participant.txn) else {
-            break;
-        };
-        leader.locks.borrow_mut().release_newest(participant);
+    if let Claim::Added = join_or_lock(leader, participant, key, addition, if_locked).await? {
+        return Ok(Claim::Added);
+    }
+    if leader.spiller(key, participant.txn).is_some() {
         if if_locked == IfLocked::Refuse {
             return Err(Refusal::Busy);
         }
-        leader.wait_behind(spiller, participant, key).await?;
+        leader.outwait_spiller(participant, key).await?;
     }
     if let Some((mutation, parameters)) = addition
         && let Some(tally) = leader.open_tally(key)

@@ -142,7 +142,7 @@ async fn change_rows(
     let done = participant.last_write.borrow().rows.len();
     let mut echoed_bytes = 0;
     for (key, change) in changes.into_iter().skip(done) {
-        leader.await_own_row(participant, &key).await?;
+        leader.come_back_to(participant, &key).await?;
         if let Some(predecessor) = predecessor.filter(|txn| !leader.has_spilled(*txn)) {
             (leader.locks.borrow_mut()).bequeath(&key, predecessor, participant);
         }

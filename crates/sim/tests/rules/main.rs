@@ -16,6 +16,7 @@ mod hard_cases;
 mod history;
 mod leases;
 mod reads;
+mod spills;
 mod stage;
 mod timestamps;
 mod writes;

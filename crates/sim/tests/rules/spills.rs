@@ -1,0 +1,206 @@
+//! Large transactions, whose rows are in the store before they commit. Here every write is large.
+
+use std::time::Duration;
+
+use futures_lite::future::zip;
+use node::Settings;
+use shard::protocol::Refusal;
+
+use crate::stage::*;
+
+fn settings() -> Settings {
+    let mut settings = Settings::default();
+    settings.shard.spill_bytes = 1;
+    settings.shard.page_rows = 1;
+    settings
+}
+
+fn tell_large(bugs: &[&'static str], story: impl AsyncFn(&Bank)) {
+    tell_with(settings(), bugs, story);
+}
+
+/// A client that has moved 10 from Alice to Bob, in rows that their shards' stores now have.
+async fn spilled_transfer(bank: &Bank<'_>) -> Teller {
+    let mut writer = bank.reader().await;
+    writer.add(Alice, -10).await.unwrap();
+    writer.add(Bob, 10).await.unwrap();
+    let is_stored = |account| bank.history(account).last().unwrap().1 != 100;
+    (bank.sim.wait_until(|| is_stored(Alice) && is_stored(Bob))).await;
+    writer
+}
+
+#[test]
+fn spilled_rows_are_seen_by_their_writer_and_by_others_only_from_its_commit() {
+    tell_large(&["date-a-spill-by-its-start"], async |bank| {
+        let mut writer = spilled_transfer(bank).await;
+        writer.add(Bob, 5).await.unwrap();
+        assert_eq!(writer.balances().await, [90, 115]);
+        let mut meanwhile = bank.reader().await;
+        assert_eq!(meanwhile.balances().await, [100, 100]);
+
+        writer.run("COMMIT").await.unwrap();
+        assert_eq!(bank.balances().await, [90, 115]);
+        bank.teller().await.add(Bob, 1).await.unwrap();
+        bank.settled().await;
+        assert_eq!(meanwhile.balances().await, [100, 100]);
+        assert_eq!(state(meanwhile.add(Alice, 1).await), "40001");
+    });
+}
+
+#[test]
+fn a_reader_sees_a_commit_whose_spilled_rows_are_still_prepared() {
+    tell_large(&["skip-a-prepared-spill"], async |bank| {
+        let transfer = bank.prepared_transfer().await;
+        let mut before = bank.reader().await;
+        transfer.commit().await;
+        assert_eq!(bank.balances().await, [90, 110]);
+        assert_eq!(before.balances().await, [100, 100]);
+    });
+}
+
+#[test]
+fn a_writer_waits_for_a_spilled_row_and_its_spiller_goes_ahead() {
+    tell_large(&["write-over-a-spilled-row"], async |bank| {
+        let (mut writer, mut other) = (spilled_transfer(bank).await, bank.teller().await);
+        let go_on = async {
+            bank.sim.sleep(SECOND).await;
+            writer.add(Bob, 10).await.unwrap();
+            writer.run("COMMIT").await.unwrap();
+        };
+        zip(other.add(Bob, 1), go_on).await.0.unwrap();
+        assert_eq!(bank.balances().await, [90, 121]);
+    });
+}
+
+#[test]
+fn a_spilled_key_is_a_duplicate_to_its_writer_and_to_others_once_it_commits() {
+    tell_large(&[], async |bank| {
+        let (mut writer, mut other) = (bank.reader().await, bank.teller().await);
+        let insert = "INSERT INTO accounts VALUES (999, 0)";
+        writer.run(insert).await.unwrap();
+        bank.sim.sleep(SECOND).await;
+        assert_eq!(state(writer.run(insert).await), "23505");
+
+        writer
+            .run(&format!("ROLLBACK; BEGIN; {insert}"))
+            .await
+            .unwrap();
+        let commit = async {
+            bank.sim.sleep(SECOND).await;
+            writer.run("COMMIT").await.unwrap();
+        };
+        assert_eq!(state(zip(other.run(insert), commit).await.0), "23505");
+    });
+}
+
+#[test]
+fn a_deadlock_over_spilled_rows_fails_only_the_younger_transaction() {
+    tell_large(&[], async |bank| {
+        let (mut older, mut younger) = (bank.reader().await, bank.reader().await);
+        older.add(Alice, -10).await.unwrap();
+        younger.add(Bob, -1).await.unwrap();
+        bank.sim.sleep(SECOND).await;
+        let (won, lost) = zip(older.add(Bob, 10), younger.add(Alice, 1)).await;
+        assert_eq!((won.unwrap().count(), state(lost).as_str()), (1, "40P01"));
+        older.run("COMMIT").await.unwrap();
+        assert_eq!(bank.balances().await, [90, 110]);
+    });
+}
+
+#[test]
+fn a_rollback_leaves_the_store_as_it_was() {
+    tell_large(&["undo-by-deleting"], async |bank| {
+        let before = bank.cluster.versions();
+        let mut writer = spilled_transfer(bank).await;
+        let more = "DELETE FROM accounts; INSERT INTO accounts VALUES (999, 0), (bob, 1); ROLLBACK";
+        writer.run(more).await.unwrap();
+        bank.settled().await;
+        assert_eq!(bank.cluster.versions(), before);
+        assert_eq!(bank.balances().await, [100, 100]);
+    });
+}
+
+#[test]
+fn a_new_leader_undoes_a_spill_that_was_not_prepared() {
+    tell_large(&[], async |bank| {
+        let mut writer = spilled_transfer(bank).await;
+        bank.kill_leader(Bob).await.start();
+        assert_eq!(state(writer.run("COMMIT").await), "40001");
+        bank.settled().await;
+        assert_eq!(bank.history(Bob).len(), 1);
+        assert_eq!(bank.balances().await, [100, 100]);
+    });
+}
+
+#[test]
+fn a_prepared_spill_outlives_every_data_node() {
+    tell_large(&[], async |bank| {
+        let transfer = bank.prepared_transfer().await;
+        let committed = transfer.commit().await;
+        transfer.fall_silent();
+        bank.cluster.data_nodes.iter().for_each(|node| node.crash());
+        bank.cluster.data_nodes.iter().for_each(|node| node.start());
+        bank.settled().await;
+        assert_eq!(bank.history(Bob).pop(), Some((committed, 110)));
+        assert_eq!(bank.balances().await, [90, 110]);
+    });
+}
+
+#[test]
+fn a_spill_survives_a_handover() {
+    tell_large(&[], async |bank| {
+        let mut writer = spilled_transfer(bank).await;
+        bank.hand_over(bank.group(Bob)).await;
+        writer.add(Bob, 5).await.unwrap();
+        writer.run("COMMIT").await.unwrap();
+        assert_eq!(bank.balances().await, [90, 115]);
+    });
+}
+
+#[test]
+fn a_late_copy_takes_up_neither_rows_that_are_being_undone_nor_those_committed() {
+    tell_large(&[], async |bank| {
+        let writer = bank.begin().await;
+        let late = writer.write(&[(Bob, 10)]);
+        writer.add(Bob, 10).await.unwrap();
+        bank.slow_down_disks(100 * MILLISECOND);
+        writer.finish(shard::protocol::Outcome::Aborted).await;
+        assert!(matches!(
+            bank.call(Bob, late).await,
+            Err(Refusal::LocksLost)
+        ));
+
+        let writer = bank.begin().await;
+        let late = writer.write(&[(Alice, 10)]);
+        writer.add(Alice, 10).await.unwrap();
+        writer.prepare(Alice).await.unwrap();
+        let committed = shard::protocol::Outcome::Committed(writer.commit().await);
+        writer.finish(committed).await;
+        bank.settled().await;
+        let refusal = bank.call(Alice, late).await.unwrap_err();
+        assert!(matches!(refusal, Refusal::Conflict(_) | Refusal::TooOld));
+    });
+}
+
+#[test]
+fn what_a_spill_replaced_is_kept_until_the_horizon_passes_its_commit() {
+    let mut settings = settings();
+    settings.history.retention = Duration::ZERO;
+    tell_with(settings, &["sift-under-a-spill"], async |bank| {
+        let mut writer = spilled_transfer(bank).await;
+        let mut readers = Vec::new();
+        for _ in 0..5 {
+            bank.sim.sleep(SECOND).await;
+            readers.push(bank.reader().await);
+        }
+        writer.run("COMMIT").await.unwrap();
+        // As each leaves, the horizon moves up to the next.
+        for mut reader in readers {
+            bank.sim.sleep(5 * SECOND).await;
+            assert_eq!(reader.balances().await, [100, 100]);
+        }
+        let is_reclaimed = || bank.cluster.check_reclaimed().is_ok();
+        bank.sim.wait_until(is_reclaimed).await;
+        assert_eq!(bank.balances().await, [90, 110]);
+    });
+}

@@ -29,6 +29,7 @@ impl Budget {
         replica.max_unapplied_bytes = replica.max_unapplied_bytes.min(memory_bytes / 64);
         // A coordinator has neither store nor locks.
         settings.sql.max_held_bytes = spare_bytes / 2;
+        settings.sql.max_all_held_bytes = spare_bytes / 3 * 2;
         Self {
             store_bytes: spare_bytes / 3,
             settings,

@@ -18,6 +18,7 @@ pub struct Front {
     map: Feed,
     settings: Settings,
     seats: Arc<Seats>,
+    held_rows: sql::HeldRows,
     desk: Desk,
 }
 
@@ -34,6 +35,7 @@ impl Front {
             map: Feed::open(host, &placement),
             settings,
             seats: Arc::default(),
+            held_rows: sql::HeldRows::default(),
             desk: coordinator.open_desk(),
         };
         (front.service(host, coordinator, placement), front)
@@ -50,7 +52,7 @@ impl Front {
 
     fn service(&self, host: &Host, coordinator: Coordinator, map: placement::Client) -> Service {
         let settings = self.settings.clone();
-        let engine = sql::Engine::new(host, coordinator, map, settings.sql);
+        let engine = sql::Engine::new(host, coordinator, map, self.held_rows.clone(), settings.sql);
         Service::new(host, engine, settings.postgres, self.seats.clone())
     }
 }

@@ -71,7 +71,7 @@ fn a_statement_that_must_hold_too_much_fails_alone() {
         for sql in [
             "SELECT id FROM t ORDER BY n",
             "SELECT DISTINCT id FROM t",
-            "DELETE FROM t",
+            "UPDATE t SET id = id + 100",
         ] {
             assert_eq!(state(db.execute(sql).await), "53200", "{sql}");
         }
@@ -80,6 +80,47 @@ fn a_statement_that_must_hold_too_much_fails_alone() {
             run(db, "SELECT id FROM t ORDER BY -id LIMIT 1").await,
             [[100]]
         );
+        let in_order = run(db, "SELECT id FROM t ORDER BY id").await;
+        assert_eq!(in_order.concat(), Vec::from_iter(1..=100));
+        assert_eq!(db.execute("DELETE FROM t").await.unwrap().count(), 100);
+    });
+}
+
+#[test]
+fn statements_share_a_coordinators_memory_and_leave_room_for_small_ones() {
+    let mut settings = Settings::default();
+    settings.sql.max_all_held_bytes = 1_500_000;
+    tell(settings, async |db, _| {
+        let declare =
+            |name| format!("DECLARE {name} CURSOR FOR SELECT repeat('x', 10000) FROM t ORDER BY n");
+        fill(db).await;
+        run(
+            db,
+            &format!("BEGIN; {}; CLOSE a; {}", declare("a"), declare("b")),
+        )
+        .await;
+        assert_eq!(run(db, "SELECT id FROM t ORDER BY n").await.len(), 100);
+        assert_eq!(state(db.execute(&declare("c")).await), "53200");
+        run(db, &format!("ROLLBACK; BEGIN; {}", declare("d"))).await;
+    });
+}
+
+#[test]
+fn a_cursor_reads_only_a_little_ahead_of_its_client() {
+    let mut settings = Settings::default();
+    settings.shard.page_rows = 3;
+    settings.sql.max_held_bytes = 2_000;
+    tell(settings, async |db, other| {
+        fill(db).await;
+        run(db, "BEGIN; DECLARE c CURSOR FOR SELECT * FROM t").await;
+        let mut rows = Vec::new();
+        for _ in 0..10 {
+            rows.extend(run(db, "FETCH 10 FROM c").await);
+            run(db, "UPDATE t SET n = n + 1 WHERE id > 1").await;
+            run(other, "UPDATE t SET n = n + 1 WHERE id = 1").await;
+        }
+        rows.sort();
+        assert_eq!(rows, Vec::from_iter((1..=100).map(|id| vec![id, 0])));
     });
 }
 

@@ -11,14 +11,14 @@ use value::{SqlError, SqlState, Type, Value, wire};
 use crate::ast::Statement;
 use crate::bind::{self, Inference};
 use crate::catalog::{Catalog, Table, shared_epoch};
-use crate::execute::Executor;
+use crate::execute::{Executor, HeldRows, Reading};
 use crate::lift::lift;
 use crate::parse::parse;
 use crate::plan::{Plan, Root, plan};
 use crate::prepared::{StatementCache, script};
 use crate::{
-    Cause, CommandTag, Description, Failure, Invocation, Loader, Origin, Prepared, RowSink,
-    SimpleStatement,
+    Cause, CommandTag, Description, Failure, Invocation, Loader, Origin, Prepared, ResultColumn,
+    RowSink, SimpleStatement,
 };
 
 /// The version of PostgreSQL whose behaviour Ledgerline follows.
@@ -32,8 +32,10 @@ const MAX_SHORT_TEXT_BYTES: usize = 8 << 10;
 pub struct Settings {
     /// The most rows that a statement reads by key, writes, or hands on after sorting, in one go.
     pub max_batch_rows: usize,
-    /// The most that one sort, one grouping or one search for keys may hold.
+    /// The most that one sort, grouping or cursor may hold, or one UPDATE of primary keys.
     pub max_held_bytes: usize,
+    /// The most that all of those on one coordinator may hold.
+    pub max_all_held_bytes: usize,
 }
 
 impl Default for Settings {
@@ -41,6 +43,7 @@ impl Default for Settings {
         Self {
             max_batch_rows: 4096,
             max_held_bytes: 1 << 30,
+            max_all_held_bytes: 2 << 30,
         }
     }
 }
@@ -58,12 +61,15 @@ impl Engine {
         host: &Host,
         coordinator: Coordinator,
         placement: placement::Client,
+        held_rows: HeldRows,
         settings: Settings,
     ) -> Self {
         let catalog = Catalog::default();
         Self {
             host: host.clone(),
             executor: Rc::new(Executor {
+                host: host.clone(),
+                held_rows,
                 coordinator,
                 placement,
                 catalog,
@@ -130,6 +136,44 @@ impl Engine {
         txn: &mut Transaction,
         sink: &mut impl RowSink,
     ) -> Result<CommandTag, Failure> {
+        let (plan, parameters) = self.plan_for(invocation, txn).await?;
+        let invocation = Invocation {
+            parameters: &parameters,
+            ..invocation
+        };
+        self.executor.run(&plan, invocation, txn, sink).await
+    }
+
+    /// Starts a query whose rows are to be fetched later.
+    pub(crate) async fn open(
+        &self,
+        invocation: Invocation<'_>,
+        txn: &Transaction,
+    ) -> Result<(Reading, Vec<ResultColumn>), Failure> {
+        let (plan, parameters) = self.plan_for(invocation, txn).await?;
+        let ((Root::Query(query), Some(columns)) | (Root::Declare(query, columns), None)) =
+            (&plan.root, &plan.description.columns)
+        else {
+            return Err(SqlError::internal("only a query can be a cursor").into());
+        };
+        let invocation = Invocation {
+            parameters: &parameters,
+            ..invocation
+        };
+        let parameters = self
+            .executor
+            .add_facts(&plan.facts, invocation, txn)
+            .await?;
+        let reading = self.executor.start_reading(query, &parameters, txn).await?;
+        Ok((reading, columns.clone()))
+    }
+
+    /// The plan that suits the invocation, and the parameters as it takes them.
+    async fn plan_for(
+        &self,
+        invocation: Invocation<'_>,
+        txn: &Transaction,
+    ) -> Result<(Rc<Plan>, Arc<[Value]>), Failure> {
         let shared = match self.plan(invocation.prepared, txn).await {
             Ok(plan) => parameters_for(&plan, invocation).map(|parameters| (plan, parameters)),
             Err(failure) => match (failure.cause, invocation.origin) {
@@ -137,15 +181,10 @@ impl Engine {
                 _ => return Err(failure),
             },
         };
-        let (plan, parameters) = match shared {
-            Some(shared) => shared,
-            None => Box::pin(self.plan_apart(invocation, txn)).await?,
-        };
-        let invocation = Invocation {
-            parameters: &parameters,
-            ..invocation
-        };
-        self.executor.run(&plan, invocation, txn, sink).await
+        match shared {
+            Some(shared) => Ok(shared),
+            None => Box::pin(self.plan_apart(invocation, txn)).await,
+        }
     }
 
     /// Adds the statement's changes to `blind`, if it can be run so and has a plan already, and
@@ -167,6 +206,10 @@ impl Engine {
         let changes = write.changes(&parameters, Vec::new()).ok()?;
         let tag = (write.tag)(changes.len() as u64);
         blind.push(changes).then(|| (write.table.clone(), tag))
+    }
+
+    pub(crate) fn executor(&self) -> &Executor {
+        &self.executor
     }
 
     pub(crate) fn coordinator(&self) -> &Coordinator {

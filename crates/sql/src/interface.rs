@@ -70,6 +70,8 @@ pub enum CommandTag {
     Update(u64),
     Delete(u64),
     Copy(u64),
+    Fetch(u64),
+    Move(u64),
     /// A statement that counts no rows.
     Plain(&'static str),
 }
@@ -82,6 +84,8 @@ impl fmt::Display for CommandTag {
             Self::Update(rows) => write!(f, "UPDATE {rows}"),
             Self::Delete(rows) => write!(f, "DELETE {rows}"),
             Self::Copy(rows) => write!(f, "COPY {rows}"),
+            Self::Fetch(rows) => write!(f, "FETCH {rows}"),
+            Self::Move(rows) => write!(f, "MOVE {rows}"),
             Self::Plain(name) => f.write_str(name),
         }
     }

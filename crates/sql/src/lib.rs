@@ -31,8 +31,8 @@ mod prepared;
 mod session;
 
 pub use engine::{Engine, POSTGRES_VERSION, Settings};
-pub use execute::Loader;
+pub use execute::{HeldRows, Loader};
 pub use failure::{Cause, Failure};
 pub use interface::{Caller, CommandTag, Description, Invocation, Origin, ResultColumn, RowSink};
 pub use prepared::{Prepared, SimpleStatement};
-pub use session::{Block, Checkpoint, Completion, Described, Reported, Session, Severity};
+pub use session::{Block, Checkpoint, Completion, Cursor, Described, Reported, Session, Severity};

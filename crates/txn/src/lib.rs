@@ -26,7 +26,7 @@ pub use coordinator::Coordinator;
 pub use desk::Desk;
 pub use error::{Interruption, TxnError};
 pub use oracle::CatalogEpoch;
-pub use scan::{Pages, Scan};
+pub use scan::{Order, OwnWrites, Pages, Scan};
 pub use shard::history::grave;
 pub use shard::protocol::{Change, Written};
 pub use transaction::Transaction;

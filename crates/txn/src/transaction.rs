@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use base::{Key, Slot, SlotRange, Timestamp, TxnId};
+use base::{Key, Slot, SlotRange, TableId, Timestamp, TxnId};
 use bytes::Bytes;
 use futures_util::future::try_join_all;
 use oracle::{CatalogEpoch, Stamp};
@@ -11,13 +11,14 @@ use shard::protocol::{
     ToShard, Write, Written,
 };
 
+use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
 use crate::coordinator::Shared;
 use crate::deal::{across_splits, deal, in_order};
 use crate::doubts::{Verdicts, rereading};
 use crate::footholds::Footholds;
-use crate::{Pages, Scan, TxnError};
+use crate::{OwnWrites, Pages, Scan, TxnError};
 
 /// The most keys in one read, so that the reply stays well within a frame.
 const MAX_READ_KEYS: usize = 1024;
@@ -37,6 +38,7 @@ pub struct Transaction {
     /// Where its decision will be logged: with the first row that it changed.
     pub(crate) home: Option<Slot>,
     pub(crate) reach: Reach,
+    written_tables: SmallVec<[TableId; 4]>,
     /// The transaction of which this is a rerun, and a line whose dropping ends that one.
     pub(crate) predecessor: Option<(TxnId, oneshot::Sender<()>)>,
     /// What its shards are told when it is dropped. `None` while that is for the home to say.
@@ -60,6 +62,7 @@ impl Transaction {
             progress: Footholds::default(),
             home: None,
             reach: Reach::Rows,
+            written_tables: SmallVec::new(),
             predecessor: None,
             outcome: Some(Outcome::Aborted),
         }
@@ -138,6 +141,14 @@ impl Transaction {
         Ok(found)
     }
 
+    /// What a scan of `table` must show, for it to show all that has been written so far.
+    pub fn own_writes_to(&self, table: TableId) -> OwnWrites {
+        match self.written_tables.contains(&table) {
+            true => OwnWrites::Seen,
+            false => OwnWrites::Ignored,
+        }
+    }
+
     pub fn scan(&self, scan: Scan) -> Pages {
         Pages::new(self, scan)
     }
@@ -145,6 +156,11 @@ impl Transaction {
     /// Makes the changes, at all their shards at once, and says what each did.
     pub async fn write(&mut self, changes: Vec<(Key, Change)>) -> Result<Vec<Written>, TxnError> {
         let slots: Vec<_> = changes.iter().map(|(key, _)| key.slot()).collect();
+        for (key, _) in &changes {
+            if !self.written_tables.contains(&key.table()) {
+                self.written_tables.push(key.table());
+            }
+        }
         let written = self.write_all(changes).await?;
         let changed = written.iter().position(|row| *row != Written::Unmatched);
         self.home = self.home.or(changed.map(|place| slots[place]));

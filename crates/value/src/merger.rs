@@ -39,6 +39,14 @@ impl<'a> Merger<'a> {
         self.kept.size_bytes()
     }
 
+    /// All that it has absorbed, for another to finish.
+    pub fn unfinished(self) -> Selected {
+        match self.kept {
+            Kept::Rows(rows) => Selected::Rows(rows.unsorted()),
+            Kept::Groups(groups, _) => Selected::Groups(groups),
+        }
+    }
+
     /// Rows come sorted and cut to the limit; groups come in the order of their keys.
     pub fn finish(self) -> Result<Vec<Vec<Value>>, SqlError> {
         match self.kept {

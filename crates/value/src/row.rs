@@ -26,6 +26,11 @@ const INLINE_BYTES: usize = 256;
 /// Small enough that a row, with the version that it replaces, fits in one frame or log entry.
 pub const MAX_BYTES: usize = 16 << 20;
 
+/// About how much memory a decoded row takes.
+pub fn held_bytes(values: &[Value]) -> usize {
+    size_of::<Vec<Value>>() + values.iter().map(Value::size_bytes).sum::<usize>()
+}
+
 pub fn encode(values: &[Value]) -> Bytes {
     let mut writer = RowWriter::default();
     values.iter().for_each(|value| writer.push(value));

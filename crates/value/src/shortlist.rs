@@ -1,6 +1,6 @@
 //! The least `n` rows in some order, found while holding no more than `2n`.
 
-use crate::{SortKey, Value, compare_rows};
+use crate::{SortKey, Value, compare_rows, row};
 
 pub(crate) struct Shortlist<'a> {
     order: &'a [SortKey],
@@ -34,12 +34,12 @@ impl<'a> Shortlist<'a> {
     }
 
     pub(crate) fn push(&mut self, row: Vec<Value>) {
-        self.size_bytes += size_bytes(&row);
+        self.size_bytes += row::held_bytes(&row);
         self.rows.push(row);
         if self.limit.is_some_and(|limit| self.rows.len() / 2 >= limit) {
             self.sort_and_cut();
             self.has_cutoff = true;
-            self.size_bytes = self.rows.iter().map(|row| size_bytes(row)).sum();
+            self.size_bytes = self.rows.iter().map(|it| row::held_bytes(it)).sum();
         }
     }
 
@@ -49,6 +49,10 @@ impl<'a> Shortlist<'a> {
 
     pub(crate) fn size_bytes(&self) -> usize {
         self.size_bytes
+    }
+
+    pub(crate) fn unsorted(self) -> Vec<Vec<Value>> {
+        self.rows
     }
 
     pub(crate) fn finish(mut self) -> Vec<Vec<Value>> {
@@ -61,8 +65,4 @@ impl<'a> Shortlist<'a> {
             .sort_by(|left, right| compare_rows(self.order, left, right));
         self.rows.truncate(self.limit.unwrap_or(usize::MAX));
     }
-}
-
-fn size_bytes(row: &[Value]) -> usize {
-    size_of::<Vec<Value>>() + row.iter().map(Value::size_bytes).sum::<usize>()
 }

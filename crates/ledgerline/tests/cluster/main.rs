@@ -9,6 +9,7 @@ mod demo;
 mod drills;
 mod fixture;
 mod history;
+mod large;
 mod protocol;
 mod quillpay;
 mod rolling;

@@ -4,7 +4,8 @@ use std::iter::repeat_n;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use sql::{CommandTag, Description, Origin};
+use sql::ast::Statement;
+use sql::{CommandTag, Described, Origin, Prepared, ResultColumn};
 use value::{SqlError, SqlState, Type, Value, wire};
 
 use super::Connection;
@@ -35,14 +36,12 @@ impl Connection<'_> {
         }
         let parameters = read_parameters(&bind, &statement.description.parameters)?;
         let formats = bind.result_formats;
-        if let Some(columns) = &statement.description.columns {
+        if let Some(columns) = self.progress.portals.columns_of(&statement) {
             formats.check_count(columns.len(), "columns")?;
         }
         let portal = Portal {
-            statement,
-            parameters,
             formats,
-            stage: Stage::Ready,
+            stage: Stage::Ready(statement, parameters),
         };
         self.progress.portals.open(bind.portal, portal)?;
         self.output.replies.bare(Bare::BindComplete);
@@ -50,59 +49,74 @@ impl Connection<'_> {
     }
 
     pub(super) fn describe(&mut self, target: &Target<'_>) -> Result<(), SqlError> {
-        let replies = &mut self.output.replies;
+        let (replies, portals) = (&mut self.output.replies, &self.progress.portals);
         match target {
             Target::Statement(name) => {
-                let description = &self.session.statement(name)?.description;
-                replies.parameter_description(&description.parameters);
-                describe_rows(description, &Formats::default(), replies);
+                let statement = self.session.statement(name)?;
+                replies.parameter_description(&statement.description.parameters);
+                describe_rows(portals.columns_of(statement), &Formats::default(), replies);
             }
             Target::Portal(name) => {
-                let portal = self.progress.portals.get(name)?;
-                describe_rows(&portal.statement.description, &portal.formats, replies);
+                let portal = portals.get(name)?;
+                describe_rows(portals.columns_in(portal), &portal.formats, replies);
             }
         }
         Ok(())
     }
 
     pub(super) async fn execute(&mut self, name: &str, row_limit: usize) -> Result<(), Error> {
-        let portal = self.progress.portals.get(name)?.clone();
-        let Some(prepared) = &portal.statement.prepared else {
-            self.output.replies.bare(Bare::EmptyQuery);
-            return Ok(());
-        };
-        self.session.admit(prepared)?;
-        let description = &portal.statement.description;
-        let (rows, tag, is_suspended) = match portal.stage {
-            Stage::Ready => {
+        let Portal { formats, stage } = self.progress.portals.get(name)?.clone();
+        let (statement, rows, tag, is_suspended) = match stage {
+            Stage::Ready(statement, parameters) if !is_read_in_part(&statement, row_limit) => {
+                let Some(prepared) = &statement.prepared else {
+                    self.output.replies.bare(Bare::EmptyQuery);
+                    return Ok(());
+                };
                 let call = Call {
                     prepared,
-                    origin: Origin::Bound(description),
-                    parameters: &portal.parameters,
+                    origin: Origin::Bound(&statement.description),
+                    parameters: &parameters,
                 };
                 let room_bytes = self.progress.portals.room_bytes();
-                let mut rows = Rows::of_portal(&portal.formats, row_limit, room_bytes);
+                let mut rows = Rows::of_portal(&formats, row_limit, room_bytes);
                 let tag = self.run(call, &mut rows).await?;
                 match rows.into_held() {
-                    Some(held) => (Bytes::from(held.bytes), tag, true),
-                    None => (Bytes::new(), tag, false),
+                    Some(held) => (statement, Bytes::from(held.bytes), tag, true),
+                    None => (statement, Bytes::new(), tag, false),
                 }
             }
-            Stage::Ran { mut rows, tag } if description.columns.is_some() => {
+            Stage::Ready(..) | Stage::Open(_) => {
+                return Box::pin(self.execute_in_part(name, &formats, row_limit)).await;
+            }
+            Stage::Ran {
+                statement,
+                mut rows,
+                tag,
+            } => {
+                self.session.refuse_if_failed()?;
+                if self.progress.portals.columns_of(&statement).is_none() {
+                    let message = format!("portal \"{name}\" cannot be run");
+                    let state = SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE;
+                    return Err(SqlError::new(state, message).into());
+                }
                 let (fetched, count) = split_messages(&mut rows, row_limit);
                 self.output.replies.bytes.extend_from_slice(&fetched);
-                (rows, recount(tag, count as u64), count == row_limit)
-            }
-            Stage::Ran { .. } => {
-                let message = format!("portal \"{name}\" cannot be run");
-                return Err(
-                    SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message).into(),
-                );
+                (
+                    statement,
+                    rows,
+                    recount(tag, count as u64),
+                    count == row_limit,
+                )
             }
         };
-        self.progress
-            .portals
-            .advance(name, Stage::Ran { rows, tag });
+        (self.progress.portals).advance(
+            name,
+            Stage::Ran {
+                statement,
+                rows,
+                tag,
+            },
+        );
         if is_suspended {
             self.output.replies.bare(Bare::PortalSuspended);
         } else {
@@ -118,6 +132,12 @@ impl Connection<'_> {
         }
         self.output.replies.bare(Bare::CloseComplete);
     }
+}
+
+/// A write runs to its end however few of its rows are wanted, but a query need not.
+fn is_read_in_part(statement: &Described, row_limit: usize) -> bool {
+    let is_query = |prepared: &Prepared| matches!(prepared.statement(), Statement::Select(_));
+    row_limit < usize::MAX && statement.prepared.as_deref().is_some_and(is_query)
 }
 
 fn declared_type(oid: u32) -> Result<Option<Type>, SqlError> {
@@ -154,8 +174,8 @@ fn read_parameters(bind: &Bind<'_>, types: &[Type]) -> Result<Arc<[Value]>, SqlE
     Ok(parameters)
 }
 
-fn describe_rows(description: &Description, formats: &Formats, replies: &mut Replies) {
-    match &description.columns {
+fn describe_rows(columns: Option<&[ResultColumn]>, formats: &Formats, replies: &mut Replies) {
+    match columns {
         Some(columns) => replies.row_description(columns, formats),
         None => replies.bare(Bare::NoData),
     }
@@ -168,6 +188,7 @@ fn recount(tag: CommandTag, rows: u64) -> CommandTag {
         CommandTag::Insert(_) => CommandTag::Insert(rows),
         CommandTag::Update(_) => CommandTag::Update(rows),
         CommandTag::Delete(_) => CommandTag::Delete(rows),
-        CommandTag::Copy(_) | CommandTag::Plain(_) => tag,
+        CommandTag::Fetch(_) => CommandTag::Fetch(rows),
+        CommandTag::Copy(_) | CommandTag::Move(_) | CommandTag::Plain(_) => tag,
     }
 }

@@ -4,6 +4,7 @@
 //! either run again unseen (`rerun`), or reported, and all is skipped up to the next Sync.
 
 mod answer;
+mod cursor;
 mod extended;
 mod portal;
 mod rerun;

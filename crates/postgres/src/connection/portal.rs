@@ -1,11 +1,12 @@
-//! Portals: prepared statements that have been given their parameters.
+//! Portals: prepared statements that have been given their parameters, and cursors.
 
 use std::rc::Rc;
 use std::sync::Arc;
 
 use base::HashMap;
 use bytes::Bytes;
-use sql::{CommandTag, Described};
+use sql::ast::{CursorStatement, Statement};
+use sql::{CommandTag, Cursor, Described, ResultColumn};
 use value::{SqlError, SqlState, Value};
 
 use crate::wire::Formats;
@@ -17,17 +18,18 @@ const MAX_HELD_BYTES: usize = 128 << 20;
 
 #[derive(Clone)]
 pub struct Portal {
-    pub statement: Rc<Described>,
-    pub parameters: Arc<[Value]>,
     pub formats: Formats,
     pub stage: Stage,
 }
 
 #[derive(Clone)]
 pub enum Stage {
-    Ready,
+    Ready(Rc<Described>, Arc<[Value]>),
+    /// A query whose rows are read from the shards as they are fetched.
+    Open(Rc<Cursor>),
     /// The statement has run to its end. These rows, already encoded, have yet to be fetched.
     Ran {
+        statement: Rc<Described>,
         rows: Bytes,
         tag: CommandTag,
     },
@@ -35,10 +37,11 @@ pub enum Stage {
 
 impl Portal {
     fn size_bytes(&self) -> usize {
-        let parameters: usize = self.parameters.iter().map(Value::size_bytes).sum();
         match &self.stage {
-            Stage::Ready => parameters,
-            Stage::Ran { rows, .. } => parameters + rows.len(),
+            Stage::Ready(_, parameters) => parameters.iter().map(Value::size_bytes).sum(),
+            // The engine counts what a cursor holds.
+            Stage::Open(_) => 0,
+            Stage::Ran { rows, .. } => rows.len(),
         }
     }
 }
@@ -70,12 +73,45 @@ impl Portals {
     }
 
     pub fn get(&self, name: &str) -> Result<&Portal, SqlError> {
+        self.find(name, "portal")
+    }
+
+    /// The same, for a name that SQL gave.
+    pub fn cursor(&self, name: &str) -> Result<&Portal, SqlError> {
+        self.find(name, "cursor")
+    }
+
+    /// The columns of a statement's rows. Those of a FETCH are its cursor's, if that exists by now.
+    pub fn columns_of<'a>(&'a self, statement: &'a Described) -> Option<&'a [ResultColumn]> {
+        let statement = match statement.prepared.as_ref().map(|it| it.statement()) {
+            Some(Statement::Cursor(CursorStatement::Fetch(name, _))) => {
+                match &self.named.get(name.as_str())?.stage {
+                    Stage::Open(cursor) => return Some(&cursor.columns),
+                    Stage::Ready(source, _)
+                    | Stage::Ran {
+                        statement: source, ..
+                    } => source,
+                }
+            }
+            _ => statement,
+        };
+        statement.description.columns.as_deref()
+    }
+
+    pub fn columns_in<'a>(&'a self, portal: &'a Portal) -> Option<&'a [ResultColumn]> {
+        match &portal.stage {
+            Stage::Open(cursor) => Some(&cursor.columns),
+            Stage::Ready(statement, _) | Stage::Ran { statement, .. } => self.columns_of(statement),
+        }
+    }
+
+    fn find(&self, name: &str, noun: &str) -> Result<&Portal, SqlError> {
         let portal = match name {
             "" => self.unnamed.as_ref(),
             _ => self.named.get(name),
         };
         portal.ok_or_else(|| {
-            let message = format!("portal \"{name}\" does not exist");
+            let message = format!("{noun} \"{name}\" does not exist");
             SqlError::new(SqlState::INVALID_CURSOR_NAME, message)
         })
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use base::Host;
 use futures_lite::future::or;
 use sql::ast::{CopyOption, SessionStatement, Statement};
-use sql::{CommandTag, Origin, Prepared, Severity};
+use sql::{CommandTag, Failure, Origin, Prepared, Severity};
 use value::{SqlError, SqlState, Value};
 
 use super::Connection;
@@ -15,6 +15,7 @@ use super::answer::{Answer, Rows, Shape};
 use crate::copy::{self, Dialect};
 use crate::error::Error;
 use crate::service::Seat;
+use crate::socket::Input;
 use crate::wire::Direction;
 
 /// A statement with its arguments.
@@ -34,17 +35,26 @@ impl Connection<'_> {
     ) -> Result<CommandTag, Error> {
         self.session.admit(call.prepared)?;
         let statement = call.prepared.statement();
-        let touches_data = !matches!(statement, Statement::Session(_));
-        if touches_data && self.turn.is_none() && self.session.is_between_transactions() {
-            self.turn = Some(self.service.admission.turn(&self.service.host).await?);
+        if !matches!(statement, Statement::Session(_) | Statement::Cursor(_)) {
+            self.take_turn().await?;
         }
         match statement {
             Statement::Session(statement) => self.control(statement, rows).await,
-            // These two are boxed so that they do not swell the future of every other statement.
+            // These are boxed so that they do not swell the future of every other statement.
+            Statement::Declare(declare) => Box::pin(self.declare(&declare.name, call)).await,
+            Statement::Cursor(statement) => Box::pin(self.use_cursor(statement, rows)).await,
             Statement::CopyIn(copy) => Box::pin(self.copy_in(call.prepared, &copy.options)).await,
             Statement::CopyOut(copy) => Box::pin(self.copy_out(call, &copy.options)).await,
             _ => self.run_on_data(call, rows).await,
         }
+    }
+
+    /// Waits to be let in, if the next statement to touch data will begin a transaction.
+    pub(super) async fn take_turn(&mut self) -> Result<(), SqlError> {
+        if self.turn.is_none() && self.session.is_between_transactions() {
+            self.turn = Some(self.service.admission.turn(&self.service.host).await?);
+        }
+        Ok(())
     }
 
     /// Nothing interrupts this, since it may be a COMMIT.
@@ -73,18 +83,8 @@ impl Connection<'_> {
             self.session.statement_timeout(),
         );
         let mut answer = Answer::new(self.output, self.session.least_severity(), shape);
-        let Call {
-            prepared,
-            origin,
-            parameters,
-        } = call;
-        let work = async {
-            Ok(self
-                .session
-                .execute(prepared, origin, parameters, &mut answer)
-                .await?)
-        };
-        or(stop, or(work, async { Err(self.input.closed().await) })).await
+        let work = (self.session).execute(call.prepared, call.origin, call.parameters, &mut answer);
+        interruptible(work, stop, self.input).await
     }
 
     async fn copy_in(
@@ -120,8 +120,22 @@ impl Connection<'_> {
     }
 }
 
+/// Runs `work` until it is stopped, or its client leaves.
+pub async fn interruptible<T>(
+    work: impl Future<Output = Result<T, Failure>>,
+    stop: impl Future<Output = Result<T, Error>>,
+    input: &mut Input,
+) -> Result<T, Error> {
+    let work = async { Ok(work.await?) };
+    or(stop, or(work, async { Err(input.closed().await) })).await
+}
+
 /// Resolves when the client cancels its statement, or the statement has run too long.
-async fn interruption<T>(host: &Host, seat: &Seat, timeout: Option<Duration>) -> Result<T, Error> {
+pub async fn interruption<T>(
+    host: &Host,
+    seat: &Seat,
+    timeout: Option<Duration>,
+) -> Result<T, Error> {
     let expiry = async {
         match timeout {
             Some(timeout) => host.sleep(timeout).await,

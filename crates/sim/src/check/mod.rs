@@ -159,6 +159,7 @@ fn replay<'a>(
         id: fate.record.plan.id,
         snapshot,
         writes: Writes::new(),
+        cursor: Vec::new(),
     };
     for (place, (statement, answer)) in fate.record.steps().enumerate() {
         let expected = twin.run(statement);

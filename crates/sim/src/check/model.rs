@@ -62,6 +62,8 @@ pub struct Twin<'a> {
     pub id: i64,
     pub snapshot: Timestamp,
     pub writes: Writes,
+    /// The rows that its cursor has yet to give.
+    pub cursor: Vec<Row>,
 }
 
 impl Twin<'_> {
@@ -75,6 +77,13 @@ impl Twin<'_> {
                 Answer::Rows(shaped(self.matching(*table, filter)?, *shape))
             }
             Statement::CopyOut(table) => Answer::Rows(self.matching(*table, &Filter::All)?),
+            Statement::Declare(table, filter) => {
+                self.cursor = self.matching(*table, filter)?;
+                Answer::Rows(Vec::new())
+            }
+            Statement::Fetch(count) => {
+                Answer::Rows(self.cursor.drain(..self.cursor.len().min(*count)).collect())
+            }
             Statement::Insert(table, rows) | Statement::CopyIn(table, rows) => {
                 self.insert(*table, rows)?
             }

@@ -39,6 +39,10 @@ enum Kind {
     Report,
     /// Any few reads and writes.
     Medley,
+    /// Reads a table through a cursor, and writes to it meanwhile.
+    Cursor,
+    /// Rewrites all of a table, and reads it back.
+    Sweeping,
     /// One statement, committed by itself.
     Single,
     /// Creates, uses or drops a scratch table.
@@ -71,6 +75,8 @@ impl Mix {
             Audit,
             Report,
             Medley,
+            Cursor,
+            Sweeping,
             Single,
             Schema,
             Fleeting,
@@ -114,6 +120,8 @@ impl Mix {
             Kind::Audit => self.audit(id, random),
             Kind::Report => draw.block(draw.several(Draw::read)),
             Kind::Medley => draw.block(draw.several(Draw::read_or_write)),
+            Kind::Cursor => draw.cursor(),
+            Kind::Sweeping => draw.sweeping(),
             Kind::Single => draw.single(),
             Kind::Schema => draw.schema(),
             Kind::Fleeting => draw.fleeting(),
@@ -200,6 +208,35 @@ impl Draw<'_> {
             self.log_transfer(payer, payee, amount),
         ];
         self.random.shuffle(&mut statements);
+        self.block(statements)
+    }
+
+    fn cursor(&self) -> Plan {
+        let table = self.table();
+        let add = |_| Statement::Add(table, self.filter(table), self.up_to(9));
+        let writes = || (0..self.random.below(2)).map(add);
+        let filter = self.random.pick(&[Filter::All, self.filter(table)]);
+        let mut statements = Vec::from_iter(writes());
+        statements.push(Statement::Declare(table, filter));
+        for count in [self.random.below(3) + 1, 100] {
+            statements.extend(writes());
+            statements.push(Statement::Fetch(count));
+        }
+        self.block(statements)
+    }
+
+    fn sweeping(&self) -> Plan {
+        let table = self.table();
+        let items = (1..=self.mix.items).map(|item| vec![item, self.up_to(150), self.id]);
+        let mut statements = match table {
+            Table::Items => vec![
+                Statement::Delete(table, Filter::All),
+                Statement::Insert(table, items.collect()),
+            ],
+            _ => Vec::new(),
+        };
+        statements.push(Statement::Add(table, Filter::All, 1));
+        statements.push(Statement::Select(table, self.filter(table), Shape::Rows));
         self.block(statements)
     }
 

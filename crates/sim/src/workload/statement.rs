@@ -104,6 +104,9 @@ pub enum Statement {
     Now,
     Select(Table, Filter, Shape),
     CopyOut(Table),
+    /// Opens the transaction's one cursor, in order of id.
+    Declare(Table, Filter),
+    Fetch(usize),
     Insert(Table, Vec<Row>),
     CopyIn(Table, Vec<Row>),
     /// Adds to the second column.
@@ -122,7 +125,10 @@ pub enum Statement {
 impl Statement {
     pub fn writes(&self) -> bool {
         use Statement::*;
-        !matches!(self, Import(_) | Snapshot | Now | Select(..) | CopyOut(_))
+        !matches!(
+            self,
+            Import(_) | Snapshot | Now | Select(..) | CopyOut(_) | Declare(..) | Fetch(_)
+        )
     }
 
     /// The SQL that transaction `id` sends for this.
@@ -134,6 +140,11 @@ impl Statement {
             Self::Now => "SELECT ledgerline.now()".to_owned(),
             Self::Select(table, filter, shape) => values.select(*table, filter, *shape),
             Self::CopyOut(table) => format!("COPY {table} TO STDOUT"),
+            Self::Declare(table, filter) => {
+                let query = values.select(*table, filter, Shape::Rows);
+                format!("DECLARE rows CURSOR FOR {query} ORDER BY id")
+            }
+            Self::Fetch(count) => format!("FETCH {count} FROM rows"),
             Self::CopyIn(table, _) => format!("COPY {table} FROM STDIN"),
             Self::Insert(table, rows) => values.insert(*table, rows),
             Self::Add(table, filter, amount) => {

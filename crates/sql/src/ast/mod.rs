@@ -3,11 +3,13 @@
 //! The tree can say only what Ledgerline can do. Whatever it has no room for was refused by the
 //! parser, so no later stage can overlook a clause.
 
+mod cursor;
 mod expression;
 mod query;
 mod schema;
 mod session;
 
+pub use cursor::{CursorStatement, Declare, Motion};
 pub use expression::{Call, CallArguments, Case, ColumnName, Expression, Literal, TypeName};
 pub use query::{
     Assignment, Delete, Insert, OrderBy, Output, QualifiedName, Select, TableReference, Update,
@@ -22,6 +24,8 @@ pub use session::{
 pub enum Statement {
     /// Concerns only the connection, so the engine never runs it.
     Session(SessionStatement),
+    Cursor(CursorStatement),
+    Declare(Declare),
     Select(Box<Select>),
     Insert(Insert),
     Update(Update),
@@ -45,6 +49,8 @@ impl Statement {
             Self::CreateTable(_) => Some("CREATE TABLE"),
             Self::DropTable(_) => Some("DROP TABLE"),
             Self::Session(_)
+            | Self::Cursor(_)
+            | Self::Declare(_)
             | Self::Select(_)
             | Self::CopyOut(_)
             | Self::Vacuum(_)

@@ -43,6 +43,8 @@ pub struct BoundStatement {
 
 pub enum Work {
     Select(Select),
+    /// With the columns that it will give when it is fetched.
+    Declare(Select, Vec<ResultColumn>),
     Write(Write),
     /// Neither a query nor a write. Such a statement is bound only when it runs.
     Utility,
@@ -82,10 +84,13 @@ fn work(
     match statement {
         Statement::Select(select) => select::select(select, tables, inputs).map(query),
         Statement::CopyOut(copy) => select::select(&copy.query, tables, inputs).map(query),
+        Statement::Declare(declare) => select::select(&declare.query, tables, inputs)
+            .map(|(select, columns)| (Work::Declare(select, columns), None)),
         Statement::Insert(insert) => write::insert(insert, tables, inputs).map(write),
         Statement::Update(update) => write::update(update, tables, inputs).map(write),
         Statement::Delete(delete) => write::delete(delete, tables, inputs).map(write),
         Statement::Session(_)
+        | Statement::Cursor(_)
         | Statement::CopyIn(_)
         | Statement::CreateTable(_)
         | Statement::DropTable(_)

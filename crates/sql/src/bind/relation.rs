@@ -39,7 +39,8 @@ impl Schema {
 /// The tables that must be fetched before `statement` can be bound.
 pub fn table_names(statement: &Statement) -> Vec<&str> {
     let names: Vec<&QualifiedName> = match statement {
-        Statement::Session(_) => Vec::new(),
+        Statement::Session(_) | Statement::Cursor(_) => Vec::new(),
+        Statement::Declare(declare) => declare.query.from.iter().map(|from| &from.name).collect(),
         Statement::Select(select) => select.from.iter().map(|from| &from.name).collect(),
         Statement::CopyOut(copy) => copy.query.from.iter().map(|from| &from.name).collect(),
         Statement::Insert(insert) => vec![&insert.table.name],

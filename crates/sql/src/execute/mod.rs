@@ -1,17 +1,21 @@
 //! Carries out plans in a transaction. This is the only part of the engine that waits.
 
+mod cursor;
 mod load;
+mod memory;
 mod query;
 mod utility;
 mod write;
 
 use std::sync::Arc;
 
-use base::Timestamp;
+use base::{Host, Timestamp};
 use txn::{Coordinator, Transaction};
-use value::{SqlError, SqlState, Value};
+use value::{SqlError, Value};
 
+pub use cursor::Reading;
 pub use load::Loader;
+pub use memory::HeldRows;
 
 use crate::ast::Statement;
 use crate::bind::{self, Fact};
@@ -20,6 +24,8 @@ use crate::plan::{Plan, Root};
 use crate::{CommandTag, Failure, Invocation, RowSink, Settings};
 
 pub struct Executor {
+    pub host: Host,
+    pub held_rows: HeldRows,
     pub coordinator: Coordinator,
     pub placement: placement::Client,
     pub catalog: Catalog,
@@ -54,6 +60,7 @@ impl Executor {
                     _ => CommandTag::Select(count),
                 })
             }
+            Root::Declare(..) => Err(SqlError::internal("a cursor is opened, not run").into()),
             // Boxed, so that its size is not paid by every other statement's future.
             Root::Utility => Box::pin(self.utility(statement, txn, sink)).await,
         }
@@ -70,7 +77,7 @@ impl Executor {
             .await
     }
 
-    async fn add_facts(
+    pub async fn add_facts(
         &self,
         facts: &[Fact],
         invocation: Invocation<'_>,
@@ -94,15 +101,7 @@ impl Executor {
         Ok(parameters.into())
     }
 
-    fn check_memory(&self, held_bytes: usize) -> Result<(), SqlError> {
-        let allowed = self.settings.max_held_bytes;
-        if held_bytes <= allowed {
-            return Ok(());
-        }
-        Err(SqlError::new(SqlState::OUT_OF_MEMORY, "out of memory")
-            .with_detail(format!(
-                "A statement may hold {allowed} bytes of rows to sort, group or change."
-            ))
-            .with_hint("Narrow it with WHERE or LIMIT."))
+    fn hold(&self, share: &mut memory::Share, bytes: usize) -> Result<(), SqlError> {
+        self.held_rows.resize(share, bytes, &self.settings)
     }
 }

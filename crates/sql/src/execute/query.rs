@@ -3,31 +3,38 @@
 use std::sync::Arc;
 use std::vec;
 
-use base::Key;
-use txn::{Pages, Scan, Transaction};
+use base::{KeySpan, Slot};
+use txn::{Order, OwnWrites, Pages, Scan, Transaction};
 use value::{Expr, Merger, Output, Selected, Selection, Selector, SqlError, SqlState, Value, row};
 
 use super::Executor;
+use super::memory::Share;
 use crate::plan::{Query, Reach, Source};
 use crate::{Failure, RowSink};
 
-type Row = Vec<Value>;
+pub type Row = Vec<Value>;
+
+/// More than this is sorted on another thread, so that other connections are not held up.
+const MAX_INLINE_SORT_BYTES: usize = 1 << 20;
 
 /// The rows of a query that is under way. Dropping it stops the reading.
-pub struct Cursor<'a> {
-    feed: Feed<'a>,
+pub struct Stream {
+    feed: Feed,
     to_skip: usize,
     wanted: usize,
     width: usize,
 }
 
 /// Where the results of a selection come from, a page at a time.
-enum Feed<'a> {
-    Ready(vec::IntoIter<Selected>),
+enum Feed {
+    Ready {
+        pages: vec::IntoIter<Selected>,
+        _memory: Share,
+    },
     Shards {
-        txn: &'a Transaction,
         current: Option<Pages>,
         later: vec::IntoIter<Scan>,
+        own_writes: OwnWrites,
     },
 }
 
@@ -40,35 +47,33 @@ impl Executor {
         txn: &Transaction,
         sink: &mut impl RowSink,
     ) -> Result<u64, Failure> {
-        let mut cursor = self.open(query, parameters, txn).await?;
+        let mut stream = self.open(query, parameters, txn).await?;
         let mut sent = 0;
-        while let Some(rows) = cursor.next().await? {
+        while let Some(rows) = stream.next(txn).await? {
             sent += rows.len() as u64;
             sink.rows(rows).await?;
         }
         Ok(sent)
     }
 
-    pub(super) async fn open<'a>(
+    pub(super) async fn open(
         &self,
         query: &Query,
         parameters: &Arc<[Value]>,
-        txn: &'a Transaction,
-    ) -> Result<Cursor<'a>, Failure> {
+        txn: &Transaction,
+    ) -> Result<Stream, Failure> {
         let negative_offset = SqlState::INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE;
         let to_skip = row_count("OFFSET", query.offset.as_ref(), parameters, negative_offset)?;
         let negative_limit = SqlState::INVALID_ROW_COUNT_IN_LIMIT_CLAUSE;
         let wanted = row_count("LIMIT", query.limit.as_ref(), parameters, negative_limit)?;
-        let mut feed = Feed::Ready(vec::IntoIter::default());
+        let mut feed = Feed::of(Vec::new(), Share::default());
         if wanted != Some(0) {
             feed = self.feed(query, parameters, txn).await?;
-            let streams =
-                matches!(&query.selection.output, Output::Rows { order, .. } if order.is_empty());
-            if !streams {
-                feed = self.merge(feed, &query.selection, parameters).await?;
+            if streaming_order(query).is_none() {
+                feed = self.merge(feed, &query.selection, parameters, txn).await?;
             }
         }
-        Ok(Cursor {
+        Ok(Stream {
             feed,
             to_skip: to_skip.unwrap_or(0),
             wanted: wanted.unwrap_or(usize::MAX),
@@ -76,101 +81,118 @@ impl Executor {
         })
     }
 
-    async fn feed<'a>(
+    async fn feed(
         &self,
         query: &Query,
         parameters: &Arc<[Value]>,
-        txn: &'a Transaction,
-    ) -> Result<Feed<'a>, Failure> {
+        txn: &Transaction,
+    ) -> Result<Feed, Failure> {
         let mut selector = Selector::new(&query.selection, parameters);
+        let mut share = Share::default();
+        let mut select_from = |rows: &[Row], selector: &mut Selector<'_>| {
+            (rows.iter()).try_for_each(|values| selector.feed(&row::encode(values)))?;
+            self.hold(&mut share, selector.size_bytes())
+        };
         match &query.source {
-            Source::Unit => self.select_from(&[Row::new()], &mut selector)?,
+            Source::Unit => select_from(&[Row::new()], &mut selector)?,
             Source::View(view) => {
-                self.select_from(&view.rows(&self.placement.status().await?), &mut selector)?
+                select_from(&view.rows(&self.placement.status().await?), &mut selector)?
             }
             Source::Query(input) => {
                 let mut input = Box::pin(self.open(input, parameters, txn)).await?;
                 while !selector.is_satisfied()
-                    && let Some(rows) = input.next().await?
+                    && let Some(rows) = input.next(txn).await?
                 {
-                    self.select_from(&rows, &mut selector)?;
+                    select_from(&rows, &mut selector)?;
                 }
             }
             Source::Table(access) => match access.reach(parameters)? {
-                Reach::Keys(keys) => self.select_by_key(&keys, txn, &mut selector).await?,
+                Reach::Keys(keys) => {
+                    for keys in keys.chunks(self.settings.max_batch_rows) {
+                        let rows = txn.get(keys).await?;
+                        (rows.iter().flatten()).try_for_each(|row| selector.feed(row))?;
+                        self.hold(&mut share, selector.size_bytes())?;
+                    }
+                }
                 Reach::Spans(spans) => {
-                    let scans = spans.into_iter().map(|(span, slot)| Scan {
-                        span,
-                        slot,
-                        selection: query.selection.clone(),
-                        parameters: parameters.clone(),
-                    });
-                    let later = Vec::from_iter(scans).into_iter();
-                    return Ok(Feed::Shards {
-                        txn,
-                        current: None,
-                        later,
-                    });
+                    let own_writes = txn.own_writes_to(access.table);
+                    return Ok(Feed::scanning(spans, query, parameters, own_writes));
                 }
             },
         }
-        Ok(Feed::Ready(vec![selector.finish()].into_iter()))
-    }
-
-    fn select_from(&self, rows: &[Row], selector: &mut Selector<'_>) -> Result<(), SqlError> {
-        rows.iter()
-            .try_for_each(|values| selector.feed(&row::encode(values)))?;
-        self.check_memory(selector.size_bytes())
-    }
-
-    async fn select_by_key(
-        &self,
-        keys: &[Key],
-        txn: &Transaction,
-        selector: &mut Selector<'_>,
-    ) -> Result<(), Failure> {
-        for keys in keys.chunks(self.settings.max_batch_rows) {
-            let rows = txn.get(keys).await?;
-            rows.iter()
-                .flatten()
-                .try_for_each(|row| selector.feed(row))?;
-            self.check_memory(selector.size_bytes())?;
-        }
-        Ok(())
+        Ok(Feed::of(vec![selector.finish()], share))
     }
 
     /// Reads all of a feed, to sort its rows or to combine its groups.
-    async fn merge<'a>(
+    async fn merge(
         &self,
-        mut feed: Feed<'a>,
-        selection: &Selection,
-        parameters: &[Value],
-    ) -> Result<Feed<'a>, Failure> {
-        let mut merger = Merger::new(selection, parameters);
-        while let Some(page) = feed.next().await? {
+        mut feed: Feed,
+        selection: &Arc<Selection>,
+        parameters: &Arc<[Value]>,
+        txn: &Transaction,
+    ) -> Result<Feed, Failure> {
+        let (mut merger, mut share) = (Merger::new(selection, parameters), Share::default());
+        while let Some(page) = feed.next(txn).await? {
             merger.absorb(page)?;
-            self.check_memory(merger.size_bytes())?;
+            self.hold(&mut share, merger.size_bytes())?;
         }
-        let mut rows = merger.finish()?.into_iter();
-        let mut pages = Vec::new();
-        while rows.len() > 0 {
-            pages.push(Selected::Rows(
-                rows.by_ref().take(self.settings.max_batch_rows).collect(),
-            ));
+        let page_rows = self.settings.max_batch_rows;
+        if merger.size_bytes() <= MAX_INLINE_SORT_BYTES {
+            return Ok(Feed::of(pages_of(merger, page_rows)?, share));
         }
-        Ok(Feed::Ready(pages.into_iter()))
+        let (all, selection, parameters) =
+            (merger.unfinished(), selection.clone(), parameters.clone());
+        let pages = self.host.offload(move || {
+            let mut merger = Merger::new(&selection, &parameters);
+            merger.absorb(all)?;
+            pages_of(merger, page_rows)
+        });
+        Ok(Feed::of(pages.await?, share))
     }
 }
 
-impl Feed<'_> {
-    async fn next(&mut self) -> Result<Option<Selected>, Failure> {
+fn pages_of(merger: Merger<'_>, page_rows: usize) -> Result<Vec<Selected>, SqlError> {
+    let (mut rows, mut pages) = (merger.finish()?.into_iter(), Vec::new());
+    while rows.len() > 0 {
+        pages.push(Selected::Rows(rows.by_ref().take(page_rows).collect()));
+    }
+    Ok(pages)
+}
+
+impl Feed {
+    fn of(pages: Vec<Selected>, memory: Share) -> Self {
+        Self::Ready {
+            pages: pages.into_iter(),
+            _memory: memory,
+        }
+    }
+
+    fn scanning(
+        mut spans: Vec<(KeySpan, Option<Slot>)>,
+        query: &Query,
+        parameters: &Arc<[Value]>,
+        own_writes: OwnWrites,
+    ) -> Self {
+        spans.sort_by(|(left, _), (right, _)| left.start.cmp(&right.start));
+        let scans = spans.into_iter().map(|(span, slot)| Scan {
+            span,
+            slot,
+            selection: query.selection.clone(),
+            parameters: parameters.clone(),
+            order: streaming_order(query).unwrap_or(Order::Any),
+            own_writes,
+        });
+        Self::Shards {
+            current: None,
+            later: Vec::from_iter(scans).into_iter(),
+            own_writes,
+        }
+    }
+
+    async fn next(&mut self, txn: &Transaction) -> Result<Option<Selected>, Failure> {
         match self {
-            Self::Ready(pages) => Ok(pages.next()),
-            Self::Shards {
-                txn,
-                current,
-                later,
-            } => loop {
+            Self::Ready { pages, .. } => Ok(pages.next()),
+            Self::Shards { current, later, .. } => loop {
                 if let Some(pages) = current
                     && let Some(page) = pages.next().await?
                 {
@@ -185,11 +207,27 @@ impl Feed<'_> {
     }
 }
 
-impl Cursor<'_> {
+impl Stream {
+    /// What the rows that it has yet to read will show of its transaction's writes.
+    pub fn own_writes(&self) -> OwnWrites {
+        match self.feed {
+            Feed::Ready { .. } => OwnWrites::Ignored,
+            Feed::Shards { own_writes, .. } => own_writes,
+        }
+    }
+
+    /// About how much it has read ahead from the shards.
+    pub fn ahead_bytes(&self) -> usize {
+        match &self.feed {
+            Feed::Shards { current, .. } => current.as_ref().map_or(0, Pages::ahead_bytes),
+            Feed::Ready { .. } => 0,
+        }
+    }
+
     /// At least one more row, or `None` at the end.
-    pub async fn next(&mut self) -> Result<Option<Vec<Row>>, Failure> {
+    pub async fn next(&mut self, txn: &Transaction) -> Result<Option<Vec<Row>>, Failure> {
         while self.wanted > 0
-            && let Some(page) = self.feed.next().await?
+            && let Some(page) = self.feed.next(txn).await?
         {
             let Selected::Rows(mut rows) = page else {
                 return Err(SqlError::internal("a shard sent groups in place of rows").into());
@@ -205,6 +243,15 @@ impl Cursor<'_> {
             }
         }
         Ok(None)
+    }
+}
+
+/// The order in which pages must come for the query's rows to be passed on as they are, if any will do.
+fn streaming_order(query: &Query) -> Option<Order> {
+    match &query.selection.output {
+        Output::Rows { order, .. } if order.is_empty() => Some(Order::Any),
+        Output::Rows { .. } => query.arrives_sorted.then_some(Order::Sorted),
+        Output::Groups { .. } => None,
     }
 }
 

@@ -7,6 +7,7 @@ use txn::{Change, Transaction, Written};
 use value::{Value, key};
 
 use super::Executor;
+use super::memory::Share;
 use crate::catalog::Table;
 use crate::plan::{Changes, Effects, Query, Write};
 use crate::{CommandTag, Failure, RowSink, Settings};
@@ -46,65 +47,86 @@ impl Executor {
         txn: &mut Transaction,
         sink: &mut impl RowSink,
     ) -> Result<CommandTag, Failure> {
-        let found = match write.search() {
-            // Boxed, so that a write to named keys stays a small future.
-            Some(query) => Box::pin(self.find_keys(query, &write.table, parameters, txn)).await?,
-            None => Vec::new(),
+        let mut writer = Writer {
+            executor: self,
+            write,
+            parameters,
+            txn,
+            sink,
+            effects: Effects::default(),
+            memory: Share::default(),
         };
-        let mut changes = write.changes(parameters, found)?;
-        let mut count = 0;
-        // A second round inserts the rows that the first deleted in order to move them.
-        while !changes.is_empty() {
-            let mut round = changes.into_iter();
-            let mut effects = Effects::default();
-            while let Some(batch) = self.next_batch(write, &mut round) {
-                write.note_sending(&batch.changes, parameters, &mut effects)?;
-                let written = batch.send(&write.table, txn).await?;
-                write.note_written(written, parameters, &mut effects)?;
-                if !effects.returned.is_empty() {
-                    sink.rows(std::mem::take(&mut effects.returned)).await?;
-                }
-            }
-            count += effects.count;
-            changes = effects.reinsertions;
+        match write.search() {
+            // Boxed, so that a write to named keys stays a small future.
+            Some(search) => Box::pin(writer.change_found(search)).await?,
+            None => (writer.change(write.changes(parameters, Vec::new())?)).await?,
         }
-        Ok((write.tag)(count))
+        // Rows that were deleted in order to move go back only now, so that none is found twice.
+        let reinsertions = std::mem::take(&mut writer.effects.reinsertions);
+        writer.change(reinsertions).await?;
+        Ok((write.tag)(writer.effects.count))
     }
+}
 
-    /// Every key is found before any row is changed, so that no row is found twice. They come in
-    /// order, so that two statements lock the rows of a shard in the same order.
-    async fn find_keys(
-        &self,
-        query: &Query,
-        table: &Table,
-        parameters: &Arc<[Value]>,
-        txn: &Transaction,
-    ) -> Result<Vec<Key>, Failure> {
-        let mut cursor = self.open(query, parameters, txn).await?;
-        let (mut keys, mut held_bytes) = (Vec::new(), 0);
-        while let Some(rows) = cursor.next().await? {
-            for key in rows.iter().map(|values| key::encode(table.id, values)) {
-                held_bytes += size_of::<(Key, Change)>() + key.as_bytes().len();
-                keys.push(key);
-            }
-            self.check_memory(held_bytes)?;
-        }
-        keys.sort();
-        Ok(keys)
-    }
+/// One statement's writing.
+struct Writer<'a, S> {
+    executor: &'a Executor,
+    write: &'a Write,
+    parameters: &'a Arc<[Value]>,
+    txn: &'a mut Transaction,
+    sink: &'a mut S,
+    effects: Effects,
+    memory: Share,
+}
 
-    fn next_batch(
-        &self,
-        write: &Write,
-        changes: &mut impl Iterator<Item = (Key, Change)>,
-    ) -> Option<Batch> {
+impl<S: RowSink> Writer<'_, S> {
+    /// Changes rows as the search finds them, which is always behind where it has got to. They come
+    /// in order, so that two statements lock the rows of a shard in the same order.
+    async fn change_found(&mut self, search: &Query) -> Result<(), Failure> {
+        let mut found = self
+            .executor
+            .open(search, self.parameters, self.txn)
+            .await?;
         let mut batch = Batch::default();
-        while !batch.is_full(&self.settings)
-            && let Some((key, change)) = changes.next()
-        {
-            let bytes = write.size_bytes(&change);
-            batch.push(key, change, bytes);
+        while let Some(rows) = found.next(self.txn).await? {
+            let table = self.write.table.id;
+            let keys = rows.iter().map(|values| key::encode(table, values));
+            let changes = self.write.changes(self.parameters, keys.collect())?;
+            self.add(changes, &mut batch).await?;
         }
-        (!batch.changes.is_empty()).then_some(batch)
+        self.send(batch).await
+    }
+
+    async fn change(&mut self, changes: Changes) -> Result<(), Failure> {
+        let mut batch = Batch::default();
+        self.add(changes, &mut batch).await?;
+        self.send(batch).await
+    }
+
+    /// Adds to `batch`, and sends it each time it fills.
+    async fn add(&mut self, changes: Changes, batch: &mut Batch) -> Result<(), Failure> {
+        for (key, change) in changes {
+            let bytes = self.write.size_bytes(&change);
+            batch.push(key, change, bytes);
+            if batch.is_full(&self.executor.settings) {
+                self.send(std::mem::take(batch)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn send(&mut self, batch: Batch) -> Result<(), Failure> {
+        if batch.changes.is_empty() {
+            return Ok(());
+        }
+        let (write, effects) = (self.write, &mut self.effects);
+        write.note_sending(&batch.changes, self.parameters, effects)?;
+        let written = batch.send(&write.table, self.txn).await?;
+        write.note_written(written, self.parameters, effects)?;
+        (self.executor).hold(&mut self.memory, effects.reinsertion_bytes)?;
+        if !effects.returned.is_empty() {
+            (self.sink.rows(std::mem::take(&mut effects.returned))).await?;
+        }
+        Ok(())
     }
 }

@@ -9,6 +9,7 @@
 //! AND, OR, IN and VALUES may be very long.
 
 mod copy;
+mod cursor;
 mod expression;
 mod node;
 mod query;
@@ -88,6 +89,9 @@ fn statement(node: NodeEnum) -> Parsed<Statement> {
         NodeEnum::UpdateStmt(update) => Statement::Update(query::update(*update)?),
         NodeEnum::DeleteStmt(delete) => Statement::Delete(query::delete(*delete)?),
         NodeEnum::CopyStmt(copy) => copy::copy(*copy)?,
+        NodeEnum::DeclareCursorStmt(declare) => Statement::Declare(cursor::declare(*declare)?),
+        NodeEnum::FetchStmt(fetch) => Statement::Cursor(cursor::fetch(fetch)?),
+        NodeEnum::ClosePortalStmt(close) => Statement::Cursor(cursor::close(close)),
         NodeEnum::CreateStmt(create) => Statement::CreateTable(schema::create_table(create)?),
         NodeEnum::DropStmt(drop) => Statement::DropTable(schema::drop_table(drop)?),
         NodeEnum::VacuumStmt(vacuum) => schema::vacuum(vacuum)?,

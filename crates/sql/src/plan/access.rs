@@ -16,7 +16,7 @@ use crate::catalog::Table;
 const MAX_COMBINATIONS: usize = 4096;
 
 pub struct Access {
-    table: TableId,
+    pub table: TableId,
     key_types: Vec<Type>,
     /// For each leading column of the key, the values that it may have.
     fixed: Vec<Vec<Expr>>,

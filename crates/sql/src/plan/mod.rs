@@ -16,8 +16,8 @@ pub use access::Reach;
 pub use query::{Query, Source};
 pub use write::{Changes, Effects, Write};
 
-use crate::Description;
 use crate::bind::{BoundStatement, Fact, Work};
+use crate::{Description, ResultColumn};
 
 pub struct Plan {
     pub description: Rc<Description>,
@@ -28,6 +28,7 @@ pub struct Plan {
 
 pub enum Root {
     Query(Query),
+    Declare(Query, Vec<ResultColumn>),
     Write(Write),
     /// Run straight from its statement.
     Utility,
@@ -39,6 +40,7 @@ pub fn plan(statement: BoundStatement) -> Plan {
         facts: statement.facts,
         root: match statement.work {
             Work::Select(select) => Root::Query(query::plan(select)),
+            Work::Declare(select, columns) => Root::Declare(query::plan(select), columns),
             Work::Write(write) => Root::Write(write::plan(write)),
             Work::Utility => Root::Utility,
         },

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use value::{
-    Arithmetic, Direction, Expr, Limit, Operation, Output, Selection, SortKey, Type, Value,
+    Arithmetic, Direction, Expr, Limit, Nulls, Operation, Output, Selection, SortKey, Type, Value,
 };
 
 use super::access::Access;
@@ -22,6 +22,8 @@ pub struct Query {
     pub limit: Option<Expr>,
     /// How many columns to pass on. Any after those were only for sorting.
     pub width: usize,
+    /// Whether its source, read in the order of its keys, gives the rows in the order asked for.
+    pub arrives_sorted: bool,
 }
 
 pub enum Source {
@@ -91,11 +93,12 @@ pub fn plan(select: Select) -> Query {
         offset,
         limit,
         width,
+        arrives_sorted,
         ..rows
     }
 }
 
-/// The primary keys of the rows within `access` that pass `filter`.
+/// The primary keys of the rows within `access` that pass `filter`, in order.
 pub fn key_search(table: &Table, access: Access, filter: Option<Expr>) -> Query {
     let columns = table
         .primary_key
@@ -105,11 +108,20 @@ pub fn key_search(table: &Table, access: Access, filter: Option<Expr>) -> Query 
         .map(Expr::Column)
         .collect();
     let source = Source::Table(access);
-    Input { source, filter }.output(Output::Rows {
+    let by = |column| SortKey {
+        column,
+        direction: Direction::Ascending,
+        nulls: Nulls::Last,
+    };
+    let keys = Input { source, filter }.output(Output::Rows {
         columns,
-        order: Vec::new(),
+        order: (0..table.primary_key.columns.len()).map(by).collect(),
         limit: None,
-    })
+    });
+    Query {
+        arrives_sorted: true,
+        ..keys
+    }
 }
 
 impl Input {
@@ -146,6 +158,7 @@ impl Input {
             offset: None,
             limit: None,
             width,
+            arrives_sorted: false,
         }
     }
 }

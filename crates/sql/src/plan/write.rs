@@ -35,6 +35,7 @@ pub struct Effects {
     pub returned: Vec<Vec<Value>>,
     /// Rows that were deleted in order to move, to be sent when all else has been.
     pub reinsertions: Changes,
+    pub reinsertion_bytes: usize,
 }
 
 enum Method {
@@ -190,7 +191,11 @@ impl Write {
                     for Assignment { column, value, .. } in assignments {
                         values[*column] = value.evaluate(&old[..], parameters)?;
                     }
-                    effects.reinsertions.push(self.insertion(&values)?);
+                    let (key, change) = self.insertion(&values)?;
+                    effects.reinsertion_bytes += size_of::<(Key, Change)>()
+                        + key.as_bytes().len()
+                        + self.size_bytes(&change);
+                    effects.reinsertions.push((key, change));
                 }
                 (Written::Deleted(row) | Written::Updated(row), _) => {
                     self.note_row(&row, parameters, effects)?

@@ -6,6 +6,7 @@
 
 mod control;
 mod course;
+mod cursors;
 mod guess;
 mod snapshot;
 mod statements;
@@ -20,6 +21,7 @@ use txn::Transaction;
 use value::{SqlError, SqlState, Value};
 
 pub use control::Completion;
+pub use cursors::Cursor;
 pub use statements::Described;
 pub use variables::{Reported, Severity};
 
@@ -29,6 +31,7 @@ use crate::{
     SimpleStatement,
 };
 use course::Course;
+use cursors::Cursors;
 use guess::Guess;
 use statements::Statements;
 use variables::Variables;
@@ -50,6 +53,7 @@ pub struct Session {
     state: State,
     /// Present from the block's first statement that touches data. Dropping it rolls it back.
     transaction: Option<Transaction>,
+    cursors: Cursors,
     course: Course,
     guess: Guess,
     /// A transaction that has met a conflict or a deadlock, until its rerun begins.
@@ -93,6 +97,7 @@ impl Session {
             caller,
             state,
             transaction: None,
+            cursors: Cursors::default(),
             course: Course::Open,
             guess: Guess::Allowed,
             predecessor: None,
@@ -143,6 +148,7 @@ impl Session {
 
     /// Undoes all since the checkpoint. Nothing may have committed since.
     pub fn rewind(&mut self, Checkpoint(state): Checkpoint, cause: Cause) {
+        self.cursors.close_all();
         let mut failed = self.transaction.take();
         if cause == Cause::Deadlock {
             failed.iter_mut().for_each(Transaction::release);
@@ -182,6 +188,9 @@ impl Session {
         sink: &mut impl RowSink,
     ) -> Result<CommandTag, Failure> {
         self.start(prepared.statement())?;
+        if self.has_cursors() {
+            Box::pin(self.shield_cursors(prepared.statement())).await?;
+        }
         let caller = &self.caller;
         let invocation = Invocation {
             prepared,
@@ -204,6 +213,7 @@ impl Session {
         prepared: &Prepared,
     ) -> Result<(Loader, &mut Transaction), Failure> {
         self.start(prepared.statement())?;
+        self.shield_cursors(prepared.statement()).await?;
         self.course.turn_ordinary()?;
         let predecessor = self.predecessor.take();
         let transaction = ongoing(&self.engine, &mut self.transaction, predecessor).await?;
@@ -261,6 +271,7 @@ impl Session {
         let patience = self.statement_timeout();
         let mut timestamp = self.course.commit(&self.engine, patience).await?;
         if let Some(transaction) = self.transaction.take() {
+            self.cursors.close_all();
             timestamp = self.engine.commit(transaction).await?;
         }
         self.caller.last_commit = timestamp.or(self.caller.last_commit);
@@ -270,6 +281,7 @@ impl Session {
 
     fn roll_back(&mut self) {
         self.state.block = Block::Idle;
+        self.cursors.close_all();
         self.transaction = None;
         self.predecessor = None;
         self.course = Course::Open;
@@ -277,7 +289,7 @@ impl Session {
         self.state.variables.roll_back();
     }
 
-    fn refuse_if_failed(&self) -> Result<(), SqlError> {
+    pub fn refuse_if_failed(&self) -> Result<(), SqlError> {
         match self.state.block {
             Block::Failed => Err(SqlError::new(
                 SqlState::IN_FAILED_SQL_TRANSACTION,

@@ -126,6 +126,9 @@ impl Session {
         if let Statement::Session(statement) = prepared.statement() {
             return Ok(describe_unbound(declared, control::columns(statement)?));
         }
+        if let Statement::Cursor(_) = prepared.statement() {
+            return Ok(describe_unbound(declared, None));
+        }
         if let Some(description) = self.guess_description(prepared) {
             return Ok(description);
         }

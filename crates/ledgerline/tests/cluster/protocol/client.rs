@@ -88,6 +88,10 @@ impl Client {
         self.message(b'D', &strings(&[&format!("S{name}")]))
     }
 
+    pub fn describe_portal(&mut self, name: &str) -> &mut Self {
+        self.message(b'D', format!("P{name}\0").as_bytes())
+    }
+
     pub fn close_statement(&mut self, name: &str) -> &mut Self {
         self.message(b'C', &strings(&[&format!("S{name}")]))
     }

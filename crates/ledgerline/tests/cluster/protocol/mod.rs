@@ -6,6 +6,7 @@
 mod client;
 mod contention;
 mod copy;
+mod cursors;
 mod driver;
 mod extended;
 mod server;

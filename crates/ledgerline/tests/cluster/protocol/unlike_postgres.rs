@@ -162,3 +162,23 @@ fn a_message_of_more_than_16_mib_ends_the_connection() {
         "FATAL 08P01, closed"
     );
 }
+
+#[test]
+fn a_cursor_goes_only_forward_and_only_within_its_transaction() {
+    let server = Server::shared();
+    let mut client = server.connect();
+    for request in [
+        "DECLARE d SCROLL CURSOR FOR SELECT 1",
+        "DECLARE d BINARY CURSOR FOR SELECT 1",
+        "DECLARE d CURSOR WITH HOLD FOR SELECT 1",
+        "FETCH PRIOR FROM c",
+        "FETCH LAST FROM c",
+        "FETCH FIRST FROM c",
+        "FETCH 0 FROM c",
+        "MOVE -1 IN c",
+    ] {
+        client.run("BEGIN; DECLARE c CURSOR FOR SELECT 1; MOVE c");
+        assert_eq!(client.query(request), "ERROR 0A000, failed", "{request}");
+        client.run("ROLLBACK");
+    }
+}

@@ -1,0 +1,116 @@
+//! SQL cursors, and what they have in common with portals.
+
+use super::client::Client;
+use super::server::Server;
+
+/// Connects, and opens the cursor `c` on the ids from 1 to 9.
+fn with_cursor(server: &Server, table: &str) -> Client {
+    let mut client = server.with_accounts(table);
+    client.run(&format!(
+        "INSERT INTO {table} (id) VALUES (4), (5), (6), (7), (8), (9)"
+    ));
+    client.run(&format!(
+        "BEGIN; DECLARE c NO SCROLL CURSOR FOR SELECT id FROM {table} ORDER BY id"
+    ));
+    client
+}
+
+#[test]
+fn a_cursor_is_fetched_and_moved_forward() {
+    let server = Server::shared();
+    let mut client = with_cursor(&server, "walked");
+    for (request, answer) in [
+        ("FETCH 0 FROM c", "[id], FETCH 0"),
+        ("FETCH FIRST FROM c", "[id], (1), FETCH 1"),
+        ("MOVE 0 IN c", "MOVE 1"),
+        ("MOVE FORWARD 2 IN c", "MOVE 2"),
+        ("FETCH c", "[id], (4), FETCH 1"),
+        ("FETCH RELATIVE 2 FROM c", "[id], (6), FETCH 1"),
+        ("MOVE ABSOLUTE 7 IN c", "MOVE 1"),
+        ("FETCH ALL FROM c", "[id], (8), (9), FETCH 2"),
+        ("MOVE 0 IN c", "MOVE 0"),
+        ("FETCH 5 FROM c", "[id], FETCH 0"),
+        ("CLOSE c", "CLOSE CURSOR"),
+        ("CLOSE ALL", "CLOSE CURSOR ALL"),
+    ] {
+        let expected = format!("{answer}, in block");
+        assert_eq!(client.query(request), expected, "{request}");
+    }
+    assert_eq!(client.query("FETCH c"), "ERROR 34000, failed");
+}
+
+#[test]
+fn a_cursor_needs_a_block_and_a_name_of_its_own_and_ends_with_its_transaction() {
+    let server = Server::shared();
+    let (mut client, declare) = (server.connect(), "DECLARE c CURSOR FOR SELECT 7");
+    assert_eq!(client.query(declare), "ERROR 25P01, idle");
+    assert_eq!(
+        client.query(&format!("{declare}; FETCH c")),
+        "DECLARE CURSOR, [?column?], (7), FETCH 1, idle"
+    );
+    assert_eq!(client.query("FETCH c"), "ERROR 34000, idle");
+    assert_eq!(client.query("CLOSE c"), "ERROR 34000, idle");
+    client.run(&format!("BEGIN; {declare}; COMMIT; BEGIN; {declare}"));
+    assert_eq!(client.query(declare), "ERROR 42P03, failed");
+    assert_eq!(client.query("FETCH c"), "ERROR 25P02, failed");
+}
+
+#[test]
+fn a_cursor_shows_the_writes_before_it_and_none_after() {
+    let server = Server::shared();
+    let mut client = server.with_accounts("insensitive");
+    let declare = |name| format!("DECLARE {name} CURSOR FOR SELECT balance FROM insensitive");
+    let add = "UPDATE insensitive SET balance = balance + 1";
+    client.run(&format!(
+        "BEGIN; {}; {add}; {}; {add}",
+        declare("a"),
+        declare("b")
+    ));
+    client.run("INSERT INTO insensitive VALUES (4, 0)");
+    assert_eq!(
+        client.query("FETCH ALL a; FETCH ALL b"),
+        "[balance], (100), (100), (100), FETCH 3, [balance], (101), (101), (101), FETCH 3, in block"
+    );
+}
+
+#[test]
+fn a_cursor_is_a_portal() {
+    let server = Server::shared();
+    let mut client = with_cursor(&server, "alike");
+    assert_eq!(
+        client.describe_portal("c").execute("c", 2).sync().replies(),
+        "[id], (1), (2), suspended, in block"
+    );
+    client.parse("", "FETCH 2 FROM c").bind("", "", &[]);
+    assert_eq!(
+        client.describe_portal("").execute("", 0).sync().replies(),
+        "parsed, bound, [id], (3), (4), FETCH 2, in block"
+    );
+    client.parse("", "SELECT id FROM alike WHERE id > $1 ORDER BY id");
+    client.bind("p", "", &["6"]).sync().replies();
+    assert_eq!(client.query("MOVE 1 IN p"), "MOVE 1, in block");
+    assert_eq!(
+        client.execute("p", 0).sync().replies(),
+        "(8), (9), SELECT 2, in block"
+    );
+}
+
+#[test]
+fn a_cursor_is_declared_with_parameters() {
+    let server = Server::shared();
+    let mut client = server.with_accounts("bound");
+    client.run("BEGIN");
+    client.parse(
+        "s",
+        "DECLARE c CURSOR FOR SELECT id FROM bound WHERE id > $1",
+    );
+    assert_eq!(
+        client.describe_statement("s").sync().replies(),
+        "parsed, takes [20], no rows, in block"
+    );
+    client.bind("", "s", &["2"]).execute("", 0);
+    assert_eq!(
+        client.statement("FETCH ALL c").sync().outcomes(),
+        "DECLARE CURSOR, (3), FETCH 1, in block"
+    );
+}

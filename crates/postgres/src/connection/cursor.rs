@@ -1,0 +1,123 @@
+//! Portals that are read a few rows at a time: by Execute with a row limit, or as SQL cursors.
+//!
+//! As in PostgreSQL, a cursor is a portal, and either can be read in either way.
+
+use std::rc::Rc;
+
+use sql::ast::{CursorStatement, Motion, Statement};
+use sql::{CommandTag, Cursor, Origin};
+use value::{SqlError, SqlState};
+
+use super::Connection;
+use super::answer::{Answer, Rows};
+use super::portal::{Portal, Stage};
+use super::statement::{Call, interruptible, interruption};
+use crate::error::Error;
+use crate::wire::{Bare, Formats};
+
+impl Connection<'_> {
+    pub(super) async fn declare(
+        &mut self,
+        name: &str,
+        call: Call<'_>,
+    ) -> Result<CommandTag, Error> {
+        let portal = Portal {
+            formats: Formats::default(),
+            stage: Stage::Open(self.open(call).await?),
+        };
+        self.progress.portals.open(name, portal)?;
+        Ok(CommandTag::Plain("DECLARE CURSOR"))
+    }
+
+    pub(super) async fn use_cursor(
+        &mut self,
+        statement: &CursorStatement,
+        rows: &mut Rows<'_>,
+    ) -> Result<CommandTag, Error> {
+        Ok(match statement {
+            CursorStatement::Fetch(name, motion) => {
+                let cursor = self.cursor(name).await?;
+                CommandTag::Fetch(self.fetch(&cursor, *motion, rows).await?)
+            }
+            CursorStatement::Move(name, motion) => {
+                let cursor = self.cursor(name).await?;
+                let timeout = self.session.statement_timeout();
+                let stop = interruption(&self.service.host, &self.seat, timeout);
+                let work = self.session.skip(&cursor, *motion);
+                CommandTag::Move(interruptible(work, stop, self.input).await?)
+            }
+            CursorStatement::Close(name) => {
+                self.progress.portals.cursor(name)?;
+                self.progress.portals.close(name);
+                CommandTag::Plain("CLOSE CURSOR")
+            }
+            CursorStatement::CloseAll => {
+                self.progress.portals.close_all();
+                CommandTag::Plain("CLOSE CURSOR ALL")
+            }
+        })
+    }
+
+    /// Answers an Execute of a query's portal.
+    pub(super) async fn execute_in_part(
+        &mut self,
+        name: &str,
+        formats: &Formats,
+        row_limit: usize,
+    ) -> Result<(), Error> {
+        let (cursor, wanted) = (self.cursor(name).await?, row_limit as u64);
+        let mut rows = Rows::of_portal(formats, row_limit, 0);
+        match (self.fetch(&cursor, Motion::Forward(wanted), &mut rows)).await? {
+            count if count == wanted => self.output.replies.bare(Bare::PortalSuspended),
+            count => (self.output.replies).command_complete(CommandTag::Select(count)),
+        }
+        Ok(())
+    }
+
+    /// The portal's query, which is started if it has not been.
+    async fn cursor(&mut self, name: &str) -> Result<Rc<Cursor>, Error> {
+        self.session.refuse_if_failed()?;
+        let stage = self.progress.portals.cursor(name)?.stage.clone();
+        if let Stage::Open(cursor) = stage {
+            return Ok(cursor);
+        }
+        if let Stage::Ready(statement, parameters) = &stage
+            && let Some(prepared) = &statement.prepared
+            && let Statement::Select(_) = prepared.statement()
+        {
+            let call = Call {
+                prepared,
+                origin: Origin::Bound(&statement.description),
+                parameters,
+            };
+            let cursor = self.open(call).await?;
+            (self.progress.portals).advance(name, Stage::Open(cursor.clone()));
+            return Ok(cursor);
+        }
+        let message = format!("portal \"{name}\" cannot be read as a cursor");
+        Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message)
+            .with_hint("Read it with Execute messages.")
+            .into())
+    }
+
+    async fn open(&mut self, call: Call<'_>) -> Result<Rc<Cursor>, Error> {
+        self.take_turn().await?;
+        let timeout = self.session.statement_timeout();
+        let stop = interruption(&self.service.host, &self.seat, timeout);
+        let work = (self.session).open(call.prepared, call.origin, call.parameters);
+        interruptible(work, stop, self.input).await
+    }
+
+    async fn fetch(
+        &mut self,
+        cursor: &Cursor,
+        motion: Motion,
+        rows: &mut Rows<'_>,
+    ) -> Result<u64, Error> {
+        let timeout = self.session.statement_timeout();
+        let stop = interruption(&self.service.host, &self.seat, timeout);
+        let mut answer = Answer::new(self.output, self.session.least_severity(), rows);
+        let work = self.session.fetch(cursor, motion, &mut answer);
+        interruptible(work, stop, self.input).await
+    }
+}

@@ -1,0 +1,61 @@
+//! Bounds the rows that statements hold: each statement's, and those of a whole coordinator.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use value::{SqlError, SqlState};
+
+use crate::Settings;
+
+/// So little is not counted, and so is never refused for the sake of others.
+const SMALL_BYTES: usize = 64 << 10;
+
+/// How much the statements of all of a coordinator's threads are holding.
+#[derive(Clone, Default)]
+pub struct HeldRows(Arc<AtomicUsize>);
+
+/// One sort's, grouping's or cursor's share of that, which it gives back when dropped.
+#[derive(Default)]
+pub struct Share {
+    bytes: usize,
+    of: Option<HeldRows>,
+}
+
+impl HeldRows {
+    /// Makes `share` as large as `bytes`. It is whoever grows past a limit that fails.
+    pub(super) fn resize(
+        &self,
+        share: &mut Share,
+        bytes: usize,
+        settings: &Settings,
+    ) -> Result<(), SqlError> {
+        if bytes <= SMALL_BYTES.min(settings.max_held_bytes) {
+            *share = Share::default();
+            return Ok(());
+        }
+        let growth = bytes.wrapping_sub(share.bytes);
+        let has_grown = bytes > share.bytes;
+        share.bytes = bytes;
+        share.of.get_or_insert_with(|| self.clone());
+        let total = (self.0.fetch_add(growth, Ordering::Relaxed)).wrapping_add(growth);
+        let (one, all) = (settings.max_held_bytes, settings.max_all_held_bytes);
+        let detail = if bytes > one {
+            format!("A statement may hold {one} bytes of rows to sort, group, move or fetch later.")
+        } else if has_grown && total > all {
+            format!("This coordinator's statements may together hold {all} bytes of rows.")
+        } else {
+            return Ok(());
+        };
+        Err(SqlError::new(SqlState::OUT_OF_MEMORY, "out of memory")
+            .with_detail(detail)
+            .with_hint("Narrow it with WHERE or LIMIT, or order it by the primary key."))
+    }
+}
+
+impl Drop for Share {
+    fn drop(&mut self) {
+        if let Some(HeldRows(total)) = &self.of {
+            total.fetch_sub(self.bytes, Ordering::Relaxed);
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! Queries that a client reads a few rows at a time, as a cursor or a portal. They go forward only,
+//! and end with their transaction.
+
+use std::cell::Cell;
+use std::rc::{Rc, Weak};
+use std::sync::Arc;
+
+use value::{SqlError, SqlState, Value};
+
+use super::{Block, Session, ongoing};
+use crate::ast::{Motion, Statement};
+use crate::execute::Reading;
+use crate::{Failure, Invocation, Origin, Prepared, ResultColumn, RowSink, bind};
+
+/// Dropping it closes it.
+pub struct Cursor {
+    pub columns: Vec<ResultColumn>,
+    table: Option<String>,
+    /// Absent while it is being read, and once its transaction has ended.
+    reading: Cell<Option<Reading>>,
+    /// The row that it is on, counted from 1, or would be if it had not run off the end.
+    position: Cell<u64>,
+    is_on_a_row: Cell<bool>,
+}
+
+/// Those of the present transaction.
+#[derive(Default)]
+pub struct Cursors(Vec<Weak<Cursor>>);
+
+impl Cursors {
+    pub fn close_all(&mut self) {
+        for cursor in self.0.drain(..).filter_map(|cursor| cursor.upgrade()) {
+            cursor.reading.take();
+        }
+    }
+}
+
+impl Cursor {
+    fn take_reading(&self) -> Result<Reading, SqlError> {
+        let ended = || SqlError::new(SqlState::INVALID_CURSOR_NAME, "the cursor has been closed");
+        self.reading.take().ok_or_else(ended)
+    }
+
+    /// How many rows to pass over, and how many to take after those.
+    fn plan(&self, motion: Motion) -> Result<(u64, u64), SqlError> {
+        let position = self.position.get();
+        match motion {
+            Motion::Forward(0) if self.is_on_a_row.get() => Err(Motion::refusal()),
+            Motion::Forward(count) => Ok((0, count)),
+            Motion::Relative(distance) => Ok((distance.get() - 1, 1)),
+            Motion::Absolute(0) if position == 0 => Ok((0, 0)),
+            Motion::Absolute(row) if row > position => Ok((row - position - 1, 1)),
+            Motion::Absolute(_) => Err(Motion::refusal()),
+        }
+    }
+}
+
+impl Session {
+    /// Starts a SELECT or a DECLARE. After an error, as after one from [`Session::execute`].
+    pub async fn open(
+        &mut self,
+        prepared: &Prepared,
+        origin: Origin<'_>,
+        parameters: &Arc<[Value]>,
+    ) -> Result<Rc<Cursor>, Failure> {
+        let statement = prepared.statement();
+        if matches!(statement, Statement::Declare(_)) && self.state.block == Block::Idle {
+            let message = "DECLARE CURSOR can only be used in transaction blocks";
+            return Err(SqlError::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, message).into());
+        }
+        self.start(statement)?;
+        self.course.turn_ordinary()?;
+        let predecessor = self.predecessor.take();
+        let transaction = ongoing(&self.engine, &mut self.transaction, predecessor).await?;
+        self.guess.check_snapshot(transaction)?;
+        let invocation = Invocation {
+            prepared,
+            origin,
+            parameters,
+            caller: &self.caller,
+        };
+        let (reading, columns) = self.engine.open(invocation, transaction).await?;
+        let cursor = Rc::new(Cursor {
+            columns,
+            table: bind::table_names(statement).pop().map(str::to_owned),
+            reading: Some(reading).into(),
+            position: Cell::default(),
+            is_on_a_row: Cell::default(),
+        });
+        self.cursors.0.retain(|other| other.strong_count() > 0);
+        self.cursors.0.push(Rc::downgrade(&cursor));
+        Ok(cursor)
+    }
+
+    /// Moves the cursor, sends `sink` the rows that it takes, and counts them.
+    pub async fn fetch(
+        &self,
+        cursor: &Cursor,
+        motion: Motion,
+        sink: &mut impl RowSink,
+    ) -> Result<u64, Failure> {
+        let (to_pass, to_take) = cursor.plan(motion)?;
+        let mut reading = cursor.take_reading()?;
+        let txn = (self.transaction.as_ref()).expect("its cursors end with a transaction");
+        let executor = self.engine.executor();
+        sink.columns(&cursor.columns);
+        let passed = (executor.fetch(&mut reading, to_pass, txn, &mut Nowhere)).await?;
+        let taken = executor.fetch(&mut reading, to_take, txn, sink).await?;
+        cursor.reading.set(Some(reading));
+        if to_take > 0 {
+            cursor.position.update(|row| row + passed + taken);
+            cursor.is_on_a_row.set(taken == to_take);
+        }
+        Ok(taken)
+    }
+
+    /// The same, but the rows go nowhere.
+    pub async fn skip(&self, cursor: &Cursor, motion: Motion) -> Result<u64, Failure> {
+        match motion {
+            Motion::Forward(0) => Ok(cursor.is_on_a_row.get().into()),
+            _ => self.fetch(cursor, motion, &mut Nowhere).await,
+        }
+    }
+
+    pub(super) fn has_cursors(&self) -> bool {
+        !self.cursors.0.is_empty()
+    }
+
+    /// Sees to it that no cursor will show what `statement` is about to write.
+    pub(super) async fn shield_cursors(&self, statement: &Statement) -> Result<(), Failure> {
+        let (Some(txn), Some(_)) = (&self.transaction, statement.writes()) else {
+            return Ok(());
+        };
+        let tables = bind::table_names(statement);
+        let is_at_risk = |cursor: &Rc<Cursor>| {
+            (cursor.table.as_deref()).is_some_and(|table| tables.contains(&table))
+        };
+        for cursor in (self.cursors.0.iter().filter_map(Weak::upgrade)).filter(is_at_risk) {
+            let mut reading = cursor.take_reading()?;
+            if reading.would_see_later_writes() && !base::planted!("show-a-cursor-later-writes") {
+                base::rare!("sql: a cursor is read to its end before its table is written");
+                (self.engine.executor().read_to_end(&mut reading, txn)).await?;
+            }
+            cursor.reading.set(Some(reading));
+        }
+        Ok(())
+    }
+}
+
+struct Nowhere;
+
+impl RowSink for Nowhere {
+    fn columns(&mut self, _: &[ResultColumn]) {}
+
+    async fn rows(&mut self, _: Vec<Vec<Value>>) -> Result<(), SqlError> {
+        Ok(())
+    }
+
+    fn notice(&mut self, _: String) {}
+}

@@ -1,0 +1,129 @@
+//! Asks shards for pages, and settles the rows in them that are in doubt.
+//!
+//! Shards keep their rows in one order, so where one splits both halves go on from the same key.
+
+use std::rc::Rc;
+
+use base::{LocalFuture, SlotRange};
+use futures_lite::future::or;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use shard::protocol::{self, Page, Refusal, ToShard};
+use tokio::sync::oneshot;
+use value::{Selected, Selector};
+
+use super::size_bytes;
+use crate::TxnError;
+use crate::coordinator::Shared;
+use crate::doubts::{Verdicts, rereading};
+
+pub type Request = ToShard<protocol::Scan>;
+
+/// The pages that are on their way, each under the number of a lane. Dropping this stops them.
+pub struct Fetches {
+    shared: Rc<Shared>,
+    slots: SlotRange,
+    pending: FuturesUnordered<LocalFuture<'static, Result<(usize, Fetched), TxnError>>>,
+    last_page_bytes: usize,
+}
+
+pub struct Fetched {
+    /// Of the rows that were certain, and then of any that were in doubt.
+    pub selected: Vec<Selected>,
+    pub rest: Option<Request>,
+}
+
+impl Fetches {
+    pub fn new(shared: &Rc<Shared>, slots: SlotRange) -> Self {
+        Self {
+            shared: shared.clone(),
+            slots,
+            pending: FuturesUnordered::new(),
+            last_page_bytes: 0,
+        }
+    }
+
+    /// In a task of its own, which goes on while the reader is busy or its client is idle.
+    pub fn start(&mut self, lane: usize, request: Request) {
+        let (mut sender, receiver) = oneshot::channel();
+        let (shared, ToShard { route, verb }) = (self.shared.clone(), request);
+        let fetch = rereading(move || {
+            let verb = verb.clone();
+            fetch(shared.clone(), ToShard { route, verb })
+        });
+        self.shared.host.spawn(async move {
+            let dropped = async {
+                sender.closed().await;
+                None
+            };
+            if let Some(fetched) = or(dropped, async { Some(fetch.await) }).await {
+                let _unwanted = sender.send(fetched);
+            }
+        });
+        let fetched = async move { Ok((lane, receiver.await.expect("a fetch answers")?)) };
+        self.pending.push(Box::pin(fetched));
+    }
+
+    pub async fn next(&mut self) -> Result<Option<(usize, Fetched)>, TxnError> {
+        let next = self.pending.next().await.transpose()?;
+        if let Some((_, fetched)) = &next
+            && let [Selected::Rows(rows), ..] = &fetched.selected[..]
+        {
+            self.last_page_bytes = rows.len() * size_bytes(&rows[..rows.len().min(1)]);
+        }
+        Ok(next)
+    }
+
+    pub fn expected_bytes(&self) -> usize {
+        self.pending.len() * self.last_page_bytes
+    }
+
+    /// A request for each shard that now holds any of the slots that `rest` was for.
+    pub fn onward(&self, rest: &Request) -> Vec<Request> {
+        let slots = SlotRange {
+            first: rest.route.slots.first.max(self.slots.first),
+            last: rest.route.slots.last.min(self.slots.last),
+        };
+        let request = |route| {
+            let verb = rest.verb.clone();
+            ToShard { route, verb }
+        };
+        self.shared.router.routes(slots).map(request).collect()
+    }
+}
+
+async fn fetch(shared: Rc<Shared>, mut request: Request) -> Result<Fetched, TxnError> {
+    let Page {
+        selected,
+        doubts,
+        resume,
+    } = match shared.router.call(&request).await {
+        Err(Refusal::Ceded(_)) => {
+            base::rare!("txn: a scan goes on in both halves of a shard");
+            let (selected, rest) = (Vec::new(), Some(request));
+            return Ok(Fetched { selected, rest });
+        }
+        page => page?,
+    };
+    let scan = &request.verb;
+    let mut selected = vec![selected];
+    if !doubts.is_empty() {
+        base::rare!("txn: a scan meets prepared rows");
+        let snapshot = scan.caller.snapshot;
+        let verdicts = Verdicts::ask(&shared.router, snapshot, doubts.iter()).await?;
+        let mut selector = Selector::new(&scan.selection, &scan.parameters);
+        for doubt in doubts {
+            if let Some(row) = verdicts.settle(doubt)?
+                && !selector.is_satisfied()
+            {
+                selector.feed(&row)?;
+            }
+        }
+        selected.push(selector.finish());
+    }
+    let rest = resume.map(|start| {
+        request.verb.span.start = start;
+        request
+    });
+    Ok(Fetched { selected, rest })
+}

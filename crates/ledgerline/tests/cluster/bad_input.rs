@@ -10,7 +10,7 @@ use tempfile::TempDir;
 use crate::fixture::{TestCluster, ledgerline};
 
 #[track_caller]
-fn assert_refused(output: Output, words: &str) {
+pub fn assert_refused(output: Output, words: &str) {
     let said = String::from_utf8_lossy(&output.stderr);
     assert!(matches!(output.status.code(), Some(1 | 2)), "{said}");
     assert!(said.contains("error: ") && said.contains(words), "{said}");

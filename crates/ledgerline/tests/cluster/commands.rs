@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 
 use crate::fixture::TestCluster;
 
-fn printed(output: Output) -> String {
+pub fn printed(output: Output) -> String {
     let errors = String::from_utf8_lossy(&output.stderr);
     assert!(output.status.success(), "{errors}");
     String::from_utf8(output.stdout).unwrap()

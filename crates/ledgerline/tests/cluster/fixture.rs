@@ -63,7 +63,10 @@ impl TestCluster {
     }
 
     pub async fn connect(&self, coordinator: usize) -> Client {
-        let port = self.sql_port(coordinator);
+        Self::connect_to(self.sql_port(coordinator)).await
+    }
+
+    pub async fn connect_to(port: u16) -> Client {
         let settings = format!("host=127.0.0.1 port={port} user=ledgerline");
         let (client, connection) = tokio_postgres::connect(&settings, NoTls).await.unwrap();
         tokio::spawn(connection);

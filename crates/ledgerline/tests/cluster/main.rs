@@ -10,6 +10,7 @@ mod drills;
 mod fixture;
 mod history;
 mod large;
+mod operating;
 mod protocol;
 mod quillpay;
 mod rolling;

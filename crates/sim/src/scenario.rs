@@ -5,8 +5,8 @@ use std::time::Duration;
 use node::Settings;
 use simhost::Random;
 
-use crate::cluster::Layout;
-use crate::faults::Faults;
+use crate::cluster::{Balancing, Layout};
+use crate::faults::{Faults, Targets};
 use crate::workload::Load;
 
 #[derive(Clone, Debug)]
@@ -20,7 +20,7 @@ pub struct Scenario {
 
 impl Scenario {
     pub fn draw(random: &Random) -> Self {
-        Self {
+        let mut scenario = Self {
             layout: Layout {
                 data_nodes: random.pick(&[3, 3, 3, 4, 5]),
                 coordinators: random.pick(&[2, 2, 3]),
@@ -31,7 +31,25 @@ impl Scenario {
             load: Load::draw(random),
             faults: Faults::draw(random),
             span: Duration::from_secs(random.pick(&[3, 4, 6, 6, 8, 14])),
+        };
+        if scenario.faults.targets == Targets::Everything && random.chance(0.5) {
+            scenario.layout.balancing = Some(draw_balancing(random));
         }
+        scenario
+    }
+}
+
+/// So hasty that most faults find a move or a split under way, and many set off a repair.
+fn draw_balancing(random: &Random) -> Balancing {
+    let ms = Duration::from_millis;
+    Balancing {
+        spares: random.pick(&[1, 1, 2, 3]),
+        zones: random.pick(&[1, 1, 1, 2, 3]),
+        settings: placement::Settings {
+            replace_after: random.pick(&[ms(300), ms(1000), ms(3000)]),
+            calm: random.pick(&[ms(100), ms(100), ms(500)]),
+            max_shard_bytes: random.pick(&[u64::MAX, u64::MAX, 4000, 1000]),
+        },
     }
 }
 

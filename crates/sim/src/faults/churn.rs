@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use base::GroupId;
-use node::VouchError;
-use placement::REPLICAS;
+use node::{Objection, Spread, VouchError};
+use placement::{REPLICAS, Standing};
 use replica::Wait;
 
 use super::Saboteur;
@@ -17,8 +17,9 @@ impl Saboteur {
     pub(super) async fn churn(&self) {
         loop {
             self.idle(self.random.pick(&[100, 1000, 2500])).await;
-            match self.random.below(4) {
+            match self.random.below(6) {
                 0 => self.bury(),
+                1 | 2 => self.drain().await,
                 _ => self.join(),
             }
         }
@@ -28,6 +29,27 @@ impl Saboteur {
         if let Some(spare) = self.cluster.spare() {
             tracing::info!("{} joins", spare.name());
             spare.enlist();
+        }
+    }
+
+    /// The operator may lose patience, and then either leaves the node draining or takes it back.
+    async fn drain(&self) {
+        let living: Vec<_> = self.cluster.living_data_nodes().cloned().collect();
+        let (victim, admin) = (self.random.pick(&living), self.cluster.admin());
+        let drain = admin.drain(victim.name(), Spread::Forgo).await;
+        tracing::info!("draining {}: {:?}", victim.name(), drain.as_ref().err());
+        let Ok(drain) = drain else {
+            return self.join();
+        };
+        let patience = Duration::from_millis(self.random.pick(&[20, 300, 3000]));
+        match self.host.timeout(patience, drain.finish(|_| {})).await {
+            Ok(Ok(())) if self.cluster.living_data_nodes().count() > REPLICAS => {
+                tracing::info!("{} is switched off", victim.name());
+                victim.bury();
+                _ = admin.remove(victim.name(), Spread::Forgo, |_| {}).await;
+            }
+            _ if self.random.chance(0.7) => drop(admin.undrain(victim.name()).await),
+            _ => {}
         }
     }
 
@@ -55,6 +77,7 @@ impl Saboteur {
         let cluster = &self.cluster;
         let is_missed = |it: &&Member| it.is_buried() && cluster.is_holder(it);
         while let Some(dead) = cluster.data_nodes.iter().find(is_missed) {
+            self.keep_enough_nodes().await;
             let before = self.stalled();
             let has_left = async {
                 while is_missed(&dead) {
@@ -64,6 +87,26 @@ impl Saboteur {
             _ = self.host.timeout(STALL, has_left).await;
             for group in self.stalled().into_iter().filter(|it| before.contains(it)) {
                 self.unstall(group, dead).await;
+            }
+        }
+        self.keep_enough_nodes().await;
+    }
+
+    /// Calls off the drains, if deaths have left too few other nodes.
+    async fn keep_enough_nodes(&self) {
+        let (cluster, map) = (&self.cluster, self.cluster.map());
+        let standing = |member| cluster.id_of(member).map(|id| map.node(id).standing);
+        let nodes = cluster.living_data_nodes();
+        let (draining, others): (Vec<_>, Vec<_>) =
+            nodes.partition(|it| standing(it) == Some(Standing::Draining));
+        for member in draining.iter().filter(|_| others.len() < REPLICAS) {
+            while cluster
+                .admin()
+                .undrain(member.name())
+                .await
+                .is_err_and(|it| !matches!(it, Objection::NotDraining(_)))
+            {
+                self.idle(100).await;
             }
         }
     }

@@ -5,7 +5,7 @@ use std::fmt::Display;
 use std::rc::Rc;
 
 use base::{BootId, GroupId, Host};
-use replica::{ReplicaStatus, Replicas, VouchError, Wait};
+use replica::{ReplicaStatus, Replicas, VouchError};
 use rpc::Server;
 use serde::{Deserialize, Serialize};
 
@@ -99,7 +99,7 @@ impl Reporter {
             return Vec::new();
         };
         let mut doubted = replicas.statuses();
-        doubted.retain(|replica| matches!(replica.waiting, Some(Wait::Answers(_))));
+        doubted.retain(ReplicaStatus::is_doubted);
         let groups = doubted.iter().map(|replica| replica.group);
         groups.map(|group| replicas.vouch(group)).collect()
     }

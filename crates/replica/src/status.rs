@@ -53,6 +53,18 @@ pub enum VouchError {
     Incomplete,
 }
 
+impl ReplicaStatus {
+    /// Whether only the doubt about its disk holds it back: it lacks a member's answer, or else the
+    /// log that a member told of, with no leader to send it. That member may be gone for good.
+    pub fn is_doubted(&self) -> bool {
+        match self.waiting {
+            Some(Wait::Answers(_)) => true,
+            Some(Wait::CatchingUp) => self.leader.is_none(),
+            _ => false,
+        }
+    }
+}
+
 impl fmt::Display for ReplicaStatus {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match (&self.waiting, self.role, self.leader) {

@@ -33,7 +33,7 @@ pub fn explain(members: &[Member], map: &ClusterMap) -> String {
         members.iter().filter(chosen).map(|it| it.name).collect()
     };
     let down = names(|member| member.report.is_none());
-    let doubted = names(|member| matches!(member.wait(), Some(Wait::Answers(_))));
+    let doubted = names(|member| member.replica.is_some_and(|it| it.is_doubted()));
     let lost = names(|member| member.wait() == Some(&Wait::DataLost));
 
     let mut text = troubles.join("; ") + ".";

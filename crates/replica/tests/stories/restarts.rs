@@ -208,6 +208,25 @@ fn an_operator_can_vouch_for_a_disk_when_a_member_is_gone() {
 }
 
 #[test]
+fn a_disk_can_be_vouched_for_when_the_best_log_reported_has_died_with_its_node() {
+    tell(&Settings::default(), async |cluster| {
+        let leadership = cluster.leadership_of(A).await;
+        cluster.machines[B].crash();
+        cluster.isolate(A);
+        assert_eq!(cluster.propose(&leadership).await, Err(Deposed));
+        cluster.sim.network().heal();
+        cluster.restart(B);
+        cluster.wait_until_waiting(B, Wait::CatchingUp).await;
+        cluster.machines[A].crash();
+
+        cluster.assert_no_leader_among(&[B, C]).await;
+        assert!(cluster.status(B).is_doubted());
+        assert_eq!(cluster.replicas(B).vouch(GROUP), Ok(()));
+        cluster.commit(3).await;
+    });
+}
+
+#[test]
 fn nobody_can_vouch_for_an_empty_disk() {
     tell(&Settings::default(), async |cluster| {
         cluster.machines[A].crash();

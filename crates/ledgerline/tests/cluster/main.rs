@@ -8,6 +8,7 @@ mod damage;
 mod demo;
 mod drills;
 mod fixture;
+mod growth;
 mod history;
 mod large;
 mod operating;

@@ -5,7 +5,6 @@ use std::time::Duration;
 use base::GroupId;
 use node::{Objection, Spread, VouchError};
 use placement::{REPLICAS, Standing};
-use replica::Wait;
 
 use super::Saboteur;
 use crate::cluster::Member;
@@ -78,14 +77,18 @@ impl Saboteur {
         let is_missed = |it: &&Member| it.is_buried() && cluster.is_holder(it);
         while let Some(dead) = cluster.data_nodes.iter().find(is_missed) {
             self.keep_enough_nodes().await;
-            let before = self.stalled();
+            let before = self.stalled(dead);
             let has_left = async {
                 while is_missed(&dead) {
                     self.idle(100).await;
                 }
             };
             _ = self.host.timeout(STALL, has_left).await;
-            for group in self.stalled().into_iter().filter(|it| before.contains(it)) {
+            for group in self
+                .stalled(dead)
+                .into_iter()
+                .filter(|it| before.contains(it))
+            {
                 self.unstall(group, dead).await;
             }
         }
@@ -111,23 +114,24 @@ impl Saboteur {
         }
     }
 
-    fn stalled(&self) -> Vec<GroupId> {
+    /// The shards of `dead` that have no leader.
+    fn stalled(&self, dead: &Member) -> Vec<GroupId> {
         let map = self.cluster.map();
-        let groups = map.shards().iter().map(|shard| shard.id.into());
+        let id = self.cluster.id_of(dead);
+        let held = map
+            .shards()
+            .iter()
+            .filter(|it| id.is_some_and(|id| it.is_held_by(id)));
+        let groups = held.map(|shard| shard.id.into());
         groups
             .filter(|&it| self.cluster.leader(it).is_none())
             .collect()
     }
 
     async fn unstall(&self, group: GroupId, dead: &Member) {
-        let dead_id = self.cluster.id_of(dead);
-        let awaits_the_dead = |member: &Member| {
-            let wait = member.replica(group).and_then(|it| it.waiting);
-            matches!(wait, Some(Wait::Answers(nodes)) if nodes.iter().any(|it| Some(*it) == dead_id))
-        };
         let mut outcomes = Vec::new();
         for member in self.cluster.holders(group) {
-            if awaits_the_dead(&member) {
+            if member.replica(group).is_some_and(|it| it.is_doubted()) {
                 outcomes.push(self.cluster.admin().vouch(member.name()).await);
                 tracing::info!("vouched for {}: {:?}", member.name(), outcomes.last());
             }

@@ -2,6 +2,7 @@
 
 mod coordinators;
 mod disks;
+mod growth;
 mod oracles;
 mod rolling;
 
@@ -17,6 +18,10 @@ const SOME_COMMITS: u64 = 20;
 /// Tells the story with 30% of the load on one account in a hundred, and again under Zipf's law.
 /// Each time it ends with everything healed and checked, and must fail with any of `bugs` planted.
 fn under_load(bugs: &[&'static str], story: impl AsyncFn(&Sim, &Trial)) {
+    under_load_on(&Layout::default(), bugs, story);
+}
+
+fn under_load_on(layout: &Layout, bugs: &[&'static str], story: impl AsyncFn(&Sim, &Trial)) {
     for skew in [Skew::Hot, Skew::Zipf] {
         println!("under the skew {skew:?}");
         prove(bugs, |bug| {
@@ -31,7 +36,7 @@ fn under_load(bugs: &[&'static str], story: impl AsyncFn(&Sim, &Trial)) {
                 imports: 0.0,
             };
             sim.run(async {
-                let trial = Trial::begin(&sim, &Layout::default(), load).await;
+                let trial = Trial::begin(&sim, layout, load).await;
                 trial.await_commits(SOME_COMMITS).await;
                 probe::plant(bug);
                 story(&sim, &trial).await;

@@ -104,3 +104,15 @@ fn a_quiet_store_gives_back_the_room_of_a_cleared_group() {
     await_shrinking(folder.path(), full / 3);
     assert_eq!(count(&disk, SPARED), ROWS / 5);
 }
+
+#[test]
+fn a_quiet_store_gives_back_the_room_of_values_that_newer_files_have_replaced() {
+    let folder = TempDir::new().unwrap();
+    let disk = disk::open(&Folder::claim(folder.path()).unwrap(), 256 << 20).unwrap();
+    fill(&disk, SPARED, ROWS);
+    let once = table_bytes(folder.path());
+    fill(&disk, SPARED, ROWS / 2);
+    fill(&disk, SPARED, ROWS / 4);
+    await_shrinking(folder.path(), once + once / 10);
+    assert_eq!(count(&disk, SPARED), ROWS);
+}

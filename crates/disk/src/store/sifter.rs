@@ -1,9 +1,9 @@
-//! A thread that has RocksDB compact the stretches of keys that are mostly leftovers.
+//! A thread that has RocksDB compact the stretches of keys that are largely waste: leftovers, and
+//! values that newer files have replaced.
 //!
 //! RocksDB compacts only where writes push it to, so a quiet node or a dropped table would keep its
-//! leftovers for ever. Each round cuts a space into a fixed number of stretches and samples each,
-//! so looking costs the same however large the store is. Compacting only what is at least half
-//! leftovers costs, for each byte freed, at most one byte rewritten.
+//! waste for ever. Each round cuts a space into a fixed number of stretches and samples each, so
+//! looking costs the same however large the store is.
 
 use std::io;
 use std::sync::Arc;
@@ -11,6 +11,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
+use rocksdb::perf::{self, PerfContext, PerfMetric, PerfStatsLevel};
 use rocksdb::{ColumnFamily, CompactOptions, DB, Range, ReadOptions};
 use storage::Space;
 
@@ -18,17 +19,23 @@ use super::database::Database;
 use super::sieves::Filter;
 
 const ROUND_EVERY: Duration = Duration::from_secs(5);
-/// After each round the thread rests for this many times as long as it took.
-const REST_RATIO: u32 = 10;
+/// A store is quiet when it has not been flushed for this long.
+const QUIET: Duration = Duration::from_secs(15);
+/// Until then, the thread rests after each round for this many times as long as it took.
+const BUSY_REST_RATIO: u32 = 10;
+/// So that about one byte is rewritten, at most, for each that is freed.
+const TOLERANCE: f64 = 0.5;
+/// An audit wades through all the waste among the newest versions, so a quiet store keeps less.
+const AUDITS_TOLERANCE: f64 = 0.15;
 const STRETCHES: u64 = 64;
 /// Less than this is not worth rewriting a file for.
 const MIN_STRETCH_BYTES: u64 = 256 << 10;
 /// Stretches are cut ever finer by halving the range of keys, down to this many leading bytes.
 const MAX_PREFIX_BYTES: usize = 48;
-/// A stretch is spared as soon as this many keys show it to be mostly alive,
-const MIN_SAMPLE_KEYS: usize = 64;
+/// A stretch is spared as soon as this many keys show it not to be wasteful,
+const MIN_SAMPLE_KEYS: u64 = 64;
 /// and condemned only by all of its keys or this many: a row's oldest versions come first.
-const MAX_SAMPLE_KEYS: usize = 16 << 10;
+const MAX_SAMPLE_KEYS: u64 = 16 << 10;
 /// One compaction takes no more than this, unless one stretch does, so that closing is not held up.
 const MAX_RUN_BYTES: u64 = 512 << 20;
 
@@ -38,21 +45,11 @@ pub struct Sifter(Option<(mpsc::Sender<()>, JoinHandle<()>)>);
 impl Sifter {
     pub fn start(database: Arc<Database>) -> io::Result<Self> {
         let (line, closed) = mpsc::channel();
-        let is_open_after = move |rest| closed.recv_timeout(rest) == Err(RecvTimeoutError::Timeout);
-        let thread = thread::Builder::new().name("sifter".into()).spawn(move || {
-            let mut rest = ROUND_EVERY;
-            while is_open_after(rest) {
-                let began = Instant::now();
-                for space in Space::REPLICATED {
-                    let survey = Survey::of(&database, space);
-                    let runs = survey.runs_of_leftovers().into_iter();
-                    runs.take_while(|_| is_open_after(Duration::ZERO))
-                        .for_each(|run| survey.compact(&run));
-                }
-                rest = ROUND_EVERY.max(began.elapsed() * REST_RATIO);
-            }
-        });
-        Ok(Self(Some((line, thread?))))
+        let is_open_after =
+            move |pause| closed.recv_timeout(pause) == Err(RecvTimeoutError::Timeout);
+        let thread = thread::Builder::new().name("sifter".into());
+        let thread = thread.spawn(move || go_round(&database, is_open_after))?;
+        Ok(Self(Some((line, thread))))
     }
 }
 
@@ -62,6 +59,40 @@ impl Drop for Sifter {
             drop(line);
             drop(thread.join());
         }
+    }
+}
+
+fn go_round(database: &Database, is_open_after: impl Fn(Duration) -> bool) {
+    perf::set_perf_stats(PerfStatsLevel::EnableCount);
+    let (mut flushes, mut flushed_at) = (0, Instant::now());
+    let (mut ended, mut took) = (Instant::now(), Duration::ZERO);
+    while is_open_after(ROUND_EVERY) {
+        let (began, sequence) = (Instant::now(), database.rocks.latest_sequence_number());
+        if sequence != flushes {
+            (flushes, flushed_at) = (sequence, began);
+        }
+        let is_quiet = began - flushed_at >= QUIET;
+        if began - ended < took * if is_quiet { 1 } else { BUSY_REST_RATIO } {
+            continue;
+        }
+        for space in Space::REPLICATED {
+            let survey = Survey {
+                rocks: &database.rocks,
+                family: database.family(space),
+                filter: database.sieves.filter(space),
+                tolerance: match (space, is_quiet) {
+                    (Space::Latest, true) => AUDITS_TOLERANCE,
+                    _ => TOLERANCE,
+                },
+            };
+            for run in survey.wasteful_runs() {
+                // Compacting one run takes whole files, and so may have done for the next.
+                if is_open_after(Duration::ZERO) && survey.is_wasteful(&run) {
+                    survey.compact(&run);
+                }
+            }
+        }
+        (ended, took) = (Instant::now(), began.elapsed());
     }
 }
 
@@ -78,26 +109,20 @@ struct Survey<'a> {
     rocks: &'a DB,
     family: &'a ColumnFamily,
     filter: Filter,
+    /// The share of waste from which a stretch is compacted.
+    tolerance: f64,
 }
 
-impl<'a> Survey<'a> {
-    fn of(database: &'a Database, space: Space) -> Self {
-        Self {
-            rocks: &database.rocks,
-            family: database.family(space),
-            filter: database.sieves.filter(space),
-        }
-    }
-
-    /// The stretches that are mostly leftovers, with neighbours joined.
-    fn runs_of_leftovers(&self) -> Vec<Stretch> {
+impl Survey<'_> {
+    /// The wasteful stretches, with neighbours joined.
+    fn wasteful_runs(&self) -> Vec<Stretch> {
         let whole = self.stretch([0; _], [u8::MAX; _]);
         let max_bytes = MIN_STRETCH_BYTES.max(whole.bytes / STRETCHES);
         let mut stretches = Vec::new();
         self.cut(whole, 0, max_bytes, &mut stretches);
         let (mut runs, mut run) = (Vec::new(), None::<Stretch>);
         for stretch in stretches {
-            if !self.is_mostly_leftovers(&stretch) {
+            if !self.is_wasteful(&stretch) {
                 runs.extend(run.take());
             } else if let Some(run) = run.as_mut().filter(|run| run.bytes < MAX_RUN_BYTES) {
                 (run.end, run.bytes) = (stretch.end, run.bytes + stretch.bytes);
@@ -129,22 +154,26 @@ impl<'a> Survey<'a> {
     }
 
     /// True as well if it has no keys: what takes up its room has been deleted.
-    fn is_mostly_leftovers(&self, stretch: &Stretch) -> bool {
+    fn is_wasteful(&self, stretch: &Stretch) -> bool {
         let mut options = ReadOptions::default();
         options.set_iterate_upper_bound(stretch.end);
         options.fill_cache(false);
         let mut cursor = self.rocks.raw_iterator_cf_opt(self.family, options);
         cursor.seek(stretch.start);
-        let (mut seen, mut leftovers) = (0, 0);
+        let mut counts = PerfContext::default();
+        counts.reset();
+        let (mut seen, mut needed, mut is_wasteful) = (0, 0, true);
         while let Some((key, value)) = cursor.item()
             && seen < MAX_SAMPLE_KEYS
-            && (seen < MIN_SAMPLE_KEYS || 2 * leftovers >= seen)
+            && (seen < MIN_SAMPLE_KEYS || is_wasteful)
         {
             seen += 1;
-            leftovers += usize::from(self.filter.drops(key, value));
+            needed += u64::from(!self.filter.drops(key, value));
             cursor.next();
+            let passed = counts.metric(PerfMetric::InternalKeySkippedCount).max(seen);
+            is_wasteful = (passed - needed) as f64 >= passed as f64 * self.tolerance;
         }
-        cursor.status().is_ok() && 2 * leftovers >= seen
+        cursor.status().is_ok() && is_wasteful
     }
 
     /// If this fails, so does the store's next write.

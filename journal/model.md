@@ -32,6 +32,10 @@ so the model leaves out a blind transaction that is run in order.
 
 All three, and the 14 variants that each leave out a rule, take 20 s on two cores of a busy machine.
 
+Letting a home forget a finished decision has since brought the three to 2,927,622, 2,089,504 and
+5,049,600 states, and added two variants. The mark is one step there, taken when no shard has the writer
+prepared. How it is gathered is outside the model.
+
 ## What it found
 
 No fault in the protocol. Each variant fails, so none of those rules is spare. A new leader needs all

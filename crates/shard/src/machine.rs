@@ -8,7 +8,7 @@ use std::ops::ControlFlow;
 use std::rc::Rc;
 
 use base::codec::{self, Malformed};
-use base::{GroupId, Key, Slot, Term, Timestamp, TxnId};
+use base::{GroupId, Key, Slot, TableId, Term, Timestamp, TxnId};
 use serde::{Deserialize, Serialize};
 use storage::{Batch, DiskError, Space, View};
 use value::Increment;
@@ -39,6 +39,8 @@ pub enum Command {
     Finish(PartId, Outcome),
     Fold(Fold),
     Advance(Bounds),
+    /// A dropped table no longer counts towards the shard's size.
+    Bury(TableId),
     /// Followed by the rows.
     Spill(TxnId),
     Undo(Undo),
@@ -215,6 +217,7 @@ impl Replicated {
                 self.bequest.1 = (self.bequest.0.len() == bequest_bytes).then_some(term);
             }
             Command::Advance(to) => self.advance(to),
+            Command::Bury(table) => self.holding.sizes.forget(table),
             Command::Prepare(id) => {
                 let (bytes, is_saved) = (command.to_vec(), false);
                 self.parts.insert(id, KeptPart { bytes, is_saved });
@@ -242,7 +245,7 @@ impl Replicated {
                 self.spills.borrow_mut().cover(group, txn, keys, batch);
             }
             Command::Undo(undo) => {
-                self.holding.bytes = (self.holding.bytes).saturating_add_signed(undo.growth_bytes);
+                self.holding.sizes.grow(undo.table, undo.growth_bytes);
                 self.spills.borrow_mut().undo(group, undo, batch);
             }
             Command::Split(step) => self.apply_step(step, batch)?,
@@ -251,8 +254,7 @@ impl Replicated {
     }
 
     fn commit(&mut self, key: &Key, write: &RowWrite, at: Timestamp, batch: &mut Batch) {
-        let bytes = &mut self.holding.bytes;
-        *bytes = bytes.saturating_add_signed(write.growth_bytes(key));
+        (self.holding.sizes).grow(key.table(), write.growth_bytes(key));
         write.commit(self.group, key, at, batch);
     }
 

@@ -124,7 +124,7 @@ impl Seat {
             shard: self.shard,
             slots: holding.slots(),
             last_heir: holding.last_heir,
-            bytes: holding.bytes,
+            bytes: holding.sizes.total_bytes(),
             requests_per_second: self.leader().map_or(0, |it| it.meter.per_second(now)),
         }
     }

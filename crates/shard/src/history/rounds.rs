@@ -9,6 +9,7 @@ use base::{SlotRange, Timestamp};
 
 use super::Bounds;
 use super::reckoner::{Reckon, Reckoning};
+use crate::machine::Command;
 use crate::seat::Seat;
 use crate::shards::DataNode;
 
@@ -44,6 +45,7 @@ pub async fn go_round(node: Rc<DataNode>, seats: impl Fn() -> Vec<Rc<Seat>>) {
             .max_by_key(|it| it.timestamp)
         {
             has_changed = node.graves.refresh(&node.router, now).await;
+            seats().iter().for_each(|seat| seat.bury());
         }
         let pause = answers.iter().map(|answer| answer.repeat_after).min();
         node.host.sleep(pause.unwrap_or(PATIENCE)).await;
@@ -75,6 +77,16 @@ impl Seat {
             && leader.bounds.get().raised_to(to) != leader.bounds.get()
         {
             drop(leader.advance(to));
+        }
+    }
+
+    fn bury(&self) {
+        let (dropped, state) = (self.node.graves.dropped(), self.state.borrow());
+        if let Some(leader) = self.leader() {
+            let tables = state.holding.sizes.tables();
+            for table in tables.filter(|table| dropped.contains_key(table)) {
+                drop(leader.log(&Command::Bury(table)));
+            }
         }
     }
 

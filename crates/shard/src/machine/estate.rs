@@ -9,14 +9,14 @@ use storage::{Batch, Space};
 
 use super::{Changes, KeptPart, Part, PartId, Replicated};
 use crate::history::Bounds;
-use crate::split::{Item, Parcel, Step};
+use crate::split::{Item, Parcel, Sizes, Step};
 
 /// What an heir takes over from its source's memory, apart from prepared rows.
 #[derive(Serialize, Deserialize)]
 pub struct Estate {
     lease: Timestamp,
     bounds: Bounds,
-    bytes: u64,
+    sizes: Sizes,
 }
 
 impl Replicated {
@@ -33,7 +33,7 @@ impl Replicated {
             bounds,
             parts,
             group: _,
-            holding: _,
+            holding,
             is_sieve_stale: _,
             has_changed: _,
             stale: _,
@@ -49,7 +49,7 @@ impl Replicated {
         list(&Item::Estate(Estate {
             lease,
             bounds,
-            bytes,
+            sizes: holding.sizes.scaled_to(bytes),
         }));
         for (id, part) in parts {
             if let Some(share) = share(&part.bytes, slots)?
@@ -119,7 +119,7 @@ impl Replicated {
                 Item::Estate(estate) => {
                     self.take_parts();
                     (self.lease, self.bounds) = (estate.lease, estate.bounds);
-                    self.holding.bytes = estate.bytes;
+                    self.holding.sizes = estate.sizes;
                     self.spills.borrow_mut().forget(self.bounds.horizon);
                 }
                 Item::Part(id, part) => self.keep_part(id, part.to_vec()),

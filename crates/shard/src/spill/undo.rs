@@ -7,7 +7,7 @@
 use std::ops::ControlFlow;
 use std::rc::Rc;
 
-use base::{GroupId, Key, KeySpan, SlotRange, TxnId};
+use base::{GroupId, Key, KeySpan, SlotRange, TableId, TxnId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use storage::{Batch, DiskError, Space};
@@ -24,6 +24,7 @@ pub struct Undo {
     txn: TxnId,
     /// Each with the version that it goes back to.
     rows: Vec<(Key, Option<Version>)>,
+    pub table: TableId,
     pub growth_bytes: i64,
     /// Where the rest of its rows are.
     rest: Vec<KeySpan>,
@@ -125,6 +126,7 @@ fn next_page(
     let undo = Undo {
         txn,
         rows,
+        table: versions::key(&span.start)?.table(),
         growth_bytes,
         rest,
     };

@@ -201,7 +201,7 @@ impl Cession {
         // Once this is applied, so is all that the leader proposed.
         self.log(Step::Pause(leader.lease.served())).await?;
         let (ceded, state) = (self.heir.route.slots, &seat.state);
-        let bytes = pages.share_of(state.borrow().holding.bytes);
+        let bytes = pages.share_of(state.borrow().holding.sizes.total_bytes());
         let estate = |backlog: &mut Backlog| {
             (state.borrow()).estate_for(ceded, bytes, |item| backlog.push(item))
         };

@@ -3,6 +3,7 @@
 use base::{ShardId, Slot, SlotRange, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use super::Sizes;
 use super::parcel::{Parcel, Position};
 use crate::protocol::Heir;
 
@@ -15,8 +16,7 @@ pub struct Holding {
     handed: Option<Position>,
     /// It cedes nothing more to this heir, or to an older one.
     pub last_heir: Option<ShardId>,
-    /// About how much its rows' newest versions take.
-    pub bytes: u64,
+    pub sizes: Sizes,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,7 +87,7 @@ impl Holding {
         self.close(heir.route.shard);
         self.heirs.push(heir);
         self.handed = Some(handed);
-        self.bytes = self.bytes.saturating_sub(bytes);
+        self.sizes = (self.sizes).scaled_to(self.sizes.total_bytes().saturating_sub(bytes));
         Some(kept)
     }
 

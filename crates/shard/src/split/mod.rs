@@ -16,9 +16,11 @@ mod cession;
 mod heir;
 mod holding;
 mod parcel;
+mod sizes;
 mod stream;
 
 pub use cession::Ceding;
 pub use heir::{inherit, receive};
 pub use holding::{Holding, Step};
 pub use parcel::{Item, Parcel};
+pub use sizes::Sizes;

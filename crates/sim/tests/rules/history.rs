@@ -283,6 +283,25 @@ fn a_dropped_tables_rows_go_once_no_snapshot_has_the_table() {
 }
 
 #[test]
+fn a_dropped_table_stops_counting_towards_the_size_of_its_shards() {
+    tell(&[], async |bank| {
+        let size = async || {
+            bank.pass_ages().await;
+            let status = bank.cluster.admin().status().await.unwrap();
+            status.shards.iter().map(|shard| shard.bytes).sum::<u64>()
+        };
+        let (before, mut owner) = (size().await, bank.teller().await);
+        let create = "CREATE TABLE notes (id int PRIMARY KEY, note text)";
+        owner.run(create).await.unwrap();
+        let insert = format!("INSERT INTO notes VALUES (1, '{}')", "x".repeat(5000));
+        owner.run(&insert).await.unwrap();
+        assert!(size().await > before + 5000);
+        owner.run("DROP TABLE notes").await.unwrap();
+        assert!(size().await < before + 200);
+    });
+}
+
+#[test]
 fn a_new_leader_inherits_an_addition_whose_row_has_gone_with_its_table() {
     tell(&[], async |bank| {
         let addition = bank.prepared_addition(10).await.unwrap();

@@ -18,11 +18,12 @@ use crate::run::{Summary, run_seed};
 /// Deep futures in an unoptimised build need more than a thread's usual stack.
 const STACK_BYTES: usize = 16 << 20;
 
-/// These need a run of coincidences across several moves of one group, which random faults do not
-/// make. The stories of the `replica` crate stage each, and fail if it goes unnoticed.
-const STAGED_BUGS: [&str; 5] = [
+/// These need a run of coincidences across several moves of one group, or attempts at one split,
+/// which random faults do not make. A story stages each, and fails if it goes unnoticed.
+const STAGED_BUGS: [&str; 6] = [
     "ask-only-the-members-on-disk",
     "discard-on-stale-word",
+    "heed-an-earlier-attempt",
     "swap-for-a-learner-with-no-copy",
     "swap-voters-unannounced",
     "trust-a-rejoined-replica",

@@ -51,6 +51,11 @@ fn shortcut(bug: &str) -> Option<Fault> {
         "honour-an-old-bequest" | "restart-an-interrupted-write" | "shorten-a-lease-too-far" => {
             Fault::Terminate
         }
+        "deal-a-write-to-one-half"
+        | "keep-an-earlier-attempt"
+        | "leave-an-heir-waiting"
+        | "split-without-decisions"
+        | "split-without-the-lease" => Fault::HarrySplit,
         "trust-messages-of-an-earlier-boot" => Fault::Haunt,
         _ => return None,
     })

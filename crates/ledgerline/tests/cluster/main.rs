@@ -15,4 +15,5 @@ mod operating;
 mod protocol;
 mod quillpay;
 mod rolling;
+mod splits;
 mod sql;

@@ -80,7 +80,10 @@ impl Replicated {
                     self.is_sieve_stale = true;
                 }
             }
-            Step::CallOff(heir) => self.holding.close(heir),
+            Step::CallOff(heir) => {
+                base::rare!("shard: a split is called off");
+                self.holding.close(heir);
+            }
             Step::Receive(parcel) => self.receive(&parcel, batch)?,
             Step::Inherit(slots, handed) => {
                 self.holding.inherit(slots, handed);

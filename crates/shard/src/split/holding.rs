@@ -74,8 +74,7 @@ impl Holding {
     pub fn without(&self, heir: &Heir) -> Option<SlotRange> {
         let (SlotRange { first, last }, ceded) = (self.slots()?, heir.route.slots);
         let is_upper_part = first < ceded.first && ceded.first <= last && ceded.last == last;
-        let is_open =
-            self.last_heir < Some(heir.route.shard) || base::planted!("cede-after-calling-off");
+        let is_open = self.last_heir < Some(heir.route.shard);
         let last = Slot(ceded.first.0.saturating_sub(1));
         (is_upper_part && is_open).then_some(SlotRange { first, last })
     }
@@ -131,5 +130,35 @@ impl Holding {
         if self.title == Title::Receiving(handed) {
             self.title = Title::Holds(slots);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use base::Term;
+
+    use super::super::parcel::Attempt;
+    use super::*;
+    use crate::protocol::Route;
+
+    fn cedes(source: &mut Holding, heir: u32, first: u32, last: u32) -> bool {
+        let (shard, first, last) = (ShardId(heir), Slot(first), Slot(last));
+        let (slots, replicas) = (SlotRange { first, last }, Vec::new());
+        let (route, term) = (Route { shard, slots }, Term(1));
+        let handed = Position::start(Attempt { term, number: 1 });
+        source.cede(Heir { route, replicas }, handed, 0).is_some()
+    }
+
+    #[test]
+    fn a_source_cedes_only_its_upper_part_and_nothing_once_it_has_called_that_off() {
+        let source = &mut Holding::default();
+        source.found(SlotRange::ALL);
+        assert!(!cedes(source, 1, 0, u32::MAX));
+        assert!(!cedes(source, 1, 100, 200));
+        source.close(ShardId(1));
+        assert!(!cedes(source, 1, 100, u32::MAX));
+        assert!(cedes(source, 2, 100, u32::MAX));
+        assert!(!cedes(source, 3, 100, u32::MAX));
+        assert!(cedes(source, 3, 50, 99));
     }
 }

@@ -17,6 +17,7 @@ mod history;
 mod leases;
 mod reads;
 mod spills;
+mod splits;
 mod stage;
 mod timestamps;
 mod writes;

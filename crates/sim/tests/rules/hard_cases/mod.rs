@@ -26,15 +26,7 @@ fn under_load_on(layout: &Layout, bugs: &[&'static str], story: impl AsyncFn(&Si
         println!("under the skew {skew:?}");
         prove(bugs, |bug| {
             let sim = Sim::new(0);
-            let load = Load {
-                mix: Mix::transfers(skew),
-                clients: 6,
-                burst_every: 100 * MILLISECOND,
-                burst_length: 3,
-                patience: SECOND / 2,
-                interruptions: 0.0,
-                imports: 0.0,
-            };
+            let load = steady_load(skew);
             sim.run(async {
                 let trial = Trial::begin(&sim, layout, load).await;
                 trial.await_commits(SOME_COMMITS).await;
@@ -45,5 +37,17 @@ fn under_load_on(layout: &Layout, bugs: &[&'static str], story: impl AsyncFn(&Si
                 }
             });
         });
+    }
+}
+
+pub fn steady_load(skew: Skew) -> Load {
+    Load {
+        mix: Mix::transfers(skew),
+        clients: 6,
+        burst_every: 100 * MILLISECOND,
+        burst_length: 3,
+        patience: SECOND / 2,
+        interruptions: 0.0,
+        imports: 0.0,
     }
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use base::{GroupId, Key, TableId, Timestamp};
 use node::{Settings, ShardStatus};
+use placement::ShardInfo;
 use rpc::Links;
 use shard::protocol::{Refusal, Route, ToShard, Verb};
 use sim::{Cluster, Layout, Member};
@@ -108,16 +109,18 @@ impl<'a> Bank<'a> {
         value::key::encode(self.table, [&Value::Integer(self.ids[account as usize])])
     }
 
+    /// As it was laid out.
     pub fn shard(&self, account: Account) -> &ShardStatus {
         &self.cluster.shards[usize::from(account != Account::Alice)]
     }
 
+    /// By the newest map.
     pub fn route(&self, account: Account) -> Route {
-        route_to(self.shard(account))
+        route_to(self.cluster.map().shard_for(self.key(account).slot()))
     }
 
     pub fn group(&self, account: Account) -> GroupId {
-        self.shard(account).id.into()
+        self.route(account).shard.into()
     }
 
     pub fn leader(&self, account: Account) -> Member {
@@ -191,7 +194,7 @@ impl<'a> Bank<'a> {
     }
 }
 
-pub fn route_to(shard: &ShardStatus) -> Route {
+pub fn route_to(shard: &ShardInfo) -> Route {
     let (shard, slots) = (shard.id, shard.slots);
     Route { shard, slots }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use base::{KeySpan, Timestamp, TxnId};
 use shard::protocol::{
     Ask, Caller, Change, Decide, Finish, Footing, Found, Fused, KEEP_ALIVE_EVERY, KeepAlive,
-    OnConflict, Outcome, Prepare, Progress, Reach, Read, Refusal, Scan, ToShard, Write,
+    OnConflict, Outcome, Prepare, Progress, Reach, Read, Refusal, Route, Scan, ToShard, Write,
 };
 use sim::Member;
 use value::{
@@ -75,7 +75,7 @@ impl<'a> Puppet<'a> {
         bank.cluster.host().spawn(async move {
             while alive.strong_count() > 0 {
                 for node in &*cluster.data_nodes {
-                    for route in cluster.shards.iter().map(route_to) {
+                    for route in cluster.map().shards().iter().map(route_to) {
                         let verb = KeepAlive { txns: vec![id] };
                         let link = links.to(&node.address());
                         drop(link.call(&ToShard { route, verb }, KEEP_ALIVE_EVERY));
@@ -180,6 +180,15 @@ impl<'a> Puppet<'a> {
         let link = self.bank.links.to(&node.address());
         let verb = Finish { txn, outcome };
         link.send(&ToShard { route, verb });
+    }
+
+    /// The same, for one shard, which it may be wrong about.
+    pub async fn finish_by(&self, route: Route, outcome: Outcome) {
+        let leader = self.bank.cluster.leader(route.shard.into()).unwrap();
+        let (link, txn) = (self.bank.links.to(&leader.address()), self.id);
+        let verb = Finish { txn, outcome };
+        link.send(&ToShard { route, verb });
+        self.bank.sim.sleep(20 * MILLISECOND).await;
     }
 
     pub fn read(&self, account: Account) -> Read {

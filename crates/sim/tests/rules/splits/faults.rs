@@ -1,0 +1,179 @@
+//! Either side fails, at each step.
+
+use std::time::Duration;
+
+use base::ShardId;
+use node::{Settings, SplitError, SplitOrder};
+use rpc::Method::{Inherit, Parcel};
+use sim::{Balancing, Layout, Skew, Trial};
+use simhost::{Fate, Sim};
+
+use super::name;
+use crate::hard_cases::steady_load;
+use crate::stage::{
+    Alice, Bank, Bob, MILLISECOND, Passage, SECOND, divert, tell, tell_catching, tell_with,
+};
+
+/// How many parcels the bank's second shard sends before its cut: its rows, its decisions if it has
+/// any, and what was written meanwhile.
+const BEFORE_THE_CUT: usize = 2;
+
+#[test]
+fn what_commits_behind_the_copy_reaches_the_heir() {
+    tell_catching(&["miss-writes-during-a-copy"], async |bank| {
+        let (_, heir) = bank.split_until(Bob, (Parcel, 0), Fate::Hold).await;
+        bank.teller().await.add(Bob, 7).await.unwrap();
+        bank.sim.sleep(20 * MILLISECOND).await;
+        bank.cluster.network.release();
+        bank.await_heir(heir).await;
+        assert_eq!(bank.balance(Bob).await, 107);
+    });
+}
+
+#[test]
+fn either_leader_may_die_at_any_step() {
+    let parcels = (0..=BEFORE_THE_CUT).map(|passed| (Parcel, passed));
+    for step in parcels.chain([(Inherit, 0)]) {
+        for (fate, is_source) in [Fate::Lose, Fate::Deliver].into_iter().flat_map(both) {
+            println!("at {step:?}, with the fate {fate:?}; the source dies: {is_source}");
+            tell(async |bank| {
+                let transfer = bank.prepared_transfer().await;
+                transfer.commit().await;
+                transfer.fall_silent();
+                let (source, heir) = bank.split_until(Bob, step, fate).await;
+                let heirs_leader = bank.cluster.leader(heir.into()).unwrap();
+                let victim = if is_source { source } else { heirs_leader };
+                victim.crash();
+                bank.cluster.network.release();
+                bank.await_heir(heir).await;
+                assert_eq!(bank.balances().await, [90, 110]);
+                victim.revive();
+                bank.settled().await;
+            });
+        }
+    }
+}
+
+fn both(fate: Fate) -> [(Fate, bool); 2] {
+    [(fate, true), (fate, false)]
+}
+
+#[test]
+fn the_next_leader_tells_the_heir_what_the_last_had_no_time_to() {
+    tell_catching(&["leave-an-heir-waiting"], async |bank| {
+        let (source, heir) = bank.split_until(Bob, (Inherit, 0), Fate::Lose).await;
+        source.crash();
+        bank.await_heir(heir).await;
+        assert_eq!(bank.balance(Bob).await, 100);
+    });
+}
+
+#[test]
+fn a_source_whose_heir_falls_silent_at_the_cut_soon_serves_again_with_its_locks() {
+    tell(async |bank| {
+        let mut teller = bank.teller().await;
+        teller.run("BEGIN").await.unwrap();
+        teller.add(Bob, 7).await.unwrap();
+        let (_, heir) = (bank.split_until(Bob, (Parcel, BEFORE_THE_CUT), Fate::Hold)).await;
+        let began = bank.sim.now();
+        teller.run("COMMIT").await.unwrap();
+        assert!((100 * MILLISECOND..SECOND / 2).contains(&(bank.sim.now() - began)));
+
+        bank.cluster.network.release();
+        bank.await_heir(heir).await;
+        assert_eq!(bank.balance(Bob).await, 107);
+    });
+}
+
+#[test]
+fn an_attempt_that_starts_afresh_leaves_no_row_of_the_last() {
+    let mut settings = Settings::default();
+    settings.history.retention = Duration::ZERO;
+    tell_with(settings, &["keep-an-earlier-attempt"], async |bank| {
+        let (source, heir) = bank.split_until(Bob, (Parcel, 1), Fate::Lose).await;
+        let delete = format!("DELETE FROM accounts WHERE id = {}", name(Bob));
+        bank.teller().await.run(&delete).await.unwrap();
+        forget_bob(bank).await;
+        source.crash();
+        bank.await_heir(heir).await;
+        let mut teller = bank.teller().await;
+        let count = teller.run("SELECT count(*) FROM accounts").await.unwrap();
+        assert_eq!(count.integers(), [[2]]);
+    });
+}
+
+/// Waits until no replica of his shard has so much as a tombstone of Bob.
+async fn forget_bob(bank: &Bank<'_>) {
+    let (group, key) = (bank.group(Bob), bank.key(Bob));
+    for holder in bank.cluster.holders(group) {
+        let stored = || shard::inspect::versions(&*holder.drive().inspect(), group).unwrap();
+        while stored().iter().any(|(it, _)| *it == key) {
+            bank.sim.sleep(100 * MILLISECOND).await;
+            // A store looks for leftovers only when there may be new ones.
+            bank.teller().await.add(Alice, 0).await.unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_deposed_leaders_late_parcel_does_not_undo_its_successors_split() {
+    tell_catching(&["heed-an-earlier-attempt"], async |bank| {
+        let (old, heir) = bank.split_until(Bob, (Parcel, 0), Fate::Hold).await;
+        let (cluster, group) = (&bank.cluster, bank.group(Bob));
+        cluster.network.intercept(|frame| {
+            let is_news = |label| matches!(label, rpc::Label::Request(Inherit, _));
+            match rpc::labels(frame.bytes).any(is_news) {
+                true => Fate::Lose,
+                false => Fate::Deliver,
+            }
+        });
+        assert_eq!(bank.depose(group).await.name(), old.name());
+        bank.await_heir(heir).await;
+
+        cluster.network.heal();
+        cluster.network.release();
+        old.set_clock_rate(100);
+        assert_eq!(bank.balance(Bob).await, 100);
+    });
+}
+
+#[test]
+fn a_split_whose_heir_dies_for_good_is_called_off_and_the_source_may_split_again() {
+    let settings = placement::Settings {
+        replace_after: SECOND,
+        ..Default::default()
+    };
+    let layout = Layout {
+        shards: 1,
+        balancing: Some(Balancing {
+            spares: 3,
+            zones: 1,
+            settings,
+        }),
+        ..Layout::default()
+    };
+    let sim = Sim::new(0);
+    sim.run(async {
+        let trial = Trial::begin(&sim, &layout, steady_load(Skew::Uniform)).await;
+        let (cluster, shard) = (&trial.cluster, ShardId(0));
+        let (admin, spares) = (cluster.admin(), &cluster.data_nodes[3..]);
+        spares.iter().for_each(sim::Member::enlist);
+        cluster.caught_up().await;
+        let source = cluster.leader(shard.into()).unwrap();
+        divert(cluster, &source, Passage::Answered(Parcel), Fate::Hold);
+        let (at, onto) = (None, spares.iter().map(|it| it.name().into()).collect());
+        let heir = admin.split(&SplitOrder { shard, at, onto }).await.unwrap();
+        sim.wait_until(|| cluster.network.frames_held() > 0).await;
+
+        spares.iter().for_each(sim::Member::bury);
+        assert_eq!(admin.await_heir(heir).await, Err(SplitError::CalledOff));
+        cluster.network.release();
+        let onto = Vec::new();
+        let heir = admin.split(&SplitOrder { shard, at, onto }).await.unwrap();
+        admin.await_heir(heir).await.unwrap();
+        trial.await_commits(20).await;
+        if let Err(violation) = trial.conclude().await {
+            panic!("{violation}");
+        }
+    });
+}

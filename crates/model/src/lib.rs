@@ -14,6 +14,7 @@
 mod checks;
 mod reader;
 mod shard;
+pub mod split;
 #[cfg(test)]
 mod tests;
 mod writer;

@@ -1,11 +1,11 @@
 //! The engine's files, with failed syncs turned from panics into errors, and quicker syncs.
 //!
 //! The engine panics if a sync fails. So it is told that the sync worked, and the failure is kept
-//! for the writer, which checks before it acknowledges anything. From then on no file is freed.
+//! for the writer, which checks before it acknowledges anything. From then on no file is changed.
 
 use std::io::{self, Seek, SeekFrom, Write};
 use std::path::Path;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use raft_engine::env::{DefaultFileSystem, FileSystem, Handle, Permission, WriteExt};
 
@@ -18,22 +18,36 @@ const ZEROS: &[u8] = &[0; 16 << 10];
 #[derive(Default)]
 pub struct Files {
     health: Arc<Health>,
+    reusing: Mutex<()>,
 }
 
 #[derive(Default)]
 struct Health {
-    failed_sync: OnceLock<io::Error>,
+    failure: OnceLock<String>,
     #[cfg(test)]
     fail_next_sync: std::sync::atomic::AtomicBool,
 }
 
+impl Health {
+    fn check(&self) -> io::Result<()> {
+        let failure = self.failure.get();
+        failure.map_or(Ok(()), |failure| Err(io::Error::other(failure.clone())))
+    }
+}
+
 impl Files {
-    /// Fails if any sync ever has.
+    /// Fails if any sync or purge ever has.
     pub fn check(&self) -> io::Result<()> {
-        match self.health.failed_sync.get() {
-            Some(error) => Err(io::Error::other(format!("fsync failed: {error}"))),
-            None => Ok(()),
-        }
+        self.health.check()
+    }
+
+    pub fn fail(&self, reason: String) {
+        self.health.failure.get_or_init(|| reason);
+    }
+
+    /// While this is held, no freed file is renamed for reuse, and so none is written over.
+    pub fn exclude_reuse(&self) -> MutexGuard<'_, ()> {
+        self.reusing.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     #[cfg(test)]
@@ -71,6 +85,7 @@ impl FileSystem for Files {
 
     fn rename<P: AsRef<Path>>(&self, from: P, to: P) -> io::Result<()> {
         self.check()?;
+        let _no_reads = self.exclude_reuse();
         DefaultFileSystem.rename(from, to)
     }
 
@@ -79,7 +94,10 @@ impl FileSystem for Files {
     }
 
     fn new_writer(&self, file: Arc<File>) -> io::Result<Self::Writer> {
-        Ok(FileWriter(DefaultFileSystem.new_writer(file.real.clone())?))
+        Ok(FileWriter {
+            real: DefaultFileSystem.new_writer(file.real.clone())?,
+            health: self.health.clone(),
+        })
     }
 }
 
@@ -109,7 +127,7 @@ impl Handle for File {
 
     fn sync(&self) -> io::Result<()> {
         if let Err(error) = self.try_sync() {
-            self.health.failed_sync.get_or_init(|| error);
+            (self.health.failure).get_or_init(|| format!("fsync failed: {error}"));
         }
         Ok(())
     }
@@ -118,11 +136,14 @@ impl Handle for File {
 /// Makes room ahead of the log by writing zeros. Room that was only reserved takes twice as long to
 /// sync, since the file system must record each time that more of it is written. A file that is
 /// reused needs neither.
-pub struct FileWriter(RealWriter);
+pub struct FileWriter {
+    real: RealWriter,
+    health: Arc<Health>,
+}
 
 impl WriteExt for FileWriter {
     fn truncate(&mut self, offset: usize) -> io::Result<()> {
-        self.0.truncate(offset)
+        self.real.truncate(offset)
     }
 
     fn allocate(&mut self, offset: usize, size: usize) -> io::Result<()> {
@@ -138,16 +159,17 @@ impl WriteExt for FileWriter {
 
 impl Write for FileWriter {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.write(bytes)
+        self.health.check()?;
+        self.real.write(bytes)
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        self.0.flush()
+        self.real.flush()
     }
 }
 
 impl Seek for FileWriter {
     fn seek(&mut self, position: SeekFrom) -> io::Result<u64> {
-        self.0.seek(position)
+        self.real.seek(position)
     }
 }

@@ -90,6 +90,8 @@ pub fn add_filler(batch: &mut LogBatch) {
 /// Turns changes into the engine's commands, following each group's range of indexes as it goes.
 pub struct Encoder {
     held: HashMap<GroupId, Range<u64>>,
+    /// Where each group's last append ended, even if its entries have since been dropped.
+    ends: HashMap<GroupId, u64>,
 }
 
 impl Encoder {
@@ -105,14 +107,30 @@ impl Encoder {
             let indexes = indexes(engine, group);
             held.insert(group, indexes.start.max(index)..indexes.end);
         }
-        Self { held }
+        let ends = held
+            .iter()
+            .map(|(group, held)| (*group, held.end))
+            .collect();
+        Self { held, ends }
+    }
+
+    /// Whether `change` uses an index that the group has used before.
+    pub fn rewinds(&self, group: GroupId, change: &LogChange) -> bool {
+        let (LogChange::Append(entries), Some(end)) = (change, self.ends.get(&group)) else {
+            return false;
+        };
+        entries.first().is_some_and(|first| first.index < *end)
     }
 
     pub fn add(&mut self, batch: &mut LogBatch, group: GroupId, change: LogChange) -> Result<()> {
         let region = entry_region(group);
         let held = self.held.entry(group).or_default();
         match change {
-            LogChange::Append(entries) => append(batch, region, held, entries)?,
+            LogChange::Append(entries) => {
+                self.ends
+                    .extend(entries.last().map(|last| (group, last.index + 1)));
+                append(batch, region, held, entries)?;
+            }
             LogChange::SetRecord(record) => {
                 batch.put(record_region(group), RECORD_KEY.into(), record.into())?;
             }

@@ -1,10 +1,11 @@
-//! The shared log, on raft-engine. Reads run on the caller's thread, writes on one of their own.
+//! The shared log, on raft-engine. Reads run on the caller's thread, writes and purges on others.
 //!
 //! A corrupt tail is cut off at opening: to the replicas that is one more old disk. Damage
 //! anywhere else is an error, at opening or when the entry is read.
 
 mod files;
 mod layout;
+mod purger;
 #[cfg(test)]
 mod tests;
 mod writer;
@@ -46,12 +47,12 @@ pub struct SharedLog {
     writer: Worker<Write>,
 }
 
-/// What the reading and the writing thread both use.
+/// What the log's threads all use.
 struct Shared {
     path: PathBuf,
     engine: Engine,
     files: Arc<Files>,
-    /// Keeps reads apart from purges, which would delete files under them.
+    /// Held throughout each purge.
     purging: Mutex<()>,
 }
 
@@ -120,9 +121,16 @@ impl Log for SharedLog {
         indexes: Range<u64>,
         max_bytes: usize,
     ) -> Result<Vec<Entry>, DiskError> {
-        let _no_purge = self.shared.exclude_purge();
-        layout::read(&self.shared.engine, group, indexes, max_bytes)
-            .map_err(|error| self.shared.failure(error))
+        let read = || {
+            let _no_reuse = self.shared.files.exclude_reuse();
+            layout::read(&self.shared.engine, group, indexes.clone(), max_bytes)
+        };
+        // A purge may have freed a file between finding an entry's place and reading it.
+        let entries = read().or_else(|_| {
+            let _no_purge = self.shared.exclude_purge();
+            read()
+        });
+        entries.map_err(|error| self.shared.failure(error))
     }
 
     fn write(

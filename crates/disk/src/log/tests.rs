@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 
 use base::Term;
 use bytes::Bytes;
-use futures_lite::future::block_on;
+use futures_lite::future::{block_on, poll_once};
 use proptest::prelude::*;
 use tempfile::TempDir;
 
@@ -19,6 +19,12 @@ const GROUP: GroupId = GroupId(16);
 
 fn open(folder: &TempDir) -> Result<SharedLog, DiskError> {
     SharedLog::open(&folder.path().join("log"), SMALL)
+}
+
+fn close(log: SharedLog) {
+    let shared = log.shared.clone();
+    drop(log);
+    assert!(!shared.purging.is_poisoned(), "a purge panicked");
 }
 
 fn entries(indexes: Range<u64>, term: u64) -> Vec<Entry> {
@@ -98,6 +104,45 @@ fn a_log_that_is_cut_stays_small() {
         write(&log, GROUP, LogChange::CutBefore(index)).unwrap();
     }
     assert!(files(&folder).len() < 15);
+}
+
+#[test]
+fn writes_and_reads_do_not_wait_for_a_purge() {
+    let folder = TempDir::new().unwrap();
+    let log = open(&folder).unwrap();
+    let _a_long_purge = log.shared.exclude_purge();
+    append_singly(&log, 1..100);
+    assert_eq!(read_all(&log, GROUP).unwrap(), entries(1..100, 1));
+}
+
+/// The group keeps a long tail, as it would for a member that is down, while another is busy.
+#[test]
+fn entries_can_be_read_while_purges_copy_them_forward() {
+    let folder = TempDir::new().unwrap();
+    let (log, busy) = (open(&folder).unwrap(), GroupId(17));
+    append_singly(&log, 1..60);
+    for index in 60..400 {
+        let changes = vec![
+            (GROUP, LogChange::Append(entries(index..index + 1, 1))),
+            (GROUP, LogChange::CutBefore(index - 59)),
+            (
+                busy,
+                LogChange::Append(entries(8 * index..8 * index + 8, 1)),
+            ),
+            (busy, LogChange::CutBefore(8 * index)),
+        ];
+        let mut written = log.write(changes, Durability::Buffered);
+        let kept = index - 50..index;
+        while block_on(poll_once(&mut written))
+            .transpose()
+            .unwrap()
+            .is_none()
+        {
+            let read = log.read(GROUP, kept.clone(), usize::MAX).unwrap();
+            assert_eq!(read, entries(kept.clone(), 1));
+        }
+    }
+    close(log);
 }
 
 #[test]
@@ -216,7 +261,7 @@ proptest! {
                 write(&log, group, change).unwrap();
                 continue;
             }
-            drop(log);
+            close(log);
             log = open(&folder).unwrap();
             for (group, model) in &models {
                 prop_assert_eq!(log.groups().contains(group), model.record.is_some());

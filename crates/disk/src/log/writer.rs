@@ -7,6 +7,7 @@ use raft_engine::LogBatch;
 use storage::{DiskError, Durability, LogChange};
 
 use super::layout::{self, Encoder};
+use super::purger::Purger;
 use super::{Shared, Sizes};
 use crate::worker::Work;
 
@@ -22,6 +23,7 @@ pub struct Writer {
     shared: Arc<Shared>,
     encoder: Encoder,
     batch: LogBatch,
+    purger: Purger,
     file_bytes: u64,
     bytes_until_purge: u64,
 }
@@ -31,6 +33,7 @@ impl Writer {
         let mut batch = LogBatch::default();
         let mut writer = Self {
             encoder: Encoder::new(&shared.engine, &mut batch),
+            purger: Purger::start(shared.clone()).map_err(|error| shared.failure(error))?,
             shared,
             batch,
             file_bytes: sizes.file_bytes,
@@ -41,7 +44,7 @@ impl Writer {
     }
 
     fn commit(&mut self, durability: Durability) -> Result<(), DiskError> {
-        let sync = durability == Durability::Synced;
+        let sync = durability == Durability::Synced || self.purger.is_busy();
         if sync && self.batch.is_empty() {
             layout::add_filler(&mut self.batch);
         }
@@ -51,7 +54,7 @@ impl Writer {
         Ok(())
     }
 
-    /// The engine's result, unless a sync failed behind its back.
+    /// The engine's result, unless a sync or a purge failed behind its back.
     fn checked<T>(&self, result: raft_engine::Result<T>) -> Result<T, DiskError> {
         let synced = self.shared.files.check();
         synced.map_err(|error| self.shared.failure(error))?;
@@ -64,9 +67,13 @@ impl Work for Writer {
 
     fn perform(&mut self, writes: &mut dyn Iterator<Item = Write>) -> Result<(), DiskError> {
         let mut durability = Durability::Buffered;
+        let (shared, mut no_purge) = (self.shared.clone(), None);
         for write in writes {
             durability = durability.max(write.durability);
             for (group, change) in write.changes {
+                if self.encoder.rewinds(group, &change) {
+                    no_purge.get_or_insert_with(|| shared.exclude_purge());
+                }
                 let added = self.encoder.add(&mut self.batch, group, change);
                 added.map_err(|error| self.shared.failure(error))?;
             }
@@ -79,14 +86,12 @@ impl Work for Writer {
 
     /// Frees old files, once for each file's worth of writes.
     fn tidy(&mut self) -> Result<(), DiskError> {
-        if self.bytes_until_purge > 0 {
+        if self.bytes_until_purge > 0 || self.purger.is_busy() {
             return Ok(());
         }
-        // A purge may free the old copy of a record, so the new one must be durable first.
         self.commit(Durability::Synced)?;
         self.bytes_until_purge = self.file_bytes;
-        let _no_reads = self.shared.exclude_purge();
-        let purged = self.shared.engine.purge_expired_files();
-        self.checked(purged).map(drop)
+        self.purger.begin();
+        Ok(())
     }
 }

@@ -20,6 +20,14 @@ use crate::failure::failure;
 /// A space takes no more files while this many have yet to be compacted. A read looks in each.
 const MAX_FRESH_FILES: u64 = 48;
 const COMPACTION_POLL: Duration = Duration::from_millis(10);
+/// Only the start of a scan is cached: an audit must not push out the transfers' rows.
+const CACHED_SCAN_KEYS: usize = 256;
+
+pub fn reading(snapshot: &Snapshot<'_>) -> ReadOptions {
+    let mut options = ReadOptions::default();
+    options.set_snapshot(snapshot);
+    options
+}
 
 pub fn family_name(space: Space) -> &'static str {
     match space {
@@ -61,17 +69,20 @@ impl Database {
     /// Visits the span as it will be after `updates`.
     pub fn scan(
         &self,
-        mut options: ReadOptions,
+        snapshot: &Snapshot<'_>,
         span: &Span,
         updates: Merge<'_>,
         visitor: &mut Visitor<'_>,
     ) -> Result<(), DiskError> {
-        options.set_iterate_upper_bound(filed(&span.end));
-        // An audit must not push the transfers' rows out of the cache.
-        options.fill_cache(false);
-        let family = self.family(span.prefix.space());
-        let mut cursor = self.rocks.raw_iterator_cf_opt(family, options);
-        cursor.seek(filed(&span.start));
+        let open = |start: &[u8], fills_cache| {
+            let (mut options, family) = (reading(snapshot), self.family(span.prefix.space()));
+            options.set_iterate_upper_bound(filed(&span.end));
+            options.fill_cache(fills_cache);
+            let mut cursor = self.rocks.raw_iterator_cf_opt(family, options);
+            cursor.seek(start);
+            cursor
+        };
+        let (mut cursor, mut passed) = (open(filed(&span.start), true), 0);
         let mut updates = updates.map(|it| (filed(it.key), it.value)).peekable();
         loop {
             let stored = cursor.item();
@@ -88,6 +99,12 @@ impl Database {
             }
             if update.is_none() || stored.is_some_and(|(next, _)| next == key) {
                 cursor.next();
+                passed += 1;
+                if passed == CACHED_SCAN_KEYS
+                    && let Some(key) = cursor.key()
+                {
+                    cursor = open(key, false);
+                }
             }
         }
     }

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use base::GroupId;
 use bytes::Bytes;
-use rocksdb::{ReadOptions, Snapshot};
+use rocksdb::Snapshot;
 use storage::{DiskError, Space, View, Visitor};
 
-use super::database::Database;
+use super::database::{Database, reading};
 use super::key::{Prefix, Span, bare, filed};
 use super::merge::{self, Merge};
 use super::run::{self, Run};
@@ -33,12 +33,6 @@ impl Frozen {
         let snapshot = OwnedSnapshot::new(database, |database| database.snapshot());
         Self { runs, snapshot }
     }
-
-    fn options(&self) -> ReadOptions {
-        let mut options = ReadOptions::default();
-        options.set_snapshot(self.snapshot.borrow_dependent());
-        options
-    }
 }
 
 impl View for Frozen {
@@ -46,7 +40,7 @@ impl View for Frozen {
         let key = Prefix::new(group, space).join(key);
         match run::find(self.runs.iter().rev().map(Arc::as_ref), &key) {
             Some(update) => Ok(update.value.map(Bytes::copy_from_slice)),
-            None => self.snapshot.borrow_owner().get(&self.options(), &key),
+            None => (self.snapshot).with_dependent(|database, it| database.get(&reading(it), &key)),
         }
     }
 
@@ -65,6 +59,6 @@ impl View for Frozen {
             let _ended = rows.try_for_each(|(key, value)| visitor(key, value));
             return Ok(());
         }
-        (self.snapshot.borrow_owner()).scan(self.options(), &span, updates, visitor)
+        (self.snapshot).with_dependent(|database, it| database.scan(it, &span, updates, visitor))
     }
 }

@@ -210,11 +210,14 @@ fn an_operator_can_vouch_for_a_disk_when_a_member_is_gone() {
 #[test]
 fn a_disk_can_be_vouched_for_when_the_best_log_reported_has_died_with_its_node() {
     tell(&Settings::default(), async |cluster| {
+        cluster.commit(3).await;
         let leadership = cluster.leadership_of(A).await;
         cluster.machines[B].crash();
         cluster.isolate(A);
         assert_eq!(cluster.propose(&leadership).await, Err(Deposed));
+        cluster.machines[A].crash();
         cluster.sim.network().heal();
+        cluster.restart(A);
         cluster.restart(B);
         cluster.wait_until_waiting(B, Wait::CatchingUp).await;
         cluster.machines[A].crash();

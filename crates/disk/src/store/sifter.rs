@@ -35,7 +35,7 @@ const MAX_PREFIX_BYTES: usize = 48;
 /// A stretch is spared as soon as this many keys show it not to be wasteful,
 const MIN_SAMPLE_KEYS: u64 = 64;
 /// and condemned only by all of its keys or this many: a row's oldest versions come first.
-const MAX_SAMPLE_KEYS: u64 = 16 << 10;
+const MAX_SAMPLE_KEYS: u64 = 4 << 10;
 /// One compaction takes no more than this, unless one stretch does, so that closing is not held up.
 const MAX_RUN_BYTES: u64 = 512 << 20;
 

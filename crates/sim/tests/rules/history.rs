@@ -23,7 +23,7 @@ const READ: &str = "SELECT balance FROM accounts WHERE id = alice";
 const SCAN: &str = "SELECT sum(balance) FROM accounts";
 const WRITE: &str = "UPDATE accounts SET balance = 0 WHERE id = alice";
 
-fn tell(bugs: &[&'static str], story: impl AsyncFn(&Bank)) {
+pub fn tell(bugs: &[&'static str], story: impl AsyncFn(&Bank)) {
     let mut settings = Settings::default();
     settings.history.retention = RETENTION;
     settings.history.longest_snapshot = LONGEST_SNAPSHOT;
@@ -31,13 +31,13 @@ fn tell(bugs: &[&'static str], story: impl AsyncFn(&Bank)) {
 }
 
 impl Bank<'_> {
-    async fn pay_bob(&self) {
+    pub async fn pay_bob(&self) {
         let mut teller = self.teller().await;
         teller.transfer(&[(Alice, -10), (Bob, 10)]).await.unwrap();
     }
 
     /// Lets ages pass, and all leftovers go.
-    async fn pass_ages(&self) {
+    pub async fn pass_ages(&self) {
         let mut teller = self.teller().await;
         let end = self.sim.now() + AGES;
         while self.sim.now() < end {
@@ -61,7 +61,7 @@ impl Bank<'_> {
         nodes.any(|node| node.drive().sifted().iter().any(|it| it.0 == space))
     }
 
-    async fn reader_at(&self, snapshot: Timestamp) -> Teller {
+    pub async fn reader_at(&self, snapshot: Timestamp) -> Teller {
         let mut reader = self.teller().await;
         let import = format!("BEGIN; SET TRANSACTION SNAPSHOT '{snapshot}'");
         reader.run(&import).await.unwrap();

@@ -1,6 +1,7 @@
 //! A shard splits. The bank's second parts Bob from Carol, and its first sheds every puppet's home.
 
 mod faults;
+mod history;
 mod in_flight;
 
 use std::cell::Cell;

@@ -32,6 +32,7 @@ struct Tenure {
     drafts: RefCell<VecDeque<Draft>>,
     /// Shared by all who have asked for a confirmation since the last round left.
     next_round: RefCell<Option<Outcome>>,
+    is_copying: Cell<bool>,
     end: Outcome,
 }
 
@@ -97,6 +98,11 @@ impl Leadership {
         .wait()
     }
 
+    /// Says whether the commands are a long copy, which should not share links with other groups.
+    pub fn set_copying(&self, is_copying: bool) {
+        self.0.is_copying.set(is_copying);
+    }
+
     pub fn ended(&self) -> impl Future<Output = ()> + use<> {
         let end = self.0.end.clone();
         async {
@@ -124,8 +130,13 @@ impl Leadership {
             max_entry_bytes: context.settings.max_entry_bytes,
             drafts: RefCell::default(),
             next_round: RefCell::default(),
+            is_copying: Cell::default(),
             end: Outcome::default(),
         }))
+    }
+
+    pub(crate) fn is_copying(&self) -> bool {
+        self.0.is_copying.get()
     }
 
     pub(crate) fn has_drafts(&self) -> bool {

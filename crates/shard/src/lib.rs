@@ -73,10 +73,10 @@ pub struct Settings {
     pub page_locks: usize,
     /// or gathered this much.
     pub page_bytes: usize,
-    /// A shard that splits sends its heir parcels of about this size,
-    pub parcel_bytes: usize,
-    /// and starts afresh if so many are waiting.
-    pub max_waiting_parcels: usize,
+    /// A shard that splits sends its heir lots of about this size,
+    pub lot_bytes: usize,
+    /// and starts afresh if this much is waiting.
+    pub max_backlog_bytes: usize,
 }
 
 impl Default for Settings {
@@ -90,8 +90,8 @@ impl Default for Settings {
             page_rows: 256 << 10,
             page_locks: 4096,
             page_bytes: 512 << 10,
-            parcel_bytes: 128 << 10,
-            max_waiting_parcels: 256,
+            lot_bytes: 128 << 10,
+            max_backlog_bytes: 64 << 20,
         }
     }
 }

@@ -101,8 +101,8 @@ fn draw_settings(random: &Random) -> Settings {
         &[ms(0), ms(0), ms(200), ms(1500)],
     );
     vary(random, &mut history.longest_snapshot, &[ms(2000), ms(5000)]);
-    vary(random, &mut shard.parcel_bytes, &[40, 300, 2000]);
-    vary(random, &mut shard.max_waiting_parcels, &[5, 30]);
+    vary(random, &mut shard.lot_bytes, &[40, 300, 2000]);
+    vary(random, &mut shard.max_backlog_bytes, &[500, 5000]);
     vary(random, &mut sql.max_batch_rows, &[1, 3]);
     vary(
         random,

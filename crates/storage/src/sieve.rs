@@ -12,8 +12,8 @@ pub trait Sieve: Send + Sync {
     /// earlier values.
     fn drops(&self, space: Space, key: &[u8], value: &[u8]) -> bool;
 
-    /// Whether a key is dropped because another group has taken it over. Such a key has not had its
-    /// last value, so the simulator's checks must not take it for history.
+    /// Whether a key is dropped because another group has taken it over. Its value is then no
+    /// part of history, since that group may yet take it back.
     fn has_moved(&self, _space: Space, _key: &[u8]) -> bool {
         false
     }

@@ -46,10 +46,20 @@ pub struct Filter {
 
 impl Filter {
     pub fn drops(&self, stored_key: &[u8], value: &[u8]) -> bool {
-        stored_key.split_first_chunk().is_some_and(|(group, key)| {
-            let sieve = self.by_group.get(&GroupId(u32::from_be_bytes(*group)));
-            sieve.is_some_and(|sieve| sieve.drops(self.space, key, value))
-        })
+        let sieve = self.sieve_for(stored_key);
+        sieve.is_some_and(|(sieve, key)| sieve.drops(self.space, key, value))
+    }
+
+    pub fn has_moved(&self, stored_key: &[u8]) -> bool {
+        let sieve = self.sieve_for(stored_key);
+        sieve.is_some_and(|(sieve, key)| sieve.has_moved(self.space, key))
+    }
+
+    /// With the key as its group knows it.
+    fn sieve_for<'a>(&self, stored_key: &'a [u8]) -> Option<(&dyn Sieve, &'a [u8])> {
+        let (group, key) = stored_key.split_first_chunk()?;
+        let sieve = self.by_group.get(&GroupId(u32::from_be_bytes(*group)))?;
+        Some((&**sieve, key))
     }
 }
 

@@ -27,6 +27,9 @@ const BUSY_REST_RATIO: u32 = 10;
 const TOLERANCE: f64 = 0.5;
 /// An audit wades through all the waste among the newest versions, so a quiet store keeps less.
 const AUDITS_TOLERANCE: f64 = 0.15;
+/// Keys that have moved to another group come all at once, and writes will never add to them. So
+/// there is nothing to wait for, even if they fall just short of half.
+const MOVED_TOLERANCE: f64 = 0.2;
 const STRETCHES: u64 = 64;
 /// Less than this is not worth rewriting a file for.
 const MIN_STRETCH_BYTES: u64 = 256 << 10;
@@ -162,16 +165,18 @@ impl Survey<'_> {
         cursor.seek(stretch.start);
         let mut counts = PerfContext::default();
         counts.reset();
-        let (mut seen, mut needed, mut is_wasteful) = (0, 0, true);
+        let (mut seen, mut needed, mut moved, mut is_wasteful) = (0, 0, 0, true);
         while let Some((key, value)) = cursor.item()
             && seen < MAX_SAMPLE_KEYS
             && (seen < MIN_SAMPLE_KEYS || is_wasteful)
         {
             seen += 1;
             needed += u64::from(!self.filter.drops(key, value));
+            moved += u64::from(self.filter.has_moved(key));
             cursor.next();
             let passed = counts.metric(PerfMetric::InternalKeySkippedCount).max(seen);
-            is_wasteful = (passed - needed) as f64 >= passed as f64 * self.tolerance;
+            is_wasteful = (passed - needed) as f64 >= passed as f64 * self.tolerance
+                || moved as f64 >= seen as f64 * MOVED_TOLERANCE;
         }
         cursor.status().is_ok() && is_wasteful
     }

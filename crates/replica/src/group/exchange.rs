@@ -74,6 +74,7 @@ impl Group {
             _ => false,
         };
         let is_learner = self.office.is_some() && !self.configuration.is_voter(peer);
+        let is_copying = (self.office.as_ref()).is_some_and(|it| it.leadership.is_copying());
         match &message {
             Message::Append { entries, .. } if is_learner => {
                 let bytes = entries.iter().map(log::size).sum();
@@ -81,6 +82,10 @@ impl Group {
             }
             Message::Heartbeat { .. } if is_learner => {
                 self.send(peer, Body::Lesson(ticket, term, message));
+            }
+            Message::Append { .. } if is_copying => {
+                let link = self.context.links.bulk_to(&self.peers[&peer].address);
+                link.send(&self.envelope(Body::Ticketed(ticket, term, message)));
             }
             _ if is_promise => self.send_after_sync(peer, Body::Ticketed(ticket, term, message)),
             _ => self.send(peer, Body::Ticketed(ticket, term, message)),

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use base::network::MAX_FRAME_BYTES;
 use base::{SlotRange, codec};
+use futures_lite::future::zip;
 use replica::Deposed;
 use storage::Batch;
 
@@ -18,6 +19,7 @@ use crate::bequest::Bequest;
 use crate::machine::Command;
 use crate::protocol::{Heir, ToShard};
 use crate::seat::{Seat, Tenure};
+use crate::shards::DataNode;
 
 /// How long a source that has stopped serving waits for its heir, before it serves again.
 const CUT_PATIENCE: Duration = Duration::from_millis(300);
@@ -154,9 +156,9 @@ impl Cession {
         let pages = self.copy(held).await?;
         let bequest = loop {
             // So that the cut is left with about one lot, to an heir that has just answered.
+            self.deliver().await?;
+            self.send(Vec::new()).await?;
             self.send_backlog(1).await?;
-            let last = self.backlog(|backlog| backlog.take_beyond(0))?;
-            self.send(last.unwrap_or_default()).await?;
             if let Some(bequest) = self.cut(&pages).await? {
                 break bequest;
             }
@@ -165,26 +167,22 @@ impl Cession {
         };
         self.tenure.ceding.backlog.take();
         let (seat, heir) = (&self.seat, &self.heir);
-        tracing::info!(source = %seat.shard, heir = %heir.route.shard, "split");
         (seat.tell_heir(&self.courier, heir, self.handed, Some(bequest))).await;
         Ok(())
     }
 
     async fn copy(&mut self, held: SlotRange) -> Result<Pages, Dropped> {
-        let (node, group) = (self.seat.node.clone(), self.seat.shard.into());
-        let mut pages = Pages::new(group, held, self.heir.route.slots, &node.settings);
+        let (seat, ceded) = (self.seat.clone(), self.heir.route.slots);
+        let pages = Pages::new(seat.shard.into(), held, ceded, &seat.node.settings);
+        let (mut items, mut pages) = read_page(&seat.node, pages).await;
         while !pages.is_over() {
-            let frozen = node.store.freeze();
-            let read = node.host.offload(move || (pages.read(&*frozen), pages));
-            let items;
-            (items, pages) = read.await;
-            let items = node.host.or_halt(items);
-            if !items.is_empty() {
-                node.replicas.throttle(items.len()).await;
-                self.send(items).await?;
-            }
-            self.send_backlog(1).await?;
+            // The parcel is packed before the next page is read, so nothing in it is newer than that.
+            self.pack(items)?;
+            let sent;
+            (sent, (items, pages)) = zip(self.deliver(), read_page(&seat.node, pages)).await;
+            sent?;
         }
+        self.send(items).await?;
         Ok(pages)
     }
 
@@ -197,6 +195,7 @@ impl Cession {
         if codec::encode(&bequest).len() > MAX_BEQUEST_BYTES {
             return Ok(None);
         }
+        let stopped_at = seat.node.host.now();
         seat.pause();
         // Once this is applied, so is all that the leader proposed.
         self.log(Step::Pause(leader.lease.served())).await?;
@@ -223,25 +222,37 @@ impl Cession {
         let mut kept = bequest.clone();
         kept.retain(|slot| held.contains(slot));
         seat.serve(&self.tenure, held, Some(kept));
+        let (pause, has_ceded) = (
+            seat.node.host.now() - stopped_at,
+            !held.contains(ceded.first),
+        );
+        let (source, heir) = (seat.shard.0, self.heir.route.shard.0);
+        tracing::info!(source, heir, has_ceded, ?pause, "paused to split");
         sent.unwrap_or(Ok(()))?;
         bequest.retain(|slot| ceded.contains(slot));
-        Ok((!held.contains(ceded.first)).then_some(bequest))
+        Ok(has_ceded.then_some(bequest))
     }
 
-    /// Sends lots until at most `lots` are waiting.
+    /// Sends parcels until at most `lots` are waiting.
     async fn send_backlog(&mut self, lots: usize) -> Result<(), Dropped> {
-        self.deliver().await?;
-        while let Some(items) = self.backlog(|backlog| backlog.take_beyond(lots))? {
-            self.send(items).await?;
+        while self.backlog(|backlog| backlog.lots()) > lots {
+            self.send(Vec::new()).await?;
         }
         Ok(())
     }
 
-    async fn send(&mut self, items: Vec<u8>) -> Result<(), Dropped> {
+    async fn send(&mut self, page: Vec<u8>) -> Result<(), Dropped> {
+        self.pack(page)?;
+        self.deliver().await
+    }
+
+    /// Makes the next parcel, of the `items` of a page and then some of the backlog.
+    fn pack(&mut self, mut items: Vec<u8>) -> Result<(), Overflowed> {
+        self.backlog(|backlog| backlog.pack(&mut items))?;
         let (route, from, items) = (self.heir.route, self.handed, items.into());
         let verb = Parcel { from, items };
         assert!(self.parcel.replace(ToShard { route, verb }).is_none());
-        self.deliver().await
+        Ok(())
     }
 
     /// Repeats the parcel on its way, if there is one, for as long as the heir is wanted.
@@ -266,4 +277,14 @@ impl Cession {
     async fn log(&self, step: Step) -> Result<(), Deposed> {
         self.tenure.log(&Command::Split(step)).await
     }
+}
+
+/// Reads the next page off this thread, and waits for the turn to send it.
+async fn read_page(node: &DataNode, mut pages: Pages) -> (Vec<u8>, Pages) {
+    let frozen = node.store.freeze();
+    let read = node.host.offload(move || (pages.read(&*frozen), pages));
+    let (items, pages) = read.await;
+    let items = node.host.or_halt(items);
+    node.replicas.throttle(items.len()).await;
+    (items, pages)
 }

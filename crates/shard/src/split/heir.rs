@@ -31,6 +31,7 @@ impl Verb for Inherit {
 pub async fn receive(seat: Rc<Seat>, tenure: Rc<Tenure>, parcel: Parcel) -> Result<bool, Refusal> {
     let end = parcel.from.next();
     if seat.state.borrow().holding.awaits(parcel.from) {
+        tenure.leadership.set_copying(true);
         tenure.log(&Command::Split(Step::Receive(parcel))).await?;
     }
     Ok(seat.state.borrow().holding.received() == Some(end))
@@ -41,6 +42,7 @@ pub async fn inherit(seat: Rc<Seat>, tenure: Rc<Tenure>, news: Inherit) -> Resul
     if slots().is_none() {
         let step = Step::Inherit(news.slots, news.handed);
         tenure.log(&Command::Split(step)).await?;
+        tenure.leadership.set_copying(false);
         // The locks are good only for the first leader of all. Another copy may have started it.
         if let (Some(slots), false) = (slots(), tenure.has_served.get()) {
             seat.serve(&tenure, slots, news.bequest);

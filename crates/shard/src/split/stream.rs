@@ -13,6 +13,9 @@ use storage::{Change, DiskError, Space, View};
 use super::parcel::Item;
 use crate::{Settings, machine, spill, versions};
 
+/// One parcel is on its way at a time, so this bounds the rate of writes that a copy keeps up with.
+const MAX_LOTS_IN_PARCEL: usize = 8;
+
 /// Whether the heir of `slots` needs a key. Decisions and the records of spills name no slot, so
 /// both halves keep them all. The rest of `Space::State` is handed on from memory, at the cut.
 fn is_owed(slots: SlotRange, space: Space, key: &[u8]) -> bool {
@@ -23,12 +26,13 @@ fn is_owed(slots: SlotRange, space: Space, key: &[u8]) -> bool {
     }
 }
 
-/// What is waiting to be sent, in lots of about a parcel.
+/// What is waiting to be sent, in lots of about a page.
 pub struct Backlog {
     slots: SlotRange,
     lots: VecDeque<Vec<u8>>,
     lot_bytes: usize,
-    max_lots: usize,
+    bytes: usize,
+    max_bytes: usize,
     has_overflowed: bool,
 }
 
@@ -40,8 +44,9 @@ impl Backlog {
         Self {
             slots,
             lots: VecDeque::new(),
-            lot_bytes: settings.parcel_bytes,
-            max_lots: settings.max_waiting_parcels,
+            lot_bytes: settings.lot_bytes,
+            bytes: 0,
+            max_bytes: settings.max_backlog_bytes,
             has_overflowed: false,
         }
     }
@@ -53,7 +58,7 @@ impl Backlog {
             Change::Delete { key } => (key, Item::Delete(space, key)),
             Change::Clear => unreachable!("a shard that holds slots clears nothing"),
         };
-        self.has_overflowed |= self.lots.len() > self.max_lots;
+        self.has_overflowed |= self.bytes > self.max_bytes;
         if is_owed(self.slots, space, key)
             && !self.has_overflowed
             && !base::planted!("miss-writes-during-a-copy")
@@ -63,19 +68,32 @@ impl Backlog {
     }
 
     pub fn push(&mut self, item: &Item<'_>) {
-        match self.lots.back_mut() {
-            Some(lot) if lot.len() < self.lot_bytes => item.append_to(lot),
-            _ => self.lots.push_back(base::codec::encode(item)),
+        if (self.lots.back()).is_none_or(|lot| lot.len() >= self.lot_bytes) {
+            self.lots.push_back(Vec::new());
         }
+        let lot = self.lots.back_mut().expect("there is a lot with room");
+        let before = lot.len();
+        item.append_to(lot);
+        self.bytes += lot.len() - before;
     }
 
-    /// The oldest lot, if more than `lots` are waiting. The newest may have room.
-    pub fn take_beyond(&mut self, lots: usize) -> Result<Option<Vec<u8>>, Overflowed> {
+    /// How many are waiting. The newest may have room.
+    pub fn lots(&self) -> usize {
+        self.lots.len()
+    }
+
+    /// Moves the oldest lots to the end of a parcel's `items`.
+    pub fn pack(&mut self, items: &mut Vec<u8>) -> Result<(), Overflowed> {
         if self.has_overflowed {
             return Err(Overflowed);
         }
-        let is_due = self.lots.len() > lots;
-        Ok(self.lots.pop_front_if(|_| is_due))
+        while items.len() < MAX_LOTS_IN_PARCEL * self.lot_bytes
+            && let Some(lot) = self.lots.pop_front()
+        {
+            self.bytes -= lot.len();
+            items.extend(lot);
+        }
+        Ok(())
     }
 }
 
@@ -100,7 +118,7 @@ impl Pages {
             held,
             ceded,
             // About half of what is read is sent.
-            page_bytes: 2 * settings.parcel_bytes,
+            page_bytes: 2 * settings.lot_bytes,
             spaces: &Space::REPLICATED,
             next: Vec::new(),
             held_bytes: 0,

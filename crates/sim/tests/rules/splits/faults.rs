@@ -14,9 +14,8 @@ use crate::stage::{
     Alice, Bank, Bob, MILLISECOND, Passage, SECOND, divert, tell, tell_catching, tell_with,
 };
 
-/// How many parcels the bank's second shard sends before its cut: its rows, its decisions if it has
-/// any, and what was written meanwhile.
-const BEFORE_THE_CUT: usize = 2;
+/// The bank's shards send a page of each of the store's three spaces, and a parcel to catch up.
+const BEFORE_THE_CUT: usize = 4;
 
 #[test]
 fn what_commits_behind_the_copy_reaches_the_heir() {

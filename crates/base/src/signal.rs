@@ -4,11 +4,13 @@ use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::task::{Poll, Waker};
 
+use smallvec::SmallVec;
+
 /// Wakes its waiters in the order in which they came, so that a seed replays exactly.
 #[derive(Default)]
 pub struct Signal {
     notifications: Cell<u64>,
-    waiters: RefCell<Vec<Waker>>,
+    waiters: RefCell<SmallVec<[Waker; 1]>>,
 }
 
 impl Signal {

@@ -2,6 +2,8 @@
 
 use std::rc::Rc;
 
+use base::codec;
+
 use crate::leader::Leader;
 use crate::machine::Command;
 
@@ -14,7 +16,8 @@ impl Leader {
             let keys: Vec<_> = folds.iter().map(|fold| fold.key.clone()).collect();
             let mut logged = None;
             for fold in folds {
-                logged = Some(self.log(&Command::Fold(fold)));
+                let command = codec::encode(&(Command::Fold, fold));
+                logged = Some(self.leadership.propose(command));
             }
             if logged.expect("there was a fold").await.is_err() {
                 return;

@@ -8,8 +8,10 @@ use std::ops::ControlFlow;
 use std::rc::Rc;
 
 use base::codec::{self, Malformed};
-use base::{GroupId, Key, Slot, TableId, Term, Timestamp, TxnId};
+use base::{GroupId, HashMap, Key, Slot, TableId, Term, Timestamp, TxnId};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use storage::{Batch, DiskError, Space, View};
 use value::Increment;
 
@@ -37,7 +39,8 @@ pub enum Command {
     Prepare(PartId),
     Decide(TxnId, Outcome),
     Finish(PartId, Outcome),
-    Fold(Fold),
+    /// Followed by the [`Fold`].
+    Fold,
     Advance(Bounds),
     /// A dropped table no longer counts towards the shard's size.
     Bury(TableId),
@@ -59,14 +62,14 @@ pub enum Command {
 
 /// Finishes a part that is a committed addition, by writing the version that it comes to.
 #[derive(Serialize, Deserialize)]
-pub struct Fold {
+pub struct Fold<Row = Bytes> {
     pub part: PartId,
     pub at: Timestamp,
     pub key: Key,
-    pub write: RowWrite,
+    pub write: RowWrite<Row>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PartId {
     pub txn: TxnId,
     pub number: u32,
@@ -99,7 +102,7 @@ pub struct Replicated {
     pub is_sieve_stale: bool,
     /// Whether anything may have been left to reclaim since the node last looked.
     pub has_changed: bool,
-    parts: BTreeMap<PartId, KeptPart>,
+    parts: HashMap<PartId, KeptPart>,
     /// Parts that are finished, and that the store still has.
     stale: Vec<PartId>,
     /// The latest bequest, and the term that it ended once it is whole. It is never saved: without
@@ -109,8 +112,12 @@ pub struct Replicated {
     pub spills: Rc<RefCell<Spills>>,
 }
 
+type LoggedWrite<'a> = (Key, RowWrite<&'a [u8]>);
+/// A part of one small row needs no allocation.
+type PartBytes = SmallVec<[u8; 64]>;
+
 struct KeptPart {
-    bytes: Vec<u8>,
+    bytes: PartBytes,
     is_saved: bool,
 }
 
@@ -138,7 +145,7 @@ impl Replicated {
             bounds: Bounds::default(),
             is_sieve_stale: false,
             has_changed: true,
-            parts: BTreeMap::new(),
+            parts: HashMap::default(),
             stale: Vec::new(),
             bequest: Default::default(),
             spills: Rc::default(),
@@ -160,7 +167,7 @@ impl Replicated {
         self.spills.borrow_mut().forget(self.bounds.horizon);
         let mut parts = Vec::new();
         let mut collect = |key: &[u8], part: &[u8]| {
-            parts.push((codec::decode(&key[1..]), part.to_vec()));
+            parts.push((codec::decode(&key[1..]), PartBytes::from_slice(part)));
             ControlFlow::Continue(())
         };
         let (start, end) = ([PART], [PART + 1]);
@@ -218,10 +225,7 @@ impl Replicated {
             }
             Command::Advance(to) => self.advance(to),
             Command::Bury(table) => self.holding.sizes.forget(table),
-            Command::Prepare(id) => {
-                let (bytes, is_saved) = (command.to_vec(), false);
-                self.parts.insert(id, KeptPart { bytes, is_saved });
-            }
+            Command::Prepare(id) => self.keep_part(id, command),
             Command::Decide(txn, outcome) => {
                 let outcome = codec::encode(&outcome);
                 batch.put(group, Space::State, &[&decision_key(txn)], &[&outcome]);
@@ -232,12 +236,13 @@ impl Replicated {
                     self.commit_part(id.txn, codec::decode(&part)?, at, batch);
                 }
             }
-            Command::Fold(fold) => {
+            Command::Fold => {
+                let fold: Fold<&[u8]> = codec::decode(command)?;
                 self.take_part(fold.part)?;
                 self.commit(&fold.key, &fold.write, fold.at, batch);
             }
             Command::Spill(txn) => {
-                let rows: Vec<(Key, RowWrite)> = codec::decode(command)?;
+                let rows: Vec<LoggedWrite> = codec::decode(command)?;
                 for (key, write) in &rows {
                     self.commit(key, write, txn.start(), batch);
                 }
@@ -253,12 +258,18 @@ impl Replicated {
         Ok(())
     }
 
-    fn commit(&mut self, key: &Key, write: &RowWrite, at: Timestamp, batch: &mut Batch) {
+    fn commit(&mut self, key: &Key, write: &RowWrite<&[u8]>, at: Timestamp, batch: &mut Batch) {
         (self.holding.sizes).grow(key.table(), write.growth_bytes(key));
         write.commit(self.group, key, at, batch);
     }
 
-    fn commit_part(&mut self, txn: TxnId, part: Part, at: Timestamp, batch: &mut Batch) {
+    fn commit_part(
+        &mut self,
+        txn: TxnId,
+        part: Part<LoggedWrite>,
+        at: Timestamp,
+        batch: &mut Batch,
+    ) {
         match part.changes {
             Changes::Writes(writes) => {
                 for (key, write) in writes {
@@ -284,7 +295,12 @@ impl Replicated {
         self.is_sieve_stale = true;
     }
 
-    fn take_part(&mut self, id: PartId) -> Result<Vec<u8>, Misfit> {
+    fn keep_part(&mut self, id: PartId, bytes: &[u8]) {
+        let (bytes, is_saved) = (PartBytes::from_slice(bytes), false);
+        self.parts.insert(id, KeptPart { bytes, is_saved });
+    }
+
+    fn take_part(&mut self, id: PartId) -> Result<PartBytes, Misfit> {
         let part = self.parts.remove(&id).ok_or(Misfit::Diverged(self.group))?;
         if part.is_saved {
             self.stale.push(id);
@@ -293,12 +309,13 @@ impl Replicated {
     }
 
     pub fn oldest_prepared(&self) -> Option<TxnId> {
-        self.parts.keys().next().map(|id| id.txn)
+        self.parts.keys().map(|id| id.txn).min()
     }
 
     /// The parts that are prepared and not finished, each transaction's in order.
     pub fn parts(&self) -> impl Iterator<Item = Result<(PartId, Part), Malformed>> {
-        let parts = self.parts.iter();
+        let parts: BTreeMap<_, _> = self.parts.iter().collect();
+        let parts = parts.into_iter();
         parts.map(|(id, part)| Ok((*id, codec::decode(&part.bytes)?)))
     }
 }

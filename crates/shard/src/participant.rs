@@ -1,10 +1,10 @@
 //! One transaction's stay at one leader.
 
 use std::cell::{Cell, RefCell};
-use std::collections::VecDeque;
 
 use base::{Key, Signal, Slot, Term, Timestamp, TxnId};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::footprint::Footprint;
 use crate::locks::Place;
@@ -16,11 +16,11 @@ pub struct Participant {
     pub term: Cell<Term>,
     stage: RefCell<Stage>,
     /// The rows that it has locked and not spilled, oldest first.
-    pub keys: RefCell<VecDeque<Key>>,
+    pub keys: RefCell<SmallVec<[Key; 1]>>,
     /// The number of the part that holds its writes, once that is on its way to the log.
     pub part: Cell<Option<u32>>,
     /// The tallies that it has added to.
-    pub additions: RefCell<Vec<Addition>>,
+    pub additions: RefCell<SmallVec<[Addition; 1]>>,
     /// The lock that it is queued for.
     pub awaited: RefCell<Option<Key>>,
     /// Or the transaction whose spilled row it waits for.

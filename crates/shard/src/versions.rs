@@ -10,7 +10,7 @@
 //!
 //! In both timestamps, a large transaction's start stands for its commit: see [`crate::spill`].
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Deref};
 
 use base::{GroupId, Key, Slot, Timestamp};
 use bytes::Bytes;
@@ -22,10 +22,10 @@ use crate::spill::Sight;
 const TIMESTAMP_BYTES: usize = size_of::<u64>();
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Version {
+pub struct Version<Row = Bytes> {
     pub committed: Timestamp,
     /// `None` if the row was deleted.
-    pub row: Option<Bytes>,
+    pub row: Option<Row>,
 }
 
 impl Version {
@@ -67,22 +67,22 @@ pub fn key(stored: &[u8]) -> Result<Key, DiskError> {
 }
 
 /// An uncommitted change to one row. It carries the version that it replaces, so that replicas can
-/// commit it without reading.
+/// commit it without reading, and from rows that they only borrow from the log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct RowWrite {
-    pub row: Option<Bytes>,
-    pub replaces: Option<Version>,
+pub struct RowWrite<Row = Bytes> {
+    pub row: Option<Row>,
+    pub replaces: Option<Version<Row>>,
 }
 
-impl RowWrite {
+impl<Row: Deref<Target = [u8]>> RowWrite<Row> {
     pub fn size_bytes(&self) -> usize {
         let replaced = self.replaces.iter().flat_map(|version| &version.row);
-        self.row.iter().chain(replaced).map(Bytes::len).sum()
+        self.row.iter().chain(replaced).map(|row| row.len()).sum()
     }
 
     /// How much more the newest version of its row will take. A deleted row counts for nothing.
     pub fn growth_bytes(&self, key: &Key) -> i64 {
-        let stored = |row: &Bytes| (key.as_bytes().len() + TIMESTAMP_BYTES + row.len()) as i64;
+        let stored = |row: &Row| (key.as_bytes().len() + TIMESTAMP_BYTES + row.len()) as i64;
         let old = self.replaces.as_ref().and_then(|old| old.row.as_ref());
         self.row.as_ref().map_or(0, stored) - old.map_or(0, stored)
     }

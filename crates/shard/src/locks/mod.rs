@@ -112,7 +112,7 @@ impl Locks {
         }
     }
 
-    pub fn writes<'a>(&'a self, keys: &'a VecDeque<Key>) -> Vec<(&'a Key, &'a RowWrite)> {
+    pub fn writes<'a>(&'a self, keys: &'a [Key]) -> Vec<(&'a Key, &'a RowWrite)> {
         let write = |key| self.write(key).expect("a lock is kept only for a write");
         keys.iter().map(|key| (key, write(key))).collect()
     }
@@ -124,7 +124,7 @@ impl Locks {
     /// Takes the lock for `participant` alone, unless another has it.
     pub fn try_lock(&mut self, participant: &Rc<Participant>, key: &Key) -> bool {
         let lock = self.rows.entry(key.clone()).or_insert_with(|| {
-            participant.keys.borrow_mut().push_back(key.clone());
+            participant.keys.borrow_mut().push(key.clone());
             Lock {
                 hold: Hold::Exclusive(participant.clone(), None),
                 queue: Queue::default(),
@@ -144,7 +144,7 @@ impl Locks {
             base::rare!("shard: a rerun takes over a lock");
             holder.enter(Stage::Failed(Refusal::LocksLost));
             *hold = Hold::Exclusive(heir.clone(), None);
-            heir.keys.borrow_mut().push_back(key.clone());
+            heir.keys.borrow_mut().push(key.clone());
         }
     }
 
@@ -155,7 +155,7 @@ impl Locks {
         let Hold::Exclusive(participant, None) = hold else {
             unreachable!("nobody changes a row that another has spilled");
         };
-        spiller.keys.borrow_mut().push_back(key.clone());
+        spiller.keys.borrow_mut().push(key.clone());
         participant.keys.borrow_mut().retain(|held| held != key);
         participant.awaited.replace(Some(key.clone()));
         lock.queue.put_back(&participant);
@@ -173,12 +173,12 @@ impl Locks {
 
     /// Gives back the lock that `participant` has just taken, and did not need.
     pub fn release_newest(&mut self, participant: &Participant) {
-        let key = participant.keys.borrow_mut().pop_back();
+        let key = participant.keys.borrow_mut().pop();
         self.pass_on(key.expect("it holds a lock"));
     }
 
     /// Releases locks that have been taken from their holder's list.
-    pub fn release(&mut self, keys: VecDeque<Key>) {
+    pub fn release(&mut self, keys: impl IntoIterator<Item = Key>) {
         for key in keys {
             self.pass_on(key);
         }
@@ -210,7 +210,7 @@ impl Locks {
         let mut lock = self.rows.remove(&key).expect("a held key has a lock");
         if let Some(next) = lock.queue.next() {
             next.awaited.take();
-            next.keys.borrow_mut().push_back(key.clone());
+            next.keys.borrow_mut().push(key.clone());
             next.changed.notify();
             lock.hold = Hold::Exclusive(next, None);
             self.rows.insert(key, lock);

@@ -14,7 +14,7 @@ use crate::participant::{Addition, Participant};
 impl Locks {
     /// Turns the lock that `participant` has just taken into a tally, with its addition.
     pub fn share(&mut self, participant: &Rc<Participant>, mut tally: Tally, increment: Increment) {
-        let key = participant.keys.borrow_mut().pop_back();
+        let key = participant.keys.borrow_mut().pop();
         let key = key.expect("it holds a lock");
         let place = tally.reserve(participant, increment);
         let lock = self.lock(&key);

@@ -7,7 +7,7 @@ use base::{Key, SlotRange, Timestamp};
 use serde::{Deserialize, Serialize};
 use storage::{Batch, Space};
 
-use super::{Changes, KeptPart, Part, PartId, Replicated};
+use super::{Changes, KeptPart, Part, PartBytes, PartId, Replicated};
 use crate::history::Bounds;
 use crate::split::{Item, Parcel, Sizes, Step};
 
@@ -74,7 +74,7 @@ impl Replicated {
                 if let Some(kept) = self.holding.cede(heir, handed, bytes) {
                     for (id, part) in self.take_parts() {
                         if let Some(share) = share(&part, kept)? {
-                            self.keep_part(id, share);
+                            self.keep_part(id, &share);
                         }
                     }
                     self.is_sieve_stale = true;
@@ -125,13 +125,13 @@ impl Replicated {
                     self.holding.sizes = estate.sizes;
                     self.spills.borrow_mut().forget(self.bounds.horizon);
                 }
-                Item::Part(id, part) => self.keep_part(id, part.to_vec()),
+                Item::Part(id, part) => self.keep_part(id, part),
             }
         }
         Ok(())
     }
 
-    fn take_parts(&mut self) -> Vec<(PartId, Vec<u8>)> {
+    fn take_parts(&mut self) -> Vec<(PartId, PartBytes)> {
         let take = |(id, KeptPart { bytes, is_saved })| {
             if is_saved {
                 self.stale.push(id);
@@ -139,11 +139,6 @@ impl Replicated {
             (id, bytes)
         };
         mem::take(&mut self.parts).into_iter().map(take).collect()
-    }
-
-    fn keep_part(&mut self, id: PartId, bytes: Vec<u8>) {
-        let is_saved = false;
-        self.parts.insert(id, KeptPart { bytes, is_saved });
     }
 }
 

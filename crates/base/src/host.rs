@@ -3,6 +3,7 @@
 use std::fmt::Display;
 use std::pin::Pin;
 use std::rc::Rc;
+use std::task::{Context, Waker};
 use std::time::Duration;
 
 use futures_lite::future;
@@ -98,6 +99,15 @@ impl Host {
 
     pub fn spawn(&self, task: impl Future<Output = ()> + 'static) {
         self.0.spawn(Box::pin(task));
+    }
+
+    /// Runs `task` at once, while its data is still in the cache, and spawns it only if it must wait.
+    pub fn start(&self, task: impl Future<Output = ()> + 'static) {
+        let mut task = Box::pin(task);
+        let nobody = &mut Context::from_waker(Waker::noop());
+        if task.as_mut().poll(nobody).is_pending() {
+            self.0.spawn(task);
+        }
     }
 
     /// Lets every ready task run first. This is how work gathers into batches without a timer.

@@ -29,9 +29,9 @@ impl Signal {
             if let Some(value) = found() {
                 return Poll::Ready(value);
             }
-            let now = self.notifications.get();
-            if listed_at.replace(now) != Some(now) {
-                self.waiters.borrow_mut().push(context.waker().clone());
+            let (now, waker) = (self.notifications.get(), context.waker());
+            if listed_at.replace((now, waker.data())) != Some((now, waker.data())) {
+                self.waiters.borrow_mut().push(waker.clone());
             }
             Poll::Pending
         })

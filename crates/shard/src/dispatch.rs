@@ -38,7 +38,7 @@ impl Shards {
         let shards = self.clone();
         server.on_request(move |ToShard { route, verb }, responder| {
             let (host, shards) = (&shards.node.host, shards.clone());
-            host.spawn(async move {
+            host.start(async move {
                 let leader = match shards.find_leader(route.shard).await {
                     Ok(leader) => leader,
                     Err(hint) => return responder.reply(&Err(Refusal::NotLeader(hint))),
@@ -64,7 +64,7 @@ impl Shards {
         let shards = self.clone();
         server.on_message(move |finish: ToShard<Finish>| {
             let (host, shards) = (&shards.node.host, shards.clone());
-            host.spawn(async move {
+            host.start(async move {
                 match shards.find_leader(finish.route.shard).await {
                     Ok(leader) => {
                         leader.pass_to_heirs(&finish);

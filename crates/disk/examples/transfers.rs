@@ -18,7 +18,7 @@ use futures_lite::future::block_on;
 use storage::{Batch, Space, Store, View};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const ACCOUNTS: u64 = 4_000_000;
 const LED: GroupId = GroupId(16);

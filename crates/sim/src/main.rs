@@ -14,7 +14,7 @@ use sim::{Fault, Finding, Findings, Search};
 use simhost::Sim;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const DEFAULT_SEEDS: u64 = 10_000;
 /// A search of at least this many seeds must reach every rare branch.

@@ -33,10 +33,10 @@ pub struct Args {
 struct Drill {
     /// Schedules and faults, separated by commas
     ///
-    /// A schedule is short, recovery, partitions, disks, overload, or tour (the last four). A fault
-    /// is random, or HARM:VICTIM. The harms are kill, freeze, cut, mute, deafen, split, wipe,
-    /// rollback, standoff, flip-log and flip-store. The victims are coordinator, data, primary,
-    /// standby and all.
+    /// A schedule is short, recovery, partitions, disks, changes, overload, or tour (the last five).
+    /// A fault is random, or HARM:VICTIM. The harms are kill, freeze, cut, mute, deafen, split, wipe,
+    /// rollback, standoff, flip-log, flip-store, restart, grow, drain, lose, replace, kill-splitting
+    /// and kill-moving. The victims are coordinator, data, primary, standby and all.
     #[arg(long, default_value = "tour")]
     schedule: Schedule,
     /// How many times to go through the schedule

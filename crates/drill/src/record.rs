@@ -115,6 +115,8 @@ pub struct Errors {
 
 pub const BROKEN: &str = "broken connection";
 pub const SILENT: &str = "no answer";
+/// A 40001 that is no conflict: something in the cluster ended the transaction.
+pub const INTERRUPTED: &str = "40001 (outage)";
 
 /// An answer that no history could explain, such as a row that has vanished.
 #[derive(Clone, Debug, Serialize, Deserialize)]

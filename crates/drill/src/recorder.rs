@@ -9,6 +9,7 @@ mod lists;
 mod load;
 mod meter;
 mod probes;
+mod spanning;
 mod tables;
 
 use std::path::Path;

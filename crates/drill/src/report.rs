@@ -41,8 +41,8 @@ fn targets(findings: &Findings) -> String {
     };
     format!(
         "Targets: commits on every shard within 2 s; with a coordinator lost, reads within 100 ms \
-         and blocked writers within 2 s; no errors but 40001 and 40003; no elections under \
-         overload. {missed}"
+         and blocked writers within 2 s; no errors but 40001 and 40003, and under a planned \
+         change none but conflicts; no elections under overload. {missed}"
     )
 }
 

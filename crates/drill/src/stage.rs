@@ -1,10 +1,12 @@
 //! A local cluster, and the faults done to it.
 //!
-//! One fault is over before the next begins: every node has caught up, and every shard commits.
-//! That keeps the faults within the promises, and makes each recovery measurable by itself.
+//! One fault is over before the next begins: every node has caught up, and every shard is still
+//! and commits. That keeps the faults within the promises, and makes each recovery measurable by itself.
 
 mod caller;
+mod changes;
 mod cluster;
+mod errand;
 mod folders;
 mod harms;
 mod relay;
@@ -13,7 +15,7 @@ mod schedule;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
-use placement::{ClusterStatus, GroupStatus, NodeState, Role};
+use placement::{ClusterStatus, GroupStatus, NodeState, Role, ShardStatus};
 
 pub use self::cluster::{Cluster, Shape};
 pub use self::schedule::Schedule;
@@ -41,18 +43,29 @@ impl Stage<'_> {
     pub fn perform(&mut self, harm: Harm, victim: Victim) -> anyhow::Result<Fault> {
         self.stop.sleep(REST)?;
         let before = self.settle()?;
-        let nodes = self.choose(victim, &before)?;
+        let nodes = match (harm, victim) {
+            (Harm::Restart, Victim::All) => holders(&before),
+            _ => self.choose(victim, &before)?,
+        };
+        let is_spanned = harm.is_planned() && victim != Victim::Coordinator;
+        let spanning = is_spanned
+            .then(|| self.recording.begin_spanning())
+            .transpose()?;
         let began = self.recording.clock().now();
         let mut fault = Fault::new(harm, victim, began.until(began));
         fault.nodes = nodes;
         let harmed = self.harm(&mut fault, &before);
         fault.ended = self.recording.clock().now();
         fault.coordinators = self.cluster.sql_addresses(&fault.nodes);
-        match harmed.and_then(|()| self.settle()) {
+        let settled = harmed.and_then(|()| self.settle()).and_then(|after| {
+            spanning.map_or(Ok(()), |it| self.recording.end_spanning(it))?;
+            Ok(after)
+        });
+        match settled {
             Ok(after) => {
                 self.stop.sleep(REST)?;
                 fault.settled = Some(self.recording.clock().now());
-                fault.elections = Some(terms(&after).saturating_sub(terms(&before)));
+                fault.elections = Some(elections(&before, &after));
             }
             Err(error) if self.stop.is_asked() => return Err(error),
             Err(error) => fault.failure = Some(format!("{error:#}")),
@@ -127,13 +140,34 @@ impl Stage<'_> {
     }
 }
 
+/// The oracles and the data nodes.
+fn holders(status: &ClusterStatus) -> Vec<String> {
+    let holders = status
+        .nodes
+        .iter()
+        .filter(|it| it.role != Role::Coordinator);
+    holders.map(|node| node.name.clone()).collect()
+}
+
+fn is_changing(shard: &ShardStatus) -> bool {
+    shard.moving.is_some() || shard.splitting.is_some()
+}
+
 fn groups(status: &ClusterStatus) -> impl Iterator<Item = &GroupStatus> {
     let shards = status.shards.iter().map(|shard| &shard.group);
     shards.chain([&status.oracle, &status.map])
 }
 
-fn terms(status: &ClusterStatus) -> u64 {
-    groups(status).flat_map(|it| it.term).map(|it| it.0).sum()
+/// How far the terms rose, in those groups that the map has neither made nor moved meanwhile.
+fn elections(before: &ClusterStatus, after: &ClusterStatus) -> u64 {
+    let shards = before.shards.iter().filter_map(|old| {
+        let new = after.shards.iter().find(|it| it.id == old.id)?;
+        Some((&old.group, &new.group))
+    });
+    let pairs = shards.chain([(&before.oracle, &after.oracle), (&before.map, &after.map)]);
+    let unmoved = pairs.filter(|(old, new)| old.replicas == new.replicas);
+    let rises = unmoved.filter_map(|(old, new)| Some(new.term?.0.saturating_sub(old.term?.0)));
+    rises.sum()
 }
 
 fn trouble(status: &ClusterStatus) -> Option<String> {
@@ -142,5 +176,8 @@ fn trouble(status: &ClusterStatus) -> Option<String> {
         Some(why) => format!("{} {why}", node.name),
         None => format!("{} is {}", node.name, node.state),
     });
-    unwell.or_else(|| groups(status).find_map(|group| group.waiting.clone()))
+    let changing = status.shards.iter().find(|shard| is_changing(shard));
+    let changing = changing.map(|shard| format!("shard {} is moving or splitting", shard.id));
+    let waiting = groups(status).find_map(|group| group.waiting.clone());
+    unwell.or(waiting).or(changing)
 }

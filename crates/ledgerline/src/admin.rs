@@ -125,22 +125,3 @@ pub fn vouch(VouchArgs { target, name }: VouchArgs) -> anyhow::Result<()> {
         ))
     })?)
 }
-
-#[derive(clap::Args)]
-pub struct MayStopArgs {
-    #[command(flatten)]
-    target: Target,
-    /// The node, as `ledgerline status` names it
-    name: String,
-    /// How long to wait for that
-    #[arg(long, value_name = "SECONDS", default_value_t = 0)]
-    wait: u32,
-}
-
-pub fn may_stop(MayStopArgs { target, name, wait }: MayStopArgs) -> anyhow::Result<()> {
-    let patience = Duration::from_secs(wait.into());
-    say(target.ask(async move |admin| {
-        admin.may_stop(&name, patience).await?;
-        Ok(format!("{name} may be stopped"))
-    })?)
-}

@@ -51,12 +51,6 @@ enum Command {
     /// disk has been rolled back. If one of them is gone for good, this lets it go on. If the disk
     /// is in fact old, acknowledged transactions may be lost.
     Vouch(admin::VouchArgs),
-    /// Succeed if stopping a node now would interrupt nothing
-    ///
-    /// That is so when the other replicas of all that it holds are up to date. For a rolling
-    /// restart, take each node in turn: run this with --wait, send the node SIGTERM, and start it
-    /// again once it has ended.
-    MayStop(admin::MayStopArgs),
     /// Run a whole cluster on this machine, in the background
     #[command(subcommand)]
     Local(local::Command),
@@ -86,7 +80,6 @@ fn main() -> ExitCode {
         Command::Node(command) => nodes::run(command),
         Command::Split(args) => admin::split(args),
         Command::Vouch(args) => admin::vouch(args),
-        Command::MayStop(args) => admin::may_stop(args),
         Command::Local(command) => local::run(command),
         Command::Workload(Workload::Sql(workload)) => workload::main(workload),
         Command::Workload(Workload::Oracle(args)) => timestamps::run(args),

@@ -1,6 +1,7 @@
 //! `ledgerline node`: seeing a cluster's nodes, and taking them out of it.
 
 use std::io::{self, Write};
+use std::time::Duration;
 
 use bytesize::ByteSize;
 use node::{Progress, Spread};
@@ -18,6 +19,18 @@ pub enum Command {
         /// Print JSON
         #[arg(long)]
         json: bool,
+    },
+    /// Succeed if stopping a node now would interrupt nothing
+    ///
+    /// That is so when the other replicas of all that it holds are up to date. For a rolling
+    /// restart, take each node in turn: run this with --wait, send the node SIGTERM, and start it
+    /// again once it has ended.
+    MayStop {
+        #[command(flatten)]
+        node: Named,
+        /// How long to wait for that
+        #[arg(long, value_name = "SECONDS", default_value_t = 0)]
+        wait: u32,
     },
     /// Move everything off a data node, and give it nothing more
     ///
@@ -74,6 +87,11 @@ pub fn run(command: Command) -> anyhow::Result<()> {
                 false => status::node_table(nodes.iter()),
             })
         }
+        Command::MayStop { node, wait } => say(node.target.ask(async move |admin| {
+            let patience = Duration::from_secs(wait.into());
+            admin.may_stop(&node.name, patience).await?;
+            Ok(format!("{} may be stopped", node.name))
+        })?),
         Command::Drain { leaver, no_wait } => {
             let (spread, Named { target, name }) = (leaver.spread(), leaver.node);
             say(target.ask(async move |admin| {

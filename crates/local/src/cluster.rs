@@ -31,6 +31,8 @@ pub struct Cluster {
     nodes: Vec<LocalNode>,
     /// Keeps the ports of the nodes that this handle planned their own, even while one is down.
     reservations: Vec<Arc<Reservation>>,
+    /// Variables for the nodes that this handle launches.
+    defaults: Vec<(String, String)>,
 }
 
 impl Cluster {
@@ -60,7 +62,15 @@ impl Cluster {
             nodes: plan.nodes(&dir),
             dir,
             reservations: Vec::new(),
+            defaults: Vec::new(),
         })
+    }
+
+    /// Gives a variable to the nodes that this handle launches, unless they inherit it.
+    pub fn set_default(&mut self, variable: &str, value: &str) {
+        if env::var_os(variable).is_none() {
+            self.defaults.push((variable.into(), value.into()));
+        }
     }
 
     /// Plans one more node, which is not started.
@@ -218,6 +228,7 @@ impl Cluster {
     fn command(&self, node: &LocalNode) -> Command {
         let join = self.oracles().map(|it| it.advertised_address().to_string());
         let mut command = Command::new(&self.binary);
+        command.envs(self.defaults.clone());
         command.args(["start", "--role", &node.role.to_string()]);
         command
             .args(["--name", &node.name])

@@ -56,7 +56,7 @@ impl Target {
         &self.coordinators
     }
 
-    pub(crate) async fn connect(
+    pub async fn connect(
         &self,
         coordinator: usize,
         statements: &[Statement],

@@ -5,13 +5,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::record::{BROKEN, Did, Fault, Harm, Record, SILENT, Victim};
+use crate::record::{BROKEN, Did, Fault, Harm, INTERRUPTED, Record, SILENT, Victim};
 
 const MAX_READ: Duration = Duration::from_millis(100);
 const MAX_BLOCKED: Duration = Duration::from_secs(2);
 const MAX_GAP: Duration = Duration::from_secs(2);
-/// "Try again", and "the outcome is unknown".
-const ALLOWED_CODES: [&str; 2] = ["40001", "40003"];
+const CONFLICT: &str = "40001";
+const OUTCOME_UNKNOWN: &str = "40003";
+const STOPPING: &str = "57P01";
 /// "Insufficient resources": how an overload is refused.
 const REFUSAL_CLASS: &str = "53";
 
@@ -107,7 +108,9 @@ fn errors(record: &Record, fault: &Fault) -> BTreeMap<String, Figure<u64>> {
         let is_allowed = match code {
             BROKEN | SILENT => must_stall(fault) || record.strikes(fault, errors.coordinator),
             _ if code.starts_with(REFUSAL_CLASS) => fault.harm == Harm::Overload,
-            _ => ALLOWED_CODES.contains(&code),
+            STOPPING => record.strikes(fault, errors.coordinator),
+            INTERRUPTED | OUTCOME_UNKNOWN => !fault.harm.is_planned(),
+            _ => code == CONFLICT,
         };
         let figure = seen.entry(errors.code.clone()).or_default();
         figure.value += errors.count;

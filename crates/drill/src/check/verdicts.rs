@@ -51,7 +51,7 @@ pub fn reach(record: &Record, violations: &[Violation]) -> Vec<Verdict> {
 impl Court<'_> {
     fn saved(&self) -> Verdict {
         let losses = self.faults(|fault| {
-            let is_lost = fault.harm == Harm::Kill || fault.harm.is_to_disk();
+            let is_lost = fault.harm.is_kill() || fault.harm.is_to_disk();
             is_lost && fault.victim != Victim::Coordinator
         });
         let Some(closing) = &self.record.closing else {
@@ -137,7 +137,8 @@ impl Court<'_> {
     }
 
     fn no_stall(&self) -> Verdict {
-        let losses = self.faults(|fault| fault.victim == Victim::Coordinator);
+        let losses =
+            self.faults(|fault| fault.victim == Victim::Coordinator && !fault.harm.is_planned());
         let (mut reads, mut longest, mut stalls) = (0, Duration::ZERO, Vec::new());
         for fault in &losses {
             let absence = fault.began.until(fault.ended);

@@ -22,7 +22,7 @@ pub struct Fault {
     /// The SQL addresses of the coordinators among them.
     #[serde(default)]
     pub coordinators: Vec<String>,
-    /// How far the terms of all groups rose.
+    /// How far the terms rose, of all groups that stayed where they were.
     #[serde(default)]
     pub elections: Option<u64>,
     #[serde(default)]
@@ -60,6 +60,20 @@ pub enum Harm {
     Clock,
     /// No fault, but far more clients than it can serve.
     Overload,
+    /// It is stopped gently and started again. For all, the data nodes and oracles are, in turn.
+    Restart,
+    /// A data node joins.
+    Grow,
+    /// It is emptied, and removed.
+    Drain,
+    /// It dies for good, and the cluster is left to replace it.
+    Lose,
+    /// A new oracle takes its place.
+    Replace,
+    /// A shard that it leads is split, and one of that shard's replicas is killed meanwhile.
+    KillSplitting,
+    /// It is drained, and a replica of a shard that is moving is killed meanwhile.
+    KillMoving,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
@@ -115,6 +129,17 @@ impl Harm {
         matches!(self, Cut | Mute | Deafen | Split | Standoff)
     }
 
+    /// Whether it is an operator's doing, which should fail no transaction.
+    pub fn is_planned(self) -> bool {
+        use Harm::{Drain, Grow, Replace, Restart};
+        matches!(self, Restart | Grow | Drain | Replace)
+    }
+
+    pub fn is_kill(self) -> bool {
+        use Harm::{Kill, KillMoving, KillSplitting, Lose};
+        matches!(self, Kill | Lose | KillSplitting | KillMoving)
+    }
+
     pub fn is_to_disk(self) -> bool {
         use Harm::{FlipLog, FlipStore, Rollback, Standoff, Wipe};
         matches!(self, Wipe | Rollback | Standoff | FlipLog | FlipStore)
@@ -144,6 +169,14 @@ impl fmt::Display for Fault {
             Harm::FlipStore => format!("damage {victim}'s store"),
             Harm::Clock => format!("step the clock of {victim}"),
             Harm::Overload => "overload".into(),
+            Harm::Restart if self.victim == Victim::All => "rolling restart".into(),
+            Harm::Restart => format!("restart {victim}"),
+            Harm::Grow => format!("add {victim}"),
+            Harm::Drain => format!("drain {victim}"),
+            Harm::Lose => format!("lose {victim} for good"),
+            Harm::Replace => format!("replace {victim}"),
+            Harm::KillSplitting => format!("kill {victim} in a split"),
+            Harm::KillMoving => format!("kill {victim} in a move"),
         })
     }
 }

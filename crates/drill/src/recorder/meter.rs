@@ -8,7 +8,7 @@ use workload::connection::Error;
 use workload::quillpay::{Event, Operation, Outcome};
 use workload::{Histogram, Target};
 
-use crate::record::{BROKEN, Errors, SILENT, Span, Tick};
+use crate::record::{BROKEN, Errors, INTERRUPTED, SILENT, Span, Tick};
 
 /// Insufficient funds, and a repeated posting that had already committed, are Quillpay's business.
 const EXPECTED_CLASS: &str = "23";
@@ -77,6 +77,9 @@ impl Meter {
 
 fn code(error: &Error) -> Option<&str> {
     match error {
+        Error::Server(error) if error.code == "40001" && !error.message.contains("concurrent") => {
+            Some(INTERRUPTED)
+        }
         Error::Server(error) | Error::Fatal(error) => {
             Some(error.code.as_str()).filter(|code| !code.starts_with(EXPECTED_CLASS))
         }

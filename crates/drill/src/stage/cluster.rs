@@ -2,11 +2,20 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use anyhow::{Result, bail};
 use local::{ClusterStatus, LocalNode, Signal, Wiring};
+use placement::Role;
 
+use super::errand::Errand;
 use super::relay::Network;
+
+/// So that history is cleared away throughout, and a lost node is replaced while the drill waits.
+const HASTE: [(&str, &str); 2] = [
+    ("LEDGERLINE_RETENTION", "1s"),
+    ("LEDGERLINE_REPLACE_AFTER", "20s"),
+];
 
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Cluster")]
@@ -24,7 +33,8 @@ pub struct Shape {
 
 /// Dropping it ends its nodes.
 pub struct Cluster {
-    local: local::Cluster,
+    /// Shared with the network, which must know of nodes that join.
+    local: Arc<Mutex<local::Cluster>>,
     network: Network,
 }
 
@@ -36,19 +46,51 @@ impl Cluster {
             sql_port: shape.port,
             wiring: Wiring::Relayed,
         };
-        let local = local::Cluster::create(&std::env::current_exe()?, folder, shape)?;
-        let known = local.clone();
+        let mut local = local::Cluster::create(&std::env::current_exe()?, folder, shape)?;
+        for (variable, value) in HASTE {
+            local.set_default(variable, value);
+        }
+        let local = Arc::new(Mutex::new(local));
+        let shared = local.clone();
         let network = Network::new(move || {
+            let known = lock(&shared).clone();
             let named = |node: &LocalNode| Some((node.name.clone(), known.pid(&node.name)?));
             known.nodes().iter().filter_map(named).collect()
         })?;
-        for node in local.nodes() {
-            let (front, back) = (node.advertised_address(), node.address());
-            network.relay(&node.name, front.as_str(), back.as_str())?;
-        }
         let cluster = Self { local, network };
-        cluster.local.start()?;
+        let local = cluster.local();
+        local.nodes().iter().try_for_each(|it| cluster.relay(it))?;
+        local.start()?;
         Ok(cluster)
+    }
+
+    /// Starts a new node, and returns its name.
+    pub fn add(&self, role: Role) -> Result<String> {
+        let node = lock(&self.local).add(role)?;
+        self.relay(&node)?;
+        self.launch(&node.name)?;
+        Ok(node.name)
+    }
+
+    /// Kills a node, never to be started again.
+    pub fn bury(&self, name: &str) -> Result<()> {
+        Ok(lock(&self.local).forget(name)?)
+    }
+
+    /// Runs `ledgerline WORDS` on this cluster.
+    pub fn errand(&self, words: &str) -> Result<Errand> {
+        Errand::start(words, self.local().dir())
+    }
+
+    fn local(&self) -> local::Cluster {
+        lock(&self.local).clone()
+    }
+
+    fn relay(&self, node: &LocalNode) -> Result<()> {
+        let (front, back) = (node.advertised_address(), node.address());
+        self.network
+            .relay(&node.name, front.as_str(), back.as_str())?;
+        Ok(())
     }
 
     pub fn network(&self) -> &Network {
@@ -56,60 +98,71 @@ impl Cluster {
     }
 
     pub fn coordinators(&self) -> Vec<String> {
-        self.local.sql_addresses()
+        self.local().sql_addresses()
     }
 
     /// Of the coordinators among `names`.
     pub fn sql_addresses(&self, names: &[String]) -> Vec<String> {
-        let nodes = self.local.nodes().iter();
-        let named = nodes.filter(|node| names.contains(&node.name));
+        let local = self.local();
+        let named = local
+            .nodes()
+            .iter()
+            .filter(|node| names.contains(&node.name));
         named
             .filter_map(|it| Some(it.sql_address()?.to_string()))
             .collect()
     }
 
     pub fn folder(&self, name: &str) -> Result<PathBuf> {
-        Ok(self.local.node(name)?.dir.clone())
+        Ok(self.local().node(name)?.dir.clone())
     }
 
     pub fn status(&self) -> Result<ClusterStatus> {
-        Ok(self.local.status()?)
+        Ok(self.local().status()?)
     }
 
     /// All at the same moment.
     pub fn kill(&self, names: &[impl AsRef<str>]) -> Result<()> {
         for name in names {
-            self.local.signal(name.as_ref(), Signal::KILL)?;
+            self.local().signal(name.as_ref(), Signal::KILL)?;
         }
         Ok(names
             .iter()
-            .try_for_each(|it| self.local.kill(it.as_ref()))?)
+            .try_for_each(|it| self.local().kill(it.as_ref()))?)
+    }
+
+    pub fn terminate(&self, name: &str) -> Result<()> {
+        let local = self.local();
+        Ok(local.terminate(&[local.node(name)?.clone()])?)
     }
 
     pub fn launch(&self, name: &str) -> Result<()> {
-        Ok(self.local.launch(name)?)
+        Ok(self.local().launch(name)?)
     }
 
     pub fn freeze(&self, name: &str) -> Result<()> {
-        Ok(self.local.signal(name, Signal::STOP)?)
+        Ok(self.local().signal(name, Signal::STOP)?)
     }
 
     pub fn thaw(&self, name: &str) -> Result<()> {
-        Ok(self.local.signal(name, Signal::CONT)?)
+        Ok(self.local().signal(name, Signal::CONT)?)
     }
 
     /// Why the node has stopped, if it has.
     pub fn last_words(&self, name: &str) -> Option<String> {
-        let node = self.local.node(name).ok();
-        let node = node.filter(|_| self.local.pid(name).is_none())?;
-        let log = fs::read_to_string(&node.log).unwrap_or_default();
+        let local = self.local();
+        let node = local
+            .node(name)
+            .ok()
+            .filter(|_| local.pid(name).is_none())?;
+        let log = format!("\n{}", fs::read_to_string(&node.log).unwrap_or_default());
         let words = log.rsplit_once("\nerror: ").map(|(_, words)| words);
         let lines: Vec<_> = words.unwrap_or("nothing").lines().take(2).collect();
         Some(lines.join("; "))
     }
 
     pub fn expect_running(&self) -> Result<()> {
-        for LocalNode { name, .. } in self.local.nodes() {
+        for LocalNode { name, .. } in self.local().nodes() {
             if let Some(words) = self.last_words(name) {
                 bail!("{name} stopped, saying: {words}");
             }
@@ -120,15 +173,19 @@ impl Cluster {
     /// Undoes what it can of a fault that was cut short, so that the last read has a chance.
     pub fn restore(&self) {
         self.network.heal();
-        for LocalNode { name, .. } in self.local.nodes() {
+        for LocalNode { name, .. } in self.local().nodes() {
             let _the_last_read_will_tell = self.thaw(name).and_then(|()| self.launch(name));
         }
     }
 }
 
+fn lock(local: &Mutex<local::Cluster>) -> MutexGuard<'_, local::Cluster> {
+    local.lock().expect("no relay panicked")
+}
+
 impl Drop for Cluster {
     fn drop(&mut self) {
-        if let Err(error) = self.local.stop() {
+        if let Err(error) = self.local().stop() {
             eprintln!("cannot stop the cluster: {error}");
         }
     }

@@ -30,11 +30,18 @@ impl Stage<'_> {
             Harm::FlipLog => self.flip(fault, &folders::TO_LOG),
             Harm::FlipStore => self.flip(fault, &folders::TO_STORE),
             Harm::Overload => self.overload(fault),
+            Harm::Restart => self.restart(fault),
+            Harm::Grow => self.grow(fault),
+            Harm::Drain => self.drain(node),
+            Harm::Lose => self.lose(fault),
+            Harm::Replace => self.replace_oracle(node),
+            Harm::KillSplitting => self.kill_splitting(fault, status),
+            Harm::KillMoving => self.kill_moving(fault),
             Harm::Clock => unreachable!("no schedule names it"),
         }
     }
 
-    fn kill(&mut self, nodes: &[String]) -> Result<()> {
+    pub(super) fn kill(&mut self, nodes: &[String]) -> Result<()> {
         self.cluster.kill(nodes)?;
         self.stop.sleep(self.hold)?;
         nodes.iter().try_for_each(|node| self.cluster.launch(node))

@@ -13,12 +13,15 @@ const PARTITIONS: &str = "cut:coordinator,mute:data,deafen:data,mute:primary,dea
                           split:primary,split:data";
 const DISKS: &str = "kill:all,wipe:data,wipe:primary,rollback:data,rollback:primary,standoff:data,\
                      standoff:primary,flip-log:data,flip-store:data,flip-log:primary";
-const NAMED: [(&str, &str); 5] = [
+const CHANGES: &str = "restart:all,restart:coordinator,grow:data,kill-splitting:data,drain:data,\
+                       kill-moving:data,lose:data,replace:primary";
+const NAMED: [(&str, &str); 6] = [
     ("short", SHORT),
     ("recovery", RECOVERY),
     ("partitions", PARTITIONS),
     ("disks", DISKS),
-    ("tour", "recovery,partitions,disks,overload"),
+    ("changes", CHANGES),
+    ("tour", "recovery,partitions,disks,changes,overload"),
 ];
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -72,7 +75,11 @@ fn parse_fault(word: &str) -> Option<Item> {
 
 fn is_possible(&(harm, victim): &(Harm, Victim)) -> bool {
     match (harm, victim) {
-        (Harm::Kill | Harm::Overload, Victim::All) => true,
+        (Harm::Kill | Harm::Overload, Victim::All) | (Harm::Restart, _) => true,
+        (Harm::Grow | Harm::Drain | Harm::Lose | Harm::KillSplitting | Harm::KillMoving, _) => {
+            victim == Victim::Data
+        }
+        (Harm::Replace, _) => matches!(victim, Victim::Primary | Victim::Standby),
         (_, Victim::All) | (Harm::Overload, _) | (Harm::Standoff, Victim::Standby) => false,
         (_, Victim::Coordinator) => harm != Harm::Split && !harm.is_to_disk(),
         _ => true,

@@ -33,7 +33,7 @@ async fn an_open_transaction_outlives_a_rolling_restart() {
     let long = open_transaction(&cluster).await;
     let nodes = cluster.nodes();
     for node in nodes.iter().filter(|it| it.role != Role::Coordinator) {
-        let spare = cluster.command(&format!("may-stop {} --wait 120", node.name));
+        let spare = cluster.command(&format!("node may-stop {} --wait 120", node.name));
         assert!(spare.status.success(), "{spare:?}");
         cluster.restart(&node.name).unwrap();
         assert_eq!(count_notes(&long).await, ROWS);
@@ -48,12 +48,12 @@ async fn an_open_transaction_outlives_a_rolling_restart() {
 async fn a_node_may_not_stop_while_its_peer_is_down() {
     let cluster = TestCluster::start().await;
     cluster.kill("data-1").unwrap();
-    let refusal = cluster.command("may-stop data-2");
+    let refusal = cluster.command("node may-stop data-2");
     assert!(!refusal.status.success());
     assert!(String::from_utf8_lossy(&refusal.stderr).contains("data-1 does not answer"));
     assert!(
         cluster
-            .command("may-stop oracle-1 --wait 120")
+            .command("node may-stop oracle-1 --wait 120")
             .status
             .success()
     );

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::footprint::Footprint;
-use crate::locks::Place;
+use crate::locks::{Place, Vigil};
 use crate::protocol::{Edit, Effect, Refusal, Written};
 
 pub struct Participant {
@@ -36,9 +36,7 @@ pub struct Participant {
     pub silent_sweeps: Cell<u32>,
     /// Sweeps since it began to wait.
     pub waiting_sweeps: Cell<u32>,
-    /// Those of them in which others had turns at that row, and the count of turns at the last.
-    pub passed_sweeps: Cell<u32>,
-    pub turns_seen: Cell<u32>,
+    pub vigil: Cell<Vigil>,
     pub changed: Signal,
 }
 
@@ -116,8 +114,7 @@ impl Participant {
             footprint: Footprint::default(),
             silent_sweeps: Cell::default(),
             waiting_sweeps: Cell::default(),
-            passed_sweeps: Cell::default(),
-            turns_seen: Cell::default(),
+            vigil: Cell::default(),
             changed: Signal::default(),
         }
     }

@@ -86,20 +86,14 @@ impl Leader {
         verbs::finish(self, Finish { txn, outcome }).await;
     }
 
-    /// Time spent behind one holder does not count, so a long transaction fails none of its waiters.
+    /// Time spent behind one holder hardly counts, so a long transaction fails none of its waiters.
     fn thin_crowd(&self, participant: &Rc<Participant>) {
         let mut locks = self.locks.borrow_mut();
         let awaited = participant.awaited.borrow().clone();
         let Some(queue) = awaited.and_then(|key| Some(&locks.get(&key)?.queue)) else {
             return;
         };
-        if participant.turns_seen.replace(queue.turns) != queue.turns {
-            participant.passed_sweeps.update(|sweeps| sweeps + 1);
-        }
-        let (passed, settings) = (
-            SWEEP_EVERY * participant.passed_sweeps.get(),
-            &self.node.settings,
-        );
+        let (passed, settings) = (SWEEP_EVERY * queue.watch(participant), &self.node.settings);
         if queue.len() > settings.max_crowd && passed >= settings.crowd_patience {
             base::rare!("shard: a waiter in a crowd is refused");
             let message = "more transactions want this row than can be served";

@@ -13,7 +13,7 @@ use std::rc::Rc;
 
 use base::{HashMap, Key, KeySpan, Signal, Term, TxnId};
 
-pub use self::queue::{Queue, Wish};
+pub use self::queue::{Queue, Vigil, Wish};
 pub use self::tally::{Place, Tally};
 use crate::participant::{Participant, Stage};
 use crate::protocol::{Caller, Effect, Refusal};
@@ -163,10 +163,7 @@ impl Locks {
 
     /// Queues for a lock that another has. `participant.awaited` is cleared when its turn comes.
     pub fn queue(&mut self, participant: &Rc<Participant>, key: &Key, wish: Wish) {
-        let queue = &mut self.lock(key).queue;
-        queue.join(participant, wish);
-        participant.turns_seen.set(queue.turns);
-        participant.passed_sweeps.set(0);
+        self.lock(key).queue.join(participant, wish);
         participant.awaited.replace(Some(key.clone()));
         participant.waiting_sweeps.set(0);
     }

@@ -5,6 +5,7 @@
 //! drain. Within each kind the order is that of arrival, and neither kind can starve the other.
 
 use std::collections::VecDeque;
+use std::mem;
 use std::rc::Rc;
 
 use super::Place;
@@ -12,12 +13,14 @@ use crate::participant::Participant;
 
 /// Additions let other writers go first until they have waited for this many sweeps.
 const YIELDING_SWEEPS: u32 = 2;
+/// A queue in which nobody has had a turn for this long is waiting for one long transaction.
+const STILL_SWEEPS: u32 = 10;
 
 #[derive(Default)]
 pub struct Queue {
     pub(super) waiters: VecDeque<Waiter>,
     /// How often the lock has passed to a waiter, or an addition has been stored.
-    pub turns: u32,
+    turns: u32,
     /// Whether the last to be given it wanted it to itself.
     was_exclusive: bool,
 }
@@ -38,12 +41,35 @@ pub enum Wish {
     LockUnchanged,
 }
 
+/// What one waiter has seen of its queue.
+#[derive(Clone, Copy, Default)]
+pub struct Vigil {
+    turns: u32,
+    sweeps_since_turn: u32,
+    moving_sweeps: u32,
+}
+
 impl Queue {
+    /// Is called once a sweep for each waiter. Returns for how many it has seen the queue moving.
+    pub fn watch(&self, participant: &Participant) -> u32 {
+        let mut vigil = participant.vigil.get();
+        vigil.sweeps_since_turn = STILL_SWEEPS.min(vigil.sweeps_since_turn + 1);
+        if mem::replace(&mut vigil.turns, self.turns) != self.turns {
+            vigil.moving_sweeps += mem::take(&mut vigil.sweeps_since_turn);
+        }
+        participant.vigil.set(vigil);
+        vigil.moving_sweeps
+    }
+
     pub fn len(&self) -> usize {
         self.waiters.len()
     }
 
     pub(super) fn join(&mut self, participant: &Rc<Participant>, wish: Wish) {
+        participant.vigil.set(Vigil {
+            turns: self.turns,
+            ..Vigil::default()
+        });
         self.waiters.push_back(Waiter {
             participant: participant.clone(),
             wish,

@@ -82,7 +82,7 @@ kept in both.
 | overload, by 2,000 more clients | elections | 0 | 0 |
 | | their slowest transfer | 0.6 s | 13.8 s, with 2,160 requests unanswered |
 
-That last figure is still a miss: a crowd at a few rows is neither served in time nor refused
+That last figure was a miss, since cured: a crowd at a few rows was neither served in time nor refused
 ([overload.md](overload.md)).
 
 **On separate machines** (5 data nodes, 3 coordinators, 3,000 transfers a second), `drill record` ran through

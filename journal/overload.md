@@ -14,14 +14,14 @@ With 8,000 closed-loop clients on one coordinator, Zipf 0.99 and a busy machine,
 took 1.21 s at the median and 1.65 s at worst, with no errors: a fair queue, short of its bound. The
 refusal is shown in the simulator (`crates/sim/tests/connections.rs`).
 
-## What this does not cure
+## A crowd at a few rows
 
-`ledgerline drill --schedule overload --skew zipf --hold-seconds 15` still misses its target. Its 2,000
-clients, on three coordinators, all get a turn, and then queue at a few rows: 514 commits a second, and
+That did not help `ledgerline drill --schedule overload --skew zipf --hold-seconds 15`. Its 2,000
+clients, on three coordinators, all got a turn, and then queued at a few rows: 514 commits a second, and
 21,460 requests unanswered within their 5 s. There was no election, and the longest read took 74 ms.
-A wait for a lock has no bound but `statement_timeout`, as in PostgreSQL.
+A wait for a lock had no bound but `statement_timeout`, as in PostgreSQL.
 
-We tried two cures. Each row is one run, on a busy machine; the first three held the overload for
+Two cures did little. Each row is one run, on a busy machine; the first three held the overload for
 30 s and the rest for 16 s.
 
 | | commits a second | unanswered | refused |
@@ -41,8 +41,37 @@ unanswered. Those two runs shared the machine, and their peaks were half of the 
 longest read rose from about 0.1 s to about 1 s, which we did not trace. It made no difference to the
 300 or so requests that go unanswered after a failover, with 512 clients at 1,200 transfers a second.
 
-The fallback is not the whole cause, since never falling back leaves thousands unanswered. Our guess at
-the rest: an interactive writer waits for a row's additions to drain, while their transactions wait at
-other hot rows behind other such writers, so the waits multiply along the chain.
+**The cause was the order of the queue.** Additions could all go at once, but each interactive writer among
+them split them, and waited for the tally before it to drain. So an addition waited for every interactive
+writer ahead of it, ran out of patience, lost its place, and in the end needed the row to itself too.
+Three changes went in together (`shard/src/locks/queue.rs`, `verbs/write.rs`, `sweeper.rs`):
+
+1. Additions wait as one party. Other writers go first for up to 100 ms, and then all the additions go.
+2. A writer whose client has seen its snapshot fails as soon as the row has changed. It used to wait
+   its turn only to fail then, holding its other rows meanwhile.
+3. While more than 64 wait for a row, whoever has watched that queue *move* for 2 s gets 53000. Time
+   behind one holder counts for half a second at most, so a long transaction fails none of its waiters.
+   Unlike a bound on the queue's length, this makes the refused wait first, so they cannot flood back.
+
+One run each, with `--hold-seconds 6`, on a machine whose load average was about three times its cores:
+
+| | commits a second | p99 | longest | unanswered | refused |
+|---|---|---|---|---|---|
+| as it was | 1,541 | 45 s | 45 s | 17,029 | 0 |
+| all three, counting only the sweeps in which someone was served | 17,855 | 0.7 s | 1.7 s | 86 | 0 |
+| as it is | 12,252 | 0.9 s | 5.6 s | 5 | 255 |
+
+The bound is for each row, so a transaction that waits at several can still take longer than 5 s.
+
+## Deadlocks
+
+A writer of every row, among transfers that take theirs in any order, is meant to commit within 2 s of a
+coordinator's death (`hard_cases/coordinators.rs`). That story passed, but failed on 15 of 24 other seeds.
+The writer met one deadlock after another, each took 100 to 150 ms to find, and as a rerun it was always
+the youngest. Now a rerun is as old as its first run; with that and the changes above, 8 of 24 failed.
+And while the detectors are finding deadlocks, shards report every 10 ms: 2 of 24. Always reporting so often
+would cost the oracles thousands of messages a second in clusters that never deadlock.
+
+## Left as it is
 
 A client that stops reading its rows, or stalls in a COPY, keeps its turn meanwhile.

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use base::{GroupId, Host};
 use node::{Config, Node, Role};
+use placement::ClusterMap;
 use replica::ReplicaStatus;
 use simhost::Machine;
 
@@ -27,6 +28,8 @@ pub struct Member {
     node: Rc<RefCell<Option<Node>>>,
     starts: Rc<Cell<u64>>,
     life: Rc<Cell<Life>>,
+    /// As it stood when the node was last restarted.
+    earlier_map: Rc<RefCell<Option<Rc<ClusterMap>>>>,
     is_stopping: Rc<Cell<bool>>,
 }
 
@@ -37,6 +40,7 @@ impl Member {
             config: config.into(),
             node: Rc::default(),
             starts: Rc::default(),
+            earlier_map: Rc::default(),
             life: Rc::new(Life::Spare.into()),
             is_stopping: Rc::default(),
         }
@@ -73,6 +77,7 @@ impl Member {
             return;
         }
         self.machine.restart();
+        self.earlier_map.replace(self.map());
         self.node.take();
         self.is_stopping.set(false);
         self.starts.update(|starts| starts + 1);
@@ -119,6 +124,12 @@ impl Member {
     /// `None` while it is down, or has yet to join.
     pub fn node(&self) -> Option<Node> {
         self.node.borrow().clone().filter(|_| self.is_up())
+    }
+
+    /// The last version that it saw, whether or not it is up.
+    pub(super) fn map(&self) -> Option<Rc<ClusterMap>> {
+        let current = self.node.borrow().as_ref().and_then(Node::map);
+        current.or_else(|| self.earlier_map.borrow().clone())
     }
 
     pub fn replicas(&self) -> Vec<ReplicaStatus> {

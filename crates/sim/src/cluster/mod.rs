@@ -4,13 +4,11 @@ mod member;
 mod stores;
 mod whereabouts;
 
-use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
 use base::{GroupId, Host};
 use node::{Admin, Config, InitOptions, Role, Settings, ShardStatus};
-use placement::ClusterMap;
 use simhost::{Conditions, Machine, Network, Sim};
 
 pub use self::member::Member;
@@ -80,7 +78,6 @@ pub struct Cluster {
     pub network: Network,
     /// Where clients and the operator sit.
     pub outside: Machine,
-    map: Rc<RefCell<Option<Rc<ClusterMap>>>>,
     /// The balancer's, if it is on.
     calm: Option<Duration>,
 }
@@ -130,7 +127,6 @@ impl Cluster {
             history: layout.settings.history.clone(),
             network: sim.network().clone(),
             outside: sim.machine("outside"),
-            map: Rc::default(),
             calm: balancing.map(|it| it.settings.calm),
         };
         let founders = cluster
@@ -157,7 +153,6 @@ impl Cluster {
         while !self.members().all(Member::has_caught_up) {
             self.host().sleep(CATCH_UP_POLL).await;
         }
-        self.map();
     }
 
     /// All but the spares and the buried.
@@ -214,7 +209,7 @@ impl Cluster {
         self.network.heal();
         self.network.release();
         self.network.set_conditions(Conditions::default());
-        for member in self.members() {
+        for member in self.members().chain(&*self.data_nodes) {
             member.drive().mend();
             member.set_clock_rate(100);
             member.resume();

@@ -15,10 +15,14 @@ const REACTION: Duration = Duration::from_millis(1500);
 impl Cluster {
     /// The cluster must have been founded.
     pub fn map(&self) -> Rc<ClusterMap> {
-        let held = self.members().filter_map(|member| member.node()?.map());
-        let newest = held.chain(self.map.take()).max_by_key(|it| it.version());
-        self.map.replace(newest.clone());
-        newest.expect("a member has joined")
+        self.newest_map().expect("a member has joined")
+    }
+
+    fn newest_map(&self) -> Option<Rc<ClusterMap>> {
+        let members = self.data_nodes.iter().chain(&*self.coordinators);
+        members
+            .filter_map(Member::map)
+            .max_by_key(|it| it.version())
     }
 
     /// The oracle's group, the map's, and each shard's and heir's.
@@ -83,7 +87,7 @@ impl Cluster {
     }
 
     pub(super) fn describe_map(&self) -> Vec<String> {
-        let Some(map) = self.map.borrow().clone() else {
+        let Some(map) = self.newest_map() else {
             return Vec::new();
         };
         let nodes = map.nodes_of(Role::Data);

@@ -77,20 +77,14 @@ impl Saboteur {
         let is_missed = |it: &&Member| it.is_buried() && cluster.is_holder(it);
         while let Some(dead) = cluster.data_nodes.iter().find(is_missed) {
             self.keep_enough_nodes().await;
-            let before = self.stalled(dead);
-            let has_left = async {
-                while is_missed(&dead) {
-                    self.idle(100).await;
-                }
-            };
-            _ = self.host.timeout(STALL, has_left).await;
-            for group in self
-                .stalled(dead)
-                .into_iter()
-                .filter(|it| before.contains(it))
-            {
-                self.unstall(group, dead).await;
+            let mut stalled = self.stalled(dead);
+            let deadline = self.host.now() + STALL;
+            while self.host.now() < deadline && is_missed(&dead) {
+                self.idle(100).await;
+                let still = self.stalled(dead);
+                stalled.retain(|group| still.contains(group));
             }
+            self.unstall(&stalled, dead).await;
         }
         self.keep_enough_nodes().await;
     }
@@ -128,13 +122,17 @@ impl Saboteur {
             .collect()
     }
 
-    async fn unstall(&self, group: GroupId, dead: &Member) {
+    async fn unstall(&self, groups: &[GroupId], dead: &Member) {
+        let is_doubted = |member: &&Member| {
+            let replicas = member.replicas();
+            replicas
+                .iter()
+                .any(|it| groups.contains(&it.group) && it.is_doubted())
+        };
         let mut outcomes = Vec::new();
-        for member in self.cluster.holders(group) {
-            if member.replica(group).is_some_and(|it| it.is_doubted()) {
-                outcomes.push(self.cluster.admin().vouch(member.name()).await);
-                tracing::info!("vouched for {}: {:?}", member.name(), outcomes.last());
-            }
+        for member in self.cluster.living_data_nodes().filter(is_doubted) {
+            outcomes.push(self.cluster.admin().vouch(member.name()).await);
+            tracing::info!("vouched for {}: {:?}", member.name(), outcomes.last());
         }
         // Two of three copies are then gone or partial, which is beyond the promises.
         let is_unfit = |it: &Result<_, _>| matches!(it, Err(VouchError::Unfit(..)));

@@ -131,6 +131,11 @@ impl ClusterMap {
         self.groups().find(|shard| shard.id == id)
     }
 
+    /// Every id that a shard or heir has ever had.
+    pub fn shard_ids(&self) -> impl Iterator<Item = ShardId> + use<> {
+        (0..self.next_shard.0).map(ShardId)
+    }
+
     /// Whether this version knows that `id` was an heir, and was given up.
     pub fn has_abandoned(&self, id: ShardId) -> bool {
         id < self.next_shard && self.group_of(id).is_none()

@@ -5,13 +5,14 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use base::{Key, TableId};
+use futures_lite::future::or;
 use futures_util::future::join;
 use simhost::Sim;
 use value::Value;
 
 use crate::check::{self, Version, Violation};
 use crate::client::Failure;
-use crate::cluster::{Cluster, Layout};
+use crate::cluster::{Cluster, Layout, Member};
 use crate::faults::{Fault, Faults, Saboteur, Targets, trouble_founding};
 use crate::scenario::{self, Scenario};
 use crate::workload::{Clients, Delivery, Filter, Load, Record, Shape, Statement, Table};
@@ -164,7 +165,7 @@ impl<'a> Trial<'a> {
             let reads = self.read_every_row(coordinator);
             self.demand("read every row", reads).await?;
         }
-        self.allow(MAX_REBALANCING, "come to rest", cluster.at_rest())
+        self.await_rebalancing("come to rest", cluster.at_rest())
             .await?;
         self.settle().await?;
         let versions = cluster.versions().into_iter();
@@ -188,11 +189,10 @@ impl<'a> Trial<'a> {
         _ = self.sim.host().timeout(*span, saboteur.rampage()).await;
         cluster.heal();
         let mourning = self.undisturbed(saboteur.see_off_the_dead());
-        self.allow(MAX_REBALANCING, "replace its dead", mourning)
-            .await?;
+        self.await_rebalancing("replace its dead", mourning).await?;
         if faults.lasting {
             let rest = self.undisturbed(cluster.at_rest());
-            self.allow(MAX_REBALANCING, "come to rest", rest).await?;
+            self.await_rebalancing("come to rest", rest).await?;
             self.demand("catch up", cluster.caught_up()).await?;
             saboteur.disable_minority().await;
             self.demand_progress().await?;
@@ -213,6 +213,21 @@ impl<'a> Trial<'a> {
 
     async fn demand(&self, what: &str, work: impl Future<Output = ()>) -> Result<(), Violation> {
         self.allow(MAX_RECOVERY, what, work).await
+    }
+
+    /// A disk that has been mended may yet report a failure that was on its way, and halt its node.
+    async fn await_rebalancing(
+        &self,
+        what: &str,
+        work: impl Future<Output = ()>,
+    ) -> Result<(), Violation> {
+        let supervise = async {
+            loop {
+                self.sim.sleep(SETTLE_POLL).await;
+                self.cluster.members().for_each(Member::revive);
+            }
+        };
+        self.allow(MAX_REBALANCING, what, or(work, supervise)).await
     }
 
     async fn allow(

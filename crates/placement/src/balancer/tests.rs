@@ -115,6 +115,17 @@ fn a_lost_node_is_replaced_in_one_wave_and_before_anything_is_evened() {
 }
 
 #[test]
+fn the_loss_of_a_machine_among_a_hundred_is_evened_out_nearby() {
+    let places: Vec<_> = (0..1000).map(|node| (0, node / 10)).collect();
+    let mut world = World::on(&places, places.len());
+    (1..=10).for_each(|node| world.stand(NodeId(node), Standing::Lost));
+    let cost = world.settle();
+    tell("1000 to 990, with the repair", &world, cost);
+    assert_even(&world);
+    assert!(cost.splits <= 16 * 10, "{cost:?}");
+}
+
+#[test]
 fn a_spare_node_takes_exactly_the_place_of_a_lost_one() {
     let mut world = World::of(8);
     world.join(1);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use base::{GroupId, Key, ShardId};
+use base::{GroupId, Key};
 use shard::inspect::{self, Record};
 use storage::View;
 
@@ -82,9 +82,7 @@ impl Cluster {
 
     /// A node keeps nothing of a shard that has moved away, nor of an heir that was given up.
     fn check_nothing_is_left_behind(&self) -> Result<(), String> {
-        let map = self.map();
-        let was_made = |id: &ShardId| map.group_of(*id).is_some() || map.has_abandoned(*id);
-        for group in (0..).map(ShardId).take_while(was_made).map(GroupId::from) {
+        for group in self.map().shard_ids().map(GroupId::from) {
             let holders = self.holders(group);
             let is_outsider = |it: &&Member| holders.iter().all(|held| held.name() != it.name());
             for member in self.living_data_nodes().filter(is_outsider) {

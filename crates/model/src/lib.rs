@@ -10,8 +10,10 @@
 //!
 //! Raft and the oracle are taken on trust: logging is one step, and timestamps are a counter. This
 //! crate shares no code with the database, so a change to the protocol must be made here too.
+//! [`members`] is a model of its own, of the part of Raft that is ours.
 
 mod checks;
+pub mod members;
 mod reader;
 mod shard;
 pub mod split;

@@ -2,6 +2,7 @@ use stateright::{Checker, HasDiscoveries, Model};
 
 use crate::Footing::{self, Blind, Snapshot};
 use crate::checks::{READ, SAVED, TOLD, VERSIONS};
+use crate::members::{KEPT, ONE_LEADER, Swap, SwapRule};
 use crate::{Protocol, Rule};
 
 fn check_every_state(footings: [Footing; 2]) {
@@ -54,6 +55,43 @@ fn without_any_one_rule_a_promise_breaks() {
         let checker = checker.finish_when(HasDiscoveries::AnyOf([promise].into()));
         let Some(path) = checker.spawn_bfs().join().discovery(promise) else {
             panic!("{rule:?} is not needed for this: {promise}");
+        };
+        println!("without {rule:?}: {:?}", path.into_actions());
+    }
+}
+
+fn check_every_swap(max_term: u8) {
+    let without = None;
+    let checker = Swap { max_term, without }.checker().spawn_dfs().join();
+    println!("{max_term} terms: {} states", checker.unique_state_count());
+    checker.assert_properties();
+}
+
+#[test]
+fn a_swap_of_voters_survives_an_old_disk_and_an_election() {
+    check_every_swap(2);
+}
+
+#[test]
+#[ignore = "it takes minutes"]
+fn a_swap_of_voters_survives_an_old_disk_and_two_elections() {
+    check_every_swap(3);
+}
+
+#[test]
+fn without_any_one_rule_a_swap_of_voters_is_unsafe() {
+    for rule in [
+        SwapRule::SwapsAreAnnounced,
+        SwapRule::AnswersNameWitnesses,
+        SwapRule::OnlyLearnersCopyWhileAsking,
+        SwapRule::FormerElectorsAreWitnesses,
+    ] {
+        let (max_term, without) = (2, Some(rule));
+        let checker = Swap { max_term, without }.checker();
+        let checker = checker.finish_when(HasDiscoveries::AnyOf([ONE_LEADER, KEPT].into()));
+        let checker = checker.spawn_bfs().join();
+        let Some(path) = checker.discovery(ONE_LEADER).or(checker.discovery(KEPT)) else {
+            panic!("{rule:?} is not needed");
         };
         println!("without {rule:?}: {:?}", path.into_actions());
     }

@@ -22,7 +22,7 @@ pub enum Command {
         #[command(flatten)]
         place: Place,
         /// What the new node does
-        #[arg(long, value_parser = role_parser(&["data", "coordinator"]))]
+        #[arg(long, value_parser = role_parser(&["data", "coordinator", "oracle"]))]
         role: Role,
         /// How many to add
         #[arg(long, value_name = "N", default_value_t = 1)]
@@ -150,6 +150,9 @@ fn add(dir: &Path, role: Role) -> anyhow::Result<()> {
     say(match (cluster.restart(name)?, node.sql_address()) {
         (Some(reason), _) => format!("{name} is running, and waits for now\n{reason}"),
         (None, Some(address)) => format!("{name} has joined, and serves SQL on {address}"),
+        (None, None) if role == Role::Oracle => {
+            format!("{name} has joined, and will replace the next oracle that is removed")
+        }
         (None, None) => format!("{name} has joined, and will be given its share"),
     })
 }

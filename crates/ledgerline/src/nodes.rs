@@ -47,7 +47,7 @@ pub enum Command {
     /// Take a node out of the cluster for good, draining it first if need be
     ///
     /// The node may be running or dead. If it is running, it stops. A new node may then use its
-    /// name and address.
+    /// name and address. An oracle is replaced by a spare: first start a fourth, with --join.
     Remove(Leaver),
 }
 

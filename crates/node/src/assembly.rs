@@ -4,16 +4,16 @@ use std::rc::Rc;
 
 use base::{GroupId, Host, NodeId};
 use placement::{ClusterMap, Keeper, Membership, Reporter, Role};
-use replica::{GroupSpec, ReplicaStatus, Replicas};
+use replica::{ReplicaStatus, Replicas};
 use rpc::{Links, Server};
 use shard::{Router, Shards};
 use storage::Disk;
 
-use crate::charter::Stance;
+use crate::charter::{Charter, Stance};
 use crate::follower::Follower;
 use crate::founding::Notary;
 use crate::identity::Identity;
-use crate::{Config, Front, StartError, stop};
+use crate::{Config, Front, StartError, council, stop};
 
 /// A running node. It runs for as long as its host does, whether or not this is kept.
 #[derive(Clone)]
@@ -91,6 +91,7 @@ pub async fn start(host: &Host, config: Config, disk: Option<Disk>) -> Result<No
 }
 
 /// What every role has.
+#[derive(Clone)]
 struct Assembly {
     host: Host,
     config: Config,
@@ -108,34 +109,46 @@ impl Assembly {
             server,
             reporter,
         } = &self;
+        let known = identity.as_ref().map(|it| it.membership.node);
         let stance = Stance {
             profile: config.profile(),
             oracles: config.oracles(),
             charter: identity.and_then(|identity| identity.charter),
         };
-        let notary = Notary::serve(host, server, disk.log.clone(), stance)?;
+        let notary = Notary::serve(host, server, disk.log.clone(), stance, known)?;
         let keeper = Keeper::serve(host, links, server, reporter, config.oracles());
-        let charter = notary.settle(links, reporter).await?;
-        links.set_cluster(charter.cluster);
+        let Membership { cluster, node: id } = notary.settle(links, reporter).await?;
+        links.set_cluster(cluster);
+        host.spawn(notary.clone().keep_up(links.clone(), keeper.clone()));
 
-        let (map, founding) = (charter.first_map(), charter.founding());
-        let id = map.recognise(reporter.profile())?;
-        let group = |id| GroupSpec {
-            founding,
-            ..map.oracle_group(id)
-        };
         let replicas = self.replicas(id, disk);
-        let settings = config.settings.oracle.clone();
-        oracle::serve(host, &replicas, server, group(GroupId::ORACLE), settings);
-        shard::serve_deadlock_detector(host, server);
-        shard::history::serve_reckoner(host, server, config.settings.history.clone());
-        let settings = config.settings.placement.clone();
-        keeper.open(&replicas, group(GroupId::MAP), map.clone(), settings);
-        host.spawn(async move {
-            keeper.established().await;
-            notary.note_established(charter).await;
+        let node = self.clone().started(id, Some(replicas.clone()));
+        self.host.clone().spawn(async move {
+            let charter = notary.charter_when(|it| it.is_holder(id)).await;
+            self.take_seat(&charter, &replicas, &keeper);
+            council::follow(notary, replicas).await;
         });
-        Ok(self.started(id, Some(replicas)))
+        Ok(node)
+    }
+
+    fn take_seat(&self, charter: &Charter, replicas: &Replicas, keeper: &Keeper) {
+        let (host, server, settings) = (&self.host, &self.server, self.config.settings.clone());
+        let group = |id| charter.council.group(id, charter.founding());
+        oracle::serve(
+            host,
+            replicas,
+            server,
+            group(GroupId::ORACLE),
+            settings.oracle,
+        );
+        shard::serve_deadlock_detector(host, server);
+        shard::history::serve_reckoner(host, server, settings.history);
+        keeper.open(
+            replicas,
+            group(GroupId::MAP),
+            charter.first_map(),
+            settings.placement,
+        );
     }
 
     async fn data(self, disk: Disk, identity: Option<Identity>) -> Result<Node, StartError> {
@@ -146,22 +159,31 @@ impl Assembly {
             server,
             reporter,
         } = &self;
-        let known = identity.map(|identity| identity.membership);
-        let placement = self.join(known).await?;
+        let placement = self.join(identity.as_ref()).await?;
         let membership = placement.membership();
-        if known.is_none() {
-            let identity = Identity::new(reporter.profile(), membership, None);
-            identity.save(&*disk.log).await?;
-        }
-        let map = self
-            .await_map(&placement, |map| !map.shards().is_empty())
+        let identity = match identity {
+            Some(identity) => identity,
+            None => {
+                let identity = Identity::new(reporter.profile(), membership, None);
+                identity.save(&*disk.log).await?;
+                identity
+            }
+        };
+        let log = disk.log.clone();
+        host.spawn(council::remember(
+            host.clone(),
+            placement.clone(),
+            log,
+            identity,
+        ));
+        self.await_map(&placement, |map| !map.shards().is_empty())
             .await;
 
         let id = membership.node;
         let store = disk.store.clone();
         let replicas = self.replicas(id, disk);
         let router = Router::new(host, links, placement.clone());
-        let oracle = oracle::Client::new(host, links, map.oracles());
+        let oracle = council::oracle_client(host, links, &placement);
         let settings = config.settings.shard.clone();
         let shards = Shards::start(host, &replicas, store, server, router, oracle, settings);
         let reported = shards.clone();
@@ -188,7 +210,7 @@ impl Assembly {
         })
     }
 
-    async fn join(&self, known: Option<Membership>) -> Result<placement::Client, StartError> {
+    async fn join(&self, identity: Option<&Identity>) -> Result<placement::Client, StartError> {
         let Self {
             host,
             config,
@@ -196,18 +218,18 @@ impl Assembly {
             server,
             reporter,
         } = self;
-        Ok(placement::Client::join(host, links, server, reporter, &config.join, known).await?)
+        let mut seeds = identity.map_or(Vec::new(), |it| it.oracles.clone());
+        seeds.retain(|it| !config.join.contains(it));
+        seeds.extend_from_slice(&config.join);
+        let known = identity.map(|it| it.membership);
+        Ok(placement::Client::join(host, links, server, reporter, &seeds, known).await?)
     }
 
-    async fn await_map(
-        &self,
-        placement: &placement::Client,
-        is_ready: fn(&ClusterMap) -> bool,
-    ) -> Rc<ClusterMap> {
+    async fn await_map(&self, placement: &placement::Client, is_ready: fn(&ClusterMap) -> bool) {
         if !is_ready(&placement.map()) {
             self.reporter.waiting("`ledgerline init` has yet to finish");
         }
-        placement.map_when(is_ready).await
+        placement.map_when(is_ready).await;
     }
 
     fn replicas(&self, id: NodeId, disk: Disk) -> Replicas {

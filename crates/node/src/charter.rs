@@ -3,22 +3,44 @@
 //!
 //! Only the first oracle writes a charter, only when `init` asks, and only if both others have
 //! just said that they have none. They copy it, as does any oracle that later loses its disk.
+//! Afterwards it carries the latest [`Council`] from oracle to oracle, so that they find each other
+//! with no map, whoever has been replaced.
 
 use base::{Address, ClusterId};
-use placement::{ClusterMap, Profile, Refusal};
+use placement::{ClusterMap, Council, Profile, REPLICAS, Refusal};
 use replica::Founding;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Charter {
     pub cluster: ClusterId,
-    /// In order of address.
+    /// The founders, in order of address.
     pub oracles: Vec<Profile>,
     /// The cluster is known to be established. Once set, this spreads and is never cleared.
     pub established: bool,
+    pub council: Council,
 }
 
 impl Charter {
+    pub fn new(cluster: ClusterId, oracles: Vec<Profile>) -> Self {
+        Self {
+            cluster,
+            council: ClusterMap::founded(cluster, &oracles).council(),
+            oracles,
+            established: false,
+        }
+    }
+
+    /// Takes in whatever another copy knows.
+    pub fn learn(&mut self, other: &Self) {
+        if other.cluster == self.cluster {
+            self.established |= other.established;
+            if other.council.version() > self.council.version() {
+                self.council = other.council.clone();
+            }
+        }
+    }
+
     pub fn first_map(&self) -> ClusterMap {
         ClusterMap::founded(self.cluster, &self.oracles)
     }
@@ -41,12 +63,20 @@ pub(crate) struct Stance {
     pub charter: Option<Charter>,
 }
 
+impl Stance {
+    pub fn may_found(&self) -> bool {
+        self.oracles.len() == REPLICAS && self.oracles.contains(&self.profile.address)
+    }
+}
+
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Step {
     /// Another oracle holds this one's charter too, so it may open its replicas.
     Proceed(Charter),
     /// This oracle has no charter, and the others have one.
     Copy(Charter),
+    /// The cluster is running, and has yet to admit this oracle.
+    Enrol(Vec<Address>),
     /// No oracle has a charter, so these three could be given one.
     MayFound(Vec<Profile>),
     Wait(Obstacle),
@@ -59,6 +89,10 @@ pub(crate) enum Obstacle {
     Silent(Address),
     #[error("the oracle at {0} was given another --join")]
     OtherOracles(Address),
+    #[error(
+        "no running cluster is found, and to found one --join must name this oracle and two more"
+    )]
+    NoFounder,
     #[error("two oracles have the same name")]
     SameName,
     #[error("the oracles' folders belong to different clusters")]
@@ -67,7 +101,7 @@ pub(crate) enum Obstacle {
     Unshared,
 }
 
-/// What the oracle `own` does next, given the answers of those of the other two that gave one.
+/// What the oracle `own` does next, given the answers of those others that gave one.
 pub(crate) fn next_step(own: &Stance, others: &[Stance]) -> Step {
     let theirs: Vec<_> = others.iter().flat_map(|it| &it.charter).collect();
     if let Some(ours) = &own.charter
@@ -75,17 +109,25 @@ pub(crate) fn next_step(own: &Stance, others: &[Stance]) -> Step {
     {
         return Step::Proceed(merged(ours, &theirs));
     }
+    if own.charter.is_none()
+        && let Some(step) = step_into_running_cluster(&own.profile, &theirs)
+    {
+        return step;
+    }
     let all = || others.iter().chain([own]);
     let has_answered = |oracle: &&Address| all().any(|it| it.profile.address == **oracle);
     if let Some(silent) = own.oracles.iter().find(|oracle| !has_answered(oracle)) {
         return Step::Wait(Obstacle::Silent(silent.clone()));
+    }
+    if own.charter.is_none() && !own.may_found() {
+        return Step::Wait(Obstacle::NoFounder);
     }
     if let Some(odd) = others.iter().find(|it| it.oracles != own.oracles) {
         return Step::Wait(Obstacle::OtherOracles(odd.profile.address.clone()));
     }
     match (&own.charter, &theirs[..]) {
         (_, [one, other]) if one.cluster != other.cluster => Step::Wait(Obstacle::Disagreement),
-        (Some(ours), [other, _]) => Step::Refuse(Refusal::OtherCluster {
+        (Some(ours), [other, _, ..]) => Step::Refuse(Refusal::OtherCluster {
             folder: ours.cluster,
             oracles: other.cluster,
         }),
@@ -104,13 +146,25 @@ pub(crate) fn next_step(own: &Stance, others: &[Stance]) -> Step {
     }
 }
 
+/// Two oracles must agree on the cluster, and none dissent. Any other that `--join` names may have
+/// been replaced long ago, so it is not waited for.
+fn step_into_running_cluster(own: &Profile, theirs: &[&Charter]) -> Option<Step> {
+    let [first, _, ..] = theirs else {
+        return None;
+    };
+    let charter = merged(first, theirs);
+    let is_agreed = theirs.iter().all(|it| it.cluster == charter.cluster);
+    (is_agreed && charter.established).then(|| match charter.council.recognise(own, None) {
+        Ok(_) => Step::Copy(charter),
+        Err(_) => Step::Enrol(charter.council.addresses()),
+    })
+}
+
 /// `charter`, with what any copy of it among `others` knows.
 fn merged(charter: &Charter, others: &[&Charter]) -> Charter {
-    let mut copies = others.iter().filter(|it| it.cluster == charter.cluster);
-    Charter {
-        established: charter.established || copies.any(|it| it.established),
-        ..charter.clone()
-    }
+    let mut merged = charter.clone();
+    others.iter().for_each(|other| merged.learn(other));
+    merged
 }
 
 #[cfg(test)]
@@ -131,11 +185,7 @@ mod tests {
         Stance {
             profile: profiles[n].clone(),
             oracles: profiles.iter().map(|it| it.address.clone()).collect(),
-            charter: cluster.map(|id| Charter {
-                cluster: ClusterId(id),
-                oracles: profiles.into(),
-                established: false,
-            }),
+            charter: cluster.map(|id| Charter::new(ClusterId(id), profiles.into())),
         }
     }
 

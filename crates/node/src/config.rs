@@ -16,7 +16,7 @@ pub struct Config {
     pub listen: Address,
     /// Where other nodes reach this one.
     pub advertise: Address,
-    /// For an oracle, all three oracles, itself included. For any other node, one or more of them.
+    /// For an oracle of a new cluster, all three, itself included. Otherwise, one or more oracles.
     pub join: Vec<Address>,
     /// Where clients reach a coordinator. It is only shown: the caller accepts the connections.
     pub sql_address: Option<Address>,
@@ -43,7 +43,10 @@ pub enum StartError {
     BadName,
     #[error("--join must name at least one oracle")]
     NoOracle,
-    #[error("an oracle's --join must name all three oracles, among them its own address {0}")]
+    #[error(
+        "an oracle's --join must name all three oracles, among them its own address {0}, \
+         or else an oracle of a running cluster"
+    )]
     NotThreeOracles(Address),
     #[error("the cluster's oracles are {0}; an oracle's --join must name exactly those")]
     OtherOracles(String),
@@ -69,8 +72,8 @@ impl Config {
             return Err(StartError::BadName);
         }
         let oracles = self.oracles();
-        let is_one_of_three = oracles.len() == REPLICAS && oracles.contains(&self.advertise);
-        if self.role == Role::Oracle && !is_one_of_three {
+        let is_one_of_too_few = oracles.len() < REPLICAS && oracles.contains(&self.advertise);
+        if self.role == Role::Oracle && is_one_of_too_few {
             return Err(StartError::NotThreeOracles(self.advertise.clone()));
         }
         if oracles.is_empty() {

@@ -1,13 +1,14 @@
-//! An oracle's first moments: it settles the [`Charter`] with the other two, and keeps it.
+//! An oracle settles the [`Charter`] with the others, keeps it, and keeps it up to date.
 
 use std::cell::{Cell, RefCell};
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{Address, ClusterId, Host};
-use futures_util::future::join_all;
+use base::{Address, ClusterId, Host, NodeId, Signal};
+use futures_util::future::{join_all, select};
 use placement::messages::{PATIENCE, Setback};
-use placement::{Membership, Reporter};
+use placement::{Council, Keeper, Membership, Reporter};
 use rpc::{Links, Message, Method, Request, Server};
 use serde::{Deserialize, Serialize};
 use storage::Log;
@@ -18,6 +19,8 @@ use crate::identity::Identity;
 
 /// The pause between rounds of asking the other oracles.
 const PAUSE: Duration = Duration::from_millis(100);
+/// The same, once this one has started.
+const GOSSIP_PAUSE: Duration = Duration::from_millis(500);
 
 /// Asks an oracle where it stands.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +51,9 @@ pub(crate) struct Notary {
     host: Host,
     log: Rc<dyn Log>,
     stance: RefCell<Stance>,
+    /// Known once a charter is on the disk.
+    id: Cell<Option<NodeId>>,
+    kept: Signal,
     is_asked_to_found: Cell<bool>,
     /// The founder has been told where this oracle stands since it last began to ask the others.
     has_told_founder: Cell<bool>,
@@ -59,15 +65,18 @@ impl Notary {
         server: &Server,
         log: Rc<dyn Log>,
         stance: Stance,
+        id: Option<NodeId>,
     ) -> Result<Rc<Self>, StartError> {
         if let Some(charter) = &stance.charter {
-            check(charter, &stance)?;
+            check(charter, &stance, id)?;
         }
-        let is_founder = stance.oracles[0] == stance.profile.address;
+        let is_founder = stance.may_found() && stance.oracles[0] == stance.profile.address;
         let notary = Rc::new(Self {
             host: host.clone(),
             log,
             stance: RefCell::new(stance),
+            id: id.into(),
+            kept: Signal::default(),
             is_asked_to_found: Cell::new(false),
             has_told_founder: Cell::new(false),
         });
@@ -84,7 +93,12 @@ impl Notary {
     }
 
     /// Waits until this oracle has a charter on its disk that another oracle shares.
-    pub async fn settle(&self, links: &Links, reporter: &Reporter) -> Result<Charter, StartError> {
+    pub async fn settle(
+        &self,
+        links: &Links,
+        reporter: &Reporter,
+    ) -> Result<Membership, StartError> {
+        let mut heard = Vec::new();
         loop {
             let purpose = match self.is_asked_to_found.take() {
                 true => AskStance::ToFound,
@@ -92,9 +106,14 @@ impl Notary {
             };
             self.has_told_founder.set(false);
             let own = self.stance.borrow().clone();
-            let others = own.oracles.iter().filter(|it| **it != own.profile.address);
-            match next_step(&own, &ask(links, others, purpose).await) {
-                Step::Proceed(charter) => return Ok(charter),
+            heard = ask(links, others(&own, &heard).iter(), purpose).await;
+            match next_step(&own, &heard) {
+                Step::Proceed(charter) => return self.keep(charter).await,
+                Step::Enrol(oracles) => match placement::enrol(links, reporter, oracles).await {
+                    Ok(()) => tracing::info!("admitted as a spare oracle"),
+                    Err(Some(Setback::Refused(refusal))) => return Err(refusal.into()),
+                    Err(setback) => reporter.waiting(setback.unwrap_or(Setback::NotLeader)),
+                },
                 Step::Refuse(refusal) => return Err(refusal.into()),
                 // The founder may have lost this charter with its disk, and be writing another on
                 // this oracle's word that it has none.
@@ -103,21 +122,14 @@ impl Notary {
                     if charter.established {
                         base::rare!("node: an empty oracle learns its cluster from the others");
                     }
-                    check(&charter, &own)?;
+                    check(&charter, &own, None)?;
                     self.stance.borrow_mut().charter = Some(charter.clone());
-                    self.keep(&charter).await?;
-                    return Ok(charter);
+                    return self.keep(charter).await;
                 }
                 Step::MayFound(oracles) if purpose == AskStance::ToFound => {
                     let cluster = ClusterId(self.host.random());
                     tracing::info!(%cluster, "founding the cluster");
-                    let established = false;
-                    self.keep(&Charter {
-                        cluster,
-                        oracles,
-                        established,
-                    })
-                    .await?;
+                    self.keep(Charter::new(cluster, oracles)).await?;
                 }
                 Step::MayFound(_) => reporter.waiting(Setback::NotFounded),
                 Step::Wait(obstacle) => reporter.waiting(obstacle),
@@ -126,25 +138,73 @@ impl Notary {
         }
     }
 
-    /// Notes for good that the oracles' groups may never again start afresh.
-    pub async fn note_established(&self, mut charter: Charter) {
-        charter.established = true;
-        if self.stance.borrow().charter.as_ref() != Some(&charter) {
-            self.host.or_halt(self.keep(&charter).await);
+    /// Follows this oracle's own replica of the map and the other oracles' charters, for ever.
+    /// A spare has no replica, and one that has lost its seat is sent no more of the log.
+    pub async fn keep_up(self: Rc<Self>, links: Links, keeper: Keeper) {
+        loop {
+            let known = self.charter_when(|_| true).await;
+            keeper.note_oracles(known.council.addresses());
+            let from_map = pin!(learn_from_map(known.clone(), &keeper));
+            let from_others = pin!(self.learn_from_others(known.clone(), &links));
+            let (charter, _) = select(from_map, from_others).await.factor_first();
+            if charter != known {
+                self.host.or_halt(self.keep(charter).await);
+            }
         }
     }
 
-    async fn keep(&self, charter: &Charter) -> Result<(), StartError> {
-        let profile = self.stance.borrow().profile.clone();
+    pub async fn charter_when(&self, holds: impl Fn(&Council) -> bool) -> Charter {
+        let found = || (self.stance.borrow().charter.clone()).filter(|it| holds(&it.council));
+        self.kept.wait_for(found).await
+    }
+
+    async fn learn_from_others(&self, mut charter: Charter, links: &Links) -> Charter {
+        self.host.sleep(GOSSIP_PAUSE).await;
+        let own = self.stance.borrow().profile.address.clone();
+        let oracles = charter.council.addresses();
+        let others = oracles.iter().filter(|it| **it != own);
+        let stances = ask(links, others, AskStance::ToKnow).await;
+        (stances.iter().flat_map(|it| &it.charter)).for_each(|it| charter.learn(it));
+        charter
+    }
+
+    /// Fails if the charter says that this oracle has been removed.
+    async fn keep(&self, charter: Charter) -> Result<Membership, StartError> {
+        let own = self.stance.borrow().clone();
         let membership = Membership {
             cluster: charter.cluster,
-            node: charter.first_map().recognise(&profile)?,
+            node: charter.council.recognise(&own.profile, self.id.get())?,
         };
-        let identity = Identity::new(&profile, membership, Some(charter.clone()));
-        identity.save(&*self.log).await?;
-        self.stance.borrow_mut().charter = identity.charter;
-        Ok(())
+        let is_on_disk = self.id.get().is_some() && own.charter.as_ref() == Some(&charter);
+        if !is_on_disk {
+            let identity = Identity::new(&own.profile, membership, Some(charter));
+            identity.save(&*self.log).await?;
+            self.id.set(Some(membership.node));
+            self.stance.borrow_mut().charter = identity.charter;
+            self.kept.notify();
+        }
+        Ok(membership)
     }
+}
+
+async fn learn_from_map(mut charter: Charter, keeper: &Keeper) -> Charter {
+    let known = (charter.established, charter.council.version());
+    let map = keeper.map_when(|it| (it.is_established(), it.council_version()) > known);
+    let map = map.await;
+    (charter.established, charter.council) = (map.is_established(), map.council());
+    charter
+}
+
+/// Whom to ask: those that `own` was told of, and those that any charter names.
+fn others(own: &Stance, heard: &[Stance]) -> Vec<Address> {
+    let charters = heard.iter().chain([own]).flat_map(|it| &it.charter);
+    let named = charters.filter(|it| it.established);
+    let mut others: Vec<_> = named.flat_map(|it| it.council.addresses()).collect();
+    others.extend_from_slice(&own.oracles);
+    others.retain(|it| *it != own.profile.address);
+    others.sort();
+    others.dedup();
+    others
 }
 
 /// The stances of those of `oracles` that answer.
@@ -158,7 +218,11 @@ pub(crate) async fn ask(
 }
 
 /// Checks that `charter` is one for this oracle as it was started.
-fn check(charter: &Charter, own: &Stance) -> Result<(), StartError> {
+fn check(charter: &Charter, own: &Stance, id: Option<NodeId>) -> Result<(), StartError> {
+    if charter.established {
+        charter.council.recognise(&own.profile, id)?;
+        return Ok(());
+    }
     let map = charter.first_map();
     let oracles = map.oracles();
     if oracles != own.oracles {

@@ -11,6 +11,7 @@ use shard::Router;
 use txn::{Coordinator, Desk};
 
 use crate::Settings;
+use crate::council::oracle_client;
 
 /// All that a further thread needs in order to serve SQL for a coordinator that has started.
 #[derive(Clone)]
@@ -58,6 +59,6 @@ impl Front {
 }
 
 fn coordinator(host: &Host, links: &Links, placement: &placement::Client) -> Coordinator {
-    let oracle = oracle::Client::new(host, links, placement.map().oracles());
+    let oracle = oracle_client(host, links, placement);
     Coordinator::new(host, oracle, Router::new(host, links, placement.clone()))
 }

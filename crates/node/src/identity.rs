@@ -1,6 +1,6 @@
 //! Whose disk this is. The record lives in the log, so it is copied or lost along with the data.
 
-use base::{GroupId, codec};
+use base::{Address, GroupId, codec};
 use placement::{Membership, Profile, Role};
 use serde::{Deserialize, Serialize};
 use storage::{DiskError, Durability, Log, LogChange};
@@ -18,6 +18,8 @@ pub(crate) struct Identity {
     name: String,
     /// Only an oracle keeps one.
     pub charter: Option<Charter>,
+    /// A data node's latest word on the oracles, in case all that `--join` names are replaced.
+    pub oracles: Vec<Address>,
 }
 
 impl Identity {
@@ -27,6 +29,7 @@ impl Identity {
             role: profile.role,
             name: profile.name.clone(),
             charter,
+            oracles: Vec::new(),
         }
     }
 

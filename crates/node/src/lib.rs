@@ -16,6 +16,7 @@ mod assembly;
 mod budget;
 mod charter;
 mod config;
+mod council;
 mod follower;
 mod founding;
 mod front;

@@ -36,9 +36,10 @@ pub struct Client(Rc<State>);
 
 struct State {
     host: Host,
-    oracles: Vec<Link>,
-    /// Which of the oracles to ask first.
-    primary: Cell<usize>,
+    links: Links,
+    oracles: RefCell<Vec<Link>>,
+    /// The oracle to ask first. It may be so new that it is not among the others yet.
+    primary: RefCell<Link>,
     /// The batch that new requests join.
     gathering: RefCell<Option<Rc<Batch>>>,
     in_flight: Cell<usize>,
@@ -65,8 +66,9 @@ impl Client {
         assert!(!oracles.is_empty(), "a cluster has oracles");
         Self(Rc::new(State {
             host: host.clone(),
-            oracles: oracles.iter().map(|address| links.to(address)).collect(),
-            primary: Cell::new(0),
+            links: links.clone(),
+            oracles: RefCell::new(oracles.iter().map(|it| links.to(it)).collect()),
+            primary: links.to(&oracles[0]).into(),
             gathering: RefCell::default(),
             in_flight: Cell::new(0),
             landed: Signal::default(),
@@ -108,8 +110,15 @@ impl Client {
     }
 
     /// The way to each oracle node.
-    pub fn links(&self) -> &[Link] {
-        &self.0.oracles
+    pub fn links(&self) -> Vec<Link> {
+        self.0.oracles.borrow().clone()
+    }
+
+    /// From now on, looks for the primary among these.
+    pub fn follow(&self, oracles: Vec<Address>) {
+        assert!(!oracles.is_empty(), "a cluster has oracles");
+        let links = oracles.iter().map(|address| self.0.links.to(address));
+        self.0.oracles.replace(links.collect());
     }
 
     fn batch_with_room(&self) -> Rc<Batch> {
@@ -153,21 +162,22 @@ impl State {
     ) -> Result<Stamp, Unavailable> {
         let (mut deadline, mut unreachable) = (None, None);
         for attempt in 0usize.. {
-            let asked = self.primary.get();
-            let hint = match self.oracles[asked].call(request, CALL_PATIENCE).await {
+            let asked = self.primary.borrow().clone();
+            let hint = match asked.call(request, CALL_PATIENCE).await {
                 Ok(Ok(stamp)) => {
-                    self.primary.set(asked);
+                    self.primary.replace(asked);
                     return Ok(stamp);
                 }
-                Ok(Err(NotPrimary(hint))) => hint.and_then(|address| self.place_of(&address)),
+                Ok(Err(NotPrimary(hint))) => hint,
                 Err(_) => {
-                    unreachable = Some(asked);
+                    unreachable = Some(asked.address().clone());
                     None
                 }
             };
-            if self.primary.get() == asked {
-                let hint = hint.filter(|hint| Some(*hint) != unreachable);
-                (self.primary).set(hint.unwrap_or((asked + 1) % self.oracles.len()));
+            if self.primary.borrow().address() == asked.address() {
+                let hint = hint.filter(|hint| Some(hint) != unreachable.as_ref());
+                let next = hint.map_or_else(|| self.after(&asked), |it| self.links.to(&it));
+                self.primary.replace(next);
             }
             let now = self.host.now();
             if now > *deadline.get_or_insert(now + PATIENCE) {
@@ -181,7 +191,9 @@ impl State {
         Err(Unavailable)
     }
 
-    fn place_of(&self, address: &Address) -> Option<usize> {
-        (self.oracles.iter()).position(|link| link.address() == address)
+    fn after(&self, oracle: &Link) -> Link {
+        let oracles = self.oracles.borrow();
+        let place = (oracles.iter()).position(|it| it.address() == oracle.address());
+        oracles[place.map_or(0, |place| (place + 1) % oracles.len())].clone()
     }
 }

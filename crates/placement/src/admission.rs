@@ -135,7 +135,7 @@ impl ClusterMap {
             }
             displaced.push(rival.clone());
         }
-        if membership.is_some() || applicant.role == Role::Oracle {
+        if membership.is_some() || applicant.role == Role::Oracle && !self.is_established() {
             return Err(Refusal::Unknown);
         }
         if self.members().count() - displaced.len() >= MAX_NODES {

@@ -142,6 +142,19 @@ impl Client {
     }
 }
 
+/// Asks once that an oracle be admitted as a spare. Fails with the most telling answer, if any.
+pub async fn enrol(
+    links: &Links,
+    reporter: &Reporter,
+    mut oracles: Vec<Address>,
+) -> Result<(), Option<Setback>> {
+    let (report, membership) = (reporter.report(), None);
+    let (join, mut pause) = (Join { report, membership }, EAGER_PAUSE);
+    apply(links, &mut oracles, &mut pause, &join)
+        .await
+        .map(drop)
+}
+
 /// Asks each oracle once, and learns of the others and of how long to pause before asking again.
 /// Fails with the most telling answer, if any.
 async fn apply(
@@ -155,7 +168,9 @@ async fn apply(
         let Ok(reply) = links.to(&oracle).call(join, JOIN_PATIENCE).await else {
             continue;
         };
-        *oracles = reply.oracles;
+        // The one that answers may itself have been replaced, and know less than the seeds.
+        oracles.retain(|known| !reply.oracles.contains(known));
+        oracles.splice(..0, reply.oracles);
         *pause = reply.spacing.max(*pause);
         match reply.outcome {
             Ok(admitted) => return Ok(admitted),

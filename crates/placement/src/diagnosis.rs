@@ -26,7 +26,8 @@ impl Survey {
         let Some(map) = &self.map else {
             return self.status_before_founding();
         };
-        let oracles = || map.nodes_of(Role::Oracle);
+        let council = map.council();
+        let oracles = || council.holders();
         let shards = map.shards().iter().map(|shard| self.shard(map, shard));
         let mut status = ClusterStatus {
             cluster: Some(map.cluster()),

@@ -32,7 +32,7 @@ pub struct Keeper(Rc<State>);
 struct State {
     host: Host,
     links: Links,
-    oracles: Vec<Address>,
+    oracles: RefCell<Vec<Address>>,
     /// What this replica has applied. `None` until the node knows its cluster.
     edition: RefCell<Option<Edition>>,
     /// As it stood when the replica opened.
@@ -55,7 +55,7 @@ impl Keeper {
         let state = Rc::new(State {
             host: host.clone(),
             links: links.clone(),
-            oracles,
+            oracles: oracles.into(),
             edition: RefCell::default(),
             founding: Cell::new(Founding::Allowed),
             leadership: RefCell::default(),
@@ -91,13 +91,22 @@ impl Keeper {
         replicas.open(group, Box::new(machine));
         let establishing = self.0.clone().establish(replicas.clone());
         self.0.host.spawn(establishing);
+        self.0
+            .host
+            .spawn(self.0.clone().seat_oracles(replicas.clone()));
         self.0.host.spawn(self.0.clone().make_rounds(settings));
         self.0.host.spawn(self.0.clone().herald());
     }
 
-    /// Resolves once this replica knows that the cluster is established.
-    pub async fn established(&self) {
-        self.0.news.wait_until(|| self.0.is_established()).await;
+    /// Waits for this replica to apply a version of which `holds` is true.
+    pub async fn map_when(&self, holds: impl Fn(&ClusterMap) -> bool) -> Rc<ClusterMap> {
+        let found = || self.0.map().ok().filter(|map| holds(map));
+        self.0.news.wait_for(found).await
+    }
+
+    /// From now on, sends whoever asks to these.
+    pub fn note_oracles(&self, oracles: Vec<Address>) {
+        self.0.oracles.replace(oracles);
     }
 }
 
@@ -143,7 +152,7 @@ impl State {
             self.audience.note(*id, map.version());
         }
         JoinReply {
-            oracles: self.oracles.clone(),
+            oracles: self.oracles.borrow().clone(),
             spacing: self.roll.borrow().spacing(),
             outcome,
         }
@@ -181,7 +190,7 @@ impl State {
         let heard = roll.fresh(self.host.now());
         reports.extend(heard.map(|(age, report)| (age, report.clone())));
         View {
-            oracles: self.oracles.clone(),
+            oracles: self.oracles.borrow().clone(),
             map: self.map().ok(),
             established: self.is_established() || self.founding.get() == Founding::Over,
             reports,

@@ -35,11 +35,11 @@ mod steward;
 mod survey;
 
 pub use admission::{Membership, Refusal};
-pub use client::Client;
+pub use client::{Client, enrol};
 pub use feed::Feed;
 pub use keeper::Keeper;
 pub use layout::{MAX_SHARDS, REPLICAS};
-pub use map::{ClusterMap, NodeInfo, Profile, Role, ShardInfo, Split, Stage, Standing};
+pub use map::{ClusterMap, Council, NodeInfo, Profile, Role, ShardInfo, Split, Stage, Standing};
 pub use report::{Report, Reporter};
 pub use settings::Settings;
 pub use shard_report::ShardReport;

@@ -1,14 +1,17 @@
 //! The durable facts about a cluster: its nodes, its shards, and the moves and splits under way.
 
 mod change;
+mod council;
 mod node;
 mod shard;
 
-use base::{Address, ClusterId, GroupId, NodeId, ShardId, Slot};
+use base::{ClusterId, NodeId, ShardId, Slot};
 use replica::{Founding, GroupSpec, Member, Roster};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::change::Change;
+pub use self::council::Council;
+use self::council::Seating;
 pub use self::node::{NodeInfo, Profile, Role, Standing};
 pub use self::shard::{ShardInfo, Split, Stage};
 
@@ -23,6 +26,7 @@ pub struct ClusterMap {
     shards: Vec<ShardInfo>,
     /// At most one for each source.
     splits: Vec<Split>,
+    seating: Seating,
     established: bool,
     /// No id is used twice.
     next_node: NodeId,
@@ -40,6 +44,7 @@ impl ClusterMap {
             nodes: nodes.map(|(id, node)| NodeInfo::new(id, node)).collect(),
             shards: Vec::new(),
             splits: Vec::new(),
+            seating: Seating::first((1..).map(NodeId).take(oracles.len()).collect()),
             established: false,
             next_node: NodeId(oracles.len() as u32 + 1),
             next_shard: ShardId(0),
@@ -69,12 +74,6 @@ impl ClusterMap {
     /// The nodes of one role that have not been removed, in order of id.
     pub fn nodes_of(&self, role: Role) -> impl Iterator<Item = &NodeInfo> {
         self.members().filter(move |node| node.role == role)
-    }
-
-    /// The addresses of the oracles.
-    pub fn oracles(&self) -> Vec<Address> {
-        let oracles = self.nodes_of(Role::Oracle);
-        oracles.map(|node| node.address.clone()).collect()
     }
 
     /// The node that this map names as `id`, for instance among a shard's replicas.
@@ -184,18 +183,6 @@ impl ClusterMap {
     /// What the group of `shard` should become.
     pub fn roster(&self, shard: &ShardInfo) -> Roster {
         self.roster_of(shard.roster, shard.replicas.iter().copied())
-    }
-
-    /// One of the Raft groups that the oracle nodes hold.
-    pub fn oracle_group(&self, id: GroupId) -> GroupSpec {
-        GroupSpec {
-            id,
-            roster: self.roster_of(0, self.nodes_of(Role::Oracle).map(|node| node.id)),
-            founding: match self.established {
-                true => Founding::Over,
-                false => Founding::Allowed,
-            },
-        }
     }
 
     fn roster_of(&self, version: u64, nodes: impl Iterator<Item = NodeId>) -> Roster {

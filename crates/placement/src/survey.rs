@@ -12,7 +12,7 @@ use futures_util::future::join_all;
 use rpc::{Links, Request};
 
 use crate::messages::{AskReport, AskView, PATIENCE};
-use crate::{ClusterMap, NodeInfo, Profile, Report, Role};
+use crate::{ClusterMap, NodeInfo, Profile, Report};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("no oracle answers; check that one is running, and its address")]
@@ -31,12 +31,16 @@ impl Survey {
     /// Surveys the cluster of the oracles at `seeds`. Any one of them is enough.
     pub async fn take(links: &Links, seeds: &[Address]) -> Result<Self, Unavailable> {
         let mut views = ask_each(links, seeds.iter(), &AskView).await;
-        let oracles = views.first().ok_or(Unavailable)?.oracles.clone();
-        let others = oracles.iter().filter(|oracle| !seeds.contains(oracle));
-        views.extend(ask_each(links, others, &AskView).await);
+        let mut others: Vec<_> = views.iter().flat_map(|it| it.oracles.clone()).collect();
+        others.retain(|oracle| !seeds.contains(oracle));
+        others.sort();
+        others.dedup();
+        views.extend(ask_each(links, others.iter(), &AskView).await);
 
         let maps = views.iter().filter_map(|view| view.map.clone());
         let map = maps.max_by_key(|map| map.version());
+        let named = views.first().ok_or(Unavailable)?.oracles.clone();
+        let oracles = map.as_ref().map_or(named, |map| map.oracles());
         let established = views.iter().any(|view| view.established);
         let mut heard: Vec<_> = views.into_iter().flat_map(|view| view.reports).collect();
         heard.sort_by_key(|(age, _)| Reverse(*age));
@@ -50,7 +54,8 @@ impl Survey {
         survey.note(heard.into_iter().map(|(_, report)| report));
 
         let nodes = survey.map.iter().flat_map(|map| map.members());
-        let silent = nodes.filter(|node| node.role != Role::Oracle && survey.of(node).is_none());
+        let was_asked = |address| seeds.contains(address) || others.contains(address);
+        let silent = nodes.filter(|it| !was_asked(&it.address) && survey.of(it).is_none());
         let answers = ask_each(links, silent.map(|node| &node.address), &AskReport).await;
         survey.note(answers);
         Ok(survey)

@@ -6,11 +6,11 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::NodeId;
+use base::{GroupId, NodeId};
 use placement::messages::{PATIENCE, Stand};
 use placement::{ClusterMap, NodeInfo, Role, Standing, Survey};
 
-use super::objection::{check_dismissal, check_drain};
+use super::objection::{check_dismissal, check_drain, check_replacement};
 use super::{Admin, Objection, Spread};
 
 const PAUSE: Duration = Duration::from_millis(250);
@@ -58,7 +58,7 @@ impl Admin {
         self.stand(&survey, &node, Standing::Active).await
     }
 
-    /// Takes a node out of the cluster for good, draining it first if it holds anything.
+    /// Takes a node out of the cluster for good, draining or replacing it first if it holds anything.
     pub async fn remove(
         &self,
         name: &str,
@@ -68,7 +68,17 @@ impl Admin {
         let (survey, map, mut node) = self.find(name).await?;
         if node.role == Role::Coordinator {
             check_dismissal(&survey, &map, &node)?;
-        } else if node.standing != Standing::Lost || count_held(&map, node.id) > 0 {
+        } else if map.council().is_holder(node.id) {
+            if node.standing != Standing::Draining {
+                check_replacement(&survey, &map, &node)?;
+                self.stand(&survey, &node, Standing::Draining).await?;
+            }
+            // The map removes an oracle as soon as it holds nothing.
+            let admin = self.clone();
+            return Drain { admin, node }.finish(show).await;
+        } else if node.role == Role::Data
+            && (node.standing != Standing::Lost || count_held(&map, node.id) > 0)
+        {
             self.drain(name, spread).await?.finish(show).await?;
             node.standing = Standing::Draining;
         }
@@ -131,13 +141,22 @@ impl Drain {
 }
 
 fn count_held(map: &ClusterMap, node: NodeId) -> usize {
-    map.groups().filter(|shard| shard.is_held_by(node)).count()
+    let shards = map.groups().filter(|shard| shard.is_held_by(node));
+    let of_oracles = [GroupId::ORACLE, GroupId::MAP].len();
+    shards.count()
+        + if map.council().is_holder(node) {
+            of_oracles
+        } else {
+            0
+        }
 }
 
 fn progress(survey: &Survey, map: &ClusterMap, node: &NodeInfo) -> Progress {
     let status = survey.status();
     let shown = status.nodes.iter().find(|it| it.id == Some(node.id));
-    let objection = check_drain(survey, map, node, Spread::Forgo).err();
+    let objection = (node.role == Role::Data)
+        .then(|| check_drain(survey, map, node, Spread::Forgo).err())
+        .flatten();
     let leaderless = status.map.leader.is_none().then_some(Objection::NoLeader);
     Progress {
         replicas: count_held(map, node.id),

@@ -25,8 +25,23 @@ pub enum Objection {
     NoLeader,
     #[error("the cluster has no node named {0}\nhint: `ledgerline node list` shows them all")]
     NoSuchNode(String),
-    #[error("{0} is an oracle, and a cluster needs all {REPLICAS}")]
+    #[error(
+        "{0} is an oracle, which is not drained but replaced\n\
+         hint: start another, then: ledgerline node remove {0}"
+    )]
     Oracle(String),
+    #[error(
+        "a cluster needs {REPLICAS} oracles, and no spare is running to replace {name}\n\
+         hint: start one first: ledgerline start --role oracle --join {join}"
+    )]
+    NoSpareOracle { name: String, join: Address },
+    #[error("oracles are replaced one at a time, and another is being replaced")]
+    OneOracleAtATime,
+    #[error(
+        "{name} cannot be replaced while the oracle {down} is down\n\
+         hint: bring back {down}, or replace it first"
+    )]
+    OracleDown { name: String, down: String },
     #[error(
         "{0} is a coordinator, which holds nothing to drain\n\
          hint: send its clients elsewhere, then: ledgerline node remove {0}"
@@ -133,6 +148,30 @@ fn check_spread(node: &NodeInfo, others: &[&NodeInfo]) -> Result<(), Objection> 
     };
     check(["machine", "machines"], |node| Some(node.machine()))?;
     check(["zone", "zones"], |node| node.zone.as_deref())
+}
+
+/// Checks that a spare can take the seat of the oracle `node`.
+pub(super) fn check_replacement(
+    survey: &Survey,
+    map: &ClusterMap,
+    node: &NodeInfo,
+) -> Result<(), Objection> {
+    let (name, council) = (node.name.clone(), map.council());
+    let mut others = council.holders().filter(|it| it.id != node.id);
+    if !council.may_unseat(node.id) {
+        return Err(Objection::OneOracleAtATime);
+    }
+    if council.spare().is_none_or(|it| survey.of(it).is_none()) {
+        let join = others.next().unwrap_or(node).address.clone();
+        return Err(Objection::NoSpareOracle { name, join });
+    }
+    match others.find(|it| it.standing == Standing::Active && survey.of(it).is_none()) {
+        Some(down) => {
+            let down = down.name.clone();
+            Err(Objection::OracleDown { name, down })
+        }
+        None => Ok(()),
+    }
 }
 
 /// Checks that clients can do without the coordinator `node`.

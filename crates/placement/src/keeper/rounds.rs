@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use base::codec;
 use futures_util::future::join_all;
+use replica::Replicas;
 
 use super::{Leader, State};
 use crate::map::Change;
@@ -29,6 +30,25 @@ impl State {
                 let changes = self.round(&mut steward, &settings, pause).await;
                 leader.propose_all(&changes).await;
             }
+        }
+    }
+
+    /// Ends each replacement of an oracle. The leader that does is a member of both groups.
+    pub(super) async fn seat_oracles(self: Rc<Self>, replicas: Replicas) {
+        let mut settled = 0;
+        loop {
+            let has_changed = || self.edition().map().council_version() > settled;
+            self.news.wait_until(has_changed).await;
+            let council = self.edition().map().council();
+            let Some(roster) = council.pending_roster() else {
+                settled = council.version();
+                continue;
+            };
+            let has_arrived = replicas.statuses().iter().all(|it| it.roster == roster);
+            if has_arrived && let Ok(leader) = self.leader() {
+                leader.propose_all(&[Change::SeatOracles(roster)]).await;
+            }
+            self.host.sleep(LEAST_PAUSE).await;
         }
     }
 

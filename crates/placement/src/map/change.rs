@@ -15,7 +15,7 @@ pub(crate) enum Change {
     Admit(Profile),
     LayOut(Vec<ShardInfo>),
     Establish,
-    /// Changes a data node's standing, or removes a coordinator.
+    /// Changes a data node's or an oracle's standing, or removes a coordinator.
     Stand {
         node: NodeId,
         from: Standing,
@@ -49,6 +49,8 @@ pub(crate) enum Change {
     },
     /// This heir's source has ceded to it.
     Inherit(ShardId),
+    /// Both of the oracles' groups have reached this version of their roster.
+    SeatOracles(u64),
 }
 
 impl ClusterMap {
@@ -74,6 +76,7 @@ impl ClusterMap {
             Change::CallOff(heir) => self.advance(heir, Stage::Copying, Stage::CallingOff),
             Change::AbandonHeir { heir, stage } => self.abandon(heir, stage),
             Change::Inherit(heir) => self.inherit(heir),
+            Change::SeatOracles(roster) => self.seat_oracles(roster),
         };
         self.version += u64::from(made.is_some());
     }
@@ -82,6 +85,9 @@ impl ClusterMap {
         let Ok(Verdict::New { displaced }) = self.judge(&applicant, None) else {
             return None;
         };
+        if applicant.role == Role::Oracle {
+            self.revise_council();
+        }
         self.nodes.retain(|node| !displaced.contains(node));
         self.nodes.push(NodeInfo::new(self.next_node, applicant));
         self.next_node.0 += 1;
@@ -100,7 +106,9 @@ impl ClusterMap {
         let others = self.nodes_of(Role::Data).filter(|it| it.id != node);
         let active = others.filter(|it| it.standing == Standing::Active).count();
         let is_allowed = match (from, to) {
-            _ if self.nodes[place].role == Role::Oracle => false,
+            _ if self.nodes[place].role == Role::Oracle => {
+                return self.stand_oracle(node, from, to);
+            }
             _ if self.nodes[place].role == Role::Coordinator => {
                 to == Standing::Removed && from != to
             }

@@ -1,0 +1,60 @@
+//! Keeps an oracle node as the [`Council`] would have it, and everyone else in touch with the
+//! oracles as they are replaced.
+
+use std::rc::Rc;
+
+use base::{GroupId, Host};
+use placement::Council;
+use replica::Replicas;
+use rpc::Links;
+use storage::Log;
+
+use crate::founding::Notary;
+use crate::identity::Identity;
+
+/// Aims this oracle's replicas at each new roster.
+pub(crate) async fn follow(notary: Rc<Notary>, replicas: Replicas) {
+    let mut known = None;
+    loop {
+        let is_news = |council: &Council| Some(council.version()) > known;
+        let council = notary.charter_when(is_news).await.council;
+        for group in [GroupId::ORACLE, GroupId::MAP] {
+            replicas.aim(group, council.roster());
+        }
+        known = Some(council.version());
+    }
+}
+
+/// Notes the oracles on a data node's disk whenever they change.
+pub(crate) async fn remember(
+    host: Host,
+    placement: placement::Client,
+    log: Rc<dyn Log>,
+    mut identity: Identity,
+) {
+    let mut known = 0;
+    loop {
+        let map = placement.map_when(|it| it.council_version() > known).await;
+        (known, identity.oracles) = (map.council_version(), map.oracles());
+        host.or_halt(identity.save(&*log).await);
+    }
+}
+
+/// A client of whichever oracles the map names, now and later.
+pub(crate) fn oracle_client(
+    host: &Host,
+    links: &Links,
+    placement: &placement::Client,
+) -> oracle::Client {
+    let mut map = placement.map();
+    let client = oracle::Client::new(host, links, map.oracles());
+    let (follower, placement) = (client.clone(), placement.clone());
+    host.spawn(async move {
+        loop {
+            let known = map.council_version();
+            map = placement.map_when(|it| it.council_version() > known).await;
+            follower.follow(map.oracles());
+        }
+    });
+    client
+}

@@ -1,0 +1,197 @@
+//! Which oracles hold the oracle's group and the map's, and how one is replaced.
+//!
+//! An oracle that joins a running cluster is a spare. Draining a seated one gives its seat to the
+//! spare, and once both groups have moved it is removed. So no oracle ever leaves and comes back.
+
+use base::{Address, GroupId, NodeId};
+use replica::{Founding, GroupSpec, Member, Roster};
+use serde::{Deserialize, Serialize};
+
+use super::{ClusterMap, NodeInfo, Profile, Role, Standing};
+use crate::Refusal;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Seating {
+    /// The version of the map in which the oracles last changed.
+    version: u64,
+    /// Where both groups should be. The first should lead.
+    seats: Vec<NodeId>,
+    roster: u64,
+    /// The latest roster that both groups are known to have reached.
+    reached: u64,
+    /// Until then, the last to be seated and all who have lost their seats.
+    newcomer: Option<NodeId>,
+    leaving: Vec<NodeId>,
+}
+
+/// All that the map says of the oracles. They keep it outside the map too, to find each other.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Council {
+    seating: Seating,
+    /// In order of id, with the spares and the removed.
+    oracles: Vec<NodeInfo>,
+}
+
+impl Seating {
+    pub fn first(seats: Vec<NodeId>) -> Self {
+        Self {
+            version: 0,
+            seats,
+            roster: 0,
+            reached: 0,
+            newcomer: None,
+            leaving: Vec::new(),
+        }
+    }
+
+    fn is_holder(&self, node: NodeId) -> bool {
+        self.seats.contains(&node) || self.leaving.contains(&node)
+    }
+}
+
+impl Council {
+    /// Of two councils of one cluster, the one with the higher version is the later.
+    pub fn version(&self) -> u64 {
+        self.seating.version
+    }
+
+    /// Those that hold replicas, in order of id. During a replacement there are more than three.
+    pub fn holders(&self) -> impl Iterator<Item = &NodeInfo> {
+        self.oracles.iter().filter(|it| self.is_holder(it.id))
+    }
+
+    pub fn is_holder(&self, node: NodeId) -> bool {
+        self.seating.is_holder(node)
+    }
+
+    pub fn addresses(&self) -> Vec<Address> {
+        self.holders().map(|it| it.address.clone()).collect()
+    }
+
+    /// The roster that the groups are moving to, if they are.
+    pub fn pending_roster(&self) -> Option<u64> {
+        Some(self.seating.roster).filter(|it| *it > self.seating.reached)
+    }
+
+    /// Whether `node` may be replaced now: only one is at a time, but its replacement may fail.
+    pub fn may_unseat(&self, node: NodeId) -> bool {
+        let Seating {
+            seats, newcomer, ..
+        } = &self.seating;
+        seats.contains(&node) && newcomer.is_none_or(|it| it == node)
+    }
+
+    /// Who would get the next seat: the spare that joined last.
+    pub fn spare(&self) -> Option<&NodeInfo> {
+        let is_spare = |it: &&NodeInfo| it.standing == Standing::Active && !self.is_holder(it.id);
+        self.oracles.iter().rfind(is_spare)
+    }
+
+    /// The id of the oracle `profile`, whose disk may say what it is.
+    pub fn recognise(&self, profile: &Profile, id: Option<NodeId>) -> Result<NodeId, Refusal> {
+        let found = self.oracles.iter().find(|it| match id {
+            Some(id) => it.id == id,
+            None => it.standing != Standing::Removed && it.profile() == *profile,
+        });
+        match found.ok_or(Refusal::Unknown)? {
+            it if it.standing == Standing::Removed => Err(Refusal::Removed),
+            it if it.profile() != *profile => Err(Refusal::taken(profile, it.profile())),
+            it => Ok(it.id),
+        }
+    }
+
+    /// The oracle's group or the map's.
+    pub fn group(&self, id: GroupId, founding: Founding) -> GroupSpec {
+        let roster = self.roster_of(self.seating.reached, self.holders());
+        GroupSpec {
+            id,
+            roster,
+            founding,
+        }
+    }
+
+    /// What both groups should become.
+    pub fn roster(&self) -> Roster {
+        let oracle = |id: &NodeId| self.oracles.iter().find(|it| it.id == *id);
+        let seated = self.seating.seats.iter().filter_map(oracle);
+        self.roster_of(self.seating.roster, seated)
+    }
+
+    fn roster_of<'a>(&self, version: u64, oracles: impl Iterator<Item = &'a NodeInfo>) -> Roster {
+        let members = oracles.map(|oracle| Member {
+            node: oracle.id,
+            address: oracle.address.clone(),
+        });
+        let members = members.collect();
+        Roster { version, members }
+    }
+}
+
+impl ClusterMap {
+    pub fn council(&self) -> Council {
+        let oracles = self.nodes.iter().filter(|it| it.role == Role::Oracle);
+        Council {
+            seating: self.seating.clone(),
+            oracles: oracles.cloned().collect(),
+        }
+    }
+
+    /// The version in which the oracles last changed.
+    pub fn council_version(&self) -> u64 {
+        self.seating.version
+    }
+
+    /// The addresses of the oracles that hold replicas.
+    pub fn oracles(&self) -> Vec<Address> {
+        self.council().addresses()
+    }
+
+    /// Notes that the change being applied concerns the oracles.
+    pub(super) fn revise_council(&mut self) {
+        self.seating.version = self.version + 1;
+    }
+
+    /// Draining begins a replacement, and undraining calls it off. Only a spare is simply removed.
+    pub(super) fn stand_oracle(&mut self, id: NodeId, from: Standing, to: Standing) -> Option<()> {
+        let council = self.council();
+        match (from, to) {
+            _ if self.node(id).standing != from || !self.established => return None,
+            (Standing::Active, Standing::Draining) if council.may_unseat(id) => {
+                self.reseat(id, council.spare()?.id);
+            }
+            (Standing::Draining, Standing::Active) => self.reseat(self.seating.newcomer?, id),
+            (Standing::Active, Standing::Removed) if !council.is_holder(id) => {
+                self.set_standing(id, to);
+            }
+            _ => return None,
+        }
+        self.revise_council();
+        Some(())
+    }
+
+    pub(super) fn seat_oracles(&mut self, roster: u64) -> Option<()> {
+        (self.council().pending_roster()? == roster).then(|| {
+            for left in std::mem::take(&mut self.seating.leaving) {
+                self.set_standing(left, Standing::Removed);
+            }
+            (self.seating.reached, self.seating.newcomer) = (roster, None);
+            self.revise_council();
+        })
+    }
+
+    fn reseat(&mut self, old: NodeId, new: NodeId) {
+        let seating = &mut self.seating;
+        let seats = seating.seats.iter_mut().filter(|seat| **seat == old);
+        seats.for_each(|seat| *seat = new);
+        seating.leaving.retain(|node| *node != new);
+        seating.leaving.push(old);
+        (seating.roster, seating.newcomer) = (seating.roster + 1, Some(new));
+        self.set_standing(old, Standing::Draining);
+        self.set_standing(new, Standing::Active);
+    }
+
+    fn set_standing(&mut self, id: NodeId, standing: Standing) {
+        let nodes = self.nodes.iter_mut().filter(|node| node.id == id);
+        nodes.for_each(|node| node.standing = standing);
+    }
+}

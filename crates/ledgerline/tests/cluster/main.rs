@@ -12,6 +12,7 @@ mod growth;
 mod history;
 mod large;
 mod operating;
+mod oracles;
 mod protocol;
 mod quillpay;
 mod rolling;

@@ -6,5 +6,6 @@ mod founding;
 mod joining;
 mod leaving;
 mod scale;
+mod oracles;
 mod serving;
 mod status;

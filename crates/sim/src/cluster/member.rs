@@ -143,7 +143,9 @@ impl Member {
 
     /// Whether it has joined, and each of its replicas plays its full part.
     pub fn has_caught_up(&self) -> bool {
-        self.node().is_some() && self.replicas().iter().all(|it| it.waiting.is_none())
+        let replicas = self.replicas();
+        let awaits_seat = self.role() == Role::Oracle && replicas.is_empty();
+        self.node().is_some() && !awaits_seat && replicas.iter().all(|it| it.waiting.is_none())
     }
 }
 

@@ -1,9 +1,11 @@
 //! A cluster of production nodes on simulated machines.
 
+mod council;
 mod member;
 mod stores;
 mod whereabouts;
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -15,6 +17,7 @@ pub use self::member::Member;
 use crate::client::{Client, Failure};
 
 const ORACLES: usize = 3;
+const SPARE_ORACLES: usize = 2;
 const NEVER: Duration = Duration::from_secs(1 << 30);
 const CATCH_UP_POLL: Duration = Duration::from_millis(20);
 
@@ -68,7 +71,10 @@ impl Layout {
 /// Its members are named `oracle-1`, `data-1`, `coordinator-1` and so on.
 #[derive(Clone)]
 pub struct Cluster {
+    /// The founders.
     pub oracles: Rc<[Member]>,
+    spare_oracles: Rc<[Member]>,
+    is_replacing_oracle: Rc<Cell<bool>>,
     /// With the spares, and any that are buried.
     pub data_nodes: Rc<[Member]>,
     pub coordinators: Rc<[Member]>,
@@ -97,7 +103,8 @@ impl Cluster {
             (1..=count).map(machine).collect()
         };
         let (balancing, settings) = (layout.balancing.as_ref(), layout.node_settings());
-        let oracles = machines(Role::Oracle, ORACLES);
+        let mut oracles = machines(Role::Oracle, ORACLES + SPARE_ORACLES);
+        let spare_oracles = oracles.split_off(ORACLES);
         let join: Vec<_> = oracles.iter().map(Machine::address).collect();
         let members = |role, machines: Vec<Machine>| {
             let member = |(place, machine): (usize, Machine)| {
@@ -121,6 +128,8 @@ impl Cluster {
         let data_nodes = layout.data_nodes + balancing.map_or(0, |it| it.spares);
         let cluster = Self {
             oracles: members(Role::Oracle, oracles),
+            spare_oracles: members(Role::Oracle, spare_oracles),
+            is_replacing_oracle: Rc::default(),
             data_nodes: members(Role::Data, machines(Role::Data, data_nodes)),
             coordinators: members(Role::Coordinator, coordinators),
             shards: Rc::default(),
@@ -150,14 +159,14 @@ impl Cluster {
 
     /// Waits until every member is up and has caught up.
     pub async fn caught_up(&self) {
-        while !self.members().all(Member::has_caught_up) {
+        while self.is_replacing_oracle.get() || !self.members().all(Member::has_caught_up) {
             self.host().sleep(CATCH_UP_POLL).await;
         }
     }
 
     /// All but the spares and the buried.
     pub fn members(&self) -> impl Iterator<Item = &Member> {
-        let durable = self.oracles.iter().chain(self.living_data_nodes());
+        let durable = self.living_oracles().chain(self.living_data_nodes());
         durable.chain(&*self.coordinators)
     }
 
@@ -185,7 +194,7 @@ impl Cluster {
     }
 
     pub fn admin(&self) -> Admin {
-        let oracles: Vec<_> = self.oracles.iter().map(|it| it.address()).collect();
+        let oracles: Vec<_> = self.living_oracles().map(|it| it.address()).collect();
         Admin::new(&self.host(), &oracles)
     }
 

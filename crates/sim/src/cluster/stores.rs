@@ -14,6 +14,9 @@ impl Cluster {
     /// Says why not, unless every replica has caught up, each group's replicas hold the very same
     /// bytes but for what sieves have taken, and no row is left prepared.
     pub fn check_settled(&self) -> Result<(), String> {
+        if self.is_replacing_oracle.get() {
+            return Err("an oracle is still being replaced".into());
+        }
         if let Some(member) = self.members().find(|member| !member.has_caught_up()) {
             return Err(format!("{} has not caught up", member.name()));
         }

@@ -33,14 +33,15 @@ impl Cluster {
 
     /// The members that hold a replica of `group`, up or not. During a move there are more than three.
     pub fn holders(&self, group: GroupId) -> Vec<Member> {
-        let Some(shard) = group.shard() else {
-            return self.oracles.to_vec();
-        };
         let map = self.map();
-        let ids = map.group_of(shard).into_iter().flat_map(|it| it.holders());
-        let names: Vec<_> = ids.map(|id| map.node(id).name.as_str()).collect();
+        let ids: Vec<_> = match group.shard() {
+            Some(shard) => (map.group_of(shard).iter().flat_map(|it| it.holders())).collect(),
+            None => map.council().holders().map(|it| it.id).collect(),
+        };
+        let names: Vec<_> = ids.iter().map(|&id| map.node(id).name.as_str()).collect();
         let holds = |member: &&Member| names.contains(&member.name());
-        self.data_nodes.iter().filter(holds).cloned().collect()
+        let members = self.all_oracles().chain(&*self.data_nodes);
+        members.filter(holds).cloned().collect()
     }
 
     pub fn id_of(&self, member: &Member) -> Option<NodeId> {

@@ -1,4 +1,4 @@
-//! Data nodes that join, drain and die for good, alongside whatever other faults a run has.
+//! Nodes that join, drain and die for good, alongside whatever other faults a run has.
 
 use std::time::Duration;
 
@@ -50,6 +50,21 @@ impl Saboteur {
             _ if self.random.chance(0.7) => drop(admin.undrain(victim.name()).await),
             _ => {}
         }
+    }
+
+    /// Two founders always stay, so that every `--join` still leads to the cluster.
+    pub(super) async fn replace_oracle(&self) {
+        let oracles: Vec<_> = self.cluster.living_oracles().cloned().collect();
+        let is_first = self.cluster.oracles.iter().all(Member::is_living);
+        let newest = &oracles[oracles.len() - 1..];
+        let old = self.random.pick(if is_first { &oracles } else { newest });
+        self.cluster.replace_oracle(&old);
+        self.idle(2000).await;
+        let victim = self.random.pick(&self.cluster.holders(GroupId::ORACLE));
+        if self.random.chance(0.5) {
+            self.damage(&victim);
+        }
+        self.crash(&[victim]).await;
     }
 
     /// Its disk is lost with it, so no other may lose data until all that it held is copied.

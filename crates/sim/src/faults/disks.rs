@@ -174,7 +174,7 @@ impl Saboteur {
     }
 
     /// Kills `member` and, unless that would go beyond the promises, takes some of its data.
-    fn damage(&self, member: &Member) {
+    pub(super) fn damage(&self, member: &Member) {
         self.kill(member);
         let name = member.name();
         if member.is_buried() || !self.bereave(member) {

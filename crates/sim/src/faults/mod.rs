@@ -62,6 +62,8 @@ pub enum Fault {
     InterruptSnapshot,
     /// Two replicas crash, and an operator vouches, truthfully, for the one that comes back.
     Vouch,
+    /// An oracle is replaced, and one of the oracles fails meanwhile.
+    ReplaceOracle,
     /// A shard is split, and either side is held up, crashed or deposed at one of the steps.
     HarrySplit,
 }
@@ -154,6 +156,7 @@ impl Saboteur {
             old_disks: RefCell::new(
                 cluster
                     .members()
+                    .chain(cluster.all_oracles())
                     .chain(&*cluster.data_nodes)
                     .map(copy)
                     .collect(),
@@ -211,6 +214,7 @@ impl Saboteur {
             Fault::Haunt => self.haunt().await,
             Fault::InterruptSnapshot => self.interrupt_snapshot().await,
             Fault::Vouch => self.vouch().await,
+            Fault::ReplaceOracle => self.replace_oracle().await,
             Fault::HarrySplit => self.harry_split().await,
         }
     }

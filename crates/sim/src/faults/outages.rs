@@ -156,7 +156,8 @@ impl Saboteur {
         let (cluster, network) = (&self.cluster, &self.cluster.network);
         self.mid_burst().await;
         let data_nodes: Vec<_> = cluster.living_data_nodes().cloned().collect();
-        for role in [&*cluster.oracles, &data_nodes] {
+        let oracles: Vec<_> = cluster.living_oracles().cloned().collect();
+        for role in [&oracles, &data_nodes] {
             let (victim, others) = (self.random.pick(role), cluster.members());
             match self.random.below(5) {
                 0 => self.kill(&victim),

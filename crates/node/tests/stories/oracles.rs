@@ -1,0 +1,153 @@
+//! Oracles are replaced, one at a time.
+
+use std::cell::Cell;
+use std::pin::pin;
+use std::time::Duration;
+
+use futures_util::future::select;
+use node::{Admin, Config, NodeState, Objection, Refusal, Spread, StartError};
+
+use crate::cluster::{A_WHILE, Cluster, DATA, has_leaders, node, tell};
+
+/// For a node that is told of just one oracle.
+fn through(cluster: &Cluster, name: &str, oracle: &str) -> Config {
+    Config {
+        join: vec![cluster.machine(oracle).address()],
+        ..cluster.config(name)
+    }
+}
+
+fn admin(cluster: &Cluster, oracle: &str) -> Admin {
+    Admin::new(&cluster.sim.host(), &[cluster.machine(oracle).address()])
+}
+
+async fn add_spare(cluster: &Cluster<'_>, name: &str, oracle: &str) {
+    let config = through(cluster, name, oracle);
+    cluster.launch(name, config).await.unwrap();
+}
+
+async fn remove(cluster: &Cluster<'_>, name: &str, oracle: &str) -> Result<(), Objection> {
+    let admin = admin(cluster, oracle);
+    let removal = admin.remove(name, Spread::Keep, |_| {});
+    cluster.sim.host().timeout(A_WHILE, removal).await.unwrap()
+}
+
+#[test]
+fn a_spare_takes_the_seat_of_the_primary_which_then_stops_and_cannot_come_back() {
+    tell(async |cluster| {
+        cluster.found().await;
+        add_spare(cluster, "oracle-4", "oracle-2").await;
+        remove(cluster, "oracle-1", "oracle-1").await.unwrap();
+        let status = cluster.healthy().await;
+        assert_eq!(status.map.replicas, ["oracle-2", "oracle-3", "oracle-4"]);
+        (cluster
+            .sim
+            .wait_until(|| !cluster.machine("oracle-1").is_up()))
+        .await;
+
+        let error = cluster
+            .refusal("oracle-1", cluster.config("oracle-1"))
+            .await;
+        assert!(matches!(error, StartError::Refused(Refusal::Removed)));
+        cluster.crash(&["oracle-2"]);
+        assert!(has_leaders(&cluster.settled().await));
+    });
+}
+
+#[test]
+fn a_dead_oracle_is_replaced_and_holds_up_no_later_restart_even_from_an_old_or_empty_disk() {
+    tell(async |cluster| {
+        cluster.found().await;
+        let old = cluster.machine("oracle-2").drive().copy();
+        cluster.crash(&["oracle-1"]);
+        add_spare(cluster, "oracle-4", "oracle-2").await;
+        remove(cluster, "oracle-1", "oracle-2").await.unwrap();
+        cluster.healthy().await;
+
+        let oracles = ["oracle-2", "oracle-3", "oracle-4"];
+        cluster.crash(&oracles);
+        cluster.machine("oracle-2").drive().restore(&old);
+        cluster.start(&oracles);
+        cluster.healthy().await;
+        for wiped in oracles {
+            cluster.wipe(&[wiped]);
+            cluster.start(&[wiped]);
+            assert_eq!(cluster.healthy().await.map.replicas, oracles);
+        }
+    });
+}
+
+#[test]
+fn a_data_node_finds_its_cluster_after_every_oracle_that_it_was_told_of_has_gone() {
+    tell(async |cluster| {
+        cluster.found().await;
+        let newcomers = ["oracle-4", "oracle-5", "oracle-6"];
+        for (old, new) in ["oracle-1", "oracle-2", "oracle-3"]
+            .into_iter()
+            .zip(newcomers)
+        {
+            add_spare(cluster, new, old).await;
+            remove(cluster, old, new).await.unwrap();
+        }
+        cluster.sim.sleep(Duration::from_secs(2)).await;
+        for name in DATA {
+            cluster.launch(name, cluster.config(name)).await.unwrap();
+        }
+        cluster.sim.sleep(A_WHILE).await;
+        let status = admin(cluster, "oracle-4").status().await.unwrap();
+        assert!(has_leaders(&status));
+        assert_eq!(node(&status, "coordinator-1").state, NodeState::Up);
+    });
+}
+
+#[test]
+fn an_oracle_is_not_removed_without_a_spare_or_while_another_is_down() {
+    tell(async |cluster| {
+        cluster.found().await;
+        let refusal = remove(cluster, "oracle-1", "oracle-1").await;
+        assert!(matches!(refusal, Err(Objection::NoSpareOracle { .. })));
+
+        add_spare(cluster, "oracle-4", "oracle-1").await;
+        cluster.crash(&["oracle-3"]);
+        let refusal = remove(cluster, "oracle-1", "oracle-1").await;
+        assert!(matches!(refusal, Err(Objection::OracleDown { .. })));
+
+        remove(cluster, "oracle-4", "oracle-1").await.unwrap();
+        (cluster
+            .sim
+            .wait_until(|| !cluster.machine("oracle-4").is_up()))
+        .await;
+    });
+}
+
+#[test]
+fn a_replacement_whose_newcomer_dies_can_be_called_off_or_given_another() {
+    for has_second_spare in [false, true] {
+        tell(async |cluster| {
+            cluster.found().await;
+            add_spare(cluster, "oracle-4", "oracle-1").await;
+            let (host, admin) = (cluster.sim.host(), cluster.admin());
+            let has_begun = Cell::new(false);
+            let removal = admin.remove("oracle-3", Spread::Keep, |_| has_begun.set(true));
+            select(
+                pin!(removal),
+                pin!(cluster.sim.wait_until(|| has_begun.get())),
+            )
+            .await;
+            cluster.crash(&["oracle-4"]);
+            host.sleep(A_WHILE).await;
+
+            let third = if has_second_spare {
+                add_spare(cluster, "oracle-5", "oracle-1").await;
+                remove(cluster, "oracle-4", "oracle-1").await.unwrap();
+                "oracle-5"
+            } else {
+                admin.undrain("oracle-3").await.unwrap();
+                "oracle-3"
+            };
+            let seated = ["oracle-1", "oracle-2", third];
+            cluster.status_when(|it| it.map.replicas == seated).await;
+            cluster.healthy().await;
+        });
+    }
+}

@@ -1,0 +1,49 @@
+//! The oracles of a simulated cluster, and an operator who replaces them.
+
+use std::time::Duration;
+
+use node::Spread;
+
+use super::{Cluster, Member};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+impl Cluster {
+    /// The founders and the spares that are enlisted and not buried.
+    pub fn living_oracles(&self) -> impl Iterator<Item = &Member> {
+        self.all_oracles().filter(|member| member.is_living())
+    }
+
+    pub(crate) fn all_oracles(&self) -> impl Iterator<Item = &Member> {
+        self.oracles.iter().chain(&*self.spare_oracles)
+    }
+
+    /// Starts a spare, and has it replace `old`, which is then buried. That goes on in the
+    /// background, whatever happens, and [`Cluster::caught_up`] waits for it.
+    ///
+    /// Does nothing if there is no spare, or another replacement is under way.
+    pub fn replace_oracle(&self, old: &Member) {
+        let is_unused = |it: &&Member| !it.is_living() && !it.is_buried();
+        let spare = self.spare_oracles.iter().find(is_unused);
+        let Some(spare) = spare.filter(|_| !self.is_replacing_oracle.get()) else {
+            return;
+        };
+        tracing::info!("{} replaces {}", spare.name(), old.name());
+        self.is_replacing_oracle.set(true);
+        spare.enlist();
+        let (cluster, old) = (self.clone(), old.clone());
+        self.host().spawn(async move {
+            while !cluster.has_removed(&old) {
+                let admin = cluster.admin();
+                _ = admin.remove(old.name(), Spread::Keep, |_| {}).await;
+                cluster.host().sleep(RETRY_PAUSE).await;
+            }
+            old.bury();
+            cluster.is_replacing_oracle.set(false);
+        });
+    }
+
+    fn has_removed(&self, member: &Member) -> bool {
+        (self.id_of(member)).is_some_and(|id| self.map().has_removed(id))
+    }
+}

@@ -162,7 +162,11 @@ pub(super) fn check_replacement(
         return Err(Objection::OneOracleAtATime);
     }
     if council.spare().is_none_or(|it| survey.of(it).is_none()) {
-        let join = others.next().unwrap_or(node).address.clone();
+        let join = others
+            .find(|it| survey.of(it).is_some())
+            .unwrap_or(node)
+            .address
+            .clone();
         return Err(Objection::NoSpareOracle { name, join });
     }
     match others.find(|it| it.standing == Standing::Active && survey.of(it).is_none()) {

@@ -29,8 +29,10 @@ use crate::configuration::Configuration;
 use crate::message::{Answer, Body, Nonce, Position, Report, Ticket};
 use crate::{Founding, GroupSpec, Member, VouchError, Wait};
 
-/// How long a replica goes without a leader, or without enough answers, before it asks again.
-const ASK_AGAIN_TICKS: u32 = 10;
+/// How long a replica goes without a leader before it asks again.
+const LEADERLESS_TICKS: u32 = 10;
+/// The same for one that lacks an answer, which a later configuration may no longer need.
+const UNANSWERED_TICKS: u32 = 2;
 
 pub struct Recovery {
     /// The version of a roster that the group is known to have reached, unless it may be new.
@@ -85,9 +87,14 @@ impl Group {
 
     pub(super) fn tick_recovery(&mut self) {
         let is_stuck = self.recovery.is_asking() || self.leader().is_none();
+        let patience = if self.recovery.is_asking() {
+            UNANSWERED_TICKS
+        } else {
+            LEADERLESS_TICKS
+        };
         let ticks = &mut self.recovery.stuck_ticks;
         *ticks = if is_stuck { *ticks + 1 } else { 0 };
-        if *ticks >= ASK_AGAIN_TICKS {
+        if *ticks >= patience {
             base::rare!("replica: a restarted replica asked again");
             *ticks = 0;
             for peer in self.peers.values_mut() {

@@ -60,22 +60,12 @@ fn without_any_one_rule_a_promise_breaks() {
     }
 }
 
-fn check_every_swap(max_term: u8) {
-    let without = None;
-    let checker = Swap { max_term, without }.checker().spawn_dfs().join();
-    println!("{max_term} terms: {} states", checker.unique_state_count());
-    checker.assert_properties();
-}
-
 #[test]
 fn a_swap_of_voters_survives_an_old_disk_and_an_election() {
-    check_every_swap(2);
-}
-
-#[test]
-#[ignore = "it takes minutes"]
-fn a_swap_of_voters_survives_an_old_disk_and_two_elections() {
-    check_every_swap(3);
+    let (max_term, without) = (2, None);
+    let checker = Swap { max_term, without }.checker().spawn_dfs().join();
+    println!("{} states", checker.unique_state_count());
+    checker.assert_properties();
 }
 
 #[test]

@@ -38,7 +38,7 @@ struct State {
     host: Host,
     links: Links,
     oracles: RefCell<Vec<Link>>,
-    /// The oracle to ask first. It may be so new that it is not among the others yet.
+    /// The oracle to ask first.
     primary: RefCell<Link>,
     /// The batch that new requests join.
     gathering: RefCell<Option<Rc<Batch>>>,
@@ -176,8 +176,7 @@ impl State {
             };
             if self.primary.borrow().address() == asked.address() {
                 let hint = hint.filter(|hint| Some(hint) != unreachable.as_ref());
-                let next = hint.map_or_else(|| self.after(&asked), |it| self.links.to(&it));
-                self.primary.replace(next);
+                self.primary.replace(self.next_to_ask(&asked, hint));
             }
             let now = self.host.now();
             if now > *deadline.get_or_insert(now + PATIENCE) {
@@ -191,9 +190,10 @@ impl State {
         Err(Unavailable)
     }
 
-    fn after(&self, oracle: &Link) -> Link {
+    fn next_to_ask(&self, last: &Link, hint: Option<Address>) -> Link {
         let oracles = self.oracles.borrow();
-        let place = (oracles.iter()).position(|it| it.address() == oracle.address());
-        oracles[place.map_or(0, |place| (place + 1) % oracles.len())].clone()
+        let place_of = |address| oracles.iter().position(|it| it.address() == address);
+        let following = place_of(last.address()).map_or(0, |it| (it + 1) % oracles.len());
+        oracles[hint.as_ref().and_then(place_of).unwrap_or(following)].clone()
     }
 }

@@ -5,7 +5,7 @@ mod disks;
 mod founding;
 mod joining;
 mod leaving;
-mod scale;
 mod oracles;
+mod scale;
 mod serving;
 mod status;

@@ -68,7 +68,7 @@ In the simulator, with 0.1 to 0.5 ms one way, so these count waits and messages 
 
 ## Limits
 
-- A data node or oracle keeps its name and address for ever. A replacement must take over both.
+- A data node or oracle keeps its name and address until it is removed ([membership.md](membership.md)).
 - Founding needs all three oracles and every data node that was given a shard.
 - The map travels and is stored whole at each change, and shares the oracle's thread.
 - If all three oracles lose their disks, the map is gone. `init` would then found a new cluster, whose

@@ -77,5 +77,5 @@ the moment of mending. The 4 s syncs stay. The two kept seeds pass, and so do th
 
 ## Not covered
 
-Changes of membership, and two forgetful disks in one group at once. Only groups of three are tested
-under faults.
+Two forgetful disks in one group at once. Only groups of three are tested under faults. Changes of
+membership are in [membership.md](membership.md).

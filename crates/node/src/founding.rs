@@ -68,7 +68,7 @@ impl Notary {
         id: Option<NodeId>,
     ) -> Result<Rc<Self>, StartError> {
         if let Some(charter) = &stance.charter {
-            check(charter, &stance, id)?;
+            check(charter, &stance)?;
         }
         let is_founder = stance.may_found() && stance.oracles[0] == stance.profile.address;
         let notary = Rc::new(Self {
@@ -122,7 +122,7 @@ impl Notary {
                     if charter.established {
                         base::rare!("node: an empty oracle learns its cluster from the others");
                     }
-                    check(&charter, &own, None)?;
+                    check(&charter, &own)?;
                     self.stance.borrow_mut().charter = Some(charter.clone());
                     return self.keep(charter).await;
                 }
@@ -217,10 +217,10 @@ pub(crate) async fn ask(
     join_all(calls).await.into_iter().flatten().collect()
 }
 
-/// Checks that `charter` is one for this oracle as it was started.
-fn check(charter: &Charter, own: &Stance, id: Option<NodeId>) -> Result<(), StartError> {
+/// Checks that `charter` is one for this oracle as it was started. Once the cluster is established
+/// its oracles may change, and only the latest council can say.
+fn check(charter: &Charter, own: &Stance) -> Result<(), StartError> {
     if charter.established {
-        charter.council.recognise(&own.profile, id)?;
         return Ok(());
     }
     let map = charter.first_map();

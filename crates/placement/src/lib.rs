@@ -11,7 +11,7 @@
 //! - Only committed versions leave a keeper, and a copy never goes back to an older one.
 //! - A node joins with a version that was the newest after it asked. So a deposed leader cannot
 //!   tell it that a shard in use is still to be founded.
-//! - A data node or oracle keeps its id, name and address for as long as the cluster lasts.
+//! - A data node or oracle keeps its id, name and address until it is removed.
 //! - A node is left out of a shard's holders, and an heir is forgotten, only on the word of the
 //!   shard's own log. No promise depends on the load, or on who is thought to be up.
 //!

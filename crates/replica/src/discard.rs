@@ -1,18 +1,39 @@
-//! Freeing what a node holds of a group that it has left.
+//! Freeing what a node holds of a group that it has left, and finding what a crash left over.
 //!
-//! The store is cleared first, and the log only once that is durable. So a crash leaves either
-//! nothing, or a log that names the group, which is how the leftovers are found.
+//! The log and the store each forget in their own time, so each names the groups that it holds: the
+//! log by their records, and the store by a key written before a group's first and deleted with its
+//! last. Whatever part of a group survives, it is found.
 
-use base::GroupId;
+use std::ops::ControlFlow;
+
+use base::{GroupId, codec};
 use storage::{Batch, DiskError, Durability, LogChange, Space};
 
 use crate::context::Context;
+
+pub fn register(context: &Context, group: GroupId) -> Result<(), DiskError> {
+    let mut batch = Batch::default();
+    batch.put(GroupId::NODE, Space::Local, &[&codec::encode(&group)], &[]);
+    context.disk.store.write(&batch)
+}
+
+/// The groups of which the disk holds anything. One may be named twice.
+pub fn groups_on_disk(context: &Context) -> Result<Vec<GroupId>, DiskError> {
+    let mut groups = context.disk.log.groups();
+    groups.retain(|group| *group != GroupId::NODE);
+    (context.disk.store).scan(GroupId::NODE, Space::Local, &[], None, &mut |key, _| {
+        groups.extend(codec::decode::<GroupId>(key));
+        ControlFlow::Continue(())
+    })?;
+    Ok(groups)
+}
 
 pub async fn erase(context: &Context, group: GroupId) -> Result<(), DiskError> {
     let mut batch = Batch::default();
     for space in Space::ALL {
         batch.clear_space(group, space);
     }
+    batch.delete(GroupId::NODE, Space::Local, &[&codec::encode(&group)]);
     context.disk.store.write(&batch)?;
     context.disk.store.flush().await?;
     let changes = vec![(group, LogChange::Remove)];

@@ -12,7 +12,7 @@ use storage::{Disk, Space};
 
 use crate::agenda::Mail;
 use crate::context::Context;
-use crate::discard::erase;
+use crate::discard::{erase, groups_on_disk};
 use crate::driver::{Driver, Groups};
 use crate::group::Group;
 use crate::message::Chunk;
@@ -140,10 +140,9 @@ impl Replicas {
     /// The groups that this node has opened, in this boot or an earlier one, and not discarded.
     pub fn held(&self) -> Vec<GroupId> {
         let erasing = self.erasing.borrow();
-        let mut held = self.context.disk.log.groups();
-        held.retain(|group| *group != GroupId::NODE && !erasing.contains_key(group));
+        let mut held = self.context.host.or_halt(groups_on_disk(&self.context));
+        held.retain(|group| !erasing.contains_key(group));
         held.extend(erasing.values().flatten().map(|wish| wish.spec.id));
-        self.with_groups(|groups| held.extend(groups.keys()));
         held.sort();
         held.dedup();
         held

@@ -54,7 +54,10 @@ fn wrong_flags_are_refused_before_anything_is_created() {
             "start --role data --join a:1 --sql-listen a:2",
             "coordinator",
         ),
-        ("start --role oracle --join a:1", "all three"),
+        (
+            "start --role oracle --advertise a:1 --join a:1",
+            "all three",
+        ),
         ("local start --data-nodes 2", "3 to 256"),
         ("local start --coordinators 0", "1 to 64"),
         ("local start --coordinators 2 --port 65535", "65535"),

@@ -108,7 +108,10 @@ fn a_node_that_the_cluster_cannot_do_without_is_not_removed() {
             refusal("coordinator-1").await,
             Objection::LastCoordinator { .. }
         ));
-        assert!(matches!(refusal(ORACLES[0]).await, Objection::Oracle(_)));
+        assert!(matches!(
+            refusal(ORACLES[0]).await,
+            Objection::NoSpareOracle { .. }
+        ));
 
         cluster.start(&["data-4"]);
         cluster.healthy().await;

@@ -32,6 +32,7 @@ use self::restart::Recovery;
 use self::truncate::Retention;
 use crate::configuration::Configuration;
 use crate::context::Context;
+use crate::discard;
 use crate::log::GroupLog;
 use crate::message::{Body, Envelope, Position};
 use crate::peer::Peer;
@@ -81,6 +82,7 @@ impl Group {
         spec: &GroupSpec,
         mut machine: Box<dyn StateMachine>,
     ) -> Result<Self, DiskError> {
+        discard::register(context, spec.id)?;
         let mut log = GroupLog::recover(context, spec)?;
         let contents = Contents::recover(&*context.disk.store, spec.id, &mut log)?;
         let recovery = Recovery::new(spec, log.last());

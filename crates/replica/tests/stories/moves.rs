@@ -5,6 +5,7 @@ use std::time::Duration;
 use base::GroupId;
 use replica::{Role, Settings, Wait};
 use simhost::Fate;
+use storage::{Durability, LogChange};
 
 use crate::cluster::{A, A_LONG_TIME, B, C, Cluster, D, E, GROUP, id, tell, tiny};
 
@@ -191,6 +192,22 @@ fn a_crash_at_any_point_of_a_discard_leaves_nothing_that_is_not_found_again() {
             assert_eq!(cluster.replicas(C).held(), [GroupId(0x11)]);
         });
     }
+}
+
+#[test]
+fn a_store_that_has_outlived_its_log_is_found_and_discarded() {
+    tell(&tiny(), async |cluster| {
+        cluster.commit(100).await;
+        aim(cluster, &[A, B, D]);
+        reach(cluster).await;
+        let machine = &cluster.machines[C];
+        machine.restart();
+        let removal = vec![(GROUP, LogChange::Remove)];
+        let removal = machine.disk().log.write(removal, Durability::Synced);
+        machine.run(removal).await.unwrap();
+        cluster.restart(C);
+        cluster.settle().await;
+    });
 }
 
 /// The group leaves C, which hears nothing of it, and then B, and commits on A and D alone.

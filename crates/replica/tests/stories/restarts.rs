@@ -213,10 +213,11 @@ fn a_disk_can_be_vouched_for_when_the_best_log_reported_has_died_with_its_node()
         cluster.commit(3).await;
         let leadership = cluster.leadership_of(A).await;
         cluster.machines[B].crash();
-        cluster.isolate(A);
+        // A partition would only hold the append up, and C might get it afterwards.
+        cluster.sim.network().intercept(|_| Fate::Lose);
         assert_eq!(cluster.propose(&leadership).await, Err(Deposed));
         cluster.machines[A].crash();
-        cluster.sim.network().heal();
+        cluster.sim.network().intercept(|_| Fate::Deliver);
         cluster.restart(A);
         cluster.restart(B);
         cluster.wait_until_waiting(B, Wait::CatchingUp).await;

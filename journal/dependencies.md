@@ -18,9 +18,9 @@ Cargo compiles it again for each profile, and at 34 CPU-minutes that is a quarte
 compiles it once, keeps the archive in `.cargo/`, and writes a `.cargo/config.toml` that points every later `cargo` at it.
 Only `crates/disk` names it, so the simulator and its tests never build it.
 
-## raft-engine 0.4.2 needed five guards
+## raft-engine 0.4.2 needed six guards
 
-Each was found by reading its source before use. All are in `crates/disk/src/log`.
+All but the last were found by reading its source before use. All are in `crates/disk/src/log`.
 
 | what it does | what we do |
 |---|---|
@@ -28,7 +28,8 @@ Each was found by reading its source before use. All are in `crates/disk/src/log
 | It forgets a cut once the file that held it is purged, and entries that it had copied forward come back | the cut is also stored as a value and repeated at opening. With that switched off, the model test fails within its 24 cases |
 | Its only lasting way to drop all entries drops the group's values too | each group has one region for entries and another for its record |
 | It panics on a failed fsync | our `FileSystem` keeps the failure, the writer checks it before every answer, and no file is freed afterwards |
-| A purge may free a record's old copy before the new one is synced, and may delete a file under a read | the writer syncs, then purges, with reads shut out |
+| A purge may free a record's old copy before the new one is synced, and may delete a file under a read | every write is synced while a purge runs, and a read that fails is tried again after it |
+| It panics if entries are replaced while a purge copies them | such a write waits for the purge |
 
 Also worth knowing:
 
@@ -40,7 +41,7 @@ Also worth knowing:
 
 ## rocksdb 0.25
 
-- `write` consumes its batch, so the buffer cannot be reused: one allocation for each batch.
+- It ingests into one column family at a time, and mistakes a snapshot numbered 0 for none ([the race](store-race.md)).
 - A snapshot borrows its database; `self_cell` lets a frozen view own both without `unsafe`.
 - Clearing a space is one range tombstone. Snapshots taken before it do not see it, which the model test checks.
 
@@ -56,8 +57,3 @@ On a cluster of four data nodes holding 4 million accounts:
 | a coordinator limited to 40 files, with 100 clients | it warned ten times a second, did not spin, and served again when they left |
 
 An idle data node or oracle takes 21 MB and 9 threads; an idle coordinator 17 MB and 2.
-
-## Not yet measured
-
-The store's settings (`crates/disk/src/store/options.rs`) are reasoned, not tuned. A purge runs on the log's writer
-thread, so a group that goes a long time without cutting its log makes it copy entries while writes wait.

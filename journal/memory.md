@@ -4,8 +4,8 @@ At first `--memory` sized only the store, which could take three quarters of it.
 lock 1 GiB at each shard, and one sort could hold 1 GiB, whatever the node had. At 256 MiB, a minute of
 transfers took a data node to 247.
 
-`node/src/budget.rs` now divides it. The store's write buffers are charged to its cache, so the two share
-one bound. Locked rows are counted for the whole node: beyond their share a large transaction is refused
+`node/src/budget.rs` now divides it. The store gives a third of its share to unflushed writes and the rest to its
+cache. Locked rows are counted for the whole node: beyond their share a large transaction is refused
 with 54000, and a small one still goes through.
 
 The first division set 32 MiB aside and gave two fifths of the rest to each. It failed at 256 MiB: after

@@ -42,7 +42,6 @@ and pay later in compaction, which those runs did not reach. Napping saves wake-
 
 ## What is left
 
-The store was not raced against another. What the profile asks for is a write buffer that is a hash
-table all the way to the flush, sorted once and ingested as a file, which would remove the skip list
-altogether. The other large cost is the kernel's: a transfer crosses a dozen threads, and
+The skip list has since gone altogether, and with it the thread that fed it ([the race](store-race.md)).
+The other large cost is the kernel's: a transfer crosses a dozen threads, and
 takes 3 ms on these machines even with four clients and a RAM disk, which we put down to waking idle cores.

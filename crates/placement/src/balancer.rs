@@ -19,6 +19,7 @@ use std::collections::BTreeSet;
 use base::{NodeId, ShardId};
 
 use self::draft::Draft;
+pub(crate) use self::draft::width;
 use crate::map::Change;
 use crate::{ClusterMap, Settings, Standing};
 

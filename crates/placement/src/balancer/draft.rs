@@ -269,7 +269,8 @@ impl<'a> Draft<'a> {
     }
 }
 
-fn width(slots: SlotRange) -> f64 {
+/// The share that these have of all slots.
+pub(crate) fn width(slots: SlotRange) -> f64 {
     (f64::from(slots.last.0 - slots.first.0) + 1.0) / (f64::from(u32::MAX) + 1.0)
 }
 

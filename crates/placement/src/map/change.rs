@@ -197,3 +197,94 @@ impl ClusterMap {
 fn is_full(replicas: &[NodeId]) -> bool {
     replicas.len() == REPLICAS && (1..REPLICAS).all(|it| !replicas[..it].contains(&replicas[it]))
 }
+
+#[cfg(test)]
+mod tests {
+    use base::{ClusterId, Slot};
+
+    use super::*;
+
+    const SHARD: ShardId = ShardId(0);
+    const HEIR: ShardId = ShardId(1);
+
+    fn nodes(ids: [u32; 3]) -> Vec<NodeId> {
+        ids.map(NodeId).into()
+    }
+
+    /// Five data nodes, of which the first three hold the one shard.
+    fn cluster() -> ClusterMap {
+        let mut map = ClusterMap::founded(ClusterId(1), &[]);
+        for number in 1..=5 {
+            map.apply(Change::Admit(Profile {
+                name: number.to_string(),
+                role: Role::Data,
+                address: format!("m{number}:1").as_str().into(),
+                sql_address: None,
+                zone: None,
+            }));
+        }
+        let shard = ShardInfo::new(SHARD, SlotRange::ALL, nodes([1, 2, 3]));
+        map.apply(Change::LayOut(vec![shard]));
+        map.apply(Change::Establish);
+        map
+    }
+
+    fn takes(map: &mut ClusterMap, change: Change) -> bool {
+        let before = map.clone();
+        map.apply(change);
+        *map != before
+    }
+
+    fn aim(roster: u64, ids: [u32; 3]) -> Change {
+        let (shard, replicas) = (SHARD, nodes(ids));
+        Change::Move {
+            shard,
+            roster,
+            replicas,
+        }
+    }
+
+    #[test]
+    fn no_node_is_let_go_until_the_latest_roster_is_reached() {
+        let (map, shard) = (&mut cluster(), SHARD);
+        assert!(takes(map, aim(0, [1, 2, 4])));
+        assert!(!takes(map, aim(0, [1, 2, 5])));
+        assert!(takes(map, aim(1, [1, 2, 5])));
+        assert!(!takes(map, Change::Arrive { shard, roster: 1 }));
+        assert_eq!(map.shards()[0].holders().count(), 5);
+        assert!(takes(map, Change::Arrive { shard, roster: 2 }));
+        assert_eq!(Vec::from_iter(map.shards()[0].holders()), nodes([1, 2, 5]));
+    }
+
+    #[test]
+    fn a_plan_that_a_drain_has_overtaken_gives_the_node_nothing() {
+        let map = &mut cluster();
+        let (node, from, to) = (NodeId(4), Standing::Active, Standing::Draining);
+        assert!(takes(map, Change::Stand { node, from, to }));
+        assert!(!takes(map, aim(0, [1, 2, 4])));
+        assert!(!takes(map, split([4, 2, 3])));
+    }
+
+    fn split(ids: [u32; 3]) -> Change {
+        Change::Split {
+            source: SHARD,
+            slots: SlotRange {
+                first: Slot(7),
+                ..SlotRange::ALL
+            },
+            replicas: nodes(ids),
+        }
+    }
+
+    #[test]
+    fn an_heir_that_may_have_been_ceded_to_is_not_abandoned_unasked() {
+        let map = &mut cluster();
+        assert!(takes(map, split([3, 4, 5])) && !takes(map, split([1, 2, 3])));
+        assert!(takes(map, Change::EstablishHeir(HEIR)));
+        for stage in [Stage::Founding, Stage::Copying, Stage::CallingOff] {
+            assert!(!takes(map, Change::AbandonHeir { heir: HEIR, stage }));
+        }
+        assert!(takes(map, Change::CallOff(HEIR)) && takes(map, Change::Inherit(HEIR)));
+        assert_eq!([6, 7].map(|it| map.shard_for(Slot(it)).id), [SHARD, HEIR]);
+    }
+}

@@ -1,13 +1,14 @@
 //! Measures each shard's load, over a time in which the map stood still.
 //!
-//! A split cannot be undone, so a burst or an election must not cause one. The gauge therefore
-//! reads all shards at the same moments, and gives each one's median.
+//! A split cannot be undone, so a burst, an election or a stall must not cause one. Slots are hashes,
+//! so a shard is expected to get its slots' share of the requests. The gauge reads all shards at the
+//! same moments, and believes only as much of a difference as three readings in four bear out.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::Hearing;
-use crate::balancer::Usage;
+use crate::balancer::{Usage, width};
 use crate::{ClusterMap, ShardInfo};
 
 const SAMPLES_PER_CALM: u32 = 10;
@@ -68,17 +69,24 @@ impl Gauge {
             return None;
         }
         self.since_reading = Duration::ZERO;
-        let reading = now.iter().enumerate().map(|(shard, now)| Usage {
-            requests_per_second: self.median_requests(shard),
-            ..*now
-        });
-        Some(reading.collect())
+        Some(self.reading(map, now))
     }
 
-    fn median_requests(&self, shard: usize) -> f64 {
-        let rates = self.samples.iter().map(|it| it[shard].requests_per_second);
-        let mut rates: Vec<_> = rates.collect();
-        rates.sort_by(f64::total_cmp);
-        rates[rates.len() / 2]
+    fn reading(&self, map: &ClusterMap, mut usage: Vec<Usage>) -> Vec<Usage> {
+        let total = |sample: &Vec<Usage>| sample.iter().map(|it| it.requests_per_second).sum();
+        let totals: Vec<f64> = self.samples.iter().map(total).collect();
+        let [_, usual_total, _] = quartiles(totals.clone());
+        for (place, shard) in map.shards().iter().enumerate() {
+            let samples = self.samples.iter().zip(&totals);
+            let shares = samples.map(|(it, total)| it[place].requests_per_second / total.max(1.0));
+            let [low, _, high] = quartiles(shares.collect());
+            usage[place].requests_per_second = usual_total * width(shard.slots).clamp(low, high);
+        }
+        usage
     }
+}
+
+fn quartiles(mut values: Vec<f64>) -> [f64; 3] {
+    values.sort_by(f64::total_cmp);
+    [1, 2, 3].map(|quarters| values[values.len() * quarters / 4])
 }

@@ -84,9 +84,13 @@ impl Watch {
     }
 
     /// Returns the last reading of the first shard's requests, if there was one.
-    fn pass(&mut self, seconds: usize) -> Option<f64> {
+    fn pass(&mut self, seconds: usize) -> Option<u32> {
         let readings = (0..seconds).filter_map(|_| self.hear(&self.reports()).usage);
-        Some(readings.collect::<Vec<_>>().pop()?[0].requests_per_second)
+        Some(
+            readings.collect::<Vec<_>>().pop()?[0]
+                .requests_per_second
+                .round() as u32,
+        )
     }
 
     fn lost(&self) -> usize {
@@ -131,14 +135,33 @@ fn the_load_is_read_only_after_a_calm_and_without_its_bursts() {
     watch.requests_per_second = 100;
     assert_eq!(watch.pass(8), None);
     watch.requests_per_second = 9000;
-    assert_eq!(watch.pass(3), Some(100.0));
+    assert_eq!(watch.pass(3), Some(100));
 
     watch.pass(8);
     let mut newcomer = watch.map.nodes()[0].profile();
     (newcomer.name, newcomer.address) = ("new".into(), "new:1".into());
     watch.map.apply(Change::Admit(newcomer));
     assert_eq!(watch.pass(10), None);
-    assert_eq!(watch.pass(1), Some(9000.0));
+    assert_eq!(watch.pass(1), Some(9000));
+}
+
+#[test]
+fn a_shard_is_taken_to_be_busier_than_its_slots_only_if_it_nearly_always_is() {
+    for (busy_seconds, believed) in [(6, 1.0), (9, 3.0)] {
+        let mut watch = Watch::of(3);
+        watch.requests_per_second = 100;
+        watch.pass(1);
+        let mut usage = None;
+        for second in 0..10 {
+            let mut reports = watch.reports();
+            if second < busy_seconds {
+                reports[0].shards[0].requests_per_second = 300;
+            }
+            usage = watch.hear(&reports).usage;
+        }
+        let [first, second] = [0, 1].map(|it| usage.as_ref().unwrap()[it].requests_per_second);
+        assert!((first / second - believed).abs() < 0.01, "{first} {second}");
+    }
 }
 
 #[test]

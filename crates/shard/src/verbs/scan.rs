@@ -20,6 +20,10 @@ use crate::spill::Sight;
 use crate::uncommitted::Uncommitted;
 use crate::versions::{self, Versions};
 
+/// Finding an earlier version costs as much as passing this many rows, and counts so towards a page.
+/// Otherwise a page at an old snapshot could outlast its caller's patience, every time.
+const ROWS_IN_A_LOOKUP: usize = 64;
+
 pub async fn scan(leader: Rc<Leader>, mut request: Scan) -> Result<Page, Refusal> {
     leader.admit(request.caller).await?;
     let (uncommitted, cut) = uncommitted_rows(&leader, &request);
@@ -146,6 +150,7 @@ impl Walk<'_> {
         let earlier;
         let mut spilled = None;
         if !self.sight.shows(committed) {
+            self.rows += ROWS_IN_A_LOOKUP;
             spilled = self.sight.uncommitted(committed, row);
             let row = self.versions.earlier_row(key, committed, &self.sight);
             earlier = row.map_err(Stop::Disk)?;

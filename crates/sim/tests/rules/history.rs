@@ -160,6 +160,27 @@ fn a_page_that_the_horizon_overtakes_while_it_is_being_read_is_refused() {
 }
 
 #[test]
+fn a_page_whose_rows_must_be_looked_up_in_history_has_fewer_of_them() {
+    let mut settings = Settings::default();
+    settings.shard.page_rows = 10;
+    tell_with(settings, &[], async |bank| {
+        let reader = bank.begin().await;
+        let is_cut = async || {
+            bank.call(Bob, reader.scan(Bob))
+                .await
+                .unwrap()
+                .resume
+                .is_some()
+        };
+        assert!(!is_cut().await);
+        let update = "UPDATE accounts SET balance = 0";
+        bank.teller().await.run(update).await.unwrap();
+        bank.settled().await;
+        assert!(is_cut().await);
+    });
+}
+
+#[test]
 fn a_prepare_that_arrives_below_the_cutoff_is_refused() {
     tell_with(Settings::default(), &[], async |bank| {
         let writer = bank.begin_blind().await;

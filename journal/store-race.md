@@ -54,8 +54,9 @@ Each against the same program with the other setting, in µs:
 | RocksDB's row cache | 4.6 more on the node's thread | no |
 | huge pages for the block cache | 0.4 less on the node's thread | no |
 
-An audit used to seek through `History` for each row that had changed since its snapshot. It now first looks
-up the version that the newest replaced, which is one probe of the runs. That was not measured by itself.
+An audit seeks through `History` for each row that has changed since its snapshot. Looking first for the
+version that the newest replaced (`eb60bb7`) made a row that changed often dearer to read than one that changed
+once, which the test of flat cost refused. It was taken out, its gain unmeasured. The cluster's run above had it.
 
 ## What went wrong
 

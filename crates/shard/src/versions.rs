@@ -5,8 +5,8 @@
 //! History:  key ++ when it was replaced    ->  commit timestamp ++ row
 //! ```
 //!
-//! A fresh snapshot needs one lookup in `Latest`, and an old one at most a lookup and a seek more,
-//! however long the row's history. An audit reads `Latest` and never wades through the rest.
+//! A fresh snapshot needs one lookup in `Latest`, and an old one a single seek more, however long
+//! the row's history. An audit reads `Latest` and never wades through the rest.
 //!
 //! In both timestamps, a large transaction's start stands for its commit: see [`crate::spill`].
 
@@ -156,12 +156,7 @@ impl Versions<'_> {
     ) -> Result<Option<(Timestamp, Bytes)>, DiskError> {
         let mut hidden = latest;
         if latest > sight.snapshot {
-            // Most rows have changed just once since, and a lookup costs far less than a seek.
-            let first = match self.replaced_at(key, latest)? {
-                Some(previous) if previous.committed <= sight.snapshot => Some(previous),
-                _ => self.first_replaced_after(key, sight.snapshot)?,
-            };
-            match first {
+            match self.first_replaced_after(key, sight.snapshot)? {
                 Some(version) if sight.shows(version.committed) => return Ok(version.into_row()),
                 Some(version) if version.committed <= sight.snapshot => hidden = version.committed,
                 _ => return Ok(None),

@@ -32,6 +32,17 @@ the largest node of each role. Under load it is the peak so far, as the kernel r
 
 Each of 10,000 idle connections takes 3.3 KiB.
 
+## Ten times as much data as memory
+
+    bench/memory target/release/ledgerline --memory-mib 256 --only outgrown --seconds 90
+
+Each of three data nodes held 70.6 million accounts, 2.6 GiB of files. The largest peaked at 180 MiB while
+loading (292,000 rows a second), 201 under transfers and 214 while every account was reconciled. It ran 7,587
+transfers a second, with p99 at 65 ms and both audits exact. With 4 million accounts the same cluster ran 7,810.
+
+The whole cluster and its load had eight cores of a busy machine, so only that ratio means much. The kernel's
+cache was not limited and could hold every file: a read that must wait for the disk holds up the node's thread.
+
 ## What is not bounded by it
 
 - A coordinator's bound is for each statement. Several large sorts at once can pass it, and so can many

@@ -42,3 +42,29 @@ fn all_three_oracles_restart_with_their_clocks_set_back_an_hour() {
         trial.await_commits(SOME_COMMITS).await;
     });
 }
+
+#[test]
+fn the_primary_is_replaced_by_a_spare_whose_clock_is_an_hour_behind() {
+    under_load(&["oracle-forgets-ceiling"], async |sim, trial| {
+        let cluster = &trial.cluster;
+        cluster.replace_oracle(&cluster.leader(GroupId::ORACLE).unwrap());
+        let spare = cluster.living_oracles().last().unwrap();
+        spare.set_wall_clock_back(3600 * SECOND);
+        let leads =
+            || (cluster.leader(GroupId::ORACLE)).is_some_and(|it| it.name() == spare.name());
+        sim.wait_until(leads).await;
+        trial.await_commits(SOME_COMMITS).await;
+    });
+}
+
+#[test]
+fn a_dead_oracle_is_replaced_and_then_another_may_die() {
+    under_load(&[], async |_, trial| {
+        let cluster = &trial.cluster;
+        cluster.oracles[0].bury();
+        cluster.replace_oracle(&cluster.oracles[0]);
+        cluster.caught_up().await;
+        cluster.oracles[1].cut_power();
+        trial.await_commits(SOME_COMMITS).await;
+    });
+}

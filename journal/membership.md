@@ -50,9 +50,12 @@ charter, twice a second between oracles, because those who most need it have no 
   terms it had not finished after a quarter of an hour, so that is unchecked. Discarding is not modelled.
 - The replica's random faults, with rosters changing among five nodes that hear of them late: 9,000
   seeds passed (`SEEDS=0..9000 cargo test -p replica among_moves`).
-- Five planted bugs, each caught by a story in `moves.rs`. The cluster simulator is not asked to catch them.
+- Five planted bugs, each caught by a story in `moves.rs`. The cluster simulator is asked to catch
+  only one of them.
 - The cluster simulator found that a new replica can write to its store before its log's first sync.
   After a power cut the log did not name it, so it was never discarded. The store now names its groups too.
+- It also found that a node which had missed a replacement never heard of it, if the newcomer led the
+  map: the oracles that it knew only said that they did not lead. They now send it the map.
 
 ## Idle cost
 

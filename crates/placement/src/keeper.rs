@@ -171,7 +171,10 @@ impl State {
     }
 
     fn heartbeat(&self, beat: Heartbeat) -> Result<HeartbeatReply, Setback> {
-        self.leader()?;
+        // A node that has missed a change of oracles may never have heard of the one that leads.
+        if self.map()?.council_version() <= beat.version {
+            self.leader()?;
+        }
         // A node that has been removed may have a namesake by now.
         if !self.map()?.has_removed(beat.node) {
             self.roll.borrow_mut().note(beat.report, self.host.now());

@@ -20,8 +20,7 @@ const STACK_BYTES: usize = 16 << 20;
 
 /// These need a run of coincidences across several moves of one group, or attempts at one split,
 /// which random faults do not make. A story stages each, and fails if it goes unnoticed.
-const STAGED_BUGS: [&str; 6] = [
-    "ask-only-the-members-on-disk",
+const STAGED_BUGS: [&str; 5] = [
     "discard-on-stale-word",
     "heed-an-earlier-attempt",
     "swap-for-a-learner-with-no-copy",

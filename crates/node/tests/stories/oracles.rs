@@ -101,6 +101,39 @@ fn a_data_node_finds_its_cluster_after_every_oracle_that_it_was_told_of_has_gone
 }
 
 #[test]
+fn a_node_that_missed_a_replacement_is_told_of_it_though_the_newcomer_leads() {
+    tell(async |cluster| {
+        cluster.found().await;
+        let late = cluster
+            .launch("data-4", cluster.config("data-4"))
+            .await
+            .unwrap();
+        add_spare(cluster, "oracle-4", "oracle-2").await;
+        let oracles =
+            ["oracle-1", "oracle-2", "oracle-3", "oracle-4"].map(|it| cluster.machine(it));
+        cluster
+            .sim
+            .network()
+            .isolate(&cluster.machine("data-4"), &oracles);
+        cluster.sim.sleep(A_WHILE).await;
+        remove(cluster, "oracle-1", "oracle-2").await.unwrap();
+        cluster
+            .status_when(|it| it.map.leader.as_deref() == Some("oracle-4"))
+            .await;
+        cluster.sim.sleep(A_WHILE).await;
+
+        cluster.sim.network().heal();
+        let knows = || {
+            late.map()
+                .unwrap()
+                .oracles()
+                .contains(&oracles[3].address())
+        };
+        cluster.sim.wait_until(knows).await;
+    });
+}
+
+#[test]
 fn an_oracle_is_not_removed_without_a_spare_or_while_another_is_down() {
     tell(async |cluster| {
         cluster.found().await;

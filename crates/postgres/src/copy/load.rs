@@ -1,12 +1,10 @@
 //! COPY FROM: reads the client's rows into a loader, and reads on while the last lot is written.
 
-use std::collections::VecDeque;
-
 use base::{Host, Phase};
 use futures_lite::future::or;
 use sql::{CommandTag, Loader};
 use txn::Transaction;
-use value::{SqlError, SqlState, Value};
+use value::{SqlError, SqlState};
 
 use super::Dialect;
 use super::decoder::{Decoder, Row};
@@ -14,17 +12,12 @@ use crate::error::Error;
 use crate::socket::Input;
 use crate::wire::{Batch, Request, violation};
 
-/// About how much is decoded ahead of the loader.
-const READ_AHEAD_BYTES: usize = 1 << 20;
-
 /// The rows that a client is sending. Any wait for them may be dropped with nothing lost.
 pub struct Source<'a> {
     decoder: Decoder,
     /// The connection's own, since the data may begin in the batch that asked for the COPY.
     batch: &'a mut Batch,
     input: &'a mut Input,
-    ahead: VecDeque<Row>,
-    ahead_bytes: usize,
 }
 
 impl<'a> Source<'a> {
@@ -39,8 +32,6 @@ impl<'a> Source<'a> {
             decoder,
             batch,
             input,
-            ahead: VecDeque::new(),
-            ahead_bytes: 0,
         })
     }
 
@@ -50,40 +41,29 @@ impl<'a> Source<'a> {
         mut loader: Loader,
         transaction: &mut Transaction,
     ) -> Result<CommandTag, Error> {
-        while let Some(Row { line, values }) = self.next_row().await? {
-            loader
-                .push(values)
-                .map_err(|error| self.decoder.locate(error, line))?;
-            if loader.is_full() {
-                let flush = async { Ok(loader.flush(transaction).await?) };
-                or(flush, self.read_ahead(host)).await?;
-            }
+        while self.fill(&mut loader).await? {
+            let flush = loader.flush(transaction);
+            let read_ahead = async {
+                // The write must leave first, or the shards would sit idle while we decode.
+                host.end_of_turn(Phase::Act).await;
+                self.fill(&mut loader).await?;
+                Err(self.input.closed().await)
+            };
+            or(async { Ok(flush.await?) }, read_ahead).await?;
         }
         let finish = async { Ok(loader.finish(transaction).await?) };
         or(finish, async { Err(self.input.closed().await) }).await
     }
 
-    async fn next_row(&mut self) -> Result<Option<Row>, Error> {
-        match self.ahead.pop_front() {
-            Some(row) => {
-                self.ahead_bytes -= size_bytes(&row);
-                Ok(Some(row))
-            }
-            None => self.read_row().await,
+    /// False if the rows end before the loader is full.
+    async fn fill(&mut self, loader: &mut Loader) -> Result<bool, Error> {
+        while !loader.is_full() {
+            let Some(Row { line, values }) = self.read_row().await? else {
+                return Ok(false);
+            };
+            (loader.push(values)).map_err(|error| self.decoder.locate(error, line))?;
         }
-    }
-
-    /// Resolves only if something goes wrong.
-    async fn read_ahead(&mut self, host: &Host) -> Result<(), Error> {
-        // The write must leave first, or the shards would sit idle while we decode.
-        host.end_of_turn(Phase::Act).await;
-        while self.ahead_bytes < READ_AHEAD_BYTES
-            && let Some(row) = self.read_row().await?
-        {
-            self.ahead_bytes += size_bytes(&row);
-            self.ahead.push_back(row);
-        }
-        Err(self.input.closed().await)
+        Ok(true)
     }
 
     async fn read_row(&mut self) -> Result<Option<Row>, Error> {
@@ -117,8 +97,4 @@ impl<'a> Source<'a> {
         }
         Ok(())
     }
-}
-
-fn size_bytes(row: &Row) -> usize {
-    size_of::<Row>() + row.values.iter().map(Value::size_bytes).sum::<usize>()
 }

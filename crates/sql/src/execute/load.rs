@@ -54,9 +54,13 @@ impl Loader {
         self.batch.is_full(&self.settings)
     }
 
-    pub async fn flush(&mut self, txn: &mut Transaction) -> Result<(), Failure> {
-        let batch = std::mem::take(&mut self.batch);
-        batch.send(&self.load.table, txn).await.map(drop)
+    /// Takes the rows pushed so far, and writes them. More may be pushed meanwhile.
+    pub fn flush<'a>(
+        &mut self,
+        txn: &'a mut Transaction,
+    ) -> impl Future<Output = Result<(), Failure>> + use<'a> {
+        let (batch, table) = (std::mem::take(&mut self.batch), self.load.table.clone());
+        async move { batch.send(&table, txn).await.map(drop) }
     }
 
     /// Flushes what is left.

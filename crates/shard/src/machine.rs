@@ -241,16 +241,11 @@ impl Replicated {
                 self.take_part(fold.part)?;
                 self.commit(&fold.key, &fold.write, fold.at, batch);
             }
-            Command::Spill(txn) => {
-                let rows: Vec<LoggedWrite> = codec::decode(command)?;
-                for (key, write) in &rows {
-                    self.commit(key, write, txn.start(), batch);
-                }
-                let keys = rows.iter().map(|(key, _)| key);
-                self.spills.borrow_mut().cover(group, txn, keys, batch);
-            }
+            Command::Spill(txn) => self.spill(txn, &codec::decode::<Vec<_>>(command)?, batch),
             Command::Undo(undo) => {
-                self.holding.sizes.grow(undo.table, undo.growth_bytes);
+                for row in &undo.rows {
+                    self.holding.sizes.grow(row.key.table(), row.growth_bytes);
+                }
                 self.spills.borrow_mut().undo(group, undo, batch);
             }
             Command::Split(step) => self.apply_step(step, batch)?,
@@ -261,6 +256,14 @@ impl Replicated {
     fn commit(&mut self, key: &Key, write: &RowWrite<&[u8]>, at: Timestamp, batch: &mut Batch) {
         (self.holding.sizes).grow(key.table(), write.growth_bytes(key));
         write.commit(self.group, key, at, batch);
+    }
+
+    fn spill(&mut self, txn: TxnId, rows: &[LoggedWrite], batch: &mut Batch) {
+        for (key, write) in rows {
+            self.commit(key, write, txn.start(), batch);
+        }
+        let keys = rows.iter().map(|(key, _)| key);
+        self.spills.borrow_mut().cover(self.group, txn, keys, batch);
     }
 
     fn commit_part(

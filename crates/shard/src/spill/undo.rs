@@ -2,12 +2,13 @@
 //!
 //! An open spill that has no participant can never commit: it was dismissed, or aborted, or it was
 //! unprepared when its leader fell. Readers ignore its rows meanwhile, and writers wait for them, so
-//! what is found in a frozen view still holds when it is logged.
+//! what is found in a frozen view still holds when it is logged. Rows that are waited for go first.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::rc::Rc;
 
-use base::{GroupId, Key, KeySpan, SlotRange, TableId, TxnId};
+use base::{GroupId, Key, KeySpan, SlotRange, TxnId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use storage::{Batch, DiskError, Space};
@@ -22,18 +23,22 @@ use crate::versions::{self, RowWrite, Version, Versions};
 #[derive(Serialize, Deserialize)]
 pub struct Undo {
     txn: TxnId,
-    /// Each with the version that it goes back to.
-    rows: Vec<(Key, Option<Version>)>,
-    pub table: TableId,
-    pub growth_bytes: i64,
+    pub rows: Vec<Restoration>,
     /// Where the rest of its rows are.
     rest: Vec<KeySpan>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Restoration {
+    pub key: Key,
+    old: Option<Version>,
+    pub growth_bytes: i64,
 }
 
 impl Spills {
     pub fn undo(&mut self, group: GroupId, undo: Undo, batch: &mut Batch) {
         let (txn, rest) = (undo.txn, undo.rest);
-        for (key, old) in undo.rows {
+        for Restoration { key, old, .. } in undo.rows {
             versions::take_back(group, &key, txn.start(), old, batch);
         }
         if rest.is_empty() {
@@ -64,9 +69,18 @@ impl Leader {
         while let Some(spans) = spans() {
             let (frozen, group) = (self.node.store.freeze(), self.group());
             let (slots, settings) = (self.slots, self.node.settings.clone());
+            let wanted = self.rows_awaited_from(txn);
             let page = self.node.host.offload(move || {
                 let store = &*frozen;
-                next_page(Versions { store, group }, slots, txn, spans, &settings)
+                let page = Page {
+                    versions: Versions { store, group },
+                    slots,
+                    txn,
+                    settings,
+                    rows: Vec::new(),
+                    bytes: 0,
+                };
+                page.fill(&wanted, spans)
             });
             let undo = self.node.host.or_halt(page.await);
             if self.log(&Command::Undo(undo)).await.is_err() {
@@ -76,59 +90,76 @@ impl Leader {
         }
         self.under_way.undoing.borrow_mut().remove(&txn);
     }
+
+    fn rows_awaited_from(&self, txn: TxnId) -> BTreeSet<Key> {
+        let locks = self.locks.borrow();
+        let waiters = (locks.participants()).filter(|it| it.behind.get() == Some(txn));
+        let keys = waiters.filter_map(|it| it.keys.borrow().last().cloned());
+        keys.collect()
+    }
 }
 
-/// Looks through the start of the last of the spans.
-fn next_page(
-    versions: Versions<'_>,
+/// The search for the rows of one [`Undo`].
+struct Page<'a> {
+    versions: Versions<'a>,
     slots: SlotRange,
     txn: TxnId,
-    mut rest: Vec<KeySpan>,
-    settings: &Settings,
-) -> Result<Undo, DiskError> {
-    let span = rest.pop().expect("an open spill has a span");
-    let (mut rows, mut growth_bytes) = (Vec::new(), 0);
-    let (mut examined, mut bytes, mut failure) = (0, 0, None);
-    let mut examine = |key: &[u8], stored: &[u8]| {
-        if examined >= settings.page_rows || bytes >= settings.spill_bytes {
-            base::rare!("shard: an undoing takes more than one page");
-            let (start, end) = (key.to_vec(), span.end.clone());
-            rest.push(KeySpan { start, end });
-            return Ok(ControlFlow::Break(()));
+    settings: Settings,
+    rows: Vec<Restoration>,
+    bytes: usize,
+}
+
+impl Page<'_> {
+    /// Takes the `wanted` rows, and then those at the start of the last of the spans.
+    fn fill(mut self, wanted: &BTreeSet<Key>, mut rest: Vec<KeySpan>) -> Result<Undo, DiskError> {
+        let (Versions { store, group }, mut taken) = (self.versions, BTreeSet::new());
+        for key in wanted.iter().map(Key::as_bytes) {
+            if self.has_room()
+                && let Some(stored) = store.get(group, Space::Latest, key)?
+            {
+                self.take(key, &stored)?;
+                taken.insert(key);
+            }
         }
-        examined += 1;
+        let KeySpan { start, end } = rest.pop().expect("an open spill has a span");
+        let (mut examined, mut result) = (0, Ok(()));
+        let mut visit = |key: &[u8], stored: &[u8]| {
+            if examined >= self.settings.page_rows || !self.has_room() || result.is_err() {
+                base::rare!("shard: an undoing takes more than one page");
+                let (start, end) = (key.to_vec(), end.clone());
+                rest.push(KeySpan { start, end });
+                return ControlFlow::Break(());
+            }
+            examined += 1;
+            if !taken.contains(key) {
+                result = self.take(key, stored);
+            }
+            ControlFlow::Continue(())
+        };
+        store.scan(group, Space::Latest, &start, Some(&end), &mut visit)?;
+        let (txn, rows) = (self.txn, self.rows);
+        result.map(|()| Undo { txn, rows, rest })
+    }
+
+    fn has_room(&self) -> bool {
+        self.bytes < self.settings.spill_bytes
+    }
+
+    /// Adds a row, if its stored version is the transaction's and it has not been ceded.
+    fn take(&mut self, key: &[u8], stored: &[u8]) -> Result<(), DiskError> {
         let (stamp, row) = versions::split(stored)?;
-        if stamp == txn.start() && Key::slot_in(key).is_some_and(|slot| slots.contains(slot)) {
-            let replaces = versions.replaced_at(key, stamp)?;
+        let is_held = || Key::slot_in(key).is_some_and(|slot| self.slots.contains(slot));
+        if stamp == self.txn.start() && is_held() {
+            let replaces = self.versions.replaced_at(key, stamp)?;
             let (key, row) = (versions::key(key)?, row.map(Bytes::copy_from_slice));
             let write = RowWrite { row, replaces };
-            bytes += row_cost(&key, &write);
-            growth_bytes -= write.growth_bytes(&key);
-            let old = (write.replaces).filter(|_| !base::planted!("undo-by-deleting"));
-            rows.push((key, old));
+            self.bytes += row_cost(&key, &write);
+            self.rows.push(Restoration {
+                growth_bytes: -write.growth_bytes(&key),
+                old: (write.replaces).filter(|_| !base::planted!("undo-by-deleting")),
+                key,
+            });
         }
-        Ok(ControlFlow::Continue(()))
-    };
-    let mut visit = |key: &[u8], stored: &[u8]| {
-        examine(key, stored).unwrap_or_else(|error| {
-            failure = Some(error);
-            ControlFlow::Break(())
-        })
-    };
-    let Versions { store, group } = versions;
-    store.scan(
-        group,
-        Space::Latest,
-        &span.start,
-        Some(&span.end),
-        &mut visit,
-    )?;
-    let undo = Undo {
-        txn,
-        rows,
-        table: versions::key(&span.start)?.table(),
-        growth_bytes,
-        rest,
-    };
-    failure.map_or(Ok(undo), Err)
+        Ok(())
+    }
 }

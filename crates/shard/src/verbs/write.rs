@@ -7,7 +7,7 @@
 
 use std::rc::Rc;
 
-use base::{Key, Timestamp, TxnId};
+use base::{Key, Phase, Timestamp, TxnId};
 use bytes::Bytes;
 use futures_lite::future::or;
 use value::Echo;
@@ -20,6 +20,9 @@ use crate::protocol::{
 };
 use crate::verbs::claim::{Claim, IfLocked, as_addition, claim};
 use crate::versions::{RowWrite, Version};
+
+/// A large request lets the node's other work go on after this many rows.
+const ROWS_IN_A_TURN: usize = 256;
 
 pub async fn write(
     leader: Rc<Leader>,
@@ -141,7 +144,7 @@ async fn change_rows(
     }
     let done = participant.last_write.borrow().rows.len();
     let mut echoed_bytes = 0;
-    for (key, change) in changes.into_iter().skip(done) {
+    for (place, (key, change)) in changes.into_iter().enumerate().skip(done) {
         leader.come_back_to(participant, &key).await?;
         if let Some(predecessor) = predecessor.filter(|txn| !leader.has_spilled(*txn)) {
             (leader.locks.borrow_mut()).bequeath(&key, predecessor, participant);
@@ -171,6 +174,10 @@ async fn change_rows(
         }
         (participant.last_write.borrow_mut().rows).push((key.slot(), outcome));
         leader.make_room(participant, footing).await?;
+        if (place + 1) % ROWS_IN_A_TURN == 0 {
+            leader.node.host.end_of_turn(Phase::Send).await;
+            participant.check_writing()?;
+        }
     }
     Ok(())
 }

@@ -121,6 +121,25 @@ fn a_rollback_leaves_the_store_as_it_was() {
 }
 
 #[test]
+fn a_writer_does_not_wait_for_all_of_a_long_rollback() {
+    tell_large(&[], async |bank| {
+        let rows = Vec::from_iter((1001..=1400).map(|id| format!("({id}, 1)")));
+        let many = format!("INSERT INTO accounts VALUES {}", rows.join(", "));
+        let mut writer = bank.reader().await;
+        writer.run(&many).await.unwrap();
+        bank.slow_down_disks(10 * MILLISECOND);
+        writer.run("ROLLBACK").await.unwrap();
+        let last = "INSERT INTO accounts VALUES (1390, 0)";
+        let began = bank.sim.now();
+        writer.run(last).await.unwrap();
+        assert!(bank.sim.now() - began < SECOND / 4);
+        bank.sim.sleep(SECOND / 2).await;
+        let store = bank.leader(Bob).drive().inspect();
+        assert!(shard::inspect::has_prepared(&*store, bank.group(Bob)).unwrap());
+    });
+}
+
+#[test]
 fn a_new_leader_undoes_a_spill_that_was_not_prepared() {
     tell_large(&[], async |bank| {
         let mut writer = spilled_transfer(bank).await;

@@ -7,7 +7,9 @@ use shard::protocol::Outcome;
 use simhost::Fate;
 
 use super::name;
-use crate::stage::{Alice, Bob, MILLISECOND, Passage, divert, tap, tell, tell_catching, tell_with};
+use crate::stage::{
+    Alice, Bob, MILLISECOND, Passage, SECOND, divert, tap, tell, tell_catching, tell_with,
+};
 
 const TOTAL: &str = "SELECT sum(balance)::bigint, count(*) FROM accounts";
 
@@ -183,6 +185,45 @@ fn a_scan_that_has_begun_has_each_row_once() {
             assert_eq!(found.unwrap(), expected);
         });
     }
+}
+
+#[test]
+fn cursors_go_on_after_an_idle_minute_a_split_and_a_handover() {
+    let mut settings = Settings::default();
+    settings.shard.page_rows = 4;
+    tell_with(settings, &[], async |bank| {
+        let rows = Vec::from_iter((1001..=1100).map(|id| format!("({id}, 1)")));
+        let many = format!("INSERT INTO accounts VALUES {}", rows.join(", "));
+        let (mut teller, query) = (
+            bank.teller().await,
+            "SELECT id FROM accounts WHERE id > 1000",
+        );
+        teller.run(&many).await.unwrap();
+        let declare =
+            format!("DECLARE a CURSOR FOR {query} ORDER BY id; DECLARE b CURSOR FOR {query}");
+        teller.run(&format!("BEGIN; {declare}")).await.unwrap();
+        let (mut sorted, mut unsorted) = (Vec::new(), Vec::new());
+        let mut fetch = async |count| {
+            for (cursor, ids) in [("a", &mut sorted), ("b", &mut unsorted)] {
+                let rows = teller.run(&format!("FETCH {count} {cursor}")).await;
+                ids.extend(rows.unwrap().integers().concat());
+            }
+        };
+        fetch(10).await;
+        bank.teller()
+            .await
+            .run("DELETE FROM accounts WHERE id > 1000")
+            .await
+            .unwrap();
+        bank.split_off(bank.halves()[1]).await;
+        fetch(10).await;
+        bank.hand_over(bank.group(Alice)).await;
+        bank.sim.sleep(60 * SECOND).await;
+        fetch(1000).await;
+        unsorted.sort_unstable();
+        assert_eq!(sorted, Vec::from_iter(1001..=1100));
+        assert_eq!(unsorted, sorted);
+    });
 }
 
 #[test]

@@ -47,11 +47,10 @@ Describing a statement needs the schema as of now. PostgreSQL fixes the transact
 Parse. We use a separate one, at the price of one more timestamp, because a driver that prepares and then
 executes would otherwise lose the rerun of its first statement. [Most Parses now avoid that price.](drivers.md)
 
-## A row limit holds rows, not a cursor
+## A row limit at first held rows, not a cursor
 
-Execute with a row limit runs the statement to its end, and keeps the encoded rows that were not asked
-for, up to 128 MiB for a connection (54000 beyond). Pausing the statement would need it to share its
-transaction with the statements that run meanwhile. Without a limit, rows stream.
+Execute with a row limit ran the statement to its end, and kept the encoded rows that were not asked
+for, up to 128 MiB for a connection. Only a write's RETURNING still does. [A query now pauses.](large-statements.md)
 
 ## How it is checked
 

@@ -1,5 +1,8 @@
 # Staying within `--memory`
 
+This is how it stood before [large statements](large-statements.md) left memory. No transaction is now
+refused for its size, statements share one bound, and `--copy-rows` has given way to `--only large`.
+
 At first `--memory` sized only the store, which could take three quarters of it. One transaction could
 lock 1 GiB at each shard, and one sort could hold 1 GiB, whatever the node had. At 256 MiB, a minute of
 transfers took a data node to 247.

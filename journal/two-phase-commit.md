@@ -11,7 +11,7 @@ decision, and needs a batch that can read its own writes. The price is log bytes
 its row twice.
 
 **Only the leader that took the locks acknowledges a prepare.** The design lets a successor
-acknowledge one that it inherited, after waiting out the lease. But a large transaction is logged in
+acknowledge one that it inherited, after waiting out the lease. But a transaction may be logged in
 parts, so a successor would have to work out whether it holds them all. Refusing is always allowed,
 since no decision has been asked for, and costs one rerun for each transaction caught by a failover.
 

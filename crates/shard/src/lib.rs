@@ -35,6 +35,7 @@ mod locks;
 mod machine;
 mod meter;
 mod participant;
+mod preview;
 pub mod protocol;
 mod router;
 mod seat;
@@ -63,6 +64,8 @@ pub struct Settings {
     pub spill_bytes: usize,
     /// or sooner, unless it is small, while all of a node's locked rows take more than this.
     pub max_locked_bytes: usize,
+    /// A write of this many rows, in order, reads them in one pass.
+    pub preview_rows: usize,
     /// While more than this many wait for a row,
     pub max_crowd: usize,
     /// whoever has seen others served for this long is refused.
@@ -85,6 +88,7 @@ impl Default for Settings {
             lease: Duration::from_millis(500),
             spill_bytes: 1 << 20,
             max_locked_bytes: 1 << 30,
+            preview_rows: 64,
             max_crowd: 64,
             crowd_patience: Duration::from_secs(2),
             page_rows: 256 << 10,

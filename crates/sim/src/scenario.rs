@@ -92,6 +92,7 @@ fn draw_settings(random: &Random) -> Settings {
     vary(random, &mut shard.spill_bytes, &[1, 700, 1500]);
     vary(random, &mut shard.max_crowd, &[0, 2]);
     vary(random, &mut shard.crowd_patience, &[ms(50)]);
+    vary(random, &mut shard.preview_rows, &[1, 2]);
     vary(random, &mut shard.page_rows, &[3, 10]);
     vary(random, &mut shard.page_locks, &[1, 3]);
     vary(random, &mut shard.page_bytes, &[100, 400]);

@@ -7,15 +7,16 @@ mod queue;
 mod shared;
 mod tally;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included};
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 
 use base::{HashMap, Key, KeySpan, Signal, Term, TxnId};
 
 pub use self::queue::{Queue, Vigil, Wish};
 pub use self::tally::{Place, Tally};
 use crate::participant::{Participant, Stage};
+use crate::preview::Watch;
 use crate::protocol::{Caller, Effect, Refusal};
 use crate::uncommitted::Uncommitted;
 use crate::versions::RowWrite;
@@ -27,6 +28,7 @@ pub struct Locks {
     /// Tallies that may have something to fold.
     ripe: Vec<Key>,
     pub ripened: Rc<Signal>,
+    watches: Vec<Weak<Watch>>,
 }
 
 pub struct Lock {
@@ -203,7 +205,14 @@ impl Locks {
         participant.enter(Stage::Gone(why));
     }
 
+    /// Tells `watch` of every lock that is released, for as long as it lives.
+    pub fn watch(&mut self, watch: &Rc<Watch>) {
+        self.watches.push(Rc::downgrade(watch));
+    }
+
     fn pass_on(&mut self, key: Key) {
+        let tell = |watch: Rc<Watch>| watch.note_release(&key);
+        (self.watches).retain(|watch| watch.upgrade().map(tell).is_some());
         let mut lock = self.rows.remove(&key).expect("a held key has a lock");
         if let Some(next) = lock.queue.next() {
             next.awaited.take();

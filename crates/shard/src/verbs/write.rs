@@ -138,6 +138,7 @@ async fn change_rows(
         leader.raise_floor(participant.txn.start());
     }
     leader.lease_for(participant.txn.start()).await;
+    let mut preview = leader.preview(&changes).await;
     participant.check_writing()?;
     if base::planted!("restart-an-interrupted-write") {
         participant.last_write.borrow_mut().rows.clear();
@@ -164,7 +165,7 @@ async fn change_rows(
                 leader,
                 participant,
                 (footing, caller.snapshot),
-                &key,
+                (&key, preview.take(place)),
                 change,
             )?,
         };
@@ -202,7 +203,7 @@ fn change_row(
     leader: &Leader,
     participant: &Rc<Participant>,
     (footing, snapshot): (Footing, Timestamp),
-    key: &Key,
+    (key, previewed): (&Key, Option<Option<Version>>),
     change: Change,
 ) -> Result<Written, Refusal> {
     // For each row, since it may have waited long for this one.
@@ -211,7 +212,8 @@ fn change_row(
     let is_first_touch = own.is_none();
     let held_bytes = own.as_ref().map_or(0, |own| row_cost(key, own));
     let RowWrite { row, replaces } = own.unwrap_or_else(|| {
-        let replaces = leader.node.host.or_halt(leader.versions().latest(key));
+        let look_up = || leader.node.host.or_halt(leader.versions().latest(key));
+        let replaces = previewed.unwrap_or_else(look_up);
         let row = replaces.as_ref().and_then(|latest| latest.row.clone());
         RowWrite { row, replaces }
     });

@@ -8,6 +8,8 @@
 //! A read is compared with the homes' decisions, then and ever after. If each read is right by
 //! that one standard then any set of reads is whole, so one read is enough.
 //!
+//! [`split`] is a model of its own, of how a row passes from one shard to another.
+//!
 //! Raft and the oracle are taken on trust: logging is one step, and timestamps are a counter. This
 //! crate shares no code with the database, so a change to the protocol must be made here too.
 //! [`members`] is a model of its own, of the part of Raft that is ours.

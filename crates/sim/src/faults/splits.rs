@@ -65,20 +65,33 @@ impl Saboteur {
         // So that the rest of the split meets transactions in flight.
         _ = self.host.timeout(MAX_AMBUSH / 2, self.mid_burst()).await;
         let victim = self.random.pick(&[source.clone(), source.clone(), heir]);
-        match self.random.below(5) {
-            0 | 1 => network.release(),
-            2 => {
+        match self.random.below(6) {
+            0 => network.release(),
+            1 | 2 => self.cut_unheard(&source).await,
+            3 => {
                 network.release();
                 self.idle(10).await;
                 self.crash(&[victim]).await;
             }
-            3 => {
+            4 => {
                 trap.is_open.set(true);
                 self.crash(&[victim]).await;
                 network.release();
             }
             _ => self.overtake(&source, &trap).await,
         }
+    }
+
+    /// The source's last answers before the split are lost, so its callers ask both halves again.
+    async fn cut_unheard(&self, source: &Member) {
+        let network = &self.cluster.network;
+        for coordinator in &*self.cluster.coordinators {
+            network.cut_one_way(source, coordinator);
+        }
+        self.idle(20).await;
+        network.release();
+        self.idle(300).await;
+        network.heal();
     }
 
     /// The source's leader is replaced without knowing, and what it had sent arrives late.

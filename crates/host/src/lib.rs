@@ -5,11 +5,13 @@
 //! The process is crash-only: it has no orderly shutdown to get wrong. This crate knows nothing
 //! of what the frames say, nor of the disk.
 
+mod cores;
 mod frames;
 mod machine;
 pub mod process;
 mod sockets;
 mod turn;
 
+pub use cores::avoid_interrupted_core;
 pub use machine::run;
 pub use sockets::Acceptor;

@@ -158,6 +158,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let config = args.config()?;
     config.check()?;
     log_to_stderr(args.log_level);
+    host::avoid_interrupted_core();
     host::run(async move |host| {
         let Err(error) = serve(&host, config, &args).await;
         host.halt(format_args!("{error:#}"))

@@ -98,3 +98,27 @@ wrong answer. In two of the ten its own doctored records could not be made to fa
 the machine overloaded, nine of its 17,938 reads beside a lost coordinator took 101 to 216 ms. It also
 found that a loop of CREATE and DROP TABLE slows hot rows several times over, most likely because every
 schema change sends the blind transactions in flight down the ordinary path.
+
+## Changes to the cluster
+
+`--schedule changes` restarts every node in turn, adds, drains and loses data nodes, replaces an oracle,
+and kills a replica of a shard that is seen to be splitting or moving. It uses the operator's own commands.
+Every drill now keeps one second of history, so that clean-up runs under all of its faults.
+
+Conflicts are ordinary under this load, and share their code with outages. So the drill tells the two apart
+by their messages, and under a planned change its target is conflicts alone. One transaction also stays
+open across each such change, with locks at every shard, and must then read what it read at first, and commit.
+
+One run of `--schedule changes,replace:standby,restart:all --rate 3000`, at idle priority on a machine
+whose load average was three to four times its cores. No promise was broken.
+
+| | longest gap | transactions ended by an outage |
+|---|---|---|
+| rolling restart, twice | 0.35 s | 0 |
+| add a data node; drain one | 0.46 s | 0 |
+| replace the primary; replace a standby | 0.37 s | 0 |
+| kill in a split; kill in a move | 1.24 s | 13; 12 |
+| lose a data node for good (three copies again after 24 s, 20 of them waiting) | 2.70 s | 47 |
+
+These gaps say more of that machine than of a handover: in the last row, a data node and an oracle gave up
+their leads in the same millisecond, before anything had been killed. They are yet to be measured on a quiet one.

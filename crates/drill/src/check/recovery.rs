@@ -13,6 +13,8 @@ const MAX_GAP: Duration = Duration::from_secs(2);
 const CONFLICT: &str = "40001";
 const OUTCOME_UNKNOWN: &str = "40003";
 const STOPPING: &str = "57P01";
+/// A coordinator that nobody hears from holds no snapshot, and the drill keeps little history.
+const TOO_OLD: &str = "72000";
 /// "Insufficient resources": how an overload is refused.
 const REFUSAL_CLASS: &str = "53";
 
@@ -108,7 +110,7 @@ fn errors(record: &Record, fault: &Fault) -> BTreeMap<String, Figure<u64>> {
         let is_allowed = match code {
             BROKEN | SILENT => must_stall(fault) || record.strikes(fault, errors.coordinator),
             _ if code.starts_with(REFUSAL_CLASS) => fault.harm == Harm::Overload,
-            STOPPING => record.strikes(fault, errors.coordinator),
+            STOPPING | TOO_OLD => record.strikes(fault, errors.coordinator),
             INTERRUPTED | OUTCOME_UNKNOWN => !fault.harm.is_planned(),
             _ => code == CONFLICT,
         };

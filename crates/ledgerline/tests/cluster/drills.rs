@@ -33,6 +33,16 @@ async fn a_short_drill_finds_every_promise_about_faults_kept() {
 }
 
 #[tokio::test]
+async fn a_drill_of_changes_breaks_no_promise_and_fails_no_open_transaction() {
+    let (_room, folder) = (room().await, TempDir::new().unwrap());
+    let dir = folder.path().display();
+    let schedule = "kill-splitting:data,drain:data,replace:primary";
+    succeed(&format!(
+        "drill --schedule {schedule} --hold-seconds 1 --coordinators 2 {LIGHT_LOAD} --dir {dir}"
+    ));
+}
+
+#[tokio::test]
 async fn a_record_of_any_cluster_can_be_checked_later_and_a_doctored_one_fails() {
     let (cluster, folder) = (TestCluster::start().await, TempDir::new().unwrap());
     let (addresses, dir) = (cluster.sql_addresses().join(" "), folder.path().display());

@@ -2,6 +2,7 @@
 //!
 //! A keeper listens before the cluster is founded, so that `init` and `status` can see who waits.
 
+mod door;
 mod herald;
 mod leader;
 mod machine;
@@ -16,6 +17,7 @@ use base::{Address, Host, ShardId, Signal};
 use replica::{Founding, GroupSpec, Leadership, Replicas};
 use rpc::{Links, Server};
 
+use self::door::Door;
 use self::herald::Audience;
 use self::leader::Leader;
 use self::machine::Machine;
@@ -25,6 +27,9 @@ use crate::messages::{
     AskView, Divide, Heartbeat, HeartbeatReply, Join, JoinReply, LayOut, Setback, Stand, View,
 };
 use crate::{ClusterMap, Reporter, Settings, Standing};
+
+/// The pause between looks at whether every group has started. Each reads every report.
+const ESTABLISH_PAUSE: Duration = Duration::from_millis(50);
 
 #[derive(Clone)]
 pub struct Keeper(Rc<State>);
@@ -39,6 +44,7 @@ struct State {
     founding: Cell<Founding>,
     leadership: RefCell<Option<Leadership>>,
     roll: RefCell<Roll>,
+    door: Door,
     audience: Audience,
     /// Notified when the map changes or a heartbeat arrives.
     news: Signal,
@@ -60,6 +66,7 @@ impl Keeper {
             founding: Cell::new(Founding::Allowed),
             leadership: RefCell::default(),
             roll: RefCell::default(),
+            door: Door::default(),
             audience: Audience::default(),
             news: Signal::default(),
         });
@@ -203,11 +210,9 @@ impl State {
     /// Ends the founding, if this keeper is the one that leads when every group has started.
     async fn establish(self: Rc<Self>, replicas: Replicas) {
         while !self.is_established() {
-            let ready = || self.leader().ok().filter(|it| it.may_establish(&replicas));
-            let news = || self.is_established() || ready().is_some();
-            self.news.wait_until(news).await;
-            if let Some(leader) = ready() {
-                leader.establish().await;
+            match self.leader() {
+                Ok(leader) if leader.may_establish(&replicas) => leader.establish().await,
+                _ => self.host.sleep(ESTABLISH_PAUSE).await,
             }
         }
     }

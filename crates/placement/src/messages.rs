@@ -41,6 +41,8 @@ pub enum Setback {
     NotLeader,
     #[error("the oracles cannot reach this node at {0}; check --advertise")]
     Unreachable(Address),
+    #[error("the oracles are admitting other nodes first")]
+    Crowded,
     #[error("only {0} data nodes have joined")]
     TooFewDataNodes(usize),
     #[error(transparent)]

@@ -76,6 +76,8 @@ async fn form_serve_and_survive(cluster: &Cluster<'_>, size: usize) {
     let insert = format!("INSERT INTO accounts VALUES {}", rows.join(", "));
     connection.query(&insert).await.unwrap();
 
+    // The news of the founding is still going round.
+    sim.sleep(IDLE / 2).await;
     let heard = traffic(cluster, "data", &leader, sim.sleep(IDLE))
         .await
         .frames

@@ -23,6 +23,9 @@ pub(super) struct Leader<'a> {
 
 impl Leader<'_> {
     pub async fn admit(&self, join: &Join) -> Result<(NodeId, Rc<ClusterMap>), Setback> {
+        let (host, nodes) = (&self.keeper.host, self.keeper.map()?.nodes().len());
+        let turn = self.keeper.door.take_turn(host.now(), nodes);
+        host.sleep_until(turn.ok_or(Setback::Crowded)?).await;
         // A deposed leader could refuse a node that it has missed, or pass off an established
         // cluster as one whose shards may start afresh.
         self.leadership.confirm().await?;

@@ -19,7 +19,7 @@ pub(crate) async fn follow(notary: Rc<Notary>, replicas: Replicas) {
         let is_news = |council: &Council| Some(council.version()) > known;
         let council = notary.charter_when(is_news).await.council;
         for group in [GroupId::ORACLE, GroupId::MAP] {
-            replicas.aim(group, council.roster());
+            replicas.aim(group, council.roster(group));
         }
         known = Some(council.version());
     }

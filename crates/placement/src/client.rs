@@ -117,7 +117,11 @@ impl Client {
         let mut spacing = Duration::ZERO;
         for turn in 0.. {
             let oracles = self.map().oracles();
-            let link = self.0.links.to(&oracles[turn % oracles.len()]);
+            // The last is the likeliest to lead the map.
+            let link = self
+                .0
+                .links
+                .to(&oracles[oracles.len() - 1 - turn % oracles.len()]);
             while let Ok(Ok(reply)) = link.call(&self.heartbeat(&reporter), PATIENCE).await {
                 spacing = reply.spacing;
                 if let Some(update) = reply.update {

@@ -12,6 +12,20 @@ async fn strand(cluster: &Cluster<'_>, restarted: &str, gone: &str) {
 }
 
 #[test]
+fn the_map_is_not_led_by_the_primary_whichever_oracle_is_down() {
+    for down in ORACLES {
+        tell(async |cluster| {
+            let before = cluster.found().await;
+            cluster.crash(&[down]);
+            for status in [before, cluster.settled().await] {
+                assert!(has_leaders(&status));
+                assert_ne!(status.map.leader, status.oracle.leader);
+            }
+        });
+    }
+}
+
+#[test]
 fn a_shard_with_no_majority_names_the_nodes_to_bring_back() {
     tell(async |cluster| {
         cluster.found().await;

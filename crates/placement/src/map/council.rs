@@ -14,7 +14,7 @@ use crate::Refusal;
 pub(super) struct Seating {
     /// The version of the map in which the oracles last changed.
     version: u64,
-    /// Where both groups should be. The first should lead.
+    /// Where both groups should be. The first should lead the oracle's, and the last the map's.
     seats: Vec<NodeId>,
     roster: u64,
     /// The latest roster that both groups are known to have reached.
@@ -102,7 +102,7 @@ impl Council {
 
     /// The oracle's group or the map's.
     pub fn group(&self, id: GroupId, founding: Founding) -> GroupSpec {
-        let roster = self.roster_of(self.seating.reached, self.holders());
+        let roster = self.roster_of(id, self.seating.reached, self.holders());
         GroupSpec {
             id,
             roster,
@@ -110,19 +110,29 @@ impl Council {
         }
     }
 
-    /// What both groups should become.
-    pub fn roster(&self) -> Roster {
+    /// What one of the two groups should become.
+    pub fn roster(&self, group: GroupId) -> Roster {
         let oracle = |id: &NodeId| self.oracles.iter().find(|it| it.id == *id);
         let seated = self.seating.seats.iter().filter_map(oracle);
-        self.roster_of(self.seating.roster, seated)
+        self.roster_of(group, self.seating.roster, seated)
     }
 
-    fn roster_of<'a>(&self, version: u64, oracles: impl Iterator<Item = &'a NodeInfo>) -> Roster {
+    /// The groups rank the oracles in opposite orders. So even with one oracle down, the map's
+    /// work is not done on the primary, where it would delay timestamps.
+    fn roster_of<'a>(
+        &self,
+        group: GroupId,
+        version: u64,
+        oracles: impl Iterator<Item = &'a NodeInfo>,
+    ) -> Roster {
         let members = oracles.map(|oracle| Member {
             node: oracle.id,
             address: oracle.address.clone(),
         });
-        let members = members.collect();
+        let mut members: Vec<_> = members.collect();
+        if group == GroupId::MAP {
+            members.reverse();
+        }
         Roster { version, members }
     }
 }

@@ -70,7 +70,7 @@ In the simulator, with 0.1 to 0.5 ms one way, so these count waits and messages 
 
 - A data node or oracle keeps its name and address until it is removed ([membership.md](membership.md)).
 - Founding needs all three oracles and every data node that was given a shard.
-- The map travels and is stored whole at each change, and shares the oracle's thread.
+- How the map reaches many nodes, and stays out of the way of timestamps, is in `thousand-nodes.md`.
 - If all three oracles lose their disks, the map is gone. `init` would then found a new cluster, whose
   oracles refuse the old data nodes' folders, leaving them untouched.
 - Nobody is authenticated: whoever can reach a node's port can join, found or vouch.

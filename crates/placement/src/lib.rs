@@ -8,6 +8,7 @@
 //! the map's leader logs the next step: the `steward` sees what is done, and the `balancer` plans.
 //!
 //! - The map is on no transaction's path.
+//! - Applying a change is deterministic, so a copy catches up by applying the same changes.
 //! - Only committed versions leave a keeper, and a copy never goes back to an older one.
 //! - A node joins with a version that was the newest after it asked. So a deposed leader cannot
 //!   tell it that a shard in use is still to be founded.

@@ -116,7 +116,7 @@ fn a_node_that_missed_a_replacement_is_told_of_it_though_the_newcomer_leads() {
             .network()
             .isolate(&cluster.machine("data-4"), &oracles);
         cluster.sim.sleep(A_WHILE).await;
-        remove(cluster, "oracle-1", "oracle-2").await.unwrap();
+        remove(cluster, "oracle-3", "oracle-2").await.unwrap();
         cluster
             .status_when(|it| it.map.leader.as_deref() == Some("oracle-4"))
             .await;

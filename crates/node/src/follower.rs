@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use base::{GroupId, Host, NodeId};
+use base::{Host, NodeId};
 use placement::{ClusterMap, Stage};
 use replica::Replicas;
 use shard::Shards;
@@ -28,8 +28,6 @@ impl Follower {
             shards,
         };
         let mut map = placement.map();
-        let groups = map.shard_ids().map(GroupId::from);
-        this.discard_the_unwanted(&map, groups.filter(|&it| replicas.has_remains(it)));
         this.follow(&map);
         let sleeper = host.clone();
         host.spawn(async move {
@@ -48,7 +46,7 @@ impl Follower {
     }
 
     fn follow(&self, map: &ClusterMap) {
-        self.discard_the_unwanted(map, self.replicas.held().into_iter());
+        self.discard_the_unwanted(map);
         for shard in map.shards().iter().filter(|it| it.is_held_by(self.id)) {
             self.shards.open(map.shard_group(shard), Some(shard.slots));
             self.replicas.aim(shard.id.into(), map.roster(shard));
@@ -61,8 +59,8 @@ impl Follower {
 
     /// The map may be older than the disk. So a replica is told which roster leaves it out, and
     /// stays if it has logged a later one, as does a group that this map has yet to hear of.
-    fn discard_the_unwanted(&self, map: &ClusterMap, groups: impl Iterator<Item = GroupId>) {
-        for group in groups {
+    fn discard_the_unwanted(&self, map: &ClusterMap) {
+        for group in self.replicas.held() {
             let Some(id) = group.shard() else {
                 continue;
             };

@@ -2,13 +2,12 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::ops::ControlFlow;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use base::{GroupId, Host, NodeId, Signal};
 use rpc::{Links, Server};
-use storage::{Disk, Space};
+use storage::Disk;
 
 use crate::agenda::Mail;
 use crate::context::Context;
@@ -146,20 +145,6 @@ impl Replicas {
         held.sort();
         held.dedup();
         held
-    }
-
-    /// Whether the store has anything of `group`. It may, though [`Replicas::held`] omits the group,
-    /// if the log has lost the few writes that named it.
-    pub fn has_remains(&self, group: GroupId) -> bool {
-        let (mut is_found, store) = (false, &self.context.disk.store);
-        for space in Space::ALL {
-            let mut note = |_: &[u8], _: &[u8]| {
-                is_found = true;
-                ControlFlow::Break(())
-            };
-            (self.context.host).or_halt(store.scan(group, space, &[], None, &mut note));
-        }
-        is_found
     }
 
     /// Waits for a turn to copy `bytes`, within the rate that all of this node's copies share.

@@ -55,6 +55,18 @@ ceded rows until they are compacted away, and would have the map split the sourc
 In the simulator (`splits::writers_pause_for_a_few_rounds_and_not_for_a_lease`), with a lease of 8 s, the
 slowest transfer between the two halves takes 14 ms.
 
+`bench/split BINARY --accounts 5000000 --rate 3000 --seconds 12` splits all three shards of a local cluster at
+once: 166 MB in 5.7 s, with no retry, no failed transfer and no wrong audit. The machine had three times as
+many busy threads as cores, so the times below compare only with each other. It has not been run on a quiet one.
+
+| | p50 | p99 | p99.9 |
+|---|---|---|---|
+| before | 51 ms | 97 ms | 121 ms |
+| meanwhile | 83 ms | 168 ms | 223 ms |
+| after | 45 ms | 95 ms | 115 ms |
+
+The sources paused for 56, 56 and 72 ms, or about as long as one transfer took there.
+
 The model (`model/src/split`) has 128,113 states, and fails without any one of its eight rules.
 
 ## What is left

@@ -28,7 +28,24 @@ impl Sieve for AllButTheFirst {
     }
 }
 
+/// Two keys in five have gone to another group.
+struct TwoInFive;
+
+impl Sieve for TwoInFive {
+    fn drops(&self, space: Space, key: &[u8], _: &[u8]) -> bool {
+        self.has_moved(space, key)
+    }
+
+    fn has_moved(&self, _: Space, key: &[u8]) -> bool {
+        u32::from_be_bytes(key.try_into().unwrap()) % 5 < 2
+    }
+}
+
 fn fill(disk: &Disk, group: GroupId, rows: u32) {
+    fill_space(disk, group, Space::Latest, rows);
+}
+
+fn fill_space(disk: &Disk, group: GroupId, space: Space, rows: u32) {
     let mut noise = u64::from(group.0);
     let mut word = || {
         noise = noise
@@ -39,7 +56,7 @@ fn fill(disk: &Disk, group: GroupId, rows: u32) {
     for row in 0..rows {
         let mut batch = Batch::default();
         let value = [(); 16].map(|()| word()).concat();
-        batch.put(group, Space::Latest, &[&row.to_be_bytes()], &[&value]);
+        batch.put(group, space, &[&row.to_be_bytes()], &[&value]);
         disk.store.write(&batch).unwrap();
     }
     block_on(disk.store.flush()).unwrap();
@@ -115,4 +132,16 @@ fn a_quiet_store_gives_back_the_room_of_values_that_newer_files_have_replaced() 
     fill(&disk, SPARED, ROWS / 4);
     await_shrinking(folder.path(), once + once / 10);
     assert_eq!(count(&disk, SPARED), ROWS);
+}
+
+/// Among old versions, so little waste of any other kind would be left for good.
+#[test]
+fn keys_that_have_moved_are_dropped_though_they_are_less_than_half() {
+    let folder = TempDir::new().unwrap();
+    let disk = disk::open(&Folder::claim(folder.path()).unwrap(), 64 << 20).unwrap();
+    fill_space(&disk, SIFTED, Space::History, ROWS);
+    let full = table_bytes(folder.path());
+
+    disk.store.sift(SIFTED, Arc::new(TwoInFive));
+    await_shrinking(folder.path(), full * 3 / 4);
 }

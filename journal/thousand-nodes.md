@@ -46,20 +46,20 @@ for every link.
 
 | idle, each second | 64 nodes, before | 64 nodes | 300 nodes, before | 300 nodes |
 |---|---|---|---|---|
-| a data node: packets sent | 163 | 106 | 167 | 107 |
-| a data node: CPU | 10.0 ms | 6.8 ms | 8.1 ms | 6.4 ms |
-| the map's leader: packets sent, received | 237, 356 | 197, 332 | 594, 1,088 | 781, 1,251 |
-| the map's leader: CPU | 19 ms | 15 ms | 40 ms | 34 ms |
-| `init` takes | 1.6 s | 1.9 s | 3.2 s | 5.1 s |
+| a data node: packets sent | 163 | 106 | 167 | 106 |
+| a data node: CPU | 10.0 ms | 6.8 ms | 8.1 ms | 5.9 ms |
+| the map's leader: packets sent, received | 237, 356 | 197, 332 | 594, 1,088 | 614, 1,131 |
+| the map's leader: CPU | 19 ms | 15 ms | 40 ms | 37 ms |
+| `init` takes | 1.6 s | 1.9 s | 3.2 s | 3.8 s |
 
 The later figures include the balancer's rounds and the reclaiming of history, which the earlier lack.
-An idle data node has 11 threads, 38 descriptors, 3.4 MB of its own memory and 6 MB of disk at either size.
+An idle data node has 12 threads, 38 descriptors, 5 MB of its own memory and 6 MB of disk.
 
 With 250 nodes under transfers, ten on one address were killed. All 85 audits were exact, no transfer
 failed, the longest gap in commits was 394 ms, and one wave of 30 moves restored three copies. Rates from
-this machine mean nothing: at 300 nodes its threads spent 40 times longer waiting for a core than on one.
+this machine mean nothing: at 300 nodes its threads spent up to 40 times longer waiting for a core than on one.
 
-In the simulator, 1,000 data nodes form in 7.2 s, and a join costs each of them about 145 bytes:
+In the simulator, 1,000 data nodes form in 7.1 s, and a join costs each of them about 140 bytes:
 `cargo test -p node --test stories thousand -- --ignored --nocapture`.
 
 ## Limits

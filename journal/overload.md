@@ -70,7 +70,8 @@ coordinator's death (`hard_cases/coordinators.rs`). That story passed, but faile
 The writer met one deadlock after another, each took 100 to 150 ms to find, and as a rerun it was always
 the youngest. Now a rerun is as old as its first run; with that and the changes above, 8 of 24 failed.
 And while the detectors are finding deadlocks, shards report every 10 ms: 2 of 24. Always reporting so often
-would cost the oracles thousands of messages a second in clusters that never deadlock.
+would cost the oracles thousands of messages a second in clusters that never deadlock. The last cause was a
+rerun queueing behind its own earlier runs, which no detector sees. It now takes over from them: 0 of 48.
 
 ## Left as it is
 

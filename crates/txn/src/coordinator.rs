@@ -16,7 +16,7 @@ use crate::{Desk, Transaction, TxnError};
 
 /// How long a rerun has to take over its predecessor's locks. If it goes another way it may wait for
 /// someone who waits for them, and no deadlock detector would see that.
-const BEQUEST_LIFE: Duration = Duration::from_millis(250);
+const PREDECESSOR_LIFE: Duration = Duration::from_millis(250);
 /// How long a transaction that holds locks waits for the oracle: time enough for a failover.
 const LOCKED_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -66,7 +66,7 @@ impl Coordinator {
         rerun.predecessor = Some((failed.id, line));
         let host = self.0.host.clone();
         self.0.host.spawn(async move {
-            let _either_way = host.timeout(BEQUEST_LIFE, dropped).await;
+            let _either_way = host.timeout(PREDECESSOR_LIFE, dropped).await;
             drop(failed);
         });
         Ok(rerun)

@@ -135,18 +135,18 @@ impl Locks {
         matches!(&lock.hold, Hold::Exclusive(holder, _) if Rc::ptr_eq(holder, participant))
     }
 
-    /// Gives `heir` the lock, ahead of the queue, if its predecessor has it. That one has failed
+    /// Gives `rerun` the lock, ahead of the queue, if an earlier run has it. That one has failed
     /// before it prepared, and a rerun that queued afresh could fail the same way for ever.
-    pub fn bequeath(&mut self, key: &Key, predecessor: TxnId, heir: &Rc<Participant>) {
+    pub fn take_over(&mut self, key: &Key, earlier: TxnId, rerun: &Rc<Participant>) {
         if let Some(Lock { hold, .. }) = self.rows.get_mut(key)
             && let Hold::Exclusive(holder, _) = hold
-            && holder.txn == predecessor
+            && holder.txn == earlier
             && matches!(holder.stage(), Stage::Writing | Stage::Failed(_))
         {
             base::rare!("shard: a rerun takes over a lock");
             holder.enter(Stage::Failed(Refusal::LocksLost));
-            *hold = Hold::Exclusive(heir.clone(), None);
-            heir.keys.borrow_mut().push(key.clone());
+            *hold = Hold::Exclusive(rerun.clone(), None);
+            rerun.keys.borrow_mut().push(key.clone());
         }
     }
 

@@ -147,8 +147,8 @@ async fn change_rows(
     let mut echoed_bytes = 0;
     for (place, (key, change)) in changes.into_iter().enumerate().skip(done) {
         leader.come_back_to(participant, &key).await?;
-        if let Some(predecessor) = predecessor.filter(|txn| !leader.has_spilled(*txn)) {
-            (leader.locks.borrow_mut()).bequeath(&key, predecessor, participant);
+        if let Some(predecessor) = predecessor {
+            succeed(leader, participant, predecessor, &key);
         }
         let addition = as_addition(footing, &change);
         let claiming = claim(leader, participant, &key, addition, if_locked);
@@ -181,6 +181,25 @@ async fn change_rows(
         }
     }
     Ok(())
+}
+
+/// Keeps a rerun from waiting for its own earlier runs, which no deadlock detector would see.
+fn succeed(leader: &Leader, rerun: &Rc<Participant>, predecessor: TxnId, key: &Key) {
+    let mut locks = leader.locks.borrow_mut();
+    if let Some(waiting) = locks.participant(predecessor)
+        && waiting.awaited.borrow().is_some()
+        && waiting.check_writing().is_ok()
+    {
+        waiting.enter(Stage::Failed(Refusal::LocksLost));
+    }
+    let is_earlier_run = |holder: &&Rc<Participant>| {
+        holder.txn == predecessor || holder.txn < rerun.txn && holder.seniority == rerun.seniority
+    };
+    let holder = locks.holder(key).and_then(|txn| locks.participant(txn));
+    let earlier = holder.filter(is_earlier_run).map(|holder| holder.txn);
+    if let Some(earlier) = earlier.filter(|txn| !leader.has_spilled(*txn)) {
+        locks.take_over(key, earlier, rerun);
+    }
 }
 
 /// Whether `change` is certain to meet a conflict once it has the lock.

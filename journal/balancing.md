@@ -76,4 +76,16 @@ operator gives it. If all that survive are empty or half copied, the dead node i
 
 ## On real processes
 
-`bench/reshape double` and `bench/reshape lose`.
+`bench/reshape double` and `bench/reshape lose`, each data node held to one core. The machine's 32 cores
+had a load of 60 to 100 from other work, and these runs had idle priority. So **their latencies and ceilings
+show nothing**, and are given only because they were measured. The targets for those remain to be shown.
+
+| | 4 to 8 nodes | 4 to 3, one killed and wiped |
+|---|---|---|
+| data, and commits/s meanwhile | 0.06 GB, 11,492 | 0.06 GB, 7,793 |
+| copying began; three copies of all; at rest | 11 s; 13 s; 13 s | 62 s; 66 s; 91 s |
+| shards at the end | 8 | 6 |
+| worst node from the mean: work, data | 2.7%, 0.1% | 0.2%, 0.0% |
+| retries, failed transfers, wrong audits | 0, 0, 0 of 9 | 0, 0, 0 of 24 |
+| p99 ms before, meanwhile, after | 216, 309, 680 | 108, 1,253, 533 |
+| ceiling after, against before | 0.59 | 0.62 |

@@ -5,6 +5,7 @@ use std::time::Duration;
 use base::GroupId;
 use node::{Objection, Spread, VouchError};
 use placement::{REPLICAS, Standing};
+use replica::Wait;
 
 use super::Saboteur;
 use crate::cluster::Member;
@@ -151,7 +152,13 @@ impl Saboteur {
         }
         // Two of three copies are then gone or partial, which is beyond the promises.
         let is_unfit = |it: &Result<_, _>| matches!(it, Err(VouchError::Unfit(..)));
-        if !outcomes.is_empty() && outcomes.iter().all(is_unfit) {
+        let restarted = self
+            .cluster
+            .living_data_nodes()
+            .filter(|it| it.starts() > 1);
+        let is_half_copied = (restarted.flat_map(Member::replicas))
+            .any(|it| groups.contains(&it.group) && it.waiting == Some(Wait::Snapshot));
+        if outcomes.iter().all(is_unfit) && (is_half_copied || !outcomes.is_empty()) {
             tracing::info!("{} is brought back after all", dead.name());
             dead.enlist();
         }

@@ -89,3 +89,7 @@ show nothing**, and are given only because they were measured. The targets for t
 | retries, failed transfers, wrong audits | 0, 0, 0 of 9 | 0, 0, 0 of 24 |
 | p99 ms before, meanwhile, after | 216, 309, 680 | 108, 1,253, 533 |
 | ceiling after, against before | 0.59 | 0.62 |
+
+To see whether the split itself was to blame, a cluster that had grown from 4 to 8 was compared with one
+founded on 8, unpinned, at 5,000 transfers a second, in two runs each. Its data nodes spent 561 and 580 µs
+on a transfer against 514 and 519, and p99 was 57 and 60 ms against 75 and 60.

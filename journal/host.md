@@ -3,15 +3,13 @@
 ## The end of a turn
 
 All batching rests on `Host::end_of_turn`: a link or a log waits for it, then sends whatever has gathered. There are no
-batching timers. So it must resolve after the frames that have already arrived have been read *and handled*.
+batching timers. So it must resolve after the frames that have been read have also been *handled*.
 
 Tokio's `yield_now` comes close. It returns after the sockets are polled, but ahead of any task that a socket's reader
 wakes or spawns. Yielding again costs another `epoll_wait`, and brings in new readers with the same problem.
 
-Instead one keeper task yields once, then goes to the back of the run queue until a lap passes in which no other task
-ran, 16 laps at most. That is one system call a turn, however many tasks wait. Without the laps,
-`a_turn_ends_after_the_work_that_arrived_frames_set_off` fails. Its first version had only one task behind the reader
-and passed either way, since the keeper is itself one hop; it now has a chain of four.
+Instead one keeper task goes to the back of the run queue until a lap passes in which no other task ran, 16 laps at
+most. At first it read the sockets once more before that, which doubled the time of every hop (`turns.md`).
 
 Tokio's cooperative budget is left on, so that one fast sender cannot hold the thread.
 

@@ -11,6 +11,7 @@ mod crowds;
 mod decisions;
 mod drivers;
 mod flat;
+mod floors;
 mod handovers;
 mod hard_cases;
 mod history;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use base::{KeySpan, Timestamp, TxnId};
 use shard::protocol::{
-    Ask, Caller, Change, Decide, Finish, Footing, Found, Fused, KEEP_ALIVE_EVERY, KeepAlive,
+    Ask, Caller, Change, Decide, Finish, Floor, Footing, Found, Fused, KEEP_ALIVE_EVERY, KeepAlive,
     OnConflict, Outcome, Prepare, Progress, Reach, Read, Refusal, Route, Scan, ToShard, Write,
 };
 use sim::Member;
@@ -134,12 +134,17 @@ impl<'a> Puppet<'a> {
     }
 
     pub async fn prepare(&self, account: Account) -> Result<(), Refusal> {
+        self.floor(account).await.map(drop)
+    }
+
+    /// Prepares, and returns what it must commit above.
+    pub async fn floor(&self, account: Account) -> Result<Floor, Refusal> {
         let prepare = Prepare {
             txn: self.id,
             progress: self.caller(account).progress.unwrap(),
             home: self.bank.key(Alice).slot(),
         };
-        self.bank.call(account, prepare).await.map(drop)
+        self.bank.call(account, prepare).await
     }
 
     /// Proposes an outcome to its home, and returns the one that stands.

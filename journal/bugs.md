@@ -97,3 +97,14 @@ nothing. The checker is as strict as before, since a guess only proposes an attr
 deletion to each `DELETE`, which must then pass every check; having only two guesses, it may still refuse
 a legal history. Tests in `check/tests.rs` pin that this shape passes, and that it fails with no unanswered
 `DELETE` to explain it, as does a `DELETE` applied twice.
+
+## A sieve could take rows from a view that was frozen before a rollback
+
+Found by reading. An open spill holds the sieve back, and stops doing so once it is undone. But a page or a
+preview that froze its view earlier still has the spilled versions, and a compaction may then take them for
+old: a spilled deletion as a tombstone, and the row beneath it as history. A count missed a row, and an
+`INSERT` overwrote one. Checking the horizon afterwards did not help, since the reader's snapshot was above it.
+Both now also check that the oldest spill in their view is still held back, and otherwise read again.
+
+No seed could have found it: the simulated sieve took from frozen views only what the store still had, whereas
+RocksDB may also meet a replaced value in an older file. The simulated one now does too.

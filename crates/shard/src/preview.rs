@@ -71,15 +71,15 @@ impl Leader {
         self.locks.borrow_mut().watch(&watch);
         let (frozen, group) = (self.node.store.freeze(), self.group());
         let spillers: Vec<_> = self.spills.borrow().open().collect();
-        let max_bytes = settings.spill_bytes;
+        let (max_bytes, oldest_spiller) = (settings.spill_bytes, spillers.first().copied());
         let latest = self.node.host.offload(move || {
             let store = &*frozen;
             read(Versions { store, group }, &keys, &spillers, max_bytes)
         });
-        Preview {
-            latest: self.node.host.or_halt(latest.await),
-            watch: Some(watch),
-        }
+        let latest = self.node.host.or_halt(latest.await);
+        let is_whole = !oldest_spiller.is_some_and(|txn| self.may_have_sifted(txn));
+        let watch = is_whole.then_some(watch);
+        Preview { latest, watch }
     }
 }
 

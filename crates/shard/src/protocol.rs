@@ -59,6 +59,7 @@ pub enum Refusal {
     /// Ask another replica, perhaps this one. The request may have taken effect.
     NotLeader(Option<Address>),
     /// This replica has started a new leader since the request came, which may have taken effect.
+    /// Or the view from which it read a page was spoiled meanwhile.
     AskAgain,
     /// Some of the route's slots have gone to these. If an earlier copy of the request took effect,
     /// each of them knows, and must be sent its share of the request even if that is nothing.

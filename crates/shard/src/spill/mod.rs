@@ -66,6 +66,7 @@ impl Spills {
         self.open.contains_key(&txn)
     }
 
+    /// Oldest first.
     pub fn open(&self) -> impl Iterator<Item = TxnId> {
         self.open.keys().copied()
     }

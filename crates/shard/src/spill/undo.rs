@@ -63,6 +63,12 @@ impl Leader {
         }
     }
 
+    /// Whether a view that was frozen while `spiller` was open may have lost rows since. Once it is
+    /// undone, a sieve takes its stamps at their word, and the view still has them.
+    pub fn may_have_sifted(&self, spiller: TxnId) -> bool {
+        spiller.start() < self.spills.borrow().hold_back(self.bounds.get().horizon)
+    }
+
     async fn undo(self: Rc<Self>, txn: TxnId) {
         base::rare!("shard: spilled rows are undone");
         let spans = || self.spills.borrow().open.get(&txn).cloned();

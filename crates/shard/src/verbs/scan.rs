@@ -34,7 +34,7 @@ pub async fn scan(leader: Rc<Leader>, mut request: Scan) -> Result<Page, Refusal
     let (frozen, group) = (leader.node.store.freeze(), leader.group());
     let (sight, settings) = (leader.sight(request.caller), leader.node.settings.clone());
     let snapshot = sight.snapshot;
-    let slots = leader.slots;
+    let (slots, oldest_spiller) = (leader.slots, leader.spills.borrow().open().next());
     let page = leader.node.host.offload(move || {
         let store = &*frozen;
         let walk = Walk {
@@ -53,6 +53,9 @@ pub async fn scan(leader: Rc<Leader>, mut request: Scan) -> Result<Page, Refusal
     let page = leader.node.host.or_halt(page.await);
     // The sieve has gone on meanwhile, in the frozen view too.
     leader.check_horizon(snapshot)?;
+    if oldest_spiller.is_some_and(|txn| leader.may_have_sifted(txn)) {
+        return Err(Refusal::AskAgain);
+    }
     Ok(page?)
 }
 

@@ -223,3 +223,48 @@ fn what_a_spill_replaced_is_kept_until_the_horizon_passes_its_commit() {
         assert_eq!(bank.balances().await, [90, 110]);
     });
 }
+
+/// Has `work` begin on a view in which Bob's row is a spilled deletion. Before the view is read, that
+/// is undone, the horizon passes its stamp, and the store is compacted.
+fn tell_of_a_view_that_outlives_a_spill(work: impl AsyncFn(&Bank)) {
+    let mut settings = settings();
+    settings.shard.page_rows = 1000;
+    settings.shard.preview_rows = 1;
+    settings.history.retention = Duration::ZERO;
+    tell_with(settings, &[], async |bank| {
+        let (mut writer, leader) = (bank.reader().await, bank.leader(Bob));
+        let delete = "DELETE FROM accounts WHERE id = bob";
+        writer.run(delete).await.unwrap();
+        bank.sim.sleep(SECOND).await;
+        let _holds_the_horizon = bank.reader().await;
+        leader.delay_offloaded_work(3 * SECOND);
+        let undo = async {
+            bank.sim.sleep(100 * MILLISECOND).await;
+            leader.delay_offloaded_work(Duration::ZERO);
+            writer.run("ROLLBACK").await.unwrap();
+            bank.sim.sleep(2 * SECOND).await;
+            leader.drive().compact();
+        };
+        zip(work(bank), undo).await;
+    });
+}
+
+#[test]
+fn a_page_that_is_read_while_a_spill_is_undone_and_sifted_misses_no_row() {
+    tell_of_a_view_that_outlives_a_spill(async |bank| {
+        let count = bank
+            .teller()
+            .await
+            .run("SELECT count(*) FROM accounts")
+            .await;
+        assert_eq!(count.unwrap().integers(), [[3]]);
+    });
+}
+
+#[test]
+fn a_write_that_previews_a_spill_as_it_is_undone_and_sifted_misses_no_row() {
+    tell_of_a_view_that_outlives_a_spill(async |bank| {
+        let insert = "INSERT INTO accounts VALUES (bob, 0)";
+        assert_eq!(state(bank.reader().await.run(insert).await), "23505");
+    });
+}

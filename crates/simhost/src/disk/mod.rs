@@ -19,7 +19,7 @@ use storage::{Disk, DiskError, Sieve, Space, View};
 use tokio::sync::oneshot;
 
 use self::log::LogState;
-use self::sifted::Sifted;
+use self::sifted::{Compactions, Sifted};
 use self::store::StoreState;
 use crate::world::World;
 
@@ -69,6 +69,7 @@ struct Device {
     sieves: RefCell<BTreeMap<GroupId, Arc<dyn Sieve>>>,
     newly_sieved: RefCell<Vec<GroupId>>,
     sifted: Sifted,
+    compactions: Compactions,
 }
 
 /// When an operation is due, and how many began before it.
@@ -103,6 +104,7 @@ impl Drive {
             sieves: RefCell::default(),
             newly_sieved: RefCell::default(),
             sifted: Sifted::default(),
+            compactions: Compactions::default(),
         }))
     }
 
@@ -167,6 +169,7 @@ impl Drive {
     pub fn compact(&self) {
         for (group, sieve) in &*self.0.sieves.borrow() {
             (self.0.store.borrow_mut()).sift(*group, &**sieve, &self.0.sifted, || true);
+            self.0.compactions.add(*group, sieve.clone());
         }
     }
 

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use base::GroupId;
 use bytes::Bytes;
-use storage::Space;
+use storage::{Sieve, Space};
 
 /// The values that each key has had when it was taken.
 type Taken = BTreeMap<(GroupId, Space), BTreeMap<Bytes, Vec<(Bytes, Reason)>>>;
@@ -17,6 +17,32 @@ pub(super) enum Reason {
     Obsolete,
     /// Another group has the key now, and may yet take back this value.
     Moved,
+}
+
+/// Each group's latest compaction: its number on the drive, and its sieve.
+type Latest = BTreeMap<GroupId, (u64, Arc<dyn Sieve>)>;
+
+/// Sieves that have gone through every file. Those also hold values that have since been replaced,
+/// which only the views frozen before then can miss.
+#[derive(Clone, Default)]
+pub(super) struct Compactions(Arc<Mutex<(u64, Latest)>>);
+
+impl Compactions {
+    pub fn add(&self, group: GroupId, sieve: Arc<dyn Sieve>) {
+        let (count, latest) = &mut *lock(&self.0);
+        *count += 1;
+        latest.insert(group, (*count, sieve));
+    }
+
+    pub fn count(&self) -> u64 {
+        lock(&self.0).0
+    }
+
+    /// The group's latest, if it is not among the first `count`.
+    pub fn since(&self, count: u64, group: GroupId) -> Option<Arc<dyn Sieve>> {
+        let (number, sieve) = lock(&self.0).1.get(&group).cloned()?;
+        (number > count).then_some(sieve)
+    }
 }
 
 #[derive(Clone, Default)]
@@ -47,6 +73,10 @@ impl Sifted {
     }
 
     fn taken(&self) -> MutexGuard<'_, Taken> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        lock(&self.0)
     }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

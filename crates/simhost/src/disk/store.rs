@@ -12,7 +12,7 @@ use bytes::Bytes;
 use imbl::OrdMap;
 use storage::{Batch, Change, DiskError, Sieve, Space, Store, View, Visitor};
 
-use super::sifted::{Reason, Sifted};
+use super::sifted::{Compactions, Reason, Sifted};
 use super::{DiskFault, FLUSH_LATENCY_IN_SYNCS, Handle};
 use crate::Random;
 
@@ -117,13 +117,31 @@ impl View for Contents {
 }
 
 /// Contents whose reads are added to their drive's count, less what has been sifted since.
-struct Frozen(Contents, Arc<AtomicU64>, Sifted);
+struct Frozen {
+    contents: Contents,
+    reads: Arc<AtomicU64>,
+    sifted: Sifted,
+    compactions: Compactions,
+    earlier_compactions: u64,
+}
+
+impl Frozen {
+    /// Tells whether a key and its value have been taken.
+    fn losses(&self, group: GroupId, space: Space) -> impl Fn(&[u8], &[u8]) -> bool {
+        let sieve = self.compactions.since(self.earlier_compactions, group);
+        let sieve = sieve.filter(|_| Space::REPLICATED.contains(&space));
+        move |key, value| {
+            self.sifted.has(group, space, key, value)
+                || sieve.as_ref().is_some_and(|it| it.drops(space, key, value))
+        }
+    }
+}
 
 impl View for Frozen {
     fn get(&self, group: GroupId, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
-        self.1.fetch_add(1, Ordering::Relaxed);
-        let value = self.0.get(group, space, key)?;
-        Ok(value.filter(|value| !self.2.has(group, space, key, value)))
+        self.reads.fetch_add(1, Ordering::Relaxed);
+        let value = self.contents.get(group, space, key)?;
+        Ok(value.filter(|value| !self.losses(group, space)(key, value)))
     }
 
     fn scan(
@@ -134,12 +152,13 @@ impl View for Frozen {
         end: Option<&[u8]>,
         visitor: &mut Visitor<'_>,
     ) -> Result<(), DiskError> {
-        self.1.fetch_add(1, Ordering::Relaxed);
-        self.0.scan(group, space, start, end, &mut |key, value| {
-            if self.2.has(group, space, key, value) {
+        self.reads.fetch_add(1, Ordering::Relaxed);
+        let is_lost = self.losses(group, space);
+        (self.contents).scan(group, space, start, end, &mut |key, value| {
+            if is_lost(key, value) {
                 return ControlFlow::Continue(());
             }
-            self.1.fetch_add(1, Ordering::Relaxed);
+            self.reads.fetch_add(1, Ordering::Relaxed);
             visitor(key, value)
         })
     }
@@ -174,9 +193,12 @@ impl Store for Handle {
             let mut store = self.device.store.borrow_mut();
             store.write(batch, random);
             for group in self.device.newly_sieved.take() {
-                let sieve = &*self.device.sieves.borrow()[&group];
+                let sieve = self.device.sieves.borrow()[&group].clone();
                 let share = random.pick(&[0.0, 0.5, 1.0, 1.0]);
-                store.sift(group, sieve, &self.device.sifted, || random.chance(share));
+                store.sift(group, &*sieve, &self.device.sifted, || random.chance(share));
+                if share == 1.0 {
+                    self.device.compactions.add(group, sieve);
+                }
             }
         }
         Ok(())
@@ -192,9 +214,14 @@ impl Store for Handle {
     }
 
     fn freeze(&self) -> Box<dyn View + Send + Sync> {
-        let contents = self.device.store.borrow().contents();
-        let reads = self.device.store_reads.clone();
-        Box::new(Frozen(contents, reads, self.device.sifted.clone()))
+        let device = &self.device;
+        Box::new(Frozen {
+            contents: device.store.borrow().contents(),
+            reads: device.store_reads.clone(),
+            sifted: device.sifted.clone(),
+            compactions: device.compactions.clone(),
+            earlier_compactions: device.compactions.count(),
+        })
     }
 
     fn flush(&self) -> LocalFuture<'static, Result<(), DiskError>> {

@@ -108,3 +108,10 @@ Both now also check that the oldest spill in their view is still held back, and 
 
 No seed could have found it: the simulated sieve took from frozen views only what the store still had, whereas
 RocksDB may also meet a replaced value in an older file. The simulated one now does too.
+
+## A scan asked the home about the same writer for every page
+
+Seed 1799072278154143: an audit of 32 rows took 106 ms, where 100 is allowed. It waited for no coordinator. A
+prepared spill covered every row, the seed's pages held one such row each, and each page waited for its own
+question to the home before the next was asked for. An answer holds for its snapshot for ever, so a scan now keeps
+those of its latest page with doubts. With only that changed, the same 32 pages took 71 ms rather than 102.

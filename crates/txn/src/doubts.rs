@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use base::{HashSet, Slot, Timestamp, TxnId};
+use base::{HashMap, Slot, Timestamp, TxnId};
 use bytes::Bytes;
 use futures_util::future::try_join_all;
 use shard::Router;
@@ -31,41 +31,47 @@ where
     }
 }
 
-/// Which writers one snapshot sees. The rest it never will.
+/// Whether one snapshot sees each of some writers. A home's answer holds for that snapshot for ever.
+#[derive(Default)]
 pub struct Verdicts {
-    visible: HashSet<TxnId>,
+    is_visible: HashMap<TxnId, bool>,
 }
 
 impl Verdicts {
-    pub async fn ask(
-        router: &Router,
-        snapshot: Timestamp,
+    /// The verdicts on just the writers of `doubts`. Homes are asked for those not among these.
+    pub async fn on(
+        &self,
         doubts: impl Iterator<Item = &Doubt>,
-    ) -> Result<Self, TxnError> {
-        let edits = doubts.flat_map(|doubt| &doubt.edits);
-        let writers: BTreeMap<_, _> = edits.map(|edit| (edit.writer, edit.home)).collect();
-        Ok(across_splits(|| Self::ask_homes(router, snapshot, &writers)).await?)
-    }
-
-    async fn ask_homes(
         router: &Router,
         snapshot: Timestamp,
-        writers: &BTreeMap<TxnId, Slot>,
-    ) -> Result<Self, Refusal> {
-        let (shares, order) = deal(router, writers.keys().copied(), |writer| writers[writer]);
-        let questions = shares.into_iter().map(|(route, writers)| async move {
-            let verb = Ask { snapshot, writers };
-            router.call(&ToShard { route, verb }).await
-        });
-        let answers = in_order(try_join_all(questions).await?, &order);
-        let verdicts = writers.keys().zip(answers);
-        let visible = verdicts.filter_map(|(writer, is_visible)| is_visible.then_some(*writer));
-        Ok(Self {
-            visible: visible.collect(),
-        })
+    ) -> Result<Self, TxnError> {
+        let (mut is_visible, mut unknown) = (HashMap::default(), BTreeMap::new());
+        for edit in doubts.flat_map(|doubt| &doubt.edits) {
+            if let Some(verdict) = self.is_visible.get(&edit.writer) {
+                is_visible.insert(edit.writer, *verdict);
+            } else {
+                unknown.insert(edit.writer, edit.home);
+            }
+        }
+        let answers = across_splits(|| ask_homes(router, snapshot, &unknown)).await?;
+        is_visible.extend(unknown.into_keys().zip(answers));
+        Ok(Self { is_visible })
     }
 
     pub fn settle(&self, doubt: Doubt) -> Result<Option<Bytes>, TxnError> {
-        Ok(doubt.settle(|writer| self.visible.contains(&writer))?)
+        Ok(doubt.settle(|writer| self.is_visible[&writer])?)
     }
+}
+
+async fn ask_homes(
+    router: &Router,
+    snapshot: Timestamp,
+    writers: &BTreeMap<TxnId, Slot>,
+) -> Result<Vec<bool>, Refusal> {
+    let (shares, order) = deal(router, writers.keys().copied(), |writer| writers[writer]);
+    let questions = shares.into_iter().map(|(route, writers)| async move {
+        let verb = Ask { snapshot, writers };
+        router.call(&ToShard { route, verb }).await
+    });
+    Ok(in_order(try_join_all(questions).await?, &order))
 }

@@ -117,7 +117,8 @@ impl Transaction {
             Found::Certain(_) => None,
             Found::InDoubt(doubt) => Some(doubt),
         });
-        let verdicts = Verdicts::ask(&self.shared.router, self.snapshot(), doubts).await?;
+        let (known, router) = (Verdicts::default(), &self.shared.router);
+        let verdicts = known.on(doubts, router, self.snapshot()).await?;
         let settle = |found| match found {
             Found::Certain(row) => Ok(row),
             Found::InDoubt(doubt) => verdicts.settle(doubt),

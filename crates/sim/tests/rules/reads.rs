@@ -1,9 +1,14 @@
 //! What a reader makes of rows that others are changing.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use futures_lite::future::{or, zip};
 use node::Settings;
+use rpc::Method;
+use simhost::Fate;
 
-use crate::stage::{Alice, Bob, Carol, MILLISECOND, tell, tell_catching, tell_with};
+use crate::stage::{Alice, Bob, Carol, MILLISECOND, Passage, tap, tell, tell_catching, tell_with};
 
 #[test]
 fn a_reader_ignores_a_row_that_is_only_locked() {
@@ -129,5 +134,33 @@ fn a_scan_of_many_pages_misses_no_row_that_is_locked_or_prepared() {
         let mut auditor = bank.reader().await;
         assert_eq!(auditor.run(audit).await.unwrap().integers(), [[3, 307]]);
         assert_eq!(inserter.run(audit).await.unwrap().integers(), [[23, 320]]);
+    });
+}
+
+#[test]
+fn a_scan_asks_once_about_a_writer_whose_rows_fill_many_pages() {
+    let mut settings = Settings::default();
+    settings.shard.page_rows = 1;
+    tell_with(settings, &[], async |bank| {
+        let writer = bank.begin().await;
+        let write = writer.write(&[(Bob, 1), (Carol, 2)]);
+        writer.send(Bob, write).await.unwrap();
+        writer.prepare(Bob).await.unwrap();
+        let before = bank.reader().await;
+        writer.commit().await;
+        for (mut reader, total) in [(before, 300), (bank.reader().await, 303)] {
+            let (cluster, questions) = (&bank.cluster, Rc::new(Cell::new(0)));
+            let count = questions.clone();
+            tap(cluster, &cluster.coordinators[1], move |passages| {
+                let is_question = passages.contains(&Passage::Sent(Method::Ask));
+                count.update(|count| count + usize::from(is_question));
+                Fate::Deliver
+            });
+            let sum = reader
+                .run("SELECT sum(balance)::bigint FROM accounts")
+                .await;
+            assert_eq!(sum.unwrap().integers(), [[total]]);
+            assert_eq!(questions.get(), 1);
+        }
     });
 }

@@ -2,6 +2,7 @@
 //!
 //! Shards keep their rows in one order, so where one splits both halves go on from the same key.
 
+use std::cell::RefCell;
 use std::rc::Rc;
 
 use base::{LocalFuture, SlotRange};
@@ -18,6 +19,8 @@ use crate::coordinator::Shared;
 use crate::doubts::{Verdicts, rereading};
 
 pub type Request = ToShard<protocol::Scan>;
+/// Those of the latest page that had doubts. A large writer's rows fill many pages in a row.
+type LatestVerdicts = Rc<RefCell<Rc<Verdicts>>>;
 
 /// The pages that are on their way, each under the number of a lane. Dropping this stops them.
 pub struct Fetches {
@@ -25,6 +28,7 @@ pub struct Fetches {
     slots: SlotRange,
     pending: FuturesUnordered<LocalFuture<'static, Result<(usize, Fetched), TxnError>>>,
     last_page_bytes: usize,
+    verdicts: LatestVerdicts,
 }
 
 pub struct Fetched {
@@ -40,6 +44,7 @@ impl Fetches {
             slots,
             pending: FuturesUnordered::new(),
             last_page_bytes: 0,
+            verdicts: Rc::default(),
         }
     }
 
@@ -47,9 +52,10 @@ impl Fetches {
     pub fn start(&mut self, lane: usize, request: Request) {
         let (mut sender, receiver) = oneshot::channel();
         let (shared, ToShard { route, verb }) = (self.shared.clone(), request);
+        let verdicts = self.verdicts.clone();
         let fetch = rereading(move || {
             let verb = verb.clone();
-            fetch(shared.clone(), ToShard { route, verb })
+            fetch(shared.clone(), verdicts.clone(), ToShard { route, verb })
         });
         self.shared.host.spawn(async move {
             let dropped = async {
@@ -92,7 +98,11 @@ impl Fetches {
     }
 }
 
-async fn fetch(shared: Rc<Shared>, mut request: Request) -> Result<Fetched, TxnError> {
+async fn fetch(
+    shared: Rc<Shared>,
+    latest: LatestVerdicts,
+    mut request: Request,
+) -> Result<Fetched, TxnError> {
     let Page {
         selected,
         doubts,
@@ -109,8 +119,9 @@ async fn fetch(shared: Rc<Shared>, mut request: Request) -> Result<Fetched, TxnE
     let mut selected = vec![selected];
     if !doubts.is_empty() {
         base::rare!("txn: a scan meets prepared rows");
-        let snapshot = scan.caller.snapshot;
-        let verdicts = Verdicts::ask(&shared.router, snapshot, doubts.iter()).await?;
+        let (known, snapshot) = (latest.borrow().clone(), scan.caller.snapshot);
+        let verdicts = Rc::new(known.on(doubts.iter(), &shared.router, snapshot).await?);
+        latest.replace(verdicts.clone());
         let mut selector = Selector::new(&scan.selection, &scan.parameters);
         for doubt in doubts {
             if let Some(row) = verdicts.settle(doubt)?

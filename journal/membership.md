@@ -37,7 +37,9 @@ way round, a replica that has logged a later roster refuses a late order to disc
 
 **A learner's log is a copy like a snapshot.** Both use the bulk link and one budget for each node,
 32 MiB/s in and out together. That figure is a guess, not a measurement. A learner counts as having
-the data when it gets to the end of the log within a second.
+the data when it gets to the end of the log within a second. At first all of its entries were charged,
+so a shard written faster than the budget could never move. Now as many bytes as the log grows by go
+free, since the learner will be sent that much as a voter anyway.
 
 **An oracle never comes back.** A fourth oracle is a spare, removing a seated one gives the spare its
 seat, and the old one is removed and stops. So oracles never discard. The seating travels with the
@@ -68,5 +70,4 @@ story holds the count under 6.
 
 - With one member dead, a second that restarts before the swap is over waits for an operator's word.
 - While a member is dead, no *other* member can be replaced: the newcomer could not finish asking.
-- A shard written faster than the copy budget can never be moved.
 - An oracle that loses its disk, and a coordinator, need one living oracle in their `--join`.

@@ -65,6 +65,13 @@ impl Follower {
         }
     }
 
+    /// The log has grown. One that takes no entries now must not save up for a burst.
+    fn note_growth(&mut self, bytes: usize) {
+        if self.is_prompt() && self.shipment.is_none() {
+            self.lessons.allow(bytes);
+        }
+    }
+
     pub fn is_silent(&self) -> bool {
         self.silent_ticks >= SILENT_TICKS
     }
@@ -152,7 +159,9 @@ impl Group {
             && let Some(office) = &mut self.office
             && let Some(draft) = office.leadership.take_draft()
         {
-            room = room.saturating_sub(draft.commands.len() + ENTRY_OVERHEAD_BYTES);
+            let bytes = draft.commands.len() + ENTRY_OVERHEAD_BYTES;
+            room = room.saturating_sub(bytes);
+            (office.followers.values_mut()).for_each(|it| it.note_growth(bytes));
             let entry = eraftpb::Entry {
                 data: draft.commands.into(),
                 ..Default::default()

@@ -1,7 +1,8 @@
 //! Bringing a learner up to date without slowing anyone else.
 //!
-//! Its entries are a copy like any other: they wait their turn at the node's throttle, and travel
-//! on the bulk link. It becomes a voter only when it keeps up even so.
+//! Its entries travel on the bulk link, and wait their turn at the node's throttle like any other
+//! copy. But as many bytes as the log grows by go at once, as they would to a voter. So a learner
+//! gains on the log at the throttle's rate, however fast the group is written.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -17,11 +18,28 @@ const MAX_WAITING_LESSONS: usize = 2 * MAX_APPENDS_IN_FLIGHT;
 /// A learner keeps up if it gets the whole log, as it stood at some moment, within this long.
 const LAP_TICKS: u32 = 10;
 
-/// Appends for one learner, each with its turn. A task sends them for as long as there are any.
 #[derive(Default)]
-pub struct Lessons(Rc<RefCell<Option<VecDeque<Lesson>>>>);
+pub struct Lessons {
+    /// Appends for one learner. A task sends them for as long as there are any.
+    waiting: Rc<RefCell<Option<VecDeque<Lesson>>>>,
+    /// How much may yet be sent without a turn at the throttle.
+    allowance_bytes: usize,
+}
 
-type Lesson = (LocalFuture<'static, ()>, Envelope);
+type Lesson = (Option<LocalFuture<'static, ()>>, Envelope);
+
+impl Lessons {
+    pub fn allow(&mut self, bytes: usize) {
+        self.allowance_bytes += bytes;
+    }
+
+    /// Returns how many of `bytes` the allowance does not cover.
+    fn spend(&mut self, bytes: usize) -> usize {
+        let covered = bytes.min(self.allowance_bytes);
+        self.allowance_bytes -= covered;
+        bytes - covered
+    }
+}
 
 /// A follower's pursuit of the end of the log, in laps.
 #[derive(Default)]
@@ -50,19 +68,23 @@ impl Chase {
 }
 
 impl Group {
-    pub(super) fn send_lesson(&self, learner: NodeId, bytes: usize, body: Body) {
-        let Some(follower) = (self.office.as_ref()).and_then(|it| it.followers.get(&learner))
+    pub(super) fn send_lesson(&mut self, learner: NodeId, bytes: usize, body: Body) {
+        let envelope = self.envelope(body);
+        let Some(follower) = (self.office.as_mut()).and_then(|it| it.followers.get_mut(&learner))
         else {
             return;
         };
-        let mut waiting = follower.lessons.0.borrow_mut();
+        let owed_bytes = follower.lessons.spend(bytes);
+        let mut waiting = follower.lessons.waiting.borrow_mut();
         if waiting.is_none() {
-            let lessons = follower.lessons.0.clone();
+            let lessons = follower.lessons.waiting.clone();
             let link = self.context.links.bulk_to(&self.peers[&learner].address);
             self.context.host.spawn(async move {
                 let next = || lessons.borrow_mut().as_mut()?.pop_front();
                 while let Some((turn, envelope)) = next() {
-                    turn.await;
+                    if let Some(turn) = turn {
+                        turn.await;
+                    }
                     link.send(&envelope);
                 }
                 lessons.take();
@@ -70,7 +92,8 @@ impl Group {
         }
         let waiting = waiting.get_or_insert_default();
         if waiting.len() < MAX_WAITING_LESSONS {
-            waiting.push_back((self.context.throttle.admit(bytes), self.envelope(body)));
+            let turn = (owed_bytes > 0).then(|| self.context.throttle.admit(owed_bytes));
+            waiting.push_back((turn, envelope));
         }
     }
 }

@@ -97,6 +97,27 @@ pub fn a_voter_leaves_only_for_a_learner_that_has_the_data() {
 }
 
 #[test]
+fn a_group_that_is_written_faster_than_copies_may_go_still_moves() {
+    // As in production, a follower has room for all the appends that may be on their way.
+    let settings = Settings {
+        max_unapplied_bytes: 64 << 10,
+        ..slow_copies()
+    };
+    tell(&settings, async |cluster| {
+        cluster.commit(300).await;
+        let (leadership, began) = (cluster.leadership_of(A).await, cluster.sim.now());
+        aim(cluster, &[A, B, D]);
+        // Some four times the rate.
+        while !cluster.is_plan_reached(0) {
+            assert!(cluster.sim.now() - began < 2 * A_LONG_TIME);
+            assert_eq!(cluster.propose(&leadership).await, Ok(()));
+            cluster.sim.sleep(Duration::from_millis(5)).await;
+        }
+        cluster.settle().await;
+    });
+}
+
+#[test]
 fn a_copy_keeps_to_its_rate_and_slows_no_commit() {
     let whole_log_kept = Settings {
         flush_every_bytes: 1 << 20,

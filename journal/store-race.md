@@ -88,6 +88,8 @@ keep up to date might halve that in a long run, and was not built. Nor was a fre
 The runs and the cache keep within the store's share, but the allocators keep more: with a share of 304 MiB the
 benchmark's whole process peaked at 354 to 436, and at 424 to 449 before. `--memory` leaves room for that.
 
-A write still blocks the node's thread when two flushes' worth has gathered. With other programs flooding the
+A write used to block the node's thread when two flushes' worth had gathered. With other programs flooding the
 disk, the benchmark twice had a turn of 0.7 to 1 s, probably for that reason; otherwise its slowest took 17 to
-85 ms, on cores that it shared.
+85 ms, on cores that it shared. Now the store says that it has no room, and the replicas apply nothing until it has,
+so proposals wait and heartbeats go on. A leader that has no room for three seconds resigns. Only a writer that goes
+on to three flushes' worth is blocked.

@@ -60,5 +60,7 @@ pub struct Context {
     pub throttle: Throttle,
     /// The node is about to stop, so it wants to lead nothing.
     pub is_leaving: Cell<bool>,
+    /// For how long the store has had no room, if it has none in this turn.
+    pub congested_ticks: Cell<Option<u32>>,
     pub turn_ended: Signal,
 }

@@ -2,7 +2,8 @@
 //!
 //! A turn takes in whatever has happened, lets each group that it touched respond, and then makes
 //! one write to the log and one to the store. It never waits for the disk: a write that ends is
-//! one more thing that has happened.
+//! one more thing that has happened. While the store has no room nothing is applied, which holds
+//! back proposals, and heartbeats and votes go on.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
@@ -62,6 +63,7 @@ impl Driver {
             let events = poll_fn(|task| self.poll_events(task)).await;
             self.context.host.end_of_turn(Phase::Act).await;
             let groups = &mut groups.borrow_mut();
+            self.check_store(&events);
             self.take_in(&events, groups);
             self.respond(&events, groups);
             self.context.turn_ended.notify();
@@ -94,6 +96,15 @@ impl Driver {
             return Poll::Ready(events);
         }
         Poll::Pending
+    }
+
+    /// Nothing tells of new room, but each tick gives every group a turn.
+    fn check_store(&self, events: &Events) {
+        let ticks = &self.context.congested_ticks;
+        ticks.set(match self.context.disk.store.has_room() {
+            true => None,
+            false => Some((ticks.get().unwrap_or(0)).saturating_add(events.ticked.into())),
+        });
     }
 
     /// The disk's news comes first, while each log is as the last turn left it, and the tick last,

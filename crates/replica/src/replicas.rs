@@ -55,6 +55,7 @@ impl Replicas {
             settings,
             agenda: Rc::default(),
             is_leaving: false.into(),
+            congested_ticks: None.into(),
             turn_ended: Signal::default(),
         });
         let agenda = context.agenda.clone();

@@ -52,6 +52,9 @@ pub trait Store: View {
     /// Applies `batch`, all or none. It is visible at once, and durable only after a flush.
     fn write(&self, batch: &Batch) -> Result<(), DiskError>;
 
+    /// False while flushes are far behind. A writer that carries on regardless will be blocked.
+    fn has_room(&self) -> bool;
+
     /// Replaces the group's sieve, until the store is closed.
     fn sift(&self, group: GroupId, sieve: Arc<dyn Sieve>);
 

@@ -19,9 +19,13 @@ const LARGE_RUNS: usize = 8;
 const MAX_HASTE: usize = 8;
 /// With this many runs a flush is due, however small they are.
 const MAX_RUNS: usize = 128;
+/// With this many flushes' worth gathered, writers are asked to pause.
+const FLUSHES_TO_PAUSE: usize = 2;
+/// With this many, one that has not paused is blocked.
+const FLUSHES_TO_BLOCK: usize = 3;
 
 pub struct Backlog {
-    /// A flush is due at this size. With twice as much, writes wait for it.
+    /// A flush is due at this size.
     flush_bytes: usize,
     state: Mutex<State>,
     merge_due: Condvar,
@@ -83,16 +87,24 @@ impl Backlog {
         is_due && !std::mem::replace(&mut state.is_flush_asked, true)
     }
 
+    pub fn has_room(&self) -> bool {
+        !self.is_behind(&self.state(), FLUSHES_TO_PAUSE)
+    }
+
     /// Blocks while the flushes are too far behind. Fails if one ever has.
     pub fn wait_for_room(&self) -> Result<(), DiskError> {
-        let must_wait = |it: &mut State| {
-            let is_flushing = it.failure.is_none() && (it.is_flush_asked || it.flushing > 0);
-            is_flushing
-                && (size_bytes(&it.runs) > 2 * self.flush_bytes || it.runs.len() > 2 * MAX_RUNS)
-        };
+        let must_wait = |it: &mut State| self.is_behind(it, FLUSHES_TO_BLOCK);
         let state = self.flush_ended.wait_while(self.state(), must_wait);
         let state = state.unwrap_or_else(PoisonError::into_inner);
         state.failure.clone().map_or(Ok(()), Err)
+    }
+
+    /// Whether more than `flushes` would take has gathered, and waiting will change that.
+    fn is_behind(&self, state: &State, flushes: usize) -> bool {
+        let is_flushing = state.failure.is_none() && (state.is_flush_asked || state.flushing > 0);
+        let runs = &state.runs;
+        is_flushing
+            && (size_bytes(runs) > flushes * self.flush_bytes || runs.len() > flushes * MAX_RUNS)
     }
 
     /// Runs `read` on the runs, oldest first. RocksDB has all that came before them.
@@ -167,5 +179,38 @@ impl Backlog {
 
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use base::GroupId;
+    use storage::Space;
+
+    use super::super::key::Prefix;
+    use super::super::run::Update;
+    use super::*;
+
+    fn run() -> Run {
+        let key = &Prefix::new(GroupId(16), Space::Latest).join(b"key");
+        let (mut run, value) = (Run::default(), Some(&[0; 1000][..]));
+        run.set(Update { key, value });
+        run
+    }
+
+    #[test]
+    fn a_writer_is_asked_to_pause_before_it_is_blocked_and_until_a_flush_ends() {
+        let backlog = Backlog::new(10 * run().size_bytes());
+        while backlog.has_room() {
+            let _is_flush_due = backlog.push(run());
+            backlog.wait_for_room().unwrap();
+        }
+        assert_eq!(backlog.read(<[_]>::len), 10 * FLUSHES_TO_PAUSE + 1);
+        let file = |_: &[Arc<Run>]| {
+            assert!(!backlog.has_room());
+            Ok(())
+        };
+        backlog.flush(file).unwrap();
+        assert!(backlog.has_room());
     }
 }

@@ -147,6 +147,10 @@ impl Store for RocksStore {
         self.backlog.wait_for_room()
     }
 
+    fn has_room(&self) -> bool {
+        self.backlog.has_room()
+    }
+
     fn sift(&self, group: GroupId, sieve: Arc<dyn Sieve>) {
         self.database.sieves.set(group, sieve);
     }

@@ -143,7 +143,11 @@ impl Group {
     fn appliable(&self) -> Option<Range<u64>> {
         let log = &self.raft.raft_log;
         let indexes = self.contents.applied()?.index + 1..log.committed.min(self.log().last()) + 1;
-        (!indexes.is_empty()).then_some(indexes)
+        (!indexes.is_empty() && self.store_has_room()).then_some(indexes)
+    }
+
+    pub(super) fn store_has_room(&self) -> bool {
+        self.context.congested_ticks.get().is_none()
     }
 
     fn apply_entry(&mut self, entry: &Entry, batch: &mut Batch) -> Result<(), DiskError> {

@@ -27,6 +27,7 @@ impl Group {
             Contents::Receiving { label, next } if label == offer && chunk.sequence < next => {
                 return Receipt::SendNext;
             }
+            _ if !self.store_has_room() => return Receipt::AskAgain,
             Contents::Receiving { label, next } if label == offer && chunk.sequence == next => {}
             _ if chunk.sequence == 0 && offer.position.index >= self.log().base().index => {
                 self.begin_install(&mut writes.store);

@@ -12,7 +12,8 @@ use crate::message::Body;
 
 /// How many messages may wait for one write. Any more are lost.
 const MAX_HELD_MESSAGES: usize = 1024;
-/// A disk that syncs nothing for this long, when the others' have, is stuck rather than slow.
+/// A disk is stuck rather than slow if for this long its store has no room, or it syncs nothing
+/// when the others' have.
 const STUCK_TICKS: u32 = 30;
 
 #[derive(Default)]
@@ -103,7 +104,8 @@ impl Group {
     }
 
     pub(super) fn is_disk_stuck(&self) -> bool {
-        self.syncs.overtaken_ticks >= STUCK_TICKS
+        let congested_ticks = self.context.congested_ticks.get().unwrap_or(0);
+        self.syncs.overtaken_ticks.max(congested_ticks) >= STUCK_TICKS
     }
 
     /// A configuration holds from the moment that it is in the log, so this is never put off.

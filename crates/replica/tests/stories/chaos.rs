@@ -163,6 +163,9 @@ impl Chaos<'_> {
     fn slow_down(&self, node: usize) {
         let latency = Duration::from_millis(self.cluster.sim.random().pick(&[5, 50, 400, 4000]));
         self.cluster.slow_disk(node, latency);
+        if self.cluster.sim.random().chance(0.3) {
+            self.cluster.machines[node].drive().congest();
+        }
     }
 
     fn other_than(&self, node: usize) -> usize {

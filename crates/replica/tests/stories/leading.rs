@@ -121,6 +121,30 @@ fn a_leader_whose_disk_alone_is_stuck_makes_way() {
 }
 
 #[test]
+fn a_store_with_no_room_holds_back_commands_and_costs_no_election() {
+    tell(&Settings::default(), async |cluster| {
+        let leadership = cluster.leadership_of(A).await;
+        cluster.machines[A].drive().congest();
+        let mut proposal = Box::pin(cluster.propose(&leadership));
+        let two_elections = Duration::from_secs(2);
+        assert!(cluster.is_slower_than(two_elections, &mut proposal).await);
+        cluster.machines[A].drive().mend();
+        assert_eq!(proposal.await, Ok(()));
+        assert!(leadership.is_current());
+    });
+}
+
+#[test]
+fn a_leader_whose_store_never_has_room_makes_way() {
+    tell(&Settings::default(), async |cluster| {
+        cluster.machines[A].drive().congest();
+        let a_few_seconds = Duration::from_secs(5);
+        let commit = cluster.commit(1);
+        assert!(!cluster.is_slower_than(a_few_seconds, commit).await);
+    });
+}
+
+#[test]
 fn an_election_ends_even_if_a_sync_outlasts_the_first_patience() {
     tell(&Settings::default(), async |cluster| {
         cluster.slow_disk(B, Duration::from_secs(2));

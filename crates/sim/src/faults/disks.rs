@@ -17,6 +17,10 @@ impl Saboteur {
             false => vec![self.holder()],
         };
         self.slow_down(&victims);
+        if self.random.chance(0.3) {
+            tracing::info!("{}'s store has no room", victims[0].name());
+            victims[0].drive().congest();
+        }
         self.linger().await;
         victims.iter().for_each(|victim| victim.drive().mend());
     }

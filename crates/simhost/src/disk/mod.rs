@@ -59,6 +59,7 @@ struct Device {
     store: RefCell<StoreState>,
     latency: RefCell<RangeInclusive<Duration>>,
     fault: Cell<Option<DiskFault>>,
+    is_congested: Cell<bool>,
     /// Counts crashes, to tell the present process's handles from earlier ones.
     life: Cell<u64>,
     in_use: Cell<bool>,
@@ -96,6 +97,7 @@ impl Drive {
             store: RefCell::default(),
             latency: RefCell::new(USUAL_LATENCY),
             fault: Cell::default(),
+            is_congested: Cell::default(),
             life: Cell::default(),
             in_use: Cell::default(),
             operations: RefCell::default(),
@@ -136,6 +138,11 @@ impl Drive {
         self.0.latency.replace(latency);
     }
 
+    /// The store says that it has no room, as if its flushes were far behind.
+    pub fn congest(&self) {
+        self.0.is_congested.set(true);
+    }
+
     pub fn fail(&self, fault: DiskFault) {
         self.0.fault.set(Some(fault));
     }
@@ -143,6 +150,7 @@ impl Drive {
     /// Ends any fault or slowness, even for the syncs and flushes that have begun.
     pub fn mend(&self) {
         self.0.fault.set(None);
+        self.0.is_congested.set(false);
         self.set_latency(USUAL_LATENCY);
         let soon = self.0.world.now() + *USUAL_LATENCY.end() * FLUSH_LATENCY_IN_SYNCS;
         self.0.log.borrow_mut().free_by(soon);

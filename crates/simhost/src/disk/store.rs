@@ -204,6 +204,10 @@ impl Store for Handle {
         Ok(())
     }
 
+    fn has_room(&self) -> bool {
+        !self.device.is_congested.get()
+    }
+
     /// It acts after the next batch, which has the commands that called for it. Before, it could
     /// take a value that they replace, which is harmless but would pass for history with the checks.
     fn sift(&self, group: GroupId, sieve: Arc<dyn Sieve>) {

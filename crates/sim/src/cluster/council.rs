@@ -7,6 +7,8 @@ use node::Spread;
 use super::{Cluster, Member};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// The operator interrupts a removal that takes this long, and begins it or another again.
+const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(3);
 
 impl Cluster {
     /// The founders and the spares that are enlisted and not buried.
@@ -34,13 +36,22 @@ impl Cluster {
         let (cluster, old) = (self.clone(), old.clone());
         self.host().spawn(async move {
             while !cluster.has_removed(&old) {
-                let admin = cluster.admin();
-                _ = admin.remove(old.name(), Spread::Keep, |_| {}).await;
+                let (admin, unwanted) = (cluster.admin(), cluster.revenant().unwrap_or(&old));
+                let removal = admin.remove(unwanted.name(), Spread::Keep, |_| {});
+                _ = cluster.host().timeout(LOOK_AGAIN_AFTER, removal).await;
                 cluster.host().sleep(RETRY_PAUSE).await;
             }
             old.bury();
             cluster.is_replacing_oracle.set(false);
         });
+    }
+
+    /// An oracle that was removed, woke with an empty disk, and joined as a new spare before it was
+    /// buried. It may be given the next seat, so the operator must remove it again.
+    fn revenant(&self) -> Option<&Member> {
+        let map = self.map();
+        let is_member = |name| map.members().any(|node| node.name == name);
+        (self.all_oracles()).find(|it| it.is_buried() && is_member(it.name()))
     }
 
     fn has_removed(&self, member: &Member) -> bool {

@@ -70,6 +70,13 @@ fn each_planted_bug_is_caught() {
             ..Search::of(0..MAX_SEEDS_TO_CATCH)
         };
         let findings = search.run(|findings| findings.failures.is_empty());
+        // A seed that fails anyway would seem to catch every bug.
+        if let Some(Finding { seed, .. }) = findings.failures.first() {
+            assert_passes(&Search {
+                fault: search.fault,
+                ..Search::of(*seed..seed + 1)
+            });
+        }
         findings.failures.is_empty()
     };
     let bugs = sim::bugs_to_catch();

@@ -57,8 +57,9 @@ impl Follower {
         }
     }
 
-    /// The map may be older than the disk. So a replica is told which roster leaves it out, and
-    /// stays if it has logged a later one, as does a group that this map has yet to hear of.
+    /// The map may be older than an open replica's log. So that is told which roster leaves it out,
+    /// and stays if it has logged a later one. The first map, which finds no replica open, is newer
+    /// than the disk: its leader confirmed it after this node started.
     fn discard_the_unwanted(&self, map: &ClusterMap) {
         for group in self.replicas.held() {
             let Some(id) = group.shard() else {

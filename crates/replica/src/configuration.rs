@@ -13,6 +13,7 @@
 use base::{NodeId, codec};
 use serde::{Deserialize, Serialize};
 
+use crate::message::MAX_COUNT;
 use crate::{Member, Roster};
 
 /// Begins an entry that holds a configuration. As the length of a command, it would be absurd.
@@ -85,14 +86,16 @@ impl Configuration {
 
     /// Whether a sound leader could have made this. `raft` would panic on any other.
     pub fn is_sound(&self) -> bool {
-        let is_unique = |node| self.members().filter(|it| it.node == node).count() == 1;
-        let mut nodes = self.members().map(|member| member.node);
         let is_swap_sound = self.swap.is_none_or(|(swap, _)| {
             swap.incoming.is_none_or(|node| names(&self.learners, node))
                 && swap.outgoing.is_none_or(|node| names(&self.voters, node))
                 && self.voters_after(swap).next().is_some()
         });
-        !self.voters.is_empty() && nodes.all(|node| node.0 > 0 && is_unique(node)) && is_swap_sound
+        self.number < MAX_COUNT
+            && !self.voters.is_empty()
+            && are_distinct(self.members())
+            && are_distinct(self.goal.members.iter())
+            && is_swap_sound
     }
 
     /// Those that a leader sends its log to.
@@ -229,9 +232,46 @@ fn names(members: &[Member], node: NodeId) -> bool {
     members.iter().any(|member| member.node == node)
 }
 
+/// `raft` takes node 0 for none.
+fn are_distinct<'a>(members: impl Iterator<Item = &'a Member> + Clone) -> bool {
+    let is_unique = |node| members.clone().filter(|it| it.node == node).count() == 1;
+    (members.clone()).all(|it| it.node.0 > 0 && is_unique(it.node))
+}
+
 fn is_majority<'a>(
     voters: impl Iterator<Item = &'a Member> + Clone,
     agrees: impl Fn(NodeId) -> bool,
 ) -> bool {
     2 * voters.clone().filter(|it| agrees(it.node)).count() > voters.count()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn roster(nodes: &[u32]) -> Roster {
+        let members = nodes.iter().map(|&node| Member {
+            node: NodeId(node),
+            address: "somewhere:1".into(),
+        });
+        let (version, members) = (0, members.collect());
+        Roster { version, members }
+    }
+
+    fn is_accepted(number: u64, goal: &[u32]) -> bool {
+        let configuration = Configuration {
+            number,
+            goal: roster(goal),
+            ..Configuration::stand_in(&roster(&[1, 2, 3]))
+        };
+        Configuration::from_entry(&configuration.to_entry()).is_some()
+    }
+
+    #[test]
+    fn a_configuration_that_could_have_no_sound_successor_is_refused() {
+        assert!(is_accepted(1, &[1, 2, 4]));
+        assert!(!is_accepted(1, &[1, 4, 4]));
+        assert!(!is_accepted(1, &[1, 2, 0]));
+        assert!(!is_accepted(u64::MAX, &[1, 2, 4]));
+    }
 }

@@ -11,6 +11,9 @@ use storage::Entry;
 
 use crate::configuration::Configuration;
 
+/// No real term or index comes near this, and no arithmetic on a smaller one overflows.
+pub const MAX_COUNT: u64 = 1 << 62;
+
 /// The place of an entry in a log. Of two logs, the one whose last position is greater is better.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Position {
@@ -76,6 +79,13 @@ pub struct Report {
     pub configuration: Rc<Configuration>,
     /// A roster that it was told the group has reached. It may have discarded what came before.
     pub reached: Option<u64>,
+}
+
+impl Report {
+    /// Whether a sound replica could have made this.
+    pub fn is_sound(&self) -> bool {
+        self.term.0 < MAX_COUNT && self.configuration.is_sound()
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

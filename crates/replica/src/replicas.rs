@@ -113,6 +113,7 @@ impl Replicas {
     /// have reached a roster later than any up to `version` that names this node, or be unwanted.
     ///
     /// Does nothing if the replica has logged a roster after `version`, which may have taken it back.
+    /// Only an open replica is asked, so for any other the word must be newer than this boot.
     pub fn discard(&self, group: GroupId, version: u64) {
         let is_back = |replica: &Group| replica.has_logged_roster_after(version);
         if self.with_groups(|groups| groups.get(&group).is_some_and(is_back))

@@ -13,10 +13,7 @@ use raft::{CAMPAIGN_TRANSFER, StateRole};
 use super::{Group, raft_id};
 use crate::configuration::Configuration;
 use crate::log;
-use crate::message::{Ballot, Body, Condition, Envelope, Message, Position};
-
-/// No real term or index comes near this, and no arithmetic on a smaller one overflows.
-const MAX_COUNT: u64 = 1 << 62;
+use crate::message::{Ballot, Body, Condition, Envelope, MAX_COUNT, Message, Position};
 
 impl Group {
     pub(super) fn take_message(&mut self, peer: NodeId, term: Term, message: Message) {

@@ -11,7 +11,7 @@ use storage::{Batch, Space};
 
 use super::apply::{Contents, Mark};
 use super::{Group, Writes};
-use crate::message::{Chunk, Label, Position, Receipt};
+use crate::message::{Chunk, Label, MAX_COUNT, Position, Receipt};
 
 impl Group {
     pub fn receive_chunk(&mut self, chunk: &Chunk, writes: &mut Writes) -> Receipt {
@@ -58,6 +58,7 @@ impl Group {
             && label.term == self.term()
             && self.raft.state == StateRole::Follower
             && label.log_base.index <= label.position.index
+            && label.position.index < MAX_COUNT
             && label.position.term <= label.term
     }
 

@@ -119,9 +119,7 @@ impl Group {
     }
 
     pub(super) fn take_answer(&mut self, peer: NodeId, answer: Answer) {
-        if self.peers[&peer].question != Some(answer.nonce)
-            || !answer.report.configuration.is_sound()
-        {
+        if self.peers[&peer].question != Some(answer.nonce) || !answer.report.is_sound() {
             return;
         }
         self.meet(peer, answer.boot);

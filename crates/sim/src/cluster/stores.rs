@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use base::{GroupId, Key};
+use base::{GroupId, Key, TableId};
 use shard::inspect::{self, Record};
-use storage::View;
+use storage::{Space, View};
 
 use super::{Cluster, Member};
 
@@ -22,6 +22,7 @@ impl Cluster {
         }
         let sifted = self.sifted();
         self.check_slots()?;
+        self.check_only_leftovers_were_taken(&sifted)?;
         self.check_nothing_is_left_behind()?;
         for group in self.groups() {
             let holders = self.holders(group);
@@ -63,6 +64,26 @@ impl Cluster {
             }
         }
         Ok(())
+    }
+
+    /// Replicas may differ by what any sieve has taken, so that must be history, or a dropped table's.
+    fn check_only_leftovers_were_taken(&self, sifted: &BTreeSet<Record>) -> Result<(), String> {
+        let is_dropped = |(space, key, _): &Record| {
+            let table = Key::from_bytes(key).map(|key| key.table());
+            *space == Space::Latest && table.is_some_and(|table| self.has_grave(table))
+        };
+        match (sifted.iter()).find(|it| !inspect::is_history(it) && !is_dropped(it)) {
+            Some(live) => Err(format!("a sieve took {live:?}, which is no leftover")),
+            None => Ok(()),
+        }
+    }
+
+    fn has_grave(&self, table: TableId) -> bool {
+        let (key, _) = shard::history::grave(table);
+        let group = self.map().shard_for(key.slot()).id.into();
+        let store = self.holders(group)[0].drive().inspect();
+        let grave = store.get(group, Space::Latest, key.as_bytes());
+        grave.expect(READABLE).is_some()
     }
 
     /// No split is under way, and each replica's own store gives it the slots that the map does.

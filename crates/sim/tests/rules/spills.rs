@@ -140,6 +140,25 @@ fn a_writer_does_not_wait_for_all_of_a_long_rollback() {
 }
 
 #[test]
+fn a_node_short_of_memory_has_middling_transactions_spill_but_not_small_ones() {
+    for (max_locked_bytes, is_short) in [(10_000, true), (1 << 30, false)] {
+        let mut settings = Settings::default();
+        settings.shard.max_locked_bytes = max_locked_bytes;
+        tell_with(settings, &[], async |bank| {
+            let rows = Vec::from_iter((1001..=2200).map(|id| format!("({id}, 1)")));
+            let many = format!("INSERT INTO accounts VALUES {}", rows.join(", "));
+            let (mut middling, mut small) = (bank.reader().await, bank.reader().await);
+            middling.run(&many).await.unwrap();
+            small.add(Bob, 1).await.unwrap();
+            bank.sim.sleep(SECOND).await;
+            let store = bank.leader(Bob).drive().inspect();
+            let has_spilled = shard::inspect::has_prepared(&*store, bank.group(Bob)).unwrap();
+            assert_eq!((has_spilled, bank.history(Bob).len()), (is_short, 1));
+        });
+    }
+}
+
+#[test]
 fn a_new_leader_undoes_a_spill_that_was_not_prepared() {
     tell_large(&[], async |bank| {
         let mut writer = spilled_transfer(bank).await;

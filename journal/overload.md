@@ -73,6 +73,10 @@ And while the detectors are finding deadlocks, shards report every 10 ms: 2 of 2
 would cost the oracles thousands of messages a second in clusters that never deadlock. The last cause was a
 rerun queueing behind its own earlier runs, which no detector sees. It now takes over from them: 0 of 48.
 
+On 100 further seeds, 3 failed, and traces show that none was starvation. In each, the writer had got past the dead
+coordinator's locks, and was waiting for one live client that thought for 400 ms between its statements, and so held a
+row for over a second. Nothing is promised of that wait.
+
 ## Left as it is
 
 A client that stops reading its rows, or stalls in a COPY, keeps its turn meanwhile.

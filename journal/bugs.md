@@ -115,3 +115,9 @@ Seed 1799072278154143: an audit of 32 rows took 106 ms, where 100 is allowed. It
 prepared spill covered every row, the seed's pages held one such row each, and each page waited for its own
 question to the home before the next was asked for. An answer holds for its snapshot for ever, so a scan now keeps
 those of its latest page with doubts. With only that changed, the same 32 pages took 71 ms rather than 102.
+
+## An imported snapshot could write to a table long since dropped
+
+Found by reading. An importer sees the tables of its snapshot, so its `INSERT` went to one that had been dropped, and
+perhaps created anew, minutes before, and was acknowledged. That is no race. Its first write to each table now
+looks for the table's grave, as of its own start.

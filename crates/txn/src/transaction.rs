@@ -1,5 +1,6 @@
 //! A running transaction: its snapshot, and how far it has got at each shard.
 
+use std::mem;
 use std::rc::Rc;
 
 use base::{Key, Slot, SlotRange, TableId, Timestamp, TxnId};
@@ -82,6 +83,18 @@ impl Transaction {
     /// If so, its [epoch](Self::catalog_epoch) is not that of its snapshot.
     pub fn has_imported_snapshot(&self) -> bool {
         self.snapshot != self.id.start()
+    }
+
+    /// Whether a table that its imported snapshot shows was dropped before it began, so that what
+    /// it wrote there would be lost. Only the first write to a table needs to ask.
+    pub async fn began_after_drop_of(&mut self, table: TableId) -> Result<bool, TxnError> {
+        if self.written_tables.contains(&table) {
+            return Ok(false);
+        }
+        let imported = mem::replace(&mut self.snapshot, self.id.start());
+        let grave = self.get(&[shard::history::grave(table).0]).await;
+        self.snapshot = imported;
+        Ok(grave?[0].is_some())
     }
 
     pub fn catalog_epoch(&self) -> CatalogEpoch {

@@ -361,6 +361,21 @@ fn an_importer_sees_the_rows_and_the_tables_of_its_snapshot() {
 }
 
 #[test]
+fn an_importer_cannot_write_to_a_table_that_was_dropped_before_it_began() {
+    tell(&[], async |bank| {
+        let past = bank.now().await;
+        let replace =
+            "DROP TABLE accounts; CREATE TABLE accounts (id int PRIMARY KEY, balance int)";
+        bank.teller().await.run(replace).await.unwrap();
+        for write in [WRITE, "INSERT INTO accounts VALUES (999, 1)"] {
+            let mut importer = bank.reader_at(past).await;
+            assert_eq!(importer.balances().await, [100, 100]);
+            assert_eq!(state(importer.run(write).await), "40001");
+        }
+    });
+}
+
+#[test]
 fn importers_of_one_snapshot_write_apart_and_fail_at_once_on_a_newer_version() {
     tell(&[], async |bank| {
         let past = bank.now().await;

@@ -34,6 +34,10 @@ impl Batch {
     }
 
     pub async fn send(self, table: &Table, txn: &mut Transaction) -> Result<Vec<Written>, Failure> {
+        // Boxed, so that an ordinary write stays a small future.
+        if txn.has_imported_snapshot() && Box::pin(txn.began_after_drop_of(table.id)).await? {
+            return Err(Failure::concurrent_definition(&table.name));
+        }
         let written = txn.write(self.changes).await;
         written.map_err(|error| Failure::in_table(table, error))
     }

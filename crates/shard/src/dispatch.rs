@@ -71,7 +71,7 @@ impl Shards {
                         let work = verbs::finish(leader.clone(), finish.verb);
                         let _deposed = leader.within_term(work).await;
                     }
-                    Err(Some(other)) => shards.node.router.pass_on(&other, &finish),
+                    Err(Some(other)) => shards.node.router.forward(&other, &finish),
                     Err(None) => {}
                 }
             });

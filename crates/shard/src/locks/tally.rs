@@ -31,14 +31,14 @@ pub struct Tally {
     bounds: Bounds,
     next_place: Place,
     /// In order of arrival.
-    undecided: VecDeque<Undecided>,
+    undecided: VecDeque<Reserved>,
     /// In order of commit.
     committed: VecDeque<Committed>,
     /// How many of `committed` are folded, and on their way to the store.
     folded: usize,
 }
 
-struct Undecided {
+struct Reserved {
     place: Place,
     holder: Rc<Participant>,
     increment: Increment,
@@ -97,7 +97,7 @@ impl Tally {
         self.bounds.reserve(&increment).expect(WITHIN_BOUNDS);
         let (place, holder) = (self.next_place, holder.clone());
         self.next_place += 1;
-        self.undecided.push_back(Undecided {
+        self.undecided.push_back(Reserved {
             place,
             holder,
             increment,
@@ -169,7 +169,7 @@ impl Tally {
     }
 
     pub fn in_doubt_for(&self, snapshot: Timestamp) -> Vec<Edit> {
-        let edit = |it: &Undecided| {
+        let edit = |it: &Reserved| {
             it.holder
                 .edit_for(snapshot, || Effect::Add(it.increment.clone()))
         };

@@ -101,7 +101,7 @@ impl Router {
     }
 
     /// Sends `message` to one replica, or loses it.
-    pub(crate) fn pass_on(&self, replica: &Address, message: &ToShard<impl Verb>) {
+    pub(crate) fn forward(&self, replica: &Address, message: &ToShard<impl Verb>) {
         self.0.links.to(replica).send(message);
     }
 

@@ -26,7 +26,7 @@ const CUT_PATIENCE: Duration = Duration::from_millis(300);
 /// The pause before a cut, or the news of one, is tried again.
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// The cut is put off while unprepared locks take more than this, since they go in one message.
-const MAX_BEQUEST_BYTES: usize = MAX_FRAME_BYTES / 2;
+const MAX_SENT_BEQUEST_BYTES: usize = MAX_FRAME_BYTES / 2;
 
 /// A source does one thing at a time: it copies to an heir, or tells one that it has inherited.
 #[derive(Default)]
@@ -192,7 +192,7 @@ impl Cession {
         let seat = self.seat.clone();
         let leader = seat.leader().ok_or(Dropped)?;
         let mut bequest = leader.bequest();
-        if codec::encode(&bequest).len() > MAX_BEQUEST_BYTES {
+        if codec::encode(&bequest).len() > MAX_SENT_BEQUEST_BYTES {
             return Ok(None);
         }
         let stopped_at = seat.node.host.now();

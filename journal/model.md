@@ -36,6 +36,12 @@ Letting a home forget a finished decision has since brought the three to 2,927,6
 5,049,600 states, and added two variants. The mark is one step there, taken when no shard has the writer
 prepared. How it is gathered is outside the model.
 
+Floors and early commit timestamps then took them to 18,153,969, 18,578,619 and 32,632,820. Many of those
+differed only in what no step would read again, such as a floor that no writer has yet to meet. Dropping
+that leaves 10,945,915, 10,507,616 and 12,972,012, and each variant still breaks its promise. The crate's
+tests took 307 s of CPU, and now take 220: two minutes, two at a time, in 800 MiB. Giving each search six
+threads made that 340 s, so each keeps to one.
+
 ## What it found
 
 No fault in the protocol. Each variant fails, so none of those rules is spare. A new leader needs all

@@ -115,6 +115,25 @@ impl World {
         self.time
     }
 
+    /// Drops what no step will read again, so that states that are alike are equal.
+    fn tidy(&mut self) {
+        for (number, shard) in self.shards.iter_mut().enumerate() {
+            if !self.writers.iter().any(|it| it.may_meet_floor(number)) {
+                shard.floor = 0;
+            }
+            if !self.writers[number].may_meet_note() {
+                shard.note = 0;
+            }
+        }
+        // It answers only the reader, who takes a row once.
+        if let Some(Deposed { shard, .. }) = &mut self.deposed {
+            (shard.floor, shard.note, shard.earlier_lease) = (0, 0, None);
+            if self.reader.has_read() {
+                (shard.versions, shard.holds) = Default::default();
+            }
+        }
+    }
+
     /// The truth, whether or not the home still knows it.
     fn decision(&self, writer: usize) -> Option<Outcome> {
         self.shards[writer].decision
@@ -168,6 +187,7 @@ impl Model for Protocol {
         if !self.may_turn_to_deposed(&world) {
             world.deposed = None;
         }
+        world.tidy();
         Some(world)
     }
 

@@ -26,6 +26,10 @@ pub enum Leader {
 }
 
 impl Reader {
+    pub fn has_read(&self) -> bool {
+        self.row.is_some()
+    }
+
     /// What its client is told, once nothing is in doubt.
     pub fn answer(&self) -> Option<Row> {
         self.row.filter(|_| self.doubts == [Hold::Free; 2])

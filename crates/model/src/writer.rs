@@ -42,6 +42,22 @@ pub enum Step {
     End(Outcome),
 }
 
+impl Writer {
+    /// Whether it may yet prepare at `shard` with a commit timestamp that the floor could rule out.
+    pub fn may_meet_floor(&self, shard: usize) -> bool {
+        match self.phase {
+            Phase::Idle => true,
+            Phase::Running(progress, _) => progress[shard] != Progress::Prepared,
+            Phase::Proposing(_) | Phase::Ended(_) => false,
+        }
+    }
+
+    /// Whether it may yet ask its home for a decision.
+    pub fn may_meet_note(&self) -> bool {
+        !matches!(self.phase, Phase::Ended(_))
+    }
+}
+
 impl Protocol {
     pub(crate) fn writer_steps(&self, world: &World, writer: usize, mut offer: impl FnMut(Step)) {
         match world.writers[writer].phase {

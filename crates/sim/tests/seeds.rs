@@ -46,12 +46,15 @@ fn shortcut(bug: &str) -> Option<Fault> {
         "ignore-earlier-lease" | "read-past-lease" | "trust-unconfirmed-oracle-batch" => {
             Fault::Depose
         }
+        "admit-a-blind-write-twice" => Fault::BadNetwork,
+        "vote-by-own-old-log" => Fault::LoseLastCopy,
+        "import-under-todays-schema" => Fault::StepClock,
+        "leave-a-commit-off-the-floor" => Fault::SlowDisk,
         "leave-half-a-snapshot-unmarked" => Fault::InterruptSnapshot,
         "rerun-unknown-outcome" | "roll-back-unknown-outcome" => Fault::Maroon,
-        "honour-an-old-bequest" | "restart-an-interrupted-write" | "shorten-a-lease-too-far" => {
-            Fault::Terminate
-        }
-        "deal-a-write-to-one-half"
+        "honour-an-old-bequest" | "restart-an-interrupted-write" => Fault::Terminate,
+        "abandon-heir-unasked"
+        | "deal-a-write-to-one-half"
         | "keep-an-earlier-attempt"
         | "leave-an-heir-waiting"
         | "split-without-decisions"

@@ -22,6 +22,7 @@ struct Trap {
     caught: RefCell<Option<[String; 2]>>,
     sprung: Signal,
     is_open: Cell<bool>,
+    loses_decisions: Cell<bool>,
 }
 
 impl Saboteur {
@@ -65,7 +66,7 @@ impl Saboteur {
         // So that the rest of the split meets transactions in flight.
         _ = self.host.timeout(MAX_AMBUSH / 2, self.mid_burst()).await;
         let victim = self.random.pick(&[source.clone(), source.clone(), heir]);
-        match self.random.below(6) {
+        match self.random.below(8) {
             0 => network.release(),
             1 | 2 => self.cut_unheard(&source).await,
             3 => {
@@ -78,6 +79,7 @@ impl Saboteur {
                 self.crash(&[victim]).await;
                 network.release();
             }
+            5 | 6 => self.cut_undecided(&trap).await,
             _ => self.overtake(&source, &trap).await,
         }
     }
@@ -92,6 +94,14 @@ impl Saboteur {
         network.release();
         self.idle(300).await;
         network.heal();
+    }
+
+    /// Readers pass transactions whose decisions, asked for again, reach only the heir.
+    async fn cut_undecided(&self, trap: &Trap) {
+        trap.loses_decisions.set(true);
+        _ = self.host.timeout(MAX_AMBUSH / 2, self.mid_burst()).await;
+        self.idle(200).await;
+        self.cluster.network.release();
     }
 
     /// The source's leader is replaced without knowing, and what it had sent arrives late.
@@ -115,8 +125,14 @@ impl Saboteur {
         let trap = Rc::new(Trap::default());
         let set = trap.clone();
         self.cluster.network.intercept(move |frame| {
-            let is_step = |label| matches!(label, Label::Request(it, _) if it == method);
-            if set.is_open.get() || !rpc::labels(frame.bytes).any(is_step) {
+            let asks = |method| {
+                rpc::labels(frame.bytes)
+                    .any(|it| matches!(it, Label::Request(it, _) if it == method))
+            };
+            if set.loses_decisions.get() && asks(Method::Decide) {
+                return Fate::Lose;
+            }
+            if set.is_open.get() || !asks(method) {
                 return Fate::Deliver;
             }
             if to_pass > 0 {

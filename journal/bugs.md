@@ -121,3 +121,9 @@ those of its latest page with doubts. With only that changed, the same 32 pages 
 Found by reading. An importer sees the tables of its snapshot, so its `INSERT` went to one that had been dropped, and
 perhaps created anew, minutes before, and was acknowledged. That is no race. Its first write to each table now
 looks for the table's grave, as of its own start.
+
+## A DROP TABLE failed as a duplicate key
+
+Seed 424 under `interrupt-snapshot` passed for the catch of a planted bug, until each catching seed was also run
+with nothing planted. A drop deleted the table's definition and then lost that lock. Another dropped the table,
+and the first then found the grave already dug, and said 23505. It now says 40001, like any other race of schemas.

@@ -1,8 +1,10 @@
 //! Statements at the edges: larger than their bounds, and racing with changes to the schema.
 
+use futures_lite::future::zip;
 use node::Settings;
+use rpc::{Label, Method};
 use sim::{Client, Cluster, Failure, Layout, Protocol, Reply, Request};
-use simhost::Sim;
+use simhost::{Fate, Sim};
 
 /// Tells a story of two clients, each on its own coordinator.
 fn tell(settings: Settings, story: impl AsyncFnOnce(&mut Client, &mut Client)) {
@@ -220,4 +222,40 @@ fn large_transactions_that_together_overflow_a_nodes_memory_all_commit() {
         let total = run(db, "SELECT sum(length(c)) FROM t").await;
         assert_eq!(total, [[1_590_000]]);
     });
+}
+
+/// With several names, some table's definition is on another shard than its grave.
+#[test]
+fn a_drop_that_is_overtaken_between_its_two_writes_is_told_to_retry() {
+    for name in ["a", "b", "c", "d"] {
+        let sim = Sim::new(0);
+        sim.run(async {
+            let cluster = Cluster::start(&sim, &Layout::default()).await;
+            let mut slow = cluster.connect(0).await.unwrap();
+            let mut quick = cluster.connect(1).await.unwrap();
+            let create = format!("CREATE TABLE {name} (id bigint PRIMARY KEY)");
+            run(&mut slow, &create).await;
+            run(&mut slow, "BEGIN; SELECT ledgerline.snapshot_timestamp()").await;
+
+            // Its coordinator falls silent at the second write, and so loses the first one's lock.
+            let (network, mut writes) = (sim.network(), 0);
+            network.intercept(move |frame| {
+                let is_write = |label| matches!(label, Label::Request(Method::Write, _));
+                let is_slow = frame.from == "coordinator-1";
+                writes += usize::from(is_slow && rpc::labels(frame.bytes).any(is_write));
+                match is_slow && writes >= 2 {
+                    true => Fate::Hold,
+                    false => Fate::Deliver,
+                }
+            });
+            let drop = format!("DROP TABLE {name}");
+            let overtake = async {
+                sim.wait_until(|| network.frames_held() > 0).await;
+                run(&mut quick, &drop).await;
+                network.release();
+            };
+            let (outcome, ()) = zip(slow.execute(&drop), overtake).await;
+            assert_eq!(state(outcome), "40001");
+        });
+    }
 }

@@ -93,14 +93,25 @@ pub async fn remove(txn: &mut Transaction, table: &Table) -> Result<(), Failure>
     // One statement may name a table twice.
     if written != [Written::Unmatched] {
         let (key, row) = txn::grave(table.id);
-        txn.write(vec![(key, Change::Insert(row))]).await?;
+        write_key(txn, &table.name, key, Change::Insert(row)).await?;
     }
     Ok(())
 }
 
 async fn write(txn: &mut Transaction, name: &str, change: Change) -> Result<Vec<Written>, Failure> {
+    write_key(txn, name, key_of(name), change).await
+}
+
+/// Any clash is with another change to the table `name`, even one at its grave: the lock on its
+/// definition may have been lost meanwhile.
+async fn write_key(
+    txn: &mut Transaction,
+    name: &str,
+    key: Key,
+    change: Change,
+) -> Result<Vec<Written>, Failure> {
     txn.changes_catalog();
-    match txn.write(vec![(key_of(name), change)]).await {
+    match txn.write(vec![(key, change)]).await {
         Ok(written) => Ok(written),
         Err(TxnError::Conflict(_) | TxnError::Duplicate(_)) => {
             Err(Failure::concurrent_definition(name))

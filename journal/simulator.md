@@ -82,6 +82,11 @@ Now all are caught. `./dev sim --planted --from 0` gave these; the numbers move 
 | `admit-a-blind-write-twice` | 527 | a node's own assertion |
 | `ignore-earlier-lease` | 652 | a wrong answer |
 
+With 58 bugs the test took minutes, most of it on a few. Each of those now has the fault that suits it. One,
+`split-without-the-lease`, was caught by 2 seeds in 2,599 until a split was made to outrun lost decisions, and
+then by 8 in 201. All of `tests/seeds.rs` takes 570 s of CPU, and 100 MiB on six cores. A catch counts only if
+its seed passes with nothing planted: twice, a seed that failed anyway had stood in for planted bugs.
+
 So a subtle real bug may well need many hundreds of seeds. `cargo test` runs only 200, and is no substitute
 for a long run.
 

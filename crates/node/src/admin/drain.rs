@@ -10,7 +10,7 @@ use base::{GroupId, NodeId};
 use placement::messages::{PATIENCE, Stand};
 use placement::{ClusterMap, NodeInfo, Role, Standing, Survey};
 
-use super::objection::{check_dismissal, check_drain, check_replacement};
+use super::objection::{check_dismissal, check_drain, check_newcomer, check_replacement};
 use super::{Admin, Objection, Spread};
 
 const PAUSE: Duration = Duration::from_millis(250);
@@ -154,9 +154,11 @@ fn count_held(map: &ClusterMap, node: NodeId) -> usize {
 fn progress(survey: &Survey, map: &ClusterMap, node: &NodeInfo) -> Progress {
     let status = survey.status();
     let shown = status.nodes.iter().find(|it| it.id == Some(node.id));
-    let objection = (node.role == Role::Data)
-        .then(|| check_drain(survey, map, node, Spread::Forgo).err())
-        .flatten();
+    let objection = match node.role {
+        Role::Data => check_drain(survey, map, node, Spread::Forgo).err(),
+        Role::Oracle => check_newcomer(survey, map).err(),
+        Role::Coordinator => None,
+    };
     let leaderless = status.map.leader.is_none().then_some(Objection::NoLeader);
     Progress {
         replicas: count_held(map, node.id),

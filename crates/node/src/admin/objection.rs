@@ -43,6 +43,11 @@ pub enum Objection {
     )]
     OracleDown { name: String, down: String },
     #[error(
+        "the oracle {0} was given the seat, and is down\n\
+         hint: bring it back, or start another spare and then: ledgerline node remove {0}"
+    )]
+    NewcomerDown(String),
+    #[error(
         "{0} is a coordinator, which holds nothing to drain\n\
          hint: send its clients elsewhere, then: ledgerline node remove {0}"
     )]
@@ -175,6 +180,14 @@ pub(super) fn check_replacement(
             Err(Objection::OracleDown { name, down })
         }
         None => Ok(()),
+    }
+}
+
+/// Checks that the oracle that is taking a seat, if any is, still runs.
+pub(super) fn check_newcomer(survey: &Survey, map: &ClusterMap) -> Result<(), Objection> {
+    match map.council().newcomer() {
+        Some(it) if survey.of(it).is_none() => Err(Objection::NewcomerDown(it.name.clone())),
+        _ => Ok(()),
     }
 }
 

@@ -154,6 +154,23 @@ fn an_oracle_is_not_removed_without_a_spare_or_while_another_is_down() {
 }
 
 #[test]
+fn a_removal_that_waits_for_a_dead_newcomer_says_which_to_remove() {
+    tell(async |cluster| {
+        cluster.found().await;
+        add_spare(cluster, "oracle-4", "oracle-1").await;
+        cluster.crash(&["oracle-4"]);
+        let (admin, is_told) = (cluster.admin(), Cell::new(false));
+        let removal = admin.remove("oracle-3", Spread::Keep, |progress| {
+            let obstacle = progress.obstacle.as_deref().unwrap_or_default();
+            is_told.set(obstacle.ends_with("ledgerline node remove oracle-4"));
+        });
+        let told = cluster.sim.wait_until(|| is_told.get());
+        select(pin!(removal), pin!(told)).await;
+        assert!(is_told.get());
+    });
+}
+
+#[test]
 fn a_replacement_whose_newcomer_dies_can_be_called_off_or_given_another() {
     for has_second_spare in [false, true] {
         tell(async |cluster| {

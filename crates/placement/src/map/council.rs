@@ -81,6 +81,11 @@ impl Council {
         seats.contains(&node) && newcomer.is_none_or(|it| it == node)
     }
 
+    /// Who has been given a seat, while the groups have yet to move.
+    pub fn newcomer(&self) -> Option<&NodeInfo> {
+        (self.oracles.iter()).find(|it| Some(it.id) == self.seating.newcomer)
+    }
+
     /// Who would get the next seat: the spare that joined last.
     pub fn spare(&self) -> Option<&NodeInfo> {
         let is_spare = |it: &&NodeInfo| it.standing == Standing::Active && !self.is_holder(it.id);

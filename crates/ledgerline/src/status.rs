@@ -79,8 +79,9 @@ fn verdict(status: &ClusterStatus) -> String {
 }
 
 /// Whether the cluster has finished doing without this node.
+/// Only shards' replicas are counted, and an oracle that holds nothing is removed at once.
 fn is_emptied(node: &NodeStatus) -> bool {
-    node.standing != Standing::Active && node.replicas == 0
+    node.standing != Standing::Active && node.role == Role::Data && node.replicas == 0
 }
 
 fn state(node: &NodeStatus) -> String {
@@ -244,6 +245,7 @@ fn departure(node: &NodeStatus) -> Option<String> {
     let next = format!("to be rid of it, run `ledgerline node remove {name}`");
     Some(match (node.standing, is_emptied(node)) {
         (Standing::Active | Standing::Removed, _) => return None,
+        _ if node.role == Role::Oracle => format!("{name} is being replaced"),
         (Standing::Draining, false) => format!("{name} is being drained, with {left} to go"),
         (Standing::Draining, true) => format!("{name} is drained; {next}"),
         (Standing::Lost, false) => {

@@ -286,10 +286,15 @@ impl<'a> Trial<'a> {
         })
     }
 
-    /// A node may halt only for a disk that really failed.
+    /// A node may halt only for a disk that really failed, or because an operator removed it.
     fn check_halts(&self) -> Result<(), Violation> {
-        for member in self.cluster.members() {
-            let is_excused = |why: &String| why.contains(simhost::SIMULATED_FAULT);
+        let cluster = &self.cluster;
+        let durable = cluster.all_oracles().chain(&*cluster.data_nodes);
+        let removal = placement::Refusal::Removed.to_string();
+        for member in durable.chain(&*cluster.coordinators) {
+            let is_excused = |why: &String| {
+                why.contains(simhost::SIMULATED_FAULT) || member.is_buried() && *why == removal
+            };
             if let Some(why) = member.halts().into_iter().find(|why| !is_excused(why)) {
                 return Err(Violation(format!("{} halted: {why}", member.name())));
             }

@@ -170,6 +170,7 @@ impl<'a> Trial<'a> {
         self.settle().await?;
         let versions = cluster.versions().into_iter();
         let versions: Vec<_> = versions.filter_map(|it| self.decode(it)).collect();
+        check::check_refusals(&clients.history(), self.may_overload())?;
         check::check(
             &clients.history(),
             &versions,
@@ -181,6 +182,13 @@ impl<'a> Trial<'a> {
             virtual_time: self.sim.now(),
             fingerprint: self.sim.fingerprint(),
         })
+    }
+
+    /// Whether the clients, and one more such as the auditor, exceed a bound on crowds or on turns.
+    fn may_overload(&self) -> bool {
+        let mut settings = self.cluster.members().map(Member::settings);
+        settings
+            .any(|it| it.shard.max_crowd.min(it.postgres.max_running) <= self.clients.load.clients)
     }
 
     async fn endure(&self, Scenario { faults, span, .. }: &Scenario) -> Result<Summary, Violation> {

@@ -6,6 +6,7 @@
 mod ages;
 mod fates;
 mod model;
+mod refusals;
 #[cfg(test)]
 mod tests;
 mod timeline;
@@ -17,18 +18,20 @@ use base::Timestamp;
 
 use self::fates::{Fate, Guess};
 use self::model::{Key, Model, Twin, Writes};
+pub use self::refusals::check_refusals;
 use self::timeline::Timeline;
 use crate::workload::{Answer, Record, Row, Shape, Statement, Table};
 
 /// Failures that say nothing of the data: a conflict or outage, an unknown outcome, a deadlock, a
 /// statement timeout, a snapshot too old, a coordinator that is stopping, a crowded row.
+/// The last three must have a cause, which [`ages`] and [`refusals`] look for.
 const TRANSIENT: [&str; 7] = [
     "40001",
     "40003",
     "40P01",
-    "53000",
+    refusals::OVERLOADED,
     "57014",
-    "57P01",
+    refusals::STOPPING,
     ages::TOO_OLD,
 ];
 

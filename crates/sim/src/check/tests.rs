@@ -45,6 +45,7 @@ impl History {
             failure: None,
             outcome: Outcome::Committed,
             reported_commit: None,
+            met_a_stop: false,
         })
     }
 

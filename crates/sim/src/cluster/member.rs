@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use base::{GroupId, Host};
-use node::{Config, Node, Role};
+use node::{Config, Node, Role, Settings};
 use placement::ClusterMap;
 use replica::ReplicaStatus;
 use simhost::Machine;
@@ -30,7 +30,8 @@ pub struct Member {
     life: Rc<Cell<Life>>,
     /// As it stood when the node was last restarted.
     earlier_map: Rc<RefCell<Option<Rc<ClusterMap>>>>,
-    is_stopping: Rc<Cell<bool>>,
+    /// The lives in which it was told to stop, numbered as by [`Member::starts`].
+    terminated: Rc<RefCell<Vec<u64>>>,
 }
 
 impl Member {
@@ -42,12 +43,16 @@ impl Member {
             starts: Rc::default(),
             earlier_map: Rc::default(),
             life: Rc::new(Life::Spare.into()),
-            is_stopping: Rc::default(),
+            terminated: Rc::default(),
         }
     }
 
     pub fn role(&self) -> Role {
         self.config.role
+    }
+
+    pub fn settings(&self) -> &Settings {
+        &self.config.settings
     }
 
     /// Makes it a part of the cluster, and starts it.
@@ -79,7 +84,6 @@ impl Member {
         self.machine.restart();
         self.earlier_map.replace(self.map());
         self.node.take();
-        self.is_stopping.set(false);
         self.starts.update(|starts| starts + 1);
         let (host, config, node) = (self.host(), Config::clone(&self.config), self.node.clone());
         let disk = (self.role() != Role::Coordinator).then(|| self.disk());
@@ -94,7 +98,7 @@ impl Member {
         let (Some(node), life) = (self.node(), self.starts()) else {
             return self.crash();
         };
-        self.is_stopping.set(true);
+        self.terminated.borrow_mut().push(life);
         let has_wound_down = Rc::new(Cell::new(false));
         let flag = has_wound_down.clone();
         self.host().spawn(async move {
@@ -109,6 +113,11 @@ impl Member {
         }
     }
 
+    /// Whether it was told to stop after its start numbered `life`, and before the next.
+    pub fn was_terminated(&self, life: u64) -> bool {
+        self.terminated.borrow().contains(&life)
+    }
+
     /// How many times it has been started.
     pub fn starts(&self) -> u64 {
         self.starts.get()
@@ -116,7 +125,7 @@ impl Member {
 
     /// Starts the node unless it is up and means to stay so.
     pub fn revive(&self) {
-        if !self.is_up() || self.is_stopping.get() {
+        if !self.is_up() || self.was_terminated(self.starts()) {
             self.start();
         }
     }

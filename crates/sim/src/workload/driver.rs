@@ -254,6 +254,7 @@ impl Clients {
             let give_up = async { Err(self.lose_patience(open.coordinator, open.life).await) };
             or(set, give_up).await.ok()?;
         }
+        let (server, life) = (&self.cluster.coordinators[open.coordinator], open.life);
         let mut record = Record::begin(plan, open.coordinator, self.now());
         let session = Session {
             host: &self.host,
@@ -271,6 +272,7 @@ impl Clients {
             Ok(()) => *line = interruption.is_none().then_some(open),
             Err(HungUp) => record.ended = self.now(),
         }
+        record.met_a_stop = server.was_terminated(life);
         tracing::debug!("{record}");
         let outcome = record.outcome;
         if outcome == Outcome::Committed && record.wrote() {

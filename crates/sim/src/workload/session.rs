@@ -23,6 +23,7 @@ impl Record {
             failure: None,
             outcome: Outcome::Aborted,
             reported_commit: None,
+            met_a_stop: false,
         }
     }
 }

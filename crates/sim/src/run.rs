@@ -7,6 +7,7 @@ use std::time::Duration;
 use base::{Key, TableId};
 use futures_lite::future::or;
 use futures_util::future::join;
+use node::Refusal;
 use simhost::Sim;
 use value::Value;
 
@@ -294,14 +295,14 @@ impl<'a> Trial<'a> {
         })
     }
 
-    /// A node may halt only for a disk that really failed, or because an operator removed it.
+    /// A node may halt only for a disk that really failed, or because the map really removed it.
     fn check_halts(&self) -> Result<(), Violation> {
-        let cluster = &self.cluster;
-        let durable = cluster.all_oracles().chain(&*cluster.data_nodes);
-        let removal = placement::Refusal::Removed.to_string();
-        for member in durable.chain(&*cluster.coordinators) {
+        let (map, dismissal) = (self.cluster.map(), Refusal::Removed.to_string());
+        for member in self.cluster.everyone() {
+            let mut ids = map.nodes().iter().filter(|it| it.name == member.name());
+            let was_removed = ids.any(|it| map.has_removed(it.id));
             let is_excused = |why: &String| {
-                why.contains(simhost::SIMULATED_FAULT) || member.is_buried() && *why == removal
+                why.contains(simhost::SIMULATED_FAULT) || (was_removed && *why == dismissal)
             };
             if let Some(why) = member.halts().into_iter().find(|why| !is_excused(why)) {
                 return Err(Violation(format!("{} halted: {why}", member.name())));

@@ -170,6 +170,12 @@ impl Cluster {
         durable.chain(&*self.coordinators)
     }
 
+    /// With the spares and the buried.
+    pub fn everyone(&self) -> impl Iterator<Item = &Member> {
+        let durable = self.all_oracles().chain(&*self.data_nodes);
+        durable.chain(&*self.coordinators)
+    }
+
     pub fn living_data_nodes(&self) -> impl Iterator<Item = &Member> {
         self.data_nodes.iter().filter(|member| member.is_living())
     }

@@ -187,6 +187,20 @@ fn an_error_needs_a_reason() {
     assert!(verdict(2).contains("justifies"));
 }
 
+#[test]
+fn a_refusal_needs_a_cause() {
+    let passes = |state: &str, met_a_stop, may_overload| {
+        let mut history = History::new();
+        let record = history.run(2..3, vec![]);
+        let (state, message) = (state.to_owned(), String::new());
+        record.failure = Some(Failure::Sql { state, message });
+        record.met_a_stop = met_a_stop;
+        check_refusals(&history.records, may_overload).is_ok()
+    };
+    assert!(passes("57P01", true, false) && !passes("57P01", false, true));
+    assert!(passes("53000", false, true) && !passes("53000", true, false));
+}
+
 fn delete(count: usize) -> Step {
     let delete = Statement::Delete(Table::Items, Filter::Id(1));
     (delete, Answer::Changed(count))

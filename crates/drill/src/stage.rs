@@ -12,6 +12,7 @@ mod harms;
 mod relay;
 mod schedule;
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
@@ -159,15 +160,26 @@ fn groups(status: &ClusterStatus) -> impl Iterator<Item = &GroupStatus> {
 }
 
 /// How far the terms rose, in those groups that the map has neither made nor moved meanwhile.
+/// A group whose lead has gone where the map newly wants it is excused the one election.
 fn elections(before: &ClusterStatus, after: &ClusterStatus) -> u64 {
     let shards = before.shards.iter().filter_map(|old| {
         let new = after.shards.iter().find(|it| it.id == old.id)?;
         Some((&old.group, &new.group))
     });
     let pairs = shards.chain([(&before.oracle, &after.oracle), (&before.map, &after.map)]);
-    let unmoved = pairs.filter(|(old, new)| old.replicas == new.replicas);
-    let rises = unmoved.filter_map(|(old, new)| Some(new.term?.0.saturating_sub(old.term?.0)));
-    rises.sum()
+    pairs
+        .filter_map(|(old, new)| unplanned_elections(old, new))
+        .sum()
+}
+
+fn unplanned_elections(old: &GroupStatus, new: &GroupStatus) -> Option<u64> {
+    let is_unmoved = BTreeSet::from_iter(&old.replicas) == BTreeSet::from_iter(&new.replicas);
+    let preferred = new.replicas.first();
+    let was_handed_over = preferred != old.replicas.first()
+        && preferred != old.leader.as_ref()
+        && preferred == new.leader.as_ref();
+    let rise = new.term?.0.saturating_sub(old.term?.0);
+    is_unmoved.then(|| rise.saturating_sub(was_handed_over.into()))
 }
 
 fn trouble(status: &ClusterStatus) -> Option<String> {
@@ -180,4 +192,28 @@ fn trouble(status: &ClusterStatus) -> Option<String> {
     let changing = changing.map(|shard| format!("shard {} is moving or splitting", shard.id));
     let waiting = groups(status).find_map(|group| group.waiting.clone());
     unwell.or(waiting).or(changing)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn group(replicas: &str, leader: char, term: u64) -> GroupStatus {
+        GroupStatus {
+            replicas: replicas.chars().map(String::from).collect(),
+            leader: Some(leader.into()),
+            term: Some(base::Term(term)),
+            waiting: None,
+        }
+    }
+
+    #[test]
+    fn a_new_order_excuses_only_the_election_that_it_asks_for() {
+        let since = |new| unplanned_elections(&group("abc", 'a', 1), &new);
+        assert_eq!(since(group("bac", 'b', 2)), Some(0));
+        assert_eq!(since(group("bac", 'b', 3)), Some(1));
+        assert_eq!(since(group("bac", 'c', 2)), Some(1));
+        assert_eq!(since(group("acb", 'a', 2)), Some(1));
+        assert_eq!(since(group("abd", 'a', 2)), None);
+    }
 }

@@ -167,3 +167,18 @@ fn an_old_copy_or_a_torn_tail_loses_synced_entries() {
     assert_eq!(after(&|| machine.drive().restore(&old)), 1..2);
     assert!(after(&|| machine.drive().wipe()).is_empty());
 }
+
+#[test]
+fn mending_a_slow_drive_hastens_a_flush_that_it_has_begun() {
+    let sim = Sim::new(0);
+    let machine = sim.machine("slow");
+    machine.drive().set_latency(4 * SECOND..=4 * SECOND);
+    sim.run(async {
+        let store = machine.disk().store;
+        let mut flush = store.flush();
+        assert!(sim.host().timeout(SECOND, &mut flush).await.is_err());
+        machine.drive().mend();
+        let outcome = sim.host().timeout(SECOND / 100, flush).await;
+        outcome.unwrap().unwrap();
+    });
+}

@@ -18,6 +18,8 @@ use crate::cluster::{ALL_NODES, Cluster, NODES, tiny};
 use crate::plan::Plan;
 
 const USUAL_SEEDS: Range<u64> = 0..200;
+/// A mended disk was still busy with a slow flush. The faults that these draw have since changed, so
+/// passing shows nothing about that: `mending_a_slow_drive_hastens_a_flush_that_it_has_begun` does.
 const SEEDS_THAT_ONCE_FAILED: [u64; 2] = [300_531, 301_122];
 const FAULTS: usize = 40;
 const MAX_RECOVERY: Duration = Duration::from_secs(30);

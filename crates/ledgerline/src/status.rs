@@ -245,7 +245,9 @@ fn departure(node: &NodeStatus) -> Option<String> {
     let next = format!("to be rid of it, run `ledgerline node remove {name}`");
     Some(match (node.standing, is_emptied(node)) {
         (Standing::Active | Standing::Removed, _) => return None,
-        _ if node.role == Role::Oracle => format!("{name} is being replaced"),
+        _ if node.role == Role::Oracle => format!(
+            "{name} is being replaced; `ledgerline node remove {name}` says what it waits for"
+        ),
         (Standing::Draining, false) => format!("{name} is being drained, with {left} to go"),
         (Standing::Draining, true) => format!("{name} is drained; {next}"),
         (Standing::Lost, false) => {

@@ -35,6 +35,11 @@ pub enum Objection {
          hint: start one first: ledgerline start --role oracle --join {join}"
     )]
     NoSpareOracle { name: String, join: Address },
+    #[error(
+        "the spare oracle {down} is next in line to replace {name}, and is down\n\
+         hint: bring it back, or first: ledgerline node remove {down}"
+    )]
+    SpareDown { name: String, down: String },
     #[error("oracles are replaced one at a time, and another is being replaced")]
     OneOracleAtATime,
     #[error(
@@ -166,13 +171,17 @@ pub(super) fn check_replacement(
     if !council.may_unseat(node.id) {
         return Err(Objection::OneOracleAtATime);
     }
-    if council.spare().is_none_or(|it| survey.of(it).is_none()) {
+    if council.spares().all(|it| survey.of(it).is_none()) {
         let join = others
             .find(|it| survey.of(it).is_some())
             .unwrap_or(node)
             .address
             .clone();
         return Err(Objection::NoSpareOracle { name, join });
+    }
+    if let Some(down) = council.spare().filter(|it| survey.of(it).is_none()) {
+        let down = down.name.clone();
+        return Err(Objection::SpareDown { name, down });
     }
     match others.find(|it| it.standing == Standing::Active && survey.of(it).is_none()) {
         Some(down) => {

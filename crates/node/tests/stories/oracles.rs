@@ -154,6 +154,22 @@ fn an_oracle_is_not_removed_without_a_spare_or_while_another_is_down() {
 }
 
 #[test]
+fn a_dead_spare_that_is_next_in_line_is_named() {
+    tell(async |cluster| {
+        cluster.found().await;
+        add_spare(cluster, "oracle-4", "oracle-1").await;
+        add_spare(cluster, "oracle-5", "oracle-1").await;
+        cluster.crash(&["oracle-5"]);
+        cluster.sim.sleep(A_WHILE).await;
+        let refusal = remove(cluster, "oracle-3", "oracle-1").await.unwrap_err();
+        assert!(refusal.to_string().ends_with("node remove oracle-5"));
+
+        remove(cluster, "oracle-5", "oracle-1").await.unwrap();
+        remove(cluster, "oracle-3", "oracle-1").await.unwrap();
+    });
+}
+
+#[test]
 fn a_removal_that_waits_for_a_dead_newcomer_says_which_to_remove() {
     tell(async |cluster| {
         cluster.found().await;

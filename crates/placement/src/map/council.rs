@@ -88,8 +88,12 @@ impl Council {
 
     /// Who would get the next seat: the spare that joined last.
     pub fn spare(&self) -> Option<&NodeInfo> {
+        self.spares().last()
+    }
+
+    pub fn spares(&self) -> impl Iterator<Item = &NodeInfo> {
         let is_spare = |it: &&NodeInfo| it.standing == Standing::Active && !self.is_holder(it.id);
-        self.oracles.iter().rfind(is_spare)
+        self.oracles.iter().filter(is_spare)
     }
 
     /// The id of the oracle `profile`, whose disk may say what it is.

@@ -57,21 +57,21 @@ is written again, within the [limit](../docs/guarantees.md#limits) for a sort.
     bench/memory target/release/ledgerline --only large --rate 200
 
 40 million rows of two bigints; three data nodes and a coordinator at the default 1 GiB; 200 transfers a second
-and an audit each second beside them, all exact. **The times say little**: this ran at idle priority on 32 cores
-with a load average of 45 to 120, where the transfers' p99 was 84 ms with nothing beside them.
+and an audit each second beside them. All on one otherwise idle machine of 8 cores, where the transfers' p99 was
+3 ms with nothing beside them. The COPY makes 0.7 million rows a second.
 
 | | seconds | transfers' p99, ms | longest audit, ms | peak so far: data node, MiB | coordinator |
 |---|---|---|---|---|---|
-| COPY FROM | 121 | 131 | 200 | 366 | 33 |
-| UPDATE of every row | 162 | 261 | 542 | 433 | 37 |
-| COPY TO | 15 | 95 | 118 | 433 | 37 |
-| `SELECT *` by a cursor | 21 | 92 | 90 | 433 | 37 |
-| the same in key order | 26 | 95 | 92 | 433 | 37 |
-| a sort, refused with 53200 | 2.6 | 126 | 73 | 433 | 499 |
-| DELETE of every row, then rolled back | 107 | 145 | 188 | 438 | 499 |
-| an UPDATE of its last row, during the rollback | 0.1 | 73 | 61 | 438 | 499 |
-| a sum, during the rollback | 119 | 102 | 123 | 444 | 499 |
-| DELETE of every row, committed | 158 | 222 | 478 | 461 | 499 |
+| COPY FROM | 58 | 37 | 47 | 347 | 29 |
+| UPDATE of every row | 95 | 45 | 71 | 422 | 34 |
+| COPY TO | 8 | 14 | 35 | 422 | 34 |
+| `SELECT *` by a cursor | 11 | 9 | 26 | 422 | 34 |
+| the same in key order | 12 | 14 | 27 | 422 | 34 |
+| a sort, refused with 53200 | 1.1 | 59 | 51 | 422 | 498 |
+| DELETE of every row, then rolled back | 81 | 49 | 73 | 433 | 498 |
+| an UPDATE of its last row, during the rollback | 0.1 | 20 | 36 | 433 | 498 |
+| a sum, during the rollback | 114 | 34 | 93 | 447 | 498 |
+| DELETE of every row, behind the rollback | 93 | 430 | 756 | 447 | 498 |
 
 Once, by hand, a COPY of 12 million rows ran through the joining of a fourth node, three splits and a
 move, and committed every row.

@@ -92,6 +92,10 @@ one. All 374,213 acknowledged postings were there and all 242 audits exact. The 
 was 1.45 s, but for the 5.1 s in which everything was off and starting. No coordinator was lost, so that
 run did not test promise 7.
 
+After the store's write path was replaced, the power was cut again: four data nodes of 256 MiB, a retention of
+5 s, 33,000 transfers a second. It went five times in 150 s: for one data node, three times for all four, and once
+for those and the oracles. All 4,982,204 acknowledged postings were there, and all 72 audits exact.
+
 **A check from outside**, written from the promises and documents alone, recorded its own clients through
 about 200 faults on earlier builds, and made ten more runs on this one (157,580 commits). It found no
 wrong answer. In two of the ten its own doctored records could not be made to fail, and it said so. With

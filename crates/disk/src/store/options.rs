@@ -43,6 +43,7 @@ impl Tuning {
         let mut options = Options::default();
         options.create_if_missing(true);
         options.create_missing_column_families(true);
+        options.set_atomic_flush(true);
         options.set_paranoid_checks(true);
         options.set_avoid_unnecessary_blocking_io(true);
         options.set_max_background_jobs(BACKGROUND_JOBS);

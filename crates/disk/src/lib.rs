@@ -5,8 +5,10 @@
 //! one knows nothing of what the bytes mean.
 
 mod failure;
+mod fjall_store;
 mod folder;
 mod log;
+#[expect(dead_code, reason = "fjall stands in for it")]
 mod store;
 mod worker;
 
@@ -19,7 +21,7 @@ use storage::{Disk, DiskError};
 /// cache within `memory_bytes`.
 pub fn open(folder: &Folder, memory_bytes: usize) -> Result<Disk, DiskError> {
     let log = log::SharedLog::open(&folder.path().join("log"), log::Sizes::PRODUCTION)?;
-    let store = store::RocksStore::open(&folder.path().join("store"), memory_bytes)?;
+    let store = fjall_store::FjallStore::open(&folder.path().join("store"), memory_bytes)?;
     folder.sync()?;
     Ok(Disk {
         log: Rc::new(log),

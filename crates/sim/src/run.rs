@@ -199,14 +199,17 @@ impl<'a> Trial<'a> {
         cluster.heal();
         let mourning = self.undisturbed(saboteur.see_off_the_dead());
         self.await_rebalancing("replace its dead", mourning).await?;
-        if faults.lasting {
-            let rest = self.undisturbed(cluster.at_rest());
-            self.await_rebalancing("come to rest", rest).await?;
-            self.demand("catch up", cluster.caught_up()).await?;
-            saboteur.disable_minority().await;
-            self.demand_progress().await?;
-        }
-        let summary = self.conclude().await?;
+        let ending = async {
+            if faults.lasting {
+                let rest = self.undisturbed(cluster.at_rest());
+                self.await_rebalancing("come to rest", rest).await?;
+                self.demand("catch up", cluster.caught_up()).await?;
+                saboteur.disable_minority().await;
+                self.demand_progress().await?;
+            }
+            self.conclude().await
+        };
+        let summary = or(ending, saboteur.watch_for_late_drains()).await?;
         if faults.targets == Targets::OtherCoordinators {
             self.check_audits_never_stalled()?;
         }

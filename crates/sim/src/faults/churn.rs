@@ -36,6 +36,7 @@ impl Saboteur {
     async fn drain(&self) {
         let living: Vec<_> = self.cluster.living_data_nodes().cloned().collect();
         let (victim, admin) = (self.random.pick(&living), self.cluster.admin());
+        self.drains.borrow_mut().insert(victim.name().into());
         let drain = admin.drain(victim.name(), Spread::Forgo).await;
         tracing::info!("draining {}: {:?}", victim.name(), drain.as_ref().err());
         let Ok(drain) = drain else {
@@ -48,7 +49,9 @@ impl Saboteur {
                 victim.bury();
                 _ = admin.remove(victim.name(), Spread::Forgo, |_| {}).await;
             }
-            _ if self.random.chance(0.7) => drop(admin.undrain(victim.name()).await),
+            _ if self.random.chance(0.7) && admin.undrain(victim.name()).await.is_ok() => {
+                self.drains.borrow_mut().remove(victim.name());
+            }
             _ => {}
         }
     }
@@ -103,6 +106,18 @@ impl Saboteur {
             self.unstall(&stalled, dead).await;
         }
         self.keep_enough_nodes().await;
+    }
+
+    /// A drain that was in the map's log when its leader fell takes effect only under the next.
+    pub async fn watch_for_late_drains<T>(&self) -> T {
+        loop {
+            self.host.sleep(STALL).await;
+            let map = self.cluster.map();
+            let mut draining = map.members().filter(|it| it.standing == Standing::Draining);
+            if draining.all(|it| self.drains.borrow().contains(&it.name)) {
+                self.keep_enough_nodes().await;
+            }
+        }
     }
 
     /// Calls off the drains, if deaths have left too few other nodes.

@@ -9,7 +9,7 @@ mod outages;
 mod splits;
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -138,6 +138,8 @@ pub struct Saboteur {
     bereaved: RefCell<BTreeMap<Role, Member>>,
     /// How many operators are vouching. No disk is swapped under their eyes.
     vouching: Cell<usize>,
+    /// The nodes whose drains have been asked for, and are not known to be called off.
+    drains: RefCell<BTreeSet<String>>,
     /// An earlier copy of each member's disk, by its name.
     old_disks: RefCell<BTreeMap<String, DiskImage>>,
 }
@@ -153,6 +155,7 @@ impl Saboteur {
             random,
             bereaved: RefCell::default(),
             vouching: Cell::default(),
+            drains: RefCell::default(),
             old_disks: RefCell::new(
                 cluster
                     .members()

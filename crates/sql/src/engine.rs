@@ -8,21 +8,18 @@ use base::{Host, Timestamp};
 use txn::{Blind, Coordinator, Transaction};
 use value::{SqlError, SqlState, Type, Value, wire};
 
-use crate::ast::Statement;
-use crate::bind::{self, Inference};
 use crate::catalog::{Catalog, Table, shared_epoch};
 use crate::execute::{Executor, HeldRows, Reading};
 use crate::lift::lift;
-use crate::parse::parse;
-use crate::plan::{Plan, Root, plan};
 use crate::prepared::{StatementCache, script};
 use crate::{
     Cause, CommandTag, Description, Failure, Invocation, Loader, Origin, Prepared, ResultColumn,
     RowSink, SimpleStatement,
 };
-
-/// The version of PostgreSQL whose behaviour Ledgerline follows.
-pub const POSTGRES_VERSION: &str = "15.0";
+use bind::Inference;
+use plan::{Plan, Root, plan};
+use syntax::ast::Statement;
+use syntax::parse;
 
 /// A longer text is mostly data. It seldom comes twice, so it is not cached, and parsing it could
 /// hold up every other connection, so that is done on another thread.

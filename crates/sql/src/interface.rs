@@ -1,27 +1,12 @@
 //! What passes between a session and the engine for one statement.
 
-use std::fmt;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use base::Timestamp;
-use value::{SqlError, Type, Value};
+use value::{SqlError, Value};
 
-use crate::Prepared;
-
-/// What a statement takes and what it gives.
-#[derive(Debug, PartialEq, Eq)]
-pub struct Description {
-    pub parameters: Vec<Type>,
-    /// `None` if the statement returns no rows.
-    pub columns: Option<Vec<ResultColumn>>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct ResultColumn {
-    pub name: String,
-    pub ty: Type,
-}
+use crate::{Description, Prepared, ResultColumn};
 
 /// One request to run a statement.
 #[derive(Clone, Copy)]
@@ -60,33 +45,4 @@ pub trait RowSink {
     fn rows(&mut self, rows: Vec<Vec<Value>>) -> impl Future<Output = Result<(), SqlError>>;
 
     fn notice(&mut self, message: String);
-}
-
-/// What a statement did, which prints as PostgreSQL would report it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum CommandTag {
-    Select(u64),
-    Insert(u64),
-    Update(u64),
-    Delete(u64),
-    Copy(u64),
-    Fetch(u64),
-    Move(u64),
-    /// A statement that counts no rows.
-    Plain(&'static str),
-}
-
-impl fmt::Display for CommandTag {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Select(rows) => write!(f, "SELECT {rows}"),
-            Self::Insert(rows) => write!(f, "INSERT 0 {rows}"),
-            Self::Update(rows) => write!(f, "UPDATE {rows}"),
-            Self::Delete(rows) => write!(f, "DELETE {rows}"),
-            Self::Copy(rows) => write!(f, "COPY {rows}"),
-            Self::Fetch(rows) => write!(f, "FETCH {rows}"),
-            Self::Move(rows) => write!(f, "MOVE {rows}"),
-            Self::Plain(name) => f.write_str(name),
-        }
-    }
 }

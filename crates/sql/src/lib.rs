@@ -1,7 +1,7 @@
 //! SQL: from a statement's text to the reads and writes of a transaction.
 //!
-//! A statement passes through four stages, each a module that needs only the one before:
-//! `parse` makes an [`ast`], `bind` gives it meaning with the help of the `catalog`, `plan` decides
+//! A statement passes through four stages, each of which needs only the one before:
+//! `syntax` makes an [`ast`], `bind` gives it meaning with the help of the `catalog`, `plan` decides
 //! which keys it touches and what the shards will do, and `execute` carries that out. The
 //! [`Engine`] runs the stages and remembers what they made, so that a statement seen before starts
 //! at the last. So does one that differs from it only in the literals that `lift` takes out.
@@ -15,24 +15,22 @@
 //! This crate knows nothing of the client protocol, of any application's tables, or of which node
 //! holds a row.
 
-pub mod ast;
-mod bind;
 mod catalog;
 mod engine;
-#[cfg(test)]
-mod example;
 mod execute;
 mod failure;
 mod interface;
 mod lift;
-mod parse;
-mod plan;
 mod prepared;
 mod session;
 
-pub use engine::{Engine, POSTGRES_VERSION, Settings};
+pub use bind::{Description, ResultColumn};
+pub use engine::{Engine, Settings};
 pub use execute::{HeldRows, Loader};
 pub use failure::{Cause, Failure};
-pub use interface::{Caller, CommandTag, Description, Invocation, Origin, ResultColumn, RowSink};
+pub use interface::{Caller, Invocation, Origin, RowSink};
+pub use plan::CommandTag;
 pub use prepared::{Prepared, SimpleStatement};
+pub use schema::POSTGRES_VERSION;
 pub use session::{Block, Checkpoint, Completion, Cursor, Described, Reported, Session, Severity};
+pub use syntax::ast;

@@ -12,8 +12,6 @@ use std::fmt::Write;
 
 use value::{Type, Value};
 
-use crate::bind;
-
 /// The rest of a statement's literals stay in its shape. Parameters travel with every key.
 const MAX_LITERALS: usize = 128;
 

@@ -8,12 +8,12 @@ use base::HashMap;
 use value::{SqlError, Type, Value};
 
 use crate::Origin;
-use crate::ast::Statement;
-use crate::bind::Inference;
 use crate::catalog::ByEpoch;
 use crate::lift::Lifted;
-use crate::parse::parse;
-use crate::plan::Plan;
+use bind::Inference;
+use plan::Plan;
+use syntax::ast::Statement;
+use syntax::parse;
 
 /// The cache holds two generations, each of about this much text.
 const GENERATION_BYTES: usize = 512 << 10;

@@ -5,30 +5,24 @@
 //! cache that is never invalidated, only outgrown.
 
 mod by_epoch;
-mod table;
-mod view;
 
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use base::{HashMap, Key, TableId};
+use base::{Key, TableId};
 use txn::CatalogEpoch;
 use txn::{Change, Transaction, TxnError, Written};
 use value::{Action, Columns, Echo, Mutation, SqlError, Value, key, row};
 
 pub use by_epoch::ByEpoch;
-pub use table::{Column, PrimaryKey, Table};
-pub use view::View;
+pub use schema::{Table, Tables};
 
 use crate::Failure;
 
 /// Holds a row `(name, definition)` for each table. Other ids are timestamps, so far above this.
 const TABLES: TableId = TableId(1);
 const DEFINITION_COLUMN: usize = 1;
-
-/// Some of the tables that one transaction sees, by name.
-pub type Tables = HashMap<String, Rc<Table>>;
 
 #[derive(Default)]
 pub struct Catalog {

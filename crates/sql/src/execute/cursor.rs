@@ -13,8 +13,8 @@ use value::{Value, row};
 use super::Executor;
 use super::memory::Share;
 use super::query::{Row, Stream};
-use crate::plan::Query;
 use crate::{Failure, RowSink};
+use plan::Query;
 
 pub struct Reading {
     stream: Stream,

@@ -4,8 +4,8 @@ use txn::{Change, Transaction};
 use value::{SqlError, Value};
 
 use super::write::Batch;
-use crate::bind::Load;
 use crate::{CommandTag, Failure, ResultColumn, Settings};
+use bind::Load;
 
 /// Inserts the rows of one COPY FROM.
 pub struct Loader {

@@ -17,11 +17,11 @@ pub use cursor::Reading;
 pub use load::Loader;
 pub use memory::HeldRows;
 
-use crate::ast::Statement;
-use crate::bind::{self, Fact};
 use crate::catalog::{Catalog, Tables};
-use crate::plan::{Plan, Root};
 use crate::{CommandTag, Failure, Invocation, RowSink, Settings};
+use bind::Fact;
+use plan::{Plan, Root};
+use syntax::ast::Statement;
 
 pub struct Executor {
     pub host: Host,

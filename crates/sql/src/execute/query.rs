@@ -9,8 +9,8 @@ use value::{Expr, Merger, Output, Selected, Selection, Selector, SqlError, SqlSt
 
 use super::Executor;
 use super::memory::Share;
-use crate::plan::{Query, Reach, Source};
 use crate::{Failure, RowSink};
+use plan::{Query, Reach, Source};
 
 pub type Row = Vec<Value>;
 

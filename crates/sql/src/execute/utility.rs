@@ -5,9 +5,9 @@ use txn::Transaction;
 use value::{SqlError, SqlState};
 
 use super::Executor;
-use crate::ast::{CreateTable, DropTable, Statement, Upkeep};
 use crate::catalog::{self, Tables};
-use crate::{CommandTag, Failure, RowSink, bind};
+use crate::{CommandTag, Failure, RowSink};
+use syntax::ast::{CreateTable, DropTable, Statement, Upkeep};
 
 impl Executor {
     pub(super) async fn utility(

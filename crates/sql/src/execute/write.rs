@@ -9,8 +9,8 @@ use value::{Value, key};
 use super::Executor;
 use super::memory::Share;
 use crate::catalog::Table;
-use crate::plan::{Changes, Effects, Query, Write};
 use crate::{CommandTag, Failure, RowSink, Settings};
+use plan::{Changes, Effects, Query, Write};
 
 /// A batch is closed once it is this large, so that it fits in a frame.
 const MAX_BATCH_BYTES: usize = 1 << 20;

@@ -5,8 +5,8 @@ use value::{SqlError, SqlState, Type, Value};
 use super::course::not_blind;
 use super::variable::{self, DEFAULT_READ_ONLY, READ_ONLY, Variable};
 use super::{Block, Session};
-use crate::ast::{Access, Discard, IsolationLevel, SessionStatement, SetScope, TransactionMode};
 use crate::{CommandTag, Failure, ResultColumn, RowSink};
+use syntax::ast::{Access, Discard, IsolationLevel, SessionStatement, SetScope, TransactionMode};
 
 /// How a session statement ended.
 pub struct Completion {

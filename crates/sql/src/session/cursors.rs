@@ -8,9 +8,9 @@ use std::sync::Arc;
 use value::{SqlError, SqlState, Value};
 
 use super::{Block, Session, ongoing};
-use crate::ast::{Motion, Statement};
 use crate::execute::Reading;
-use crate::{Failure, Invocation, Origin, Prepared, ResultColumn, RowSink, bind};
+use crate::{Failure, Invocation, Origin, Prepared, ResultColumn, RowSink};
+use syntax::ast::{Motion, Statement};
 
 /// Dropping it closes it.
 pub struct Cursor {

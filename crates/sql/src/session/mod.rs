@@ -25,7 +25,6 @@ pub use cursors::Cursor;
 pub use statements::Described;
 pub use variables::{Reported, Severity};
 
-use crate::ast::{Access, SessionStatement, Statement};
 use crate::{
     Caller, Cause, CommandTag, Engine, Failure, Invocation, Loader, Origin, Prepared, RowSink,
     SimpleStatement,
@@ -34,6 +33,7 @@ use course::Course;
 use cursors::Cursors;
 use guess::Guess;
 use statements::Statements;
+use syntax::ast::{Access, SessionStatement, Statement};
 use variables::Variables;
 
 /// Where a session stands in its transaction block.

@@ -8,8 +8,8 @@ use value::{SqlError, SqlState, Type};
 use super::course::Course;
 use super::guess::Guess;
 use super::{Session, control};
-use crate::ast::Statement;
 use crate::{Description, Failure, Prepared, ResultColumn};
+use syntax::ast::Statement;
 
 /// The most statements that a session may keep under names. One more is refused with 54000.
 const MAX_NAMED: usize = 10_000;

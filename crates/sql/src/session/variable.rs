@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use value::{SqlError, SqlState, Type, Value, wire};
 
-use crate::ast::Access;
+use syntax::ast::Access;
 
 pub struct Variable {
     pub name: &'static str,

@@ -8,7 +8,7 @@ use value::SqlError;
 
 use super::variable::{self, Variable};
 use crate::POSTGRES_VERSION;
-use crate::ast::{Access, SetScope};
+use syntax::ast::{Access, SetScope};
 
 /// How grave a message to the client is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -1,0 +1,207 @@
+//! CREATE TABLE and DROP TABLE.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use base::TableId;
+use value::{Check, Constraints, Expr, NotNull, SqlError, SqlState};
+
+use crate::Bound;
+use crate::coerce::named_type;
+use crate::inputs::{Inference, Inputs};
+use crate::relation::{Schema, column_named, repeated_column, table};
+use crate::scope::{Clause, Scope, Visible};
+use schema::{Column, PrimaryKey, Table, Tables};
+use syntax::ast::{ColumnDefinition, ConstraintKind, CreateTable, QualifiedName, TableReference};
+
+/// PostgreSQL's limit.
+const MAX_COLUMNS: usize = 1600;
+
+pub fn table_to_create(create: &CreateTable, id: TableId, tables: &Tables) -> Bound<Table> {
+    let name = create.name.name.clone();
+    if Schema::of(&create.name)? != Schema::Public {
+        let message = format!("permission denied to create \"{}\"", create.name);
+        return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message));
+    }
+    if tables.contains_key(&name) {
+        return Err(SqlError::new(
+            SqlState::DUPLICATE_TABLE,
+            format!("relation \"{name}\" already exists"),
+        ));
+    }
+    let mut inputs = Inputs::new(&[], Inference::FirstUse);
+    let columns = columns(&create.columns, &mut inputs)?;
+    let mut names = ConstraintNames::given_in(create)?;
+    let checks = checks(create, &columns, &mut names, &mut inputs)?;
+    let primary_key = primary_key(create, &columns, &mut names)?;
+    let not_null = (create.columns.iter().enumerate())
+        .filter(|(column, definition)| definition.not_null || primary_key.columns.contains(column))
+        .map(|(column, definition)| NotNull {
+            column,
+            column_name: definition.name.clone(),
+        })
+        .collect();
+    let constraints = Constraints {
+        table: name.clone(),
+        not_null,
+        checks,
+    };
+    Ok(Table {
+        id,
+        name,
+        columns,
+        primary_key,
+        constraints,
+    })
+}
+
+pub fn table_to_drop(name: &QualifiedName, tables: &Tables) -> Bound<Rc<Table>> {
+    Schema::of(name)?;
+    table(name, tables).map_err(|mut error| {
+        if error.state == SqlState::UNDEFINED_TABLE {
+            error.message = format!("table \"{}\" does not exist", name.name);
+        }
+        error
+    })
+}
+
+fn columns(definitions: &[ColumnDefinition], inputs: &mut Inputs) -> Bound<Vec<Column>> {
+    if definitions.len() > MAX_COLUMNS {
+        let message = format!("tables can have at most {MAX_COLUMNS} columns");
+        return Err(SqlError::new(SqlState::TOO_MANY_COLUMNS, message));
+    }
+    let mut scope = Scope::new(inputs, None, Clause::Stored("DEFAULT expressions"));
+    let mut columns = Vec::new();
+    for definition in definitions {
+        if column_named(&columns, &definition.name).is_some() {
+            return Err(repeated_column(&definition.name));
+        }
+        let (ty, precision) = named_type(&definition.type_name)?;
+        let mut column = Column {
+            precision,
+            ..Column::new(&definition.name, ty)
+        };
+        if let Some(default) = &definition.default {
+            column.default = scope.assigned(default, &column)?;
+        }
+        columns.push(column);
+    }
+    Ok(columns)
+}
+
+fn primary_key(
+    create: &CreateTable,
+    columns: &[Column],
+    names: &mut ConstraintNames,
+) -> Bound<PrimaryKey> {
+    let table = &create.name.name;
+    let mut declared = create
+        .constraints
+        .iter()
+        .filter_map(|constraint| match &constraint.kind {
+            ConstraintKind::PrimaryKey(columns) => Some((&constraint.name, columns)),
+            ConstraintKind::Check(_) => None,
+        });
+    let Some((name, key_columns)) = declared.next() else {
+        let error = SqlError::unsupported("a table with no primary key");
+        return Err(error.with_hint("Add a PRIMARY KEY: it decides which shard holds each row."));
+    };
+    if declared.next().is_some() {
+        let message = format!("multiple primary keys for table \"{table}\" are not allowed");
+        return Err(SqlError::new(SqlState::INVALID_TABLE_DEFINITION, message));
+    }
+    let name = name
+        .clone()
+        .unwrap_or_else(|| names.invent(&format!("{table}_pkey")));
+    let mut key = PrimaryKey {
+        name,
+        columns: Vec::new(),
+    };
+    for name in key_columns {
+        let Some(column) = column_named(columns, name) else {
+            let message = format!("column \"{name}\" named in key does not exist");
+            return Err(SqlError::new(SqlState::UNDEFINED_COLUMN, message));
+        };
+        if key.columns.contains(&column) {
+            let message = format!("column \"{name}\" appears twice in primary key constraint");
+            return Err(SqlError::new(SqlState::DUPLICATE_COLUMN, message));
+        }
+        key.columns.push(column);
+    }
+    Ok(key)
+}
+
+fn checks(
+    create: &CreateTable,
+    columns: &[Column],
+    names: &mut ConstraintNames,
+    inputs: &mut Inputs,
+) -> Bound<Vec<Check>> {
+    let table = &create.name.name;
+    let reference = &TableReference {
+        name: create.name.clone(),
+        alias: None,
+    };
+    let mut scope = Scope::new(
+        inputs,
+        Some(Visible { reference, columns }),
+        Clause::Stored("check constraints"),
+    );
+    let mut checks = Vec::new();
+    for constraint in &create.constraints {
+        let ConstraintKind::Check(condition) = &constraint.kind else {
+            continue;
+        };
+        let condition = scope.condition("CHECK", condition)?;
+        let name = constraint.name.clone().unwrap_or_else(|| {
+            names.invent(&match Vec::from_iter(columns_read(&condition))[..] {
+                [only] => format!("{table}_{}_check", columns[only].name),
+                _ => format!("{table}_check"),
+            })
+        });
+        checks.push(Check { name, condition });
+    }
+    checks.sort_by(|left, right| left.name.cmp(&right.name));
+    Ok(checks)
+}
+
+fn columns_read(expr: &Expr) -> BTreeSet<usize> {
+    match expr {
+        Expr::Column(column) => BTreeSet::from([*column]),
+        _ => expr.operands().iter().flat_map(columns_read).collect(),
+    }
+}
+
+/// The names that one table's constraints have taken.
+struct ConstraintNames(BTreeSet<String>);
+
+impl ConstraintNames {
+    fn given_in(create: &CreateTable) -> Bound<Self> {
+        let mut taken = BTreeSet::new();
+        for name in create
+            .constraints
+            .iter()
+            .filter_map(|constraint| constraint.name.as_ref())
+        {
+            if !taken.insert(name.clone()) {
+                let message = format!(
+                    "constraint \"{name}\" for relation \"{}\" already exists",
+                    create.name.name
+                );
+                return Err(SqlError::new(SqlState::DUPLICATE_OBJECT, message));
+            }
+        }
+        Ok(Self(taken))
+    }
+
+    /// The first of `stem`, `stem1`, `stem2` and so on that is free.
+    fn invent(&mut self, stem: &str) -> String {
+        let mut name = stem.to_owned();
+        let mut suffix = 0;
+        while !self.0.insert(name.clone()) {
+            suffix += 1;
+            name = format!("{stem}{suffix}");
+        }
+        name
+    }
+}

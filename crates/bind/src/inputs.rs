@@ -1,0 +1,99 @@
+//! What a statement needs from outside: the client's parameters, and facts that only the
+//! coordinator knows.
+
+use value::{Expr, SqlError, SqlState, Type};
+
+use crate::Bound;
+
+/// BETWEEN and CASE repeat their subject, so nesting them multiplies an expression's size.
+const MAX_EXPRESSIONS: usize = 2_000_000;
+
+/// Worked out once for each run of a statement, so that every shard sees the same value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fact {
+    Now,
+    Snapshot,
+    SnapshotName,
+    LastCommit,
+    User,
+    Database,
+}
+
+/// How a parameter that was not declared comes by its type.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Inference {
+    /// Its first use settles it for the others.
+    FirstUse,
+    /// Each use is judged alone, as a quoted literal's would be, and they must agree.
+    EachUse,
+}
+
+pub struct Inputs {
+    declared: Vec<Option<Type>>,
+    inference: Inference,
+    parameters: Vec<Option<Type>>,
+    facts: Vec<Fact>,
+    expressions: usize,
+}
+
+impl Inputs {
+    pub fn new(declared: &[Option<Type>], inference: Inference) -> Self {
+        Self {
+            declared: declared.to_vec(),
+            inference,
+            parameters: declared.to_vec(),
+            facts: Vec::new(),
+            expressions: 0,
+        }
+    }
+
+    /// The parameter's type, if it was declared or an earlier use has settled it.
+    pub fn parameter(&mut self, index: usize) -> Option<Type> {
+        if index >= self.parameters.len() {
+            self.parameters.resize(index + 1, None);
+        }
+        match self.inference {
+            Inference::FirstUse => self.parameters[index],
+            Inference::EachUse => self.declared.get(index).copied().flatten(),
+        }
+    }
+
+    pub fn infer(&mut self, index: usize, ty: Type) -> Bound<()> {
+        let settled = *self.parameters[index].get_or_insert(ty);
+        if settled == ty {
+            return Ok(());
+        }
+        let message = format!("inconsistent types deduced for parameter ${}", index + 1);
+        Err(SqlError::new(SqlState::AMBIGUOUS_PARAMETER, message)
+            .with_detail(format!("{settled} versus {ty}")))
+    }
+
+    pub fn fact(&mut self, fact: Fact) -> Expr {
+        let place = self.facts.iter().position(|known| *known == fact);
+        let place = place.unwrap_or_else(|| {
+            self.facts.push(fact);
+            self.facts.len() - 1
+        });
+        Expr::Parameter(self.parameters.len() + place)
+    }
+
+    pub fn count_expression(&mut self) -> Bound<()> {
+        self.expressions += 1;
+        if self.expressions <= MAX_EXPRESSIONS {
+            return Ok(());
+        }
+        let message = format!("statement has more than {MAX_EXPRESSIONS} expressions");
+        Err(SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, message))
+    }
+
+    pub fn finish(self) -> Bound<(Vec<Type>, Vec<Fact>)> {
+        let settled = |(index, ty): (usize, Option<Type>)| {
+            ty.ok_or_else(|| {
+                let message = format!("could not determine data type of parameter ${}", index + 1);
+                SqlError::new(SqlState::INDETERMINATE_DATATYPE, message)
+            })
+        };
+        let parameters = self.parameters.into_iter().enumerate().map(settled);
+        Ok((parameters.collect::<Bound<_>>()?, self.facts))
+    }
+}

@@ -1,0 +1,12 @@
+//! From a statement's text to its tree: [`parse`] makes an [`ast`].
+//!
+//! Invariants:
+//! - No clause is ever ignored. It is carried into the tree, or refused by name with 0A000.
+//! - The tree's depth is bounded, so that later stages may recurse.
+//!
+//! This crate knows nothing of which tables, types or functions exist.
+
+pub mod ast;
+mod parse;
+
+pub use parse::{MAX_NESTING, parse};

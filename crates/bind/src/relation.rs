@@ -7,11 +7,10 @@ use value::{SqlError, SqlState};
 use crate::Bound;
 use schema::{Column, Table, Tables};
 use syntax::ast::{QualifiedName, Statement, Upkeep};
-use system::View;
 
 pub enum Relation {
     Table(Rc<Table>),
-    View(View),
+    View(system::Relation),
 }
 
 /// The schemas that exist. None can be created.
@@ -64,7 +63,9 @@ pub fn relation(name: &QualifiedName, tables: &Tables) -> Bound<Relation> {
     let schema = Schema::of(name).ok();
     let found = match schema {
         Some(Schema::Public) => tables.get(&name.name).cloned().map(Relation::Table),
-        Some(Schema::Ledgerline) => View::named(&name.name).map(Relation::View),
+        Some(Schema::Ledgerline) => {
+            system::Relation::named("ledgerline", &name.name).map(Relation::View)
+        }
         Some(Schema::Postgres) | None => None,
     };
     found.ok_or_else(|| {

@@ -39,7 +39,13 @@ pub fn select(
         .transpose()?;
     let (columns, primary_key) = match &from {
         Some(Relation::Table(table)) => (&table.columns, Some(&table.primary_key.columns[..])),
-        Some(Relation::View(view)) => (&view.columns(), None),
+        Some(Relation::View(view)) => (
+            &view
+                .columns()
+                .map(|(name, ty)| schema::Column::new(name, ty))
+                .collect(),
+            None,
+        ),
         None => (&Vec::new(), None),
     };
     let visible = select

@@ -13,7 +13,6 @@ use value::{
 use crate::access::Access;
 use bind::{Relation, Select};
 use schema::Table;
-use system::View;
 
 pub struct Query {
     pub source: Source,
@@ -31,7 +30,7 @@ pub enum Source {
     /// The one empty row of a SELECT without FROM.
     Unit,
     Table(Access),
-    View(View),
+    View(system::Relation),
     Query(Box<Query>),
 }
 

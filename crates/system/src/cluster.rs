@@ -1,114 +1,43 @@
 //! The views in the schema `ledgerline`, which show the cluster.
 
 use base::Address;
-use placement::{ClusterStatus, NodeStatus, ShardStatus};
-use schema::Column;
-use value::{Type, Value};
 
-/// A column of a view, and how to fill it from the thing that a row shows.
-type Field<Shown> = (&'static str, Type, fn(&Shown) -> Value);
+use crate::relation::Definition;
 
-const NODES: &[Field<NodeStatus>] = &[
-    ("id", Type::BigInt, |node| {
-        node.id.map(|id| i64::from(id.0)).into()
-    }),
-    ("name", Type::Text, |node| node.name.as_str().into()),
-    ("role", Type::Text, |node| node.role.to_string().into()),
-    ("state", Type::Text, |node| node.state.to_string().into()),
-    ("standing", Type::Text, |node| {
-        node.standing.to_string().into()
-    }),
-    ("zone", Type::Text, |node| node.zone.as_deref().into()),
-    ("address", Type::Text, |node| node.address.as_str().into()),
-    ("sql_address", Type::Text, |node| {
-        node.sql_address.as_ref().map(Address::as_str).into()
-    }),
-    ("is_primary", Type::Boolean, |node| node.primary.into()),
-    ("replicas", Type::BigInt, |node| count(node.replicas)),
-    ("leaders", Type::BigInt, |node| count(node.leaders)),
-    ("bytes", Type::BigInt, |node| count(node.bytes)),
-    ("requests_per_second", Type::BigInt, |node| {
-        count(node.requests_per_second)
-    }),
-    ("waiting", Type::Text, |node| node.waiting.as_deref().into()),
+pub const RELATIONS: &[Definition] = &[
+    relation! {
+        nodes 15001, |context| for node in &context.cluster.nodes =>
+        id int8 = node.id.and_then(|id| count(id.0)),
+        name text = node.name.as_str(),
+        role text = node.role.to_string(),
+        state text = node.state.to_string(),
+        standing text = node.standing.to_string(),
+        zone text = node.zone.as_deref(),
+        address text = node.address.as_str(),
+        sql_address text = node.sql_address.as_ref().map(Address::as_str),
+        is_primary bool = node.primary,
+        replicas int8 = count(node.replicas),
+        leaders int8 = count(node.leaders),
+        bytes int8 = count(node.bytes),
+        requests_per_second int8 = count(node.requests_per_second),
+        waiting text = node.waiting.as_deref(),
+    },
+    relation! {
+        shards 15002, |context| for shard in &context.cluster.shards =>
+        id int8 = count(shard.id.0),
+        first_slot int8 = count(shard.slots.first.0),
+        last_slot int8 = count(shard.slots.last.0),
+        leader text = shard.group.leader.as_deref(),
+        replicas text = shard.group.replicas.join(", "),
+        term int8 = shard.group.term.and_then(|term| count(term.0)),
+        bytes int8 = count(shard.bytes),
+        requests_per_second int8 = count(shard.requests_per_second),
+        moving text = shard.moving.as_deref(),
+        splitting text = shard.splitting.as_deref(),
+        waiting text = shard.group.waiting.as_deref(),
+    },
 ];
 
-const SHARDS: &[Field<ShardStatus>] = &[
-    ("id", Type::BigInt, |shard| i64::from(shard.id.0).into()),
-    ("first_slot", Type::BigInt, |shard| {
-        i64::from(shard.slots.first.0).into()
-    }),
-    ("last_slot", Type::BigInt, |shard| {
-        i64::from(shard.slots.last.0).into()
-    }),
-    ("leader", Type::Text, |shard| {
-        shard.group.leader.as_deref().into()
-    }),
-    ("replicas", Type::Text, |shard| {
-        shard.group.replicas.join(", ").into()
-    }),
-    ("term", Type::BigInt, |shard| {
-        shard
-            .group
-            .term
-            .and_then(|term| i64::try_from(term.0).ok())
-            .into()
-    }),
-    ("bytes", Type::BigInt, |shard| count(shard.bytes)),
-    ("requests_per_second", Type::BigInt, |shard| {
-        count(shard.requests_per_second)
-    }),
-    ("moving", Type::Text, |shard| shard.moving.as_deref().into()),
-    ("splitting", Type::Text, |shard| {
-        shard.splitting.as_deref().into()
-    }),
-    ("waiting", Type::Text, |shard| {
-        shard.group.waiting.as_deref().into()
-    }),
-];
-
-#[derive(Clone, Copy, Debug)]
-pub enum View {
-    Nodes,
-    Shards,
-}
-
-impl View {
-    pub fn named(name: &str) -> Option<Self> {
-        match name {
-            "nodes" => Some(Self::Nodes),
-            "shards" => Some(Self::Shards),
-            _ => None,
-        }
-    }
-
-    pub fn columns(self) -> Vec<Column> {
-        match self {
-            Self::Nodes => columns(NODES),
-            Self::Shards => columns(SHARDS),
-        }
-    }
-
-    pub fn rows(self, status: &ClusterStatus) -> Vec<Vec<Value>> {
-        match self {
-            Self::Nodes => rows(NODES, &status.nodes),
-            Self::Shards => rows(SHARDS, &status.shards),
-        }
-    }
-}
-
-fn count(count: impl TryInto<i64>) -> Value {
-    count.try_into().ok().into()
-}
-
-fn columns<Shown>(fields: &[Field<Shown>]) -> Vec<Column> {
-    fields
-        .iter()
-        .map(|(name, ty, _)| Column::new(name, *ty))
-        .collect()
-}
-
-fn rows<Shown>(fields: &[Field<Shown>], shown: &[Shown]) -> Vec<Vec<Value>> {
-    let row = |one| fields.iter().map(|(_, _, fill)| fill(one)).collect();
-    shown.iter().map(row).collect()
+fn count(count: impl TryInto<i64>) -> Option<i64> {
+    count.try_into().ok()
 }

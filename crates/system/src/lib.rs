@@ -2,6 +2,9 @@
 //!
 //! This crate knows nothing of queries: the ordinary executor runs those.
 
+#[macro_use]
+mod relation;
+
 mod cluster;
 
-pub use cluster::View;
+pub use relation::{Context, Relation};

@@ -4,6 +4,7 @@ mod cursor;
 mod load;
 mod memory;
 mod query;
+mod system;
 mod utility;
 mod write;
 

@@ -95,9 +95,7 @@ impl Executor {
         };
         match &query.source {
             Source::Unit => select_from(&[Row::new()], &mut selector)?,
-            Source::View(view) => {
-                select_from(&view.rows(&self.placement.status().await?), &mut selector)?
-            }
+            Source::View(view) => select_from(&self.system_rows(*view).await?, &mut selector)?,
             Source::Query(input) => {
                 let mut input = Box::pin(self.open(input, parameters, txn)).await?;
                 while !selector.is_satisfied()

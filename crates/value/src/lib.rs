@@ -26,6 +26,7 @@ mod mutation;
 mod numeric;
 pub mod row;
 mod selection;
+pub mod sequence;
 mod shortlist;
 pub mod signature;
 mod sort;

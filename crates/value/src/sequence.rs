@@ -1,0 +1,148 @@
+//! The arithmetic of a sequence: which numbers come next, given where it stands.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{SqlError, Value, row};
+
+/// The numbers that a sequence gives, in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progression {
+    /// Where it stands until it is first used.
+    pub origin: Position,
+    /// Never zero.
+    pub increment: i64,
+    pub min: i64,
+    pub max: i64,
+    /// Whether it starts again from one limit when it has passed the other.
+    pub cycles: bool,
+}
+
+/// Where a sequence stands, which is what its one row holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Position {
+    /// This number comes next.
+    Before(i64),
+    /// This number has been given.
+    After(i64),
+}
+
+/// Numbers that were drawn together, and have not been used yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Run {
+    next: i64,
+    increment: i64,
+    left: u64,
+}
+
+impl Progression {
+    /// Moves `position` over the next `wanted` numbers, or as many as come before a limit.
+    /// `None` if there are none left.
+    pub fn draw(&self, position: &mut Position, wanted: u64) -> Option<Run> {
+        let (min, max, increment) = (self.min, self.max, self.increment);
+        let (start, limit) = if increment > 0 {
+            (min, max)
+        } else {
+            (max, min)
+        };
+        let steps_from = |number: i64| {
+            let distance = i128::from(limit) - i128::from(number);
+            distance.checked_div(increment.into()).unwrap_or(0)
+        };
+        let next = match *position {
+            Position::Before(next) => next,
+            Position::After(last) if steps_from(last) > 0 => last + increment,
+            Position::After(_) if self.cycles => start,
+            Position::After(_) => return None,
+        };
+        let steps = steps_from(next).clamp(0, wanted.saturating_sub(1).into());
+        let last = i128::from(next) + steps * i128::from(increment);
+        *position = Position::After(last.try_into().ok()?);
+        Some(Run {
+            next,
+            increment,
+            left: u64::try_from(steps).ok()? + 1,
+        })
+    }
+}
+
+impl Position {
+    /// PostgreSQL's `last_value` and `is_called`.
+    pub fn values(self) -> [Value; 2] {
+        match self {
+            Self::Before(next) => [next.into(), false.into()],
+            Self::After(last) => [last.into(), true.into()],
+        }
+    }
+
+    pub fn encode(self) -> Bytes {
+        row::encode(&self.values())
+    }
+
+    pub fn decode(stored: &[u8]) -> Result<Self, SqlError> {
+        match row::decode(stored)?[..] {
+            [Value::Integer(next), Value::Boolean(false)] => Ok(Self::Before(next)),
+            [Value::Integer(last), Value::Boolean(true)] => Ok(Self::After(last)),
+            _ => Err(SqlError::internal("a sequence's row is malformed")),
+        }
+    }
+}
+
+impl Iterator for Run {
+    type Item = i64;
+
+    fn next(&mut self) -> Option<i64> {
+        self.left = self.left.checked_sub(1)?;
+        let number = self.next;
+        // Only the number after its last can be out of range.
+        self.next = number.wrapping_add(self.increment);
+        Some(number)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn draws(progression: Progression, wanted: u64) -> Vec<Vec<i64>> {
+        let mut position = progression.origin;
+        let runs = std::iter::from_fn(|| progression.draw(&mut position, wanted));
+        runs.take(4).map(Iterator::collect).collect()
+    }
+
+    const BY_THREES: Progression = Progression {
+        origin: Position::Before(2),
+        increment: 3,
+        min: 0,
+        max: 10,
+        cycles: false,
+    };
+
+    #[test]
+    fn a_run_stops_at_the_limit_and_then_there_are_no_more() {
+        assert_eq!(draws(BY_THREES, 2), [vec![2, 5], vec![8]]);
+    }
+
+    #[test]
+    fn a_cycle_starts_again_from_the_other_limit() {
+        let down = Progression {
+            increment: -3,
+            cycles: true,
+            ..BY_THREES
+        };
+        let expected = [vec![2], vec![10, 7, 4], vec![1], vec![10, 7, 4]];
+        assert_eq!(draws(down, 3), expected);
+    }
+
+    #[test]
+    fn nothing_overflows_at_the_ends_of_a_bigint() {
+        let widest = Progression {
+            origin: Position::Before(i64::MIN),
+            increment: i64::MAX,
+            min: i64::MIN,
+            max: i64::MAX,
+            cycles: false,
+        };
+        assert_eq!(draws(widest, u64::MAX), [[i64::MIN, -1, i64::MAX - 1]]);
+    }
+}

@@ -1,0 +1,47 @@
+//! Dates, times, timestamps and intervals, as PostgreSQL's integers.
+//!
+//! A [`Timestamp`] is a `timestamp` or a `timestamptz`: the first is what some clock shows, the
+//! second what a clock in UTC shows. Whatever goes from one to the other is given a [`Zone`], so
+//! nothing here reads a session or the machine's clock.
+//!
+//! Left out: `time with time zone`, and date styles other than `ISO, MDY`.
+
+mod calendar;
+mod date;
+mod interval;
+mod timestamp;
+mod zone;
+
+pub use self::date::{Date, Time};
+pub use self::interval::{Interval, IntervalStyle};
+pub use self::timestamp::Timestamp;
+pub use self::zone::Zone;
+use crate::{SqlError, SqlState};
+
+// Lengths of time are counted in microseconds.
+const SECOND: i64 = 1_000_000;
+const MINUTE: i64 = 60 * SECOND;
+const HOUR: i64 = 60 * MINUTE;
+const DAY: i64 = 24 * HOUR;
+/// What a month counts for, where no calendar says which month it is.
+const DAYS_IN_MONTH: i64 = 30;
+
+/// What a session contributes to the text of dates and times.
+#[derive(Clone, Debug, Default)]
+pub struct Style {
+    pub zone: Zone,
+    pub intervals: IntervalStyle,
+    /// What `now` and `today` mean: the start of the transaction, if there is one.
+    pub now: Option<Timestamp>,
+}
+
+fn out_of_range(what: &str) -> SqlError {
+    let message = format!("{what} out of range");
+    SqlError::new(SqlState::DATETIME_FIELD_OVERFLOW, message)
+}
+
+/// Rounds to `digits` places of a second, halves away from zero.
+fn round_micros(micros: i64, digits: u32) -> Option<i64> {
+    let step = 10_i64.pow(6_u32.saturating_sub(digits));
+    Some(micros.checked_add(micros.signum() * (step / 2))? / step * step)
+}

@@ -1,0 +1,245 @@
+//! Time zones. The rules are compiled in, so that all nodes of one version agree.
+
+use std::fmt;
+use std::sync::LazyLock;
+
+use jiff::tz::{self, AmbiguousOffset, TimeZone, TimeZoneDatabase};
+
+use super::calendar::CYCLE_DAYS;
+use super::{DAY, Interval, SECOND, Timestamp};
+use crate::{SqlError, SqlState};
+
+static DATABASE: LazyLock<TimeZoneDatabase> = LazyLock::new(TimeZoneDatabase::bundled);
+
+/// Minutes east of Greenwich, and the abbreviations that have always meant that.
+const ABBREVIATIONS: &[(i64, &str)] = &[
+    (0, "z utc gmt zulu ut uct wet"),
+    (-600, "hst"),
+    (-540, "akst"),
+    (-480, "akdt pst"),
+    (-420, "mst pdt"),
+    (-360, "cst mdt"),
+    (-300, "act cdt cot est pet"),
+    (-240, "amt ast bot edt"),
+    (-210, "nst"),
+    (-180, "adt brt clst uyt"),
+    (-150, "ndt"),
+    (-120, "brst"),
+    (60, "bst cet met mez wat"),
+    (120, "cest eet ist mest mesz sast"),
+    (180, "eat eest idt"),
+    (240, "msd"),
+    (270, "aft"),
+    (300, "pkt uzt"),
+    (345, "npt"),
+    (360, "bdt"),
+    (420, "ict"),
+    (480, "awst hkt myt pht"),
+    (540, "jst kst"),
+    (570, "acst"),
+    (600, "aest"),
+    (630, "acdt"),
+    (660, "aedt"),
+    (720, "nzst"),
+    (780, "nzdt"),
+];
+
+/// Seconds east of Greenwich.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Offset(pub i64);
+
+impl Offset {
+    pub const UTC: Self = Self(0);
+
+    /// What a clock at this offset shows at `instant`.
+    pub fn local(self, instant: Timestamp) -> Timestamp {
+        if !instant.is_finite() {
+            return instant;
+        }
+        Timestamp(instant.0.saturating_add(self.0 * SECOND))
+    }
+
+    pub fn from_abbreviation(word: &str) -> Option<Self> {
+        let has_word = |words: &str| words.split(' ').any(|it| it.eq_ignore_ascii_case(word));
+        let (minutes, _) = ABBREVIATIONS.iter().find(|(_, words)| has_word(words))?;
+        Some(Self(minutes * 60))
+    }
+
+    /// Reads `hours[:minutes[:seconds]]`, with or without a sign.
+    fn from_clock(text: &str) -> Option<Self> {
+        let unsigned = text.strip_prefix(['+', '-']).unwrap_or(text);
+        let mut parts = unsigned.split(':');
+        let mut seconds = 0;
+        for (limit, part) in [168, 60, 61].into_iter().map(|it| (it, parts.next())) {
+            let part = part.map_or(Some(0), |it| it.parse::<u8>().ok())?;
+            seconds = seconds * 60 + i64::from(Some(part).filter(|it| *it < limit)?);
+        }
+        let sign = if text.starts_with('-') { -1 } else { 1 };
+        parts.next().is_none().then_some(Self(sign * seconds))
+    }
+}
+
+/// `+01`, `+05:30` or `-04:56:02`. The alternate form always has the minutes.
+impl fmt::Display for Offset {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (sign, seconds) = (if self.0 < 0 { '-' } else { '+' }, self.0.abs());
+        write!(f, "{sign}{:02}", seconds / 3600)?;
+        if seconds % 3600 != 0 || f.alternate() {
+            write!(f, ":{:02}", seconds / 60 % 60)?;
+        }
+        if seconds % 60 != 0 {
+            write!(f, ":{:02}", seconds % 60)?;
+        }
+        Ok(())
+    }
+}
+
+/// The rules by which some place sets its clocks. It is cheap to clone, and UTC by default.
+#[derive(Clone, Debug)]
+pub struct Zone(Rules);
+
+#[derive(Clone, Debug)]
+enum Rules {
+    Fixed(Offset),
+    Changing(TimeZone),
+}
+
+impl Default for Zone {
+    fn default() -> Self {
+        Self::UTC
+    }
+}
+
+impl Zone {
+    pub const UTC: Self = Self::fixed(Offset::UTC);
+
+    pub(super) const fn fixed(offset: Offset) -> Self {
+        Self(Rules::Fixed(offset))
+    }
+
+    /// Checks a value for the variable `TimeZone`, which may also be hours east of Greenwich.
+    /// Returns the name that `SHOW` gives and [`Zone::named`] takes.
+    pub fn canonical_name(setting: &str) -> Option<String> {
+        let quoted = setting
+            .get(..8)
+            .filter(|it| it.eq_ignore_ascii_case("interval"));
+        let east = match quoted {
+            Some(_) => Offset::from_clock(setting[8..].trim().trim_matches('\'')),
+            None => (setting.parse::<f64>().ok())
+                .filter(|hours| hours.abs() < 168.0)
+                .map(|hours| Offset((hours * 3600.0) as i64)),
+        };
+        if let Some(east) = east {
+            let (shown, west) = (east.to_string(), if east.0 < 0 { '+' } else { '-' });
+            return Some(format!("<{shown}>{west}{}", &shown[1..]));
+        }
+        Self::named(setting).ok()?;
+        let known = DATABASE.get(setting).ok();
+        let name = known.as_ref().and_then(TimeZone::iana_name);
+        Some(name.map_or_else(|| setting.to_ascii_uppercase(), str::to_owned))
+    }
+
+    /// A zone of the IANA database, or one in POSIX's notation, where `UTC+3` is west.
+    pub fn named(name: &str) -> Result<Self, SqlError> {
+        if name == "UTC" {
+            return Ok(Self::UTC);
+        }
+        if let Some(zone) = DATABASE.get(name).ok().filter(|it| !it.is_unknown()) {
+            return Ok(Self(Rules::Changing(zone)));
+        }
+        if let Some(Offset(west)) = Offset::from_clock(split_abbreviation(name).1) {
+            return Ok(Self::fixed(Offset(-west)));
+        }
+        // Summer time for which no dates are given has those of the United States.
+        let dates = if name.contains(',') {
+            ""
+        } else {
+            ",M3.2.0,M11.1.0"
+        };
+        let posix = TimeZone::posix(&(name.to_ascii_uppercase() + dates));
+        posix.map(|zone| Self(Rules::Changing(zone))).map_err(|_| {
+            let message = format!("time zone \"{name}\" not recognized");
+            SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message)
+        })
+    }
+
+    /// A zone as `AT TIME ZONE` names it, which may also be by an abbreviation.
+    pub(super) fn spelled(name: &str) -> Result<Self, SqlError> {
+        Offset::from_abbreviation(name).map_or_else(|| Self::named(name), |it| Ok(Self::fixed(it)))
+    }
+
+    pub(super) fn from_interval(east: Interval) -> Result<Self, SqlError> {
+        if east.months != 0 || east.days != 0 {
+            let message = format!("interval time zone \"{east}\" must not include months or days");
+            return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message));
+        }
+        Ok(Self::fixed(Offset(east.micros / SECOND)))
+    }
+
+    /// What the zone called `name` calls its time at `instant`, such as `CEST`.
+    pub(super) fn abbreviation(name: &str, instant: Timestamp) -> Result<String, SqlError> {
+        Ok(match Self::named(name)?.0 {
+            Rules::Fixed(_) => split_abbreviation(name).0.to_owned(),
+            Rules::Changing(zone) => {
+                let info = zone.to_offset_info(for_jiff(instant.0.into()));
+                info.abbreviation().to_owned()
+            }
+        })
+    }
+
+    pub(super) fn offset(&self, instant: Timestamp) -> Offset {
+        match &self.0 {
+            Rules::Fixed(offset) => *offset,
+            Rules::Changing(zone) => {
+                Offset(zone.to_offset(for_jiff(instant.0.into())).seconds().into())
+            }
+        }
+    }
+
+    /// What clocks here show at `instant`. It may lie some hours outside the range of timestamps.
+    pub(super) fn local(&self, instant: Timestamp) -> Timestamp {
+        self.offset(instant).local(instant)
+    }
+
+    /// When clocks here show `micros` past midnight on the day `days`. A time that they skip or
+    /// repeat is read with the smaller offset, which is that of winter.
+    pub(super) fn instant(&self, days: i64, micros: i64) -> Result<Timestamp, SqlError> {
+        let local = i128::from(days) * i128::from(DAY) + i128::from(micros);
+        let east = match &self.0 {
+            Rules::Fixed(offset) => offset.0,
+            Rules::Changing(zone) => {
+                let shown = tz::Offset::UTC.to_datetime(for_jiff(local));
+                match zone.to_ambiguous_timestamp(shown).offset() {
+                    AmbiguousOffset::Unambiguous { offset }
+                    | AmbiguousOffset::Gap { before: offset, .. }
+                    | AmbiguousOffset::Fold { after: offset, .. } => offset.seconds().into(),
+                }
+            }
+        };
+        Timestamp::new(local - i128::from(east * SECOND))
+    }
+
+    /// [`Zone::instant`] for a timestamp, which may be infinite.
+    pub(super) fn instant_of(&self, local: Timestamp) -> Result<Timestamp, SqlError> {
+        if !local.is_finite() {
+            return Ok(local);
+        }
+        self.instant(0, local.0)
+    }
+}
+
+/// Splits `<+03>-03` or `GMT+3` before the offset.
+fn split_abbreviation(name: &str) -> (&str, &str) {
+    let quoted = name.strip_prefix('<').and_then(|it| it.split_once('>'));
+    let letters = name.bytes().take_while(u8::is_ascii_alphabetic).count();
+    quoted.unwrap_or_else(|| name.split_at(letters))
+}
+
+/// A moment within `jiff`'s years at which every zone has the offset that it has at `micros`:
+/// no rules changed in the distant past, and in the distant future they repeat with the calendar.
+fn for_jiff(micros: i128) -> jiff::Timestamp {
+    let cycle = i128::from(CYCLE_DAYS * DAY);
+    let near = micros.max(-cycle).min(cycle + micros.rem_euclid(cycle));
+    let seconds = (near as i64 - Timestamp::UNIX_EPOCH.0).div_euclid(SECOND);
+    jiff::Timestamp::from_second(seconds).expect("the years 1600 to 2800 are in range")
+}

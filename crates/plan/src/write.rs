@@ -156,10 +156,8 @@ impl Write {
     /// About how many bytes it takes to send one of this write's changes.
     pub fn size_bytes(&self, change: &Change) -> usize {
         match change {
-            Change::Insert(row) => row.len(),
-            Change::Mutate(_, parameters) => {
-                self.mutation_bytes + parameters.iter().map(Value::size_bytes).sum::<usize>()
-            }
+            Change::Mutate(..) => self.mutation_bytes + change.size_bytes(),
+            _ => change.size_bytes(),
         }
     }
 
@@ -172,7 +170,7 @@ impl Write {
     ) -> Result<(), SqlError> {
         changes.iter().try_for_each(|(_, change)| match change {
             Change::Insert(row) => self.note_row(row, parameters, effects),
-            Change::Mutate(..) => Ok(()),
+            _ => Ok(()),
         })
     }
 
@@ -184,7 +182,6 @@ impl Write {
     ) -> Result<(), SqlError> {
         for written in written {
             match (written, &self.moves) {
-                (Written::Unmatched | Written::Inserted, _) => {}
                 (Written::Mutated, _) => effects.count += 1,
                 (Written::Deleted(old), Some(assignments)) => {
                     let mut values = row::decode(&old)?;
@@ -200,6 +197,7 @@ impl Write {
                 (Written::Deleted(row) | Written::Updated(row), _) => {
                     self.note_row(&row, parameters, effects)?
                 }
+                _ => {}
             }
         }
         Ok(())

@@ -45,6 +45,10 @@ impl From<TxnError> for Failure {
                 Cause::Refused,
                 SqlError::new(SqlState::UNIQUE_VIOLATION, reason),
             ),
+            TxnError::Held(_) | TxnError::LockTimeout(_) => (
+                Cause::Refused,
+                SqlError::new(SqlState::LOCK_NOT_AVAILABLE, reason),
+            ),
             TxnError::TooOld => (
                 Cause::Refused,
                 SqlError::new(SqlState::SNAPSHOT_TOO_OLD, reason)
@@ -107,6 +111,10 @@ impl Failure {
                     .with_table(name)
                     .with_constraint(constraint)
                     .into()
+            }
+            TxnError::Held(_) => {
+                let message = format!("could not obtain lock on row in relation \"{name}\"");
+                SqlError::new(SqlState::LOCK_NOT_AVAILABLE, message).into()
             }
             other => other.into(),
         }

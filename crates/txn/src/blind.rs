@@ -134,7 +134,7 @@ impl Coordinator {
             timestamp: name,
             catalog: blind.catalog,
         };
-        let transaction = Transaction::new(&self.0, start, Footing::Latest);
+        let transaction = Transaction::new(&self.0, start, Footing::Blind);
         let (router, txn, home) = (&self.0.router, transaction.id, blind.home());
         let prepare = |(route, changes)| async move {
             let verb = Fused { txn, home, changes };
@@ -157,7 +157,7 @@ impl Coordinator {
         let start = self.0.oracle.now().await.ok();
         let start = start.filter(|start| start.catalog == blind.catalog);
         let start = start.ok_or(BlindError::NeedsSnapshot)?;
-        let mut transaction = Transaction::new(&self.0, start, Footing::Latest);
+        let mut transaction = Transaction::new(&self.0, start, Footing::Blind);
         let home = blind.home();
         for (place, changes) in blind.statements.into_iter().enumerate() {
             match transaction.write(changes).await {

@@ -56,7 +56,7 @@ impl Transaction {
         };
         let stamp = self.shared.while_holding_locks(stamp).await?;
         // A blind transaction was planned on a guess at the schema, which is checked only now.
-        if self.footing == Footing::Latest
+        if self.footing == Footing::Blind
             && stamp.catalog != self.catalog
             && !base::planted!("trust-a-guessed-schema")
         {

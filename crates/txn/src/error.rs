@@ -13,6 +13,10 @@ pub enum TxnError {
     Interrupted(Interruption),
     #[error("deadlock detected")]
     Deadlock,
+    #[error("another transaction holds the row")]
+    Held(Key),
+    #[error("canceling statement due to lock timeout")]
+    LockTimeout(Key),
     #[error("the row already exists")]
     Duplicate(Key),
     #[error("snapshot too old")]
@@ -49,6 +53,8 @@ impl From<Refusal> for TxnError {
             Refusal::Conflict(key) => Self::Conflict(key),
             Refusal::Duplicate(key) => Self::Duplicate(key),
             Refusal::Deadlock => Self::Deadlock,
+            Refusal::Held(key) => Self::Held(key),
+            Refusal::LockTimeout(key) => Self::LockTimeout(key),
             Refusal::TooOld => Self::TooOld,
             Refusal::Forgotten => Self::Interrupted(Interruption::Forgotten),
             Refusal::Sql(error) => Self::Sql(error),

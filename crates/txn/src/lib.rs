@@ -28,5 +28,5 @@ pub use error::{Interruption, TxnError};
 pub use oracle::CatalogEpoch;
 pub use scan::{Order, OwnWrites, Pages, Scan};
 pub use shard::history::grave;
-pub use shard::protocol::{Change, Written};
+pub use shard::protocol::{Aim, Change, Footing, IfHeld, Lock, Mode, Written};
 pub use transaction::Transaction;

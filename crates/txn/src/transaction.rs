@@ -2,6 +2,7 @@
 
 use std::mem;
 use std::rc::Rc;
+use std::time::Duration;
 
 use base::{Key, Slot, SlotRange, TableId, Timestamp, TxnId};
 use bytes::Bytes;
@@ -33,6 +34,7 @@ pub struct Transaction {
     /// The first of its runs.
     pub(crate) seniority: TxnId,
     on_conflict: OnConflict,
+    lock_timeout: Option<Duration>,
     pub(crate) footing: Footing,
     pub(crate) catalog: CatalogEpoch,
     pub(crate) progress: Footholds,
@@ -49,7 +51,7 @@ pub struct Transaction {
 impl Transaction {
     pub(crate) fn new(shared: &Rc<Shared>, start: Stamp, footing: Footing) -> Self {
         let (id, snapshot) = (TxnId(start.timestamp), start.timestamp);
-        if footing == Footing::Snapshot {
+        if footing != Footing::Blind {
             shared.holds.snapshots.borrow_mut().insert(id, snapshot);
         }
         Self {
@@ -58,6 +60,7 @@ impl Transaction {
             snapshot,
             seniority: id,
             on_conflict: OnConflict::Rerun,
+            lock_timeout: None,
             footing,
             catalog: start.catalog,
             progress: Footholds::default(),
@@ -104,6 +107,15 @@ impl Transaction {
     /// Notes that it will not be run again, whatever it meets.
     pub fn forgo_rerun(&mut self) {
         self.on_conflict = OnConflict::Fail;
+    }
+
+    /// Has its changes wait for each row and then work on the newest version, as at READ COMMITTED.
+    pub fn work_on_newest(&mut self) {
+        self.footing = Footing::Newest;
+    }
+
+    pub fn set_lock_timeout(&mut self, timeout: Option<Duration>) {
+        self.lock_timeout = timeout;
     }
 
     /// Makes its commit start a new [`CatalogEpoch`].
@@ -176,7 +188,7 @@ impl Transaction {
             }
         }
         let written = self.write_all(changes).await?;
-        let changed = written.iter().position(|row| *row != Written::Unmatched);
+        let changed = written.iter().position(Written::has_changed_row);
         self.home = self.home.or(changed.map(|place| slots[place]));
         Ok(written)
     }
@@ -220,6 +232,7 @@ impl Transaction {
             predecessor: self.predecessor.as_ref().map(|(txn, _)| *txn),
             seniority: self.seniority,
             on_conflict: self.on_conflict,
+            lock_timeout: self.lock_timeout,
             changes,
         };
         ToShard { route, verb }
@@ -254,7 +267,7 @@ impl Transaction {
 
 impl Drop for Transaction {
     fn drop(&mut self) {
-        if self.footing == Footing::Snapshot {
+        if self.footing != Footing::Blind {
             self.shared.holds.snapshots.borrow_mut().remove(&self.id);
         }
         self.release();

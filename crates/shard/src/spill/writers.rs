@@ -42,9 +42,9 @@ impl Leader {
         }
         match footing {
             // The versions that it replaces may be newer than its start, which is thus no stamp.
-            Footing::Latest if participant.footprint.is_small() => {}
-            Footing::Latest => return Err(Refusal::Busy),
-            Footing::Snapshot => {
+            Footing::Blind if participant.footprint.is_small() => {}
+            Footing::Blind => return Err(Refusal::Busy),
+            Footing::Snapshot | Footing::Newest => {
                 self.await_spill(participant).await?;
                 // Once it is open it holds the sieve back, but not before.
                 self.check_horizon(participant.txn.start())?;

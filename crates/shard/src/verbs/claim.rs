@@ -19,7 +19,7 @@ pub enum IfLocked {
 /// The change, if it only adds to its row and nobody needs to see the sum.
 pub fn as_addition(footing: Footing, change: &Change) -> Option<(&Mutation, &[Value])> {
     match (footing, change) {
-        (Footing::Latest, Change::Mutate(mutation, parameters))
+        (Footing::Blind, Change::Mutate(mutation, parameters))
             if mutation.echo == Echo::Nothing && mutation.is_additive() =>
         {
             Some((mutation, parameters))

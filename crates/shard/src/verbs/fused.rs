@@ -20,10 +20,11 @@ pub async fn fused(
             snapshot: txn.start(),
             progress: None,
         },
-        footing: Footing::Latest,
+        footing: Footing::Blind,
         predecessor: None,
         seniority: txn,
         on_conflict: OnConflict::Fail,
+        lock_timeout: None,
         changes,
     };
     let earlier = leader.locks.borrow().participant(txn).cloned();

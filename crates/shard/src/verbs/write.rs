@@ -95,7 +95,7 @@ fn find_or_enlist(
         base::rare!("shard: a transaction comes back while its spilled rows are being undone");
         return Err(Refusal::LocksLost);
     }
-    if footing == Footing::Latest
+    if footing == Footing::Blind
         && locks.participant(txn).is_none()
         && !leader.arrivals.borrow_mut().is_first(txn)
         && !base::planted!("admit-a-blind-write-twice")
@@ -246,6 +246,11 @@ fn change_row(
         Change::Insert(_) if row.is_some() => return Err(Refusal::Duplicate(key.clone())),
         Change::Insert(_) if is_stale => return Err(Refusal::Conflict(key.clone())),
         Change::Insert(new) => (Some(new), Written::Inserted),
+        Change::Put(new) => (new, Written::Mutated),
+        Change::InsertOrFind(..) | Change::Lock(_) => {
+            let code = value::SqlState::FEATURE_NOT_SUPPORTED;
+            return Err(value::SqlError::new(code, "row locks are not supported").into());
+        }
         Change::Mutate(mutation, parameters) => {
             let seen = if is_stale {
                 row_at(leader, (participant.txn, snapshot), key, replaces.clone())
@@ -254,7 +259,7 @@ fn change_row(
             };
             let old = match seen {
                 Some(old) if mutation.matches(&old, &parameters)? => old,
-                _ if footing == Footing::Latest => return Err(Refusal::Unmatched),
+                _ if footing == Footing::Blind => return Err(Refusal::Unmatched),
                 _ => {
                     if is_first_touch {
                         leader.locks.borrow_mut().release_newest(participant);

@@ -36,7 +36,7 @@ impl Bank<'_> {
     }
 
     pub async fn begin_blind(&self) -> Puppet<'_> {
-        Puppet::begin(self, Footing::Latest).await
+        Puppet::begin(self, Footing::Blind).await
     }
 
     /// A transfer of 10 from Alice to Bob that holds its locks.
@@ -111,6 +111,7 @@ impl<'a> Puppet<'a> {
             predecessor: None,
             seniority: self.id,
             on_conflict: OnConflict::Rerun,
+            lock_timeout: None,
             changes: changes.collect(),
         }
     }

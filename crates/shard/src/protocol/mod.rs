@@ -1,5 +1,7 @@
 //! What can be asked of a shard's leader, in the order in which a transaction asks it.
 
+mod write;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +11,9 @@ use oracle::Stamp;
 use rpc::{Message, Method, Request};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use value::{Increment, Mutation, Selected, Selection, SqlError, SqlState, Value};
+use value::{Increment, Selected, Selection, SqlError, SqlState, Value};
+
+pub use self::write::{Aim, Change, Footing, IfHeld, Lock, Mode, OnConflict, Write, Written};
 
 /// How often a coordinator says which of its transactions are still running.
 pub const KEEP_ALIVE_EVERY: Duration = Duration::from_millis(200);
@@ -70,6 +74,9 @@ pub enum Refusal {
     Conflict(Key),
     Duplicate(Key),
     Deadlock,
+    /// Another holds the row, and the lock said [`IfHeld::Fail`].
+    Held(Key),
+    LockTimeout(Key),
     /// A [`Fused`] request would have had to wait for a lock, or a blind transaction to spill.
     Busy,
     /// A blind write found no row to change, which is a thing that only a snapshot can vouch for.
@@ -212,63 +219,6 @@ pub struct Ask {
 impl Verb for Ask {
     type Answer = Vec<bool>;
     const METHOD: Method = Method::Ask;
-}
-
-/// Locks rows and changes them, in the leader's memory.
-#[derive(Serialize, Deserialize)]
-pub struct Write {
-    pub caller: Caller,
-    pub footing: Footing,
-    /// The transaction of which this is a rerun, whose locks it may take over.
-    pub predecessor: Option<TxnId>,
-    /// The first of its runs, by whose age it is judged in a deadlock.
-    pub seniority: TxnId,
-    pub on_conflict: OnConflict,
-    pub changes: Vec<(Key, Change)>,
-}
-
-/// What becomes of a transaction that meets a version newer than its snapshot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum OnConflict {
-    /// It may be run again, so it waits its turn even so, and keeps its locks for the rerun.
-    Rerun,
-    /// Its client has seen its snapshot. It fails as soon as that is certain, and holds up nobody.
-    Fail,
-}
-
-/// Which version of a row a write starts from.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Footing {
-    /// That of the transaction's snapshot. A newer one is a conflict.
-    Snapshot,
-    /// The newest. The transaction is *blind*: it reads nothing but the rows that it locks, so it
-    /// needs no snapshot, and in effect runs at its commit timestamp.
-    Latest,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Change {
-    Insert(Bytes),
-    Mutate(Arc<Mutation>, Arc<[Value]>),
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Written {
-    /// There is no such row, or it failed the mutation's filter.
-    Unmatched,
-    Inserted,
-    /// Updated or deleted, by a mutation that wants no echo.
-    Mutated,
-    /// The new row.
-    Updated(Bytes),
-    /// The old row.
-    Deleted(Bytes),
-}
-
-impl Verb for Write {
-    type Answer = (Progress, Vec<Written>);
-    const METHOD: Method = Method::Write;
-    const WAITS_FOR_LOCKS: bool = true;
 }
 
 /// Logs a transaction's writes, so that it can commit whatever happens to this leader.

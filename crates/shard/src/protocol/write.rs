@@ -1,0 +1,168 @@
+//! The requests that take and give back locks.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use base::{Key, TxnId};
+use bytes::Bytes;
+use rpc::Method;
+use serde::{Deserialize, Serialize};
+use value::{Mutation, Value};
+
+use super::{Caller, Progress, Verb};
+
+/// Locks rows and changes them, one after another, in the leader's memory.
+#[derive(Serialize, Deserialize)]
+pub struct Write {
+    pub caller: Caller,
+    pub footing: Footing,
+    /// The transaction of which this is a rerun, whose locks it may take over.
+    pub predecessor: Option<TxnId>,
+    /// The first of its runs, by whose age it is judged in a deadlock.
+    pub seniority: TxnId,
+    pub on_conflict: OnConflict,
+    /// How long it may wait for any one lock.
+    pub lock_timeout: Option<Duration>,
+    pub changes: Vec<(Key, Change)>,
+}
+
+/// What becomes of a transaction that meets a version newer than its snapshot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OnConflict {
+    /// It may be run again, so it waits its turn even so, and keeps its locks for the rerun.
+    Rerun,
+    /// Its client has seen its snapshot. It fails as soon as that is certain, and holds up nobody.
+    Fail,
+}
+
+/// Which version of a row a write starts from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Footing {
+    /// That of the transaction's snapshot. A newer one is a conflict.
+    Snapshot,
+    /// The newest, once it has the lock, as at READ COMMITTED.
+    Newest,
+    /// The newest too. The transaction reads nothing but the rows that it locks, so it needs no
+    /// snapshot, and in effect runs at its commit timestamp.
+    Blind,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Change {
+    /// Fails if the newest version is a row, whatever the footing.
+    Insert(Bytes),
+    /// The same, but answers [`Written::Existing`] instead, and locks that row if a mode is given.
+    InsertOrFind(Bytes, Option<Mode>),
+    Mutate(Arc<Mutation>, Arc<[Value]>),
+    /// Writes or deletes, whatever is there and however new.
+    Put(Option<Bytes>),
+    Lock(Lock),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lock {
+    pub mode: Mode,
+    pub aim: Aim,
+    pub if_held: IfHeld,
+}
+
+/// PostgreSQL's row locks, weakest first. An update takes [`Mode::NoKeyUpdate`], and a deletion
+/// [`Mode::Update`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Mode {
+    KeyShare,
+    Share,
+    NoKeyUpdate,
+    Update,
+}
+
+/// What a [`Lock`] is taken on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Aim {
+    /// The row, on the transaction's footing. If there is none, no lock is kept.
+    Row,
+    /// The same, but the newest version whatever the footing.
+    NewestRow,
+    /// The key, whether or not it has a row.
+    Key,
+}
+
+/// What to do about a lock that a running transaction holds. One that is committing is waited for
+/// even so, since its client may have been told already that it has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum IfHeld {
+    Wait,
+    Fail,
+    Skip,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Written {
+    /// There is no such row, or it failed the mutation's filter.
+    Unmatched,
+    /// Another holds it, and the lock said [`IfHeld::Skip`].
+    Skipped,
+    Inserted,
+    /// The row that was in the way of a [`Change::InsertOrFind`].
+    Existing(Bytes),
+    /// Put, or else updated or deleted by a mutation that wants no echo.
+    Mutated,
+    /// The new row.
+    Updated(Bytes),
+    /// The old row.
+    Deleted(Bytes),
+    /// With the row, unless there is none, or the mode is [`Mode::KeyShare`] and so lets it change.
+    Locked(Option<Bytes>),
+}
+
+impl Verb for Write {
+    type Answer = (Progress, Vec<Written>);
+    const METHOD: Method = Method::Write;
+    const WAITS_FOR_LOCKS: bool = true;
+}
+
+impl Change {
+    /// What a child row takes on its parent.
+    pub const KEY_SHARE: Self = Self::lock(Mode::KeyShare, Aim::NewestRow);
+
+    /// A lock that is waited for.
+    pub const fn lock(mode: Mode, aim: Aim) -> Self {
+        let if_held = IfHeld::Wait;
+        Self::Lock(Lock { mode, aim, if_held })
+    }
+
+    /// About how much it adds to a request, beyond its key.
+    pub fn size_bytes(&self) -> usize {
+        match self {
+            Self::Insert(row) | Self::InsertOrFind(row, _) | Self::Put(Some(row)) => row.len(),
+            Self::Mutate(_, parameters) => parameters.iter().map(Value::size_bytes).sum(),
+            Self::Put(None) | Self::Lock(_) => 0,
+        }
+    }
+}
+
+impl Mode {
+    pub fn conflicts_with(self, other: Self) -> bool {
+        match (self.min(other), self.max(other)) {
+            (_, Self::Update) => true,
+            (Self::KeyShare, _) | (_, Self::Share) => false,
+            _ => true,
+        }
+    }
+}
+
+impl Written {
+    pub fn has_changed_row(&self) -> bool {
+        use Written::{Deleted, Inserted, Mutated, Updated};
+        matches!(self, Inserted | Mutated | Updated(_) | Deleted(_))
+    }
+
+    /// The row that it carries back.
+    pub fn row(&self) -> Option<&Bytes> {
+        match self {
+            Self::Existing(row) | Self::Updated(row) | Self::Deleted(row) => Some(row),
+            Self::Locked(row) => row.as_ref(),
+            Self::Unmatched | Self::Skipped | Self::Inserted | Self::Mutated => None,
+        }
+    }
+}

@@ -16,7 +16,11 @@ impl Scope<'_> {
             function,
             arguments,
             filter,
+            over,
         } = call;
+        if over.is_some() {
+            return Err(SqlError::unsupported("a window function"));
+        }
         let name = function.name.as_str();
         let schema = match function.schema {
             None => Schema::Postgres,
@@ -93,6 +97,7 @@ impl Scope<'_> {
             function,
             arguments,
             filter,
+            over: _,
         }: &Call,
     ) -> Bound<Typed> {
         self.admit_aggregate()?;

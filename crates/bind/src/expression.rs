@@ -22,6 +22,9 @@ impl Scope<'_> {
             Expression::Literal(value) => literal(value),
             Expression::Parameter(index) => self.parameter(*index),
             Expression::Column(name) => self.column(name),
+            Expression::WholeRow(_) | Expression::Subquery(_) | Expression::Grouping(_) => {
+                Err(SqlError::unsupported("a subquery"))
+            }
             Expression::Default => Err(SqlError::new(
                 SqlState::SYNTAX_ERROR,
                 "DEFAULT is not allowed in this context",

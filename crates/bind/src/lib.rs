@@ -3,6 +3,7 @@
 //! The rules and the errors are PostgreSQL's. Binding is synchronous: the caller first fetches the
 //! tables that [`table_names`] lists. What comes out says what to compute, and nothing of how.
 
+pub mod algebra;
 mod call;
 mod coerce;
 mod definition;

@@ -22,7 +22,7 @@ impl Scope<'_> {
         let mut outputs = Outputs::default();
         for output in list {
             match output {
-                Output::Star(table) => self.expand_star(table.as_ref(), &mut outputs)?,
+                Output::Star(table, _) => self.expand_star(table.as_ref(), &mut outputs)?,
                 Output::Expression { expression, alias } => {
                     let typed = self.bind(expression)?;
                     let (expr, ty) = self.settle(typed)?;

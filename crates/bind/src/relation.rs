@@ -40,9 +40,9 @@ impl Schema {
 pub fn table_names(statement: &Statement) -> Vec<&str> {
     let names: Vec<&QualifiedName> = match statement {
         Statement::Session(_) | Statement::Cursor(_) => Vec::new(),
-        Statement::Declare(declare) => declare.query.from.iter().map(|from| &from.name).collect(),
-        Statement::Select(select) => select.from.iter().map(|from| &from.name).collect(),
-        Statement::CopyOut(copy) => copy.query.from.iter().map(|from| &from.name).collect(),
+        Statement::Declare(declare) => names_in(&declare.query),
+        Statement::Select(select) => names_in(select),
+        Statement::CopyOut(copy) => names_in(&copy.query),
         Statement::Insert(insert) => vec![&insert.table.name],
         Statement::Update(update) => vec![&update.table.name],
         Statement::Delete(delete) => vec![&delete.table.name],
@@ -120,4 +120,14 @@ pub fn upkeep(upkeep: &Upkeep, tables: &Tables) -> Bound<()> {
         .columns
         .iter()
         .try_for_each(|name| target_column(&table, name).map(drop))
+}
+
+fn names_in(query: &syntax::ast::Query) -> Vec<&QualifiedName> {
+    match &query.body {
+        syntax::ast::QueryBody::Select(select) => match &select.from[..] {
+            [syntax::ast::FromItem::Named { name, .. }] => vec![name],
+            _ => Vec::new(),
+        },
+        _ => Vec::new(),
+    }
 }

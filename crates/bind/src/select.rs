@@ -28,12 +28,12 @@ pub struct Select {
 }
 
 pub fn select(
-    select: &ast::Select,
+    query: &ast::Query,
     tables: &Tables,
     inputs: &mut Inputs,
 ) -> Bound<(Select, Vec<ResultColumn>)> {
-    let from = select
-        .from
+    let (select, reference) = plain(query)?;
+    let from = reference
         .as_ref()
         .map(|from| relation(&from.name, tables))
         .transpose()?;
@@ -48,8 +48,7 @@ pub fn select(
         ),
         None => (&Vec::new(), None),
     };
-    let visible = select
-        .from
+    let visible = reference
         .as_ref()
         .map(|reference| Visible { reference, columns });
     let mut scope = Scope::new(inputs, visible, Clause::Results);
@@ -62,7 +61,7 @@ pub fn select(
         .as_ref()
         .map(|having| scope.condition("HAVING", having))
         .transpose()?;
-    let order = select
+    let order = query
         .order_by
         .iter()
         .map(|by| scope.sort_key(by, &mut outputs));
@@ -70,16 +69,20 @@ pub fn select(
     let keys = select
         .group_by
         .iter()
+        .flat_map(|item| match item {
+            ast::GroupItem::Keys(keys) => &keys[..],
+            _ => &[],
+        })
         .map(|key| scope.group_key(key, &outputs));
     let keys = keys.collect::<Bound<Vec<_>>>()?;
-    let offset = scope.row_count("OFFSET", select.offset.as_ref())?;
-    let limit = scope.row_count("LIMIT", select.limit.as_ref())?;
+    let offset = scope.row_count("OFFSET", query.limit.offset.as_ref())?;
+    let limit = scope.row_count("LIMIT", query.limit.count.as_ref())?;
 
     let Outputs {
         exprs: mut outputs,
         columns,
     } = outputs;
-    let (distinct, width) = (select.distinct, columns.len());
+    let (distinct, width) = (select.distinct == ast::Distinct::Rows, columns.len());
     if distinct && outputs.len() > width {
         let message = "for SELECT DISTINCT, ORDER BY expressions must appear in select list";
         return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
@@ -100,6 +103,32 @@ pub fn select(
         width,
     };
     Ok((select, columns))
+}
+
+/// The parts of a query that reads at most one table.
+fn plain(query: &ast::Query) -> Bound<(&ast::Select, Option<ast::TableReference>)> {
+    let refusal = || SqlError::unsupported("a query of this form");
+    let ast::QueryBody::Select(select) = &query.body else {
+        return Err(refusal());
+    };
+    let is_plain = query.with.tables.is_empty()
+        && query.locking.is_empty()
+        && !query.limit.with_ties
+        && !matches!(select.distinct, ast::Distinct::On(_))
+        && select
+            .group_by
+            .iter()
+            .all(|item| matches!(item, ast::GroupItem::Keys(keys) if !keys.is_empty()));
+    match &select.from[..] {
+        [] if is_plain => Ok((select, None)),
+        [ast::FromItem::Named { name, alias, .. }]
+            if is_plain && alias.iter().all(|alias| alias.columns.is_empty()) =>
+        {
+            let (name, alias) = (name.clone(), alias.as_ref().map(|alias| alias.name.clone()));
+            Ok((select, Some(ast::TableReference { name, alias })))
+        }
+        _ => Err(refusal()),
+    }
 }
 
 impl Scope<'_> {

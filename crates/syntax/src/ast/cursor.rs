@@ -4,12 +4,12 @@ use std::num::NonZeroU64;
 
 use value::SqlError;
 
-use super::Select;
+use super::Query;
 
 #[derive(Debug)]
 pub struct Declare {
     pub name: String,
-    pub query: Box<Select>,
+    pub query: Box<Query>,
 }
 
 /// Cursors share their names with portals, so these are for the connection to run.

@@ -1,13 +1,18 @@
 //! Expressions as they were written.
 
-use super::QualifiedName;
+use super::{Over, QualifiedName, Subquery};
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Expression {
     Literal(Literal),
     /// Counted from zero, so `$1` is 0.
     Parameter(usize),
     Column(ColumnName),
+    /// `table.*` where one value is wanted.
+    WholeRow(QualifiedName),
+    Subquery(Box<Subquery>),
+    /// `GROUPING(...)`.
+    Grouping(Vec<Expression>),
     /// The keyword, which means something only as a whole value in INSERT or UPDATE.
     Default,
     /// One operand for a prefix operator, otherwise two.
@@ -33,7 +38,7 @@ pub enum Expression {
     Least(Vec<Expression>),
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Literal {
     Null,
     Boolean(bool),
@@ -44,28 +49,29 @@ pub enum Literal {
     String(String),
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct ColumnName {
     pub table: Option<QualifiedName>,
     pub name: String,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Call {
     pub function: QualifiedName,
     pub arguments: CallArguments,
     /// An aggregate's `FILTER (WHERE ...)`.
     pub filter: Option<Box<Expression>>,
+    pub over: Option<Box<Over>>,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum CallArguments {
     Star,
     All(Vec<Expression>),
     Distinct(Vec<Expression>),
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Case {
     /// If present, each arm's first half is a value to compare with this, not a condition.
     pub subject: Option<Expression>,
@@ -73,7 +79,7 @@ pub struct Case {
     pub otherwise: Option<Expression>,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct TypeName {
     /// As PostgreSQL's catalog spells it: `int8`, not `bigint`.
     pub name: String,

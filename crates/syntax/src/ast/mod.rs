@@ -5,20 +5,28 @@
 
 mod cursor;
 mod expression;
+mod from;
 mod query;
 mod schema;
+mod select;
 mod session;
+mod window;
 
 pub use cursor::{CursorStatement, Declare, Motion};
 pub use expression::{Call, CallArguments, Case, ColumnName, Expression, Literal, TypeName};
-pub use query::{
-    Assignment, Delete, Insert, OrderBy, Output, QualifiedName, Select, TableReference, Update,
-};
+pub use from::{Alias, FromFunction, FromItem, Join, JoinCondition, JoinKind, Location};
+pub use query::{Assignment, Delete, Insert, QualifiedName, TableReference, Update};
 pub use schema::{ColumnDefinition, Constraint, ConstraintKind, CreateTable, DropTable, Upkeep};
+pub use select::{
+    CommonTable, Distinct, GroupItem, Limit, LockStrength, LockWait, Locking, Materialization,
+    OrderBy, Output, Query, QueryBody, Select, SetOperation, SetOperator, Subquery, SubqueryUse,
+    With, WithBody,
+};
 pub use session::{
     Access, CopyOption, CopyOptionValue, Discard, IsolationLevel, SessionStatement, SetScope,
     TransactionMode,
 };
+pub use window::{Frame, FrameEdge, FrameExclusion, FrameUnit, Over, Window};
 
 #[derive(Debug)]
 pub enum Statement {
@@ -26,7 +34,7 @@ pub enum Statement {
     Session(SessionStatement),
     Cursor(CursorStatement),
     Declare(Declare),
-    Select(Box<Select>),
+    Select(Box<Query>),
     Insert(Insert),
     Update(Update),
     Delete(Delete),
@@ -71,6 +79,6 @@ pub struct CopyIn {
 /// `COPY ... TO STDOUT`. A table and its columns are held as the query that selects them.
 #[derive(Debug)]
 pub struct CopyOut {
-    pub query: Box<Select>,
+    pub query: Box<Query>,
     pub options: Vec<CopyOption>,
 }

@@ -2,10 +2,10 @@
 
 use std::fmt;
 
-use super::Expression;
+use super::{Expression, Output};
 
 /// The name of a table or a function.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct QualifiedName {
     pub schema: Option<String>,
     pub name: String,
@@ -20,44 +20,13 @@ impl fmt::Display for QualifiedName {
     }
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct TableReference {
     pub name: QualifiedName,
     pub alias: Option<String>,
 }
 
-#[derive(Debug, Default)]
-pub struct Select {
-    pub distinct: bool,
-    pub outputs: Vec<Output>,
-    pub from: Option<TableReference>,
-    pub filter: Option<Expression>,
-    pub group_by: Vec<Expression>,
-    pub having: Option<Expression>,
-    pub order_by: Vec<OrderBy>,
-    pub limit: Option<Expression>,
-    pub offset: Option<Expression>,
-}
-
-/// One item of a select list, or of RETURNING.
-#[derive(Debug)]
-pub enum Output {
-    /// `*` or `table.*`.
-    Star(Option<QualifiedName>),
-    Expression {
-        expression: Expression,
-        alias: Option<String>,
-    },
-}
-
-#[derive(Debug)]
-pub struct OrderBy {
-    pub expression: Expression,
-    pub descending: bool,
-    pub nulls_first: bool,
-}
-
-#[derive(Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Insert {
     pub table: TableReference,
     /// Empty for the table's leading columns.
@@ -67,7 +36,7 @@ pub struct Insert {
     pub returning: Vec<Output>,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Update {
     pub table: TableReference,
     pub assignments: Vec<Assignment>,
@@ -75,13 +44,13 @@ pub struct Update {
     pub returning: Vec<Output>,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Assignment {
     pub column: String,
     pub value: Expression,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Delete {
     pub table: TableReference,
     pub filter: Option<Expression>,

@@ -4,10 +4,10 @@ use pg_query::NodeEnum;
 use pg_query::protobuf as pg;
 use value::SqlError;
 
-use super::{Parsed, node, query, refuse};
+use super::{Parsed, node, refuse, select};
 use crate::ast::{
-    ColumnName, CopyIn, CopyOption, CopyOptionValue, CopyOut, Expression, Output, Select,
-    Statement, TableReference,
+    ColumnName, CopyIn, CopyOption, CopyOptionValue, CopyOut, Expression, FromItem, Location,
+    Output, Query, QueryBody, Select, Statement, TableReference,
 };
 
 pub fn copy(statement: pg::CopyStmt) -> Parsed<Statement> {
@@ -38,7 +38,7 @@ pub fn copy(statement: pg::CopyStmt) -> Parsed<Statement> {
     }
     let query = Box::new(match query.map(|query| node::open(*query)).transpose()? {
         None => select_columns(node::table(relation)?, columns),
-        Some(NodeEnum::SelectStmt(select)) => query::select(*select)?,
+        Some(NodeEnum::SelectStmt(select)) => select::query(*select)?,
         Some(_) => {
             return Err(SqlError::unsupported(
                 "COPY of a statement other than SELECT",
@@ -48,21 +48,26 @@ pub fn copy(statement: pg::CopyStmt) -> Parsed<Statement> {
     Ok(Statement::CopyOut(CopyOut { query, options }))
 }
 
-fn select_columns(table: TableReference, columns: Vec<String>) -> Select {
+fn select_columns(table: TableReference, columns: Vec<String>) -> Query {
     let output = |name| Output::Expression {
         expression: Expression::Column(ColumnName { table: None, name }),
         alias: None,
     };
     let outputs = if columns.is_empty() {
-        vec![Output::Star(None)]
+        vec![Output::Star(None, Location::default())]
     } else {
         columns.into_iter().map(output).collect()
     };
-    Select {
+    let from = vec![FromItem::Named {
+        name: table.name,
+        alias: None,
+        location: Location::default(),
+    }];
+    Query::of(QueryBody::Select(Box::new(Select {
         outputs,
-        from: Some(table),
+        from,
         ..Select::default()
-    }
+    })))
 }
 
 fn option(option: NodeEnum) -> Parsed<CopyOption> {

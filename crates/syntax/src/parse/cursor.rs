@@ -6,7 +6,7 @@ use pg_query::NodeEnum;
 use pg_query::protobuf as pg;
 use value::SqlError;
 
-use super::{Parsed, node, query};
+use super::{Parsed, node, select};
 use crate::ast::{CursorStatement, Declare, Motion};
 
 /// The grammar's bits for the options that we lack, and what to do instead. Every cursor is
@@ -41,7 +41,7 @@ pub fn declare(statement: pg::DeclareCursorStmt) -> Parsed<Declare> {
     match node::required(query)? {
         NodeEnum::SelectStmt(select) => Ok(Declare {
             name: portalname,
-            query: Box::new(query::select(*select)?),
+            query: Box::new(select::query(*select)?),
         }),
         other => Err(node::unsupported(&other)),
     }

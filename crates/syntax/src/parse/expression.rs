@@ -4,7 +4,7 @@ use pg_query::NodeEnum;
 use pg_query::protobuf as pg;
 use value::{SqlError, SqlState};
 
-use super::{Parsed, node, refuse, syntax_error};
+use super::{Parsed, node, refuse, select, syntax_error, window};
 use crate::ast::{
     Call, CallArguments, Case, ColumnName, Expression, Literal, QualifiedName, TypeName,
 };
@@ -31,6 +31,8 @@ pub fn expression(node: NodeEnum) -> Parsed<Expression> {
             fields,
             location: _,
         }) => column(fields),
+        NodeEnum::SubLink(link) => select::subquery(*link),
+        NodeEnum::GroupingFunc(grouping) => select::grouping(*grouping),
         NodeEnum::SetToDefault(_) => Ok(Expression::Default),
         NodeEnum::AExpr(operation) => operator(*operation),
         NodeEnum::BoolExpr(logic) => connective(*logic),
@@ -108,7 +110,10 @@ fn parameter(number: i32) -> Parsed<Expression> {
     }
 }
 
-fn column(fields: Vec<pg::Node>) -> Parsed<Expression> {
+fn column(mut fields: Vec<pg::Node>) -> Parsed<Expression> {
+    if fields.len() > 1 && fields.pop_if(select::is_star).is_some() {
+        return node::qualified_name(node::each(fields, node::word)?).map(Expression::WholeRow);
+    }
     let mut words = node::each(fields, node::word)?;
     let name = node::present(words.pop())?;
     let table = (!words.is_empty())
@@ -164,7 +169,7 @@ fn exactly<const N: usize>(operands: Vec<Expression>) -> Parsed<Box<[Expression;
 }
 
 /// The name of an operator or a type, all of which live in `pg_catalog`.
-fn built_in(words: Vec<pg::Node>) -> Parsed<String> {
+pub fn built_in(words: Vec<pg::Node>) -> Parsed<String> {
     let name = node::qualified_name(node::each(words, node::word)?)?;
     match name.schema.as_deref() {
         None | Some("pg_catalog") => Ok(name.name),
@@ -273,7 +278,6 @@ fn call(function: pg::FuncCall) -> Parsed<Expression> {
         location: _,
     } = function;
     refuse([
-        (over.is_some(), "a window function"),
         (agg_within_group, "WITHIN GROUP"),
         (!agg_order.is_empty(), "ORDER BY inside an aggregate"),
         (func_variadic, "VARIADIC"),
@@ -287,6 +291,7 @@ fn call(function: pg::FuncCall) -> Parsed<Expression> {
             (false, false) => CallArguments::All(arguments),
         },
         filter: optional(agg_filter)?.map(Box::new),
+        over: over.map(|over| window::over(*over)).transpose()?,
     }))
 }
 
@@ -303,6 +308,7 @@ fn keyword_function(function: pg::SqlValueFunctionOp) -> Parsed<Expression> {
         },
         arguments: CallArguments::All(Vec::new()),
         filter: None,
+        over: None,
     }))
 }
 

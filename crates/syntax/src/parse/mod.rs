@@ -11,10 +11,13 @@
 mod copy;
 mod cursor;
 mod expression;
+mod from;
 mod node;
 mod query;
 mod schema;
+mod select;
 mod session;
+mod window;
 
 use pg_query::NodeEnum;
 use pg_query::protobuf as pg;
@@ -84,7 +87,7 @@ fn grammar_error(error: pg_query::Error) -> SqlError {
 
 fn statement(node: NodeEnum) -> Parsed<Statement> {
     Ok(match node {
-        NodeEnum::SelectStmt(select) => Statement::Select(Box::new(query::select(*select)?)),
+        NodeEnum::SelectStmt(select) => Statement::Select(Box::new(select::query(*select)?)),
         NodeEnum::InsertStmt(insert) => Statement::Insert(query::insert(*insert)?),
         NodeEnum::UpdateStmt(update) => Statement::Update(query::update(*update)?),
         NodeEnum::DeleteStmt(delete) => Statement::Delete(query::delete(*delete)?),
@@ -176,7 +179,6 @@ mod tests {
         let refusals = [
             ("ALTER TABLE t ADD n int", "ALTER TABLE is not supported"),
             ("DROP INDEX i", "DROP INDEX is not supported"),
-            ("SELECT 1 EXCEPT SELECT 2", "EXCEPT is not supported"),
         ];
         for (text, message) in refusals {
             assert_eq!(refusal(text).message, message);

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use base::Timestamp;
 use value::{SqlError, Value};
 
+use crate::variables::Variables;
 use crate::{Description, Prepared, ResultColumn};
 
 /// One request to run a statement.
@@ -29,11 +30,11 @@ pub enum Origin<'a> {
 }
 
 /// What SQL can ask about its own connection.
-#[derive(Clone, Debug)]
 pub struct Caller {
     pub user: String,
     pub database: String,
     pub last_commit: Option<Timestamp>,
+    pub(crate) variables: Variables,
 }
 
 /// Where a statement's results go.

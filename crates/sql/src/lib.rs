@@ -23,6 +23,7 @@ mod interface;
 mod lift;
 mod prepared;
 mod session;
+mod variables;
 
 pub use bind::{Description, ResultColumn};
 pub use engine::{Engine, Settings};
@@ -32,5 +33,6 @@ pub use interface::{Caller, Invocation, Origin, RowSink};
 pub use plan::CommandTag;
 pub use prepared::{Prepared, SimpleStatement};
 pub use schema::POSTGRES_VERSION;
-pub use session::{Block, Checkpoint, Completion, Cursor, Described, Reported, Session, Severity};
+pub use session::{Block, Checkpoint, Completion, Cursor, Described, Session};
 pub use syntax::ast;
+pub use variables::{Reported, Severity};

@@ -6,5 +6,7 @@
 mod relation;
 
 mod cluster;
+mod context;
 
+pub use context::Setting;
 pub use relation::{Context, Relation};

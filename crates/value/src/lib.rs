@@ -19,6 +19,7 @@ mod constraints;
 mod error;
 mod expr;
 mod groups;
+pub mod identifier;
 mod increment;
 pub mod json;
 pub mod key;

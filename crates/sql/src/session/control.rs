@@ -3,10 +3,10 @@
 use value::{SqlError, SqlState, Type, Value};
 
 use super::course::not_blind;
-use super::variable::{self, DEFAULT_READ_ONLY, READ_ONLY, Variable};
 use super::{Block, Session};
+use crate::variables::{self, DEFAULT_READ_ONLY, Moment, READ_ONLY};
 use crate::{CommandTag, Failure, ResultColumn, RowSink};
-use syntax::ast::{Access, Discard, IsolationLevel, SessionStatement, SetScope, TransactionMode};
+use syntax::ast::{Discard, IsolationLevel, SessionStatement, SetScope, TransactionMode};
 
 /// How a session statement ended.
 pub struct Completion {
@@ -64,25 +64,25 @@ impl Session {
         match statement {
             Begin(modes) => self.begin(modes).map(|()| "BEGIN"),
             StartTransaction(modes) => self.begin(modes).map(|()| "START TRANSACTION"),
-            SetTransaction(modes) => self.set_modes(modes, &READ_ONLY).map(|()| "SET"),
-            SetTransactionDefaults(modes) => {
-                self.set_modes(modes, &DEFAULT_READ_ONLY).map(|()| "SET")
-            }
+            SetTransaction(modes) => self.set_modes(modes, READ_ONLY.name).map(|()| "SET"),
+            SetTransactionDefaults(modes) => self
+                .set_modes(modes, DEFAULT_READ_ONLY.name)
+                .map(|()| "SET"),
             Set {
                 name,
                 values,
                 scope,
             } => {
-                let text = values.as_ref().map(|values| values.join(", "));
-                self.set(variable::find(name)?, text.as_deref(), *scope)?;
+                let text = values.as_ref().map(|values| variables::join(name, values));
+                self.set(name, text.as_deref(), *scope)?;
                 Ok("SET")
             }
             Reset(name) => {
-                self.set(variable::find(name)?, None, SetScope::Session)?;
+                self.set(name, None, SetScope::Session)?;
                 Ok("RESET")
             }
             ResetAll => {
-                self.state.variables.reset_all();
+                self.caller.variables.reset_all();
                 Ok("RESET")
             }
             Deallocate(name) => {
@@ -110,48 +110,32 @@ impl Session {
     }
 
     fn begin(&mut self, modes: &[TransactionMode]) -> Result<(), SqlError> {
-        self.set_modes(modes, &READ_ONLY)?;
+        self.set_modes(modes, READ_ONLY.name)?;
         self.state.block = Block::Explicit;
         Ok(())
     }
 
     /// Applies `modes` to this transaction or to later ones, by which `read_only` is given.
-    fn set_modes(
-        &mut self,
-        modes: &[TransactionMode],
-        read_only: &'static Variable,
-    ) -> Result<(), SqlError> {
+    fn set_modes(&mut self, modes: &[TransactionMode], read_only: &str) -> Result<(), SqlError> {
         modes.iter().try_for_each(|mode| match mode {
-            TransactionMode::Isolation(level) => variable::check_isolation(level_name(*level)),
-            TransactionMode::Access(access) => {
-                self.set(read_only, Some(read_only_text(*access)), SetScope::Session)
-            }
+            TransactionMode::Isolation(level) => variables::check_isolation(level_name(*level)),
+            TransactionMode::Access(access) => self.set(
+                read_only,
+                Some(variables::read_only_text(*access)),
+                SetScope::Session,
+            ),
             // As in PostgreSQL, these mean nothing below SERIALIZABLE.
             TransactionMode::Deferrable | TransactionMode::NotDeferrable => Ok(()),
         })
     }
 
     /// Sets a variable to `text`, or back to the value with which the session started.
-    fn set(
-        &mut self,
-        variable: &'static Variable,
-        text: Option<&str>,
-        scope: SetScope,
-    ) -> Result<(), SqlError> {
-        if variable.name != READ_ONLY.name {
-            return self.state.variables.set(variable, text, scope);
-        }
-        let access = match text {
-            Some(text) => variable::access(&variable.accept(text)?),
-            None => self.state.variables.default_access(),
+    fn set(&self, name: &str, text: Option<&str>, scope: SetScope) -> Result<(), SqlError> {
+        let moment = match self.transaction {
+            Some(_) => Moment::AfterQuery,
+            None => Moment::BeforeQuery,
         };
-        let is_widened = (self.state.access, access) == (Access::ReadOnly, Access::ReadWrite);
-        if is_widened && self.transaction.is_some() {
-            let message = "transaction read-write mode must be set before any query";
-            return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
-        }
-        self.state.access = access;
-        Ok(())
+        self.caller.variables.set(name, text, scope, moment)
     }
 
     async fn show(
@@ -159,29 +143,23 @@ impl Session {
         statement: &SessionStatement,
         sink: &mut impl RowSink,
     ) -> Result<(), SqlError> {
-        sink.columns(&columns(statement)?.unwrap_or_default());
+        let variables = &self.caller.variables;
         let rows = match statement {
-            SessionStatement::Show(name) => vec![vec![self.value_of(variable::find(name)?)]],
-            _ => variable::all()
-                .map(|variable| vec![variable.name.into(), self.value_of(variable), Value::Null])
+            SessionStatement::Show(name) => vec![vec![variables.show(name)?.into()]],
+            _ => (variables.settings().into_iter())
+                .map(|setting| vec![setting.name.into(), setting.shown.into(), Value::Null])
                 .collect(),
         };
+        sink.columns(&columns(statement)?.unwrap_or_default());
         sink.rows(rows).await
-    }
-
-    fn value_of(&self, variable: &'static Variable) -> Value {
-        if variable.name == READ_ONLY.name {
-            return read_only_text(self.state.access).into();
-        }
-        self.state.variables.get(variable).into()
     }
 
     fn discard_all(&mut self) -> Result<&'static str, SqlError> {
         self.refuse_if_failed()?;
         self.refuse_inside_block("DISCARD ALL")?;
         self.state.statements.close_named();
-        self.state.variables.reset_all();
-        self.state.variables.commit();
+        self.caller.variables.reset_all();
+        self.caller.variables.commit();
         self.caller.last_commit = None;
         Ok("DISCARD ALL")
     }
@@ -190,7 +168,7 @@ impl Session {
 /// The columns of the rows that a session statement returns, if it returns any.
 pub fn columns(statement: &SessionStatement) -> Result<Option<Vec<ResultColumn>>, SqlError> {
     let names = match statement {
-        SessionStatement::Show(name) => vec![variable::find(name)?.name],
+        SessionStatement::Show(name) => vec![variables::spelling(name)?],
         SessionStatement::ShowAll => vec!["name", "setting", "description"],
         _ => return Ok(None),
     };
@@ -231,12 +209,5 @@ fn level_name(level: IsolationLevel) -> &'static str {
         IsolationLevel::ReadCommitted => "read committed",
         IsolationLevel::RepeatableRead => "repeatable read",
         IsolationLevel::Serializable => "serializable",
-    }
-}
-
-fn read_only_text(access: Access) -> &'static str {
-    match access {
-        Access::ReadOnly => "on",
-        Access::ReadWrite => "off",
     }
 }

@@ -10,8 +10,6 @@ mod cursors;
 mod guess;
 mod snapshot;
 mod statements;
-mod variable;
-mod variables;
 
 use std::rc::Rc;
 use std::sync::Arc;
@@ -23,8 +21,8 @@ use value::{SqlError, SqlState, Value};
 pub use control::Completion;
 pub use cursors::Cursor;
 pub use statements::Described;
-pub use variables::{Reported, Severity};
 
+use crate::variables::{Reported, Severity, Variables};
 use crate::{
     Caller, Cause, CommandTag, Engine, Failure, Invocation, Loader, Origin, Prepared, RowSink,
     SimpleStatement,
@@ -34,7 +32,6 @@ use cursors::Cursors;
 use guess::Guess;
 use statements::Statements;
 use syntax::ast::{Access, SessionStatement, Statement};
-use variables::Variables;
 
 /// Where a session stands in its transaction block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,18 +57,15 @@ pub struct Session {
     predecessor: Option<Transaction>,
 }
 
-/// All that running a transaction can change, short of committing it. Cheap to clone.
+/// With the variables, all that running a transaction can change, short of committing it. Cheap to clone.
 #[derive(Clone)]
 struct State {
     block: Block,
-    /// The open block's. Meaningless while idle.
-    access: Access,
-    variables: Variables,
     statements: Statements,
 }
 
 /// A session as it was before a transaction took its snapshot.
-pub struct Checkpoint(State);
+pub struct Checkpoint(State, Variables);
 
 impl Session {
     /// A session whose variables start from, and are reset to, `parameters`.
@@ -85,11 +79,10 @@ impl Session {
             user: user.to_owned(),
             database: database.to_owned(),
             last_commit: None,
+            variables: Variables::new(user, parameters)?,
         };
         let state = State {
             block: Block::Idle,
-            access: Access::ReadWrite,
-            variables: Variables::new(user, parameters)?,
             statements: Statements::default(),
         };
         Ok(Self {
@@ -109,23 +102,23 @@ impl Session {
     }
 
     pub fn statement_timeout(&self) -> Option<Duration> {
-        self.state.variables.statement_timeout()
+        self.caller.variables.statement_timeout()
     }
 
     /// The mildest kind of message that the client wants to hear.
     pub fn least_severity(&self) -> Severity {
-        self.state.variables.least_severity()
+        self.caller.variables.least_severity()
     }
 
     /// Calls `report` for each variable that the client must know, and `reported` does not have.
     pub fn report_variables(&self, reported: &mut Reported, report: impl FnMut(&str, &str)) {
-        self.state.variables.report(reported, report);
+        self.caller.variables.report(reported, report);
     }
 
     /// `None` once data has been touched: there is no going back to the middle of a transaction.
     pub fn checkpoint(&self) -> Option<Checkpoint> {
         let is_untouched = self.transaction.is_none() && !self.is_provisional();
-        is_untouched.then(|| Checkpoint(self.state.clone()))
+        is_untouched.then(|| Checkpoint(self.state.clone(), self.caller.variables.clone()))
     }
 
     /// Whether statements have been answered, or described, on a bet. The client must see nothing
@@ -147,7 +140,7 @@ impl Session {
     }
 
     /// Undoes all since the checkpoint. Nothing may have committed since.
-    pub fn rewind(&mut self, Checkpoint(state): Checkpoint, cause: Cause) {
+    pub fn rewind(&mut self, Checkpoint(state, variables): Checkpoint, cause: Cause) {
         self.cursors.close_all();
         let mut failed = self.transaction.take();
         if cause == Cause::Deadlock {
@@ -163,6 +156,7 @@ impl Session {
         }
         self.course.rewind();
         self.state = state;
+        self.caller.variables = variables;
     }
 
     /// The statements of a query, to be run once.
@@ -226,7 +220,7 @@ impl Session {
     pub fn open_implicit_block(&mut self) {
         if self.state.block == Block::Idle {
             self.state.block = Block::Implicit;
-            self.state.access = self.state.variables.default_access();
+            self.caller.variables.open_block();
         }
     }
 
@@ -255,7 +249,7 @@ impl Session {
         }
         self.open_implicit_block();
         match statement.writes() {
-            Some(name) if self.state.access == Access::ReadOnly => Err(SqlError::new(
+            Some(name) if self.caller.variables.access() == Access::ReadOnly => Err(SqlError::new(
                 SqlState::READ_ONLY_SQL_TRANSACTION,
                 format!("cannot execute {name} in a read-only transaction"),
             )),
@@ -275,7 +269,7 @@ impl Session {
             timestamp = self.engine.commit(transaction).await?;
         }
         self.caller.last_commit = timestamp.or(self.caller.last_commit);
-        self.state.variables.commit();
+        self.caller.variables.commit();
         Ok(())
     }
 
@@ -286,7 +280,7 @@ impl Session {
         self.predecessor = None;
         self.course = Course::Open;
         self.guess = Guess::Allowed;
-        self.state.variables.roll_back();
+        self.caller.variables.roll_back();
     }
 
     pub fn refuse_if_failed(&self) -> Result<(), SqlError> {

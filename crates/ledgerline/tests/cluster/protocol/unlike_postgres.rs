@@ -104,7 +104,7 @@ fn what_would_not_be_honoured_is_refused() {
         "SET default_transaction_isolation = 'read uncommitted'",
         "SET client_encoding = latin1",
         "SET standard_conforming_strings = off",
-        "SET search_path = other",
+        "SET bytea_output = escape",
         "SET lock_timeout = '1s'",
     ] {
         assert_eq!(client.query(request), "ERROR 0A000, idle", "{request}");

@@ -1,0 +1,305 @@
+//! The values of one session's variables. As in PostgreSQL, a SET is undone by a rollback.
+//!
+//! A running statement may read and set them, so they are changed through a shared reference.
+
+mod rule;
+mod table;
+
+use std::cell::{Cell, Ref, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use base::HashMap;
+use syntax::ast::{Access, SetScope};
+use system::Setting;
+use value::{SqlError, SqlState};
+
+pub use rule::check_isolation;
+pub use table::{DEFAULT_READ_ONLY, READ_ONLY};
+
+use crate::POSTGRES_VERSION;
+use rule::Rule;
+use table::Variable;
+
+/// The most that a session's variables may hold, names included. More is refused with 54000.
+const MAX_BYTES: usize = 1 << 20;
+
+/// How grave a message to the client is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Severity {
+    Notice,
+    Warning,
+    Error,
+    Fatal,
+}
+
+/// How far the transaction has got, which decides whether its mode can still change.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Moment {
+    BeforeQuery,
+    AfterQuery,
+}
+
+/// One value for each variable. Those that statements need are kept ready to use.
+#[derive(Clone, Default)]
+struct Values {
+    /// Those that have been set.
+    texts: HashMap<Rc<str>, Rc<str>>,
+    size_bytes: usize,
+    search_path: Rc<[String]>,
+}
+
+impl Values {
+    fn get(&self, variable: &Variable) -> &str {
+        let text = self.texts.get(variable.name);
+        text.map_or(variable.default, |text| text)
+    }
+
+    fn set(&mut self, name: &str, text: &str) -> Result<(), SqlError> {
+        let size_of = |text: &str| name.len() + text.len();
+        let replaced = self.texts.get(name).map_or(0, |text| size_of(text));
+        let size_bytes = self.size_bytes - replaced + size_of(text);
+        if size_bytes > MAX_BYTES {
+            let message = "the variables of this connection are too large";
+            return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+        }
+        self.size_bytes = size_bytes;
+        self.texts.insert(name.into(), text.into());
+        if name == table::SEARCH_PATH.name {
+            let user = self.get(&table::USER);
+            let names = rule::names(text).into_iter().flatten();
+            let expand = |name| if name == "$user" { user.into() } else { name };
+            self.search_path = names.map(expand).collect();
+        }
+        Ok(())
+    }
+}
+
+/// The values of which a client has been told. At first there are none.
+#[derive(Default)]
+pub struct Reported(Option<Rc<Values>>);
+
+/// Cheap to clone: the values are copied on write.
+#[derive(Clone)]
+pub struct Variables {
+    /// What RESET goes back to.
+    initial: Rc<Values>,
+    /// What a rollback goes back to.
+    committed: Rc<Values>,
+    /// What a commit keeps: all but the effects of SET LOCAL.
+    lasting: RefCell<Rc<Values>>,
+    current: RefCell<Rc<Values>>,
+    /// The open block's. Meaningless while idle.
+    access: Cell<Access>,
+}
+
+impl Variables {
+    /// Of two `parameters` with the same name, the later wins.
+    pub fn new(user: &str, parameters: &[(String, String)]) -> Result<Self, SqlError> {
+        let mut values = Values::default();
+        let release = env!("CARGO_PKG_VERSION");
+        let version = format!("{POSTGRES_VERSION} (Ledgerline {release})");
+        values.set(table::SERVER_VERSION.name, &version)?;
+        values.set(table::USER.name, user)?;
+        values.set(table::SEARCH_PATH.name, table::SEARCH_PATH.default)?;
+        for (name, text) in parameters {
+            let (name, text) = accept(name, text, user)?;
+            if name == READ_ONLY.name {
+                let feature = format!("setting \"{name}\" at login");
+                let hint = "Set default_transaction_read_only.";
+                return Err(SqlError::unsupported(feature).with_hint(hint));
+            }
+            values.set(&name, &text)?;
+        }
+        let values = Rc::new(values);
+        Ok(Self {
+            initial: values.clone(),
+            committed: values.clone(),
+            lasting: values.clone().into(),
+            current: values.into(),
+            access: Access::ReadWrite.into(),
+        })
+    }
+
+    fn get(&self, variable: &Variable) -> Ref<'_, str> {
+        Ref::map(self.current.borrow(), |values| values.get(variable))
+    }
+
+    /// A variable's value, as SHOW prints it.
+    pub fn show(&self, name: &str) -> Result<String, SqlError> {
+        match table::find(name) {
+            Some(variable) => Ok(self.shown(variable)),
+            None => (self.current.borrow().texts)
+                .get(&*name.to_ascii_lowercase())
+                .map(|text| text.to_string())
+                .ok_or_else(|| table::unrecognized(name)),
+        }
+    }
+
+    fn shown(&self, variable: &Variable) -> String {
+        if variable.name == READ_ONLY.name {
+            return read_only_text(self.access()).to_owned();
+        }
+        self.get(variable).to_owned()
+    }
+
+    /// Every variable but the application's own, by name.
+    pub fn settings(&self) -> Vec<Setting> {
+        let setting = |variable: &Variable| {
+            let in_units = |text: &str| match (variable.rule, rule::span(text)) {
+                (Rule::Span, Some(span)) => span.as_millis().to_string(),
+                _ => text.to_owned(),
+            };
+            let shown = self.shown(variable);
+            Setting {
+                name: variable.name,
+                kind: variable.rule.kind(),
+                unit: matches!(variable.rule, Rule::Span).then_some("ms"),
+                is_settable: !matches!(variable.rule, Rule::Fact),
+                current: in_units(&shown),
+                initial: in_units(self.initial.get(variable)),
+                default: variable.default,
+                shown,
+            }
+        };
+        let mut settings: Vec<_> = table::all().map(setting).collect();
+        settings.sort_by_key(|setting| setting.name.to_ascii_lowercase());
+        settings
+    }
+
+    /// The schemas that `search_path` names, whether or not they exist.
+    pub fn search_path(&self) -> Rc<[String]> {
+        self.current.borrow().search_path.clone()
+    }
+
+    pub fn access(&self) -> Access {
+        self.access.get()
+    }
+
+    fn default_access(&self) -> Access {
+        rule::access(&self.get(&DEFAULT_READ_ONLY))
+    }
+
+    pub fn statement_timeout(&self) -> Option<Duration> {
+        match &*self.get(&table::STATEMENT_TIMEOUT) {
+            "0" => None,
+            text => rule::span(text),
+        }
+    }
+
+    pub fn least_severity(&self) -> Severity {
+        match &*self.get(&table::LEAST_SEVERITY) {
+            "error" => Severity::Error,
+            "warning" => Severity::Warning,
+            _ => Severity::Notice,
+        }
+    }
+
+    /// Sets a variable to `text`, or back to its initial value.
+    pub fn set(
+        &self,
+        name: &str,
+        text: Option<&str>,
+        scope: SetScope,
+        moment: Moment,
+    ) -> Result<(), SqlError> {
+        let initial = match table::find(name) {
+            Some(variable) if variable.name == READ_ONLY.name => {
+                read_only_text(self.default_access())
+            }
+            Some(variable) => self.initial.get(variable),
+            None => (self.initial.texts.get(&*name.to_ascii_lowercase())).map_or("", |text| text),
+        };
+        let user = self.initial.get(&table::USER);
+        let (name, text) = accept(name, text.unwrap_or(initial), user)?;
+        if name == READ_ONLY.name {
+            return self.set_access(rule::access(&text), moment);
+        }
+        if scope == SetScope::Session {
+            Rc::make_mut(&mut self.lasting.borrow_mut()).set(&name, &text)?;
+        } else if !self.lasting.borrow().texts.contains_key(&*name) && table::is_custom(&name) {
+            // As in PostgreSQL, the variable outlives its value.
+            Rc::make_mut(&mut self.lasting.borrow_mut()).set(&name, "")?;
+        }
+        Rc::make_mut(&mut self.current.borrow_mut()).set(&name, &text)
+    }
+
+    fn set_access(&self, access: Access, moment: Moment) -> Result<(), SqlError> {
+        let is_widened = (self.access(), access) == (Access::ReadOnly, Access::ReadWrite);
+        if is_widened && moment == Moment::AfterQuery {
+            let message = "transaction read-write mode must be set before any query";
+            return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
+        }
+        self.access.set(access);
+        Ok(())
+    }
+
+    pub fn reset_all(&mut self) {
+        *self.lasting.get_mut() = self.initial.clone();
+        *self.current.get_mut() = self.initial.clone();
+    }
+
+    pub fn open_block(&mut self) {
+        self.access.set(self.default_access());
+    }
+
+    pub fn commit(&mut self) {
+        self.committed = self.lasting.get_mut().clone();
+        *self.current.get_mut() = self.committed.clone();
+    }
+
+    pub fn roll_back(&mut self) {
+        *self.lasting.get_mut() = self.committed.clone();
+        *self.current.get_mut() = self.committed.clone();
+    }
+
+    pub fn report(&self, Reported(reported): &mut Reported, mut report: impl FnMut(&str, &str)) {
+        let current = self.current.borrow();
+        let known = reported.replace(current.clone());
+        if (known.as_ref()).is_some_and(|known| Rc::ptr_eq(known, &current)) {
+            return;
+        }
+        for variable in table::REPORTED {
+            let text = current.get(variable);
+            if (known.as_ref()).is_none_or(|known| known.get(variable) != text) {
+                report(variable.name, text);
+            }
+        }
+    }
+}
+
+/// A variable's name and value as they are kept, if `user` may give it that value.
+pub fn accept(name: &str, text: &str, user: &str) -> Result<(String, String), SqlError> {
+    match table::find(name) {
+        Some(variable) => Ok((variable.name.to_owned(), variable.accept(text, user)?)),
+        None if table::is_custom(name) => Ok((name.to_ascii_lowercase(), text.to_owned())),
+        None => Err(table::unrecognized(name)),
+    }
+}
+
+/// The name of the column in which SHOW prints a variable.
+pub fn spelling(name: &str) -> Result<&str, SqlError> {
+    match table::find(name) {
+        Some(variable) => Ok(variable.name),
+        None if table::is_custom(name) => Ok(name),
+        None => Err(table::unrecognized(name)),
+    }
+}
+
+/// The items that SET gives a variable, as one text.
+pub fn join(name: &str, items: &[String]) -> String {
+    match table::find(name).map(|variable| variable.rule) {
+        Some(Rule::Names) => {
+            let quoted: Vec<_> = (items.iter().map(|it| value::identifier::quote(it))).collect();
+            quoted.join(", ")
+        }
+        _ => items.join(", "),
+    }
+}
+
+pub fn read_only_text(access: Access) -> &'static str {
+    match access {
+        Access::ReadOnly => "on",
+        Access::ReadWrite => "off",
+    }
+}

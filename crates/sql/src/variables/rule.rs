@@ -1,0 +1,153 @@
+//! The values that a variable may take. One that would not be honoured is refused, never ignored.
+
+use std::time::Duration;
+
+use syntax::ast::Access;
+use value::{SqlError, SqlState, Type, Value, wire};
+
+use super::table::Variable;
+
+pub const REPEATABLE_READ: &str = "repeatable read";
+
+#[derive(Clone, Copy)]
+pub enum Rule {
+    /// None: it states a fact.
+    Fact,
+    Text,
+    Boolean,
+    /// A boolean, of which only the default can be honoured.
+    Fixed,
+    OneOf(&'static [&'static str]),
+    /// PostgreSQL takes other values too, but only these can be honoured.
+    Only(&'static [&'static str]),
+    /// The session's own user. There are no privileges, so it cannot pass for another.
+    User,
+    /// A list of identifiers.
+    Names,
+    Isolation,
+    Encoding,
+    DateStyle,
+    Span,
+}
+
+impl Rule {
+    /// The kind of value, as `pg_settings` names it.
+    pub fn kind(self) -> &'static str {
+        match self {
+            Self::Boolean | Self::Fixed => "bool",
+            Self::OneOf(_) | Self::Isolation => "enum",
+            Self::Span => "integer",
+            _ => "string",
+        }
+    }
+}
+
+impl Variable {
+    /// `text` as SHOW is to print it, if it can be honoured in a session of `user`.
+    pub fn accept(&self, text: &str, user: &str) -> Result<String, SqlError> {
+        let name = self.name;
+        let invalid = || {
+            let message = format!("invalid value for parameter \"{name}\": \"{text}\"");
+            SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message)
+        };
+        let unsupported = || {
+            SqlError::unsupported(format_args!("setting \"{name}\" to \"{text}\""))
+                .with_hint("Leave it at its default.")
+        };
+        let among = |words: &[&'static str]| {
+            let mut words = words.iter().copied();
+            words.find(|word| word.eq_ignore_ascii_case(text))
+        };
+        let boolean = || match wire::parse(Type::Boolean, text) {
+            Ok(Value::Boolean(true)) => Ok("on"),
+            Ok(_) => Ok("off"),
+            Err(_) => Err(invalid()),
+        };
+        let lower = text.to_ascii_lowercase();
+        let accepted = match self.rule {
+            Rule::Fact => {
+                let message = format!("parameter \"{name}\" cannot be changed");
+                return Err(SqlError::new(SqlState::CANT_CHANGE_RUNTIME_PARAM, message));
+            }
+            Rule::Text => text,
+            Rule::Boolean => boolean()?,
+            Rule::Fixed if boolean()? == self.default => self.default,
+            Rule::User if text == user || (text, self.default) == ("none", "none") => text,
+            Rule::Fixed | Rule::User => return Err(unsupported()),
+            Rule::OneOf(words) => among(words).ok_or_else(invalid)?,
+            Rule::Only(words) => among(words).ok_or_else(unsupported)?,
+            Rule::Names => names(text).map(|_| text).ok_or_else(invalid)?,
+            Rule::Isolation => check_isolation(&lower).map(|()| &*lower)?,
+            Rule::Encoding => encoding(&lower).ok_or_else(unsupported)?,
+            Rule::DateStyle => date_style(&lower).ok_or_else(unsupported)?,
+            Rule::Span => &span(&lower).map(span_text).ok_or_else(invalid)?,
+        };
+        Ok(accepted.to_owned())
+    }
+}
+
+pub fn check_isolation(level: &str) -> Result<(), SqlError> {
+    if level == REPEATABLE_READ {
+        return Ok(());
+    }
+    let feature = format!("isolation level {}", level.to_ascii_uppercase());
+    Err(SqlError::unsupported(feature)
+        .with_hint("Use REPEATABLE READ, the default, which is snapshot isolation."))
+}
+
+/// The meaning of an accepted value of a variable that says whether to be read-only.
+pub fn access(read_only: &str) -> Access {
+    match read_only {
+        "on" => Access::ReadOnly,
+        _ => Access::ReadWrite,
+    }
+}
+
+fn encoding(name: &str) -> Option<&'static str> {
+    match &*name.replace(|c: char| !c.is_ascii_alphanumeric(), "") {
+        "utf8" | "unicode" => Some("UTF8"),
+        // This asks for no conversion, and is what psql sends under the C locale.
+        "sqlascii" => Some("SQL_ASCII"),
+        _ => None,
+    }
+}
+
+/// The names in a list such as `"$user", public`.
+pub fn names(list: &str) -> Option<Vec<String>> {
+    value::identifier::split(list, ',')
+}
+
+/// Dates are printed only in the ISO style, and read with the month before the day.
+fn date_style(style: &str) -> Option<&'static str> {
+    let is_honoured = |word: &str| matches!(word.trim(), "iso" | "mdy" | "us" | "default");
+    style.split(',').all(is_honoured).then_some("ISO, MDY")
+}
+
+const MILLISECONDS_IN: [(&str, u32); 5] = [
+    ("d", 86_400_000),
+    ("h", 3_600_000),
+    ("min", 60_000),
+    ("s", 1_000),
+    ("ms", 1),
+];
+
+/// Reads a whole number of some unit of time, which is milliseconds if none is given.
+pub fn span(text: &str) -> Option<Duration> {
+    let number = text.trim_end_matches(|c: char| !c.is_ascii_digit());
+    let scale = match text[number.len()..].trim() {
+        "" => 1,
+        unit => MILLISECONDS_IN.iter().find(|(name, _)| *name == unit)?.1,
+    };
+    let milliseconds = number.trim().parse::<u32>().ok()?.checked_mul(scale)?;
+    Some(Duration::from_millis(milliseconds.into()))
+}
+
+/// Prints a span in the largest unit that divides it.
+fn span_text(span: Duration) -> String {
+    let milliseconds = span.as_millis() as u32;
+    let fits = |scale: u32| milliseconds >= scale && milliseconds.is_multiple_of(scale);
+    match MILLISECONDS_IN.iter().find(|(_, scale)| fits(*scale)) {
+        Some((unit, scale)) => format!("{}{unit}", milliseconds / scale),
+        None => "0".to_owned(),
+    }
+}

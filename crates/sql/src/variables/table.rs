@@ -1,0 +1,156 @@
+//! The variables that SET and SHOW know.
+
+use value::{SqlError, SqlState};
+
+use super::rule::{REPEATABLE_READ, Rule};
+
+pub struct Variable {
+    pub name: &'static str,
+    pub default: &'static str,
+    pub rule: Rule,
+}
+
+const fn variable(name: &'static str, default: &'static str, rule: Rule) -> Variable {
+    Variable {
+        name,
+        default,
+        rule,
+    }
+}
+
+pub const SERVER_VERSION: Variable = variable("server_version", "", Rule::Fact);
+pub const USER: Variable = variable("session_authorization", "", Rule::User);
+pub const SEARCH_PATH: Variable = variable("search_path", "\"$user\", public", Rule::Names);
+pub const STATEMENT_TIMEOUT: Variable = variable("statement_timeout", "0", Rule::Span);
+/// Belongs to the transaction block, so it is kept apart from the others.
+pub const READ_ONLY: Variable = variable("transaction_read_only", "off", Rule::Boolean);
+pub const DEFAULT_READ_ONLY: Variable =
+    variable("default_transaction_read_only", "off", Rule::Boolean);
+pub const LEAST_SEVERITY: Variable = variable("client_min_messages", "notice", SEVERITIES);
+
+const SEVERITIES: Rule = Rule::OneOf(&[
+    "debug5", "debug4", "debug3", "debug2", "debug1", "log", "notice", "warning", "error",
+]);
+const INTERVAL_STYLES: Rule =
+    Rule::OneOf(&["postgres", "postgres_verbose", "sql_standard", "iso_8601"]);
+const LOCALES: Rule = Rule::Only(&["C", "POSIX"]);
+
+/// Those that a client is told of when it connects, and whenever they change.
+pub static REPORTED: &[Variable] = &[
+    variable("application_name", "", Rule::Text),
+    variable("client_encoding", "UTF8", Rule::Encoding),
+    variable("DateStyle", "ISO, MDY", Rule::DateStyle),
+    DEFAULT_READ_ONLY,
+    variable("in_hot_standby", "off", Rule::Fact),
+    variable("integer_datetimes", "on", Rule::Fact),
+    variable("IntervalStyle", "postgres", INTERVAL_STYLES),
+    variable("TimeZone", "UTC", Rule::Text),
+    variable("is_superuser", "on", Rule::Fact),
+    variable("server_encoding", "UTF8", Rule::Fact),
+    SERVER_VERSION,
+    USER,
+    variable("standard_conforming_strings", "on", Rule::Fixed),
+];
+
+static UNREPORTED: &[Variable] = &[
+    variable("array_nulls", "on", Rule::Fixed),
+    variable("bytea_output", "hex", Rule::Only(&["hex"])),
+    LEAST_SEVERITY,
+    variable("default_table_access_method", "heap", Rule::Only(&["heap"])),
+    variable("default_tablespace", "", Rule::Only(&["", "pg_default"])),
+    variable(
+        "default_transaction_isolation",
+        REPEATABLE_READ,
+        Rule::Isolation,
+    ),
+    variable("default_with_oids", "off", Rule::Fixed),
+    // Any of these asks for the shortest digits that read back exactly.
+    variable("extra_float_digits", "1", Rule::Only(&["1", "2", "3"])),
+    variable(
+        "idle_in_transaction_session_timeout",
+        "0",
+        Rule::Only(&["0"]),
+    ),
+    variable("jit", "off", Rule::Fixed),
+    variable("lc_collate", "C", Rule::Fact),
+    variable("lc_ctype", "C", Rule::Fact),
+    variable("lc_messages", "C", LOCALES),
+    variable("lc_monetary", "C", LOCALES),
+    variable("lc_numeric", "C", LOCALES),
+    variable("lc_time", "C", LOCALES),
+    variable("lock_timeout", "0", Rule::Only(&["0"])),
+    variable("max_identifier_length", "63", Rule::Fact),
+    variable("max_index_keys", "32", Rule::Fact),
+    variable("max_prepared_transactions", "0", Rule::Fact),
+    variable("quote_all_identifiers", "off", Rule::Fixed),
+    variable("role", "none", Rule::User),
+    SEARCH_PATH,
+    variable("server_version_num", "150000", Rule::Fact),
+    variable(
+        "session_replication_role",
+        "origin",
+        Rule::Only(&["origin", "local"]),
+    ),
+    variable("ssl", "off", Rule::Fact),
+    STATEMENT_TIMEOUT,
+    variable("synchronous_commit", "on", Rule::Fixed),
+    variable("transaction_isolation", REPEATABLE_READ, Rule::Isolation),
+    READ_ONLY,
+    variable("transform_null_equals", "off", Rule::Fixed),
+];
+
+/// These govern only what Ledgerline does not have, so every value is honoured. Dumps set them.
+static MOOT: &[Variable] = &[
+    variable("check_function_bodies", "on", Rule::Boolean),
+    variable("escape_string_warning", "on", Rule::Boolean),
+    variable("row_security", "on", Rule::Boolean),
+    variable("synchronize_seqscans", "on", Rule::Boolean),
+    variable("xmlbinary", "base64", Rule::OneOf(&["base64", "hex"])),
+    variable(
+        "xmloption",
+        "content",
+        Rule::OneOf(&["content", "document"]),
+    ),
+];
+
+/// Parts of the names of the settings by which PostgreSQL's planner, memory and logs are tuned.
+const TUNING: [&str; 9] = [
+    "enable_",
+    "_cost",
+    "_mem",
+    "_buffers",
+    "_collapse_limit",
+    "parallel",
+    "plan_cache",
+    "log_",
+    "statistics",
+];
+
+pub fn all() -> impl Iterator<Item = &'static Variable> {
+    REPORTED.iter().chain(UNREPORTED).chain(MOOT)
+}
+
+pub fn find(name: &str) -> Option<&'static Variable> {
+    all().find(|variable| variable.name.eq_ignore_ascii_case(name))
+}
+
+/// Whether this is the name of a variable of the application's own, such as `app.tenant`.
+pub fn is_custom(name: &str) -> bool {
+    let is_word = |word: &str| {
+        word.starts_with(|c: char| c.is_alphabetic() || c == '_')
+            && word
+                .chars()
+                .all(|c| c.is_alphanumeric() || "_$".contains(c))
+    };
+    name.contains('.') && name.split('.').all(is_word)
+}
+
+pub fn unrecognized(name: &str) -> SqlError {
+    let error = if !name.contains('.') && TUNING.iter().any(|part| name.contains(part)) {
+        SqlError::unsupported(format_args!("configuration parameter \"{name}\""))
+    } else {
+        let message = format!("unrecognized configuration parameter \"{name}\"");
+        SqlError::new(SqlState::UNDEFINED_OBJECT, message)
+    };
+    error.with_hint("SHOW ALL lists those that there are.")
+}

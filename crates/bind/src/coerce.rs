@@ -126,7 +126,7 @@ impl Scope<'_> {
     /// Binds a value that is to be stored in `column`.
     pub fn assigned(&mut self, expression: &Expression, column: &Column) -> Bound<Expr> {
         if matches!(expression, Expression::Default) {
-            return Ok(column.default.clone());
+            return Ok(column.default());
         }
         let Column {
             name,

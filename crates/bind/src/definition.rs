@@ -4,58 +4,95 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use base::TableId;
-use value::{Check, Constraints, Expr, NotNull, SqlError, SqlState};
+use value::{Check, Direction, Expr, Nulls, SqlError, SqlState};
 
 use crate::Bound;
 use crate::coerce::named_type;
 use crate::inputs::{Inference, Inputs};
 use crate::relation::{Schema, column_named, repeated_column, table};
 use crate::scope::{Clause, Scope, Visible};
-use schema::{Column, PrimaryKey, Table, Tables};
+use schema::{
+    Column, Constraint, Index, IndexKey, IndexMethod, IndexState, Namespace, Oid, Rule, Source,
+    Table, Uniqueness,
+};
 use syntax::ast::{ColumnDefinition, ConstraintKind, CreateTable, QualifiedName, TableReference};
 
 /// PostgreSQL's limit.
 const MAX_COLUMNS: usize = 1600;
 
-pub fn table_to_create(create: &CreateTable, id: TableId, tables: &Tables) -> Bound<Table> {
+struct PrimaryKey {
+    name: String,
+    columns: Vec<usize>,
+}
+
+pub fn table_to_create(
+    create: &CreateTable,
+    oid: Oid,
+    id: TableId,
+    tables: &Namespace,
+) -> Bound<Table> {
     let name = create.name.name.clone();
     if Schema::of(&create.name)? != Schema::Public {
         let message = format!("permission denied to create \"{}\"", create.name);
         return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message));
     }
-    if tables.contains_key(&name) {
+    if tables.relation(None, &name).is_some() {
         return Err(SqlError::new(
             SqlState::DUPLICATE_TABLE,
             format!("relation \"{name}\" already exists"),
         ));
     }
     let mut inputs = Inputs::new(&[], Inference::FirstUse);
-    let columns = columns(&create.columns, &mut inputs)?;
+    let mut columns = columns(&create.columns, &mut inputs)?;
     let mut names = ConstraintNames::given_in(create)?;
     let checks = checks(create, &columns, &mut names, &mut inputs)?;
     let primary_key = primary_key(create, &columns, &mut names)?;
-    let not_null = (create.columns.iter().enumerate())
-        .filter(|(column, definition)| definition.not_null || primary_key.columns.contains(column))
-        .map(|(column, definition)| NotNull {
-            column,
-            column_name: definition.name.clone(),
-        })
-        .collect();
-    let constraints = Constraints {
-        table: name.clone(),
-        not_null,
-        checks,
+    for (position, column) in columns.iter_mut().enumerate() {
+        column.is_not_null =
+            create.columns[position].not_null || primary_key.columns.contains(&position);
+    }
+    let nth = |place: usize| Oid(oid.0 + Oid::STEP * place as u32);
+    let rules = checks
+        .into_iter()
+        .map(|it| (it.name, Rule::Check(it.condition)));
+    let rules = rules.chain([(primary_key.name.clone(), Rule::PrimaryKey(nth(1)))]);
+    let constraints = rules.enumerate().map(|(place, (name, rule))| Constraint {
+        oid: nth(2 + place),
+        name,
+        rule,
+        is_validated: true,
+        comment: None,
+    });
+    let keys = primary_key.columns.iter().map(|&column| IndexKey {
+        value: Expr::Column(column),
+        ty: columns[column].ty,
+        direction: Direction::Ascending,
+        nulls: Nulls::Last,
+        operator_class: None,
+    });
+    let index = Index {
+        oid: nth(1),
+        name: primary_key.name,
+        id,
+        keys: keys.collect(),
+        included: Vec::new(),
+        predicate: None,
+        uniqueness: Uniqueness::NullsDistinct,
+        state: IndexState::Ready,
+        method: IndexMethod::Btree,
+        options: Vec::new(),
+        comment: None,
     };
     Ok(Table {
-        id,
-        name,
         columns,
-        primary_key,
-        constraints,
+        key: primary_key.columns,
+        primary_index: Some(index),
+        constraints: constraints.collect(),
+        ..Table::new(oid, Oid::PUBLIC_SCHEMA, &name, "postgres", id)
     })
 }
 
-pub fn table_to_drop(name: &QualifiedName, tables: &Tables) -> Bound<Rc<Table>> {
+pub fn table_to_drop(name: &QualifiedName, tables: &Namespace) -> Bound<Rc<Table>> {
     Schema::of(name)?;
     table(name, tables).map_err(|mut error| {
         if error.state == SqlState::UNDEFINED_TABLE {
@@ -79,10 +116,11 @@ fn columns(definitions: &[ColumnDefinition], inputs: &mut Inputs) -> Bound<Vec<C
         let (ty, precision) = named_type(&definition.type_name)?;
         let mut column = Column {
             precision,
+            number: columns.len() as i16 + 1,
             ..Column::new(&definition.name, ty)
         };
         if let Some(default) = &definition.default {
-            column.default = scope.assigned(default, &column)?;
+            column.source = Source::Default(scope.assigned(default, &column)?);
         }
         columns.push(column);
     }

@@ -6,7 +6,7 @@ use base::TableId;
 use value::SqlError;
 
 use crate::{BoundStatement, Inference};
-use schema::Tables;
+use schema::{Catalog, Database, Namespace, Oid, SearchPath};
 use syntax::ast::Statement;
 use syntax::parse;
 
@@ -18,13 +18,16 @@ const SCHEMA: &str = "
     CREATE TABLE loans (reader text, day int, fine numeric, PRIMARY KEY (reader, day))";
 
 pub fn bound(text: &str) -> Result<BoundStatement, SqlError> {
-    let mut tables = Tables::default();
+    let mut names = Namespace {
+        catalog: Catalog::new(Database::LEDGERLINE).into(),
+        path: SearchPath::default(),
+    };
     for (statement, id) in parse(SCHEMA)?.iter().zip([BOOKS, LOANS]) {
         let Statement::CreateTable(create) = statement else {
             unreachable!()
         };
-        let table = crate::table_to_create(create, id, &tables)?;
-        tables.insert(table.name.clone(), Rc::new(table));
+        let table = crate::table_to_create(create, Oid(id.0 as u32 * 10_000), id, &names)?;
+        Rc::make_mut(&mut names.catalog).put(table.into());
     }
-    crate::bind(&parse(text)?[0], &tables, &[], Inference::FirstUse)
+    crate::bind(&parse(text)?[0], &names, &[], Inference::FirstUse)
 }

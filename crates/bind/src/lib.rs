@@ -1,7 +1,7 @@
 //! Gives a statement its meaning: looks up names, agrees types and spells out casts.
 //!
-//! The rules and the errors are PostgreSQL's. Binding is synchronous: the caller first fetches the
-//! tables that [`table_names`] lists. What comes out says what to compute, and nothing of how.
+//! The rules and the errors are PostgreSQL's. Binding is synchronous, with the whole catalog at hand.
+//! What comes out says what to compute, and nothing of how.
 
 pub mod algebra;
 mod call;
@@ -32,7 +32,7 @@ pub use select::Select;
 pub use write::{Load, Write, WriteKind, load};
 
 use inputs::Inputs;
-use schema::Tables;
+use schema::Namespace;
 use syntax::ast::Statement;
 
 type Bound<T> = Result<T, SqlError>;
@@ -55,17 +55,17 @@ pub enum Work {
 
 pub fn bind(
     statement: &Statement,
-    tables: &Tables,
+    names: &Namespace,
     declared: &[Option<Type>],
     inference: Inference,
 ) -> Bound<BoundStatement> {
     let mut inputs = Inputs::new(declared, inference);
-    let (work, columns) = work(statement, tables, &mut inputs)?;
+    let (work, columns) = work(statement, names, &mut inputs)?;
     let (parameters, facts) = inputs.finish()?;
     if !facts.is_empty() && parameters.len() > declared.len() {
         // Facts are numbered after the parameters, and only now do we know how many those are.
         let declared: Vec<_> = parameters.into_iter().map(Some).collect();
-        return bind(statement, tables, &declared, inference);
+        return bind(statement, names, &declared, inference);
     }
     Ok(BoundStatement {
         description: Description {
@@ -79,19 +79,19 @@ pub fn bind(
 
 fn work(
     statement: &Statement,
-    tables: &Tables,
+    names: &Namespace,
     inputs: &mut Inputs,
 ) -> Bound<(Work, Option<Vec<ResultColumn>>)> {
     let query = |(select, columns)| (Work::Select(select), Some(columns));
     let write = |(write, columns)| (Work::Write(write), columns);
     match statement {
-        Statement::Select(select) => select::select(select, tables, inputs).map(query),
-        Statement::CopyOut(copy) => select::select(&copy.query, tables, inputs).map(query),
-        Statement::Declare(declare) => select::select(&declare.query, tables, inputs)
+        Statement::Select(select) => select::select(select, names, inputs).map(query),
+        Statement::CopyOut(copy) => select::select(&copy.query, names, inputs).map(query),
+        Statement::Declare(declare) => select::select(&declare.query, names, inputs)
             .map(|(select, columns)| (Work::Declare(select, columns), None)),
-        Statement::Insert(insert) => write::insert(insert, tables, inputs).map(write),
-        Statement::Update(update) => write::update(update, tables, inputs).map(write),
-        Statement::Delete(delete) => write::delete(delete, tables, inputs).map(write),
+        Statement::Insert(insert) => write::insert(insert, names, inputs).map(write),
+        Statement::Update(update) => write::update(update, names, inputs).map(write),
+        Statement::Delete(delete) => write::delete(delete, names, inputs).map(write),
         Statement::Session(_)
         | Statement::Cursor(_)
         | Statement::CopyIn(_)

@@ -1,11 +1,11 @@
-//! The names of tables, views and schemas.
+//! The names of names, views and schemas.
 
 use std::rc::Rc;
 
 use value::{SqlError, SqlState};
 
 use crate::Bound;
-use schema::{Column, Table, Tables};
+use schema::{Column, Namespace, Table};
 use syntax::ast::{QualifiedName, Statement, Upkeep};
 
 pub enum Relation {
@@ -36,7 +36,7 @@ impl Schema {
     }
 }
 
-/// The tables that must be fetched before `statement` can be bound.
+/// The tables that `statement` names.
 pub fn table_names(statement: &Statement) -> Vec<&str> {
     let names: Vec<&QualifiedName> = match statement {
         Statement::Session(_) | Statement::Cursor(_) => Vec::new(),
@@ -59,10 +59,13 @@ pub fn table_names(statement: &Statement) -> Vec<&str> {
     public.map(|name| name.name.as_str()).collect()
 }
 
-pub fn relation(name: &QualifiedName, tables: &Tables) -> Bound<Relation> {
+pub fn relation(name: &QualifiedName, names: &Namespace) -> Bound<Relation> {
     let schema = Schema::of(name).ok();
     let found = match schema {
-        Some(Schema::Public) => tables.get(&name.name).cloned().map(Relation::Table),
+        Some(Schema::Public) => match names.relation(name.schema.as_deref(), &name.name) {
+            Some(schema::Relation::Table(table)) => Some(Relation::Table(table.clone())),
+            _ => None,
+        },
         Some(Schema::Ledgerline) => {
             system::Relation::named("ledgerline", &name.name).map(Relation::View)
         }
@@ -81,8 +84,8 @@ pub fn relation(name: &QualifiedName, tables: &Tables) -> Bound<Relation> {
     })
 }
 
-pub fn table(name: &QualifiedName, tables: &Tables) -> Bound<Rc<Table>> {
-    match relation(name, tables)? {
+pub fn table(name: &QualifiedName, names: &Namespace) -> Bound<Rc<Table>> {
+    match relation(name, names)? {
         Relation::Table(table) => Ok(table),
         Relation::View(_) => Err(SqlError::new(
             SqlState::WRONG_OBJECT_TYPE,
@@ -114,8 +117,8 @@ pub fn repeated_column(name: &str) -> SqlError {
 }
 
 /// Checks that what VACUUM or ANALYZE names exists.
-pub fn upkeep(upkeep: &Upkeep, tables: &Tables) -> Bound<()> {
-    let table = table(&upkeep.table, tables)?;
+pub fn upkeep(upkeep: &Upkeep, names: &Namespace) -> Bound<()> {
+    let table = table(&upkeep.table, names)?;
     upkeep
         .columns
         .iter()

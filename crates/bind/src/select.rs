@@ -9,7 +9,7 @@ use crate::output::Outputs;
 use crate::relation::{column_named, relation};
 use crate::scope::{Clause, Scope, Visible};
 use crate::{Bound, Grouping, Relation};
-use schema::Tables;
+use schema::Namespace;
 use syntax::ast::{self, ColumnName, Expression, Literal, OrderBy};
 
 /// The steps of a query, in the order in which they apply.
@@ -29,16 +29,16 @@ pub struct Select {
 
 pub fn select(
     query: &ast::Query,
-    tables: &Tables,
+    names: &Namespace,
     inputs: &mut Inputs,
 ) -> Bound<(Select, Vec<ResultColumn>)> {
     let (select, reference) = plain(query)?;
     let from = reference
         .as_ref()
-        .map(|from| relation(&from.name, tables))
+        .map(|from| relation(&from.name, names))
         .transpose()?;
     let (columns, primary_key) = match &from {
-        Some(Relation::Table(table)) => (&table.columns, Some(&table.primary_key.columns[..])),
+        Some(Relation::Table(table)) => (&table.columns, Some(&table.key[..])),
         Some(Relation::View(view)) => (
             &view
                 .columns()

@@ -10,7 +10,7 @@ use crate::coerce::fit;
 use crate::inputs::Inputs;
 use crate::relation::{repeated_column, table, target_column};
 use crate::scope::{Clause, Scope, Visible};
-use schema::{Table, Tables};
+use schema::{Namespace, Table};
 use syntax::ast::{self, Expression, Output, TableReference};
 
 pub struct Write {
@@ -43,8 +43,8 @@ pub struct Load {
 type Described = (Write, Option<Vec<ResultColumn>>);
 type Returning = (Option<Vec<Expr>>, Option<Vec<ResultColumn>>);
 
-pub fn insert(insert: &ast::Insert, tables: &Tables, inputs: &mut Inputs) -> Bound<Described> {
-    let table = table(&insert.table.name, tables)?;
+pub fn insert(insert: &ast::Insert, names: &Namespace, inputs: &mut Inputs) -> Bound<Described> {
+    let table = table(&insert.table.name, names)?;
     let targets = targets(&table, &insert.columns)?;
     check_row_lengths(insert, targets.len())?;
     let mut scope = Scope::new(inputs, None, Clause::Plain("VALUES"));
@@ -79,8 +79,8 @@ fn check_row_lengths(insert: &ast::Insert, targets: usize) -> Bound<()> {
     Err(SqlError::new(SqlState::SYNTAX_ERROR, complaint))
 }
 
-pub fn update(update: &ast::Update, tables: &Tables, inputs: &mut Inputs) -> Bound<Described> {
-    let table = table(&update.table.name, tables)?;
+pub fn update(update: &ast::Update, names: &Namespace, inputs: &mut Inputs) -> Bound<Described> {
+    let table = table(&update.table.name, names)?;
     let mut scope = scope_of(&update.table, &table, inputs);
     let filter = scope.filter(update.filter.as_ref())?;
     let (returning, columns) = scope.returning(&update.returning)?;
@@ -117,8 +117,8 @@ pub fn update(update: &ast::Update, tables: &Tables, inputs: &mut Inputs) -> Bou
     ))
 }
 
-pub fn delete(delete: &ast::Delete, tables: &Tables, inputs: &mut Inputs) -> Bound<Described> {
-    let table = table(&delete.table.name, tables)?;
+pub fn delete(delete: &ast::Delete, names: &Namespace, inputs: &mut Inputs) -> Bound<Described> {
+    let table = table(&delete.table.name, names)?;
     let mut scope = scope_of(&delete.table, &table, inputs);
     let kind = WriteKind::Delete {
         filter: scope.filter(delete.filter.as_ref())?,
@@ -134,8 +134,8 @@ pub fn delete(delete: &ast::Delete, tables: &Tables, inputs: &mut Inputs) -> Bou
     ))
 }
 
-pub fn load(copy: &ast::CopyIn, tables: &Tables) -> Bound<Load> {
-    let table = table(&copy.table, tables)?;
+pub fn load(copy: &ast::CopyIn, names: &Namespace) -> Bound<Load> {
+    let table = table(&copy.table, names)?;
     let (mut sent, mut stored) = (Vec::new(), defaults(&table));
     for target in targets(&table, &copy.columns)? {
         let column = &table.columns[target];
@@ -172,7 +172,7 @@ fn defaults(table: &Table) -> Vec<Expr> {
     table
         .columns
         .iter()
-        .map(|column| column.default.clone())
+        .map(|column| column.default())
         .collect()
 }
 

@@ -62,7 +62,7 @@ impl Access {
         filter
             .into_iter()
             .for_each(|filter| split(filter, &mut conditions));
-        let key = &table.primary_key.columns;
+        let key = &table.key;
         let mut access = Self {
             table: table.id,
             key_types: key.iter().map(|&column| table.columns[column].ty).collect(),

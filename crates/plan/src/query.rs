@@ -100,13 +100,7 @@ pub fn plan(select: Select) -> Query {
 
 /// The primary keys of the rows within `access` that pass `filter`, in order.
 pub fn key_search(table: &Table, access: Access, filter: Option<Expr>) -> Query {
-    let columns = table
-        .primary_key
-        .columns
-        .iter()
-        .copied()
-        .map(Expr::Column)
-        .collect();
+    let columns = table.key.iter().copied().map(Expr::Column).collect();
     let source = Source::Table(access);
     let by = |column| SortKey {
         column,
@@ -115,7 +109,7 @@ pub fn key_search(table: &Table, access: Access, filter: Option<Expr>) -> Query 
     };
     let keys = Input { source, filter }.output(Output::Rows {
         columns,
-        order: (0..table.primary_key.columns.len()).map(by).collect(),
+        order: (0..table.key.len()).map(by).collect(),
         limit: None,
     });
     Query {
@@ -152,6 +146,7 @@ impl Input {
         Query {
             source: self.source,
             selection: Arc::new(Selection {
+                padding: value::Padding::default(),
                 filter: self.filter,
                 output,
             }),
@@ -166,7 +161,7 @@ impl Input {
 /// Whether rows read in key order are already in `order`.
 fn is_key_order(table: &Table, access: &Access, outputs: &[Expr], order: &[SortKey]) -> bool {
     let mut order = order.iter().peekable();
-    for (position, &column) in table.primary_key.columns.iter().enumerate() {
+    for (position, &column) in table.key.iter().enumerate() {
         let is_this = |by: &&SortKey| {
             outputs[by.column] == Expr::Column(column) && by.direction == Direction::Ascending
         };

@@ -63,7 +63,7 @@ pub fn plan(write: bind::Write) -> Write {
     } else {
         Echo::Nothing
     };
-    let sets_key = |assignment: &Assignment| table.primary_key.columns.contains(&assignment.column);
+    let sets_key = |assignment: &Assignment| table.key.contains(&assignment.column);
     let (method, moves) = match kind {
         WriteKind::Insert(rows) => (Method::Insert(rows), None),
         WriteKind::Delete { filter } => (mutate(&table, filter, Action::Delete, echo), None),
@@ -80,7 +80,7 @@ pub fn plan(write: bind::Write) -> Write {
         } => {
             let action = Action::Update {
                 assignments,
-                constraints: table.constraints.clone(),
+                constraints: table.row_rules.clone(),
             };
             (mutate(&table, filter, action, echo), None)
         }
@@ -99,6 +99,7 @@ fn mutate(table: &Table, filter: Option<Expr>, action: Action, echo: Echo) -> Me
     let (access, filter) = Access::choose(table, filter);
     let mutation = |filter| {
         Arc::new(Mutation {
+            padding: table.padding.clone(),
             filter,
             action,
             echo,

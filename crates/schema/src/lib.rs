@@ -1,17 +1,39 @@
-//! What a database holds, as plain data: its tables and their rules.
+//! What exists in a database: its schemas, tables, indexes, views, sequences and types.
 //!
-//! This crate knows nothing of SQL's syntax, or of how definitions are stored and changed.
+//! A [`Catalog`] is all of that at one moment. It is a value: cheap to copy, and never changed
+//! under anyone who holds it.
+//!
+//! Invariants:
+//! - An object keeps its [`Oid`] for life, and objects refer to each other only by that.
+//! - A column keeps its position for life, even once dropped. Stored expressions read positions.
+//! - A `TableId` names stored rows, and is never used again. Whatever discards or rewrites all of an
+//!   object's rows gives it a new one.
+//!
+//! This crate knows nothing of SQL's syntax, of transactions, or of how a catalog is stored.
 
+mod catalog;
+mod cluster;
+mod column;
+mod constraint;
+mod enumeration;
+mod index;
+mod namespace;
+mod object;
+mod sequence;
 mod table;
+mod view;
 
-use std::rc::Rc;
-
-use base::HashMap;
-
-pub use table::{Column, PrimaryKey, Table};
+pub use catalog::{Catalog, Relation};
+pub use cluster::{Cluster, Database, Setting};
+pub use column::{Column, Identity, Presence, Source};
+pub use constraint::{Constraint, Deferral, ForeignKey, Match, ReferentialAction, Rule};
+pub use enumeration::{Enum, Label};
+pub use index::{Index, IndexKey, IndexMethod, IndexState, Uniqueness};
+pub use namespace::{Namespace, SearchPath};
+pub use object::{Object, Oid, Schema};
+pub use sequence::{Owner, Sequence};
+pub use table::{Gate, Persistence, Table, Version};
+pub use view::{View, ViewColumn, ViewSource};
 
 /// The version of PostgreSQL whose behaviour Ledgerline follows.
 pub const POSTGRES_VERSION: &str = "15.0";
-
-/// Some of the tables that one transaction sees, by name.
-pub type Tables = HashMap<String, Rc<Table>>;

@@ -1,60 +1,166 @@
 //! What the catalog knows of one table.
 
-use base::{Key, TableId};
+use base::{Key, TableId, TxnId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use value::{Constraints, Expr, Precision, SqlError, SqlState, Type, Value, key, row};
+use value::{Check, Constraints, NotNull, Padding, SqlError, SqlState, Value, key, row};
+
+use crate::{Column, Constraint, ForeignKey, Index, Oid, Rule};
 
 /// Keys are held in lock tables and named in every message about a row, so they must stay small.
 const MAX_KEY_BYTES: usize = 8192;
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Table {
+    pub oid: Oid,
+    pub schema: Oid,
+    pub name: String,
+    pub owner: String,
+    /// Where its rows are.
     pub id: TableId,
-    pub name: String,
+    pub version: Version,
+    /// What was planned for an earlier version than this may not commit.
+    pub oldest_writer: Version,
+    /// Every position of a stored row, hidden and dropped ones too.
     pub columns: Vec<Column>,
-    pub primary_key: PrimaryKey,
-    pub constraints: Constraints,
+    /// The columns by which rows are stored: the primary key, or else the hidden column.
+    pub key: Vec<usize>,
+    /// Describes the primary key, if it has one.
+    pub primary_index: Option<Index>,
+    /// Those with entries of their own.
+    pub indexes: Vec<Index>,
+    pub constraints: Vec<Constraint>,
+    pub persistence: Persistence,
+    /// Storage parameters, as `name=value`.
+    pub options: Vec<String>,
+    pub comment: Option<String>,
+    /// The `NOT NULL`s and `CHECK`s above, as a shard takes them.
+    #[serde(skip)]
+    pub row_rules: Constraints,
+    /// The columns' `missing` values. Every program that reads stored rows must carry it.
+    #[serde(skip)]
+    pub padding: Padding,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Column {
-    pub name: String,
-    pub ty: Type,
-    pub precision: Option<Precision>,
-    /// Already of the column's type. A constant null if none was declared.
-    pub default: Expr,
+/// Counts the changes to a table's definition.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Version(pub u64);
+
+/// As declared. Everything is logged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Persistence {
+    Permanent,
+    Unlogged,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
-pub struct PrimaryKey {
-    pub name: String,
-    pub columns: Vec<usize>,
-}
-
-impl Column {
-    pub fn new(name: &str, ty: Type) -> Self {
-        Self {
-            name: name.to_owned(),
-            ty,
-            precision: None,
-            default: Expr::Constant(Value::Null),
-        }
-    }
+/// Holds a table's writers back while a transaction changes its definition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gate {
+    pub keeper: TxnId,
+    /// Until it is, those who had begun to write may go on and commit.
+    pub is_closed: bool,
 }
 
 impl Table {
-    /// The key and the encoding of a new row, if it meets the table's constraints.
+    /// One with no columns yet.
+    pub fn new(oid: Oid, schema: Oid, name: &str, owner: &str, id: TableId) -> Self {
+        Self {
+            oid,
+            schema,
+            name: name.to_owned(),
+            owner: owner.to_owned(),
+            id,
+            version: Version::default(),
+            oldest_writer: Version::default(),
+            columns: Vec::new(),
+            key: Vec::new(),
+            primary_index: None,
+            indexes: Vec::new(),
+            constraints: Vec::new(),
+            persistence: Persistence::Permanent,
+            options: Vec::new(),
+            comment: None,
+            row_rules: Constraints::default(),
+            padding: Padding::default(),
+        }
+    }
+
+    /// Brings what is derived from the rest up to date.
+    pub(crate) fn derive(&mut self) {
+        let not_null = self.visible_columns().filter(|(_, it)| it.is_not_null);
+        let not_null = not_null.map(|(column, definition)| NotNull {
+            column,
+            column_name: definition.name.clone(),
+        });
+        let checks = self.constraints.iter().filter_map(|it| match &it.rule {
+            Rule::Check(condition) => Some(Check {
+                name: it.name.clone(),
+                condition: condition.clone(),
+            }),
+            _ => None,
+        });
+        let mut checks: Vec<_> = checks.collect();
+        checks.sort_by(|a, b| a.name.cmp(&b.name));
+        let positions = 0..self.columns.len();
+        self.row_rules = Constraints {
+            table: self.name.clone(),
+            not_null: not_null.collect(),
+            checks,
+            unseen: (positions.filter(|&it| !self.columns[it].is_visible())).collect(),
+        };
+        let missing = self.columns.iter().filter_map(|it| it.missing.clone());
+        self.padding = Padding::new(self.columns.len(), missing.collect());
+    }
+
+    /// What `*` stands for, with their positions.
+    pub fn visible_columns(&self) -> impl Iterator<Item = (usize, &Column)> {
+        let columns = self.columns.iter().enumerate();
+        columns.filter(|(_, column)| column.is_visible())
+    }
+
+    /// The position of a visible column.
+    pub fn position_of(&self, name: &str) -> Option<usize> {
+        let found = self.visible_columns().find(|(_, it)| it.name == name);
+        found.map(|(position, _)| position)
+    }
+
+    /// The primary one, then the others.
+    pub fn all_indexes(&self) -> impl Iterator<Item = &Index> {
+        self.primary_index.iter().chain(&self.indexes)
+    }
+
+    pub fn index(&self, oid: Oid) -> Option<&Index> {
+        self.all_indexes().find(|index| index.oid == oid)
+    }
+
+    pub fn constraint_named(&self, name: &str) -> Option<&Constraint> {
+        self.constraints.iter().find(|it| it.name == name)
+    }
+
+    /// Those by which it refers to a parent. See also [`Catalog::referrers`](crate::Catalog).
+    pub fn foreign_keys(&self) -> impl Iterator<Item = (&Constraint, &ForeignKey)> {
+        let constraints = self.constraints.iter();
+        constraints.filter_map(|constraint| Some((constraint, constraint.foreign_key()?)))
+    }
+
+    /// A stored row, with a value for each column.
+    pub fn decode(&self, row: &[u8]) -> Result<Vec<Value>, SqlError> {
+        let mut values = row::decode(&self.padding.fill(row)?)?;
+        values.truncate(self.columns.len());
+        Ok(values)
+    }
+
+    pub fn key_of(&self, values: &[Value]) -> Key {
+        key::encode(self.id, self.key.iter().map(|&column| &values[column]))
+    }
+
+    /// The key and the encoding of a new row, if it meets the table's `NOT NULL`s and `CHECK`s.
     pub fn admit(&self, values: &[Value]) -> Result<(Key, Bytes), SqlError> {
         let row = row::encode(values);
-        self.constraints.validate(&row)?;
-        let key = key::encode(
-            self.id,
-            self.primary_key
-                .columns
-                .iter()
-                .map(|&column| &values[column]),
-        );
+        self.row_rules.validate(&row)?;
+        let key = self.key_of(values);
         let size = key.primary_key().len();
         if size > MAX_KEY_BYTES {
             let message =
@@ -68,8 +174,7 @@ impl Table {
 
     /// A key as PostgreSQL's errors show it: `(region, id)=(north, 7)`.
     pub fn show_key(&self, key: &Key) -> String {
-        let columns = self.primary_key.columns.iter();
-        let names: Vec<&str> = columns
+        let names: Vec<&str> = (self.key.iter())
             .map(|&column| self.columns[column].name.as_str())
             .collect();
         let values: Vec<String> = key::decode(key)

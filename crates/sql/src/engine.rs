@@ -8,13 +8,13 @@ use base::{Host, Timestamp};
 use txn::{Blind, Coordinator, Transaction};
 use value::{SqlError, SqlState, Type, Value, wire};
 
-use crate::catalog::{Catalog, Table, shared_epoch};
+use crate::catalog::{Catalogs, Table, shared_epoch};
 use crate::execute::{Executor, HeldRows, Reading};
 use crate::lift::lift;
 use crate::prepared::{StatementCache, script};
 use crate::{
-    Cause, CommandTag, Description, Failure, Invocation, Loader, Origin, Prepared, ResultColumn,
-    RowSink, SimpleStatement,
+    Caller, Cause, CommandTag, Description, Failure, Invocation, Loader, Origin, Prepared,
+    ResultColumn, RowSink, SimpleStatement,
 };
 use bind::Inference;
 use plan::{Plan, Root, plan};
@@ -61,7 +61,6 @@ impl Engine {
         held_rows: HeldRows,
         settings: Settings,
     ) -> Self {
-        let catalog = Catalog::default();
         Self {
             host: host.clone(),
             executor: Rc::new(Executor {
@@ -69,7 +68,7 @@ impl Engine {
                 held_rows,
                 coordinator,
                 placement,
-                catalog,
+                catalogs: Catalogs::default(),
                 settings,
             }),
             statements: Rc::default(),
@@ -120,9 +119,10 @@ impl Engine {
     pub async fn describe(
         &self,
         prepared: &Prepared,
+        caller: &Caller,
         txn: &Transaction,
     ) -> Result<Rc<Description>, Failure> {
-        Ok(self.plan(prepared, txn).await?.description.clone())
+        Ok(self.plan(prepared, caller, txn).await?.description.clone())
     }
 
     /// Runs any statement but a session statement or COPY FROM. After an error the transaction
@@ -171,7 +171,7 @@ impl Engine {
         invocation: Invocation<'_>,
         txn: &Transaction,
     ) -> Result<(Rc<Plan>, Arc<[Value]>), Failure> {
-        let shared = match self.plan(invocation.prepared, txn).await {
+        let shared = match self.plan(invocation.prepared, invocation.caller, txn).await {
             Ok(plan) => parameters_for(&plan, invocation).map(|parameters| (plan, parameters)),
             Err(failure) => match (failure.cause, invocation.origin) {
                 (Cause::Refused, Origin::Lifted(_)) => None,
@@ -192,7 +192,7 @@ impl Engine {
         blind: &mut Blind,
     ) -> Option<(Rc<Table>, CommandTag)> {
         let plans = invocation.prepared.plans.borrow();
-        let plan = plans.get(blind.catalog_epoch())?;
+        let plan = plans.get(blind.catalog_epoch(), &invocation.caller.outlook())?;
         let Root::Write(write) = &plan.root else {
             return None;
         };
@@ -214,28 +214,46 @@ impl Engine {
     }
 
     /// Starts a COPY FROM.
-    pub async fn load(&self, prepared: &Prepared, txn: &Transaction) -> Result<Loader, Failure> {
+    pub async fn load(
+        &self,
+        prepared: &Prepared,
+        caller: &Caller,
+        txn: &Transaction,
+    ) -> Result<Loader, Failure> {
         let Statement::CopyIn(copy) = prepared.statement() else {
             return Err(SqlError::internal("only COPY FROM loads rows").into());
         };
-        let tables = self.executor.tables_of(prepared.statement(), txn).await?;
+        let names = self.executor.names(caller, txn).await?;
         Ok(Loader::new(
-            bind::load(copy, &tables)?,
+            bind::load(copy, &names)?,
             self.executor.settings.clone(),
         ))
     }
 
-    async fn plan(&self, prepared: &Prepared, txn: &Transaction) -> Result<Rc<Plan>, Failure> {
+    async fn plan(
+        &self,
+        prepared: &Prepared,
+        caller: &Caller,
+        txn: &Transaction,
+    ) -> Result<Rc<Plan>, Failure> {
         let epoch = shared_epoch(txn);
-        if let Some(plan) = epoch.and_then(|epoch| prepared.plans.borrow().get(epoch).cloned()) {
+        if let Some(plan) = epoch.and_then(|epoch| {
+            prepared
+                .plans
+                .borrow()
+                .get(epoch, &caller.outlook())
+                .cloned()
+        }) {
             return Ok(plan);
         }
-        let plan = self.plan_afresh(prepared, &prepared.declared, txn).await?;
+        let plan = self
+            .plan_afresh(prepared, &prepared.declared, caller, txn)
+            .await?;
         if let Some(epoch) = epoch {
             prepared
                 .plans
                 .borrow_mut()
-                .get_or_insert_with(epoch, || plan.clone());
+                .insert(epoch, &caller.outlook(), &plan);
         }
         Ok(plan)
     }
@@ -252,11 +270,14 @@ impl Engine {
                 Err(SqlError::new(SqlState::UNDEFINED_PARAMETER, message).into())
             }
             Origin::Bound(described) => {
-                let plan = self.plan_as_described(invocation.prepared, described, txn);
+                let plan = self.plan_as_described(invocation, described, txn);
                 Ok((plan.await?, invocation.parameters.clone()))
             }
             Origin::Lifted(original) => match &*self.prepare(original, &[]).await? {
-                [plain] => Ok((self.plan(plain, txn).await?, Arc::default())),
+                [plain] => Ok((
+                    self.plan(plain, invocation.caller, txn).await?,
+                    Arc::default(),
+                )),
                 _ => Err(SqlError::internal("a query was split in the wrong place").into()),
             },
         }
@@ -265,12 +286,14 @@ impl Engine {
     /// The schema has changed, but the client still sends and expects the types it was told.
     async fn plan_as_described(
         &self,
-        prepared: &Prepared,
+        invocation: Invocation<'_>,
         described: &Description,
         txn: &Transaction,
     ) -> Result<Rc<Plan>, Failure> {
         let declared: Vec<_> = described.parameters.iter().copied().map(Some).collect();
-        let plan = self.plan_afresh(prepared, &declared, txn).await?;
+        let plan = self
+            .plan_afresh(invocation.prepared, &declared, invocation.caller, txn)
+            .await?;
         if plan.description.columns != described.columns {
             let message = "cached plan must not change result type";
             return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message).into());
@@ -282,11 +305,12 @@ impl Engine {
         &self,
         prepared: &Prepared,
         declared: &[Option<Type>],
+        caller: &Caller,
         txn: &Transaction,
     ) -> Result<Rc<Plan>, Failure> {
         let statement = prepared.statement();
-        let tables = self.executor.tables_of(statement, txn).await?;
-        let bound = bind::bind(statement, &tables, declared, prepared.inference)?;
+        let names = self.executor.names(caller, txn).await?;
+        let bound = bind::bind(statement, &names, declared, prepared.inference)?;
         Ok(Rc::new(plan(bound)))
     }
 }

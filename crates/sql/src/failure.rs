@@ -88,9 +88,7 @@ impl From<placement::Unavailable> for Failure {
 impl Failure {
     /// The failure of a write to `table`, naming the row at fault.
     pub(crate) fn in_table(table: &Table, error: TxnError) -> Self {
-        let Table {
-            name, primary_key, ..
-        } = table;
+        let name = &table.name;
         match error {
             TxnError::Conflict(key) => {
                 let key = table.show_key(&key);
@@ -103,7 +101,10 @@ impl Failure {
                 }
             }
             TxnError::Duplicate(key) => {
-                let constraint = &primary_key.name;
+                let constraint = table
+                    .primary_index
+                    .as_ref()
+                    .map_or(name, |index| &index.name);
                 let message =
                     format!("duplicate key value violates unique constraint \"{constraint}\"");
                 SqlError::new(SqlState::UNIQUE_VIOLATION, message)

@@ -4,6 +4,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use base::Timestamp;
+use schema::{Oid, SearchPath};
 use value::{SqlError, Value};
 
 use crate::variables::Variables;
@@ -33,8 +34,25 @@ pub enum Origin<'a> {
 pub struct Caller {
     pub user: String,
     pub database: String,
+    pub database_oid: Oid,
     pub last_commit: Option<Timestamp>,
     pub(crate) variables: Variables,
+}
+
+impl Caller {
+    pub(crate) fn outlook(&self) -> Outlook {
+        Outlook {
+            database: self.database_oid,
+            search_path: self.variables.search_path().into(),
+        }
+    }
+}
+
+/// All of a connection that can change what a statement means.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Outlook {
+    pub database: Oid,
+    pub search_path: SearchPath,
 }
 
 /// Where a statement's results go.

@@ -29,7 +29,7 @@ pub use bind::{Description, ResultColumn};
 pub use engine::{Engine, Settings};
 pub use execute::{HeldRows, Loader};
 pub use failure::{Cause, Failure};
-pub use interface::{Caller, Invocation, Origin, RowSink};
+pub use interface::{Caller, Invocation, Origin, Outlook, RowSink};
 pub use plan::CommandTag;
 pub use prepared::{Prepared, SimpleStatement};
 pub use schema::POSTGRES_VERSION;

@@ -1,15 +1,17 @@
 //! Parsed statements and their plans, shared by all of a coordinator's connections.
 
 use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use base::HashMap;
+use txn::CatalogEpoch;
 use value::{SqlError, Type, Value};
 
-use crate::Origin;
 use crate::catalog::ByEpoch;
 use crate::lift::Lifted;
+use crate::{Origin, Outlook};
 use bind::Inference;
 use plan::Plan;
 use syntax::ast::Statement;
@@ -19,18 +21,39 @@ use syntax::parse;
 const GENERATION_BYTES: usize = 512 << 10;
 /// What an entry counts for besides its text, which also bounds the number of entries.
 const ENTRY_BYTES: usize = 128;
+/// For how many databases and search paths one statement keeps a plan.
+const MAX_OUTLOOKS: usize = 16;
 
 /// A parsed statement, shared by every connection that sends the same text and parameter types.
 pub struct Prepared {
     statement: Statement,
     pub(crate) declared: Vec<Option<Type>>,
     pub(crate) inference: Inference,
-    pub(crate) plans: RefCell<ByEpoch<Rc<Plan>>>,
+    pub(crate) plans: RefCell<Plans>,
 }
 
 impl Prepared {
     pub fn statement(&self) -> &Statement {
         &self.statement
+    }
+}
+
+/// The ways in which one statement has been planned lately.
+#[derive(Default)]
+pub struct Plans(ByEpoch<VecDeque<(Outlook, Rc<Plan>)>>);
+
+impl Plans {
+    pub fn get(&self, epoch: CatalogEpoch, outlook: &Outlook) -> Option<&Rc<Plan>> {
+        let found = self.0.get(epoch)?.iter().find(|it| it.0 == *outlook);
+        found.map(|(_, plan)| plan)
+    }
+
+    pub fn insert(&mut self, epoch: CatalogEpoch, outlook: &Outlook, plan: &Rc<Plan>) {
+        if self.get(epoch, outlook).is_none() {
+            let plans = self.0.get_or_insert_with(epoch, VecDeque::new);
+            plans.truncate(MAX_OUTLOOKS - 1);
+            plans.push_front((outlook.clone(), plan.clone()));
+        }
     }
 }
 

@@ -13,6 +13,8 @@ pub struct Constraints {
     pub not_null: Vec<NotNull>,
     /// Tried in this order. PostgreSQL's is by name.
     pub checks: Vec<Check>,
+    /// The hidden and dropped columns, which an error does not show.
+    pub unseen: Vec<usize>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,7 +65,9 @@ impl Constraints {
     }
 
     fn blame(&self, error: SqlError, row: &[u8]) -> Result<SqlError, SqlError> {
-        let shown: Vec<String> = row::decode(row)?.iter().map(abridge).collect();
+        let values = row::decode(row)?.into_iter().enumerate();
+        let seen = values.filter(|(column, _)| !self.unseen.contains(column));
+        let shown: Vec<String> = seen.map(|(_, value)| abridge(&value)).collect();
         let detail = format!("Failing row contains ({}).", shown.join(", "));
         Ok(error.with_detail(detail).with_table(&self.table))
     }

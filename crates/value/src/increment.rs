@@ -11,13 +11,16 @@ use smallvec::SmallVec;
 
 use crate::row::{self, RowWriter};
 use crate::{
-    Action, Arithmetic, Assignment, Check, Columns, Comparison, Expr, Mutation, Operation,
+    Action, Arithmetic, Assignment, Check, Columns, Comparison, Expr, Mutation, Operation, Padding,
     SqlError, Type, Value,
 };
 
 /// Amounts to add to some columns of a row.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Increment(SmallVec<[Term; 1]>);
+pub struct Increment {
+    terms: SmallVec<[Term; 1]>,
+    padding: Padding,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Term {
@@ -50,6 +53,7 @@ impl Increment {
     /// What `mutation` adds to `row`, or `None` if that is not a fixed amount: `NULL` is not, nor is
     /// one that has to be rounded, since which way a half goes depends on the sign of the sum.
     fn of(mutation: &Mutation, row: &[u8], parameters: &[Value]) -> Result<Option<Self>, SqlError> {
+        let row = &*mutation.padding.fill(row)?;
         let Some(new) = mutation.apply(row, parameters)? else {
             return Ok(None);
         };
@@ -64,7 +68,8 @@ impl Increment {
             (!amount.is_null()).then_some(Term { column, amount })
         };
         let terms: Option<_> = mutation.assignments().iter().map(term).collect();
-        Ok(terms.map(Self))
+        let padding = mutation.padding.clone();
+        Ok(terms.map(|terms| Self { terms, padding }))
     }
 
     /// Adds or subtracts the terms that are `chosen`.
@@ -75,9 +80,13 @@ impl Increment {
         chosen: fn(&Term) -> bool,
     ) -> Result<Bytes, SqlError> {
         let mut shifted = RowWriter::default();
-        for (column, field) in row::fields(row).enumerate() {
+        for (column, field) in row::fields(&self.padding.fill(row)?).enumerate() {
             let field = field?;
-            match self.0.iter().find(|it| it.column == column && chosen(it)) {
+            match self
+                .terms
+                .iter()
+                .find(|it| it.column == column && chosen(it))
+            {
                 Some(term) => {
                     shifted.push(&operator.apply(Type::BigInt, &field.value()?, &term.amount)?);
                 }
@@ -159,7 +168,7 @@ impl Bounds {
         of_high: fn(&Term) -> bool,
     ) -> Result<(), SqlError> {
         for (bound, chosen) in [(&mut self.low, of_low), (&mut self.high, of_high)] {
-            if increment.0.iter().any(chosen) {
+            if increment.terms.iter().any(chosen) {
                 *bound = increment.shift(bound, operator, chosen)?;
             }
         }

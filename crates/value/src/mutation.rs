@@ -4,10 +4,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::row::{self, RowWriter};
-use crate::{Constraints, Expr, Precision, SqlError, Type, Value};
+use crate::{Constraints, Expr, Padding, Precision, SqlError, Type, Value};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mutation {
+    pub padding: Padding,
     pub filter: Option<Expr>,
     pub action: Action,
     pub echo: Echo,
@@ -42,7 +43,9 @@ pub struct Assignment {
 impl Mutation {
     pub fn matches(&self, row: &[u8], parameters: &[Value]) -> Result<bool, SqlError> {
         let filter = self.filter.as_ref();
-        filter.map_or(Ok(true), |filter| filter.holds(row, parameters))
+        filter.map_or(Ok(true), |filter| {
+            filter.holds(&*self.padding.fill(row)?, parameters)
+        })
     }
 
     /// What becomes of a row that [matches](Self::matches): `None` if it is deleted.
@@ -54,6 +57,7 @@ impl Mutation {
         else {
             return Ok(None);
         };
+        let row = &*self.padding.fill(row)?;
         let mut new_row = RowWriter::default();
         let mut unused_assignments = assignments.len();
         for (column, field) in row::fields(row).enumerate() {

@@ -3,10 +3,11 @@
 use serde::{Deserialize, Serialize};
 
 use crate::shortlist::Shortlist;
-use crate::{Aggregate, Expr, Groups, SortKey, SqlError, Value};
+use crate::{Aggregate, Expr, Groups, Padding, SortKey, SqlError, Value};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Selection {
+    pub padding: Padding,
     pub filter: Option<Expr>,
     pub output: Output,
 }
@@ -102,6 +103,7 @@ impl<'a> Selector<'a> {
         if self.is_satisfied() {
             return Ok(());
         }
+        let row = &*self.selection.padding.fill(row)?;
         if let Some(filter) = &self.selection.filter
             && !filter.holds(row, self.parameters)?
         {

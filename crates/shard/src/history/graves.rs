@@ -87,7 +87,12 @@ fn every_grave(snapshot: Timestamp) -> Scan {
             progress,
         },
         span: KeySpan::table(GRAVES),
-        selection: Selection { filter, output }.into(),
+        selection: Selection {
+            padding: value::Padding::default(),
+            filter,
+            output,
+        }
+        .into(),
         parameters: Arc::default(),
     }
 }

@@ -18,10 +18,11 @@ pub use cursor::Reading;
 pub use load::Loader;
 pub use memory::HeldRows;
 
-use crate::catalog::{Catalog, Tables};
-use crate::{CommandTag, Failure, Invocation, RowSink, Settings};
+use crate::catalog::Catalogs;
+use crate::{Caller, CommandTag, Failure, Invocation, RowSink, Settings};
 use bind::Fact;
 use plan::{Plan, Root};
+use schema::Namespace;
 use syntax::ast::Statement;
 
 pub struct Executor {
@@ -29,7 +30,7 @@ pub struct Executor {
     pub held_rows: HeldRows,
     pub coordinator: Coordinator,
     pub placement: placement::Client,
-    pub catalog: Catalog,
+    pub catalogs: Catalogs,
     pub settings: Settings,
 }
 
@@ -63,19 +64,16 @@ impl Executor {
             }
             Root::Declare(..) => Err(SqlError::internal("a cursor is opened, not run").into()),
             // Boxed, so that its size is not paid by every other statement's future.
-            Root::Utility => Box::pin(self.utility(statement, txn, sink)).await,
+            Root::Utility => Box::pin(self.utility(statement, invocation.caller, txn, sink)).await,
         }
     }
 
-    /// The tables that `statement` names, as `txn` sees them.
-    pub async fn tables_of(
-        &self,
-        statement: &Statement,
-        txn: &Transaction,
-    ) -> Result<Tables, Failure> {
-        self.catalog
-            .tables(txn, &bind::table_names(statement))
-            .await
+    /// What names mean to `caller` in `txn`.
+    pub async fn names(&self, caller: &Caller, txn: &Transaction) -> Result<Namespace, Failure> {
+        Ok(Namespace {
+            catalog: self.catalogs.get(caller.database_oid, txn).await?,
+            path: caller.variables.search_path().into(),
+        })
     }
 
     pub async fn add_facts(

@@ -78,6 +78,7 @@ impl Session {
         let caller = Caller {
             user: user.to_owned(),
             database: database.to_owned(),
+            database_oid: schema::Database::LEDGERLINE,
             last_commit: None,
             variables: Variables::new(user, parameters)?,
         };
@@ -212,7 +213,10 @@ impl Session {
         let predecessor = self.predecessor.take();
         let transaction = ongoing(&self.engine, &mut self.transaction, predecessor).await?;
         self.guess.check_snapshot(transaction)?;
-        let loader = self.engine.load(prepared, transaction).await?;
+        let loader = self
+            .engine
+            .load(prepared, &self.caller, transaction)
+            .await?;
         Ok((loader, transaction))
     }
 

@@ -133,12 +133,16 @@ impl Session {
             return Ok(description);
         }
         match &self.transaction {
-            Some(transaction) => self.engine.describe(prepared, transaction).await,
+            Some(transaction) => {
+                self.engine
+                    .describe(prepared, &self.caller, transaction)
+                    .await
+            }
             // A snapshot of its own sees every acknowledged change to the schema, and leaves that
             // of the session's transaction to be taken when the statement is run.
             None => {
                 self.engine
-                    .describe(prepared, &self.engine.begin().await?)
+                    .describe(prepared, &self.caller, &self.engine.begin().await?)
                     .await
             }
         }
@@ -154,7 +158,12 @@ impl Session {
             Guess::Made(epoch) => epoch,
             Guess::Forbidden => return None,
         };
-        let description = prepared.plans.borrow().get(epoch)?.description.clone();
+        let description = prepared
+            .plans
+            .borrow()
+            .get(epoch, &self.caller.outlook())?
+            .description
+            .clone();
         self.guess = Guess::Made(epoch);
         Some(description)
     }

@@ -145,6 +145,7 @@ fn aggregate(name: &str, duplicates: Duplicates, arguments: &[Argument]) -> Answ
         filter: None,
     };
     let selection = Selection {
+        padding: value::Padding::default(),
         filter: None,
         output: Output::Groups {
             keys: Vec::new(),

@@ -116,10 +116,12 @@ fn any_assignment(place: usize, column: Column) -> impl Strategy<Value = Assignm
 
 fn update(assignments: Vec<Assignment>, checks: Vec<Check>) -> Mutation {
     let constraints = Constraints {
+        unseen: Vec::new(),
         checks,
         ..Constraints::default()
     };
     Mutation {
+        padding: value::Padding::default(),
         filter: None,
         action: Action::Update {
             assignments,

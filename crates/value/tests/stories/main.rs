@@ -60,6 +60,7 @@ fn aggregate(function: AggregateFunction, argument: Option<Expr>) -> Aggregate {
 
 fn grouped(keys: Vec<Expr>, aggregates: Vec<Aggregate>) -> Selection {
     Selection {
+        padding: value::Padding::default(),
         filter: None,
         output: Output::Groups { keys, aggregates },
     }
@@ -75,6 +76,7 @@ fn audit() -> Selection {
 /// `SET balance = balance + $1`, where the balance is `NOT NULL CHECK (balance >= 0)`.
 fn credit() -> Mutation {
     let constraints = Constraints {
+        unseen: Vec::new(),
         table: "accounts".into(),
         not_null: vec![NotNull {
             column: 2,
@@ -88,6 +90,7 @@ fn credit() -> Mutation {
     let value = arithmetic(BALANCE, Arithmetic::Add, Expr::Parameter(0));
     let assignments = vec![assign(2, value)];
     Mutation {
+        padding: value::Padding::default(),
         filter: None,
         action: Action::Update {
             assignments,

@@ -59,6 +59,7 @@ fn every_assignment_reads_the_old_row() {
         constraints: Constraints::default(),
     };
     let swap = Mutation {
+        padding: value::Padding::default(),
         filter: None,
         action,
         echo: value::Echo::Nothing,
@@ -73,6 +74,7 @@ fn every_assignment_reads_the_old_row() {
 fn a_filter_that_is_null_matches_nothing() {
     let filter = Some(compare(BALANCE, Comparison::Equal, constant(0)));
     let delete = Mutation {
+        padding: value::Padding::default(),
         filter,
         action: Action::Delete,
         echo: value::Echo::Nothing,

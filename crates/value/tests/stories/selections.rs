@@ -29,6 +29,7 @@ fn balances(order: Vec<SortKey>, limit: Limit) -> Selection {
         limit: Some(limit),
     };
     Selection {
+        padding: value::Padding::default(),
         filter: None,
         output,
     }

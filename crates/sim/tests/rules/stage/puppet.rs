@@ -208,7 +208,12 @@ impl<'a> Puppet<'a> {
         Scan {
             caller: self.caller(account),
             span: KeySpan::table(self.bank.key(account).table()),
-            selection: Selection { filter, output }.into(),
+            selection: Selection {
+                padding: value::Padding::default(),
+                filter,
+                output,
+            }
+            .into(),
             parameters: Arc::default(),
         }
     }
@@ -268,11 +273,13 @@ fn addition() -> Mutation {
             target: (Type::BigInt, None),
         }],
         constraints: Constraints {
+            unseen: Vec::new(),
             checks: vec![check],
             ..Constraints::default()
         },
     };
     Mutation {
+        padding: value::Padding::default(),
         filter: None,
         action,
         echo: Echo::Nothing,

@@ -1,0 +1,91 @@
+//! What all databases share: the list of them, and the settings that a connection starts with.
+
+use std::rc::Rc;
+
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+use crate::Oid;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Database {
+    pub oid: Oid,
+    pub name: String,
+    pub owner: String,
+    pub comment: Option<String>,
+}
+
+/// What `ALTER DATABASE` or `ALTER ROLE` has `SET`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Setting {
+    pub oid: Oid,
+    /// `None` for every database.
+    pub database: Option<Oid>,
+    /// `None` for every role.
+    pub role: Option<String>,
+    pub name: String,
+    pub value: String,
+}
+
+#[derive(Clone, Debug)]
+pub struct Cluster {
+    pub(crate) databases: OrdMap<Oid, Rc<Database>>,
+    pub(crate) settings: OrdMap<Oid, Rc<Setting>>,
+}
+
+impl Database {
+    pub const POSTGRES: Oid = Oid(5);
+    pub const LEDGERLINE: Oid = Oid(6);
+}
+
+/// A new cluster's.
+impl Default for Cluster {
+    fn default() -> Self {
+        let first = [
+            (Database::POSTGRES, "postgres"),
+            (Database::LEDGERLINE, "ledgerline"),
+        ];
+        let databases = first.into_iter().map(|(oid, name)| {
+            let database = Database {
+                oid,
+                name: name.to_owned(),
+                owner: "postgres".to_owned(),
+                comment: None,
+            };
+            (oid, Rc::new(database))
+        });
+        Self {
+            databases: databases.collect(),
+            settings: OrdMap::new(),
+        }
+    }
+}
+
+impl Cluster {
+    pub fn databases(&self) -> impl Iterator<Item = &Rc<Database>> {
+        self.databases.values()
+    }
+
+    pub fn database(&self, oid: Oid) -> Option<&Rc<Database>> {
+        self.databases.get(&oid)
+    }
+
+    pub fn database_named(&self, name: &str) -> Option<&Rc<Database>> {
+        self.databases().find(|database| database.name == name)
+    }
+
+    pub fn settings(&self) -> impl Iterator<Item = &Rc<Setting>> {
+        self.settings.values()
+    }
+
+    /// What a connection starts with. Of two for one variable, the later prevails.
+    pub fn settings_for(&self, database: Oid, role: &str) -> Vec<&Rc<Setting>> {
+        let applies = |setting: &&Rc<Setting>| {
+            setting.database.is_none_or(|it| it == database)
+                && setting.role.as_ref().is_none_or(|it| it == role)
+        };
+        let mut settings: Vec<_> = self.settings().filter(applies).collect();
+        settings.sort_by_key(|setting| (setting.role.is_some(), setting.database.is_some()));
+        settings
+    }
+}

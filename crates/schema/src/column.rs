@@ -1,0 +1,80 @@
+//! One column of a table.
+
+use serde::{Deserialize, Serialize};
+use value::{Expr, Precision, Type, Value};
+
+use crate::Oid;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Column {
+    pub name: String,
+    /// PostgreSQL's `attnum`, counted from 1. It is 0 for one that is or was hidden.
+    pub number: i16,
+    pub ty: Type,
+    pub precision: Option<Precision>,
+    pub presence: Presence,
+    pub is_not_null: bool,
+    pub source: Source,
+    /// Its value in the rows that were stored before it was added, if there can be any.
+    pub missing: Option<Value>,
+    /// As declared. Every collation that is accepted compares bytes.
+    pub collation: Option<String>,
+    pub comment: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Presence {
+    Visible,
+    /// The key of a table with no primary key: a `uuid` that is drawn when a row is inserted.
+    Hidden,
+    /// New rows have a null here.
+    Dropped,
+}
+
+/// Where a column's value comes from when a statement gives none. Each expression is already of the
+/// column's type.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Source {
+    Null,
+    Default(Expr),
+    /// The next value of this sequence.
+    Identity(Identity, Oid),
+    /// Computed from the row's other columns whenever it is written.
+    Generated(Expr),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Identity {
+    Always,
+    ByDefault,
+}
+
+impl Column {
+    /// A plain one, which has yet to be numbered.
+    pub fn new(name: &str, ty: Type) -> Self {
+        Self {
+            name: name.to_owned(),
+            number: 0,
+            ty,
+            precision: None,
+            presence: Presence::Visible,
+            is_not_null: false,
+            source: Source::Null,
+            missing: None,
+            collation: None,
+            comment: None,
+        }
+    }
+
+    /// What `DEFAULT` stands for, unless it is an identity or generated column.
+    pub fn default(&self) -> Expr {
+        match &self.source {
+            Source::Default(default) => default.clone(),
+            _ => Expr::Constant(Value::Null),
+        }
+    }
+
+    pub fn is_visible(&self) -> bool {
+        self.presence == Presence::Visible
+    }
+}

@@ -1,0 +1,59 @@
+//! What names mean to one connection.
+
+use std::rc::Rc;
+
+use crate::{Catalog, Enum, Oid, Relation, Schema};
+
+/// A catalog, and where in it to look for an unqualified name.
+#[derive(Clone, Debug)]
+pub struct Namespace {
+    pub catalog: Rc<Catalog>,
+    pub path: SearchPath,
+}
+
+impl Namespace {
+    /// Those of the path's schemas that exist. New objects go in the first.
+    pub fn schemas(&self) -> impl Iterator<Item = &Rc<Schema>> {
+        let names = self.path.names().iter();
+        names.filter_map(|name| self.catalog.schema_named(name))
+    }
+
+    /// What `schema.name` means, or `name` alone.
+    pub fn relation(&self, schema: Option<&str>, name: &str) -> Option<Relation<'_>> {
+        self.find(schema, |schema| self.catalog.relation_in(schema, name))
+    }
+
+    /// Likewise.
+    pub fn enumeration(&self, schema: Option<&str>, name: &str) -> Option<&Rc<Enum>> {
+        self.find(schema, |schema| self.catalog.enum_in(schema, name))
+    }
+
+    fn find<T>(&self, schema: Option<&str>, look_in: impl Fn(Oid) -> Option<T>) -> Option<T> {
+        match schema {
+            Some(schema) => look_in(self.catalog.schema_named(schema)?.oid),
+            None => self.schemas().find_map(|schema| look_in(schema.oid)),
+        }
+    }
+}
+
+/// Names of schemas, with `$user` already replaced. Any that does not exist is passed over.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct SearchPath(Rc<[String]>);
+
+impl SearchPath {
+    pub fn names(&self) -> &[String] {
+        &self.0
+    }
+}
+
+impl From<Rc<[String]>> for SearchPath {
+    fn from(names: Rc<[String]>) -> Self {
+        Self(names)
+    }
+}
+
+impl Default for SearchPath {
+    fn default() -> Self {
+        Self(["public".to_owned()].into())
+    }
+}

@@ -1,0 +1,116 @@
+//! The things that are stored, and changed, as a whole.
+
+use std::fmt;
+use std::rc::Rc;
+
+use base::TableId;
+use serde::{Deserialize, Serialize};
+
+use crate::{Database, Enum, Sequence, Setting, Table, View};
+
+/// Names an object for life. No two in a cluster share one, but for each database's `public`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Oid(pub u32);
+
+impl Oid {
+    /// Those below are PostgreSQL's, for what is built in.
+    pub const FIRST_FREE: Self = Self(16384);
+    /// How far apart they are allotted. Those between name what comes with an object, such as the
+    /// type of its arrays or of its rows.
+    pub const STEP: u32 = 4;
+    pub const PUBLIC_SCHEMA: Self = Self(2200);
+}
+
+impl fmt::Display for Oid {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Schema {
+    pub oid: Oid,
+    pub name: String,
+    pub owner: String,
+    pub comment: Option<String>,
+}
+
+impl Schema {
+    /// The one that every database starts with.
+    pub fn public() -> Self {
+        Self {
+            oid: Oid::PUBLIC_SCHEMA,
+            name: "public".to_owned(),
+            owner: "pg_database_owner".to_owned(),
+            comment: Some("standard public schema".to_owned()),
+        }
+    }
+}
+
+/// Indexes and constraints are parts of their table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Object {
+    Database(Rc<Database>),
+    Setting(Rc<Setting>),
+    Schema(Rc<Schema>),
+    Table(Rc<Table>),
+    View(Rc<View>),
+    Sequence(Rc<Sequence>),
+    Enum(Rc<Enum>),
+}
+
+impl Object {
+    pub fn oid(&self) -> Oid {
+        match self {
+            Self::Database(database) => database.oid,
+            Self::Setting(setting) => setting.oid,
+            Self::Schema(schema) => schema.oid,
+            Self::Table(table) => table.oid,
+            Self::View(view) => view.oid,
+            Self::Sequence(sequence) => sequence.oid,
+            Self::Enum(enumeration) => enumeration.oid,
+        }
+    }
+
+    pub fn name(&self) -> &str {
+        match self {
+            Self::Database(database) => &database.name,
+            Self::Setting(setting) => &setting.name,
+            Self::Schema(schema) => &schema.name,
+            Self::Table(table) => &table.name,
+            Self::View(view) => &view.name,
+            Self::Sequence(sequence) => &sequence.name,
+            Self::Enum(enumeration) => &enumeration.name,
+        }
+    }
+
+    /// The schema that it is in, if any.
+    pub fn schema(&self) -> Option<Oid> {
+        match self {
+            Self::Database(_) | Self::Setting(_) | Self::Schema(_) => None,
+            Self::Table(table) => Some(table.schema),
+            Self::View(view) => Some(view.schema),
+            Self::Sequence(sequence) => Some(sequence.schema),
+            Self::Enum(enumeration) => Some(enumeration.schema),
+        }
+    }
+
+    /// Wherever it keeps rows.
+    pub fn storage(&self) -> Vec<TableId> {
+        match self {
+            Self::Table(table) => {
+                let indexes = table.indexes.iter().map(|index| index.id);
+                indexes.chain([table.id]).collect()
+            }
+            Self::Sequence(sequence) => vec![sequence.id],
+            _ => Vec::new(),
+        }
+    }
+}
+
+impl From<Table> for Object {
+    fn from(mut table: Table) -> Self {
+        table.derive();
+        Self::Table(table.into())
+    }
+}

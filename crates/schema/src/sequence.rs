@@ -1,0 +1,36 @@
+//! The definition of a sequence. How far it has got is data, and no part of the catalog.
+
+use base::TableId;
+use serde::{Deserialize, Serialize};
+use value::Type;
+
+use crate::{Oid, Persistence};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sequence {
+    pub oid: Oid,
+    pub schema: Oid,
+    pub name: String,
+    pub owner: String,
+    /// Where its counter is. A restart gives it a new one, and so can be rolled back.
+    pub id: TableId,
+    /// The next value, for as long as nothing is stored under `id`.
+    pub first: i64,
+    pub ty: Type,
+    pub start: i64,
+    pub increment: i64,
+    pub min: i64,
+    pub max: i64,
+    pub cache: i64,
+    pub cycles: bool,
+    pub owned_by: Option<Owner>,
+    pub persistence: Persistence,
+    pub comment: Option<String>,
+}
+
+/// The column with which a sequence is dropped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Owner {
+    pub table: Oid,
+    pub column: usize,
+}

@@ -1,0 +1,48 @@
+//! A view: the text of a query, and what its names meant when it was made.
+//!
+//! The text is bound again at each use, with those meanings. So renaming a table or a column, adding
+//! a column or changing the search path changes nothing that a view shows.
+
+use serde::{Deserialize, Serialize};
+use value::{Precision, Type};
+
+use crate::Oid;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct View {
+    pub oid: Oid,
+    pub schema: Oid,
+    pub name: String,
+    pub owner: String,
+    /// One `SELECT`, `VALUES` or `TABLE` statement.
+    pub query: String,
+    pub columns: Vec<ViewColumn>,
+    pub sources: Vec<ViewSource>,
+    /// The schemas in which to look for any other name, such as a type's.
+    pub search_path: Vec<Oid>,
+    /// The types and sequences that it names.
+    pub mentions: Vec<Oid>,
+    pub comment: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ViewColumn {
+    pub name: String,
+    pub ty: Type,
+    pub precision: Option<Precision>,
+    pub comment: Option<String>,
+}
+
+/// A table, view or sequence that a view's query reads.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ViewSource {
+    /// As the query spells it.
+    pub schema: Option<String>,
+    /// Likewise.
+    pub name: String,
+    pub relation: Oid,
+    /// By position, what the query calls each column that the relation then had and showed.
+    pub columns: Vec<Option<String>>,
+    /// The positions that the query reads, which can be neither dropped nor given another type.
+    pub read: Vec<usize>,
+}

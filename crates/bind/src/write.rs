@@ -45,11 +45,18 @@ type Returning = (Option<Vec<Expr>>, Option<Vec<ResultColumn>>);
 
 pub fn insert(insert: &ast::Insert, names: &Namespace, inputs: &mut Inputs) -> Bound<Described> {
     let table = table(&insert.table.name, names)?;
+    let (ast::InsertSource::Values(rows), None, None, []) = (
+        &insert.source,
+        &insert.on_conflict,
+        insert.overriding,
+        &insert.with.tables[..],
+    ) else {
+        return Err(SqlError::unsupported("this form of INSERT"));
+    };
     let targets = targets(&table, &insert.columns)?;
-    check_row_lengths(insert, targets.len())?;
+    check_row_lengths(insert, rows, targets.len())?;
     let mut scope = Scope::new(inputs, None, Clause::Plain("VALUES"));
-    let rows = insert
-        .rows
+    let rows = rows
         .iter()
         .map(|values| scope.row(&table, &targets, values));
     let kind = WriteKind::Insert(rows.collect::<Bound<_>>()?);
@@ -65,9 +72,9 @@ pub fn insert(insert: &ast::Insert, names: &Namespace, inputs: &mut Inputs) -> B
     ))
 }
 
-fn check_row_lengths(insert: &ast::Insert, targets: usize) -> Bound<()> {
-    let length = insert.rows.first().map_or(0, Vec::len);
-    let complaint = if insert.rows.iter().any(|row| row.len() != length) {
+fn check_row_lengths(insert: &ast::Insert, rows: &[Vec<Expression>], targets: usize) -> Bound<()> {
+    let length = rows.first().map_or(0, Vec::len);
+    let complaint = if rows.iter().any(|row| row.len() != length) {
         "VALUES lists must all be the same length"
     } else if length > targets {
         "INSERT has more expressions than target columns"
@@ -86,11 +93,13 @@ pub fn update(update: &ast::Update, names: &Namespace, inputs: &mut Inputs) -> B
     let (returning, columns) = scope.returning(&update.returning)?;
     scope.enter(Clause::Plain("UPDATE"));
     let mut assignments: Vec<Assignment> = Vec::new();
-    for ast::Assignment {
-        column: name,
-        value,
-    } in &update.assignments
-    {
+    if !(update.from.is_empty() && update.with.tables.is_empty()) {
+        return Err(SqlError::unsupported("UPDATE with other tables"));
+    }
+    for assignment in &update.assignments {
+        let ast::Assignment::Column(name, value) = assignment else {
+            return Err(SqlError::unsupported("assignment to a list of columns"));
+        };
         let column = target_column(&table, name)?;
         if assignments.iter().any(|earlier| earlier.column == column) {
             let message = format!("multiple assignments to same column \"{name}\"");
@@ -119,6 +128,9 @@ pub fn update(update: &ast::Update, names: &Namespace, inputs: &mut Inputs) -> B
 
 pub fn delete(delete: &ast::Delete, names: &Namespace, inputs: &mut Inputs) -> Bound<Described> {
     let table = table(&delete.table.name, names)?;
+    if !(delete.using.is_empty() && delete.with.tables.is_empty()) {
+        return Err(SqlError::unsupported("DELETE with other tables"));
+    }
     let mut scope = scope_of(&delete.table, &table, inputs);
     let kind = WriteKind::Delete {
         filter: scope.filter(delete.filter.as_ref())?,

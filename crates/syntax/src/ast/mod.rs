@@ -6,16 +6,17 @@
 mod cursor;
 mod expression;
 mod from;
-mod query;
+mod name;
 mod schema;
 mod select;
 mod session;
 mod window;
+mod write;
 
 pub use cursor::{CursorStatement, Declare, Motion};
 pub use expression::{Call, CallArguments, Case, ColumnName, Expression, Literal, TypeName};
 pub use from::{Alias, FromFunction, FromItem, Join, JoinCondition, JoinKind, Location};
-pub use query::{Assignment, Delete, Insert, QualifiedName, TableReference, Update};
+pub use name::{QualifiedName, TableReference};
 pub use schema::{ColumnDefinition, Constraint, ConstraintKind, CreateTable, DropTable, Upkeep};
 pub use select::{
     CommonTable, Distinct, GroupItem, Limit, LockStrength, LockWait, Locking, Materialization,
@@ -27,6 +28,9 @@ pub use session::{
     TransactionMode,
 };
 pub use window::{Frame, FrameEdge, FrameExclusion, FrameUnit, Over, Window};
+pub use write::{
+    Arbiter, Assignment, Delete, Insert, InsertSource, OnConflict, Overriding, Resolution, Update,
+};
 
 #[derive(Debug)]
 pub enum Statement {
@@ -35,9 +39,9 @@ pub enum Statement {
     Cursor(CursorStatement),
     Declare(Declare),
     Select(Box<Query>),
-    Insert(Insert),
-    Update(Update),
-    Delete(Delete),
+    Insert(Box<Insert>),
+    Update(Box<Update>),
+    Delete(Box<Delete>),
     CopyIn(CopyIn),
     CopyOut(CopyOut),
     CreateTable(CreateTable),
@@ -50,6 +54,8 @@ impl Statement {
     /// The statement's name, if a read-only transaction must refuse it.
     pub fn writes(&self) -> Option<&'static str> {
         match self {
+            Self::Select(query) if query.with.writes() => Some("SELECT"),
+            Self::CopyOut(copy) if copy.query.with.writes() => Some("SELECT"),
             Self::Insert(_) => Some("INSERT"),
             Self::Update(_) => Some("UPDATE"),
             Self::Delete(_) => Some("DELETE"),

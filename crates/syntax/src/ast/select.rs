@@ -176,6 +176,12 @@ impl Query {
     }
 }
 
+impl With {
+    pub fn writes(&self) -> bool {
+        (self.tables.iter()).any(|table| !matches!(table.body, WithBody::Query(_)))
+    }
+}
+
 impl LockStrength {
     pub fn clause(self) -> &'static str {
         match self {

@@ -13,11 +13,11 @@ mod cursor;
 mod expression;
 mod from;
 mod node;
-mod query;
 mod schema;
 mod select;
 mod session;
 mod window;
+mod write;
 
 use pg_query::NodeEnum;
 use pg_query::protobuf as pg;
@@ -88,9 +88,9 @@ fn grammar_error(error: pg_query::Error) -> SqlError {
 fn statement(node: NodeEnum) -> Parsed<Statement> {
     Ok(match node {
         NodeEnum::SelectStmt(select) => Statement::Select(Box::new(select::query(*select)?)),
-        NodeEnum::InsertStmt(insert) => Statement::Insert(query::insert(*insert)?),
-        NodeEnum::UpdateStmt(update) => Statement::Update(query::update(*update)?),
-        NodeEnum::DeleteStmt(delete) => Statement::Delete(query::delete(*delete)?),
+        NodeEnum::InsertStmt(insert) => Statement::Insert(Box::new(write::insert(*insert)?)),
+        NodeEnum::UpdateStmt(update) => Statement::Update(Box::new(write::update(*update)?)),
+        NodeEnum::DeleteStmt(delete) => Statement::Delete(Box::new(write::delete(*delete)?)),
         NodeEnum::CopyStmt(copy) => copy::copy(*copy)?,
         NodeEnum::DeclareCursorStmt(declare) => Statement::Declare(cursor::declare(*declare)?),
         NodeEnum::FetchStmt(fetch) => Statement::Cursor(cursor::fetch(fetch)?),

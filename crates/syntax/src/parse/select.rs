@@ -5,7 +5,7 @@ use pg_query::protobuf as pg;
 use value::Duplicates;
 
 use super::expression::{built_in, expression, optional};
-use super::query::{delete, insert, target, update};
+use super::write::{delete, insert, target, update};
 use super::{Parsed, from, node, refuse, syntax_error, window};
 use crate::ast::{
     CommonTable, Distinct, Expression, GroupItem, Limit, Location, LockStrength, LockWait, Locking,

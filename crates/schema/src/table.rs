@@ -8,7 +8,7 @@ use value::{Check, Constraints, NotNull, Padding, SqlError, SqlState, Value, key
 use crate::{Column, Constraint, ForeignKey, Index, Oid, Rule};
 
 /// Keys are held in lock tables and named in every message about a row, so they must stay small.
-const MAX_KEY_BYTES: usize = 8192;
+pub const MAX_KEY_BYTES: usize = 8192;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Table {

@@ -42,6 +42,7 @@ pub enum Method {
     Fused,
     Parcel,
     Inherit,
+    Advance,
 }
 
 impl Method {

@@ -3,6 +3,7 @@
 use base::TableId;
 use serde::{Deserialize, Serialize};
 use value::Type;
+use value::sequence::{Position, Progression};
 
 use crate::{Oid, Persistence};
 
@@ -33,4 +34,16 @@ pub struct Sequence {
 pub struct Owner {
     pub table: Oid,
     pub column: usize,
+}
+
+impl Sequence {
+    pub fn progression(&self) -> Progression {
+        Progression {
+            origin: Position::Before(self.first),
+            increment: self.increment,
+            min: self.min,
+            max: self.max,
+            cycles: self.cycles,
+        }
+    }
 }

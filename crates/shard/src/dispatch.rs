@@ -26,6 +26,7 @@ impl Shards {
         self.serve(server, verbs::fused);
         self.serve(server, verbs::decide);
         self.serve(server, verbs::keep_alive);
+        self.serve(server, verbs::advance);
         self.heed_finishes(server);
         self.serve_heirs(server, split::receive);
         self.serve_heirs(server, split::inherit);

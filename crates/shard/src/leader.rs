@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
-use base::{GroupId, Key, ShardId, SlotRange, Term, Timestamp, TxnId, codec};
+use base::{GroupId, HashMap, Key, ShardId, SlotRange, Term, Timestamp, TxnId, codec};
 use bytes::Bytes;
 use futures_lite::future::or;
 use replica::{Deposed, Leadership};
@@ -22,6 +22,7 @@ use crate::protocol::{Caller, Floor, Heir, Outcome, Progress, Refusal};
 use crate::seat::Seat;
 use crate::shards::DataNode;
 use crate::spill::{Spills, UnderWay};
+use crate::verbs::Proposed;
 use crate::versions::Versions;
 
 pub struct Leader {
@@ -38,6 +39,7 @@ pub struct Leader {
     pub under_way: UnderWay,
     pub undecided: Undecided,
     pub arrivals: RefCell<Arrivals>,
+    pub sequences: RefCell<HashMap<Key, Proposed>>,
     pub meter: Meter,
     has_ended: Cell<bool>,
     /// How many more times it will report its waits in haste.
@@ -68,6 +70,7 @@ impl Leader {
             under_way: UnderWay::default(),
             undecided: Undecided::above(state.lease),
             arrivals: Arrivals::above(state.lease).into(),
+            sequences: RefCell::default(),
             meter: Meter::starting(node.host.now()),
             has_ended: Cell::default(),
             alert_looks: Cell::default(),

@@ -16,6 +16,7 @@
 //!   transaction is below the mark, where it means nothing.
 //! - Nothing is answered at a snapshot below the horizon, and nothing is prepared below the cutoff.
 //! - A slot is served by at most one shard, whose own log says so. Slots never come back to it.
+//! - A sequence's row is outside all of that: it is overwritten in place, and no snapshot reads it.
 //! - Every request may arrive twice, or late.
 //!
 //! This crate knows nothing of tables, SQL or clients.

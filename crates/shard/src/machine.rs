@@ -41,6 +41,8 @@ pub enum Command {
     Finish(PartId, Outcome),
     /// Followed by the [`Fold`].
     Fold,
+    /// A sequence's new position, and the timestamp that it bears.
+    Overwrite(Box<(Key, RowWrite, Timestamp)>),
     Advance(Bounds),
     /// A dropped table no longer counts towards the shard's size.
     Bury(TableId),
@@ -240,6 +242,11 @@ impl Replicated {
                 let fold: Fold<&[u8]> = codec::decode(command)?;
                 self.take_part(fold.part)?;
                 self.commit(&fold.key, &fold.write, fold.at, batch);
+            }
+            Command::Overwrite(overwrite) => {
+                let (key, write, at) = *overwrite;
+                (self.holding.sizes).grow(key.table(), write.growth_bytes(&key));
+                write.commit(group, &key, at, batch);
             }
             Command::Spill(txn) => self.spill(txn, &codec::decode::<Vec<_>>(command)?, batch),
             Command::Undo(undo) => {

@@ -19,6 +19,7 @@ mod error;
 mod footholds;
 mod holds;
 mod scan;
+mod sequence;
 mod transaction;
 
 pub use blind::{Blind, BlindError};
@@ -27,6 +28,7 @@ pub use desk::Desk;
 pub use error::{Interruption, TxnError};
 pub use oracle::CatalogEpoch;
 pub use scan::{Order, OwnWrites, Pages, Scan};
+pub use sequence::Counter;
 pub use shard::history::grave;
 pub use shard::protocol::{Aim, Change, Footing, IfHeld, Lock, Mode, Written};
 pub use transaction::Transaction;

@@ -1,5 +1,6 @@
 //! What can be asked of a shard's leader, in the order in which a transaction asks it.
 
+mod sequence;
 mod write;
 
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use value::{Increment, Selected, Selection, SqlError, SqlState, Value};
 
+pub use self::sequence::{Advance, Motion};
 pub use self::write::{Aim, Change, Footing, IfHeld, Lock, Mode, OnConflict, Write, Written};
 
 /// How often a coordinator says which of its transactions are still running.

@@ -2,6 +2,7 @@
 //!
 //! Other requests run whenever one of these waits, and none of them runs on after the term ends.
 
+mod advance;
 mod ask;
 mod claim;
 mod decide;
@@ -13,6 +14,7 @@ mod read;
 mod scan;
 mod write;
 
+pub use advance::{Proposed, advance};
 pub use ask::ask;
 pub use decide::decide;
 pub use finish::finish;

@@ -127,3 +127,11 @@ looks for the table's grave, as of its own start.
 Seed 424 under `interrupt-snapshot` passed for the catch of a planted bug, until each catching seed was also run
 with nothing planted. A drop deleted the table's definition and then lost that lock. Another dropped the table,
 and the first then found the grave already dug, and said 23505. It now says 40001, like any other race of schemas.
+
+## The transfers of clients that had left made a crowd
+
+Seed 1799077639455255: ten clients, and a queue of 77 at one row. The first guess, that abandoned attempts stay in
+the queue, was wrong: every waiter had a live coordinator behind it. The clients hung up after half a second and came
+back, all through an outage. A blind commit is never interrupted, and when it ran out of patience it was tried three
+more times without a look at the socket. So each client had up to seven transfers waiting for the cluster's return.
+A connection now looks before it tries again.

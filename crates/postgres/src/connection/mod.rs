@@ -13,7 +13,7 @@ mod statement;
 
 use std::convert::Infallible;
 
-use futures_lite::future::or;
+use futures_lite::future::{or, poll_once};
 use sql::{Block, Reported, Session, Severity};
 use value::SqlError;
 
@@ -103,7 +103,15 @@ impl<'a> Connection<'a> {
             let must_answer =
                 outcome.is_err() || !self.progress.has_steps() || self.output.is_full();
             match outcome {
-                _ if must_answer && self.session.is_provisional() => self.retrace(&mut attempt),
+                _ if must_answer && self.session.is_provisional() => {
+                    // Nothing interrupts a blind commit, so one that failed may have outlived its client.
+                    if outcome.is_err()
+                        && let Some(gone) = poll_once(self.input.closed()).await
+                    {
+                        return Err(gone);
+                    }
+                    self.retrace(&mut attempt);
+                }
                 Ok(()) => {}
                 Err(Error::Statement(failure)) => {
                     if !self.rerun(&mut attempt, failure.cause).await {

@@ -133,3 +133,19 @@ fn a_crowd_behind_one_long_transaction_waits_for_as_long_as_it_takes() {
         assert_eq!(bank.balances().await, [100, 251]);
     });
 }
+
+#[test]
+fn a_transfer_whose_client_has_left_does_not_queue_again() {
+    tell(async |bank| {
+        let (mut holder, mut impatient) = (bank.teller().await, bank.teller().await);
+        let leaving = async move {
+            bank.sim.sleep(100 * MILLISECOND).await;
+            let transfer = impatient.transfer(&[(Bob, 7)]);
+            assert!(bank.sim.host().timeout(SECOND / 2, transfer).await.is_err());
+        };
+        let (held, ()) = zip(hold_bob(bank, &mut holder, 2 * SECOND), leaving).await;
+        held.unwrap();
+        bank.sim.sleep(SECOND).await;
+        assert_eq!(bank.balances().await, [100, 101]);
+    });
+}

@@ -4,6 +4,7 @@
 //! never a prefix of another's, so keys sort by table and primary key. The slot rides at the end,
 //! where it disturbs no order and anyone can read it without knowing the table's columns.
 
+use std::cmp::Ordering;
 use std::fmt;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
@@ -104,6 +105,31 @@ impl<'de> Deserialize<'de> for Key {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Direction {
+    Ascending,
+    Descending,
+}
+
+impl Direction {
+    /// How two things compare to one who goes this way, given their usual order.
+    #[inline]
+    pub fn orient(self, usual: Ordering) -> Ordering {
+        match self {
+            Self::Ascending => usual,
+            Self::Descending => usual.reverse(),
+        }
+    }
+
+    #[inline]
+    pub fn next<T>(self, items: &mut impl DoubleEndedIterator<Item = T>) -> Option<T> {
+        match self {
+            Self::Ascending => items.next(),
+            Self::Descending => items.next_back(),
+        }
+    }
+}
+
 /// The keys from `start`, included, to `end`, excluded.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeySpan {
@@ -128,6 +154,19 @@ impl KeySpan {
 
     pub fn is_empty(&self) -> bool {
         self.start >= self.end
+    }
+
+    /// What one who goes in `direction` passes before coming to `key`, and the rest.
+    pub fn cut_before(&self, key: &[u8], direction: Direction) -> (Self, Self) {
+        let (mut passed, mut rest) = (self.clone(), self.clone());
+        match direction {
+            Direction::Ascending => (passed.end, rest.start) = (key.to_vec(), key.to_vec()),
+            Direction::Descending => {
+                let above = [key, &[0]].concat();
+                (passed.start, rest.end) = (above.clone(), above);
+            }
+        }
+        (passed, rest)
     }
 
     pub fn contains(&self, key: &[u8]) -> bool {

@@ -14,7 +14,7 @@ mod time;
 
 pub use host::{Host, LocalFuture, Phase};
 pub use ids::{Address, BootId, ClusterId, GroupId, NodeId, ShardId, TableId, Term, TxnId};
-pub use key::{Key, KeySpan, Slot, SlotRange};
+pub use key::{Direction, Key, KeySpan, Slot, SlotRange};
 pub use rustc_hash::{FxHashMap as HashMap, FxHashSet as HashSet};
 pub use signal::Signal;
 pub use time::{Instant, Timestamp};

@@ -8,12 +8,12 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 use std::{env, fs, thread};
 
-use base::GroupId;
+use base::{Direction, GroupId};
 use disk::Folder;
 use fastrand::Rng;
 use futures_lite::future::block_on;
 use proptest::prelude::*;
-use storage::{Batch, Disk, Space, View};
+use storage::{Batch, Disk, Space, Stretch, View};
 use tempfile::TempDir;
 
 const GROUPS: [GroupId; 2] = [GroupId(255), GroupId(256)];
@@ -75,23 +75,37 @@ impl Twin {
                 random.usize(1..40),
             );
             for (start, end, limit) in [(Vec::new(), None, usize::MAX), some] {
-                let mut found = Vec::new();
-                let mut collect = |key: &[u8], value: &[u8]| {
-                    found.push((key.to_vec(), value.to_vec()));
-                    if found.len() == limit {
-                        return ControlFlow::Break(());
-                    }
-                    ControlFlow::Continue(())
-                };
-                let scanned = view.scan(group, space, &start, end.as_deref(), &mut collect);
-                scanned.unwrap();
-                let is_before_end = |key: &Vec<u8>| end.as_ref().is_none_or(|end| key < end);
-                let expected = rows.range(start..).filter(|(key, _)| is_before_end(key));
-                let found = found.iter().map(|(key, value)| (key, value));
-                assert!(
-                    found.eq(expected.take(limit)),
-                    "{group} differs in {space:?}"
-                );
+                for direction in [Direction::Ascending, Direction::Descending] {
+                    let mut found = Vec::new();
+                    let mut collect = |key: &[u8], value: &[u8]| {
+                        found.push((key.to_vec(), value.to_vec()));
+                        if found.len() == limit {
+                            return ControlFlow::Break(());
+                        }
+                        ControlFlow::Continue(())
+                    };
+                    let scanned = view.walk(
+                        Stretch {
+                            group,
+                            space,
+                            start: &start,
+                            end: end.as_deref(),
+                            direction,
+                        },
+                        &mut collect,
+                    );
+                    scanned.unwrap();
+                    let is_before_end = |key: &Vec<u8>| end.as_ref().is_none_or(|end| key < end);
+                    let mut within = rows
+                        .range(start.clone()..)
+                        .filter(|(key, _)| is_before_end(key));
+                    let expected = std::iter::from_fn(|| direction.next(&mut within));
+                    let found = found.iter().map(|(key, value)| (key, value));
+                    assert!(
+                        found.eq(expected.take(limit)),
+                        "{group} differs in {space:?}"
+                    );
+                }
             }
         }
     }

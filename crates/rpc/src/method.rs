@@ -40,6 +40,7 @@ pub enum Method {
     Finish,
     KeepAlive,
     Fused,
+    Verify,
     Parcel,
     Inherit,
     Advance,

@@ -11,7 +11,7 @@ use value::{SqlError, SqlState};
 
 use crate::leader::Leader;
 use crate::participant::{Participant, Stage};
-use crate::protocol::{Decide, Finish, Outcome, Reach, Refusal};
+use crate::protocol::{Decide, Finish, Outcome, Refusal};
 use crate::verbs;
 
 const SWEEP_EVERY: Duration = Duration::from_millis(50);
@@ -66,12 +66,7 @@ impl Leader {
     /// Asks the home for an abort, which loses to a commit already there, and applies the answer.
     async fn settle(self: Rc<Self>, participant: Rc<Participant>, home: base::Slot) {
         let (router, txn) = (&self.node.router, participant.txn);
-        let abort = Decide {
-            txn,
-            proposal: Outcome::Aborted,
-            reach: Reach::Rows,
-        };
-        let outcome = match router.call_at(home, abort).await {
+        let outcome = match router.call_at(home, Decide::abort(txn)).await {
             Ok(_) if base::planted!("abort-without-the-home") => Outcome::Aborted,
             Ok(outcome) => outcome,
             // If this still leads, the rows were never finished, and so never counted as prepared.

@@ -55,6 +55,17 @@ impl From<TxnError> for Failure {
                     .with_hint("Nothing was committed. Start again from a newer snapshot."),
             ),
             TxnError::Conflict(_) => (Cause::Conflict, conflict()),
+            TxnError::StaleRead(_) | TxnError::Overtaken => {
+                let message =
+                    "could not serialize access due to read/write dependencies among transactions";
+                let error = SqlError::new(SqlState::SERIALIZATION_FAILURE, message);
+                (
+                    Cause::Conflict,
+                    error
+                        .with_detail(reason)
+                        .with_hint("Run the transaction again."),
+                )
+            }
             TxnError::Deadlock => (
                 Cause::Deadlock,
                 SqlError::new(SqlState::DEADLOCK_DETECTED, reason).with_hint(

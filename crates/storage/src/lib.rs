@@ -13,7 +13,7 @@ use std::rc::Rc;
 
 pub use log::{Durability, Entry, Log, LogChange, Recovered};
 pub use sieve::Sieve;
-pub use store::{Batch, Change, Space, Store, View, Visitor};
+pub use store::{Batch, Change, Space, Store, Stretch, View, Visitor};
 
 /// One node's log and store.
 #[derive(Clone)]

@@ -3,7 +3,7 @@
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
-use base::{GroupId, LocalFuture};
+use base::{Direction, GroupId, LocalFuture};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -31,12 +31,24 @@ impl Space {
 /// Receives each key and value of a scan, and may end it.
 pub type Visitor<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
 
+/// The keys from `start`, included, to `end`, excluded, or to the space's end; and their order.
+#[derive(Clone, Copy)]
+pub struct Stretch<'a> {
+    pub group: GroupId,
+    pub space: Space,
+    pub start: &'a [u8],
+    pub end: Option<&'a [u8]>,
+    pub direction: Direction,
+}
+
 /// Reads from the store.
 pub trait View {
     fn get(&self, group: GroupId, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError>;
 
-    /// Visits keys in order, from `start`, included, to `end`, excluded, or to the space's end.
-    /// The visitor may read from the same view.
+    /// Visits the keys of `stretch`. The visitor may read from the same view.
+    fn walk(&self, stretch: Stretch<'_>, visitor: &mut Visitor<'_>) -> Result<(), DiskError>;
+
+    /// Walks upwards.
     fn scan(
         &self,
         group: GroupId,
@@ -44,7 +56,19 @@ pub trait View {
         start: &[u8],
         end: Option<&[u8]>,
         visitor: &mut Visitor<'_>,
-    ) -> Result<(), DiskError>;
+    ) -> Result<(), DiskError> {
+        let direction = Direction::Ascending;
+        self.walk(
+            Stretch {
+                group,
+                space,
+                start,
+                end,
+                direction,
+            },
+            visitor,
+        )
+    }
 }
 
 /// As a [`View`], a store shows every batch written so far.

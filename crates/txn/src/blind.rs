@@ -17,7 +17,7 @@ use oracle::{CatalogEpoch, Stamp};
 use shard::protocol::{Change, Floor, Footing, Fused, Refusal, ToShard};
 
 use crate::deal::{across_splits, deal};
-use crate::{Coordinator, Transaction, TxnError};
+use crate::{Coordinator, Interruption, Transaction, TxnError};
 
 /// The most rows that a blind transaction changes.
 const MAX_CHANGES: usize = 256;
@@ -41,6 +41,15 @@ pub enum BlindError {
     /// It waited too long, most likely for a lock. It can be run again either way.
     OutOfPatience,
     OutcomeUnknown,
+}
+
+/// A blind transaction was planned on a guess at the schema, which only its commit checks.
+async fn refuse_new_schema(_: &Transaction) -> Result<(), TxnError> {
+    if base::planted!("trust-a-guessed-schema") {
+        return Ok(());
+    }
+    base::rare!("txn: the schema changed under a blind transaction");
+    Err(TxnError::Interrupted(Interruption::NotBlind))
 }
 
 impl Blind {
@@ -117,7 +126,7 @@ impl Coordinator {
         let prepared = self.0.host.timeout(patience, preparing).await;
         let ((transaction, floor), early) = prepared.unwrap_or(Err(BlindError::OutOfPatience))?;
         transaction
-            .decide(home, floor, early)
+            .decide(home, floor, early, refuse_new_schema)
             .await
             .map_err(|error| match error {
                 TxnError::OutcomeUnknown => BlindError::OutcomeUnknown,

@@ -2,24 +2,44 @@
 //!
 //! The timestamp is asked for as the prepares leave, so that the oracle's round trips hide behind
 //! theirs. It serves unless some shard had already seen a later one, and then another is taken.
+//!
+//! A transaction's *premises* must hold at that very timestamp: that its writes suit the schema, and
+//! if it is serializable, that what it read has not changed.
+
+use std::sync::Arc;
 
 use base::{Slot, Timestamp};
 use futures_util::future::try_join_all;
 use oracle::{Stamp, Unavailable};
-use shard::protocol::{Decide, Floor, Footing, Outcome, Prepare, Reach};
+use shard::protocol::{Decide, Floor, Footing, Outcome, Premises, Prepare, Reach, Reads, Refusal};
 
 use crate::deal::tell_all;
 use crate::{Interruption, Transaction, TxnError};
 
+/// How often a commit goes after a newer epoch, when readers push it out of the one that it checked.
+const MAX_EPOCHS: usize = 8;
+
 impl Transaction {
-    /// Returns the commit timestamp, or `None` if no row was changed.
+    /// Returns the commit timestamp, or `None` if no row was changed. It heeds no change of schema.
     pub async fn commit(self) -> Result<Option<Timestamp>, TxnError> {
+        self.commit_checked(async |_| Ok(())).await
+    }
+
+    /// Commits, unless the schema has changed since it began and `check` objects. That is given a
+    /// transaction whose snapshot is the commit timestamp.
+    ///
+    /// One that itself changes the catalog is never checked, and must lock what it relies on: its
+    /// timestamp sends every coordinator to read the catalog, which would overtake it each time.
+    pub async fn commit_checked<E: From<TxnError>>(
+        self,
+        check: impl AsyncFn(&Transaction) -> Result<(), E>,
+    ) -> Result<Option<Timestamp>, E> {
         let Some(home) = self.home else {
             return Ok(None);
         };
         let early = self.shared.oracle.now();
         let floor = self.prepare(home).await?;
-        self.decide(home, floor, early).await.map(Some)
+        self.decide(home, floor, early, check).await.map(Some)
     }
 
     pub(crate) async fn prepare(&self, home: Slot) -> Result<Floor, TxnError> {
@@ -36,15 +56,72 @@ impl Transaction {
     }
 
     /// Commits a transaction that is prepared at all of its shards.
-    pub(crate) async fn decide(
+    pub(crate) async fn decide<E: From<TxnError>>(
         mut self,
         home: Slot,
         floor: Floor,
         early: impl Future<Output = Result<Stamp, Unavailable>>,
-    ) -> Result<Timestamp, TxnError> {
-        let (router, txn, reach) = (&self.shared.router, self.id, self.reach);
+        check: impl AsyncFn(&Transaction) -> Result<(), E>,
+    ) -> Result<Timestamp, E> {
+        let mut stamp = self.commit_stamp(floor, early).await?;
+        let reads = self.take_reads();
+        if !self.needs_no_check(stamp, &reads) {
+            // Boxed, so that a plain commit stays a small future.
+            Box::pin(self.check_premises(stamp, &reads, &check)).await?;
+        }
+        if !base::planted!("roll-back-unknown-outcome") {
+            self.outcome = None;
+        }
+        let mut answer = self.propose(home, stamp, &reads).await;
+        let mut failure = None;
+        for epochs in 1.. {
+            let Err(Refusal::NewEpoch) = answer else {
+                break;
+            };
+            base::rare!("txn: readers push a commit into a new epoch");
+            let again = async {
+                if epochs == MAX_EPOCHS {
+                    return Err(TxnError::Overtaken.into());
+                }
+                stamp = self.commit_stamp(floor, self.shared.oracle.now()).await?;
+                self.check_premises(stamp, &reads, &check).await?;
+                Ok(self.propose(home, stamp, &reads).await)
+            };
+            answer = match Box::pin(again).await {
+                Ok(answer) => answer,
+                Err(error) => {
+                    failure = Some(error);
+                    // Another copy of the request may have fared better, so only the home can say.
+                    Box::pin(self.shared.router.call_at(home, Decide::abort(self.id))).await
+                }
+            };
+        }
+        let Ok(outcome) = answer else {
+            base::rare!("txn: the outcome is unknown");
+            return Err(TxnError::OutcomeUnknown.into());
+        };
+
+        // Dropping the transaction tells its shards.
+        self.outcome = Some(outcome);
+        match outcome {
+            Outcome::Committed(at) => Ok(at),
+            Outcome::Aborted if reads.is_some() => {
+                Err(failure.unwrap_or(TxnError::Overtaken.into()))
+            }
+            Outcome::Aborted => {
+                base::rare!("txn: a commit loses to an abort");
+                Err(failure.unwrap_or(TxnError::Interrupted(Interruption::LocksLost).into()))
+            }
+        }
+    }
+
+    async fn commit_stamp(
+        &self,
+        floor: Floor,
+        early: impl Future<Output = Result<Stamp, Unavailable>>,
+    ) -> Result<Stamp, TxnError> {
         let stamp = async {
-            if reach == Reach::Rows
+            if self.reach == Reach::Rows
                 && let Ok(early) = early.await
             {
                 if early.timestamp > floor.0 {
@@ -52,40 +129,62 @@ impl Transaction {
                 }
                 base::rare!("txn: an early commit timestamp is too low");
             }
-            reach.commit_stamp(&self.shared.oracle).await
+            self.reach.commit_stamp(&self.shared.oracle).await
         };
-        let stamp = self.shared.while_holding_locks(stamp).await?;
-        // A blind transaction was planned on a guess at the schema, which is checked only now.
-        if self.footing == Footing::Blind
-            && stamp.catalog != self.catalog
-            && !base::planted!("trust-a-guessed-schema")
+        Ok(self.shared.while_holding_locks(stamp).await?)
+    }
+
+    fn take_reads(&mut self) -> Option<Arc<Reads>> {
+        self.end_all_peeks();
+        let notes = self.snapshot.notes.as_ref()?.take();
+        notes.into_reads(self.snapshot()).map(Arc::new)
+    }
+
+    fn needs_no_check(&self, stamp: Stamp, reads: &Option<Arc<Reads>>) -> bool {
+        reads.is_none() && !self.may_have_old_plans(stamp)
+    }
+
+    fn may_have_old_plans(&self, stamp: Stamp) -> bool {
+        self.reach == Reach::Rows
+            && (stamp.catalog != self.first_epoch() || self.has_imported_snapshot())
+    }
+
+    async fn check_premises<E: From<TxnError>>(
+        &self,
+        stamp: Stamp,
+        reads: &Option<Arc<Reads>>,
+        check: &impl AsyncFn(&Transaction) -> Result<(), E>,
+    ) -> Result<(), E> {
+        if self.may_have_old_plans(stamp) {
+            check(&Transaction::new(&self.shared, stamp, Footing::Snapshot)).await?;
+        }
+        let Some(reads) = reads else { return Ok(()) };
+        match self
+            .shared
+            .router
+            .verify(self.id, reads, stamp.timestamp)
+            .await
         {
-            base::rare!("txn: the schema changed under a blind transaction");
-            return Err(TxnError::Interrupted(Interruption::NotBlind));
+            Err(Refusal::Conflict(key)) => Err(TxnError::StaleRead(key).into()),
+            verdict => Ok(verdict.map_err(TxnError::from)?),
         }
+    }
 
-        let proposal = Outcome::Committed(stamp.timestamp);
-        if !base::planted!("roll-back-unknown-outcome") {
-            self.outcome = None;
-        }
+    fn propose(
+        &self,
+        home: Slot,
+        stamp: Stamp,
+        reads: &Option<Arc<Reads>>,
+    ) -> impl Future<Output = Result<Outcome, Refusal>> {
         let decide = Decide {
-            txn,
-            proposal,
-            reach,
+            txn: self.id,
+            proposal: Outcome::Committed(stamp.timestamp),
+            reach: self.reach,
+            premises: Premises {
+                catalog: (self.reach == Reach::Rows).then_some(stamp.catalog),
+                reads: reads.clone(),
+            },
         };
-        let Ok(outcome) = router.call_at(home, decide).await else {
-            base::rare!("txn: the outcome is unknown");
-            return Err(TxnError::OutcomeUnknown);
-        };
-
-        // Dropping the transaction tells its shards.
-        self.outcome = Some(outcome);
-        match outcome {
-            Outcome::Committed(at) => Ok(at),
-            Outcome::Aborted => {
-                base::rare!("txn: a commit loses to an abort");
-                Err(TxnError::Interrupted(Interruption::LocksLost))
-            }
-        }
+        self.shared.router.call_at(home, decide)
     }
 }

@@ -9,6 +9,12 @@ use value::SqlError;
 pub enum TxnError {
     #[error("another transaction changed the row after this one's snapshot")]
     Conflict(Key),
+    #[error("another transaction changed a row that this serializable one had read")]
+    StaleRead(Key),
+    #[error(
+        "another transaction changed the schema, or a row that this one had read, as it committed"
+    )]
+    Overtaken,
     #[error("{0}")]
     Interrupted(Interruption),
     #[error("deadlock detected")]
@@ -48,6 +54,7 @@ impl From<Refusal> for TxnError {
             Refusal::NotLeader(_) | Refusal::AskAgain | Refusal::Ceded(_) => {
                 Self::Interrupted(Interruption::ShardUnavailable)
             }
+            Refusal::NewEpoch => Self::Overtaken,
             Refusal::LocksLost => Self::Interrupted(Interruption::LocksLost),
             Refusal::Busy | Refusal::Unmatched => Self::Interrupted(Interruption::NotBlind),
             Refusal::Conflict(key) => Self::Conflict(key),

@@ -9,7 +9,7 @@ use base::{Slot, SlotRange};
 use shard::protocol::Progress;
 
 /// By first slot, with the last.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Footholds(BTreeMap<Slot, (Slot, Progress)>);
 
 impl Footholds {

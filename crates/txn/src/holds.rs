@@ -6,7 +6,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{HashMap, Host, Timestamp, TxnId};
+use base::{HashMap, Host, Timestamp};
 use shard::history::{Hold, Terms};
 
 /// The pause between holds, until a reckoner has said how often it wants to hear.
@@ -15,12 +15,29 @@ const PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Holds {
-    /// Of the running transactions that have one.
-    pub snapshots: RefCell<HashMap<TxnId, Timestamp>>,
+    /// How often each is held.
+    snapshots: RefCell<HashMap<Timestamp, usize>>,
     terms: Cell<Option<Terms>>,
 }
 
+/// Keeps a snapshot readable until it is dropped.
+pub struct Held(Rc<Holds>, Timestamp);
+
+impl Drop for Held {
+    fn drop(&mut self) {
+        let mut snapshots = self.0.snapshots.borrow_mut();
+        if let Some(count @ 2..) = snapshots.remove(&self.1) {
+            snapshots.insert(self.1, count - 1);
+        }
+    }
+}
+
 impl Holds {
+    pub fn hold(self: &Rc<Self>, snapshot: Timestamp) -> Rc<Held> {
+        *self.snapshots.borrow_mut().entry(snapshot).or_default() += 1;
+        Rc::new(Held(self.clone(), snapshot))
+    }
+
     /// A thread with no snapshots says so once, and then nothing.
     pub async fn keep_telling(self: Rc<Self>, host: Host, oracle: oracle::Client) {
         let (holder, mut told) = (host.random(), None);
@@ -41,7 +58,7 @@ impl Holds {
     fn oldest(&self) -> Option<Timestamp> {
         let expired = self.terms.get().map(|terms| terms.expired);
         let snapshots = self.snapshots.borrow();
-        let held = snapshots.values().filter(|it| Some(**it) >= expired);
+        let held = snapshots.keys().filter(|it| Some(**it) >= expired);
         held.min().copied()
     }
 

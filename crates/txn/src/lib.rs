@@ -18,8 +18,12 @@ mod doubts;
 mod error;
 mod footholds;
 mod holds;
+mod notes;
+mod reader;
 mod scan;
 mod sequence;
+mod snapshot;
+
 mod transaction;
 
 pub use blind::{Blind, BlindError};
@@ -27,8 +31,10 @@ pub use coordinator::Coordinator;
 pub use desk::Desk;
 pub use error::{Interruption, TxnError};
 pub use oracle::CatalogEpoch;
+pub use reader::Reader;
 pub use scan::{Order, OwnWrites, Pages, Scan};
 pub use sequence::Counter;
 pub use shard::history::grave;
 pub use shard::protocol::{Aim, Change, Footing, IfHeld, Lock, Mode, Written};
+pub use snapshot::Isolation;
 pub use transaction::Transaction;

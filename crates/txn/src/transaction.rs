@@ -4,39 +4,40 @@ use std::mem;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{Key, Slot, SlotRange, TableId, Timestamp, TxnId};
+use base::{Key, Slot, SlotRange, TableId, TxnId};
 use bytes::Bytes;
 use futures_util::future::try_join_all;
 use oracle::{CatalogEpoch, Stamp};
 use shard::protocol::{
-    Caller, Change, Finish, Footing, Found, OnConflict, Outcome, Reach, Read, Refusal, Route,
-    ToShard, Write, Written,
+    Aim, Caller, Change, Finish, Footing, OnConflict, Outcome, Reach, Refusal, Route, ToShard,
+    Write, Written,
 };
 
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
 use crate::coordinator::Shared;
-use crate::deal::{across_splits, deal, in_order};
-use crate::doubts::{Verdicts, rereading};
+use crate::deal::{deal, in_order};
 use crate::footholds::Footholds;
-use crate::{OwnWrites, Pages, Scan, TxnError};
-
-/// The most keys in one read, so that the reply stays well within a frame.
-const MAX_READ_KEYS: usize = 1024;
+use crate::snapshot::Snapshot;
+use crate::{Isolation, OwnWrites, Pages, Reader, Scan, TxnError};
 
 /// Dropping a transaction, even in the middle of a call, rolls it back. After an error, that is all
 /// that can be done with it.
 pub struct Transaction {
     pub(crate) shared: Rc<Shared>,
     pub(crate) id: TxnId,
-    snapshot: Timestamp,
+    pub(crate) isolation: Isolation,
+    pub(crate) snapshot: Snapshot,
+    /// The snapshots to which its peeks will return.
+    pub(crate) set_aside: Vec<Snapshot>,
+    /// Shards refuse a writer whose start is no longer held.
+    first_snapshot: Snapshot,
     /// The first of its runs.
     pub(crate) seniority: TxnId,
     on_conflict: OnConflict,
     lock_timeout: Option<Duration>,
     pub(crate) footing: Footing,
-    pub(crate) catalog: CatalogEpoch,
     pub(crate) progress: Footholds,
     /// Where its decision will be logged: with the first row that it changed.
     pub(crate) home: Option<Slot>,
@@ -50,19 +51,22 @@ pub struct Transaction {
 
 impl Transaction {
     pub(crate) fn new(shared: &Rc<Shared>, start: Stamp, footing: Footing) -> Self {
-        let (id, snapshot) = (TxnId(start.timestamp), start.timestamp);
-        if footing != Footing::Blind {
-            shared.holds.snapshots.borrow_mut().insert(id, snapshot);
-        }
+        let id = TxnId(start.timestamp);
+        let snapshot = match footing {
+            Footing::Blind => Snapshot::unheld(start),
+            _ => Snapshot::held(shared, start),
+        };
         Self {
             shared: shared.clone(),
             id,
+            isolation: Isolation::RepeatableRead,
+            first_snapshot: snapshot.clone(),
             snapshot,
+            set_aside: Vec::new(),
             seniority: id,
             on_conflict: OnConflict::Rerun,
             lock_timeout: None,
             footing,
-            catalog: start.catalog,
             progress: Footholds::default(),
             home: None,
             reach: Reach::Rows,
@@ -72,36 +76,21 @@ impl Transaction {
         }
     }
 
-    pub fn snapshot(&self) -> Timestamp {
-        self.snapshot
-    }
-
-    /// Has a transaction that has yet to read or write do so as of an earlier time.
-    pub fn import_snapshot(&mut self, snapshot: Timestamp) {
-        assert!(snapshot <= self.id.start(), "a snapshot is of the past");
-        self.snapshot = snapshot;
-        (self.shared.holds.snapshots.borrow_mut()).insert(self.id, snapshot);
-    }
-
-    /// If so, its [epoch](Self::catalog_epoch) is not that of its snapshot.
-    pub fn has_imported_snapshot(&self) -> bool {
-        self.snapshot != self.id.start()
-    }
-
     /// Whether a table that its imported snapshot shows was dropped before it began, so that what
     /// it wrote there would be lost. Only the first write to a table needs to ask.
     pub async fn began_after_drop_of(&mut self, table: TableId) -> Result<bool, TxnError> {
         if self.written_tables.contains(&table) {
             return Ok(false);
         }
-        let imported = mem::replace(&mut self.snapshot, self.id.start());
+        let imported = mem::replace(&mut self.snapshot, self.first_snapshot.clone());
         let grave = self.get(&[shard::history::grave(table).0]).await;
         self.snapshot = imported;
         Ok(grave?[0].is_some())
     }
 
-    pub fn catalog_epoch(&self) -> CatalogEpoch {
-        self.catalog
+    /// The epoch in which it began.
+    pub fn first_epoch(&self) -> CatalogEpoch {
+        self.first_snapshot.catalog
     }
 
     /// Notes that it will not be run again, whatever it meets.
@@ -127,56 +116,27 @@ impl Transaction {
         matches!(self.reach, Reach::Catalog)
     }
 
+    pub fn reader(&self) -> Reader {
+        Reader {
+            shared: self.shared.clone(),
+            txn: self.id,
+            snapshot: self.snapshot.clone(),
+            progress: self.progress.clone(),
+            written_tables: self.written_tables.clone(),
+        }
+    }
+
     /// The row at each key, if there is one.
     pub async fn get(&self, keys: &[Key]) -> Result<Vec<Option<Bytes>>, TxnError> {
-        let mut rows = Vec::with_capacity(keys.len());
-        for keys in keys.chunks(MAX_READ_KEYS) {
-            rows.extend(rereading(|| self.get_some(keys)).await?);
-        }
-        Ok(rows)
+        self.reader().get(keys).await
     }
 
-    async fn get_some(&self, keys: &[Key]) -> Result<Vec<Option<Bytes>>, TxnError> {
-        let found = across_splits(|| self.read_all(keys)).await?;
-        let doubts = found.iter().filter_map(|found| match found {
-            Found::Certain(_) => None,
-            Found::InDoubt(doubt) => Some(doubt),
-        });
-        let (known, router) = (Verdicts::default(), &self.shared.router);
-        let verdicts = known.on(doubts, router, self.snapshot()).await?;
-        let settle = |found| match found {
-            Found::Certain(row) => Ok(row),
-            Found::InDoubt(doubt) => verdicts.settle(doubt),
-        };
-        found.into_iter().map(settle).collect()
-    }
-
-    async fn read_all(&self, keys: &[Key]) -> Result<Vec<Found>, Refusal> {
-        let (shares, order) = deal(&self.shared.router, keys.iter().cloned(), Key::slot);
-        let reads = shares.iter().map(|(route, keys)| self.read(*route, keys));
-        Ok(in_order(try_join_all(reads).await?, &order))
-    }
-
-    async fn read(&self, route: Route, keys: &[Key]) -> Result<Vec<Found>, Refusal> {
-        let mut found = Vec::new();
-        while found.len() < keys.len() {
-            let (caller, keys) = (self.caller(route.slots), keys[found.len()..].to_vec());
-            let verb = Read { caller, keys };
-            found.extend(self.shared.router.call(&ToShard { route, verb }).await?);
-        }
-        Ok(found)
-    }
-
-    /// What a scan of `table` must show, for it to show all that has been written so far.
     pub fn own_writes_to(&self, table: TableId) -> OwnWrites {
-        match self.written_tables.contains(&table) {
-            true => OwnWrites::Seen,
-            false => OwnWrites::Ignored,
-        }
+        self.reader().own_writes_to(table)
     }
 
     pub fn scan(&self, scan: Scan) -> Pages {
-        Pages::new(self, scan)
+        self.reader().scan(scan)
     }
 
     /// Makes the changes, at all their shards at once, and says what each did.
@@ -187,10 +147,26 @@ impl Transaction {
                 self.written_tables.push(key.table());
             }
         }
-        let written = self.write_all(changes).await?;
+        let read = self.snapshot.notes.as_ref().map(|_| keys_read_by(&changes));
+        let written = self.write_all(changes).await;
+        if let Some(read) = read {
+            self.note_unlocked(&read, written.as_deref().ok());
+        }
+        let written = written?;
         let changed = written.iter().position(Written::has_changed_row);
         self.home = self.home.or(changed.map(|place| slots[place]));
         Ok(written)
+    }
+
+    /// A row that a change looked at and did not keep locked has been read like any other.
+    fn note_unlocked(&self, read: &[Option<Key>], written: Option<&[Written]>) {
+        let is_kept = |place: usize| written.is_some_and(|it| it[place].has_changed_row());
+        let unlocked = read
+            .iter()
+            .enumerate()
+            .filter(|(place, _)| !is_kept(*place));
+        self.snapshot
+            .note_keys(unlocked.filter_map(|(_, key)| key.as_ref()));
     }
 
     async fn write_all(&mut self, changes: Vec<(Key, Change)>) -> Result<Vec<Written>, Refusal> {
@@ -265,11 +241,18 @@ impl Transaction {
     }
 }
 
+/// The key of each change whose answer depends on its row as of the snapshot.
+fn keys_read_by(changes: &[(Key, Change)]) -> Vec<Option<Key>> {
+    let key_read = |(key, change): &(Key, Change)| match change {
+        Change::Put(_) => None,
+        Change::Lock(lock) if lock.aim != Aim::Row => None,
+        _ => Some(key.clone()),
+    };
+    changes.iter().map(key_read).collect()
+}
+
 impl Drop for Transaction {
     fn drop(&mut self) {
-        if self.footing != Footing::Blind {
-            self.shared.holds.snapshots.borrow_mut().remove(&self.id);
-        }
         self.release();
     }
 }

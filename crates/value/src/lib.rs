@@ -39,6 +39,7 @@ mod value;
 pub mod wire;
 
 pub use aggregate::{Aggregate, AggregateFunction, Duplicates};
+pub use base::Direction;
 pub use constraints::{Check, Constraints, NotNull};
 pub use error::{Report, SqlError, SqlState};
 pub use expr::{Arithmetic, Columns, Comparison, Expr, Function, Operation};
@@ -49,6 +50,6 @@ pub use mutation::{Action, Assignment, Echo, Mutation};
 pub use numeric::{Numeric, Precision};
 pub use padding::Padding;
 pub use selection::{Limit, Output, Selected, Selection, Selector};
-pub use sort::{Direction, Nulls, SortKey, compare_rows};
+pub use sort::{Nulls, SortKey, compare_rows};
 pub use types::Type;
 pub use value::Value;

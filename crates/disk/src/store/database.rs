@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::Duration;
 
+use base::Direction;
 use bytes::Bytes;
 use rocksdb::{
     ColumnFamily, ColumnFamilyDescriptor, DB, IngestExternalFileOptions, ReadOptions, Snapshot,
@@ -74,22 +75,32 @@ impl Database {
         updates: Merge<'_>,
         visitor: &mut Visitor<'_>,
     ) -> Result<(), DiskError> {
-        let open = |start: &[u8], fills_cache| {
+        let direction = span.direction;
+        let open = |from: Option<&[u8]>, fills_cache| {
             let (mut options, family) = (reading(snapshot), self.family(span.prefix.space()));
             options.set_iterate_upper_bound(filed(&span.end));
             options.fill_cache(fills_cache);
+            if direction == Direction::Descending {
+                options.set_iterate_lower_bound(filed(&span.start));
+            }
             let mut cursor = self.rocks.raw_iterator_cf_opt(family, options);
-            cursor.seek(start);
+            match (direction, from) {
+                (Direction::Ascending, _) => cursor.seek(from.unwrap_or(filed(&span.start))),
+                (Direction::Descending, Some(key)) => cursor.seek_for_prev(key),
+                (Direction::Descending, None) => cursor.seek_to_last(),
+            }
             cursor
         };
-        let (mut cursor, mut passed) = (open(filed(&span.start), true), 0);
+        let (mut cursor, mut passed) = (open(None, true), 0);
         let mut updates = updates.map(|it| (filed(it.key), it.value)).peekable();
         loop {
             let stored = cursor.item();
             if stored.is_none() {
                 self.checked(cursor.status())?;
             }
-            let update = updates.next_if(|(key, _)| stored.is_none_or(|(next, _)| *key <= next));
+            let update = updates.next_if(|(key, _)| {
+                stored.is_none_or(|(next, _)| direction.orient((*key).cmp(next)).is_le())
+            });
             let Some((key, value)) = update.or(stored.map(|(key, value)| (key, Some(value))))
             else {
                 return Ok(());
@@ -98,12 +109,15 @@ impl Database {
                 return Ok(());
             }
             if update.is_none() || stored.is_some_and(|(next, _)| next == key) {
-                cursor.next();
+                match direction {
+                    Direction::Ascending => cursor.next(),
+                    Direction::Descending => cursor.prev(),
+                }
                 passed += 1;
                 if passed == CACHED_SCAN_KEYS
                     && let Some(key) = cursor.key()
                 {
-                    cursor = open(key, false);
+                    cursor = open(Some(key), false);
                 }
             }
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use base::GroupId;
 use bytes::Bytes;
 use rocksdb::Snapshot;
-use storage::{DiskError, Space, View, Visitor};
+use storage::{DiskError, Space, Stretch, View, Visitor};
 
 use super::database::{Database, reading};
 use super::key::{Prefix, Span, bare, filed};
@@ -44,15 +44,8 @@ impl View for Frozen {
         }
     }
 
-    fn scan(
-        &self,
-        group: GroupId,
-        space: Space,
-        start: &[u8],
-        end: Option<&[u8]>,
-        visitor: &mut Visitor<'_>,
-    ) -> Result<(), DiskError> {
-        let span = Span::new(Prefix::new(group, space), start, end);
+    fn walk(&self, stretch: Stretch<'_>, visitor: &mut Visitor<'_>) -> Result<(), DiskError> {
+        let span = Span::of(stretch);
         let updates = Merge::new(&self.runs, Some(&span));
         if merge::clears(&self.runs, span.prefix) {
             let mut rows = updates.filter_map(|it| Some((bare(filed(it.key)), it.value?)));

@@ -3,9 +3,9 @@
 
 use std::cmp::Ordering;
 
-use base::GroupId;
+use base::{Direction, GroupId};
 use smallvec::SmallVec;
-use storage::Space;
+use storage::{Space, Stretch};
 
 const PREFIX_BYTES: usize = 1 + size_of::<GroupId>();
 
@@ -50,11 +50,28 @@ pub struct Span {
     pub prefix: Prefix,
     pub start: FullKey,
     pub end: FullKey,
+    pub direction: Direction,
 }
 
 impl Span {
+    pub fn of(
+        Stretch {
+            group,
+            space,
+            start,
+            end,
+            direction,
+        }: Stretch<'_>,
+    ) -> Self {
+        Self {
+            direction,
+            ..Self::new(Prefix::new(group, space), start, end)
+        }
+    }
+
     pub fn new(prefix: Prefix, start: &[u8], end: Option<&[u8]>) -> Self {
         Self {
+            direction: Direction::Ascending,
             prefix,
             start: prefix.join(start),
             end: end.map_or_else(|| prefix.end(), |end| prefix.join(end)),

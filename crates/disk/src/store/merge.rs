@@ -5,6 +5,8 @@ use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
 use std::sync::Arc;
 
+use base::Direction;
+
 use super::key::{Prefix, Span, compare};
 use super::run::{Run, Update, Updates};
 
@@ -14,7 +16,6 @@ pub struct Merge<'a> {
     runs: &'a [Arc<Run>],
     sources: Vec<Updates<'a>>,
     heads: BinaryHeap<Head<'a>>,
-    end: Option<&'a [u8]>,
     last_key: &'a [u8],
     has_clears: bool,
 }
@@ -23,18 +24,26 @@ pub struct Merge<'a> {
 struct Head<'a> {
     update: Update<'a>,
     place: usize,
+    direction: Direction,
 }
 
 impl<'a> Merge<'a> {
     pub fn new(runs: &'a [Arc<Run>], span: Option<&'a Span>) -> Self {
         let mut sources: Vec<_> = runs.iter().map(|run| run.updates(span)).collect();
         let heads = sources.iter_mut().enumerate();
-        let heads = heads.filter_map(|(place, it)| it.next().map(|update| Head { update, place }));
+        let direction = span.map_or(Direction::Ascending, |span| span.direction);
+        let heads = heads.filter_map(|(place, source)| {
+            let update = direction.next(source)?;
+            Some(Head {
+                update,
+                place,
+                direction,
+            })
+        });
         Self {
             runs,
             heads: heads.collect(),
             sources,
-            end: span.map(|span| &span.end[..]),
             last_key: &[],
             has_clears: runs.iter().any(|run| !run.cleared().is_empty()),
         }
@@ -47,11 +56,12 @@ impl<'a> Iterator for Merge<'a> {
     fn next(&mut self) -> Option<Update<'a>> {
         loop {
             let mut head = self.heads.peek_mut()?;
-            let Head { update, place } = *head;
-            if self.end.is_some_and(|end| update.key >= end) {
-                return None;
-            }
-            match self.sources[place].next() {
+            let Head {
+                update,
+                place,
+                direction,
+            } = *head;
+            match direction.next(&mut self.sources[place]) {
                 Some(next) => head.update = next,
                 None => drop(PeekMut::pop(head)),
             }
@@ -80,10 +90,13 @@ pub fn into_one(runs: &[Arc<Run>]) -> Run {
     Run::as_large_as(runs.iter().map(Arc::as_ref)).filled(cleared(runs), Merge::new(runs, None))
 }
 
-/// The greatest has the least key, and of those is the newest.
+/// The greatest has the key that comes first, and of those is the newest.
 impl Ord for Head<'_> {
     fn cmp(&self, other: &Self) -> Ordering {
-        compare(other.update.key, self.update.key).then(self.place.cmp(&other.place))
+        (self
+            .direction
+            .orient(compare(other.update.key, self.update.key)))
+        .then(self.place.cmp(&other.place))
     }
 }
 

@@ -28,7 +28,7 @@ use std::thread::{self, JoinHandle};
 use base::{GroupId, LocalFuture};
 use bytes::Bytes;
 use rocksdb::ReadOptions;
-use storage::{Batch, Change, DiskError, Sieve, Space, Store, View, Visitor};
+use storage::{Batch, Change, DiskError, Sieve, Space, Store, Stretch, View, Visitor};
 
 use self::backlog::Backlog;
 use self::database::Database;
@@ -112,15 +112,8 @@ impl View for RocksStore {
         recent.map_or_else(|| self.database.get(&self.read_options, &key), Ok)
     }
 
-    fn scan(
-        &self,
-        group: GroupId,
-        space: Space,
-        start: &[u8],
-        end: Option<&[u8]>,
-        visitor: &mut Visitor<'_>,
-    ) -> Result<(), DiskError> {
-        self.frozen().scan(group, space, start, end, visitor)
+    fn walk(&self, stretch: Stretch<'_>, visitor: &mut Visitor<'_>) -> Result<(), DiskError> {
+        self.frozen().walk(stretch, visitor)
     }
 }
 

@@ -102,8 +102,9 @@ impl Run {
     pub fn updates(&self, span: Option<&Span>) -> Updates<'_> {
         let bytes = &self.bytes;
         let mut order = &self.order.get_or_init(|| self.sort())[..];
-        if let Some(Span { start, .. }) = span {
+        if let Some(Span { start, end, .. }) = span {
             order = &order[order.partition_point(|offset| key_at(bytes, *offset) < &start[..])..];
+            order = &order[..order.partition_point(|offset| key_at(bytes, *offset) < &end[..])];
         }
         let offsets = order.iter();
         Updates { bytes, offsets }
@@ -139,6 +140,12 @@ impl<'a> Iterator for Updates<'a> {
     #[inline]
     fn next(&mut self) -> Option<Update<'a>> {
         Some(update_at(self.bytes, *self.offsets.next()?))
+    }
+}
+
+impl DoubleEndedIterator for Updates<'_> {
+    fn next_back(&mut self) -> Option<Self::Item> {
+        Some(update_at(self.bytes, *self.offsets.next_back()?))
     }
 }
 

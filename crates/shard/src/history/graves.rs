@@ -13,7 +13,7 @@ use oracle::{CatalogEpoch, Stamp};
 use value::{Expr, Output, Selected, Selection, Value, row};
 
 use crate::Router;
-use crate::protocol::{Caller, Scan};
+use crate::protocol::{Caller, PageEnd, Scan};
 
 /// The catalog is table 1, and other ids are timestamps.
 const GRAVES: TableId = TableId(2);
@@ -65,9 +65,9 @@ impl Graves {
                 }
             }
             page.doubts.is_empty().then_some(())?;
-            match page.resume {
-                Some(start) => scan.span.start = start,
-                None => return Some(()),
+            match page.end {
+                PageEnd::FullBefore(start) => scan.span.start = start,
+                _ => return Some(()),
             }
         }
     }
@@ -86,6 +86,7 @@ fn every_grave(snapshot: Timestamp) -> Scan {
             snapshot,
             progress,
         },
+        direction: base::Direction::Ascending,
         span: KeySpan::table(GRAVES),
         selection: Selection {
             padding: value::Padding::default(),

@@ -86,7 +86,7 @@ impl Locks {
     }
 
     /// The locks in a span that is not empty.
-    pub fn within(&self, span: &KeySpan) -> impl Iterator<Item = (&Key, &Lock)> {
+    pub fn within(&self, span: &KeySpan) -> impl DoubleEndedIterator<Item = (&Key, &Lock)> {
         let bounds = (Included(&span.start[..]), Excluded(&span.end[..]));
         self.rows.range::<[u8], _>(bounds)
     }

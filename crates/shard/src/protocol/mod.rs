@@ -6,9 +6,9 @@ mod write;
 use std::sync::Arc;
 use std::time::Duration;
 
-use base::{Address, Key, KeySpan, ShardId, Slot, SlotRange, Term, Timestamp, TxnId};
+use base::{Address, Direction, Key, KeySpan, ShardId, Slot, SlotRange, Term, Timestamp, TxnId};
 use bytes::Bytes;
-use oracle::Stamp;
+use oracle::{CatalogEpoch, Stamp};
 use rpc::{Message, Method, Request};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -87,6 +87,8 @@ pub enum Refusal {
     TooOld,
     /// The home no longer knows how the transaction ended. It is prepared nowhere any more.
     Forgotten,
+    /// The commit timestamp is too low, and the next is in a later epoch. This copy decided nothing.
+    NewEpoch,
     Sql(SqlError),
 }
 
@@ -192,6 +194,7 @@ impl Verb for Read {
 pub struct Scan {
     pub caller: Caller,
     pub span: KeySpan,
+    pub direction: Direction,
     pub selection: Arc<Selection>,
     pub parameters: Arc<[Value]>,
 }
@@ -201,8 +204,17 @@ pub struct Page {
     pub selected: Selected,
     /// Rows of this page that have not been through the selection.
     pub doubts: Vec<Doubt>,
-    /// Where the next page starts, if there is one.
-    pub resume: Option<Vec<u8>>,
+    pub end: PageEnd,
+}
+
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PageEnd {
+    /// With the span.
+    Finished,
+    /// The selection wants no rows from this key on.
+    SatisfiedBefore(Vec<u8>),
+    /// The next page starts with this key.
+    FullBefore(Vec<u8>),
 }
 
 impl Verb for Scan {
@@ -268,6 +280,59 @@ pub struct Decide {
     pub txn: TxnId,
     pub proposal: Outcome,
     pub reach: Reach,
+    /// What the home must uphold, if it replaces the commit timestamp.
+    pub premises: Premises,
+}
+
+/// What a coordinator found to be so at the commit timestamp that it proposes.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Premises {
+    /// Its writes suit the schema of this epoch.
+    pub catalog: Option<CatalogEpoch>,
+    /// None of these had changed.
+    pub reads: Option<Arc<Reads>>,
+}
+
+/// What a serializable transaction has read, and as of when.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Reads {
+    pub snapshot: Timestamp,
+    pub keys: Vec<Key>,
+    pub spans: Vec<(SlotRange, KeySpan)>,
+}
+
+/// Fails with a conflict if another transaction has changed, or has prepared to change, any of some
+/// rows since `snapshot`. Whoever prepares here afterwards must commit above `commit`.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Verify {
+    pub txn: TxnId,
+    pub snapshot: Timestamp,
+    pub commit: Timestamp,
+    pub rows: Rows,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Rows {
+    Keys(Vec<Key>),
+    Span(SlotRange, KeySpan),
+}
+
+impl Verb for Verify {
+    /// The key of a span from which it has yet to look.
+    type Answer = Option<Vec<u8>>;
+    const METHOD: Method = Method::Verify;
+    const PATIENCE: Duration = Scan::PATIENCE;
+}
+
+impl Decide {
+    pub fn abort(txn: TxnId) -> Self {
+        Self {
+            txn,
+            proposal: Outcome::Aborted,
+            reach: Reach::Rows,
+            premises: Premises::default(),
+        }
+    }
 }
 
 /// What a transaction changed, which decides how its commit timestamp is taken.

@@ -4,6 +4,7 @@
 //! split says who its heirs are.
 
 mod atlas;
+mod verify;
 
 use std::cell::RefCell;
 use std::iter;

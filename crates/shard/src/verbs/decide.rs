@@ -1,17 +1,17 @@
 //! A home logs how a transaction ends. The first decision stands.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use crate::leader::Leader;
 use crate::machine::Command;
 use crate::protocol::{Decide, Outcome, Refusal};
 
+/// How long readers are held back while a transaction's reads are checked again.
+const VERIFY_PATIENCE: Duration = Duration::from_millis(50);
+
 pub async fn decide(leader: Rc<Leader>, request: Decide) -> Result<Outcome, Refusal> {
-    let Decide {
-        txn,
-        proposal,
-        reach,
-    } = request;
+    let txn = request.txn;
     leader.lease.outlast_earlier_leaders().await;
     leader.undecided.at_rest(txn).await;
     if let Some(decision) = leader.decision(txn)?
@@ -22,18 +22,40 @@ pub async fn decide(leader: Rc<Leader>, request: Decide) -> Result<Outcome, Refu
     }
 
     let floor = leader.undecided.begin_deciding(txn);
-    let outcome = match proposal {
+    let outcome = match request.proposal {
         // Readers are held back meanwhile, so they cannot overtake the new timestamp too.
-        Outcome::Committed(at) if at <= floor => {
-            base::rare!("shard: a home replaces a commit timestamp");
-            let fresh = reach.commit_stamp(&leader.node.oracle).await;
-            fresh.map_or(Outcome::Aborted, |stamp| {
-                Outcome::Committed(stamp.timestamp)
-            })
-        }
-        _ => proposal,
+        Outcome::Committed(at) if at <= floor => Box::pin(commit_later(&leader, request)).await,
+        proposal => Ok(proposal),
     };
-    leader.log(&Command::Decide(txn, outcome)).await?;
+    match outcome {
+        Ok(outcome) => leader.log(&Command::Decide(txn, outcome)).await?,
+        Err(_) => leader.undecided.note(txn, floor),
+    }
     leader.undecided.end_deciding(txn);
-    Ok(outcome)
+    outcome
+}
+
+/// Takes a newer commit timestamp, if all that the coordinator checked still holds at that one.
+async fn commit_later(leader: &Leader, request: Decide) -> Result<Outcome, Refusal> {
+    base::rare!("shard: a home replaces a commit timestamp");
+    let (node, premises) = (&leader.node, request.premises);
+    let Ok(fresh) = request.reach.commit_stamp(&node.oracle).await else {
+        return Ok(Outcome::Aborted);
+    };
+    if premises.catalog.is_some_and(|epoch| epoch != fresh.catalog) {
+        return Err(Refusal::NewEpoch);
+    }
+    if let Some(reads) = premises.reads
+        && !base::planted!("replace-a-timestamp-unverified")
+    {
+        base::rare!("shard: a home checks a transaction's reads again");
+        let verdict = node.router.verify(request.txn, &reads, fresh.timestamp);
+        if !matches!(
+            node.host.timeout(VERIFY_PATIENCE, verdict).await,
+            Ok(Ok(()))
+        ) {
+            return Ok(Outcome::Aborted);
+        }
+    }
+    Ok(Outcome::Committed(fresh.timestamp))
 }

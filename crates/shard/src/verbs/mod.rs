@@ -12,6 +12,7 @@ mod keep_alive;
 mod prepare;
 mod read;
 mod scan;
+mod verify;
 mod write;
 
 pub use advance::{Proposed, advance};
@@ -23,4 +24,5 @@ pub use keep_alive::keep_alive;
 pub use prepare::{log_changes, prepare};
 pub use read::read;
 pub use scan::scan;
+pub use verify::verify;
 pub use write::write;

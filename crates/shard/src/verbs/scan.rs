@@ -3,19 +3,19 @@
 //! The store and the locks are captured in one instant. Rows in doubt go back to the coordinator
 //! with both their versions, so a scan is never repeated and never waits for a writer.
 
-use std::iter::Peekable;
+use std::iter::{self, Peekable};
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::rc::Rc;
 use std::vec;
 
-use base::{Key, SlotRange, Timestamp};
+use base::{Direction, Key, SlotRange, Timestamp};
 use bytes::Bytes;
-use storage::{DiskError, Space};
+use storage::{DiskError, Space, Stretch};
 use value::{Selector, SqlError};
 
 use crate::Settings;
 use crate::leader::Leader;
-use crate::protocol::{Doubt, Found, Page, Refusal, Scan, check_reply};
+use crate::protocol::{Doubt, Found, Page, PageEnd, Refusal, Scan, check_reply};
 use crate::spill::Sight;
 use crate::uncommitted::Uncommitted;
 use crate::versions::{self, Versions};
@@ -29,7 +29,7 @@ pub async fn scan(leader: Rc<Leader>, mut request: Scan) -> Result<Page, Refusal
     let (uncommitted, cut) = uncommitted_rows(&leader, &request);
     if let Some(cut) = &cut {
         base::rare!("shard: locks cut a page short");
-        request.span.end.clone_from(cut);
+        (request.span, _) = request.span.cut_before(cut, request.direction);
     }
     let (frozen, group) = (leader.node.store.freeze(), leader.group());
     let (sight, settings) = (leader.sight(request.caller), leader.node.settings.clone());
@@ -40,6 +40,7 @@ pub async fn scan(leader: Rc<Leader>, mut request: Scan) -> Result<Page, Refusal
         let walk = Walk {
             versions: Versions { store, group },
             slots,
+            direction: request.direction,
             sight,
             uncommitted: uncommitted.into_iter().peekable(),
             selector: Selector::new(&request.selection, &request.parameters),
@@ -65,7 +66,8 @@ fn uncommitted_rows(leader: &Leader, scan: &Scan) -> (Vec<(Key, Uncommitted)>, O
         return (Vec::new(), None);
     }
     let locks = leader.locks.borrow();
-    let mut within = locks.within(&scan.span);
+    let mut all = locks.within(&scan.span);
+    let mut within = iter::from_fn(|| scan.direction.next(&mut all));
     let passed = within.by_ref().take(leader.node.settings.page_locks);
     let rows = passed.filter_map(|(key, lock)| Some((key.clone(), lock.as_seen_by(scan.caller)?)));
     let rows = rows.collect();
@@ -76,6 +78,7 @@ fn uncommitted_rows(leader: &Leader, scan: &Scan) -> (Vec<(Key, Uncommitted)>, O
 struct Walk<'a> {
     versions: Versions<'a>,
     slots: SlotRange,
+    direction: Direction,
     sight: Sight,
     uncommitted: Peekable<vec::IntoIter<(Key, Uncommitted)>>,
     selector: Selector<'a>,
@@ -87,8 +90,7 @@ struct Walk<'a> {
 
 /// Why a walk ended before its span did.
 enum Stop {
-    Satisfied,
-    FullBefore(Vec<u8>),
+    Page(PageEnd),
     Sql(SqlError),
     Disk(DiskError),
 }
@@ -99,17 +101,16 @@ impl Walk<'_> {
         scan: &Scan,
         cut: Option<Vec<u8>>,
     ) -> Result<Result<Page, SqlError>, DiskError> {
-        let resume = match self.walk(scan) {
-            Ok(()) => cut,
-            Err(Stop::Satisfied) => None,
-            Err(Stop::FullBefore(key)) => Some(key),
+        let end = match self.walk(scan) {
+            Ok(()) => cut.map_or(PageEnd::Finished, |key| self.end_before(key)),
+            Err(Stop::Page(end)) => end,
             Err(Stop::Sql(error)) => return Ok(Err(error)),
             Err(Stop::Disk(error)) => return Err(error),
         };
         Ok(check_reply(self.selector.size_bytes()).map(|()| Page {
             selected: self.selector.finish(),
             doubts: self.doubts,
-            resume,
+            end,
         }))
     }
 
@@ -118,6 +119,13 @@ impl Walk<'_> {
             return Ok(());
         }
         let Versions { store, group } = self.versions;
+        let stretch = Stretch {
+            group,
+            space: Space::Latest,
+            start: &span.start,
+            end: Some(&span.end),
+            direction: self.direction,
+        };
         let mut result = Ok(());
         let mut visit = |key: &[u8], stored: &[u8]| -> ControlFlow<()> {
             result = self.committed(key, stored);
@@ -127,21 +135,13 @@ impl Walk<'_> {
                 Break(())
             }
         };
-        store
-            .scan(
-                group,
-                Space::Latest,
-                &span.start,
-                Some(&span.end),
-                &mut visit,
-            )
-            .map_err(Stop::Disk)?;
+        store.walk(stretch, &mut visit).map_err(Stop::Disk)?;
         result?;
-        self.inserted_before(&span.end)
+        self.inserted_before(None)
     }
 
     fn committed(&mut self, key: &[u8], stored: &[u8]) -> Result<(), Stop> {
-        self.inserted_before(key)?;
+        self.inserted_before(Some(key))?;
         self.make_room(key)?;
         // Ceded rows linger until the store's sieve comes to them.
         let is_ceded = Key::slot_in(key).is_some_and(|slot| !self.slots.contains(slot));
@@ -169,9 +169,13 @@ impl Walk<'_> {
         }
     }
 
-    /// Takes the uncommitted rows before `key`, none of which has a committed version.
-    fn inserted_before(&mut self, key: &[u8]) -> Result<(), Stop> {
-        while let Some((next, row)) = self.uncommitted.next_if(|(next, _)| next.as_bytes() < key) {
+    /// Takes the uncommitted rows before `key`, or all that are left. None has a committed version.
+    fn inserted_before(&mut self, key: Option<&[u8]>) -> Result<(), Stop> {
+        let direction = self.direction;
+        let is_before = |(next, _): &(Key, _)| {
+            key.is_none_or(|key| direction.orient(next.as_bytes().cmp(key)).is_lt())
+        };
+        while let Some((next, row)) = self.uncommitted.next_if(is_before) {
             self.make_room(next.as_bytes())?;
             self.locked(row, None)?;
         }
@@ -180,16 +184,20 @@ impl Walk<'_> {
 
     /// Counts the row at `key`, unless the page ends before it. A page has at least one row.
     fn make_room(&mut self, key: &[u8]) -> Result<(), Stop> {
-        if self.selector.is_satisfied() {
-            return Err(Stop::Satisfied);
-        }
         let is_full = self.rows >= self.settings.page_rows
             || self.selector.size_bytes() + self.doubt_bytes >= self.settings.page_bytes;
-        if is_full && self.rows > 0 {
-            return Err(Stop::FullBefore(key.to_vec()));
+        if self.selector.is_satisfied() || is_full && self.rows > 0 {
+            return Err(Stop::Page(self.end_before(key.to_vec())));
         }
         self.rows += 1;
         Ok(())
+    }
+
+    fn end_before(&self, key: Vec<u8>) -> PageEnd {
+        match self.selector.is_satisfied() {
+            true => PageEnd::SatisfiedBefore(key),
+            false => PageEnd::FullBefore(key),
+        }
     }
 
     fn locked(

@@ -166,11 +166,8 @@ fn a_page_whose_rows_must_be_looked_up_in_history_has_fewer_of_them() {
     tell_with(settings, &[], async |bank| {
         let reader = bank.begin().await;
         let is_cut = async || {
-            bank.call(Bob, reader.scan(Bob))
-                .await
-                .unwrap()
-                .resume
-                .is_some()
+            bank.call(Bob, reader.scan(Bob)).await.unwrap().end
+                != shard::protocol::PageEnd::Finished
         };
         assert!(!is_cut().await);
         let update = "UPDATE accounts SET balance = 0";

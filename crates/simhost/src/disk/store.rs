@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use base::{GroupId, LocalFuture};
 use bytes::Bytes;
 use imbl::OrdMap;
-use storage::{Batch, Change, DiskError, Sieve, Space, Store, View, Visitor};
+use storage::{Batch, Change, DiskError, Sieve, Space, Store, Stretch, View, Visitor};
 
 use super::sifted::{Compactions, Reason, Sifted};
 use super::{DiskFault, FLUSH_LATENCY_IN_SYNCS, Handle};
@@ -98,18 +98,18 @@ impl View for Contents {
         Ok(rows.and_then(|rows| rows.get(key)).cloned())
     }
 
-    fn scan(
-        &self,
-        group: GroupId,
-        space: Space,
-        start: &[u8],
-        end: Option<&[u8]>,
-        visitor: &mut Visitor<'_>,
-    ) -> Result<(), DiskError> {
+    fn walk(&self, stretch: Stretch<'_>, visitor: &mut Visitor<'_>) -> Result<(), DiskError> {
+        let Stretch {
+            group,
+            space,
+            start,
+            end,
+            direction,
+        } = stretch;
         if let Some(rows) = self.spaces.get(&(group, space)) {
-            _ = rows
-                .range::<_, [u8]>((Bound::Included(start), Bound::Unbounded))
-                .take_while(|(key, _)| end.is_none_or(|end| key[..] < *end))
+            let end = end.map_or(Bound::Unbounded, |end| Bound::Excluded(end.max(start)));
+            let mut rows = rows.range::<_, [u8]>((Bound::Included(start), end));
+            _ = std::iter::from_fn(|| direction.next(&mut rows))
                 .try_for_each(|(key, value)| visitor(key, value));
         }
         Ok(())
@@ -144,17 +144,10 @@ impl View for Frozen {
         Ok(value.filter(|value| !self.losses(group, space)(key, value)))
     }
 
-    fn scan(
-        &self,
-        group: GroupId,
-        space: Space,
-        start: &[u8],
-        end: Option<&[u8]>,
-        visitor: &mut Visitor<'_>,
-    ) -> Result<(), DiskError> {
+    fn walk(&self, stretch: Stretch<'_>, visitor: &mut Visitor<'_>) -> Result<(), DiskError> {
         self.reads.fetch_add(1, Ordering::Relaxed);
-        let is_lost = self.losses(group, space);
-        (self.contents).scan(group, space, start, end, &mut |key, value| {
+        let is_lost = self.losses(stretch.group, stretch.space);
+        (self.contents).walk(stretch, &mut |key, value| {
             if is_lost(key, value) {
                 return ControlFlow::Continue(());
             }
@@ -171,17 +164,10 @@ impl View for Handle {
         self.device.store.borrow().current.get(group, space, key)
     }
 
-    fn scan(
-        &self,
-        group: GroupId,
-        space: Space,
-        start: &[u8],
-        end: Option<&[u8]>,
-        visitor: &mut Visitor<'_>,
-    ) -> Result<(), DiskError> {
+    fn walk(&self, stretch: Stretch<'_>, visitor: &mut Visitor<'_>) -> Result<(), DiskError> {
         self.check(DiskFault::Unreadable)?;
         // A copy, because a visitor that halts takes the power away under this scan.
-        self.freeze().scan(group, space, start, end, visitor)
+        self.freeze().walk(stretch, visitor)
     }
 }
 

@@ -130,6 +130,7 @@ async fn list(database: Oid, txn: &Transaction) -> Result<BTreeMap<Entry, i64>, 
         limit: None,
     };
     let mut pages = txn.scan(Scan {
+        direction: value::Direction::Ascending,
         span: key::span(DEFINITIONS, &[integer(database)], Unbounded, Unbounded),
         slot: Some(key::slot(&integer(database))),
         selection: Arc::new(Selection {

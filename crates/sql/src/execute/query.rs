@@ -175,6 +175,7 @@ impl Feed {
         let scans = spans.into_iter().map(|(span, slot)| Scan {
             span,
             slot,
+            direction: value::Direction::Ascending,
             selection: query.selection.clone(),
             parameters: parameters.clone(),
             order: streaming_order(query).unwrap_or(Order::Any),

@@ -9,14 +9,15 @@ use base::{LocalFuture, SlotRange};
 use futures_lite::future::or;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use shard::protocol::{self, Page, Refusal, ToShard};
+use shard::protocol::{self, Page, PageEnd, Refusal, ToShard};
 use tokio::sync::oneshot;
 use value::{Selected, Selector};
 
 use super::size_bytes;
-use crate::TxnError;
 use crate::coordinator::Shared;
 use crate::doubts::{Verdicts, rereading};
+use crate::snapshot::Snapshot;
+use crate::{Reader, TxnError};
 
 pub type Request = ToShard<protocol::Scan>;
 /// Those of the latest page that had doubts. A large writer's rows fill many pages in a row.
@@ -25,6 +26,7 @@ type LatestVerdicts = Rc<RefCell<Rc<Verdicts>>>;
 /// The pages that are on their way, each under the number of a lane. Dropping this stops them.
 pub struct Fetches {
     shared: Rc<Shared>,
+    snapshot: Snapshot,
     slots: SlotRange,
     pending: FuturesUnordered<LocalFuture<'static, Result<(usize, Fetched), TxnError>>>,
     last_page_bytes: usize,
@@ -38,9 +40,10 @@ pub struct Fetched {
 }
 
 impl Fetches {
-    pub fn new(shared: &Rc<Shared>, slots: SlotRange) -> Self {
+    pub fn new(reader: &Reader, slots: SlotRange) -> Self {
         Self {
-            shared: shared.clone(),
+            shared: reader.shared.clone(),
+            snapshot: reader.snapshot.clone(),
             slots,
             pending: FuturesUnordered::new(),
             last_page_bytes: 0,
@@ -52,10 +55,19 @@ impl Fetches {
     pub fn start(&mut self, lane: usize, request: Request) {
         let (mut sender, receiver) = oneshot::channel();
         let (shared, ToShard { route, verb }) = (self.shared.clone(), request);
-        let verdicts = self.verdicts.clone();
+        let (verdicts, snapshot) = (self.verdicts.clone(), self.snapshot.clone());
+        let slots = self.within(route.slots);
         let fetch = rereading(move || {
-            let verb = verb.clone();
-            fetch(shared.clone(), verdicts.clone(), ToShard { route, verb })
+            let request = ToShard {
+                route,
+                verb: verb.clone(),
+            };
+            fetch(
+                shared.clone(),
+                verdicts.clone(),
+                (snapshot.clone(), slots),
+                request,
+            )
         });
         self.shared.host.spawn(async move {
             let dropped = async {
@@ -86,27 +98,32 @@ impl Fetches {
 
     /// A request for each shard that now holds any of the slots that `rest` was for.
     pub fn onward(&self, rest: &Request) -> Vec<Request> {
-        let slots = SlotRange {
-            first: rest.route.slots.first.max(self.slots.first),
-            last: rest.route.slots.last.min(self.slots.last),
-        };
+        let slots = self.within(rest.route.slots);
         let request = |route| {
             let verb = rest.verb.clone();
             ToShard { route, verb }
         };
         self.shared.router.routes(slots).map(request).collect()
     }
+
+    fn within(&self, slots: SlotRange) -> SlotRange {
+        SlotRange {
+            first: slots.first.max(self.slots.first),
+            last: slots.last.min(self.slots.last),
+        }
+    }
 }
 
 async fn fetch(
     shared: Rc<Shared>,
     latest: LatestVerdicts,
+    (snapshot, slots): (Snapshot, SlotRange),
     mut request: Request,
 ) -> Result<Fetched, TxnError> {
     let Page {
         selected,
         doubts,
-        resume,
+        end,
     } = match shared.router.call(&request).await {
         Err(Refusal::Ceded(_)) => {
             base::rare!("txn: a scan goes on in both halves of a shard");
@@ -116,6 +133,12 @@ async fn fetch(
         page => page?,
     };
     let scan = &request.verb;
+    snapshot.note_span(slots, || match &end {
+        PageEnd::Finished => scan.span.clone(),
+        PageEnd::SatisfiedBefore(key) | PageEnd::FullBefore(key) => {
+            scan.span.cut_before(key, scan.direction).0
+        }
+    });
     let mut selected = vec![selected];
     if !doubts.is_empty() {
         base::rare!("txn: a scan meets prepared rows");
@@ -132,9 +155,10 @@ async fn fetch(
         }
         selected.push(selector.finish());
     }
-    let rest = resume.map(|start| {
-        request.verb.span.start = start;
-        request
-    });
+    let mut rest = None;
+    if let PageEnd::FullBefore(key) = end {
+        (_, request.verb.span) = scan.span.cut_before(&key, scan.direction);
+        rest = Some(request);
+    }
     Ok(Fetched { selected, rest })
 }

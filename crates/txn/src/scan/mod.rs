@@ -7,18 +7,20 @@ mod sorted;
 
 use std::sync::Arc;
 
-use base::{KeySpan, Slot, SlotRange};
+use base::{Direction, KeySpan, Slot, SlotRange};
 use shard::protocol::{self, ToShard};
 use value::{Selected, Selection, Value, row};
 
 use self::fetch::Fetches;
 use self::sorted::Merge;
-use crate::{Transaction, TxnError};
+use crate::{Reader, TxnError};
 
 pub struct Scan {
     pub span: KeySpan,
     /// The slot of every key in the span, if they have but one.
     pub slot: Option<Slot>,
+    /// Which way through the span each shard goes.
+    pub direction: Direction,
     pub selection: Arc<Selection>,
     pub parameters: Arc<[Value]>,
     pub order: Order,
@@ -29,7 +31,7 @@ pub struct Scan {
 pub enum Order {
     /// As the pages arrive.
     Any,
-    /// That of the selection's rows, which must also be the order of their keys.
+    /// That of the selection's rows, which must also be the order in which their keys are met.
     Sorted,
 }
 
@@ -51,19 +53,18 @@ pub struct Pages {
 }
 
 impl Pages {
-    pub(crate) fn new(transaction: &Transaction, scan: Scan) -> Self {
+    pub(crate) fn new(reader: &Reader, scan: Scan) -> Self {
         let only = |slot| SlotRange {
             first: slot,
             last: slot,
         };
         let slots = scan.slot.map_or(SlotRange::ALL, only);
-        let mut fetches = Fetches::new(&transaction.shared, slots);
+        let mut fetches = Fetches::new(reader, slots);
         let mut merge = (scan.order == Order::Sorted).then(|| Merge::new(&scan.selection));
-        for route in transaction.shared.router.routes(slots) {
-            let mut caller = transaction.caller(route.slots);
-            caller.progress = (caller.progress).filter(|_| scan.own_writes == OwnWrites::Seen);
+        for route in reader.shared.router.routes(slots) {
             let verb = protocol::Scan {
-                caller,
+                caller: reader.caller(route.slots, scan.own_writes),
+                direction: scan.direction,
                 span: scan.span.clone(),
                 selection: scan.selection.clone(),
                 parameters: scan.parameters.clone(),

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use base::{KeySpan, Timestamp, TxnId};
 use shard::protocol::{
     Ask, Caller, Change, Decide, Finish, Floor, Footing, Found, Fused, KEEP_ALIVE_EVERY, KeepAlive,
-    OnConflict, Outcome, Prepare, Progress, Reach, Read, Refusal, Route, Scan, ToShard, Write,
+    OnConflict, Outcome, Prepare, Progress, Read, Refusal, Route, Scan, ToShard, Write,
 };
 use sim::Member;
 use value::{
@@ -150,11 +150,9 @@ impl<'a> Puppet<'a> {
 
     /// Proposes an outcome to its home, and returns the one that stands.
     pub async fn decide(&self, proposal: Outcome) -> Outcome {
-        let (txn, reach) = (self.id, Reach::Rows);
         let decide = Decide {
-            txn,
             proposal,
-            reach,
+            ..Decide::abort(self.id)
         };
         self.bank.call(Alice, decide).await.unwrap()
     }
@@ -207,6 +205,7 @@ impl<'a> Puppet<'a> {
         let (filter, output) = (None, Output::Groups { keys, aggregates });
         Scan {
             caller: self.caller(account),
+            direction: base::Direction::Ascending,
             span: KeySpan::table(self.bank.key(account).table()),
             selection: Selection {
                 padding: value::Padding::default(),

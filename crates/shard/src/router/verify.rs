@@ -1,0 +1,75 @@
+//! Has all of a serializable transaction's reads checked, each where its rows are.
+//!
+//! Its coordinator does this, and so does a home that replaces its commit timestamp.
+
+use std::collections::BTreeMap;
+
+use base::{Key, KeySpan, SlotRange, Timestamp, TxnId};
+use futures_util::future::try_join_all;
+
+use super::Router;
+use crate::protocol::{Reads, Refusal, Route, Rows, ToShard, Verify};
+
+/// The most keys in one request, so that a leader is not held up by it.
+const MAX_KEYS: usize = 256;
+
+impl Router {
+    /// Fails with a conflict unless `reads` would give the same at `commit`.
+    pub async fn verify(
+        &self,
+        txn: TxnId,
+        reads: &Reads,
+        commit: Timestamp,
+    ) -> Result<(), Refusal> {
+        let snapshot = reads.snapshot;
+        loop {
+            let shares = self
+                .share_keys(&reads.keys)
+                .chain(self.share_spans(&reads.spans));
+            let checks = shares.map(|(route, rows)| {
+                let verb = Verify {
+                    txn,
+                    snapshot,
+                    commit,
+                    rows,
+                };
+                self.verify_pages(ToShard { route, verb })
+            });
+            match try_join_all(checks).await {
+                Err(Refusal::Ceded(_)) => {}
+                verdict => return verdict.map(drop),
+            }
+        }
+    }
+
+    fn share_keys(&self, keys: &[Key]) -> impl Iterator<Item = (Route, Rows)> {
+        let mut by_shard = BTreeMap::new();
+        for key in keys {
+            let route = self.route(key.slot());
+            let (_, share) = by_shard.entry(route.shard).or_insert((route, Vec::new()));
+            share.push(key.clone());
+        }
+        by_shard.into_values().flat_map(|(route, keys)| {
+            Vec::from_iter(
+                keys.chunks(MAX_KEYS)
+                    .map(|keys| (route, Rows::Keys(keys.to_vec()))),
+            )
+        })
+    }
+
+    fn share_spans(&self, spans: &[(SlotRange, KeySpan)]) -> impl Iterator<Item = (Route, Rows)> {
+        spans.iter().flat_map(|(slots, span)| {
+            self.routes(*slots)
+                .map(|route| (route, Rows::Span(*slots, span.clone())))
+        })
+    }
+
+    async fn verify_pages(&self, mut request: ToShard<Verify>) -> Result<(), Refusal> {
+        while let Some(rest) = self.call(&request).await?
+            && let Rows::Span(_, span) = &mut request.verb.rows
+        {
+            span.start = rest;
+        }
+        Ok(())
+    }
+}

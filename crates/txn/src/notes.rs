@@ -1,0 +1,105 @@
+//! What a serializable transaction has read, in bounded memory.
+//!
+//! Noting more than was read is safe: it can only fail the transaction needlessly.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use base::{Key, KeySpan, SlotRange, TableId, Timestamp};
+use shard::protocol::Reads;
+
+/// Past this, the table with the most notes is noted whole. The notes travel with the decision.
+const MAX_BYTES: usize = 1 << 20;
+/// What a note counts for besides its keys. A span costs a request at each of its shards.
+const KEY_BYTES: usize = 16;
+const SPAN_BYTES: usize = 256;
+
+#[derive(Default)]
+pub struct Notes {
+    tables: BTreeMap<TableId, TableNotes>,
+    bytes: usize,
+}
+
+#[derive(Default)]
+struct TableNotes {
+    is_whole: bool,
+    keys: BTreeSet<Key>,
+    spans: Vec<(SlotRange, KeySpan)>,
+    bytes: usize,
+}
+
+impl Notes {
+    pub fn add_key(&mut self, key: &Key) {
+        let table = self.tables.entry(key.table()).or_default();
+        if !table.is_whole && table.keys.insert(key.clone()) {
+            self.grow(key.table(), KEY_BYTES + key.as_bytes().len());
+        }
+    }
+
+    pub fn add_span(&mut self, slots: SlotRange, span: KeySpan) {
+        let id = TableId(u64::from_be_bytes(
+            *span.start.first_chunk().expect("a span is of one table"),
+        ));
+        let table = self.tables.entry(id).or_default();
+        if table.is_whole || span.is_empty() {
+            return;
+        }
+        let touches = |(other_slots, other): &&mut (SlotRange, KeySpan)| {
+            *other_slots == slots && other.start <= span.end && span.start <= other.end
+        };
+        if let Some((_, other)) = table.spans.iter_mut().rfind(touches) {
+            other.start = span.start.min(other.start.clone());
+            other.end = span.end.max(other.end.clone());
+            return;
+        }
+        let bytes = SPAN_BYTES + span.start.len() + span.end.len();
+        table.spans.push((slots, span));
+        self.grow(id, bytes);
+    }
+
+    fn grow(&mut self, table: TableId, bytes: usize) {
+        self.tables.entry(table).or_default().bytes += bytes;
+        self.bytes += bytes;
+        if self.bytes > MAX_BYTES
+            && let Some(largest) = self.tables.values_mut().max_by_key(|it| it.bytes)
+        {
+            self.bytes -= largest.bytes;
+            *largest = TableNotes {
+                is_whole: true,
+                ..TableNotes::default()
+            };
+        }
+    }
+
+    /// `None` if nothing was read.
+    pub fn into_reads(self, snapshot: Timestamp) -> Option<Reads> {
+        let (mut keys, mut spans) = (Vec::new(), Vec::new());
+        for (id, table) in self.tables {
+            keys.extend(table.keys);
+            spans.extend(table.spans);
+            spans.extend(table.is_whole.then(|| (SlotRange::ALL, KeySpan::table(id))));
+        }
+        (keys.len() + spans.len() > 0).then_some(Reads {
+            snapshot,
+            keys,
+            spans,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use base::Slot;
+
+    use super::*;
+
+    #[test]
+    fn a_table_with_too_many_notes_is_noted_whole_and_the_others_are_not() {
+        let key = |table, number: usize| Key::new(TableId(table), &number.to_be_bytes(), Slot(0));
+        let mut notes = Notes::default();
+        notes.add_key(&key(1, 0));
+        (0..MAX_BYTES / KEY_BYTES).for_each(|number| notes.add_key(&key(2, number)));
+        let reads = notes.into_reads(Timestamp::ZERO).unwrap();
+        assert_eq!(reads.keys, [key(1, 0)]);
+        assert_eq!(reads.spans, [(SlotRange::ALL, KeySpan::table(TableId(2)))]);
+    }
+}

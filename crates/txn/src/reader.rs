@@ -1,0 +1,102 @@
+//! Reads rows as of one snapshot, whatever its transaction goes on to do.
+
+use std::rc::Rc;
+
+use base::{Key, SlotRange, TableId, Timestamp, TxnId};
+use bytes::Bytes;
+use futures_util::future::try_join_all;
+use shard::protocol::{Caller, Found, Read, Refusal, Route, ToShard};
+use smallvec::SmallVec;
+
+use crate::coordinator::Shared;
+use crate::deal::{across_splits, deal, in_order};
+use crate::doubts::{Verdicts, rereading};
+use crate::footholds::Footholds;
+use crate::snapshot::Snapshot;
+use crate::{OwnWrites, Pages, Scan, TxnError};
+
+/// The most keys in one read, so that the reply stays well within a frame.
+const MAX_READ_KEYS: usize = 1024;
+
+/// It shows what its transaction had written when it was made, and perhaps what that writes later.
+#[derive(Clone)]
+pub struct Reader {
+    pub(crate) shared: Rc<Shared>,
+    pub(crate) txn: TxnId,
+    pub(crate) snapshot: Snapshot,
+    pub(crate) progress: Footholds,
+    pub(crate) written_tables: SmallVec<[TableId; 4]>,
+}
+
+impl Reader {
+    pub fn snapshot(&self) -> Timestamp {
+        self.snapshot.timestamp
+    }
+
+    /// The row at each key, if there is one.
+    pub async fn get(&self, keys: &[Key]) -> Result<Vec<Option<Bytes>>, TxnError> {
+        let mut rows = Vec::with_capacity(keys.len());
+        for keys in keys.chunks(MAX_READ_KEYS) {
+            self.snapshot.note_keys(keys);
+            rows.extend(rereading(|| self.get_some(keys)).await?);
+        }
+        Ok(rows)
+    }
+
+    async fn get_some(&self, keys: &[Key]) -> Result<Vec<Option<Bytes>>, TxnError> {
+        let found = across_splits(|| self.read_all(keys)).await?;
+        let doubts = found.iter().filter_map(|found| match found {
+            Found::Certain(_) => None,
+            Found::InDoubt(doubt) => Some(doubt),
+        });
+        let (known, router) = (Verdicts::default(), &self.shared.router);
+        let verdicts = known.on(doubts, router, self.snapshot()).await?;
+        let settle = |found| match found {
+            Found::Certain(row) => Ok(row),
+            Found::InDoubt(doubt) => verdicts.settle(doubt),
+        };
+        found.into_iter().map(settle).collect()
+    }
+
+    async fn read_all(&self, keys: &[Key]) -> Result<Vec<Found>, Refusal> {
+        let (shares, order) = deal(&self.shared.router, keys.iter().cloned(), Key::slot);
+        let reads = shares.iter().map(|(route, keys)| self.read(*route, keys));
+        Ok(in_order(try_join_all(reads).await?, &order))
+    }
+
+    async fn read(&self, route: Route, keys: &[Key]) -> Result<Vec<Found>, Refusal> {
+        let own_writes = |key: &Key| self.own_writes_to(key.table());
+        let own_writes = keys
+            .iter()
+            .map(own_writes)
+            .find(|it| *it == OwnWrites::Seen);
+        let caller = self.caller(route.slots, own_writes.unwrap_or(OwnWrites::Ignored));
+        let mut found = Vec::new();
+        while found.len() < keys.len() {
+            let keys = keys[found.len()..].to_vec();
+            let verb = Read { caller, keys };
+            found.extend(self.shared.router.call(&ToShard { route, verb }).await?);
+        }
+        Ok(found)
+    }
+
+    /// What a scan of `table` must show, for it to show all that had been written.
+    pub fn own_writes_to(&self, table: TableId) -> OwnWrites {
+        match self.written_tables.contains(&table) {
+            true => OwnWrites::Seen,
+            false => OwnWrites::Ignored,
+        }
+    }
+
+    pub fn scan(&self, scan: Scan) -> Pages {
+        Pages::new(self, scan)
+    }
+
+    pub(crate) fn caller(&self, slots: SlotRange, own_writes: OwnWrites) -> Caller {
+        Caller {
+            txn: self.txn,
+            snapshot: self.snapshot(),
+            progress: (self.progress.get(slots)).filter(|_| own_writes == OwnWrites::Seen),
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! As of when a transaction reads, which is all that its isolation level decides of its reads.
+//!
+//! | level | its snapshot | its commit |
+//! |---|---|---|
+//! | READ COMMITTED | is [refreshed](Transaction::refresh) for each statement | |
+//! | REPEATABLE READ | is its start | |
+//! | SERIALIZABLE | is its start, and notes what is read | checks that none of that has changed |
+
+use std::cell::RefCell;
+use std::mem;
+use std::rc::Rc;
+
+use base::{Key, KeySpan, SlotRange, Timestamp};
+use oracle::{CatalogEpoch, Stamp};
+
+use crate::coordinator::Shared;
+use crate::holds::Held;
+use crate::notes::Notes;
+use crate::{Transaction, TxnError};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Isolation {
+    ReadCommitted,
+    RepeatableRead,
+    Serializable,
+}
+
+#[derive(Clone)]
+pub struct Snapshot {
+    pub timestamp: Timestamp,
+    /// That of its timestamp, unless it is imported.
+    pub catalog: CatalogEpoch,
+    pub is_imported: bool,
+    held: Option<Rc<Held>>,
+    pub notes: Option<Rc<RefCell<Notes>>>,
+}
+
+impl Snapshot {
+    /// One that keeps no history, for a transaction that reads nothing.
+    pub fn unheld(Stamp { timestamp, catalog }: Stamp) -> Self {
+        Self {
+            timestamp,
+            catalog,
+            is_imported: false,
+            held: None,
+            notes: None,
+        }
+    }
+
+    pub fn held(shared: &Shared, stamp: Stamp) -> Self {
+        let held = Some(shared.holds.hold(stamp.timestamp));
+        Self {
+            held,
+            ..Self::unheld(stamp)
+        }
+    }
+
+    pub fn note_keys<'a>(&self, keys: impl IntoIterator<Item = &'a Key>) {
+        if let Some(notes) = &self.notes {
+            keys.into_iter()
+                .for_each(|key| notes.borrow_mut().add_key(key));
+        }
+    }
+
+    pub fn note_span(&self, slots: SlotRange, span: impl FnOnce() -> KeySpan) {
+        if let Some(notes) = &self.notes {
+            notes.borrow_mut().add_span(slots, span());
+        }
+    }
+}
+
+impl Transaction {
+    pub fn snapshot(&self) -> Timestamp {
+        self.snapshot.timestamp
+    }
+
+    pub fn catalog_epoch(&self) -> CatalogEpoch {
+        self.snapshot.catalog
+    }
+
+    pub fn isolation(&self) -> Isolation {
+        self.isolation
+    }
+
+    /// Sets the level of a transaction that has yet to read or write.
+    pub fn isolate(&mut self, isolation: Isolation) {
+        self.isolation = isolation;
+        match isolation {
+            Isolation::ReadCommitted => self.work_on_newest(),
+            Isolation::RepeatableRead => {}
+            Isolation::Serializable => self.snapshot.notes = Some(Rc::default()),
+        }
+    }
+
+    /// Has a transaction that has yet to read or write do so as of an earlier time.
+    pub fn import_snapshot(&mut self, timestamp: Timestamp) {
+        assert!(timestamp <= self.id.start(), "a snapshot is of the past");
+        self.snapshot.timestamp = timestamp;
+        self.snapshot.is_imported = true;
+        self.snapshot.held = Some(self.shared.holds.hold(timestamp));
+    }
+
+    /// If so, its [epoch](Self::catalog_epoch) is not that of its snapshot.
+    pub fn has_imported_snapshot(&self) -> bool {
+        self.snapshot.is_imported
+    }
+
+    /// From now on it sees all that was acknowledged before this call. Its readers do not.
+    pub async fn refresh(&mut self) -> Result<(), TxnError> {
+        assert!(self.snapshot.notes.is_none(), "notes are of one snapshot");
+        self.snapshot = self.fresh_snapshot().await?;
+        Ok(())
+    }
+
+    /// The same at any level, until [`end_peek`](Self::end_peek). Peeks may nest. What is read
+    /// meanwhile is not checked at the commit, so whatever depends on it needs a lock.
+    pub async fn peek(&mut self) -> Result<(), TxnError> {
+        let fresh = self.fresh_snapshot().await?;
+        self.set_aside.push(mem::replace(&mut self.snapshot, fresh));
+        Ok(())
+    }
+
+    pub fn end_peek(&mut self) {
+        self.snapshot = self.set_aside.pop().expect("a peek has begun");
+    }
+
+    /// Ends any peeks that a statement left open when it failed, or was dropped.
+    pub fn end_all_peeks(&mut self) {
+        if let Some(own) = self.set_aside.drain(..).next() {
+            self.snapshot = own;
+        }
+    }
+
+    async fn fresh_snapshot(&self) -> Result<Snapshot, TxnError> {
+        let shared = &self.shared;
+        let stamp = shared.while_holding_locks(shared.oracle.now()).await?;
+        Ok(Snapshot::held(shared, stamp))
+    }
+}

@@ -115,7 +115,8 @@ impl Scope<'_> {
         self.enter(Clause::Plain("FILTER"));
         let aggregate = Aggregate {
             function: signature.callee,
-            argument: self.convert_arguments(arguments, &signature)?.pop(),
+            arguments: self.convert_arguments(arguments, &signature)?,
+            order: Vec::new(),
             duplicates,
             filter: filter
                 .as_ref()
@@ -139,7 +140,7 @@ impl Scope<'_> {
 
     fn column_for(&mut self, aggregate: Aggregate) -> Expr {
         let same = |known: &Aggregate| {
-            let mut arguments = known.argument.iter().zip(&aggregate.argument);
+            let mut arguments = known.arguments.iter().zip(&aggregate.arguments);
             *known == aggregate && arguments.all(|(left, right)| identical(left, right))
         };
         let place = self.aggregates.iter().position(same);

@@ -1,21 +1,16 @@
 //! Making an expression be of the type that its place demands.
 
 use value::signature::{self, Coercion, Signature};
-use value::{Expr, Operation, Precision, SqlError, SqlState, Type, Value, wire};
+use value::{Expr, Modifier, Operation, SqlError, SqlState, Type, Value, wire};
 
 use crate::Bound;
 use crate::scope::{Scope, Typed};
 use schema::Column;
 use syntax::ast::{Expression, TypeName};
 
-/// Types that PostgreSQL has and we lack, so that naming one is not mistaken for a slip.
-const MISSING_TYPES: &str = "bigserial bit bpchar bytea char cidr date float4 float8 inet interval json jsonb \
-    macaddr money name oid point regclass regproc regtype serial serial2 serial4 serial8 smallserial time timestamp \
-    timestamptz timetz tsquery tsvector uuid varbit varchar xml";
-
-pub fn named_type(TypeName { name, modifiers }: &TypeName) -> Bound<(Type, Option<Precision>)> {
+pub fn named_type(TypeName { name, modifiers }: &TypeName) -> Bound<(Type, Option<Modifier>)> {
     let Some(ty) = Type::from_catalog_name(name) else {
-        return Err(if MISSING_TYPES.split(' ').any(|missing| missing == name) {
+        return Err(if signature::is_missing_type(name) {
             SqlError::unsupported(format!("the type {name}"))
         } else {
             SqlError::new(
@@ -24,24 +19,12 @@ pub fn named_type(TypeName { name, modifiers }: &TypeName) -> Bound<(Type, Optio
             )
         });
     };
-    match (ty, modifiers.as_slice()) {
-        (_, []) => Ok((ty, None)),
-        (Type::Numeric, &[digits]) => Ok((ty, Some(Precision::new(digits, 0)?))),
-        (Type::Numeric, &[digits, scale]) => Ok((ty, Some(Precision::new(digits, scale)?))),
-        (Type::Numeric, _) => Err(SqlError::new(
-            SqlState::INVALID_PARAMETER_VALUE,
-            "invalid NUMERIC type modifier",
-        )),
-        _ => {
-            let message = format!("type modifier is not allowed for type \"{name}\"");
-            Err(SqlError::new(SqlState::SYNTAX_ERROR, message))
-        }
-    }
+    Ok((ty, Modifier::new(ty, modifiers)?))
 }
 
-pub fn fit(expr: Expr, precision: Option<Precision>) -> Expr {
-    match precision {
-        Some(precision) => Expr::Apply(Operation::Fit(precision), vec![expr]),
+pub fn fit(expr: Expr, ty: Type, modifier: Option<Modifier>) -> Expr {
+    match modifier {
+        Some(modifier) => Expr::Apply(Operation::Fit(ty, modifier), vec![expr]),
         None => expr,
     }
 }
@@ -85,6 +68,7 @@ impl Scope<'_> {
         let pairs = arguments.into_iter().zip(&signature.parameters);
         pairs
             .map(|(argument, &ty)| self.convert(argument, ty))
+            .chain(signature.extra.iter().cloned().map(Ok))
             .collect()
     }
 
@@ -98,7 +82,7 @@ impl Scope<'_> {
     }
 
     pub fn cast(&mut self, expression: &Expression, name: &TypeName) -> Bound<Typed> {
-        let (to, precision) = named_type(name)?;
+        let (to, modifier) = named_type(name)?;
         let typed = self.bind(expression)?;
         if let Some(from) = misfit(&typed, to, Coercion::Explicit) {
             return Err(SqlError::new(
@@ -106,7 +90,11 @@ impl Scope<'_> {
                 format!("cannot cast type {from} to {to}"),
             ));
         }
-        Ok(Typed::new(fit(self.convert(typed, to)?, precision), to))
+        let mut expr = self.convert(typed, to)?;
+        if let Some(modifier) = modifier {
+            expr = Expr::Apply(Operation::Cut(to, modifier), vec![expr]);
+        }
+        Ok(Typed::new(expr, to))
     }
 
     /// Binds the argument of `construct`, such as LIMIT, which must be of type `to`.
@@ -129,10 +117,7 @@ impl Scope<'_> {
             return Ok(column.default());
         }
         let Column {
-            name,
-            ty,
-            precision,
-            ..
+            name, ty, modifier, ..
         } = column;
         let typed = self.bind(expression)?;
         if let Some(from) = misfit(&typed, *ty, Coercion::Assignment) {
@@ -141,6 +126,6 @@ impl Scope<'_> {
             let error = SqlError::new(SqlState::DATATYPE_MISMATCH, message);
             return Err(error.with_hint("You will need to rewrite or cast the expression."));
         }
-        Ok(fit(self.convert(typed, *ty)?, *precision))
+        Ok(fit(self.convert(typed, *ty)?, *ty, *modifier))
     }
 }

@@ -113,9 +113,9 @@ fn columns(definitions: &[ColumnDefinition], inputs: &mut Inputs) -> Bound<Vec<C
         if column_named(&columns, &definition.name).is_some() {
             return Err(repeated_column(&definition.name));
         }
-        let (ty, precision) = named_type(&definition.type_name)?;
+        let (ty, modifier) = named_type(&definition.type_name)?;
         let mut column = Column {
-            precision,
+            modifier,
             number: columns.len() as i16 + 1,
             ..Column::new(&definition.name, ty)
         };

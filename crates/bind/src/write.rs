@@ -109,7 +109,7 @@ pub fn update(update: &ast::Update, names: &Namespace, inputs: &mut Inputs) -> B
         assignments.push(Assignment {
             column,
             value: scope.assigned(value, target)?,
-            target: (target.ty, target.precision),
+            target: (target.ty, target.modifier),
         });
     }
     let kind = WriteKind::Update {
@@ -151,7 +151,7 @@ pub fn load(copy: &ast::CopyIn, names: &Namespace) -> Bound<Load> {
     let (mut sent, mut stored) = (Vec::new(), defaults(&table));
     for target in targets(&table, &copy.columns)? {
         let column = &table.columns[target];
-        stored[target] = fit(Expr::Column(sent.len()), column.precision);
+        stored[target] = fit(Expr::Column(sent.len()), column.ty, column.modifier);
         sent.push(ResultColumn {
             name: column.name.clone(),
             ty: column.ty,

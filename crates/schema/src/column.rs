@@ -1,7 +1,7 @@
 //! One column of a table.
 
 use serde::{Deserialize, Serialize};
-use value::{Expr, Precision, Type, Value};
+use value::{Expr, Modifier, Type, Value};
 
 use crate::Oid;
 
@@ -11,7 +11,7 @@ pub struct Column {
     /// PostgreSQL's `attnum`, counted from 1. It is 0 for one that is or was hidden.
     pub number: i16,
     pub ty: Type,
-    pub precision: Option<Precision>,
+    pub modifier: Option<Modifier>,
     pub presence: Presence,
     pub is_not_null: bool,
     pub source: Source,
@@ -56,7 +56,7 @@ impl Column {
             name: name.to_owned(),
             number: 0,
             ty,
-            precision: None,
+            modifier: None,
             presence: Presence::Visible,
             is_not_null: false,
             source: Source::Null,

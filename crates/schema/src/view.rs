@@ -4,7 +4,7 @@
 //! a column or changing the search path changes nothing that a view shows.
 
 use serde::{Deserialize, Serialize};
-use value::{Precision, Type};
+use value::{Modifier, Type};
 
 use crate::Oid;
 
@@ -29,7 +29,7 @@ pub struct View {
 pub struct ViewColumn {
     pub name: String,
     pub ty: Type,
-    pub precision: Option<Precision>,
+    pub modifier: Option<Modifier>,
     pub comment: Option<String>,
 }
 

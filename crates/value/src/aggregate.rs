@@ -1,12 +1,14 @@
-//! Aggregates, kept as partial states that merge in any order.
+//! Aggregates, kept as partial states that merge in any order, so that any can run on shards.
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
-use crate::{Expr, Numeric, SqlError, Type, Value};
+use crate::{
+    Arithmetic, Columns, Expr, Function, Numeric, SortKey, SqlError, Type, Value, compare_rows, row,
+};
 
-/// `bool_and` is the `Min` of booleans, and `bool_or` their `Max`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AggregateFunction {
     Count,
@@ -15,6 +17,10 @@ pub enum AggregateFunction {
     Average,
     Min,
     Max,
+    /// Combines its values two at a time.
+    Fold(Function),
+    /// Needs all its rows at once, and gives this type.
+    Collect(Function, Type),
 }
 
 /// Whether an aggregate was called with `DISTINCT`.
@@ -27,128 +33,215 @@ pub enum Duplicates {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Aggregate {
     pub function: AggregateFunction,
-    /// `None` for `count(*)`.
-    pub argument: Option<Expr>,
+    /// None for `count(*)`. The function's own come first, then one for each key of `order`.
+    pub arguments: Vec<Expr>,
+    /// Refers to `arguments`.
+    pub order: Vec<SortKey>,
     pub duplicates: Duplicates,
     pub filter: Option<Expr>,
 }
 
 impl Aggregate {
-    /// What `row` contributes: null if nothing.
-    pub(crate) fn input(&self, row: &[u8], parameters: &[Value]) -> Result<Value, SqlError> {
-        if let Some(filter) = &self.filter
-            && !filter.holds(row, parameters)?
-        {
-            return Ok(Value::Null);
-        }
-        match &self.argument {
-            Some(argument) => argument.evaluate(row, parameters),
-            None => Ok(Value::Boolean(true)),
-        }
+    /// Whether its state stays small however many rows it is given.
+    pub fn is_compact(&self) -> bool {
+        !matches!(
+            Accumulator::new(self).0,
+            State::Distinct(..) | State::Rows(..)
+        )
     }
 }
 
 /// What is known of one aggregate, in one group, after some of the rows.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Partial {
+pub struct Accumulator(State);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum State {
     Count(u64),
     Sum(Sum),
     Least(Value),
     Greatest(Value),
+    Fold(Function, Value),
     /// Another shard may hold the same values, so nothing is computed until all are merged.
-    Distinct {
-        values: BTreeSet<Value>,
-        size_bytes: usize,
-    },
+    /// With their size in bytes.
+    Distinct(BTreeSet<Vec<Value>>, usize),
+    Rows(Vec<Vec<Value>>, usize),
 }
 
-impl Partial {
-    pub(crate) fn new(function: AggregateFunction, duplicates: Duplicates) -> Self {
-        match (function, duplicates) {
-            (AggregateFunction::Min, _) => Self::Least(Value::Null),
-            (AggregateFunction::Max, _) => Self::Greatest(Value::Null),
-            (_, Duplicates::Drop) => Self::Distinct {
-                values: BTreeSet::new(),
-                size_bytes: 0,
+impl State {
+    fn plain(function: AggregateFunction) -> Self {
+        use AggregateFunction::{
+            Average, Collect, Count, Fold, Max, Min, SumAsBigInt, SumAsNumeric,
+        };
+        match function {
+            Count => Self::Count(0),
+            SumAsBigInt | SumAsNumeric | Average => Self::Sum(Sum::default()),
+            Min => Self::Least(Value::Null),
+            Max => Self::Greatest(Value::Null),
+            Fold(function) => Self::Fold(function, Value::Null),
+            Collect(..) => Self::Rows(Vec::new(), 0),
+        }
+    }
+}
+
+impl Accumulator {
+    pub fn new(aggregate: &Aggregate) -> Self {
+        Self(
+            match (State::plain(aggregate.function), aggregate.duplicates) {
+                (state @ (State::Least(_) | State::Greatest(_)), _) => state,
+                (_, Duplicates::Drop) => State::Distinct(BTreeSet::new(), 0),
+                _ if !aggregate.order.is_empty() => State::Rows(Vec::new(), 0),
+                (state, Duplicates::Keep) => state,
             },
-            (AggregateFunction::Count, Duplicates::Keep) => Self::Count(0),
-            (_, Duplicates::Keep) => Self::Sum(Sum::default()),
+        )
+    }
+
+    /// Counts `row` in, if it passes the aggregate's filter.
+    #[inline]
+    pub fn feed<R: Columns + ?Sized>(
+        &mut self,
+        aggregate: &Aggregate,
+        row: &R,
+        parameters: &[Value],
+    ) -> Result<(), SqlError> {
+        if let Some(filter) = &aggregate.filter
+            && !filter.holds(row, parameters)?
+        {
+            return Ok(());
+        }
+        match &aggregate.arguments[..] {
+            [] => self.add(&[]),
+            [only] => self.add(&[only.evaluate(row, parameters)?]),
+            several => {
+                let values = several.iter().map(|it| it.evaluate(row, parameters));
+                self.add(&values.collect::<Result<SmallVec<[_; 4]>, _>>()?)
+            }
         }
     }
 
-    pub(crate) fn add(&mut self, value: Value) -> Result<(), SqlError> {
-        match self {
-            _ if value.is_null() => {}
-            Self::Count(count) => *count = count.saturating_add(1),
-            Self::Sum(sum) => sum.add(&value)?,
-            Self::Least(least) if least.is_null() || value <= *least => *least = value,
-            Self::Greatest(greatest) if value >= *greatest => *greatest = value,
-            Self::Least(_) | Self::Greatest(_) => {}
-            Self::Distinct { values, size_bytes } => {
-                let value_bytes = value.size_bytes();
-                if values.insert(value) {
-                    *size_bytes += value_bytes;
+    /// Counts in the values that one row gives the aggregate's arguments.
+    #[inline]
+    pub fn add(&mut self, arguments: &[Value]) -> Result<(), SqlError> {
+        match (&mut self.0, arguments) {
+            (State::Distinct(rows, size_bytes), _) => {
+                if !rows.contains(arguments) {
+                    *size_bytes += row::held_bytes(arguments);
+                    rows.insert(arguments.to_vec());
                 }
+            }
+            (State::Rows(rows, size_bytes), _) => {
+                *size_bytes += row::held_bytes(arguments);
+                rows.push(arguments.to_vec());
+            }
+            (_, [Value::Null, ..]) => {}
+            (State::Count(count), _) => *count = count.saturating_add(1),
+            (_, []) => return Err(SqlError::ill_typed()),
+            (State::Sum(sum), [value, ..]) => sum.add(value)?,
+            (State::Least(least), [value, ..]) if least.is_null() || value <= least => {
+                *least = value.clone()
+            }
+            (State::Greatest(greatest), [value, ..]) if value >= greatest => {
+                *greatest = value.clone()
+            }
+            (State::Least(_) | State::Greatest(_), _) => {}
+            (State::Fold(_, first @ Value::Null), [value, ..]) => *first = value.clone(),
+            (State::Fold(function, so_far), [value, ..]) => {
+                *so_far = function.fold(so_far, value)?
             }
         }
         Ok(())
     }
 
     pub(crate) fn merge(&mut self, other: Self) -> Result<(), SqlError> {
-        match (self, other) {
-            (Self::Count(count), Self::Count(more)) => {
+        match (&mut self.0, other.0) {
+            (State::Count(count), State::Count(more)) => {
                 *count = count.saturating_add(more);
                 Ok(())
             }
-            (Self::Sum(sum), Self::Sum(more)) => sum.merge(&more),
-            (this @ Self::Least(_), Self::Least(value))
-            | (this @ Self::Greatest(_), Self::Greatest(value)) => this.add(value),
-            (this @ Self::Distinct { .. }, Self::Distinct { values, .. }) => {
-                values.into_iter().try_for_each(|value| this.add(value))
+            (State::Sum(sum), State::Sum(more)) => sum.merge(&more),
+            (State::Least(_), State::Least(value))
+            | (State::Greatest(_), State::Greatest(value))
+            | (State::Fold(..), State::Fold(_, value)) => self.add(&[value]),
+            (State::Distinct(..), State::Distinct(rows, _)) => {
+                rows.iter().try_for_each(|row| self.add(row))
+            }
+            (State::Rows(..), State::Rows(rows, _)) => {
+                rows.iter().try_for_each(|row| self.add(row))
             }
             _ => Err(SqlError::ill_typed()),
         }
     }
 
-    pub(crate) fn size_bytes(&self) -> usize {
+    pub fn size_bytes(&self) -> usize {
         size_of::<Self>()
-            + match self {
-                Self::Count(_) => 0,
-                Self::Sum(sum) => sum.numerics.as_ref().map_or(0, Numeric::heap_bytes),
-                Self::Least(value) | Self::Greatest(value) => value.size_bytes(),
-                Self::Distinct { size_bytes, .. } => *size_bytes,
+            + match &self.0 {
+                State::Count(_) => 0,
+                State::Sum(sum) => sum.others.as_ref().map_or(0, Value::size_bytes),
+                State::Least(value) | State::Greatest(value) | State::Fold(_, value) => {
+                    value.size_bytes()
+                }
+                State::Distinct(_, size_bytes) | State::Rows(_, size_bytes) => *size_bytes,
             }
     }
 
-    pub(crate) fn finish(self, function: AggregateFunction) -> Result<Value, SqlError> {
-        match self {
-            Self::Count(count) => Type::BigInt.narrow(count.into()),
-            Self::Sum(sum) => sum.finish(function),
-            Self::Least(value) | Self::Greatest(value) => Ok(value),
-            Self::Distinct { values, .. } => {
-                let mut plain = Self::new(function, Duplicates::Keep);
-                values.into_iter().try_for_each(|value| plain.add(value))?;
-                plain.finish(function)
+    /// The answer for the rows so far.
+    pub fn finish(&self, aggregate: &Aggregate) -> Result<Value, SqlError> {
+        match &self.0 {
+            State::Count(count) => Type::BigInt.narrow((*count).into()),
+            State::Sum(sum) => sum.finish(aggregate.function),
+            State::Least(value) | State::Greatest(value) | State::Fold(_, value) => {
+                Ok(value.clone())
+            }
+            State::Distinct(rows, _) => {
+                let mut rows: Vec<_> = rows.iter().map(Vec::as_slice).collect();
+                // PostgreSQL finds duplicates by sorting, and callers rely on that order.
+                rows.sort_by(|left, right| {
+                    let mut orders = left
+                        .iter()
+                        .zip(*right)
+                        .map(|(l, r)| l.compare_nulls_last(r));
+                    orders
+                        .find(|it| it.is_ne())
+                        .unwrap_or(std::cmp::Ordering::Equal)
+                });
+                finish_rows(aggregate, rows)
+            }
+            State::Rows(rows, _) => {
+                finish_rows(aggregate, rows.iter().map(Vec::as_slice).collect())
             }
         }
     }
 }
 
-/// An exact total. Integers add up in 128 bits, which 2^64 rows cannot overflow.
+fn finish_rows(aggregate: &Aggregate, mut rows: Vec<&[Value]>) -> Result<Value, SqlError> {
+    rows.sort_by(|left, right| compare_rows(&aggregate.order, left, right));
+    for row in &mut rows {
+        *row = &row[..row.len().saturating_sub(aggregate.order.len())];
+    }
+    if let AggregateFunction::Collect(function, returns) = aggregate.function {
+        return function.collect(returns, &rows);
+    }
+    let mut plain = Accumulator(State::plain(aggregate.function));
+    rows.iter().try_for_each(|row| plain.add(row))?;
+    plain.finish(aggregate)
+}
+
+/// A total and a count. Integers add up in 128 bits, which 2^64 rows cannot overflow.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Sum {
+struct Sum {
     count: u64,
     integers: i128,
-    numerics: Option<Numeric>,
+    /// Numerics, doubles or intervals.
+    others: Option<Value>,
 }
 
 impl Sum {
+    #[inline]
     fn add(&mut self, value: &Value) -> Result<(), SqlError> {
         self.count = self.count.saturating_add(1);
         match value {
             Value::Integer(integer) => self.add_integer((*integer).into()),
-            Value::Numeric(numeric) => self.add_numeric(numeric),
-            _ => Err(SqlError::ill_typed()),
+            _ => self.add_other(value),
         }
     }
 
@@ -156,9 +249,9 @@ impl Sum {
         self.count = self.count.saturating_add(other.count);
         self.add_integer(other.integers)?;
         other
-            .numerics
+            .others
             .iter()
-            .try_for_each(|more| self.add_numeric(more))
+            .try_for_each(|more| self.add_other(more))
     }
 
     fn add_integer(&mut self, more: i128) -> Result<(), SqlError> {
@@ -167,22 +260,28 @@ impl Sum {
         Ok(())
     }
 
-    fn add_numeric(&mut self, more: &Numeric) -> Result<(), SqlError> {
-        self.numerics = Some(match &self.numerics {
-            Some(total) => total.add(more)?,
-            None => more.clone(),
+    fn add_other(&mut self, more: &Value) -> Result<(), SqlError> {
+        self.others = Some(match (&self.others, more) {
+            (None, _) => more.clone(),
+            (Some(Value::Interval(total)), Value::Interval(more)) => total.add(*more)?.into(),
+            (Some(total), _) => Arithmetic::Add.apply(Type::Double, total, more)?,
         });
         Ok(())
     }
 
-    fn finish(self, function: AggregateFunction) -> Result<Value, SqlError> {
-        let total = self.numerics.unwrap_or_else(|| self.integers.into());
-        match function {
-            _ if self.count == 0 => Ok(Value::Null),
-            AggregateFunction::SumAsBigInt => Type::BigInt.narrow(self.integers),
-            AggregateFunction::SumAsNumeric => Ok(total.into()),
-            AggregateFunction::Average => Ok(total.divide(&i128::from(self.count).into())?.into()),
-            _ => Err(SqlError::ill_typed()),
-        }
+    fn finish(&self, function: AggregateFunction) -> Result<Value, SqlError> {
+        let total = self
+            .others
+            .clone()
+            .unwrap_or_else(|| Numeric::from(self.integers).into());
+        Ok(match (function, total) {
+            _ if self.count == 0 => Value::Null,
+            (AggregateFunction::SumAsBigInt, _) => Type::BigInt.narrow(self.integers)?,
+            (AggregateFunction::SumAsNumeric, total) => total,
+            (_, Value::Numeric(total)) => total.divide(&i128::from(self.count).into())?.into(),
+            (_, Value::Double(total)) => (total.0 / self.count as f64).into(),
+            (_, Value::Interval(total)) => total.divide(self.count as f64)?.into(),
+            _ => return Err(SqlError::ill_typed()),
+        })
     }
 }

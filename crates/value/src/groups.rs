@@ -4,13 +4,12 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::aggregate::Partial;
-use crate::{Aggregate, SqlError, Value};
+use crate::{Accumulator, Aggregate, Columns, SqlError, Value};
 
 /// Ordered by key, so that an answer does not depend on which shard replied first.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Groups {
-    partials: BTreeMap<Vec<Value>, Vec<Partial>>,
+    partials: BTreeMap<Vec<Value>, Vec<Accumulator>>,
     #[serde(skip)]
     size_bytes: usize,
 }
@@ -18,25 +17,24 @@ pub struct Groups {
 impl Groups {
     /// Starts an empty group.
     pub(crate) fn open(&mut self, key: &[Value], aggregates: &[Aggregate]) {
-        let empty = |it: &Aggregate| Partial::new(it.function, it.duplicates);
-        let partials: Vec<_> = aggregates.iter().map(empty).collect();
-        self.size_bytes += size_of::<(Vec<Value>, Vec<Partial>)>()
+        let partials: Vec<_> = aggregates.iter().map(Accumulator::new).collect();
+        self.size_bytes += size_of::<(Vec<Value>, Vec<Accumulator>)>()
             + key.iter().map(Value::size_bytes).sum::<usize>()
             + size_bytes(&partials);
         self.partials.insert(key.to_vec(), partials);
     }
 
-    /// Counts an encoded row into the group `key`.
-    pub(crate) fn add(
+    /// Counts a row into the group `key`.
+    pub(crate) fn add<R: Columns + ?Sized>(
         &mut self,
         key: &[Value],
         aggregates: &[Aggregate],
-        row: &[u8],
+        row: &R,
         parameters: &[Value],
     ) -> Result<(), SqlError> {
         self.update(key, aggregates, |partials| {
             for (partial, aggregate) in partials.iter_mut().zip(aggregates) {
-                partial.add(aggregate.input(row, parameters)?)?;
+                partial.feed(aggregate, row, parameters)?;
             }
             Ok(())
         })
@@ -59,7 +57,7 @@ impl Groups {
         &mut self,
         key: &[Value],
         aggregates: &[Aggregate],
-        change: impl FnOnce(&mut [Partial]) -> Result<(), SqlError>,
+        change: impl FnOnce(&mut [Accumulator]) -> Result<(), SqlError>,
     ) -> Result<(), SqlError> {
         loop {
             if let Some(partials) = self.partials.get_mut(key) {
@@ -78,9 +76,9 @@ impl Groups {
 
     /// A row for each group: its key, then its aggregates.
     pub(crate) fn finish(self, aggregates: &[Aggregate]) -> Result<Vec<Vec<Value>>, SqlError> {
-        let finish = |(mut row, partials): (Vec<Value>, Vec<Partial>)| {
-            for (partial, aggregate) in partials.into_iter().zip(aggregates) {
-                row.push(partial.finish(aggregate.function)?);
+        let finish = |(mut row, partials): (Vec<Value>, Vec<Accumulator>)| {
+            for (partial, aggregate) in partials.iter().zip(aggregates) {
+                row.push(partial.finish(aggregate)?);
             }
             Ok(row)
         };
@@ -88,6 +86,6 @@ impl Groups {
     }
 }
 
-fn size_bytes(partials: &[Partial]) -> usize {
-    partials.iter().map(Partial::size_bytes).sum()
+fn size_bytes(partials: &[Accumulator]) -> usize {
+    partials.iter().map(Accumulator::size_bytes).sum()
 }

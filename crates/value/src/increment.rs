@@ -200,7 +200,7 @@ impl Assignment {
     /// Its value before that is made to fit the column.
     fn unfitted(&self) -> &Expr {
         let fitting = match self.target {
-            (_, Some(precision)) => Operation::Fit(precision),
+            (ty, Some(modifier)) => Operation::Fit(ty, modifier),
             (ty, None) => Operation::Cast(ty),
         };
         match (&self.value, self.value.operands()) {
@@ -214,6 +214,10 @@ impl Assignment {
         let Expr::Apply(Operation::Arithmetic(operator, _), operands) = self.unfitted() else {
             return false;
         };
+        // A sum of floats depends on the order of its terms.
+        if !self.target.0.is_integer() && self.target.0 != Type::Numeric {
+            return false;
+        }
         let is_offset = |own: &Expr, amount: &Expr| {
             *own == Expr::Column(self.column) && !amount.reads_columns()
         };

@@ -12,18 +12,22 @@
 //! This crate knows nothing of SQL's syntax, the catalog, transactions or I/O.
 //!
 //! To add a type, add it to [`Type`] and [`Value`] and follow the compiler through [`wire`],
-//! [`row`] and [`key`]. Then list its casts, operators and functions in [`signature`].
+//! [`row`] and [`key`]. Then list its casts in [`signature`], and its functions in `library`.
 
 mod aggregate;
+mod composite;
 mod constraints;
 mod error;
 mod expr;
+mod float;
 mod groups;
 pub mod identifier;
 mod increment;
 pub mod json;
 pub mod key;
+mod library;
 mod merger;
+mod modifier;
 mod mutation;
 mod numeric;
 mod padding;
@@ -38,18 +42,22 @@ mod types;
 mod value;
 pub mod wire;
 
-pub use aggregate::{Aggregate, AggregateFunction, Duplicates};
+pub use aggregate::{Accumulator, Aggregate, AggregateFunction, Duplicates};
 pub use base::Direction;
+pub use composite::{Array, Dimension, Field, Record};
 pub use constraints::{Check, Constraints, NotNull};
 pub use error::{Report, SqlError, SqlState};
-pub use expr::{Arithmetic, Columns, Comparison, Expr, Function, Operation};
+pub use expr::{Arithmetic, Columns, Comparison, Expr, Operation, Service, Test, Volatility};
+pub use float::Float;
 pub use groups::Groups;
 pub use increment::{Bounds, Increment, Reservation};
+pub use library::{Function, Rows};
 pub use merger::Merger;
+pub use modifier::Modifier;
 pub use mutation::{Action, Assignment, Echo, Mutation};
-pub use numeric::{Numeric, Precision};
+pub use numeric::Numeric;
 pub use padding::Padding;
 pub use selection::{Limit, Output, Selected, Selection, Selector};
 pub use sort::{Nulls, SortKey, compare_rows};
-pub use types::Type;
-pub use value::Value;
+pub use types::{Category, Element, Type};
+pub use value::{Label, Padded, Value};

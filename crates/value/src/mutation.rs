@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::row::{self, RowWriter};
-use crate::{Constraints, Expr, Padding, Precision, SqlError, Type, Value};
+use crate::{Constraints, Expr, Modifier, Padding, SqlError, Type, Value};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mutation {
@@ -36,8 +36,8 @@ pub struct Assignment {
     pub column: usize,
     /// Already cast to the column's type.
     pub value: Expr,
-    /// The column's type and precision, by which that cast is told from one that the statement made.
-    pub target: (Type, Option<Precision>),
+    /// The column's type and modifier, by which that cast is told from one that the statement made.
+    pub target: (Type, Option<Modifier>),
 }
 
 impl Mutation {

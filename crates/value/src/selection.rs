@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::shortlist::Shortlist;
-use crate::{Aggregate, Expr, Groups, Padding, SortKey, SqlError, Value};
+use crate::{Aggregate, Columns, Expr, Groups, Padding, SortKey, SqlError, Value};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Selection {
@@ -100,10 +100,14 @@ impl<'a> Selector<'a> {
 
     /// Takes the next encoded row. Rows must come in the order of their keys.
     pub fn feed(&mut self, row: &[u8]) -> Result<(), SqlError> {
+        self.feed_whole(&*self.selection.padding.fill(row)?)
+    }
+
+    /// Likewise for a row that has all its columns, encoded or not.
+    pub fn feed_whole<R: Columns + ?Sized>(&mut self, row: &R) -> Result<(), SqlError> {
         if self.is_satisfied() {
             return Ok(());
         }
-        let row = &*self.selection.padding.fill(row)?;
         if let Some(filter) = &self.selection.filter
             && !filter.holds(row, self.parameters)?
         {

@@ -1,25 +1,94 @@
 //! One SQL value.
 
-use std::fmt;
+use std::cmp::Ordering;
+use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Numeric, SqlError};
+use crate::json::Jsonb;
+use crate::time::{Date, Interval, Time, Timestamp};
+use crate::{Array, Float, Numeric, Record, SqlError, key};
 
 /// A value of any [`Type`](crate::Type). Cloning never copies text.
 ///
-/// `Eq` and `Ord` are those of `GROUP BY` and `ORDER BY`: `NULL` equals itself, 1.0 equals 1.00,
-/// and text sorts by its bytes.
+/// `Eq`, `Ord` and `Hash` are those of `GROUP BY` and `ORDER BY`: `NULL` equals itself, 1.0 equals
+/// 1.00, and text sorts by its bytes. `Display` is PostgreSQL's text format.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Value {
     Null,
     Boolean(bool),
-    /// An integer of any width. The width belongs to the column or the expression.
+    /// An integer of any width, or an OID. The width belongs to the column or the expression.
     Integer(i64),
     Numeric(Numeric),
+    /// Also varchar, name, `"char"`, json and void.
     Text(Arc<str>),
+    Real(Float),
+    Double(Float),
+    Padded(Padded),
+    Bytes(Arc<[u8]>),
+    Uuid([u8; 16]),
+    Date(Date),
+    Time(Time),
+    Timestamp(Timestamp),
+    TimestampTz(Timestamp),
+    Interval(Interval),
+    Jsonb(Jsonb),
+    Label(Label),
+    Array(Arc<Array>),
+    Record(Arc<Record>),
 }
+
+// Rows, parameters and messages are all made of these.
+const _: () = assert!(size_of::<Value>() == 32);
+
+/// A `char(n)`, whose trailing blanks are shown but not compared.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Padded(pub Arc<str>);
+
+/// What is ordered by a number and shown by a name: an enum's rank and label, or the OID and the
+/// name of a `regclass` or its like.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Label {
+    pub number: i64,
+    pub name: Arc<str>,
+}
+
+impl Padded {
+    pub fn trimmed(&self) -> &str {
+        self.0.trim_end_matches(' ')
+    }
+}
+
+/// Derives the other comparisons of a type from one function of two of its values.
+macro_rules! ordered_by {
+    ($ty:ty, $compare:expr) => {
+        impl Ord for $ty {
+            fn cmp(&self, other: &Self) -> std::cmp::Ordering {
+                let compare: fn(&Self, &Self) -> std::cmp::Ordering = $compare;
+                compare(self, other)
+            }
+        }
+
+        impl PartialOrd for $ty {
+            fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+                Some(self.cmp(other))
+            }
+        }
+
+        impl PartialEq for $ty {
+            fn eq(&self, other: &Self) -> bool {
+                self.cmp(other).is_eq()
+            }
+        }
+
+        impl Eq for $ty {}
+    };
+}
+pub(crate) use ordered_by;
+
+ordered_by!(Padded, |left, right| left.trimmed().cmp(right.trimmed()));
+ordered_by!(Label, |left, right| left.number.cmp(&right.number));
 
 impl Value {
     pub fn is_null(&self) -> bool {
@@ -30,9 +99,14 @@ impl Value {
     pub fn size_bytes(&self) -> usize {
         size_of::<Self>()
             + match self {
-                Self::Null | Self::Boolean(_) | Self::Integer(_) => 0,
                 Self::Numeric(numeric) => numeric.heap_bytes(),
-                Self::Text(text) => text.len(),
+                Self::Text(text) | Self::Padded(Padded(text)) => text.len(),
+                Self::Bytes(bytes) => bytes.len(),
+                Self::Jsonb(jsonb) => jsonb.heap_bytes(),
+                Self::Label(label) => label.name.len(),
+                Self::Array(array) => array.heap_bytes(),
+                Self::Record(record) => record.heap_bytes(),
+                _ => 0,
             }
     }
 
@@ -44,49 +118,56 @@ impl Value {
             _ => Err(SqlError::ill_typed()),
         }
     }
+
+    /// The order inside arrays and records.
+    pub(crate) fn compare_nulls_last(&self, other: &Self) -> Ordering {
+        let nullness = self.is_null().cmp(&other.is_null());
+        nullness.then_with(|| self.cmp(other))
+    }
 }
 
-/// PostgreSQL's text format, with `null` as its error details spell it.
-impl fmt::Display for Value {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+impl Hash for Value {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
         match self {
-            Self::Null => f.write_str("null"),
-            Self::Boolean(truth) => f.write_str(if *truth { "t" } else { "f" }),
-            Self::Integer(integer) => integer.fmt(f),
-            Self::Numeric(numeric) => numeric.fmt(f),
-            Self::Text(text) => f.write_str(text),
+            Self::Integer(integer)
+            | Self::Label(Label {
+                number: integer, ..
+            }) => integer.hash(hasher),
+            Self::Text(text) => text.hash(hasher),
+            Self::Array(array) => array.elements().hash(hasher),
+            Self::Record(record) => record.values().hash(hasher),
+            _ => key::columns([self]).hash(hasher),
         }
     }
 }
 
-impl From<bool> for Value {
-    fn from(truth: bool) -> Self {
-        Self::Boolean(truth)
-    }
+macro_rules! conversions {
+    ($($from:ty => $convert:expr;)*) => {$(
+        impl From<$from> for Value {
+            fn from(from: $from) -> Self {
+                let convert: fn($from) -> Self = $convert;
+                convert(from)
+            }
+        }
+    )*};
 }
 
-impl From<i64> for Value {
-    fn from(integer: i64) -> Self {
-        Self::Integer(integer)
-    }
-}
-
-impl From<Numeric> for Value {
-    fn from(numeric: Numeric) -> Self {
-        Self::Numeric(numeric)
-    }
-}
-
-impl From<&str> for Value {
-    fn from(text: &str) -> Self {
-        Self::Text(text.into())
-    }
-}
-
-impl From<String> for Value {
-    fn from(text: String) -> Self {
-        Self::Text(text.into())
-    }
+conversions! {
+    bool => Self::Boolean;
+    i64 => Self::Integer;
+    Numeric => Self::Numeric;
+    &str => |text| Self::Text(text.into());
+    String => |text| Self::Text(text.into());
+    f64 => |number| Self::Double(Float(number));
+    &[u8] => |bytes| Self::Bytes(bytes.into());
+    Vec<u8> => |bytes| Self::Bytes(bytes.into());
+    Date => Self::Date;
+    Time => Self::Time;
+    Interval => Self::Interval;
+    Jsonb => Self::Jsonb;
+    Label => Self::Label;
+    Array => |array| Self::Array(Arc::new(array));
+    Record => |record| Self::Record(Arc::new(record));
 }
 
 impl<T: Into<Value>> From<Option<T>> for Value {

@@ -60,7 +60,7 @@ impl Relation {
 }
 
 pub(crate) fn aggregate_exprs(aggregate: &mut Aggregate) -> impl Iterator<Item = &mut Expr> {
-    aggregate.argument.iter_mut().chain(&mut aggregate.filter)
+    aggregate.arguments.iter_mut().chain(&mut aggregate.filter)
 }
 
 impl WindowCall {

@@ -167,8 +167,13 @@ fn read_parameters(bind: &Bind<'_>, types: &[Type]) -> Result<Arc<[Value]>, SqlE
     let mut parameters: Arc<[Value]> = repeat_n(Value::Null, needed).collect();
     for (index, value) in Arc::make_mut(&mut parameters).iter_mut().enumerate() {
         if let Some(bytes) = bind.parameters[index] {
-            *value = wire::read(types[index], bind.parameter_formats.of(index), bytes)
-                .map_err(|error| error.with_context(format!("parameter ${}", index + 1)))?;
+            *value = wire::read(
+                types[index],
+                bind.parameter_formats.of(index),
+                bytes,
+                &value::time::Style::default(),
+            )
+            .map_err(|error| error.with_context(format!("parameter ${}", index + 1)))?;
         }
     }
     Ok(parameters)

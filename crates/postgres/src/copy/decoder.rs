@@ -207,7 +207,14 @@ impl Decoder {
         }
         let mut values = Vec::with_capacity(count);
         for (field, column) in self.record.fields().zip(&self.columns) {
-            let read = |bytes| wire::read(column.ty, self.dialect.format(), bytes);
+            let read = |bytes| {
+                wire::read(
+                    column.ty,
+                    self.dialect.format(),
+                    bytes,
+                    &value::time::Style::default(),
+                )
+            };
             values.push(field.map_or(Ok(Value::Null), read).map_err(|error| {
                 let (table, column) = (&self.table, &column.name);
                 error.with_context(format!("COPY {table}, line {line}, column {column}"))

@@ -86,7 +86,13 @@ impl Encoder {
                 continue;
             }
             field.clear();
-            wire::write(value, self.types[index], Format::Text, field);
+            wire::write(
+                value,
+                self.types[index],
+                Format::Text,
+                &value::time::Style::default(),
+                field,
+            );
             if dialect.layout == Layout::Text {
                 text::put_field(field, dialect, out);
             } else if self.force_quote[index] || csv::needs_quotes(field, dialect) {

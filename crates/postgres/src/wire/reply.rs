@@ -180,7 +180,13 @@ pub fn put_fields(out: &mut Vec<u8>, row: &[Value], types: &[Type], formats: &Fo
         match value {
             Value::Null => out.put_i32(-1),
             _ => put_sized(out, 0, |out| {
-                wire::write(value, *ty, formats.of(index), out)
+                wire::write(
+                    value,
+                    *ty,
+                    formats.of(index),
+                    &value::time::Style::default(),
+                    out,
+                )
             }),
         }
     }

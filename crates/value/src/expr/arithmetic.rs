@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Numeric, SqlError, Type, Value};
+use crate::{Float, Numeric, SqlError, Type, Value, float};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Arithmetic {
@@ -19,6 +19,21 @@ pub enum Arithmetic {
 }
 
 impl Arithmetic {
+    pub fn symbol(self) -> &'static str {
+        match self {
+            Self::Add => "+",
+            Self::Subtract => "-",
+            Self::Multiply => "*",
+            Self::Divide => "/",
+            Self::Remainder => "%",
+            Self::BitAnd => "&",
+            Self::BitOr => "|",
+            Self::BitXor => "#",
+            Self::ShiftLeft => "<<",
+            Self::ShiftRight => ">>",
+        }
+    }
+
     pub(crate) fn apply(self, ty: Type, left: &Value, right: &Value) -> Result<Value, SqlError> {
         match (left, right) {
             (Value::Integer(left), Value::Integer(right)) => {
@@ -26,6 +41,11 @@ impl Arithmetic {
             }
             (Value::Numeric(left), Value::Numeric(right)) => {
                 self.on_numerics(left, right).map(Value::Numeric)
+            }
+            (Value::Real(Float(left)), Value::Real(Float(right)))
+            | (Value::Double(Float(left)), Value::Double(Float(right))) => {
+                // A double is wide enough that rounding twice gives what rounding once would.
+                float::narrow(ty, self.on_floats(*left, *right)?)
             }
             (Value::Null, _) | (_, Value::Null) => Ok(Value::Null),
             _ => Err(SqlError::ill_typed()),
@@ -56,6 +76,24 @@ impl Arithmetic {
             },
             Self::ShiftRight => left >> distance(),
         })
+    }
+
+    fn on_floats(self, left: f64, right: f64) -> Result<f64, SqlError> {
+        let (result, may_be_zero) = match self {
+            Self::Add => (left + right, true),
+            Self::Subtract => (left - right, true),
+            Self::Multiply => (left * right, left == 0.0 || right == 0.0),
+            Self::Divide if right == 0.0 && !left.is_nan() => {
+                return Err(SqlError::division_by_zero());
+            }
+            Self::Divide => (left / right, left == 0.0 || right.is_infinite()),
+            _ => return Err(SqlError::ill_typed()),
+        };
+        float::checked(
+            result,
+            left.is_infinite() || right.is_infinite(),
+            may_be_zero,
+        )
     }
 
     fn on_numerics(self, left: &Numeric, right: &Numeric) -> Result<Numeric, SqlError> {

@@ -5,8 +5,10 @@ use std::mem::discriminant;
 
 use smallvec::SmallVec;
 
-use super::{cast, text};
-use crate::{Columns, Comparison, Expr, Operation, SqlError, Value};
+use super::{cast, style, subscript};
+use crate::signature::Coercion;
+use crate::time::Style;
+use crate::{Array, Columns, Comparison, Expr, Operation, Record, SqlError, Test, Type, Value};
 
 impl Expr {
     #[inline]
@@ -60,16 +62,26 @@ impl<R: Columns + ?Sized> Scope<'_, R> {
                 let is_needle = |it| Comparison::Equal.test(&needle, &self.value(it)?);
                 settle(true, candidates.iter().map(is_needle))
             }
-            (Operation::ConcatAll, _) => {
-                text::join(self.present(operands).map(|value| Ok(value?.to_string())))
+            (Operation::Arithmetic(arithmetic, ty), [left, right]) => {
+                arithmetic.apply(ty, &self.value(left)?, &self.value(right)?)
             }
-            (Operation::Function(function, ty), _) => {
-                let arguments = operands.iter().map(|operand| self.value(operand));
-                function.call(ty, &arguments.collect::<Result<SmallVec<[_; 3]>, _>>()?)
-            }
-            (_, [operand]) => unary(operation, self.value(operand)?),
-            (_, [left, right]) => binary(operation, &self.value(left)?, &self.value(right)?),
-            _ => Err(SqlError::ill_typed()),
+            (Operation::Compare(comparison), [left, right]) => Ok(comparison
+                .test(&self.value(left)?, &self.value(right)?)?
+                .into()),
+            _ => self.apply_eagerly(operation, operands),
+        }
+    }
+
+    /// Kept apart, so that the commonest operations need no room for a list of values.
+    #[inline(never)]
+    fn apply_eagerly(&self, operation: Operation, operands: &[Expr]) -> Result<Value, SqlError> {
+        let mut values = SmallVec::<[_; 3]>::new();
+        for operand in operands {
+            values.push(self.value(operand)?);
+        }
+        match operation {
+            Operation::Service(_) | Operation::Subquery(_) => self.row.ask(operation, &values),
+            _ => compute(operation, &values),
         }
     }
 
@@ -124,32 +136,62 @@ fn settle(
     Ok(otherwise.into())
 }
 
-fn unary(operation: Operation, value: Value) -> Result<Value, SqlError> {
-    Ok(match (operation, value) {
-        (Operation::Not, value) => value.truth()?.map(|truth| !truth).into(),
-        (Operation::IsNull, value) => value.is_null().into(),
-        (Operation::IsTrue, value) => (value.truth()? == Some(true)).into(),
-        (Operation::IsFalse, value) => (value.truth()? == Some(false)).into(),
-        (Operation::Cast(to), value) => cast::cast(value, to)?,
-        (Operation::Fit(_), Value::Null) => Value::Null,
-        (Operation::Fit(precision), Value::Numeric(numeric)) => precision.fit(&numeric)?.into(),
+fn compute(operation: Operation, values: &[Value]) -> Result<Value, SqlError> {
+    Ok(match (operation, values) {
+        (Operation::Function(function, ty), _) => function.call(ty, values)?,
+        _ if operation.is_strict() && values.iter().any(Value::is_null) => Value::Null,
+        (Operation::Not, [value]) => value.truth()?.map(|truth| !truth).into(),
+        (Operation::IsNull, [value]) => value.is_null().into(),
+        (Operation::IsTrue, [value]) => (value.truth()? == Some(true)).into(),
+        (Operation::IsFalse, [value]) => (value.truth()? == Some(false)).into(),
+        (Operation::IsDistinctFrom, [left, right]) => {
+            let differ = Comparison::NotEqual.test(left, right)?;
+            differ.unwrap_or(left.is_null() != right.is_null()).into()
+        }
+        (Operation::NullIf, [left, right]) => match Comparison::Equal.test(left, right)? {
+            Some(true) => Value::Null,
+            _ => left.clone(),
+        },
+        (Operation::Cast(to), [value]) => cast(value, to, &Style::default())?,
+        (Operation::Cast(to), [value, zone]) => cast(value, to, &style(zone)?)?,
+        (Operation::Fit(ty, to), [value]) => to.fit(ty, value.clone(), Coercion::Assignment)?,
+        (Operation::Cut(ty, to), [value]) => to.fit(ty, value.clone(), Coercion::Explicit)?,
+        (Operation::Any(_) | Operation::All(_), [_, Value::Null]) => Value::Null,
+        (Operation::Any(test), [value, Value::Array(array)]) => {
+            settle(true, test.each(value, array))?
+        }
+        (Operation::All(test), [value, Value::Array(array)]) => {
+            settle(false, test.each(value, array))?
+        }
+        (Operation::Array(ty), _) => Array::list(ty, values.to_vec())?.into(),
+        (Operation::Matrix(ty), _) => Array::stack(ty, values)?.into(),
+        (Operation::Subscript, [whole, subscripts @ ..]) => subscript::element(whole, subscripts)?,
+        (Operation::Slice, [Value::Array(array), bounds @ ..]) => {
+            subscript::slice(array, bounds)?.into()
+        }
+        (Operation::Store(ty), [array, element, subscripts @ ..]) => {
+            subscript::store(ty, array.as_array(), element, subscripts)?.into()
+        }
+        (Operation::Record, [values @ .., Value::Record(template)]) => {
+            Record::new(template.fields().clone(), values.to_vec())?.into()
+        }
+        (Operation::Field(index), [Value::Record(record)]) => record.values().column(index)?,
         _ => return Err(SqlError::ill_typed()),
     })
 }
 
-fn binary(operation: Operation, left: &Value, right: &Value) -> Result<Value, SqlError> {
-    match operation {
-        Operation::Arithmetic(arithmetic, ty) => arithmetic.apply(ty, left, right),
-        Operation::Compare(comparison) => Ok(comparison.test(left, right)?.into()),
-        Operation::IsDistinctFrom => {
-            let differ = Comparison::NotEqual.test(left, right)?;
-            Ok(differ.unwrap_or(left.is_null() != right.is_null()).into())
-        }
-        Operation::NullIf => match Comparison::Equal.test(left, right)? {
-            Some(true) => Ok(Value::Null),
-            _ => Ok(left.clone()),
-        },
-        _ => Err(SqlError::ill_typed()),
+impl Test {
+    fn each(
+        self,
+        value: &Value,
+        array: &Array,
+    ) -> impl Iterator<Item = Result<Option<bool>, SqlError>> {
+        array.elements().iter().map(move |element| match self {
+            Self::Compare(comparison) => comparison.test(value, element),
+            Self::Function(function) => function
+                .call(Type::Boolean, &[value.clone(), element.clone()])?
+                .truth(),
+        })
     }
 }
 
@@ -160,6 +202,9 @@ fn compare(left: &Value, right: &Value) -> Result<Option<Ordering>, SqlError> {
     }
     if discriminant(left) != discriminant(right) {
         return Err(SqlError::ill_typed());
+    }
+    if let (Value::Record(left), Value::Record(right)) = (left, right) {
+        left.check_comparable(right)?;
     }
     Ok(Some(left.cmp(right)))
 }

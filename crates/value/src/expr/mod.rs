@@ -3,16 +3,16 @@
 mod arithmetic;
 mod cast;
 mod evaluate;
-mod function;
-mod like;
-mod text;
+mod service;
+mod subscript;
 mod transport;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::arithmetic::Arithmetic;
-pub use self::function::Function;
-use crate::{Precision, SqlError, Type, Value};
+pub(crate) use self::cast::{cast, style};
+pub use self::service::{Service, Volatility};
+use crate::{Function, Modifier, SqlError, Type, Value};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Expr {
@@ -49,12 +49,54 @@ pub enum Operation {
     Arithmetic(Arithmetic, Type),
     /// With a result of this type.
     Function(Function, Type),
-    /// To this type. See [`Expr::cast`].
+    /// To this type: `[value]` or `[value, zone]`. See [`Expr::cast`].
     Cast(Type),
-    /// Rounds a numeric to fit `numeric(p, s)`.
-    Fit(Precision),
-    /// `concat(..)`, which takes values of any type and skips nulls.
-    ConcatAll,
+    /// Rounds or pads a value to be stored. A string that is too long is an error.
+    Fit(Type, Modifier),
+    /// Likewise for an explicit cast, which cuts a string short.
+    Cut(Type, Modifier),
+    /// `[value, array]`: whether the test holds against some element.
+    Any(Test),
+    /// Likewise, against every element.
+    All(Test),
+    /// `ARRAY[..]`, of this type, from its elements.
+    Array(Type),
+    /// `ARRAY[..]`, of this type, from arrays that become its rows.
+    Matrix(Type),
+    /// `[array, subscript, ..]`
+    Subscript,
+    /// `[array, lower, upper, lower, upper, ..]`
+    Slice,
+    /// `[array, element, subscript, ..]`: the array, of this type, with that element stored.
+    Store(Type),
+    /// `[value, .., record]`: those values, with the fields of that record. See [`Expr::record`].
+    Record,
+    /// Of a record, counted from 0.
+    Field(usize),
+    /// Only a coordinator can answer it. See [`Columns::ask`].
+    Service(Service),
+    /// One of the statement's subqueries, given the values that it reads from outside. Likewise.
+    Subquery(usize),
+}
+
+/// An operator that gives a boolean.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Test {
+    Compare(Comparison),
+    Function(Function),
+}
+
+impl Operation {
+    /// Whether a null among its operands always makes it null.
+    pub fn is_strict(self) -> bool {
+        use Operation::{Arithmetic, Cast, Compare, Cut, Field, Fit, Not, Slice, Subscript};
+        match self {
+            Not | Compare(_) | Arithmetic(..) | Cast(_) | Fit(..) | Cut(..) => true,
+            Subscript | Slice | Field(_) => true,
+            Self::Function(function, _) => function.is_strict(),
+            _ => false,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,9 +109,38 @@ pub enum Comparison {
     GreaterOrEqual,
 }
 
+impl Comparison {
+    pub const ALL: [Self; 6] = [
+        Self::Equal,
+        Self::NotEqual,
+        Self::Less,
+        Self::LessOrEqual,
+        Self::Greater,
+        Self::GreaterOrEqual,
+    ];
+
+    pub fn symbol(self) -> &'static str {
+        match self {
+            Self::Equal => "=",
+            Self::NotEqual => "<>",
+            Self::Less => "<",
+            Self::LessOrEqual => "<=",
+            Self::Greater => ">",
+            Self::GreaterOrEqual => ">=",
+        }
+    }
+}
+
 /// A row that an expression can read: a `[Value]`, or the `[u8]` of an encoded row.
 pub trait Columns {
     fn column(&self, index: usize) -> Result<Value, SqlError>;
+
+    /// Answers an [`Operation::Service`] or an [`Operation::Subquery`], given its operands' values.
+    fn ask(&self, request: Operation, _operands: &[Value]) -> Result<Value, SqlError> {
+        Err(SqlError::internal(format!(
+            "{request:?} can be answered only by a coordinator"
+        )))
+    }
 }
 
 impl Columns for [Value] {
@@ -81,15 +152,6 @@ impl Columns for [Value] {
 impl Expr {
     /// Shards refuse anything deeper, so the binder must too. See [`Expr::depth`].
     pub const MAX_DEPTH: usize = 256;
-
-    /// Converts from one type to another, which [`crate::signature::coercion`] must allow.
-    pub fn cast(self, from: Type, to: Type) -> Self {
-        let widens = from.is_integer() && to.is_integer() && from.size_bytes() < to.size_bytes();
-        if from == to || widens {
-            return self;
-        }
-        Self::Apply(Operation::Cast(to), vec![self])
-    }
 
     pub fn operands(&self) -> &[Expr] {
         match self {
@@ -105,5 +167,22 @@ impl Expr {
     /// Whether the answer can differ from row to row.
     pub fn reads_columns(&self) -> bool {
         matches!(self, Self::Column(_)) || self.operands().iter().any(Self::reads_columns)
+    }
+
+    /// Whether `test` holds for some operation in it.
+    pub fn contains(&self, test: &impl Fn(Operation) -> bool) -> bool {
+        let Self::Apply(operation, operands) = self else {
+            return false;
+        };
+        test(*operation) || operands.iter().any(|operand| operand.contains(test))
+    }
+
+    /// Whether a shard could evaluate it.
+    pub fn is_pure(&self) -> bool {
+        !self.contains(&|it| matches!(it, Operation::Service(_) | Operation::Subquery(_)))
+    }
+
+    pub fn time_zone() -> Self {
+        Self::Apply(Operation::Service(Service::TimeZone), Vec::new())
     }
 }

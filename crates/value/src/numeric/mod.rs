@@ -11,7 +11,7 @@ use std::cmp::Ordering;
 
 use self::coefficient::Coefficient;
 pub(crate) use self::formats::Scientific;
-pub use self::precision::Precision;
+pub(crate) use self::precision::Precision;
 use crate::{SqlError, SqlState};
 
 /// The most digits before the point.

@@ -1,14 +1,12 @@
 //! The `(p, s)` of `numeric(p, s)`.
 
-use serde::{Deserialize, Serialize};
-
 use super::{Numeric, Rounding};
 use crate::{SqlError, SqlState};
 
 const MAX_DIGITS: i32 = 1000;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Precision {
+#[derive(Clone, Copy)]
+pub(crate) struct Precision {
     digits: i16,
     scale: i16,
 }
@@ -29,14 +27,25 @@ impl Precision {
         })
     }
 
-    /// As a row description gives it.
-    pub fn type_modifier(self) -> i32 {
-        (i32::from(self.digits) << 16 | i32::from(self.scale) & 0x7ff) + 4
+    /// The digits in the upper half, and the scale in the lowest eleven bits.
+    pub fn packed(self) -> i32 {
+        i32::from(self.digits) << 16 | i32::from(self.scale) & 0x7ff
+    }
+
+    pub fn unpack(packed: i32) -> Self {
+        Self {
+            digits: (packed >> 16) as i16,
+            scale: (packed as i16) << 5 >> 5,
+        }
+    }
+
+    pub fn parts(self) -> (i32, i32) {
+        (self.digits.into(), self.scale.into())
     }
 
     /// Rounds to the scale, and refuses what then has too many digits.
     pub fn fit(self, numeric: &Numeric) -> Result<Numeric, SqlError> {
-        let (digits, scale) = (i32::from(self.digits), i32::from(self.scale));
+        let (digits, scale) = self.parts();
         let rounded = numeric.round(scale, Rounding::HalfAwayFromZero)?;
         if rounded.sign().is_eq() || rounded.whole_digits() <= digits - scale {
             return Ok(rounded);

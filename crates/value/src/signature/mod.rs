@@ -1,59 +1,35 @@
-//! Which casts, operators, functions and aggregates exist, and which one a call means.
+//! Which cast, operator, function or aggregate a call means.
 //!
 //! An argument's type is `None` while it is unknown: a quoted literal, a `NULL` or an undeclared
-//! parameter. The choice among overloads follows "Type Conversion" in PostgreSQL's manual.
+//! parameter. The candidates are those of the library.
 
-mod overloads;
+mod casts;
+mod choice;
+mod missing;
+mod polymorphism;
 
-use crate::{AggregateFunction, Function, Operation, SqlError, SqlState, Type};
+pub(crate) use self::casts::conversion;
+pub use self::casts::{Coercion, coercion, common_type};
+use self::choice::{Candidate, Failure, choose};
+pub use self::missing::is_missing_type;
+use self::polymorphism::Ties;
+pub use self::polymorphism::array_of;
+pub use crate::library::declaration::{Declaration, Parameter, Pattern};
+use crate::{
+    AggregateFunction, Array, Expr, Field, Function, Operation, SqlError, SqlState, Type, wire,
+};
 
-/// The least explicit place in which a cast may happen.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Coercion {
-    Implicit,
-    Assignment,
-    Explicit,
-}
-
-/// Cast each argument to its entry in `parameters`, then apply `callee`.
+/// Cast each argument to its entry in `parameters`, append `extra`, then apply `callee`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Signature<Callee> {
     pub callee: Callee,
+    pub function: Function,
     pub parameters: Vec<Type>,
+    /// The operands that are not written: defaults, and the session's time zone.
+    pub extra: Vec<Expr>,
     pub returns: Type,
-}
-
-pub fn coercion(from: Type, to: Type) -> Option<Coercion> {
-    let width = |ty| overloads::NUMBERS.iter().position(|&number| number == ty);
-    match (from, to) {
-        _ if from == to => Some(Coercion::Implicit),
-        (_, Type::Text) => Some(Coercion::Assignment),
-        (Type::Text, _) | (Type::Boolean, Type::Integer) | (Type::Integer, Type::Boolean) => {
-            Some(Coercion::Explicit)
-        }
-        _ if width(from)? < width(to)? => Some(Coercion::Implicit),
-        _ => Some(Coercion::Assignment),
-    }
-}
-
-fn is_implicit(from: Type, to: Type) -> bool {
-    coercion(from, to) == Some(Coercion::Implicit)
-}
-
-/// The type that the arms of `construct` (such as "CASE") agree on.
-pub fn common_type(construct: &str, types: &[Option<Type>]) -> Result<Type, SqlError> {
-    let mut known = types.iter().flatten().copied();
-    let first = known.next().unwrap_or(Type::Text);
-    known.try_fold(first, |common, next| {
-        if is_implicit(next, common) {
-            Ok(common)
-        } else if is_implicit(common, next) {
-            Ok(next)
-        } else {
-            let message = format!("{construct} types {common} and {next} cannot be matched");
-            Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message))
-        }
-    })
+    /// If the result's columns have names. With more than one it is a record.
+    pub columns: Vec<Field>,
 }
 
 /// Resolves a prefix or infix operator, spelled as the parser does (`<>`, `~~`, `!~~*`).
@@ -62,39 +38,41 @@ pub fn operator(name: &str, arguments: &[Option<Type>]) -> Result<Signature<Oper
         [left, right] => format!("{} {name} {}", list(&[*left]), list(&[*right])),
         _ => format!("{name} {}", list(arguments)),
     };
-    if let ("||", [None | Some(Type::Text), _] | [_, None | Some(Type::Text)]) = (name, arguments) {
-        let callee = Operation::Function(Function::Concatenate, Type::Text);
-        return Ok(taking_anything(callee, arguments, Type::Text));
-    }
-    if overloads::is_missing_operator(name, arguments) {
-        return Err(SqlError::unsupported(format!("operator {}", call())));
-    }
-    choose(overloads::operator(name), arguments).map_err(|failure| match failure {
-        Failure::NoMatch => {
-            failure.error("operator", format!("operator does not exist: {}", call()))
+    let chosen =
+        choose(candidates(name, arguments), arguments).map_err(|failure| match failure {
+            _ if missing::is_operator(name) => {
+                SqlError::unsupported(format!("operator {}", call()))
+            }
+            Failure::NoMatch => {
+                failure.error("operator", format!("operator does not exist: {}", call()))
+            }
+            Failure::Ambiguous => {
+                failure.error("operator", format!("operator is not unique: {}", call()))
+            }
+        })?;
+    let mut signature = complete(&chosen, arguments, Function::operation)?;
+    // The operators that take two types are there to be chosen. They work on one.
+    match chosen.patterns[..] {
+        [Pattern::AnyNonArray, _] | [_, Pattern::AnyNonArray] => {
+            signature.parameters.fill(Type::Text)
         }
-        Failure::Ambiguous => {
-            failure.error("operator", format!("operator is not unique: {}", call()))
+        _ if signature.parameters.contains(&Type::Real)
+            && signature.parameters.contains(&Type::Double) =>
+        {
+            signature.parameters.fill(Type::Double);
         }
-    })
+        _ => {}
+    }
+    Ok(signature)
 }
 
-/// Resolves a scalar function, `like_escape` included.
+/// Resolves a function that gives a value or a set.
 pub fn function(name: &str, arguments: &[Option<Type>]) -> Result<Signature<Operation>, SqlError> {
-    if name == "concat" && !arguments.is_empty() {
-        return Ok(taking_anything(Operation::ConcatAll, arguments, Type::Text));
-    }
-    if overloads::is_missing_function(name, arguments) {
-        return Err(SqlError::unsupported(format!(
-            "function {name}({})",
-            list(arguments)
-        )));
-    }
-    choose(overloads::function(name), arguments).map_err(|failure| failure.in_call(name, arguments))
-}
-
-pub fn is_aggregate(name: &str) -> bool {
-    !overloads::aggregate(name).is_empty()
+    complete(
+        &choose_function(name, arguments)?,
+        arguments,
+        Function::operation,
+    )
 }
 
 /// Resolves an aggregate. `count(*)` has no arguments.
@@ -102,64 +80,99 @@ pub fn aggregate(
     name: &str,
     arguments: &[Option<Type>],
 ) -> Result<Signature<AggregateFunction>, SqlError> {
-    choose(overloads::aggregate(name), arguments)
+    complete(
+        &choose_function(name, arguments)?,
+        arguments,
+        Function::aggregate,
+    )
+}
+
+pub fn is_aggregate(name: &str) -> bool {
+    Function::named(name)
+        .iter()
+        .any(|it| it.aggregate(Type::Void).is_some())
+}
+
+pub fn returns_set(name: &str) -> bool {
+    Function::named(name).iter().any(|it| it.returns_set())
+}
+
+fn candidates(name: &str, arguments: &[Option<Type>]) -> Vec<Candidate> {
+    let overloads = Function::named(name).iter();
+    overloads
+        .filter_map(|it| Candidate::new(*it, arguments.len()))
+        .collect()
+}
+
+fn choose_function(name: &str, arguments: &[Option<Type>]) -> Result<Candidate, SqlError> {
+    if Function::named(name).is_empty() && missing::is_function(name) {
+        return Err(SqlError::unsupported(format!(
+            "function {name}({})",
+            list(arguments)
+        )));
+    }
+    choose(candidates(name, arguments), arguments)
         .map_err(|failure| failure.in_call(name, arguments))
 }
 
-fn taking_anything(
-    callee: Operation,
+fn complete<Callee>(
+    Candidate { function, patterns }: &Candidate,
     arguments: &[Option<Type>],
-    returns: Type,
-) -> Signature<Operation> {
-    Signature {
-        callee,
-        parameters: arguments
-            .iter()
-            .map(|ty| ty.unwrap_or(Type::Text))
-            .collect(),
-        returns,
+    callee: fn(Function, Type) -> Option<Callee>,
+) -> Result<Signature<Callee>, SqlError> {
+    let declaration = function.declaration();
+    let ties = Ties::new(patterns, arguments).ok_or_else(SqlError::ill_typed)?;
+    let parameters = patterns
+        .iter()
+        .zip(arguments)
+        .map(|(pattern, argument)| ties.resolve(*pattern, *argument));
+    let parameters = parameters.collect::<Result<Vec<_>, _>>()?;
+    let mut extra = Vec::new();
+    for Parameter {
+        pattern, default, ..
+    } in declaration.parameters.iter().skip(arguments.len())
+    {
+        let text = default.as_deref().ok_or_else(SqlError::ill_typed)?;
+        extra.push(Expr::Constant(wire::parse(
+            ties.resolve(*pattern, None)?,
+            text,
+        )?));
     }
-}
-
-fn choose<Callee>(
-    mut candidates: Vec<Signature<Callee>>,
-    arguments: &[Option<Type>],
-) -> Result<Signature<Callee>, Failure> {
-    // How many of a candidate's parameters pass a test against their arguments.
-    let count = |candidate: &Signature<Callee>, test: &dyn Fn(Option<Type>, Type) -> bool| {
-        let pairs = arguments.iter().zip(&candidate.parameters);
-        pairs
-            .filter(|(argument, parameter)| test(**argument, **parameter))
-            .count()
-    };
-    candidates.retain(|candidate| {
-        let accepted = count(candidate, &|from, to| {
-            from.is_none_or(|from| is_implicit(from, to))
+    if declaration.with_types {
+        let oids = parameters.iter().map(|ty| i64::from(ty.oid()).into());
+        extra.push(Expr::Constant(
+            Array::list(Type::Oid, oids.collect())?.into(),
+        ));
+    }
+    // What is shown of an argument that may be anything depends on the zone only for a few types.
+    let is_general = |pattern: &Pattern| !matches!(pattern, Pattern::Exactly(_));
+    let is_zoned = |ty: &Type| matches!(ty.scalar(), Type::TimestampTz | Type::Record);
+    if declaration.with_zone {
+        let is_moot = patterns.iter().any(is_general) && !parameters.iter().any(is_zoned);
+        extra.push(if is_moot {
+            Expr::Constant("UTC".into())
+        } else {
+            Expr::time_zone()
         });
-        candidate.parameters.len() == arguments.len() && accepted == arguments.len()
-    });
-    let first_known = arguments.iter().flatten().next();
-    // Exact matches count most. Then an unknown is taken for text, or for its fellows' type.
-    let merit = |candidate: &Signature<Callee>| {
-        (
-            count(candidate, &|from, to| from == Some(to)),
-            count(candidate, &|from, to| from.is_none() && to == Type::Text),
-            candidate
-                .parameters
-                .iter()
-                .all(|ty| Some(ty) == first_known),
-        )
+    }
+    let column = |column: &Parameter| {
+        let name = column.name.clone().unwrap_or_default();
+        ties.resolve(column.pattern, None)
+            .map(|ty| Field { name, ty })
     };
-    let best = candidates.iter().map(merit).max().ok_or(Failure::NoMatch)?;
-    candidates.retain(|candidate| merit(candidate) == best);
-    let [chosen] = candidates.try_into().map_err(|_| Failure::Ambiguous)?;
-    Ok(chosen)
-}
-
-#[derive(Clone, Copy)]
-enum Failure {
-    NoMatch,
-    Ambiguous,
+    let returns = ties.resolve(declaration.returns, None)?;
+    Ok(Signature {
+        callee: callee(*function, returns).ok_or_else(SqlError::ill_typed)?,
+        function: *function,
+        parameters,
+        extra,
+        returns,
+        columns: declaration
+            .columns
+            .iter()
+            .map(column)
+            .collect::<Result<_, _>>()?,
+    })
 }
 
 impl Failure {

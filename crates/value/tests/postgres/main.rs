@@ -4,9 +4,10 @@
 
 use base::codec;
 use value::signature::{self, Signature};
+use value::time::Style;
 use value::wire::{self, Format};
 use value::{
-    Aggregate, Duplicates, Expr, Merger, Operation, Output, Precision, Selection, Selector,
+    Aggregate, Duplicates, Expr, Merger, Modifier, Operation, Output, Selection, Selector,
     SqlError, SqlState, Type, Value, row,
 };
 
@@ -80,7 +81,7 @@ fn ask(kind: &str, name: &str, arguments: &[Argument]) -> Answer {
     match kind {
         "operator" => apply(signature::operator(name, &types)?, arguments),
         "function" => apply(signature::function(name, &types)?, arguments),
-        "form" => apply(form(name, &types)?, arguments),
+        "form" => form(name, &types, arguments),
         "aggregate" => aggregate(name, Duplicates::Keep, arguments),
         "distinct" => aggregate(name, Duplicates::Drop, arguments),
         "binary" => binary(&arguments[0]),
@@ -90,18 +91,19 @@ fn ask(kind: &str, name: &str, arguments: &[Argument]) -> Answer {
         }
         "fit" => {
             let (digits, scale) = name.split_once(',').unwrap();
-            let precision = Precision::new(digits.parse().unwrap(), scale.parse().unwrap())?;
+            let numbers = [digits, scale].map(|it| it.parse().unwrap());
+            let modifier = Modifier::new(Type::Numeric, &numbers)?.unwrap();
             let operand = arguments[0].cast(Type::Numeric)?;
             evaluate(
                 Type::Numeric,
-                &Expr::Apply(Operation::Fit(precision), vec![operand]),
+                &Expr::Apply(Operation::Fit(Type::Numeric, modifier), vec![operand]),
             )
         }
         _ => panic!("unknown kind of question: {kind}"),
     }
 }
 
-fn form(name: &str, types: &[Option<Type>]) -> Result<Signature<Operation>, SqlError> {
+fn form(name: &str, types: &[Option<Type>], arguments: &[Argument]) -> Answer {
     let common = signature::common_type(&name.to_uppercase(), types)?;
     let (callee, returns) = match name {
         "coalesce" => (Operation::Coalesce, common),
@@ -114,12 +116,11 @@ fn form(name: &str, types: &[Option<Type>]) -> Result<Signature<Operation>, SqlE
         "or" => (Operation::Or, Type::Boolean),
         _ => panic!("unknown form: {name}"),
     };
-    let parameters = vec![common; types.len()];
-    Ok(Signature {
-        callee,
-        parameters,
+    let operands = arguments.iter().map(|argument| argument.cast(common));
+    evaluate(
         returns,
-    })
+        &Expr::Apply(callee, operands.collect::<Result<_, _>>()?),
+    )
 }
 
 fn apply(signature: Signature<Operation>, arguments: &[Argument]) -> Answer {
@@ -140,7 +141,8 @@ fn aggregate(name: &str, duplicates: Duplicates, arguments: &[Argument]) -> Answ
     let signature = signature::aggregate(name, &[arguments[0].ty])?;
     let aggregate = Aggregate {
         function: signature.callee,
-        argument: Some(Expr::Column(0)),
+        arguments: vec![Expr::Column(0)],
+        order: Vec::new(),
         duplicates,
         filter: None,
     };
@@ -169,9 +171,9 @@ fn binary(argument: &Argument) -> Answer {
         return Ok((Type::Text, value));
     }
     let mut bytes = Vec::new();
-    wire::write(&value, ty, Format::Binary, &mut bytes);
+    wire::write(&value, ty, Format::Binary, &Style::default(), &mut bytes);
     assert_eq!(
-        wire::read(ty, Format::Binary, &bytes)?.to_string(),
+        wire::read(ty, Format::Binary, &bytes, &Style::default())?.to_string(),
         value.to_string()
     );
     let hex: String = bytes.iter().map(|byte| format!("{byte:02x}")).collect();

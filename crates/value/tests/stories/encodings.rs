@@ -17,7 +17,7 @@ fn hex(bytes: &[u8]) -> String {
 #[test]
 fn rows_and_keys_keep_their_bytes() {
     let golden = [
-        (Value::Null, "09", "01"),
+        (Value::Null, "09", "fe"),
         (false.into(), "0a", "02"),
         (true.into(), "0b", "03"),
         (0.into(), "00", "20"),

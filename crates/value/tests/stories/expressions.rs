@@ -1,5 +1,6 @@
 //! Laziness, limits and input: what a list of questions and answers cannot show.
 
+use value::time::Style;
 use value::wire::{self, Format};
 use value::{Arithmetic, Expr, Function, Operation, SqlError, SqlState, Type, Value, signature};
 
@@ -82,11 +83,16 @@ fn numerics_end_where_those_of_postgresql_do() {
 
 #[test]
 fn a_short_query_cannot_build_huge_text_or_match_for_ever() {
-    let call = |function, operands| apply(Operation::Function(function, Type::Text), operands);
-    let huge = call(Function::Repeat, vec![constant("ab"), constant(1 << 30)]);
+    let call = |name, operands| {
+        apply(
+            Operation::Function(Function::named(name)[0], Type::Text),
+            operands,
+        )
+    };
+    let huge = call("repeat", vec![constant("ab"), constant(1 << 30)]);
     assert_eq!(state(huge), SqlState::PROGRAM_LIMIT_EXCEEDED);
     let (text, pattern) = ("a".repeat(1 << 20), format!("%{}b", "a".repeat(1 << 19)));
-    let slow = call(Function::Like, vec![constant(text), constant(pattern)]);
+    let slow = call("~~", vec![constant(text), constant(pattern)]);
     assert_eq!(state(slow), SqlState::PROGRAM_LIMIT_EXCEEDED);
 }
 
@@ -95,11 +101,10 @@ fn what_postgresql_has_and_we_lack_is_unsupported_rather_than_wrong() {
     let unsupported = SqlState::FEATURE_NOT_SUPPORTED;
     assert_eq!(state(wire::parse(Type::Numeric, "NaN")), unsupported);
     assert_eq!(
-        state(signature::function("floor", &[Some(Type::Integer)])),
+        state(signature::function("to_tsvector", &[Some(Type::Text)])),
         unsupported
     );
-    assert_eq!(state(signature::function("now", &[])), unsupported);
-    assert_eq!(state(signature::operator("~", &[None, None])), unsupported);
+    assert_eq!(state(signature::operator("@@", &[None, None])), unsupported);
     assert_eq!(
         state(signature::function("nwo", &[])),
         SqlState::UNDEFINED_FUNCTION
@@ -109,14 +114,21 @@ fn what_postgresql_has_and_we_lack_is_unsupported_rather_than_wrong() {
 #[test]
 fn bad_bytes_from_a_client_are_named() {
     let message = |bytes| {
-        wire::read(Type::Text, Format::Binary, bytes)
+        wire::read(Type::Text, Format::Binary, bytes, &Style::default())
             .unwrap_err()
             .to_string()
     };
     let complaint = "22021: invalid byte sequence for encoding \"UTF8\":";
     assert_eq!(message(b"a\xc3\x28"), format!("{complaint} 0xc3 0x28"));
     assert_eq!(message(b"a\0b"), format!("{complaint} 0x00"));
-    let integer = |bytes| state(wire::read(Type::Integer, Format::Binary, bytes));
+    let integer = |bytes| {
+        state(wire::read(
+            Type::Integer,
+            Format::Binary,
+            bytes,
+            &Style::default(),
+        ))
+    };
     assert_eq!(integer(&[0; 3]), SqlState::PROTOCOL_VIOLATION);
     assert_eq!(integer(&[0; 5]), SqlState::INVALID_BINARY_REPRESENTATION);
 }

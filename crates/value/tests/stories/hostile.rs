@@ -2,6 +2,7 @@
 
 use base::{Key, Slot, TableId, codec};
 use proptest::prelude::*;
+use value::time::Style;
 use value::wire::{self, Format};
 use value::{Expr, Merger, Operation, Selector, SqlState, Type, Value, key, row};
 
@@ -81,8 +82,8 @@ proptest! {
         let _ = key::decode(&Key::new(TableId(1), &bytes, Slot(0)));
         let _ = credit().apply(&bytes, &[1.into()]);
         let _ = Selector::new(&audit(), &[]).feed(&bytes);
-        for ty in Type::ALL {
-            let _ = [Format::Text, Format::Binary].map(|format| wire::read(ty, format, &bytes));
+        for ty in Type::ALL.into_iter().flat_map(|ty| [ty, ty.array().unwrap_or(ty)]) {
+            let _ = [Format::Text, Format::Binary].map(|format| wire::read(ty, format, &bytes, &Style::default()));
         }
         if let Ok(expr) = codec::decode::<Expr>(&bytes) {
             let _ = expr.evaluate_alone(&[]);

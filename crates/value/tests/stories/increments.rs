@@ -5,7 +5,7 @@ use proptest::prelude::*;
 use proptest::sample::{Index, select};
 use value::{
     Action, Arithmetic, Assignment, Bounds, Check, Comparison, Constraints, Echo, Expr, Increment,
-    Mutation, Operation, Precision, Reservation, Type, Value, row,
+    Modifier, Mutation, Operation, Reservation, Type, Value, row,
 };
 
 use crate::{compare, constant, numeric};
@@ -16,7 +16,7 @@ const INTEGERS: [Type; 3] = [Type::SmallInt, Type::Integer, Type::BigInt];
 #[derive(Clone, Copy, Debug)]
 struct Column {
     ty: Type,
-    precision: Option<Precision>,
+    precision: Option<Modifier>,
 }
 
 #[derive(Clone, Debug)]
@@ -26,8 +26,10 @@ enum Event {
     Abort(Index),
 }
 
-fn precision(digits: i32, scale: i32) -> Precision {
-    Precision::new(digits, scale).unwrap()
+fn precision(digits: i32, scale: i32) -> Modifier {
+    Modifier::new(Type::Numeric, &[digits, scale])
+        .unwrap()
+        .unwrap()
 }
 
 fn any_column() -> impl Strategy<Value = Column> {
@@ -88,7 +90,10 @@ fn any_assignment(place: usize, column: Column) -> impl Strategy<Value = Assignm
         .into_iter()
         .filter(|it| it.size_bytes() >= column.ty.size_bytes());
     let (sum_types, own_cast) = match is_numeric {
-        true => (vec![Type::Numeric], Operation::Fit(precision(2, 0))),
+        true => (
+            vec![Type::Numeric],
+            Operation::Fit(Type::Numeric, precision(2, 0)),
+        ),
         false => (wide_enough.collect(), Operation::Cast(Type::SmallInt)),
     };
     let operator = select(vec![Arithmetic::Add, Arithmetic::Subtract]);
@@ -104,7 +109,7 @@ fn any_assignment(place: usize, column: Column) -> impl Strategy<Value = Assignm
             false => sum.cast(ty, column.ty),
         };
         if let Some(precision) = column.precision {
-            value = Expr::Apply(Operation::Fit(precision), vec![value]);
+            value = Expr::Apply(Operation::Fit(Type::Numeric, precision), vec![value]);
         }
         Assignment {
             column: place,
@@ -136,7 +141,13 @@ fn any_story() -> impl Strategy<Value = (Bytes, Vec<Event>)> {
     let table = [any_column(), any_column()].prop_flat_map(|columns| {
         let values = columns.map(|column| {
             any_value(column.ty).prop_map(move |value| match (value, column.precision) {
-                (Value::Numeric(it), Some(precision)) => precision.fit(&it).unwrap().into(),
+                (value, Some(precision)) => {
+                    let fitted = Expr::Apply(
+                        Operation::Fit(column.ty, precision),
+                        vec![Expr::Constant(value)],
+                    );
+                    fitted.evaluate_alone(&[]).unwrap()
+                }
                 (value, _) => value,
             })
         });

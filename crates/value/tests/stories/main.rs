@@ -52,7 +52,8 @@ fn assign(column: usize, value: Expr) -> Assignment {
 fn aggregate(function: AggregateFunction, argument: Option<Expr>) -> Aggregate {
     Aggregate {
         function,
-        argument,
+        arguments: Vec::from_iter(argument),
+        order: Vec::new(),
         duplicates: Duplicates::Keep,
         filter: None,
     }

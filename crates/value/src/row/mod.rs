@@ -5,12 +5,16 @@
 //! | 0 to 8 | integer | that many bytes, little-endian, zigzag |
 //! | 9, 10, 11 | null, false, true | none |
 //! | 12, 13 | numeric, text | a varint length, then that many bytes |
+//! | 14 on | the other kinds: see [`rare`] | likewise |
 //!
 //! A row can be read without its table's definition, and a column skipped without being decoded.
+
+mod rare;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
 
+use crate::composite::MAX_NESTING;
 use crate::{Columns, Numeric, SqlError, Value};
 
 const WIDEST_INTEGER: u8 = 8;
@@ -19,6 +23,9 @@ const FALSE: u8 = 10;
 const TRUE: u8 = 11;
 const NUMERIC: u8 = 12;
 const TEXT: u8 = 13;
+
+/// The innermost value may have parts of its own, as an interval does.
+const MAX_LEVELS: usize = MAX_NESTING + 1;
 
 /// A row up to this size is built on the stack, and costs one allocation.
 const INLINE_BYTES: usize = 256;
@@ -84,7 +91,13 @@ impl<'a> Field<'a> {
 
     #[inline]
     pub(crate) fn value(self) -> Result<Value, SqlError> {
-        let value = match self.tag {
+        self.value_within(MAX_LEVELS).ok_or_else(malformed)
+    }
+
+    /// `levels` is how deep its parts may go.
+    #[inline]
+    fn value_within(self, levels: usize) -> Option<Value> {
+        match self.tag {
             0..=WIDEST_INTEGER => {
                 let bytes = self.payload.iter().rev();
                 let zigzag = bytes.fold(0, |high, &low| high << 8 | u64::from(low));
@@ -96,9 +109,8 @@ impl<'a> Field<'a> {
             FALSE | TRUE => Some(Value::Boolean(self.tag == TRUE)),
             NUMERIC => Numeric::from_bytes(self.payload).map(Value::Numeric),
             TEXT => str::from_utf8(self.payload).ok().map(Value::from),
-            _ => None,
-        };
-        value.ok_or_else(malformed)
+            _ => rare::read(self, levels),
+        }
     }
 }
 
@@ -130,6 +142,7 @@ impl RowWriter {
             }
             Value::Numeric(numeric) => field(NUMERIC, &numeric.to_bytes()),
             Value::Text(text) => field(TEXT, text.as_bytes()),
+            _ => rare::write(value, self),
         }
     }
 

@@ -1,12 +1,29 @@
 //! The patterns of `LIKE`.
 
+use super::{Arguments, Library};
 use crate::{SqlError, SqlState};
 
 /// A match that takes more steps is refused, rather than left to hold up a shard.
 const MAX_STEPS: usize = 1 << 26;
 
+pub(super) fn define(library: &mut Library) {
+    let plain = |a: &Arguments<'_>| matches(a.text(0)?, a.text(1)?);
+    let caseless = |a: &Arguments<'_>| matches_ignoring_case(a.text(0)?, a.text(1)?);
+    library.function("~~ like(T, text) -> bool for text bpchar", plain);
+    library.function("!~~(T, text) -> bool for text bpchar", move |a| {
+        Ok(!plain(a)?)
+    });
+    library.function("~~*(T, text) -> bool for text bpchar", caseless);
+    library.function("!~~*(T, text) -> bool for text bpchar", move |a| {
+        Ok(!caseless(a)?)
+    });
+    library.function("like_escape(text, text) -> text", |a| {
+        escape_with_backslash(a.text(0)?, a.text(1)?)
+    });
+}
+
 /// Only the latest `%` is ever retried, so the time is at worst the product of the two lengths.
-pub(super) fn matches(text: &str, pattern: &str) -> Result<bool, SqlError> {
+fn matches(text: &str, pattern: &str) -> Result<bool, SqlError> {
     let (mut text, mut pattern) = (text.chars(), pattern.chars());
     let mut latest_wildcard = None;
     for _ in 0..MAX_STEPS {
@@ -38,12 +55,12 @@ pub(super) fn matches(text: &str, pattern: &str) -> Result<bool, SqlError> {
     Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message))
 }
 
-pub(super) fn matches_ignoring_case(text: &str, pattern: &str) -> Result<bool, SqlError> {
+fn matches_ignoring_case(text: &str, pattern: &str) -> Result<bool, SqlError> {
     matches(&text.to_ascii_lowercase(), &pattern.to_ascii_lowercase())
 }
 
 /// Rewrites a pattern whose escape character is `escape`, or that has none, into the usual form.
-pub(super) fn escape_with_backslash(pattern: &str, escape: &str) -> Result<String, SqlError> {
+fn escape_with_backslash(pattern: &str, escape: &str) -> Result<String, SqlError> {
     let mut escapes = escape.chars();
     let (escape, None) = (escapes.next(), escapes.next()) else {
         let error = SqlError::new(SqlState::INVALID_ESCAPE_SEQUENCE, "invalid escape string");

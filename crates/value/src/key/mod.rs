@@ -8,6 +8,10 @@
 //! | integer | 0x20 plus its length, or 0x1f minus it if negative | its low bytes, big-endian |
 //! | numeric | its sign | exponent, significant digits, 0; all inverted if negative |
 //! | text | 0x40 | each byte plus one (UTF-8 has no 0xff), then 0 |
+//! | null | 0xfe, so last, as `ORDER BY` has it | none |
+//! | the other kinds | 0x41 on | see [`rare`] |
+
+mod rare;
 
 use std::cmp::Ordering;
 use std::ops::Bound;
@@ -16,10 +20,11 @@ use base::{Key, KeySpan, Slot, TableId};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::composite::MAX_NESTING;
 use crate::numeric::Scientific;
 use crate::{Numeric, SqlError, Value};
 
-const NULL: u8 = 0x01;
+const NULL: u8 = 0xfe;
 const FALSE: u8 = 0x02;
 const TRUE: u8 = 0x03;
 const LEAST_INTEGER: u8 = MINUS_ONE - 8;
@@ -43,12 +48,16 @@ pub fn encode<'a>(table: TableId, values: impl IntoIterator<Item = &'a Value>) -
     Key::new(table, &bytes, slot)
 }
 
-/// The primary-key values of `key`. A numeric comes back without its trailing zeros.
+/// The primary-key values of `key`. Each equals the original, but may be shown differently: a
+/// numeric comes back without its trailing zeros.
 pub fn decode(key: &Key) -> Result<Vec<Value>, SqlError> {
     let mut bytes = key.primary_key();
     let mut values = Vec::new();
     while !bytes.is_empty() {
-        values.push(take(&mut bytes).ok_or_else(|| SqlError::internal("a key is malformed"))?);
+        values.push(
+            take(&mut bytes, MAX_NESTING)
+                .ok_or_else(|| SqlError::internal("a key is malformed"))?,
+        );
     }
     Ok(values)
 }
@@ -59,7 +68,7 @@ pub fn slot(first: &Value) -> Slot {
 }
 
 /// The rows whose primary key starts with `prefix`, and whose next column is within the bounds.
-/// A null bound admits none.
+/// A null bound admits none, and any bound shuts out the rows where that column is null.
 pub fn span(
     table: TableId,
     prefix: &[Value],
@@ -77,7 +86,8 @@ pub fn span(
         Bound::Included(Value::Null) | Bound::Excluded(Value::Null) => starting_with(None).start,
         Bound::Included(value) => starting_with(Some(value)).end,
         Bound::Excluded(value) => starting_with(Some(value)).start,
-        Bound::Unbounded => starting_with(None).end,
+        Bound::Unbounded if lower == Bound::Unbounded => starting_with(None).end,
+        Bound::Unbounded => starting_with(Some(&Value::Null)).start,
     };
     let end = end.max(start.clone());
     KeySpan { start, end }
@@ -87,7 +97,7 @@ fn hash(first_column: &[u8]) -> Slot {
     Slot((xxh3_64(first_column) >> 32) as u32)
 }
 
-fn columns<'a>(values: impl IntoIterator<Item = &'a Value>) -> Buffer {
+pub(crate) fn columns<'a>(values: impl IntoIterator<Item = &'a Value>) -> Buffer {
     let mut bytes = Buffer::new();
     values.into_iter().for_each(|value| push(value, &mut bytes));
     bytes
@@ -108,12 +118,15 @@ fn push(value: &Value, bytes: &mut Buffer) {
             bytes.extend_from_slice(&integer.to_be_bytes()[skipped.into()..]);
         }
         Value::Numeric(numeric) => push_numeric(&numeric.to_scientific(), bytes),
-        Value::Text(text) => {
-            bytes.push(TEXT);
-            bytes.extend(text.bytes().map(|byte| byte + 1));
-            bytes.push(END);
-        }
+        Value::Text(text) => push_text(text, bytes),
+        _ => rare::push(value, bytes),
     }
+}
+
+fn push_text(text: &str, bytes: &mut Buffer) {
+    bytes.push(TEXT);
+    bytes.extend(text.bytes().map(|byte| byte + 1));
+    bytes.push(END);
 }
 
 fn push_numeric(numeric: &Scientific, bytes: &mut Buffer) {
@@ -131,7 +144,8 @@ fn push_numeric(numeric: &Scientific, bytes: &mut Buffer) {
     bytes.extend(payload.map(|byte| byte ^ inversion));
 }
 
-fn take(bytes: &mut &[u8]) -> Option<Value> {
+/// `levels` is how many arrays and records may yet be opened.
+fn take(bytes: &mut &[u8], levels: usize) -> Option<Value> {
     let tag = *bytes.split_off_first()?;
     let mut integer = |length: u8, sign: i64| {
         let payload = bytes.split_off(..length.into())?.iter();
@@ -149,7 +163,7 @@ fn take(bytes: &mut &[u8]) -> Option<Value> {
             let text = take_until(bytes, END)?.iter().map(|byte| byte - 1);
             String::from_utf8(text.collect()).ok()?.into()
         }
-        _ => return None,
+        _ => rare::take(tag, bytes, levels)?,
     })
 }
 

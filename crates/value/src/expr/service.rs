@@ -1,0 +1,41 @@
+//! What an expression can ask of the coordinator that runs it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Type;
+
+/// A function that needs more than its operands: the session, the catalog, a clock, the cluster.
+/// It is answered by [`Columns::ask`](crate::Columns::ask), even if an operand is null, and is
+/// never shipped to a shard. Its signatures are in `library`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Service {
+    /// The last operand of whatever depends on the session's time zone.
+    TimeZone,
+
+    /// A `regclass` or its like, or an array of them, from an OID or from a name.
+    Reference(Type),
+
+    /// A double from 0 up to 1.
+    Random,
+    RandomUuid,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Volatility {
+    /// The same operands get the same answer throughout a statement.
+    Stable,
+    /// Every call counts.
+    Volatile,
+}
+
+impl Service {
+    pub fn volatility(self) -> Volatility {
+        match self {
+            Self::TimeZone => Volatility::Stable,
+
+            Self::Reference(_) => Volatility::Stable,
+
+            Self::Random | Self::RandomUuid => Volatility::Volatile,
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! `real` and `double precision`.
+
+use std::fmt::{self, LowerExp};
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::value::ordered_by;
+use crate::wire::trim;
+use crate::{SqlError, SqlState, Type, Value};
+
+/// In PostgreSQL's order: the two zeros are equal, and NaN equals itself and exceeds all else.
+/// A `real` is held as the double that equals it.
+#[derive(Clone, Copy, Debug)]
+pub struct Float(pub f64);
+
+/// As its bits, since not every format has NaN and the infinities.
+impl Serialize for Float {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.0.to_le_bytes().serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Float {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Ok(Self(f64::from_le_bytes(Deserialize::deserialize(
+            deserializer,
+        )?)))
+    }
+}
+
+ordered_by!(Float, |left, right| left.rank().cmp(&right.rank()));
+
+impl Float {
+    /// An integer that sorts as this does.
+    pub(crate) fn rank(self) -> u64 {
+        let canonical = if self.0.is_nan() {
+            f64::NAN.abs()
+        } else {
+            self.0 + 0.0
+        };
+        let bits = canonical.to_bits();
+        if canonical < 0.0 {
+            !bits
+        } else {
+            bits | 1 << 63
+        }
+    }
+
+    pub(crate) fn from_rank(rank: u64) -> Self {
+        Self(f64::from_bits(if rank >> 63 == 0 {
+            !rank
+        } else {
+            rank ^ 1 << 63
+        }))
+    }
+}
+
+/// `number` as a value of the float type `ty`, which must not turn it into zero or an infinity.
+pub(crate) fn narrow(ty: Type, number: f64) -> Result<Value, SqlError> {
+    if ty != Type::Real {
+        return Ok(number.into());
+    }
+    let narrowed = checked((number as f32).into(), number.is_infinite(), number == 0.0)?;
+    Ok(Value::Real(Float(narrowed)))
+}
+
+/// Refuses an infinity or a zero that is the mere result of rounding.
+pub(crate) fn checked(
+    number: f64,
+    may_be_infinite: bool,
+    may_be_zero: bool,
+) -> Result<f64, SqlError> {
+    let problem = match number {
+        _ if number.is_infinite() && !may_be_infinite => "overflow",
+        0.0 if !may_be_zero => "underflow",
+        _ => return Ok(number),
+    };
+    let message = format!("value out of range: {problem}");
+    Err(SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, message))
+}
+
+pub(crate) fn parse(ty: Type, text: &str) -> Result<Value, SqlError> {
+    let written = trim(text);
+    let number = match ty {
+        Type::Real => written.parse::<f32>().map(f64::from),
+        _ => written.parse(),
+    };
+    let number = number.map_err(|_| ty.invalid_syntax(text))?;
+    let mantissa = written.split(['e', 'E']).next().unwrap_or_default();
+    let is_significant = mantissa.contains(|digit| matches!(digit, '1'..='9'));
+    if is_significant && (number == 0.0 || number.is_infinite()) {
+        let message = format!("\"{written}\" is out of range for type {ty}");
+        return Err(SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, message));
+    }
+    narrow(ty, number)
+}
+
+/// Writes the fewest digits that read back the same, with an exponent from `10^sure_digits` on.
+pub(crate) fn write(
+    number: impl LowerExp + fmt::Display + Copy,
+    sure_digits: i32,
+    out: &mut impl fmt::Write,
+) -> fmt::Result {
+    let scientific = format!("{number:e}");
+    let Some((mantissa, exponent)) = scientific.split_once('e') else {
+        return out.write_str(&scientific.replace("inf", "Infinity"));
+    };
+    match exponent.parse().map_err(|_| fmt::Error)? {
+        exponent if (-4..sure_digits).contains(&exponent) => write!(out, "{number}"),
+        exponent => write!(out, "{mantissa}e{exponent:+03}"),
+    }
+}

@@ -1,0 +1,135 @@
+//! A handle on one overload in the library.
+
+use std::fmt;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+
+use super::declaration::Declaration;
+use super::{Answer, Arguments, Body, LIBRARY};
+use crate::{AggregateFunction, Operation, SqlError, Type, Value};
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Function(u16);
+
+/// What a set-returning function gives, made as it is asked for.
+pub type Rows = Box<dyn Iterator<Item = Result<Vec<Value>, SqlError>>>;
+
+impl Function {
+    pub(super) fn at(index: usize) -> Self {
+        Self(index.try_into().expect("the library is small"))
+    }
+
+    pub fn all() -> impl Iterator<Item = Self> {
+        (0..LIBRARY.definitions.len()).map(Self::at)
+    }
+
+    /// The overloads of a function, or of an operator by its symbol.
+    pub fn named(name: &str) -> &'static [Self] {
+        LIBRARY.by_name.get(name).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn declaration(self) -> &'static Declaration {
+        &LIBRARY.definitions[usize::from(self.0)].declaration
+    }
+
+    fn body(self) -> &'static Body {
+        &LIBRARY.definitions[usize::from(self.0)].body
+    }
+
+    pub fn name(self) -> &'static str {
+        &self.declaration().name
+    }
+
+    pub fn is_operator(self) -> bool {
+        !self
+            .name()
+            .starts_with(|it: char| it.is_ascii_alphabetic() || it == '_')
+    }
+
+    /// Whether a null among its operands always makes it null.
+    pub fn is_strict(self) -> bool {
+        matches!(self.body(), Body::Strict(_))
+    }
+
+    pub fn returns_set(self) -> bool {
+        matches!(self.body(), Body::Rows(_))
+    }
+
+    /// What calls it, unless it is an aggregate.
+    pub fn operation(self, returns: Type) -> Option<Operation> {
+        match self.body() {
+            Body::Strict(_) | Body::Lenient(_) | Body::Rows(_) => {
+                Some(Operation::Function(self, returns))
+            }
+            Body::Operation(operation) => Some(operation(returns)),
+            Body::Aggregate(_) | Body::Fold(_) | Body::Collect(_) => None,
+        }
+    }
+
+    pub fn aggregate(self, returns: Type) -> Option<AggregateFunction> {
+        match self.body() {
+            Body::Aggregate(function) => Some(*function),
+            Body::Fold(_) => Some(AggregateFunction::Fold(self)),
+            Body::Collect(_) => Some(AggregateFunction::Collect(self, returns)),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn call(self, returns: Type, operands: &[Value]) -> Answer {
+        match self.body() {
+            Body::Strict(_) if operands.iter().any(Value::is_null) => Ok(Value::Null),
+            Body::Strict(body) | Body::Lenient(body) => body(&self.arguments(returns, operands)?),
+            _ => Err(SqlError::ill_typed()),
+        }
+    }
+
+    /// Calls a function that [returns a set](Self::returns_set).
+    pub fn rows(self, returns: Type, operands: &[Value]) -> Answer<Rows> {
+        match self.body() {
+            Body::Rows(_) if operands.iter().any(Value::is_null) => Ok(Box::new([].into_iter())),
+            Body::Rows(body) => body(&self.arguments(returns, operands)?),
+            _ => Err(SqlError::ill_typed()),
+        }
+    }
+
+    pub(crate) fn fold(self, so_far: &Value, next: &Value) -> Answer {
+        match self.body() {
+            Body::Fold(combine) => combine(so_far, next),
+            _ => Err(SqlError::ill_typed()),
+        }
+    }
+
+    pub(crate) fn collect(self, returns: Type, rows: &[&[Value]]) -> Answer {
+        let rows = rows.iter().map(|row| self.arguments(returns, row));
+        match (self.body(), &rows.collect::<Answer<Vec<_>>>()?[..]) {
+            (Body::Collect(_), []) => Ok(Value::Null),
+            (Body::Collect(finish), rows) => finish(rows),
+            _ => Err(SqlError::ill_typed()),
+        }
+    }
+
+    fn arguments(self, returns: Type, operands: &[Value]) -> Answer<Arguments<'_>> {
+        Arguments::new(self.declaration(), returns, operands)
+    }
+}
+
+impl fmt::Debug for Function {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.name())
+    }
+}
+
+impl Serialize for Function {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.declaration().fingerprint.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Function {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let function = LIBRARY.by_fingerprint.get(&u32::deserialize(deserializer)?);
+        function
+            .copied()
+            .ok_or_else(|| de::Error::custom("no such function"))
+    }
+}

@@ -1,0 +1,156 @@
+//! Every operator, function and aggregate, each declared on the line that computes it.
+//!
+//! ```text
+//! library.function("lower(text) -> text", |a| Ok(a.text(0)?.to_ascii_lowercase()));
+//! ```
+//!
+//! [`declaration`] gives the notation. A family lives in a file of its own, whose `define` is
+//! listed in [`FAMILIES`]. Which overload a call means is up to [`crate::signature`].
+
+mod aggregates;
+mod arguments;
+mod comparisons;
+pub(crate) mod declaration;
+mod function;
+mod like;
+mod numbers;
+mod strings;
+
+use std::sync::{Arc, LazyLock};
+
+use base::HashMap;
+
+pub(crate) use self::arguments::Arguments;
+use self::declaration::Declaration;
+pub use self::function::{Function, Rows};
+use crate::{AggregateFunction, Operation, Service, SqlError, Type, Value};
+
+const FAMILIES: &[fn(&mut Library)] = &[
+    aggregates::define,
+    comparisons::define,
+    like::define,
+    numbers::define,
+    strings::define,
+];
+
+/// The longest text that an expression may build, so that a short query cannot exhaust a shard.
+const MAX_BUILT_BYTES: usize = 16 << 20;
+
+static LIBRARY: LazyLock<Library> = LazyLock::new(|| {
+    let mut library = Library::default();
+    FAMILIES.iter().for_each(|define| define(&mut library));
+    library
+});
+
+type Answer<T = Value> = Result<T, SqlError>;
+type Compute<T> = Arc<dyn Fn(&Arguments<'_>) -> Answer<T> + Send + Sync>;
+
+#[derive(Default)]
+pub(crate) struct Library {
+    definitions: Vec<Definition>,
+    by_name: HashMap<String, Vec<Function>>,
+    by_fingerprint: HashMap<u32, Function>,
+}
+
+struct Definition {
+    declaration: Declaration,
+    body: Body,
+}
+
+#[derive(Clone)]
+enum Body {
+    Strict(Compute<Value>),
+    Lenient(Compute<Value>),
+    Rows(Compute<Rows>),
+    Operation(Arc<dyn Fn(Type) -> Operation + Send + Sync>),
+    Aggregate(AggregateFunction),
+    Fold(fn(&Value, &Value) -> Answer),
+    Collect(fn(&[Arguments<'_>]) -> Answer),
+}
+
+impl Library {
+    /// A function that gives null, without being called, whenever an argument is null.
+    pub fn function<T: Into<Value> + 'static>(
+        &mut self,
+        declaration: &str,
+        body: impl Fn(&Arguments<'_>) -> Answer<T> + Send + Sync + 'static,
+    ) {
+        let body = move |arguments: &Arguments<'_>| body(arguments).map(Into::into);
+        self.add(declaration, &Body::Strict(Arc::new(body)));
+    }
+
+    /// A function that is called with nulls too.
+    pub fn lenient<T: Into<Value> + 'static>(
+        &mut self,
+        declaration: &str,
+        body: impl Fn(&Arguments<'_>) -> Answer<T> + Send + Sync + 'static,
+    ) {
+        let body = move |arguments: &Arguments<'_>| body(arguments).map(Into::into);
+        self.add(declaration, &Body::Lenient(Arc::new(body)));
+    }
+
+    /// A function that returns a set, which is empty if an argument is null. Each item is a row
+    /// with the declared columns.
+    pub fn rows<I: IntoIterator<Item = Answer<Vec<Value>>> + 'static>(
+        &mut self,
+        declaration: &str,
+        body: impl Fn(&Arguments<'_>) -> Answer<I> + Send + Sync + 'static,
+    ) {
+        let body = move |it: &Arguments<'_>| Ok(Box::new(body(it)?.into_iter()) as Rows);
+        self.add(declaration, &Body::Rows(Arc::new(body)));
+    }
+
+    /// A function that the coordinator answers.
+    pub fn service(&mut self, declaration: &str, service: Service) {
+        self.operation(declaration, move |_| Operation::Service(service));
+    }
+
+    /// What the evaluator does by itself, given the type of the result.
+    pub fn operation(
+        &mut self,
+        declaration: &str,
+        operation: impl Fn(Type) -> Operation + Send + Sync + 'static,
+    ) {
+        self.add(declaration, &Body::Operation(Arc::new(operation)));
+    }
+
+    /// An aggregate with a state of its own.
+    pub fn aggregate(&mut self, declaration: &str, function: AggregateFunction) {
+        self.add(declaration, &Body::Aggregate(function));
+    }
+
+    /// An aggregate that combines the values that are not null two at a time, in any order.
+    pub fn fold(&mut self, declaration: &str, combine: fn(&Value, &Value) -> Answer) {
+        self.add(declaration, &Body::Fold(combine));
+    }
+
+    /// An aggregate that is given the arguments of all its rows at once, nulls too, in order.
+    /// With no rows it is null.
+    pub fn collect(&mut self, declaration: &str, finish: fn(&[Arguments<'_>]) -> Answer) {
+        self.add(declaration, &Body::Collect(finish));
+    }
+
+    fn add(&mut self, text: &str, body: &Body) {
+        for declaration in declaration::parse(text) {
+            let function = Function::at(self.definitions.len());
+            let twin = self
+                .by_fingerprint
+                .insert(declaration.fingerprint, function);
+            assert!(twin.is_none(), "{text} is declared twice");
+            let name = declaration.name.clone();
+            self.by_name.entry(name).or_default().push(function);
+            let body = body.clone();
+            self.definitions.push(Definition { declaration, body });
+        }
+    }
+}
+
+/// Refuses to build a string of this many bytes, if that is too many.
+pub(crate) fn check_size(bytes: usize) -> Answer<()> {
+    if bytes <= MAX_BUILT_BYTES {
+        return Ok(());
+    }
+    let state = crate::SqlState::PROGRAM_LIMIT_EXCEEDED;
+    let detail = format!("An expression may build {MAX_BUILT_BYTES} bytes of text.");
+    Err(SqlError::new(state, "requested length too large").with_detail(detail))
+}

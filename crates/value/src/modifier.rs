@@ -1,0 +1,127 @@
+//! What narrows a type: the `(10, 2)` of a numeric, the `(80)` of a varchar, the `(3)` of a time.
+
+use serde::{Deserialize, Serialize};
+
+use crate::numeric::Precision;
+use crate::signature::Coercion;
+use crate::{Padded, SqlError, SqlState, Type, Value};
+
+const MAX_LENGTH: i32 = 10 << 20;
+/// PostgreSQL counts the four bytes of a value's header into its length.
+const HEADER_BYTES: i32 = 4;
+
+/// PostgreSQL's `typmod`, which means something only beside a [`Type`]. An array's is that of its
+/// elements. A record's is the binder's own number for its list of fields.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Modifier(i32);
+
+impl Modifier {
+    /// From the numbers in parentheses after a type's name, if there are any.
+    pub fn new(ty: Type, numbers: &[i32]) -> Result<Option<Self>, SqlError> {
+        let number = match (ty.scalar(), numbers) {
+            (_, []) => return Ok(None),
+            (Type::Numeric, &[digits]) => Precision::new(digits, 0)?.packed() + HEADER_BYTES,
+            (Type::Numeric, &[digits, scale]) => {
+                Precision::new(digits, scale)?.packed() + HEADER_BYTES
+            }
+            (Type::Numeric, _) => {
+                return Err(SqlError::invalid_parameter("invalid NUMERIC type modifier"));
+            }
+            (Type::Varchar, &[length]) => checked_length("varchar", length)?,
+            (Type::Bpchar, &[length]) => checked_length("char", length)?,
+            (Type::Varchar | Type::Bpchar, _) => {
+                return Err(SqlError::invalid_parameter("invalid type modifier"));
+            }
+            _ => {
+                let name = ty.catalog_name();
+                let message = format!("type modifier is not allowed for type \"{name}\"");
+                return Err(SqlError::new(SqlState::SYNTAX_ERROR, message));
+            }
+        };
+        Ok(Some(Self(number)))
+    }
+
+    /// As a row description or `pg_attribute` gives it, where -1 is none.
+    pub fn number(self) -> i32 {
+        self.0
+    }
+
+    pub fn from_number(number: i32) -> Option<Self> {
+        (number >= 0).then_some(Self(number))
+    }
+
+    /// The length of a varchar or a char.
+    pub fn length(self) -> usize {
+        self.0.saturating_sub(HEADER_BYTES).clamp(0, MAX_LENGTH) as usize
+    }
+
+    /// The digits and the scale of a numeric.
+    pub fn precision(self) -> (i32, i32) {
+        Precision::unpack(self.0.saturating_sub(HEADER_BYTES)).parts()
+    }
+
+    /// Rounds or pads a value of type `ty`. Only an explicit cast may cut a string short.
+    pub(crate) fn fit(self, ty: Type, value: Value, place: Coercion) -> Result<Value, SqlError> {
+        Ok(match value {
+            Value::Null => Value::Null,
+            Value::Numeric(numeric) => Precision::unpack(self.0.saturating_sub(HEADER_BYTES))
+                .fit(&numeric)?
+                .into(),
+            Value::Text(text) if text.len() <= self.length() => Value::Text(text),
+            Value::Text(text) => self.cut(ty, &text, place)?.into(),
+            Value::Padded(text) => {
+                let kept = self.cut(ty, &text.0, place)?;
+                let blanks = self.length() - kept.chars().count();
+                Value::Padded(Padded((kept.to_owned() + &" ".repeat(blanks)).into()))
+            }
+            Value::Array(array) => array
+                .map(ty, |element| self.fit(ty.scalar(), element.clone(), place))?
+                .into(),
+            _ => return Err(SqlError::ill_typed()),
+        })
+    }
+
+    fn cut(self, ty: Type, text: &str, place: Coercion) -> Result<&str, SqlError> {
+        let end = text.char_indices().nth(self.length());
+        let (kept, excess) = text.split_at(end.map_or(text.len(), |(offset, _)| offset));
+        if place == Coercion::Explicit || excess.bytes().all(|byte| byte == b' ') {
+            return Ok(kept);
+        }
+        let message = format!("value too long for type {}", ty.display(Some(self)));
+        Err(SqlError::new(
+            SqlState::STRING_DATA_RIGHT_TRUNCATION,
+            message,
+        ))
+    }
+}
+
+impl Type {
+    /// As `format_type` gives it, such as `character varying(80)[]`.
+    pub fn display(self, modifier: Option<Modifier>) -> String {
+        match (self, modifier) {
+            (Self::Array(_), _) => self.scalar().display(modifier) + "[]",
+            (Self::Numeric, Some(modifier)) => {
+                let (digits, scale) = modifier.precision();
+                format!("{self}({digits},{scale})")
+            }
+            (Self::Varchar | Self::Bpchar, Some(modifier)) => {
+                format!("{self}({})", modifier.length())
+            }
+            // A bare `character` would be read back as `character(1)`.
+            (Self::Bpchar, None) => self.catalog_name().to_owned(),
+            _ => self.to_string(),
+        }
+    }
+}
+
+fn checked_length(name: &str, length: i32) -> Result<i32, SqlError> {
+    match length {
+        ..1 => Err(SqlError::invalid_parameter(format!(
+            "length for type {name} must be at least 1"
+        ))),
+        1..=MAX_LENGTH => Ok(length + HEADER_BYTES),
+        _ => Err(SqlError::invalid_parameter(format!(
+            "length for type {name} cannot exceed {MAX_LENGTH}"
+        ))),
+    }
+}

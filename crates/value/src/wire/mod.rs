@@ -1,0 +1,93 @@
+//! Values as PostgreSQL's clients send and expect them.
+//!
+//! An enum, a `regclass` and their like are read as the text or the OID that was sent, since only
+//! the catalog knows what that stands for. See [`Type::needs_catalog`].
+
+mod binary;
+pub(crate) mod bytea;
+mod input;
+mod output;
+
+use std::io::Write;
+
+use bytes::BufMut;
+
+pub use self::input::parse_in;
+pub(crate) use self::input::{byte_of_char, char_of_byte};
+use crate::time::Style;
+use crate::{SqlError, SqlState, Type, Value};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Format {
+    Text,
+    Binary,
+}
+
+/// Reads a parameter or a field of `COPY` that is not null.
+pub fn read(ty: Type, format: Format, bytes: &[u8], style: &Style) -> Result<Value, SqlError> {
+    match format {
+        Format::Text => parse_in(ty, utf8(bytes)?, style),
+        Format::Binary => binary::read(ty, bytes),
+    }
+}
+
+/// Reads a literal whose meaning does not depend on the session.
+pub fn parse(ty: Type, text: &str) -> Result<Value, SqlError> {
+    parse_in(ty, text, &Style::default())
+}
+
+/// Appends `value` without its length. A null has no bytes: the caller's framing marks it.
+pub fn write(value: &Value, ty: Type, format: Format, style: &Style, out: &mut impl BufMut) {
+    match (format, value) {
+        (_, Value::Null) => {}
+        (Format::Text, Value::Text(text)) => out.put_slice(text.as_bytes()),
+        (Format::Text, _) => {
+            write!(out.writer(), "{}", value.styled(style)).expect("the buffer grows")
+        }
+        (Format::Binary, _) => binary::write(value, ty, out),
+    }
+}
+
+/// Checks that a client's bytes are UTF-8 without a NUL.
+pub fn utf8(bytes: &[u8]) -> Result<&str, SqlError> {
+    let valid = bytes.utf8_chunks().next().map_or("", |chunk| chunk.valid());
+    let bad = &bytes[valid.find('\0').unwrap_or(valid.len())..];
+    let promised_length = match bad.first().map(|byte| byte.leading_ones()) {
+        None => return Ok(valid),
+        Some(length @ 2..=4) => length as usize,
+        Some(_) => 1,
+    };
+    let shown = bad.iter().take(promised_length);
+    let shown: Vec<_> = shown.map(|byte| format!("{byte:#04x}")).collect();
+    let message = format!(
+        "invalid byte sequence for encoding \"UTF8\": {}",
+        shown.join(" ")
+    );
+    Err(SqlError::new(
+        SqlState::CHARACTER_NOT_IN_REPERTOIRE,
+        message,
+    ))
+}
+
+pub(crate) fn take<const N: usize>(bytes: &mut &[u8]) -> Result<[u8; N], SqlError> {
+    let Some((taken, rest)) = bytes.split_first_chunk() else {
+        let message = "insufficient data left in message";
+        return Err(SqlError::new(SqlState::PROTOCOL_VIOLATION, message));
+    };
+    *bytes = rest;
+    Ok(*taken)
+}
+
+/// What C's `isspace` accepts.
+pub(crate) fn is_space(character: char) -> bool {
+    matches!(character, ' ' | '\t'..='\r')
+}
+
+pub(crate) fn trim(text: &str) -> &str {
+    text.trim_matches(is_space)
+}
+
+/// Splits off the digits with which `text` starts.
+pub(crate) fn split_digits(text: &str) -> (&str, &str) {
+    text.split_at(text.bytes().take_while(u8::is_ascii_digit).count())
+}

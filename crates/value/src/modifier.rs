@@ -32,6 +32,9 @@ impl Modifier {
             (Type::Varchar | Type::Bpchar, _) => {
                 return Err(SqlError::invalid_parameter("invalid type modifier"));
             }
+            (ty @ (Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval), _) => {
+                return Self::of_time(ty, numbers);
+            }
             _ => {
                 let name = ty.catalog_name();
                 let message = format!("type modifier is not allowed for type \"{name}\"");
@@ -77,7 +80,7 @@ impl Modifier {
             Value::Array(array) => array
                 .map(ty, |element| self.fit(ty.scalar(), element.clone(), place))?
                 .into(),
-            _ => return Err(SqlError::ill_typed()),
+            _ => self.fit_time(&value)?,
         })
     }
 
@@ -106,6 +109,9 @@ impl Type {
             }
             (Self::Varchar | Self::Bpchar, Some(modifier)) => {
                 format!("{self}({})", modifier.length())
+            }
+            (Self::Time | Self::Timestamp | Self::TimestampTz | Self::Interval, Some(modifier)) => {
+                modifier.display_time(self)
             }
             // A bare `character` would be read back as `character(1)`.
             (Self::Bpchar, None) => self.catalog_name().to_owned(),

@@ -1,6 +1,6 @@
 //! What each cast does. Which ones a query may use is up to [`crate::signature::coercion`].
 
-use crate::time::{Style, Zone};
+use crate::time::{self, Style};
 use crate::{
     Array, Category, Expr, Float, Numeric, Operation, Service, SqlError, SqlState, Type, Value,
     float, signature, wire,
@@ -31,7 +31,11 @@ impl Expr {
             return Self::Apply(operation, vec![self]);
         }
         let mut operands = vec![self];
-        if needs_zone(from.scalar(), to.scalar()) {
+        let (from, is_time) = (from.scalar(), to.scalar().category() == Category::DateTime);
+        // Text may say `today`.
+        if from.category() == Category::String && is_time {
+            operands.extend([Self::now(), Self::time_zone()]);
+        } else if needs_zone(from, to.scalar()) {
             operands.push(Self::time_zone());
         }
         Self::Apply(Operation::Cast(to), operands)
@@ -50,15 +54,14 @@ fn is_unchanged(from: Type, to: Type) -> bool {
 }
 
 fn needs_zone(from: Type, to: Type) -> bool {
-    from == Type::TimestampTz || to == Type::TimestampTz
+    let is_shown =
+        to.category() == Category::String && matches!(from, Type::Interval | Type::Record);
+    is_shown || from == Type::TimestampTz || to == Type::TimestampTz
 }
 
 /// The style that the answer to [`Service::TimeZone`] stands for.
 pub(crate) fn style(zone: &Value) -> Result<Style, SqlError> {
-    Ok(Style {
-        zone: Zone::named(zone.as_text().ok_or_else(SqlError::ill_typed)?)?,
-        ..Style::default()
-    })
+    Style::named(zone.as_text().ok_or_else(SqlError::ill_typed)?)
 }
 
 pub(crate) fn cast(value: &Value, to: Type, style: &Style) -> Result<Value, SqlError> {
@@ -98,7 +101,14 @@ pub(crate) fn cast(value: &Value, to: Type, style: &Style) -> Result<Value, SqlE
         (Value::Array(array), _) if to.element().is_some() => {
             convert_elements(array, to, style)?.into()
         }
-        _ => wire::parse_in(to, &value.styled(style).to_string(), style)?,
+        (Value::Jsonb(jsonb), Type::Boolean) => jsonb.scalar(to)?,
+        (Value::Jsonb(jsonb), _) if to.category() == Category::Number => {
+            cast(&jsonb.scalar(to)?, to, style)?
+        }
+        _ => match time::convert(value, to, &style.zone) {
+            Some(converted) => converted?,
+            None => wire::parse_in(to, &value.styled(style).to_string(), style)?,
+        },
     })
 }
 

@@ -154,6 +154,17 @@ fn compute(operation: Operation, values: &[Value]) -> Result<Value, SqlError> {
         },
         (Operation::Cast(to), [value]) => cast(value, to, &Style::default())?,
         (Operation::Cast(to), [value, zone]) => cast(value, to, &style(zone)?)?,
+        (Operation::Cast(to), [value, now, zone]) => {
+            let now = now.as_timestamp();
+            cast(
+                value,
+                to,
+                &Style {
+                    now,
+                    ..style(zone)?
+                },
+            )?
+        }
         (Operation::Fit(ty, to), [value]) => to.fit(ty, value.clone(), Coercion::Assignment)?,
         (Operation::Cut(ty, to), [value]) => to.fit(ty, value.clone(), Coercion::Explicit)?,
         (Operation::Any(_) | Operation::All(_), [_, Value::Null]) => Value::Null,

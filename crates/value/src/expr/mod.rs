@@ -49,7 +49,7 @@ pub enum Operation {
     Arithmetic(Arithmetic, Type),
     /// With a result of this type.
     Function(Function, Type),
-    /// To this type: `[value]` or `[value, zone]`. See [`Expr::cast`].
+    /// To this type: `[value]`, `[value, zone]` or `[value, now, zone]`. See [`Expr::cast`].
     Cast(Type),
     /// Rounds or pads a value to be stored. A string that is too long is an error.
     Fit(Type, Modifier),
@@ -184,5 +184,9 @@ impl Expr {
 
     pub fn time_zone() -> Self {
         Self::Apply(Operation::Service(Service::TimeZone), Vec::new())
+    }
+
+    pub fn now() -> Self {
+        Self::Apply(Operation::Service(Service::Now), Vec::new())
     }
 }

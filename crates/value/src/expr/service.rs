@@ -9,8 +9,13 @@ use crate::Type;
 /// never shipped to a shard. Its signatures are in `library`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Service {
-    /// The last operand of whatever depends on the session's time zone.
+    /// The last operand of whatever depends on the session's time zone or its style of intervals.
+    /// See [`Style::name`](crate::time::Style::name).
     TimeZone,
+    /// When the transaction began.
+    Now,
+    StatementTime,
+    ClockTime,
 
     /// A `regclass` or its like, or an array of them, from an OID or from a name.
     Reference(Type),
@@ -31,7 +36,8 @@ pub enum Volatility {
 impl Service {
     pub fn volatility(self) -> Volatility {
         match self {
-            Self::TimeZone => Volatility::Stable,
+            Self::TimeZone | Self::Now | Self::StatementTime => Volatility::Stable,
+            Self::ClockTime => Volatility::Volatile,
 
             Self::Reference(_) => Volatility::Stable,
 

@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use super::{MAX_BYTES, MAX_DEPTH, scan, too_deep, too_large};
+use super::{MAX_BYTES, MAX_DEPTH, Writer, scan, too_deep, too_large};
+use crate::time::Style;
 use crate::{Numeric, SqlError, Value};
 
 /// A JSON value of bounded depth and size. Cloning it, or taking a part of it, copies nothing.
@@ -56,7 +57,7 @@ impl Jsonb {
         let (deepest, bytes) = match &node {
             Node::Null | Node::Boolean(_) => (None, 0),
             Node::String(text) => (None, text.len()),
-            Node::Number(number) => (None, number.heap_bytes() + number.scale() as usize),
+            Node::Number(number) => (None, 3 * number.heap_bytes() + number.scale() as usize),
             Node::Array(elements) => (
                 elements.iter().map(|it| it.0.depth).chain([0]).max(),
                 elements.iter().map(Self::heap_bytes).sum(),
@@ -219,8 +220,9 @@ impl Jsonb {
     }
 
     /// The text with a line for each part, indented.
-    pub(super) fn pretty(&self) -> impl fmt::Display {
-        fmt::from_fn(|f| self.write(f, Some(0)))
+    pub(crate) fn pretty(&self) -> Result<String, SqlError> {
+        let pretty = fmt::from_fn(|f| self.write(f, Some(0)));
+        Writer::run(Style::default(), |writer| writer.push(pretty))
     }
 
     fn write(&self, f: &mut fmt::Formatter<'_>, indent: Option<usize>) -> fmt::Result {

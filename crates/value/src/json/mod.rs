@@ -5,17 +5,23 @@
 //!
 //! Left out: `jsonpath`, and the functions that fill records.
 
+mod build;
+mod document;
+mod edit;
 mod jsonb;
 mod scan;
 
+pub(crate) use self::build::{Punctuation, Writer};
+pub(crate) use self::document::Document;
+pub(crate) use self::edit::Edit;
 pub use self::jsonb::Jsonb;
 pub(crate) use self::scan::check;
 use crate::{SqlError, SqlState};
 
 /// How deeply arrays and objects may nest. Everything here recurses on the tree.
 const MAX_DEPTH: usize = 200;
-/// The most memory that one value may take: PostgreSQL's limit for `jsonb`.
-const MAX_BYTES: usize = 256 << 20;
+/// The most memory that one value may take, so that a short query cannot exhaust a node.
+const MAX_BYTES: usize = 64 << 20;
 
 fn too_deep() -> SqlError {
     let message = format!("JSON is nested more than {MAX_DEPTH} levels deep");

@@ -4,13 +4,14 @@ use std::ops::Deref;
 
 use super::Answer;
 use super::declaration::Declaration;
-use crate::time::{Style, Zone};
+use crate::time::{Style, Timestamp, Zone};
 use crate::{Array, Float, Numeric, Padded, SqlError, Type, Value};
 
 /// Dereferences to the arguments that were written, and any defaults.
 pub(crate) struct Arguments<'a> {
     values: &'a [Value],
     types: Option<&'a Value>,
+    now: Option<&'a Value>,
     zone: Option<&'a Value>,
     /// What a polymorphic result turned out to be.
     pub returns: Type,
@@ -26,6 +27,10 @@ impl<'a> Arguments<'a> {
             .with_zone
             .then(|| values.split_off_last())
             .flatten();
+        let now = declaration
+            .with_now
+            .then(|| values.split_off_last())
+            .flatten();
         let types = declaration
             .with_types
             .then(|| values.split_off_last())
@@ -36,6 +41,7 @@ impl<'a> Arguments<'a> {
         Ok(Self {
             values,
             types,
+            now,
             zone,
             returns,
         })
@@ -48,6 +54,13 @@ impl<'a> Arguments<'a> {
 
     pub fn zone(&self) -> Answer<Zone> {
         Ok(self.style()?.zone)
+    }
+
+    /// For a function declared `with now`.
+    pub fn now(&self) -> Answer<Timestamp> {
+        self.now
+            .and_then(Value::as_timestamp)
+            .ok_or_else(SqlError::ill_typed)
     }
 
     /// For a function declared `with types`. An enum is given as text.

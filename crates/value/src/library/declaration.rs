@@ -9,6 +9,7 @@
 //! | `f(days int4 = 0) -> text[]` | an argument that has a name and a default |
 //! | `each(json) -> (key text, value json)` | the columns of a set |
 //! | `age(timestamptz) -> interval with zone` | is also given the session's time zone |
+//! | `current_date() -> date with now, zone` | and the start of the transaction |
 //! | `to_json(any) -> json with types` | is also given the types of its arguments |
 //! | `mode(anyelement) -> anyelement within group` | the last argument is in `WITHIN GROUP` |
 
@@ -60,6 +61,7 @@ pub struct Declaration {
     /// If the result's columns have names.
     pub columns: Vec<Parameter>,
     pub with_types: bool,
+    pub with_now: bool,
     pub with_zone: bool,
     pub within_group: bool,
     /// Names it in messages and stored expressions, whatever else the library gains.
@@ -124,10 +126,11 @@ pub(super) fn parse(text: &str) -> Vec<Declaration> {
         Declaration {
             name: name.to_owned(),
             parameters,
-            is_variadic: written.last().is_some_and(|it| it.ends_with("...")),
+            is_variadic: written.last().is_some_and(|it| it.contains("...")),
             returns,
             columns: columns.clone(),
             with_types: notes.contains("types"),
+            with_now: notes.contains("now"),
             with_zone: notes.contains("zone"),
             within_group: notes.contains("within group"),
             fingerprint: xxh3_64(format!("{name}{oids:?}").as_bytes()) as u32,

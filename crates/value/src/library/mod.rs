@@ -11,10 +11,12 @@ mod aggregates;
 mod arguments;
 mod comparisons;
 pub(crate) mod declaration;
+mod documents;
 mod function;
 mod like;
 mod numbers;
 mod strings;
+mod times;
 
 use std::sync::{Arc, LazyLock};
 
@@ -28,9 +30,11 @@ use crate::{AggregateFunction, Operation, Service, SqlError, Type, Value};
 const FAMILIES: &[fn(&mut Library)] = &[
     aggregates::define,
     comparisons::define,
+    documents::define,
     like::define,
     numbers::define,
     strings::define,
+    times::define,
 ];
 
 /// The longest text that an expression may build, so that a short query cannot exhaust a shard.

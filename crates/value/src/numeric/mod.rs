@@ -5,6 +5,7 @@
 
 mod coefficient;
 mod formats;
+mod picture;
 mod precision;
 
 use std::cmp::Ordering;

@@ -144,9 +144,15 @@ fn complete<Callee>(
             Array::list(Type::Oid, oids.collect())?.into(),
         ));
     }
+    extra.extend(declaration.with_now.then(Expr::now));
     // What is shown of an argument that may be anything depends on the zone only for a few types.
     let is_general = |pattern: &Pattern| !matches!(pattern, Pattern::Exactly(_));
-    let is_zoned = |ty: &Type| matches!(ty.scalar(), Type::TimestampTz | Type::Record);
+    let is_zoned = |ty: &Type| {
+        matches!(
+            ty.scalar(),
+            Type::TimestampTz | Type::Interval | Type::Record
+        )
+    };
     if declaration.with_zone {
         let is_moot = patterns.iter().any(is_general) && !parameters.iter().any(is_zoned);
         extra.push(if is_moot {

@@ -25,7 +25,7 @@ impl Date {
         Err(out_of_range("date"))
     }
 
-    pub(super) fn is_finite(self) -> bool {
+    pub(crate) fn is_finite(self) -> bool {
         self != Self::INFINITY && self != Self::MINUS_INFINITY
     }
 
@@ -33,14 +33,14 @@ impl Date {
         Civil::from_days(self.0.into())
     }
 
-    pub(super) fn add_days(self, days: i64) -> Result<Self, SqlError> {
+    pub(crate) fn add_days(self, days: i64) -> Result<Self, SqlError> {
         if !self.is_finite() {
             return Ok(self);
         }
         Self::new(days.saturating_add(self.0.into()))
     }
 
-    pub(super) fn days_since(self, other: Self) -> Result<i64, SqlError> {
+    pub(crate) fn days_since(self, other: Self) -> Result<i64, SqlError> {
         if !self.is_finite() || !other.is_finite() {
             let message = "cannot subtract infinite dates";
             return Err(SqlError::new(SqlState::DATETIME_FIELD_OVERFLOW, message));
@@ -48,7 +48,7 @@ impl Date {
         Ok(i64::from(self.0) - i64::from(other.0))
     }
 
-    pub(super) fn midnight(self) -> Result<Timestamp, SqlError> {
+    pub(crate) fn midnight(self) -> Result<Timestamp, SqlError> {
         match self {
             Self::INFINITY => Ok(Timestamp::INFINITY),
             Self::MINUS_INFINITY => Ok(Timestamp::MINUS_INFINITY),
@@ -102,7 +102,7 @@ impl Time {
     }
 
     /// Moves round the clock.
-    pub(super) fn add(self, micros: i64) -> Self {
+    pub(crate) fn add(self, micros: i64) -> Self {
         Self((self.0 % DAY + micros % DAY).rem_euclid(DAY))
     }
 

@@ -36,7 +36,7 @@ impl Interval {
         }
     }
 
-    pub(super) fn from_micros(micros: i64) -> Self {
+    pub(crate) fn from_micros(micros: i64) -> Self {
         Self {
             micros,
             ..Self::default()
@@ -68,16 +68,16 @@ impl Interval {
         Self::new(left.0 + right.0, left.1 + right.1, left.2 + right.2)
     }
 
-    pub(super) fn subtract(self, other: Self) -> Result<Self, SqlError> {
+    pub(crate) fn subtract(self, other: Self) -> Result<Self, SqlError> {
         let (left, right) = (self.widen(), other.widen());
         Self::new(left.0 - right.0, left.1 - right.1, left.2 - right.2)
     }
 
-    pub(super) fn negate(self) -> Result<Self, SqlError> {
+    pub(crate) fn negate(self) -> Result<Self, SqlError> {
         Self::default().subtract(self)
     }
 
-    pub(super) fn multiply(self, factor: f64) -> Result<Self, SqlError> {
+    pub(crate) fn multiply(self, factor: f64) -> Result<Self, SqlError> {
         self.scale(|part| part * factor)
     }
 
@@ -104,7 +104,7 @@ impl Interval {
     }
 
     /// Turns each 24 hours into a day.
-    pub(super) fn justify_hours(self) -> Result<Self, SqlError> {
+    pub(crate) fn justify_hours(self) -> Result<Self, SqlError> {
         let (months, days, micros) = self.widen();
         let total = i128::from(days) * i128::from(DAY) + micros;
         let days = (total / i128::from(DAY)) as i64;
@@ -112,14 +112,14 @@ impl Interval {
     }
 
     /// Turns each 30 days into a month.
-    pub(super) fn justify_days(self) -> Result<Self, SqlError> {
+    pub(crate) fn justify_days(self) -> Result<Self, SqlError> {
         let (months, days, micros) = self.widen();
         let total = months * DAYS_IN_MONTH + days;
         Self::new(total / DAYS_IN_MONTH, total % DAYS_IN_MONTH, micros)
     }
 
     /// Does both, so that all parts have one sign.
-    pub(super) fn justify(self) -> Result<Self, SqlError> {
+    pub(crate) fn justify(self) -> Result<Self, SqlError> {
         let days = (self.span() / i128::from(DAY)) as i64;
         let micros = self.span() % i128::from(DAY);
         Self::new(days / DAYS_IN_MONTH, days % DAYS_IN_MONTH, micros)

@@ -7,13 +7,27 @@
 //! Left out: `time with time zone`, and date styles other than `ISO, MDY`.
 
 mod calendar;
+mod convert;
 mod date;
+mod extract;
+mod input;
 mod interval;
+mod make;
+mod modifier;
+mod picture;
 mod timestamp;
+mod truncate;
+mod unit;
 mod zone;
 
+pub(crate) use self::convert::convert;
 pub use self::date::{Date, Time};
+pub(crate) use self::extract::Field;
+pub use self::input::needs_clock;
+pub(crate) use self::input::parse;
 pub use self::interval::{Interval, IntervalStyle};
+use self::modifier::IntervalFields;
+pub(crate) use self::picture::{to_char, to_date, to_timestamp};
 pub use self::timestamp::Timestamp;
 pub use self::zone::Zone;
 use crate::{SqlError, SqlState};
@@ -33,6 +47,31 @@ pub struct Style {
     pub intervals: IntervalStyle,
     /// What `now` and `today` mean: the start of the transaction, if there is one.
     pub now: Option<Timestamp>,
+}
+
+/// What [`Style::name`] puts before the zone.
+const ISO_8601: &str = "iso_8601 ";
+
+impl Style {
+    /// The one text by which expressions are told of a session's zone and style of intervals.
+    pub fn name(zone: &str, intervals: IntervalStyle) -> String {
+        match intervals {
+            IntervalStyle::Postgres => zone.to_owned(),
+            IntervalStyle::Iso8601 => format!("{ISO_8601}{zone}"),
+        }
+    }
+
+    pub fn named(name: &str) -> Result<Self, SqlError> {
+        let (zone, intervals) = match name.strip_prefix(ISO_8601) {
+            Some(zone) => (zone, IntervalStyle::Iso8601),
+            None => (name, IntervalStyle::Postgres),
+        };
+        Ok(Self {
+            zone: Zone::named(zone)?,
+            intervals,
+            now: None,
+        })
+    }
 }
 
 fn out_of_range(what: &str) -> SqlError {

@@ -44,11 +44,11 @@ impl Timestamp {
         Self::new(i128::from(days) * i128::from(DAY) + i128::from(micros))
     }
 
-    pub(super) fn is_finite(self) -> bool {
+    pub(crate) fn is_finite(self) -> bool {
         self != Self::INFINITY && self != Self::MINUS_INFINITY
     }
 
-    pub(super) fn date(self) -> Date {
+    pub(crate) fn date(self) -> Date {
         match self {
             Self::INFINITY => Date::INFINITY,
             Self::MINUS_INFINITY => Date::MINUS_INFINITY,
@@ -56,7 +56,7 @@ impl Timestamp {
         }
     }
 
-    pub(super) fn time(self) -> Time {
+    pub(crate) fn time(self) -> Time {
         Time(self.0.rem_euclid(DAY))
     }
 
@@ -64,7 +64,7 @@ impl Timestamp {
         Civil::from_days(self.0.div_euclid(DAY))
     }
 
-    pub(super) fn add_micros(self, micros: i64) -> Result<Self, SqlError> {
+    pub(crate) fn add_micros(self, micros: i64) -> Result<Self, SqlError> {
         if !self.is_finite() {
             return Ok(self);
         }
@@ -72,7 +72,7 @@ impl Timestamp {
     }
 
     /// Adds months and then days by the calendar of `zone`, and then the rest by the clock.
-    pub(super) fn add(mut self, interval: Interval, zone: &Zone) -> Result<Self, SqlError> {
+    pub(crate) fn add(mut self, interval: Interval, zone: &Zone) -> Result<Self, SqlError> {
         for (months, days) in [(interval.months, 0), (0, interval.days)] {
             if self.is_finite() && (months, days) != (0, 0) {
                 let local = zone.local(self);
@@ -84,7 +84,7 @@ impl Timestamp {
     }
 
     /// The difference, in days of 24 hours and the rest.
-    pub(super) fn since(self, other: Self) -> Result<Interval, SqlError> {
+    pub(crate) fn since(self, other: Self) -> Result<Interval, SqlError> {
         if !self.is_finite() || !other.is_finite() {
             let message = "cannot subtract infinite timestamps";
             return Err(SqlError::new(SqlState::DATETIME_FIELD_OVERFLOW, message));
@@ -95,7 +95,7 @@ impl Timestamp {
     }
 
     /// The difference in months, days and the rest, as people give their age.
-    pub(super) fn age(self, birth: Self, zone: &Zone) -> Result<Interval, SqlError> {
+    pub(crate) fn age(self, birth: Self, zone: &Zone) -> Result<Interval, SqlError> {
         if !self.is_finite() || !birth.is_finite() {
             return Err(out_of_range("timestamp"));
         }
@@ -120,7 +120,7 @@ impl Timestamp {
 
     /// The start of the bin that this is in, where bins are `stride` long and one starts at
     /// `origin`.
-    pub(super) fn bin(self, stride: Interval, origin: Self) -> Result<Self, SqlError> {
+    pub(crate) fn bin(self, stride: Interval, origin: Self) -> Result<Self, SqlError> {
         if !self.is_finite() {
             return Ok(self);
         }

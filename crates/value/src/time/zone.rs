@@ -1,7 +1,7 @@
 //! Time zones. The rules are compiled in, so that all nodes of one version agree.
 
 use std::fmt;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use jiff::tz::{self, AmbiguousOffset, TimeZone, TimeZoneDatabase};
 
@@ -100,7 +100,8 @@ pub struct Zone(Rules);
 
 #[derive(Clone, Debug)]
 enum Rules {
-    Fixed(Offset),
+    /// With what its time is called, unless that is UTC or of no interest.
+    Fixed(Offset, Option<Arc<str>>),
     Changing(TimeZone),
 }
 
@@ -114,7 +115,7 @@ impl Zone {
     pub const UTC: Self = Self::fixed(Offset::UTC);
 
     pub(super) const fn fixed(offset: Offset) -> Self {
-        Self(Rules::Fixed(offset))
+        Self(Rules::Fixed(offset, None))
     }
 
     /// Checks a value for the variable `TimeZone`, which may also be hours east of Greenwich.
@@ -147,8 +148,9 @@ impl Zone {
         if let Some(zone) = DATABASE.get(name).ok().filter(|it| !it.is_unknown()) {
             return Ok(Self(Rules::Changing(zone)));
         }
-        if let Some(Offset(west)) = Offset::from_clock(split_abbreviation(name).1) {
-            return Ok(Self::fixed(Offset(-west)));
+        let (abbreviation, offset) = split_abbreviation(name);
+        if let Some(Offset(west)) = Offset::from_clock(offset) {
+            return Ok(Self(Rules::Fixed(Offset(-west), Some(abbreviation.into()))));
         }
         // Summer time for which no dates are given has those of the United States.
         let dates = if name.contains(',') {
@@ -164,11 +166,11 @@ impl Zone {
     }
 
     /// A zone as `AT TIME ZONE` names it, which may also be by an abbreviation.
-    pub(super) fn spelled(name: &str) -> Result<Self, SqlError> {
+    pub(crate) fn spelled(name: &str) -> Result<Self, SqlError> {
         Offset::from_abbreviation(name).map_or_else(|| Self::named(name), |it| Ok(Self::fixed(it)))
     }
 
-    pub(super) fn from_interval(east: Interval) -> Result<Self, SqlError> {
+    pub(crate) fn from_interval(east: Interval) -> Result<Self, SqlError> {
         if east.months != 0 || east.days != 0 {
             let message = format!("interval time zone \"{east}\" must not include months or days");
             return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message));
@@ -176,20 +178,20 @@ impl Zone {
         Ok(Self::fixed(Offset(east.micros / SECOND)))
     }
 
-    /// What the zone called `name` calls its time at `instant`, such as `CEST`.
-    pub(super) fn abbreviation(name: &str, instant: Timestamp) -> Result<String, SqlError> {
-        Ok(match Self::named(name)?.0 {
-            Rules::Fixed(_) => split_abbreviation(name).0.to_owned(),
+    /// What the time here is called at `instant`, such as `CEST`.
+    pub(super) fn abbreviation(&self, instant: Timestamp) -> String {
+        match &self.0 {
+            Rules::Fixed(_, abbreviation) => abbreviation.as_deref().unwrap_or("UTC").to_owned(),
             Rules::Changing(zone) => {
                 let info = zone.to_offset_info(for_jiff(instant.0.into()));
                 info.abbreviation().to_owned()
             }
-        })
+        }
     }
 
     pub(super) fn offset(&self, instant: Timestamp) -> Offset {
         match &self.0 {
-            Rules::Fixed(offset) => *offset,
+            Rules::Fixed(offset, _) => *offset,
             Rules::Changing(zone) => {
                 Offset(zone.to_offset(for_jiff(instant.0.into())).seconds().into())
             }
@@ -197,16 +199,21 @@ impl Zone {
     }
 
     /// What clocks here show at `instant`. It may lie some hours outside the range of timestamps.
-    pub(super) fn local(&self, instant: Timestamp) -> Timestamp {
+    pub(crate) fn local(&self, instant: Timestamp) -> Timestamp {
         self.offset(instant).local(instant)
+    }
+
+    /// [`Zone::local`], if that is in range.
+    pub(crate) fn shown(&self, instant: Timestamp) -> Result<Timestamp, SqlError> {
+        instant.add_micros(self.offset(instant).0 * SECOND)
     }
 
     /// When clocks here show `micros` past midnight on the day `days`. A time that they skip or
     /// repeat is read with the smaller offset, which is that of winter.
-    pub(super) fn instant(&self, days: i64, micros: i64) -> Result<Timestamp, SqlError> {
+    pub(crate) fn instant(&self, days: i64, micros: i64) -> Result<Timestamp, SqlError> {
         let local = i128::from(days) * i128::from(DAY) + i128::from(micros);
         let east = match &self.0 {
-            Rules::Fixed(offset) => offset.0,
+            Rules::Fixed(offset, _) => offset.0,
             Rules::Changing(zone) => {
                 let shown = tz::Offset::UTC.to_datetime(for_jiff(local));
                 match zone.to_ambiguous_timestamp(shown).offset() {
@@ -220,7 +227,7 @@ impl Zone {
     }
 
     /// [`Zone::instant`] for a timestamp, which may be infinite.
-    pub(super) fn instant_of(&self, local: Timestamp) -> Result<Timestamp, SqlError> {
+    pub(crate) fn instant_of(&self, local: Timestamp) -> Result<Timestamp, SqlError> {
         if !local.is_finite() {
             return Ok(local);
         }

@@ -1,7 +1,7 @@
 //! Reading values from text.
 
 use super::{bytea, split_digits, trim};
-use crate::time::Style;
+use crate::time::{self, Style};
 use crate::{Array, Padded, SqlError, SqlState, Type, Value, float, json};
 
 /// A longer name is cut short.
@@ -24,7 +24,7 @@ pub fn parse_in(ty: Type, text: &str, style: &Style) -> Result<Value, SqlError> 
         Type::Bytea => bytea::parse(text)?.into(),
         Type::Uuid => Value::Uuid(parse_uuid(text).ok_or_else(|| ty.invalid_syntax(text))?),
         Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval => {
-            return Err(SqlError::unsupported(format!("input of type {ty}")));
+            time::parse(ty, text, style)?
         }
         Type::Json => json::check(text).map(|_| text)?.into(),
         Type::Jsonb => Value::Jsonb(text.parse()?),

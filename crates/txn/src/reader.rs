@@ -33,6 +33,13 @@ impl Reader {
         self.snapshot.timestamp
     }
 
+    /// What this one reads is not checked at a serializable commit.
+    #[must_use]
+    pub fn unnoted(mut self) -> Self {
+        self.snapshot.notes = None;
+        self
+    }
+
     /// The row at each key, if there is one.
     pub async fn get(&self, keys: &[Key]) -> Result<Vec<Option<Bytes>>, TxnError> {
         let mut rows = Vec::with_capacity(keys.len());

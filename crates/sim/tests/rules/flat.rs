@@ -21,10 +21,15 @@ async fn cost(bank: &Bank<'_>, reader: &mut Teller) -> u64 {
     let reads = || nodes.iter().map(|it| it.drive().store_reads()).sum::<u64>();
     // The first time, the coordinator may have to read the catalog too.
     reader.balances().await;
-    let before = reads();
-    reader.balances().await;
-    assert!(reads() > before);
-    reads() - before
+    // The leaders' own rounds read the store now and then, which can only add to a count.
+    let mut least = u64::MAX;
+    for _ in 0..5 {
+        let before = reads();
+        reader.balances().await;
+        least = least.min(reads() - before);
+    }
+    assert!(least > 0);
+    least
 }
 
 #[test]

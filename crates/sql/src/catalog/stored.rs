@@ -104,7 +104,10 @@ impl Loaded {
         let changed = changed.filter(|(entry, new)| self.revisions.get(entry) != Some(new));
         let changed: Vec<Entry> = changed.map(|(entry, _)| *entry).collect();
         let keys: Vec<Key> = changed.iter().map(|entry| entry.key()).collect();
-        for (entry, row) in changed.into_iter().zip(txn.get(&keys).await?) {
+        for (entry, row) in changed
+            .into_iter()
+            .zip(txn.reader().unnoted().get(&keys).await?)
+        {
             let row = row.ok_or_else(|| damaged("it is listed, but not there"))?;
             match entry.kind {
                 Kind::Gate => catalog.set_gate(entry.oid, decode(&row)?),
@@ -129,7 +132,7 @@ async fn list(database: Oid, txn: &Transaction) -> Result<BTreeMap<Entry, i64>, 
         order: Vec::new(),
         limit: None,
     };
-    let mut pages = txn.scan(Scan {
+    let mut pages = txn.reader().unnoted().scan(Scan {
         direction: value::Direction::Ascending,
         span: key::span(DEFINITIONS, &[integer(database)], Unbounded, Unbounded),
         slot: Some(key::slot(&integer(database))),

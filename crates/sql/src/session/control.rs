@@ -4,9 +4,12 @@ use value::{SqlError, SqlState, Type, Value};
 
 use super::course::not_blind;
 use super::{Block, Session};
-use crate::variables::{self, DEFAULT_READ_ONLY, Moment, READ_ONLY};
+use crate::variables::{self, DEFAULT_ISOLATION, DEFAULT_READ_ONLY, ISOLATION, Moment, READ_ONLY};
 use crate::{CommandTag, Failure, ResultColumn, RowSink};
-use syntax::ast::{Discard, IsolationLevel, SessionStatement, SetScope, TransactionMode};
+use syntax::ast::{Discard, SessionStatement, SetScope, TransactionMode};
+
+const THIS_BLOCK: [&str; 2] = [ISOLATION.name, READ_ONLY.name];
+const LATER_BLOCKS: [&str; 2] = [DEFAULT_ISOLATION.name, DEFAULT_READ_ONLY.name];
 
 /// How a session statement ended.
 pub struct Completion {
@@ -64,10 +67,8 @@ impl Session {
         match statement {
             Begin(modes) => self.begin(modes).map(|()| "BEGIN"),
             StartTransaction(modes) => self.begin(modes).map(|()| "START TRANSACTION"),
-            SetTransaction(modes) => self.set_modes(modes, READ_ONLY.name).map(|()| "SET"),
-            SetTransactionDefaults(modes) => self
-                .set_modes(modes, DEFAULT_READ_ONLY.name)
-                .map(|()| "SET"),
+            SetTransaction(modes) => self.set_modes(modes, THIS_BLOCK).map(|()| "SET"),
+            SetTransactionDefaults(modes) => self.set_modes(modes, LATER_BLOCKS).map(|()| "SET"),
             Set {
                 name,
                 values,
@@ -110,21 +111,27 @@ impl Session {
     }
 
     fn begin(&mut self, modes: &[TransactionMode]) -> Result<(), SqlError> {
-        self.set_modes(modes, READ_ONLY.name)?;
+        self.set_modes(modes, THIS_BLOCK)?;
         self.state.block = Block::Explicit;
         Ok(())
     }
 
-    /// Applies `modes` to this transaction or to later ones, by which `read_only` is given.
-    fn set_modes(&mut self, modes: &[TransactionMode], read_only: &str) -> Result<(), SqlError> {
+    /// Applies `modes` to this transaction or to later ones, by which variables are named.
+    fn set_modes(
+        &mut self,
+        modes: &[TransactionMode],
+        [isolation, read_only]: [&str; 2],
+    ) -> Result<(), SqlError> {
         modes.iter().try_for_each(|mode| match mode {
-            TransactionMode::Isolation(level) => variables::check_isolation(level_name(*level)),
+            TransactionMode::Isolation(level) => {
+                self.set(isolation, Some(level.name()), SetScope::Session)
+            }
             TransactionMode::Access(access) => self.set(
                 read_only,
                 Some(variables::read_only_text(*access)),
                 SetScope::Session,
             ),
-            // As in PostgreSQL, these mean nothing below SERIALIZABLE.
+            // Every snapshot is safe from the start: a transaction that only reads never fails.
             TransactionMode::Deferrable | TransactionMode::NotDeferrable => Ok(()),
         })
     }
@@ -201,13 +208,4 @@ fn misplaced(statement: &SessionStatement, block: Block) -> Option<SqlError> {
         _ => return None,
     };
     Some(SqlError::new(state, message))
-}
-
-fn level_name(level: IsolationLevel) -> &'static str {
-    match level {
-        IsolationLevel::ReadUncommitted => "read uncommitted",
-        IsolationLevel::ReadCommitted => "read committed",
-        IsolationLevel::RepeatableRead => "repeatable read",
-        IsolationLevel::Serializable => "serializable",
-    }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use value::{SqlError, SqlState, Value};
 
-use super::{Block, Session, ongoing};
+use super::{Block, Session};
 use crate::execute::Reading;
 use crate::{Failure, Invocation, Origin, Prepared, ResultColumn, RowSink};
 use syntax::ast::{Motion, Statement};
@@ -70,9 +70,8 @@ impl Session {
         }
         self.start(statement)?;
         self.course.turn_ordinary()?;
-        let predecessor = self.predecessor.take();
-        let transaction = ongoing(&self.engine, &mut self.transaction, predecessor).await?;
-        self.guess.check_snapshot(transaction)?;
+        self.take_snapshot().await?;
+        let transaction = self.transaction.as_mut().expect("it has a snapshot");
         let invocation = Invocation {
             prepared,
             origin,

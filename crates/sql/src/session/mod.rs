@@ -50,6 +50,8 @@ pub struct Session {
     state: State,
     /// Present from the block's first statement that touches data. Dropping it rolls it back.
     transaction: Option<Transaction>,
+    /// Whether it was taken to describe a statement, and will also do to run one.
+    is_snapshot_unused: bool,
     cursors: Cursors,
     course: Course,
     guess: Guess,
@@ -91,6 +93,7 @@ impl Session {
             caller,
             state,
             transaction: None,
+            is_snapshot_unused: false,
             cursors: Cursors::default(),
             course: Course::Open,
             guess: Guess::Allowed,
@@ -135,6 +138,7 @@ impl Session {
 
     /// The client is being answered, so there is no going back to any checkpoint.
     pub fn note_answered(&mut self) {
+        self.is_snapshot_unused = false;
         self.transaction
             .iter_mut()
             .for_each(Transaction::forgo_rerun);
@@ -186,19 +190,23 @@ impl Session {
         if self.has_cursors() {
             Box::pin(self.shield_cursors(prepared.statement())).await?;
         }
-        let caller = &self.caller;
         let invocation = Invocation {
             prepared,
             origin,
             parameters,
-            caller,
+            caller: &self.caller,
         };
         if let Some(tag) = self.course.answer(&self.engine, invocation)? {
             return Ok(tag);
         }
-        let predecessor = self.predecessor.take();
-        let transaction = ongoing(&self.engine, &mut self.transaction, predecessor).await?;
-        self.guess.check_snapshot(transaction)?;
+        self.take_snapshot().await?;
+        let transaction = self.transaction.as_mut().expect("it has a snapshot");
+        let invocation = Invocation {
+            prepared,
+            origin,
+            parameters,
+            caller: &self.caller,
+        };
         self.engine.execute(invocation, transaction, sink).await
     }
 
@@ -210,9 +218,8 @@ impl Session {
         self.start(prepared.statement())?;
         self.shield_cursors(prepared.statement()).await?;
         self.course.turn_ordinary()?;
-        let predecessor = self.predecessor.take();
-        let transaction = ongoing(&self.engine, &mut self.transaction, predecessor).await?;
-        self.guess.check_snapshot(transaction)?;
+        self.take_snapshot().await?;
+        let transaction = self.transaction.as_mut().expect("it has a snapshot");
         let loader = self
             .engine
             .load(prepared, &self.caller, transaction)
@@ -305,18 +312,5 @@ impl Session {
                 format!("{name} cannot run inside a transaction block"),
             )),
         }
-    }
-}
-
-/// The block's transaction, which begins now if this is its first statement.
-async fn ongoing<'a>(
-    engine: &Engine,
-    transaction: &'a mut Option<Transaction>,
-    predecessor: Option<Transaction>,
-) -> Result<&'a mut Transaction, Failure> {
-    match (transaction, predecessor) {
-        (Some(transaction), _) => Ok(transaction),
-        (none, Some(failed)) => Ok(none.insert(engine.coordinator().begin_again(failed).await?)),
-        (none, None) => Ok(none.insert(engine.begin().await?)),
     }
 }

@@ -1,16 +1,58 @@
-//! `SET TRANSACTION SNAPSHOT`: reads as another transaction does, or as of an earlier time.
+//! Which snapshot a statement reads: its transaction's, its own at READ COMMITTED, or one imported.
 //!
+//! `SET TRANSACTION SNAPSHOT` reads as another transaction does, or as of an earlier time.
 //! A snapshot is only a timestamp, so its name works on any coordinator, and outlives its exporter.
 
 use base::Timestamp;
 use jiff::SignedDuration;
-use txn::Transaction;
+use syntax::ast::IsolationLevel;
+use txn::{Isolation, Transaction};
 use value::{SqlError, SqlState};
 
 use super::Session;
 use crate::Failure;
 
 impl Session {
+    /// Readies the block's transaction for a statement. It begins now, if this is its first.
+    pub(super) async fn take_snapshot(&mut self) -> Result<(), Failure> {
+        if self.transaction.is_some() {
+            self.refresh_snapshot().await?;
+        } else {
+            let mut transaction = match self.predecessor.take() {
+                Some(failed) => self.engine.coordinator().begin_again(failed).await?,
+                None => self.engine.begin().await?,
+            };
+            transaction.isolate(self.isolation());
+            self.transaction = Some(transaction);
+        }
+        self.is_snapshot_unused = false;
+        let transaction = self.transaction.as_ref().expect("it has begun");
+        self.guess.check_snapshot(transaction)
+    }
+
+    /// At READ COMMITTED, lets the next statement see all that has been acknowledged by now.
+    pub(super) async fn refresh_snapshot(&mut self) -> Result<(), Failure> {
+        if let Some(transaction) = &mut self.transaction
+            && transaction.isolation() == Isolation::ReadCommitted
+            && !self.is_snapshot_unused
+            && !base::planted!("keep-the-first-statements-snapshot")
+        {
+            Box::pin(transaction.refresh()).await?;
+            self.is_snapshot_unused = true;
+        }
+        Ok(())
+    }
+
+    fn isolation(&self) -> Isolation {
+        match self.caller.variables.isolation() {
+            IsolationLevel::ReadUncommitted | IsolationLevel::ReadCommitted => {
+                Isolation::ReadCommitted
+            }
+            IsolationLevel::RepeatableRead => Isolation::RepeatableRead,
+            IsolationLevel::Serializable => Isolation::Serializable,
+        }
+    }
+
     /// Whether a rerun would have the same snapshot, and so meet the same conflict.
     pub fn has_imported_snapshot(&self) -> bool {
         (self.transaction.as_ref()).is_some_and(Transaction::has_imported_snapshot)
@@ -20,6 +62,10 @@ impl Session {
         if self.transaction.is_some() {
             let message = "SET TRANSACTION SNAPSHOT must be called before any query";
             return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message).into());
+        }
+        if self.isolation() == Isolation::ReadCommitted {
+            let message = "a snapshot-importing transaction must have isolation level SERIALIZABLE or REPEATABLE READ";
+            return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message).into());
         }
         self.course.turn_ordinary()?;
         let mut transaction = self.engine.begin().await?;
@@ -33,6 +79,7 @@ impl Session {
         if snapshot > now {
             return Err(invalid(name).with_detail("It is in the future.").into());
         }
+        transaction.isolate(self.isolation());
         transaction.import_snapshot(snapshot);
         self.transaction = Some(transaction);
         Ok(())

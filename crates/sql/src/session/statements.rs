@@ -132,6 +132,7 @@ impl Session {
         if let Some(description) = self.guess_description(prepared) {
             return Ok(description);
         }
+        self.refresh_snapshot().await?;
         match &self.transaction {
             Some(transaction) => {
                 self.engine

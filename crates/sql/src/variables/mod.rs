@@ -10,12 +10,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use base::HashMap;
-use syntax::ast::{Access, SetScope};
+use syntax::ast::{Access, IsolationLevel, SetScope};
 use system::Setting;
 use value::{SqlError, SqlState};
 
-pub use rule::check_isolation;
-pub use table::{DEFAULT_READ_ONLY, READ_ONLY};
+pub use table::{DEFAULT_ISOLATION, DEFAULT_READ_ONLY, ISOLATION, READ_ONLY};
 
 use crate::POSTGRES_VERSION;
 use rule::Rule;
@@ -91,6 +90,7 @@ pub struct Variables {
     current: RefCell<Rc<Values>>,
     /// The open block's. Meaningless while idle.
     access: Cell<Access>,
+    isolation: Cell<IsolationLevel>,
 }
 
 impl Variables {
@@ -104,9 +104,9 @@ impl Variables {
         values.set(table::SEARCH_PATH.name, table::SEARCH_PATH.default)?;
         for (name, text) in parameters {
             let (name, text) = accept(name, text, user)?;
-            if name == READ_ONLY.name {
+            if name == READ_ONLY.name || name == ISOLATION.name {
                 let feature = format!("setting \"{name}\" at login");
-                let hint = "Set default_transaction_read_only.";
+                let hint = format!("Set default_{name}.");
                 return Err(SqlError::unsupported(feature).with_hint(hint));
             }
             values.set(&name, &text)?;
@@ -118,6 +118,7 @@ impl Variables {
             lasting: values.clone().into(),
             current: values.into(),
             access: Access::ReadWrite.into(),
+            isolation: IsolationLevel::RepeatableRead.into(),
         })
     }
 
@@ -139,6 +140,9 @@ impl Variables {
     fn shown(&self, variable: &Variable) -> String {
         if variable.name == READ_ONLY.name {
             return read_only_text(self.access()).to_owned();
+        }
+        if variable.name == ISOLATION.name {
+            return self.isolation().name().to_owned();
         }
         self.get(variable).to_owned()
     }
@@ -180,6 +184,14 @@ impl Variables {
         rule::access(&self.get(&DEFAULT_READ_ONLY))
     }
 
+    pub fn isolation(&self) -> IsolationLevel {
+        self.isolation.get()
+    }
+
+    fn default_isolation(&self) -> IsolationLevel {
+        rule::isolation(&self.get(&DEFAULT_ISOLATION))
+    }
+
     pub fn statement_timeout(&self) -> Option<Duration> {
         match &*self.get(&table::STATEMENT_TIMEOUT) {
             "0" => None,
@@ -207,6 +219,7 @@ impl Variables {
             Some(variable) if variable.name == READ_ONLY.name => {
                 read_only_text(self.default_access())
             }
+            Some(variable) if variable.name == ISOLATION.name => self.default_isolation().name(),
             Some(variable) => self.initial.get(variable),
             None => (self.initial.texts.get(&*name.to_ascii_lowercase())).map_or("", |text| text),
         };
@@ -214,6 +227,9 @@ impl Variables {
         let (name, text) = accept(name, text.unwrap_or(initial), user)?;
         if name == READ_ONLY.name {
             return self.set_access(rule::access(&text), moment);
+        }
+        if name == ISOLATION.name {
+            return self.set_isolation(rule::isolation(&text), moment);
         }
         if scope == SetScope::Session {
             Rc::make_mut(&mut self.lasting.borrow_mut()).set(&name, &text)?;
@@ -234,6 +250,15 @@ impl Variables {
         Ok(())
     }
 
+    fn set_isolation(&self, level: IsolationLevel, moment: Moment) -> Result<(), SqlError> {
+        if level != self.isolation() && moment == Moment::AfterQuery {
+            let message = "SET TRANSACTION ISOLATION LEVEL must be called before any query";
+            return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
+        }
+        self.isolation.set(level);
+        Ok(())
+    }
+
     pub fn reset_all(&mut self) {
         *self.lasting.get_mut() = self.initial.clone();
         *self.current.get_mut() = self.initial.clone();
@@ -241,6 +266,7 @@ impl Variables {
 
     pub fn open_block(&mut self) {
         self.access.set(self.default_access());
+        self.isolation.set(self.default_isolation());
     }
 
     pub fn commit(&mut self) {

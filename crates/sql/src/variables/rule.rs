@@ -2,12 +2,10 @@
 
 use std::time::Duration;
 
-use syntax::ast::Access;
+use syntax::ast::{Access, IsolationLevel};
 use value::{SqlError, SqlState, Type, Value, wire};
 
 use super::table::Variable;
-
-pub const REPEATABLE_READ: &str = "repeatable read";
 
 #[derive(Clone, Copy)]
 pub enum Rule {
@@ -77,7 +75,10 @@ impl Variable {
             Rule::OneOf(words) => among(words).ok_or_else(invalid)?,
             Rule::Only(words) => among(words).ok_or_else(unsupported)?,
             Rule::Names => names(text).map(|_| text).ok_or_else(invalid)?,
-            Rule::Isolation => check_isolation(&lower).map(|()| &*lower)?,
+            Rule::Isolation => (IsolationLevel::ALL.iter())
+                .map(|level| level.name())
+                .find(|name| *name == lower)
+                .ok_or_else(invalid)?,
             Rule::Encoding => encoding(&lower).ok_or_else(unsupported)?,
             Rule::DateStyle => date_style(&lower).ok_or_else(unsupported)?,
             Rule::Span => &span(&lower).map(span_text).ok_or_else(invalid)?,
@@ -86,13 +87,12 @@ impl Variable {
     }
 }
 
-pub fn check_isolation(level: &str) -> Result<(), SqlError> {
-    if level == REPEATABLE_READ {
-        return Ok(());
-    }
-    let feature = format!("isolation level {}", level.to_ascii_uppercase());
-    Err(SqlError::unsupported(feature)
-        .with_hint("Use REPEATABLE READ, the default, which is snapshot isolation."))
+/// The meaning of an accepted value of a variable that names an isolation level.
+pub fn isolation(name: &str) -> IsolationLevel {
+    IsolationLevel::ALL
+        .into_iter()
+        .find(|level| level.name() == name)
+        .expect("it was accepted")
 }
 
 /// The meaning of an accepted value of a variable that says whether to be read-only.

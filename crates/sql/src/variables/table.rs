@@ -2,7 +2,7 @@
 
 use value::{SqlError, SqlState};
 
-use super::rule::{REPEATABLE_READ, Rule};
+use super::rule::Rule;
 
 pub struct Variable {
     pub name: &'static str,
@@ -26,6 +26,14 @@ pub const STATEMENT_TIMEOUT: Variable = variable("statement_timeout", "0", Rule:
 pub const READ_ONLY: Variable = variable("transaction_read_only", "off", Rule::Boolean);
 pub const DEFAULT_READ_ONLY: Variable =
     variable("default_transaction_read_only", "off", Rule::Boolean);
+/// Also belongs to the block.
+pub const ISOLATION: Variable =
+    variable("transaction_isolation", "repeatable read", Rule::Isolation);
+pub const DEFAULT_ISOLATION: Variable = variable(
+    "default_transaction_isolation",
+    "repeatable read",
+    Rule::Isolation,
+);
 pub const LEAST_SEVERITY: Variable = variable("client_min_messages", "notice", SEVERITIES);
 
 const SEVERITIES: Rule = Rule::OneOf(&[
@@ -58,11 +66,7 @@ static UNREPORTED: &[Variable] = &[
     LEAST_SEVERITY,
     variable("default_table_access_method", "heap", Rule::Only(&["heap"])),
     variable("default_tablespace", "", Rule::Only(&["", "pg_default"])),
-    variable(
-        "default_transaction_isolation",
-        REPEATABLE_READ,
-        Rule::Isolation,
-    ),
+    DEFAULT_ISOLATION,
     variable("default_with_oids", "off", Rule::Fixed),
     // Any of these asks for the shortest digits that read back exactly.
     variable("extra_float_digits", "1", Rule::Only(&["1", "2", "3"])),
@@ -94,7 +98,7 @@ static UNREPORTED: &[Variable] = &[
     variable("ssl", "off", Rule::Fact),
     STATEMENT_TIMEOUT,
     variable("synchronous_commit", "on", Rule::Fixed),
-    variable("transaction_isolation", REPEATABLE_READ, Rule::Isolation),
+    ISOLATION,
     READ_ONLY,
     variable("transform_null_equals", "off", Rule::Fixed),
 ];

@@ -9,6 +9,8 @@ use crate::{Catalog, Enum, Oid, Relation, Schema};
 pub struct Namespace {
     pub catalog: Rc<Catalog>,
     pub path: SearchPath,
+    /// That of a literal which names none.
+    pub zone: value::time::Zone,
 }
 
 impl Namespace {

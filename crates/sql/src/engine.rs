@@ -209,6 +209,10 @@ impl Engine {
         &self.executor
     }
 
+    pub(crate) fn wall_time(&self) -> value::time::Timestamp {
+        value::time::Timestamp::from_unix(self.host.wall_clock())
+    }
+
     pub(crate) fn coordinator(&self) -> &Coordinator {
         &self.executor.coordinator
     }
@@ -322,11 +326,13 @@ fn parameters_for(plan: &Plan, invocation: Invocation<'_>) -> Option<Arc<[Value]
         Origin::Nowhere => types.is_empty().then_some(parameters),
         Origin::Bound(described) => (*described == plan.description).then_some(parameters),
         Origin::Lifted(_) => {
+            let style = invocation.caller.input_style();
             for (place, (literal, &ty)) in invocation.parameters.iter().zip(types).enumerate() {
                 if let Value::Text(text) = literal
                     && ty != Type::Text
                 {
-                    Arc::make_mut(&mut parameters)[place] = wire::parse(ty, text).ok()?;
+                    Arc::make_mut(&mut parameters)[place] =
+                        wire::parse_in(ty, text, &style).ok()?;
                 }
             }
             Some(parameters)

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use base::Timestamp;
 use schema::{Oid, SearchPath};
+use value::time::{self, Style};
 use value::{SqlError, Value};
 
 use crate::variables::Variables;
@@ -37,6 +38,9 @@ pub struct Caller {
     pub database_oid: Oid,
     pub last_commit: Option<Timestamp>,
     pub(crate) variables: Variables,
+    /// When the block was opened, by this coordinator's wall clock: what `now()` gives.
+    pub(crate) block_time: time::Timestamp,
+    pub(crate) statement_time: time::Timestamp,
 }
 
 impl Caller {
@@ -44,6 +48,15 @@ impl Caller {
         Outlook {
             database: self.database_oid,
             search_path: self.variables.search_path().into(),
+            style: self.variables.style_name(),
+        }
+    }
+
+    /// How dates and times are read in the open block.
+    pub(crate) fn input_style(&self) -> Style {
+        Style {
+            now: Some(self.block_time),
+            ..Style::clone(&self.variables.style())
         }
     }
 }
@@ -53,6 +66,8 @@ impl Caller {
 pub struct Outlook {
     pub database: Oid,
     pub search_path: SearchPath,
+    /// A literal may leave out its time zone.
+    pub style: Arc<str>,
 }
 
 /// Where a statement's results go.

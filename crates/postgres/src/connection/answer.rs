@@ -1,7 +1,10 @@
 //! Carries a running statement's rows and notices to its client.
 
+use std::rc::Rc;
+
 use smallvec::SmallVec;
 use sql::{ResultColumn, RowSink, Severity};
+use value::time::Style;
 use value::{SqlError, SqlState, Type, Value};
 
 use crate::copy::Encoder;
@@ -74,6 +77,7 @@ impl Shape for Encoder {
 /// Ordinary rows.
 pub struct Rows<'a> {
     formats: &'a Formats,
+    style: Rc<Style>,
     types: SmallVec<[Type; 16]>,
     destination: Destination,
 }
@@ -90,16 +94,22 @@ enum Destination {
 }
 
 impl<'a> Rows<'a> {
-    pub fn undescribed(formats: &'a Formats) -> Self {
+    pub fn undescribed(formats: &'a Formats, style: Rc<Style>) -> Self {
         let destination = Destination::Undescribed;
         Self {
             formats,
+            style,
             types: SmallVec::new(),
             destination,
         }
     }
 
-    pub fn of_portal(formats: &'a Formats, wanted: usize, room_bytes: usize) -> Self {
+    pub fn of_portal(
+        formats: &'a Formats,
+        style: Rc<Style>,
+        wanted: usize,
+        room_bytes: usize,
+    ) -> Self {
         let destination = Destination::Portal {
             wanted,
             held: Replies::default(),
@@ -107,6 +117,7 @@ impl<'a> Rows<'a> {
         };
         Self {
             formats,
+            style,
             types: SmallVec::new(),
             destination,
         }
@@ -150,7 +161,7 @@ impl Shape for Rows<'_> {
                     .with_hint("Fetch without a row limit, or use LIMIT or COPY."));
             }
         };
-        replies.data_row(row, &self.types, self.formats);
+        replies.data_row(row, &self.types, self.formats, &self.style);
         Ok(())
     }
 }

@@ -66,7 +66,7 @@ impl Connection<'_> {
         row_limit: usize,
     ) -> Result<(), Error> {
         let (cursor, wanted) = (self.cursor(name).await?, row_limit as u64);
-        let mut rows = Rows::of_portal(formats, row_limit, 0);
+        let mut rows = Rows::of_portal(formats, self.session.output_style(), row_limit, 0);
         match (self.fetch(&cursor, Motion::Forward(wanted), &mut rows)).await? {
             count if count == wanted => self.output.replies.bare(Bare::PortalSuspended),
             count => (self.output.replies).command_complete(CommandTag::Select(count)),

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use sql::ast::Statement;
 use sql::{CommandTag, Described, Origin, Prepared, ResultColumn};
+use value::time::Style;
 use value::{SqlError, SqlState, Type, Value, wire};
 
 use super::Connection;
@@ -34,7 +35,11 @@ impl Connection<'_> {
         if let Some(prepared) = &statement.prepared {
             self.session.admit(prepared)?;
         }
-        let parameters = read_parameters(&bind, &statement.description.parameters)?;
+        let parameters = read_parameters(
+            &bind,
+            &statement.description.parameters,
+            &self.session.input_style(),
+        )?;
         let formats = bind.result_formats;
         if let Some(columns) = self.progress.portals.columns_of(&statement) {
             formats.check_count(columns.len(), "columns")?;
@@ -78,7 +83,8 @@ impl Connection<'_> {
                     parameters: &parameters,
                 };
                 let room_bytes = self.progress.portals.room_bytes();
-                let mut rows = Rows::of_portal(&formats, row_limit, room_bytes);
+                let mut rows =
+                    Rows::of_portal(&formats, self.session.output_style(), row_limit, room_bytes);
                 let tag = self.run(call, &mut rows).await?;
                 match rows.into_held() {
                     Some(held) => (statement, Bytes::from(held.bytes), tag, true),
@@ -151,7 +157,11 @@ fn declared_type(oid: u32) -> Result<Option<Type>, SqlError> {
     }
 }
 
-fn read_parameters(bind: &Bind<'_>, types: &[Type]) -> Result<Arc<[Value]>, SqlError> {
+fn read_parameters(
+    bind: &Bind<'_>,
+    types: &[Type],
+    style: &Style,
+) -> Result<Arc<[Value]>, SqlError> {
     let (given, needed) = (bind.parameters.len(), types.len());
     bind.parameter_formats.check_count(given, "parameters")?;
     if given != needed {
@@ -167,13 +177,8 @@ fn read_parameters(bind: &Bind<'_>, types: &[Type]) -> Result<Arc<[Value]>, SqlE
     let mut parameters: Arc<[Value]> = repeat_n(Value::Null, needed).collect();
     for (index, value) in Arc::make_mut(&mut parameters).iter_mut().enumerate() {
         if let Some(bytes) = bind.parameters[index] {
-            *value = wire::read(
-                types[index],
-                bind.parameter_formats.of(index),
-                bytes,
-                &value::time::Style::default(),
-            )
-            .map_err(|error| error.with_context(format!("parameter ${}", index + 1)))?;
+            *value = wire::read(types[index], bind.parameter_formats.of(index), bytes, style)
+                .map_err(|error| error.with_context(format!("parameter ${}", index + 1)))?;
         }
     }
     Ok(parameters)

@@ -45,7 +45,10 @@ impl Connection<'_> {
             parameters: &statement.literals,
         };
         let tag = self
-            .run(call, &mut Rows::undescribed(&Formats::default()))
+            .run(
+                call,
+                &mut Rows::undescribed(&Formats::default(), self.session.output_style()),
+            )
             .await?;
         let next = next + 1;
         if next < statements.len() {

@@ -95,10 +95,18 @@ impl Connection<'_> {
         let dialect = Dialect::new(options, Direction::In)?;
         let host = &self.service.host;
         let stop = interruption(host, &self.seat, self.session.statement_timeout());
+        self.session.open_implicit_block();
+        let style = self.session.input_style();
         let work = async {
             let (loader, transaction) = self.session.load(prepared).await?;
             let (format, columns) = (dialect.format(), loader.columns().len());
-            let source = copy::Source::new(dialect, &loader, &mut self.progress.batch, self.input)?;
+            let source = copy::Source::new(
+                dialect,
+                style,
+                &loader,
+                &mut self.progress.batch,
+                self.input,
+            )?;
             self.output
                 .replies
                 .copy_response(Direction::In, format, columns);
@@ -113,7 +121,10 @@ impl Connection<'_> {
         call: Call<'_>,
         options: &[CopyOption],
     ) -> Result<CommandTag, Error> {
-        let mut encoder = copy::Encoder::new(Dialect::new(options, Direction::Out)?);
+        let mut encoder = copy::Encoder::new(
+            Dialect::new(options, Direction::Out)?,
+            self.session.output_style(),
+        );
         let tag = self.run_on_data(call, &mut encoder).await?;
         encoder.finish(&mut self.output.replies)?;
         Ok(tag)

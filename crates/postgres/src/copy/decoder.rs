@@ -2,6 +2,7 @@
 
 use bytes::{Buf, BytesMut};
 use sql::ResultColumn;
+use value::time::Style;
 use value::{SqlError, SqlState, Value, wire};
 
 use super::csv::{NullRule, Quoting};
@@ -21,6 +22,7 @@ enum Stage {
 
 pub struct Decoder {
     dialect: Dialect,
+    style: Style,
     table: String,
     columns: Vec<ResultColumn>,
     null_rules: Vec<NullRule>,
@@ -48,7 +50,12 @@ pub struct Row {
 }
 
 impl Decoder {
-    pub fn new(dialect: Dialect, table: &str, columns: &[ResultColumn]) -> Result<Self, SqlError> {
+    pub fn new(
+        dialect: Dialect,
+        style: Style,
+        table: &str,
+        columns: &[ResultColumn],
+    ) -> Result<Self, SqlError> {
         let forced = dialect.force_null.resolve(columns)?.into_iter();
         let null_rules = forced
             .zip(dialect.force_not_null.resolve(columns)?)
@@ -60,6 +67,7 @@ impl Decoder {
         let has_header = dialect.layout == Layout::Binary || dialect.header != Header::Absent;
         Ok(Self {
             dialect,
+            style,
             table: table.to_owned(),
             columns: columns.to_vec(),
             null_rules,
@@ -207,14 +215,7 @@ impl Decoder {
         }
         let mut values = Vec::with_capacity(count);
         for (field, column) in self.record.fields().zip(&self.columns) {
-            let read = |bytes| {
-                wire::read(
-                    column.ty,
-                    self.dialect.format(),
-                    bytes,
-                    &value::time::Style::default(),
-                )
-            };
+            let read = |bytes| wire::read(column.ty, self.dialect.format(), bytes, &self.style);
             values.push(field.map_or(Ok(Value::Null), read).map_err(|error| {
                 let (table, column) = (&self.table, &column.name);
                 error.with_context(format!("COPY {table}, line {line}, column {column}"))

@@ -1,6 +1,9 @@
 //! Turns rows of values into the messages of COPY TO.
 
+use std::rc::Rc;
+
 use sql::ResultColumn;
+use value::time::Style;
 use value::wire::{self, Format};
 use value::{SqlError, Type, Value};
 
@@ -10,6 +13,7 @@ use crate::wire::{Bare, Direction, Formats, Replies, put_fields};
 
 pub struct Encoder {
     dialect: Dialect,
+    style: Rc<Style>,
     types: Vec<Type>,
     /// Whether each column is always quoted.
     force_quote: Vec<bool>,
@@ -22,9 +26,10 @@ pub struct Encoder {
 }
 
 impl Encoder {
-    pub fn new(dialect: Dialect) -> Self {
+    pub fn new(dialect: Dialect, style: Rc<Style>) -> Self {
         Self {
             dialect,
+            style,
             types: Vec::new(),
             force_quote: Vec::new(),
             refusal: None,
@@ -59,7 +64,13 @@ impl Encoder {
         replies.copy_data(|out| match self.dialect.layout {
             Layout::Binary => {
                 out.extend_from_slice(std::mem::take(&mut self.prefix));
-                put_fields(out, row, &self.types, &Formats::all(Format::Binary));
+                put_fields(
+                    out,
+                    row,
+                    &self.types,
+                    &Formats::all(Format::Binary),
+                    &self.style,
+                );
             }
             Layout::Text | Layout::Csv => self.put_line(row, out),
         });
@@ -86,13 +97,7 @@ impl Encoder {
                 continue;
             }
             field.clear();
-            wire::write(
-                value,
-                self.types[index],
-                Format::Text,
-                &value::time::Style::default(),
-                field,
-            );
+            wire::write(value, self.types[index], Format::Text, &self.style, field);
             if dialect.layout == Layout::Text {
                 text::put_field(field, dialect, out);
             } else if self.force_quote[index] || csv::needs_quotes(field, dialect) {

@@ -4,6 +4,7 @@ use base::{Host, Phase};
 use futures_lite::future::or;
 use sql::{CommandTag, Loader};
 use txn::Transaction;
+use value::time::Style;
 use value::{SqlError, SqlState};
 
 use super::Dialect;
@@ -23,11 +24,12 @@ pub struct Source<'a> {
 impl<'a> Source<'a> {
     pub fn new(
         dialect: Dialect,
+        style: Style,
         loader: &Loader,
         batch: &'a mut Batch,
         input: &'a mut Input,
     ) -> Result<Self, SqlError> {
-        let decoder = Decoder::new(dialect, loader.table_name(), loader.columns())?;
+        let decoder = Decoder::new(dialect, style, loader.table_name(), loader.columns())?;
         Ok(Self {
             decoder,
             batch,

@@ -41,7 +41,12 @@ fn decode_in_pieces(
     data: &[u8],
     piece_bytes: usize,
 ) -> Result<Vec<Vec<Value>>, SqlError> {
-    let mut decoder = Decoder::new(dialect(options, Direction::In)?, "notes", &columns())?;
+    let mut decoder = Decoder::new(
+        dialect(options, Direction::In)?,
+        Default::default(),
+        "notes",
+        &columns(),
+    )?;
     let mut pieces = data.chunks(piece_bytes);
     let mut rows = Vec::new();
     loop {
@@ -64,7 +69,10 @@ fn decode(options: Options, data: impl AsRef<[u8]>) -> Result<Vec<Vec<Value>>, S
 }
 
 fn encode(options: Options, rows: &[Vec<Value>]) -> Vec<u8> {
-    let mut encoder = Encoder::new(dialect(options, Direction::Out).unwrap());
+    let mut encoder = Encoder::new(
+        dialect(options, Direction::Out).unwrap(),
+        Default::default(),
+    );
     let mut replies = Replies::default();
     encoder.start(&columns(), &mut replies);
     rows.iter()

@@ -4,6 +4,7 @@ use std::io::Write;
 
 use bytes::{Buf, BufMut, Bytes};
 use sql::{Block, CommandTag, ResultColumn, Severity};
+use value::time::Style;
 use value::wire::{self, Format};
 use value::{Report, Type, Value};
 
@@ -108,8 +109,8 @@ impl Replies {
         });
     }
 
-    pub fn data_row(&mut self, row: &[Value], types: &[Type], formats: &Formats) {
-        self.message(b'D', |out| put_fields(out, row, types, formats));
+    pub fn data_row(&mut self, row: &[Value], types: &[Type], formats: &Formats, style: &Style) {
+        self.message(b'D', |out| put_fields(out, row, types, formats, style));
     }
 
     pub fn copy_response(&mut self, direction: Direction, format: Format, columns: usize) {
@@ -174,19 +175,19 @@ pub fn split_messages(messages: &mut Bytes, limit: usize) -> (Bytes, usize) {
 }
 
 /// A row as `DataRow` and binary COPY both have it.
-pub fn put_fields(out: &mut Vec<u8>, row: &[Value], types: &[Type], formats: &Formats) {
+pub fn put_fields(
+    out: &mut Vec<u8>,
+    row: &[Value],
+    types: &[Type],
+    formats: &Formats,
+    style: &Style,
+) {
     out.put_u16(row.len() as u16);
     for (index, (value, ty)) in row.iter().zip(types).enumerate() {
         match value {
             Value::Null => out.put_i32(-1),
             _ => put_sized(out, 0, |out| {
-                wire::write(
-                    value,
-                    *ty,
-                    formats.of(index),
-                    &value::time::Style::default(),
-                    out,
-                )
+                wire::write(value, *ty, formats.of(index), style, out)
             }),
         }
     }

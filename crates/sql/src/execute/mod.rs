@@ -71,6 +71,7 @@ impl Executor {
     /// What names mean to `caller` in `txn`.
     pub async fn names(&self, caller: &Caller, txn: &Transaction) -> Result<Namespace, Failure> {
         Ok(Namespace {
+            zone: caller.variables.style().zone.clone(),
             catalog: self.catalogs.get(caller.database_oid, txn).await?,
             path: caller.variables.search_path().into(),
         })

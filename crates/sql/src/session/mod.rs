@@ -16,6 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use txn::Transaction;
+use value::time::Style;
 use value::{SqlError, SqlState, Value};
 
 pub use control::Completion;
@@ -82,6 +83,8 @@ impl Session {
             database: database.to_owned(),
             database_oid: schema::Database::LEDGERLINE,
             last_commit: None,
+            block_time: engine.wall_time(),
+            statement_time: engine.wall_time(),
             variables: Variables::new(user, parameters)?,
         };
         let state = State {
@@ -112,6 +115,20 @@ impl Session {
     /// The mildest kind of message that the client wants to hear.
     pub fn least_severity(&self) -> Severity {
         self.caller.variables.least_severity()
+    }
+
+    /// How dates and times are to be shown to the client.
+    pub fn output_style(&self) -> Rc<Style> {
+        self.caller.variables.style()
+    }
+
+    /// How those that it sends are to be read.
+    pub fn input_style(&self) -> Style {
+        let mut style = self.caller.input_style();
+        if self.state.block == Block::Idle {
+            style.now = Some(self.engine.wall_time());
+        }
+        style
     }
 
     /// Calls `report` for each variable that the client must know, and `reported` does not have.
@@ -232,6 +249,7 @@ impl Session {
         if self.state.block == Block::Idle {
             self.state.block = Block::Implicit;
             self.caller.variables.open_block();
+            self.caller.block_time = self.engine.wall_time();
         }
     }
 
@@ -258,7 +276,12 @@ impl Session {
         if let Statement::Vacuum(_) = statement {
             self.refuse_inside_block("VACUUM")?;
         }
+        let is_first = self.state.block == Block::Idle;
         self.open_implicit_block();
+        self.caller.statement_time = match is_first {
+            true => self.caller.block_time,
+            false => self.engine.wall_time(),
+        };
         match statement.writes() {
             Some(name) if self.caller.variables.access() == Access::ReadOnly => Err(SqlError::new(
                 SqlState::READ_ONLY_SQL_TRANSACTION,

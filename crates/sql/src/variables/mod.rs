@@ -7,11 +7,13 @@ mod table;
 
 use std::cell::{Cell, Ref, RefCell};
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use base::HashMap;
 use syntax::ast::{Access, IsolationLevel, SetScope};
 use system::Setting;
+use value::time::{IntervalStyle, Style};
 use value::{SqlError, SqlState};
 
 pub use table::{DEFAULT_ISOLATION, DEFAULT_READ_ONLY, ISOLATION, READ_ONLY};
@@ -46,6 +48,8 @@ struct Values {
     texts: HashMap<Rc<str>, Rc<str>>,
     size_bytes: usize,
     search_path: Rc<[String]>,
+    style: Rc<Style>,
+    style_name: Arc<str>,
 }
 
 impl Values {
@@ -69,6 +73,14 @@ impl Values {
             let names = rule::names(text).into_iter().flatten();
             let expand = |name| if name == "$user" { user.into() } else { name };
             self.search_path = names.map(expand).collect();
+        }
+        if name == table::TIME_ZONE.name || name == table::INTERVAL_STYLE.name {
+            let intervals = match self.get(&table::INTERVAL_STYLE) {
+                "iso_8601" => IntervalStyle::Iso8601,
+                _ => IntervalStyle::Postgres,
+            };
+            self.style_name = Style::name(self.get(&table::TIME_ZONE), intervals).into();
+            self.style = Style::named(&self.style_name)?.into();
         }
         Ok(())
     }
@@ -102,6 +114,7 @@ impl Variables {
         values.set(table::SERVER_VERSION.name, &version)?;
         values.set(table::USER.name, user)?;
         values.set(table::SEARCH_PATH.name, table::SEARCH_PATH.default)?;
+        values.set(table::TIME_ZONE.name, table::TIME_ZONE.default)?;
         for (name, text) in parameters {
             let (name, text) = accept(name, text, user)?;
             if name == READ_ONLY.name || name == ISOLATION.name {
@@ -174,6 +187,16 @@ impl Variables {
     /// The schemas that `search_path` names, whether or not they exist.
     pub fn search_path(&self) -> Rc<[String]> {
         self.current.borrow().search_path.clone()
+    }
+
+    /// How dates and times are shown.
+    pub fn style(&self) -> Rc<Style> {
+        self.current.borrow().style.clone()
+    }
+
+    /// See [`Style::name`].
+    pub fn style_name(&self) -> Arc<str> {
+        self.current.borrow().style_name.clone()
     }
 
     pub fn access(&self) -> Access {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use syntax::ast::{Access, IsolationLevel};
+use value::time::Zone;
 use value::{SqlError, SqlState, Type, Value, wire};
 
 use super::table::Variable;
@@ -25,6 +26,7 @@ pub enum Rule {
     Isolation,
     Encoding,
     DateStyle,
+    Zone,
     Span,
 }
 
@@ -81,6 +83,7 @@ impl Variable {
                 .ok_or_else(invalid)?,
             Rule::Encoding => encoding(&lower).ok_or_else(unsupported)?,
             Rule::DateStyle => date_style(&lower).ok_or_else(unsupported)?,
+            Rule::Zone => &Zone::canonical_name(text).ok_or_else(invalid)?,
             Rule::Span => &span(&lower).map(span_text).ok_or_else(invalid)?,
         };
         Ok(accepted.to_owned())

@@ -34,13 +34,17 @@ pub const DEFAULT_ISOLATION: Variable = variable(
     "repeatable read",
     Rule::Isolation,
 );
+pub const TIME_ZONE: Variable = variable("TimeZone", "UTC", Rule::Zone);
+pub const INTERVAL_STYLE: Variable = variable(
+    "IntervalStyle",
+    "postgres",
+    Rule::Only(&["postgres", "iso_8601"]),
+);
 pub const LEAST_SEVERITY: Variable = variable("client_min_messages", "notice", SEVERITIES);
 
 const SEVERITIES: Rule = Rule::OneOf(&[
     "debug5", "debug4", "debug3", "debug2", "debug1", "log", "notice", "warning", "error",
 ]);
-const INTERVAL_STYLES: Rule =
-    Rule::OneOf(&["postgres", "postgres_verbose", "sql_standard", "iso_8601"]);
 const LOCALES: Rule = Rule::Only(&["C", "POSIX"]);
 
 /// Those that a client is told of when it connects, and whenever they change.
@@ -51,8 +55,8 @@ pub static REPORTED: &[Variable] = &[
     DEFAULT_READ_ONLY,
     variable("in_hot_standby", "off", Rule::Fact),
     variable("integer_datetimes", "on", Rule::Fact),
-    variable("IntervalStyle", "postgres", INTERVAL_STYLES),
-    variable("TimeZone", "UTC", Rule::Text),
+    INTERVAL_STYLE,
+    TIME_ZONE,
     variable("is_superuser", "on", Rule::Fact),
     variable("server_encoding", "UTF8", Rule::Fact),
     SERVER_VERSION,

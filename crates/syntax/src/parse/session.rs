@@ -34,6 +34,15 @@ pub fn transaction(statement: pg::TransactionStmt) -> Parsed<SessionStatement> {
     }
 }
 
+/// The only cast that the grammar allows here is that of `SET TIME ZONE INTERVAL '-08:00'`.
+fn setting(node: NodeEnum) -> Parsed<String> {
+    let NodeEnum::TypeCast(cast) = node else {
+        return node::constant_text(node);
+    };
+    let offset = node::constant_text(node::present(node::present(cast.arg)?.node)?)?;
+    Ok(format!("INTERVAL '{offset}'"))
+}
+
 fn mode(option: NodeEnum) -> Parsed<TransactionMode> {
     use TransactionMode::{Deferrable, Isolation, NotDeferrable};
     let (name, value) = node::option(option)?;
@@ -70,7 +79,7 @@ pub fn set(statement: pg::VariableSetStmt) -> Parsed<SessionStatement> {
     };
     match (kind, name.as_str(), scope) {
         (Kind::VarSetValue, ..) => {
-            let values = Some(node::each(args, node::constant_text)?);
+            let values = Some(node::each(args, setting)?);
             Ok(SessionStatement::Set {
                 name,
                 values,

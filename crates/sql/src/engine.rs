@@ -69,6 +69,7 @@ impl Engine {
                 coordinator,
                 placement,
                 catalogs: Catalogs::default(),
+                mirrors: system::Mirrors::default(),
                 settings,
             }),
             statements: Rc::default(),

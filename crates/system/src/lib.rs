@@ -1,12 +1,34 @@
-//! The relations in which the database describes itself. Their rows are computed, never stored.
+//! The relations and functions by which the database describes itself: `pg_catalog`,
+//! `information_schema` and `ledgerline`.
 //!
-//! This crate knows nothing of queries: the ordinary executor runs those.
+//! A [`Relation`] has columns like any table's, and rows that are computed, never stored. Most are
+//! computed from a [`Mirror`], which is a catalog as one connection sees it.
+//!
+//! Invariants:
+//! - Names, columns and OIDs are PostgreSQL 15's, and every row is true of Ledgerline. The catalog
+//!   of a feature that is missing is empty, and what is not known is null.
+//! - Whatever is printed as SQL means, when read back, what the catalog holds.
+//!
+//! This crate never sees a query: the ordinary executor runs those. It does no I/O.
 
 #[macro_use]
 mod relation;
 
+mod cell;
+mod class;
 mod cluster;
-mod context;
+mod deparse;
+mod functions;
+mod information_schema;
+mod mirror;
+mod pg_catalog;
+mod role;
+mod rows;
+mod session;
 
-pub use context::Setting;
-pub use relation::{Context, Relation};
+pub use mirror::{Mirror, Mirrors};
+pub use relation::{Positions, Relation, Source};
+pub use rows::Rows;
+pub use session::Setting;
+
+type Row = Vec<value::Value>;

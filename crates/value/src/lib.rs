@@ -47,10 +47,13 @@ pub use base::Direction;
 pub use composite::{Array, Dimension, Field, Record};
 pub use constraints::{Check, Constraints, NotNull};
 pub use error::{Report, SqlError, SqlState};
-pub use expr::{Arithmetic, Columns, Comparison, Expr, Operation, Service, Test, Volatility};
+pub use expr::{
+    Arithmetic, Columns, Comparison, Expr, Inquiry, Operation, Service, Test, Volatility,
+};
 pub use float::Float;
 pub use groups::Groups;
 pub use increment::{Bounds, Increment, Reservation};
+pub use library::declaration::Pattern;
 pub use library::{Function, Rows};
 pub use merger::Merger;
 pub use modifier::Modifier;

@@ -31,6 +31,7 @@ pub struct Executor {
     pub coordinator: Coordinator,
     pub placement: placement::Client,
     pub catalogs: Catalogs,
+    pub mirrors: ::system::Mirrors,
     pub settings: Settings,
 }
 

@@ -95,7 +95,11 @@ impl Executor {
         };
         match &query.source {
             Source::Unit => select_from(&[Row::new()], &mut selector)?,
-            Source::View(view) => select_from(&self.system_rows(*view).await?, &mut selector)?,
+            Source::View(view) => {
+                if let system::Source::Cluster(rows) = view.source() {
+                    select_from(&rows(&self.placement.status().await?), &mut selector)?;
+                }
+            }
             Source::Query(input) => {
                 let mut input = Box::pin(self.open(input, parameters, txn)).await?;
                 while !selector.is_satisfied()

@@ -23,7 +23,7 @@ use pg_query::NodeEnum;
 use pg_query::protobuf as pg;
 use value::{SqlError, SqlState};
 
-use crate::ast::Statement;
+use crate::ast::{Statement, TypeName};
 
 /// Each level of an expression is two of the hundred nodes that the decoder will descend.
 pub const MAX_NESTING: usize = 50;
@@ -47,6 +47,24 @@ pub fn parse(text: &str) -> Parsed<Vec<Statement>> {
              }| statement(node::required(stmt)?),
         )
         .collect()
+}
+
+/// A type's name, written alone.
+pub fn parse_type_name(text: &str) -> Parsed<TypeName> {
+    check_length(text)?;
+    let tree = pg_query::parse(
+        &format!("DROP TYPE {text}"),
+        pg_query::ParserOptions::DEFAULT,
+    );
+    let statements = tree.map_err(grammar_error)?.protobuf.stmts;
+    if let Ok([statement]) = <[_; 1]>::try_from(statements)
+        && let NodeEnum::DropStmt(drop) = node::required(statement.stmt)?
+        && let Ok([name]) = <[_; 1]>::try_from(drop.objects)
+        && let NodeEnum::TypeName(name) = node::open(name)?
+    {
+        return expression::type_name(Some(name));
+    }
+    Err(syntax_error(format!("invalid type name \"{text}\"")))
 }
 
 fn check_length(text: &str) -> Parsed<()> {

@@ -19,6 +19,13 @@ pub enum Service {
 
     /// A `regclass` or its like, or an array of them, from an OID or from a name.
     Reference(Type),
+    Catalog(Inquiry),
+    /// `current_setting`
+    Variable,
+    /// `set_config`
+    SetVariable,
+    ConnectionId,
+    TransactionId,
 
     /// A double from 0 up to 1.
     Random,
@@ -39,9 +46,37 @@ impl Service {
             Self::TimeZone | Self::Now | Self::StatementTime => Volatility::Stable,
             Self::ClockTime => Volatility::Volatile,
 
-            Self::Reference(_) => Volatility::Stable,
+            Self::Reference(_) | Self::Catalog(_) => Volatility::Stable,
+            Self::Variable | Self::ConnectionId | Self::TransactionId => Volatility::Stable,
+            Self::SetVariable => Volatility::Volatile,
 
             Self::Random | Self::RandomUuid => Volatility::Volatile,
         }
     }
+}
+
+/// A question that the catalog answers. `library::catalog` gives each its name in SQL.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Inquiry {
+    FormatType,
+    TypeOf,
+    Expression,
+    IndexDefinition,
+    ConstraintDefinition,
+    ViewDefinition,
+    FunctionArguments,
+    FunctionResult,
+    SerialSequence,
+    RoleName,
+    Comment,
+    ColumnComment,
+    IsClassVisible,
+    IsTypeVisible,
+    CurrentSchema,
+    CurrentSchemas,
+    DefaultPrivileges,
+    /// The `regclass` or its like that has a name, or else null.
+    Find(Type),
+    /// On what this type refers to, or else on a database.
+    Privilege(Option<Type>),
 }

@@ -78,6 +78,12 @@ impl Pattern {
         }
     }
 
+    /// The name of the pseudo-type with this OID.
+    pub fn pseudo_type_name(oid: u32) -> Option<&'static str> {
+        let found = PSEUDO_TYPES.iter().find(|(_, it, _)| *it == oid);
+        found.map(|(name, ..)| *name)
+    }
+
     fn parse(word: &str) -> Self {
         if let Some((_, _, pattern)) = PSEUDO_TYPES.iter().find(|(name, ..)| *name == word) {
             return *pattern;

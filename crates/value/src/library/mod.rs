@@ -9,6 +9,7 @@
 
 mod aggregates;
 mod arguments;
+mod catalog;
 mod comparisons;
 pub(crate) mod declaration;
 mod documents;
@@ -29,6 +30,7 @@ use crate::{AggregateFunction, Operation, Service, SqlError, Type, Value};
 
 const FAMILIES: &[fn(&mut Library)] = &[
     aggregates::define,
+    catalog::define,
     comparisons::define,
     documents::define,
     like::define,

@@ -1,0 +1,253 @@
+//! The functions that look something up in the catalog. Most are null if it is not there.
+
+mod references;
+
+use schema::{Oid, Relation};
+use value::{Inquiry, Modifier, Pattern, SqlError, SqlState, Type, Value};
+
+use crate::Mirror;
+use crate::cell::Cell;
+use crate::class::Class;
+use crate::deparse::{Layout, Stored};
+use crate::pg_catalog::{self, routines};
+use references::absent;
+
+impl Mirror {
+    pub fn answer(&self, inquiry: Inquiry, operands: &[Value]) -> Result<Value, SqlError> {
+        let is_strict = !matches!(inquiry, Inquiry::FormatType | Inquiry::TypeOf);
+        if is_strict && operands.iter().any(Value::is_null) {
+            return Ok(Value::Null);
+        }
+        let given = Given(operands);
+        Ok(match inquiry {
+            Inquiry::Find(ty) => self.find_reference(ty, given.text(0).unwrap_or_default())?,
+            Inquiry::Privilege(ty) => self.has_privilege(ty, operands)?,
+            Inquiry::SerialSequence => self.serial_sequence(given)?.into(),
+            _ => self.describe(inquiry, given).into(),
+        })
+    }
+
+    /// Answers an inquiry that cannot fail.
+    fn describe(&self, inquiry: Inquiry, given: Given<'_>) -> Option<Value> {
+        let (oid, layout) = (given.oid(0), given.layout());
+        Some(match inquiry {
+            Inquiry::FormatType => {
+                let name = self.format_type(oid?, given.integer(1));
+                name.unwrap_or_else(|| if oid == Some(Oid(0)) { "-" } else { "???" }.to_owned())
+                    .into()
+            }
+            Inquiry::TypeOf => {
+                let ty = given.0.last()?.as_array()?.elements().first()?;
+                self.label(Type::RegType, ty.as_integer()?).into()
+            }
+            Inquiry::Expression => self
+                .stored_expression(&Stored::parse(given.text(0)?)?, layout)
+                .into(),
+            Inquiry::IndexDefinition => {
+                let Relation::Index(table, index) = self.catalog().relation(oid?)? else {
+                    return None;
+                };
+                match usize::try_from(given.integer(1).unwrap_or(0))
+                    .ok()?
+                    .checked_sub(1)
+                {
+                    None => self.index_definition(table, index, layout),
+                    Some(place) => self
+                        .index_column(table, index, place, layout)
+                        .unwrap_or_default(),
+                }
+                .into()
+            }
+            Inquiry::ConstraintDefinition => {
+                let (table, constraint) = self.catalog().constraint(oid?)?;
+                self.constraint_definition(table, constraint, layout).into()
+            }
+            Inquiry::ViewDefinition => {
+                let named = || Some(self.class_written(given.text(0)?).ok()?.oid());
+                self.view_definition(oid.or_else(named)?).into()
+            }
+            Inquiry::FunctionArguments | Inquiry::FunctionResult => {
+                self.signature(inquiry, oid?)?.into()
+            }
+            Inquiry::RoleName => {
+                let unknown = format!("unknown (OID={})", oid?);
+                self.roles().get(&oid?).cloned().unwrap_or(unknown).into()
+            }
+            Inquiry::Comment => self.comment(oid?, given.text(1)).into(),
+            Inquiry::ColumnComment => {
+                let mut attributes = self.class(oid?)?.attributes().into_iter();
+                attributes
+                    .find(|it| Some(it.number.into()) == given.integer(1))?
+                    .comment
+                    .into()
+            }
+            Inquiry::IsClassVisible => self.is_class_visible(self.class(oid?)?).into(),
+            Inquiry::IsTypeVisible => self.is_type_visible(self.type_of(oid?)?).into(),
+            Inquiry::CurrentSchema => self.schema_name(*self.named_path().first()?).into(),
+            Inquiry::CurrentSchemas => {
+                let is_whole = given.0 == [true.into()];
+                let path = if is_whole {
+                    self.path()
+                } else {
+                    self.named_path()
+                };
+                Vec::from_iter(path.into_iter().map(|it| self.schema_name(it)))
+                    .value(Type::Name.array()?)
+            }
+            Inquiry::DefaultPrivileges => self.default_privileges(given.text(0)?, given.oid(1)?)?,
+            Inquiry::Find(_) | Inquiry::Privilege(_) | Inquiry::SerialSequence => return None,
+        })
+    }
+
+    /// A modifier of -1 says that there is none, and an absent one that it is not known.
+    pub(crate) fn format_type(&self, oid: Oid, modifier: Option<i64>) -> Option<String> {
+        let Some(ty) = self.type_of(oid) else {
+            return Some(Pattern::pseudo_type_name(oid.0)?.to_owned());
+        };
+        Some(match modifier {
+            None if ty.scalar() == Type::Bpchar => ty.to_string(),
+            _ => self.type_name(ty, modifier.and_then(|it| Modifier::from_number(it as i32))),
+        })
+    }
+
+    fn signature(&self, part: Inquiry, function: Oid) -> Option<String> {
+        let function = routines::function(function)?;
+        let declaration = function.declaration();
+        let name = |pattern: Pattern| self.format_type(Oid(pattern.oid()), None);
+        if part == Inquiry::FunctionResult {
+            let set = if function.returns_set() { "SETOF " } else { "" };
+            return Some(set.to_owned() + &name(declaration.returns)?);
+        }
+        let names = declaration.parameters.iter().map(|it| name(it.pattern));
+        Some(names.collect::<Option<Vec<_>>>()?.join(", "))
+    }
+
+    /// That on the object with this OID, which must be listed in `catalog` if that is given.
+    fn comment(&self, oid: Oid, catalog: Option<&str>) -> Option<&str> {
+        use pg_catalog::{PG_CLASS, PG_CONSTRAINT, PG_DATABASE, PG_NAMESPACE, PG_TYPE};
+        let all = self.catalog();
+        let comments = [
+            (
+                PG_CLASS,
+                all.relation(oid).and_then(|it| Class::Made(it).comment()),
+            ),
+            (
+                PG_CONSTRAINT,
+                all.constraint(oid)
+                    .and_then(|(_, it)| it.comment.as_deref()),
+            ),
+            (
+                PG_NAMESPACE,
+                all.schema(oid).and_then(|it| it.comment.as_deref()),
+            ),
+            (
+                PG_TYPE,
+                all.enumeration(oid).and_then(|it| it.comment.as_deref()),
+            ),
+            (
+                PG_DATABASE,
+                all.cluster()
+                    .database(oid)
+                    .and_then(|it| it.comment.as_deref()),
+            ),
+        ];
+        let (home, comment) = comments
+            .into_iter()
+            .find_map(|(home, it)| Some((home, it?)))?;
+        let home = self.class(home)?.name();
+        catalog
+            .is_none_or(|catalog| catalog == home)
+            .then_some(comment)
+    }
+
+    fn find_reference(&self, ty: Type, name: &str) -> Result<Value, SqlError> {
+        use SqlState as State;
+        match self.look_up(ty, name) {
+            Ok(oid) => Ok(self.label(ty, oid.0.into()).into()),
+            Err(error) if [State::INVALID_NAME, State::SYNTAX_ERROR].contains(&error.state) => {
+                Err(error)
+            }
+            Err(_) => Ok(Value::Null),
+        }
+    }
+
+    fn serial_sequence(&self, given: Given<'_>) -> Result<Option<String>, SqlError> {
+        let class = self.class_written(given.text(0).unwrap_or_default())?;
+        let name = given.text(1).unwrap_or_default();
+        let Some(column) = class.table().and_then(|table| table.position_of(name)) else {
+            let message = format!(
+                "column \"{name}\" of relation \"{}\" does not exist",
+                class.name()
+            );
+            return Err(SqlError::new(SqlState::UNDEFINED_COLUMN, message));
+        };
+        let table = class.oid();
+        let owner = Some(schema::Owner { table, column });
+        let sequence = self.catalog().sequences().find(|it| it.owned_by == owner);
+        Ok(sequence.map(|it| self.qualified(it.schema, &it.name)))
+    }
+
+    /// Every role has every privilege on whatever exists. That is named last but one, and is of the
+    /// kind that `ty` refers to. With no such type, it is a database.
+    fn has_privilege(&self, ty: Option<Type>, operands: &[Value]) -> Result<Value, SqlError> {
+        let cluster = self.catalog().cluster();
+        let exists = match (ty, operands) {
+            (Some(Type::RegNamespace), [.., Value::Text(name), _]) => {
+                self.schema_called(name).map(|_| true)?
+            }
+            (Some(ty), [.., Value::Text(name), _]) => self.look_up(ty, name).map(|_| true)?,
+            (Some(ty), [.., Value::Integer(oid), _]) => {
+                *self.label(ty, *oid).name != oid.to_string()
+            }
+            (None, [.., Value::Text(name), _]) if cluster.database_named(name).is_none() => {
+                return Err(absent(SqlState::INVALID_CATALOG_NAME, "database", name));
+            }
+            (None, [.., Value::Integer(oid), _]) => cluster.database(Oid(*oid as u32)).is_some(),
+            _ => true,
+        };
+        Ok(exists.then_some(true).into())
+    }
+
+    /// The privileges that PostgreSQL's catalogs mean by null, for an object of this kind.
+    fn default_privileges(&self, kind: &str, owner: Oid) -> Option<Value> {
+        let owner = value::identifier::quote(self.roles().get(&owner)?);
+        let (anyones, owners) = match kind {
+            "r" => ("", "arwdDxt"),
+            "s" => ("", "rwU"),
+            "d" => ("Tc", "CTc"),
+            "n" => ("", "UC"),
+            "f" => ("X", "X"),
+            "l" | "T" => ("U", "U"),
+            _ => return None,
+        };
+        let grants = [("", anyones), (&owner, owners)].into_iter();
+        let grants = grants.filter(|(_, privileges)| !privileges.is_empty());
+        let grants = grants.map(|(role, privileges)| format!("{role}={privileges}/{owner}"));
+        Some(Vec::from_iter(grants).value(Type::Text.array()?))
+    }
+}
+
+/// A function's operands.
+#[derive(Clone, Copy)]
+struct Given<'a>(&'a [Value]);
+
+impl<'a> Given<'a> {
+    fn integer(self, place: usize) -> Option<i64> {
+        self.0.get(place)?.as_integer()
+    }
+
+    fn oid(self, place: usize) -> Option<Oid> {
+        Some(Oid(self.integer(place)?.try_into().ok()?))
+    }
+
+    fn text(self, place: usize) -> Option<&'a str> {
+        self.0.get(place)?.as_text()
+    }
+
+    fn layout(self) -> Layout {
+        match self.0.last() {
+            Some(Value::Boolean(true)) => Layout::Pretty,
+            _ => Layout::Exact,
+        }
+    }
+}

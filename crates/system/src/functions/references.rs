@@ -1,0 +1,113 @@
+//! `regclass` and its like: OIDs that are read and shown as names.
+
+use schema::Oid;
+use value::identifier::{self, quote};
+use value::{Label, SqlError, SqlState, Type, Value};
+
+use crate::Mirror;
+use crate::class::Class;
+use crate::pg_catalog::routines;
+
+impl Mirror {
+    /// The value of type `ty`, which may be an array's, that has this OID or this name.
+    pub fn reference(&self, ty: Type, value: &Value) -> Result<Value, SqlError> {
+        let number = match value {
+            Value::Integer(number) | Value::Label(Label { number, .. }) => *number,
+            Value::Text(text) => self.look_up(ty, text)?.0.into(),
+            Value::Array(array) => {
+                return Ok(array.map(ty, |it| self.reference(ty.scalar(), it))?.into());
+            }
+            _ => return Ok(Value::Null),
+        };
+        Ok(self.label(ty, number).into())
+    }
+
+    /// What has no name is shown by its number.
+    pub(crate) fn label(&self, ty: Type, number: i64) -> Label {
+        let oid = Oid(number as u32);
+        let name = match ty {
+            _ if number == 0 => Some("-".to_owned()),
+            Type::RegClass => self.class(oid).map(|class| self.class_name(class)),
+            Type::RegType => self.format_type(oid, None),
+            Type::RegNamespace => self.schema_name(oid).map(|name| quote(name).into()),
+            Type::RegRole => self.roles().get(&oid).map(|name| quote(name).into()),
+            _ => routines::name(oid).map(|name| quote(name).into()),
+        };
+        let name = name.unwrap_or_else(|| number.to_string()).into();
+        Label { number, name }
+    }
+
+    pub(super) fn look_up(&self, ty: Type, text: &str) -> Result<Oid, SqlError> {
+        match text.parse() {
+            Ok(number) => return Ok(Oid(number)),
+            Err(_) if text == "-" => return Ok(Oid(0)),
+            Err(_) => {}
+        }
+        match ty {
+            Type::RegClass => Ok(self.class_written(text)?.oid()),
+            Type::RegType => Ok(Oid(self.type_written(text)?.oid())),
+            Type::RegNamespace => self.schema_called(&self.name_written(text)?.1),
+            Type::RegRole => {
+                let (_, name) = self.name_written(text)?;
+                let found = self.roles().iter().find(|(_, it)| **it == name);
+                Ok(*found
+                    .ok_or_else(|| absent(SqlState::UNDEFINED_OBJECT, "role", &name))?
+                    .0)
+            }
+            _ => match routines::named(&self.name_written(text)?.1)[..] {
+                [only] => Ok(only),
+                [] => Err(absent(SqlState::UNDEFINED_FUNCTION, "function", text)),
+                _ => {
+                    let message = format!("more than one function named \"{text}\"");
+                    Err(SqlError::new(SqlState::AMBIGUOUS_FUNCTION, message))
+                }
+            },
+        }
+    }
+
+    pub(super) fn class_written(&self, text: &str) -> Result<Class<'_>, SqlError> {
+        let (schema, name) = self.name_written(text)?;
+        self.class_named(schema.as_deref(), &name).ok_or_else(|| {
+            let name = Vec::from_iter(schema.into_iter().chain([name])).join(".");
+            absent(SqlState::UNDEFINED_TABLE, "relation", &name)
+        })
+    }
+
+    fn type_written(&self, text: &str) -> Result<Type, SqlError> {
+        let written = syntax::parse_type_name(text)?;
+        let ty = self.type_named(None, &written.name);
+        let ty = if text.ends_with(']') {
+            ty.and_then(Type::array)
+        } else {
+            ty
+        };
+        ty.ok_or_else(|| absent(SqlState::UNDEFINED_OBJECT, "type", text))
+    }
+
+    pub(super) fn schema_called(&self, name: &str) -> Result<Oid, SqlError> {
+        (self.schema_named(name))
+            .ok_or_else(|| absent(SqlState::INVALID_SCHEMA_NAME, "schema", name))
+    }
+
+    /// A name, and that of its schema, which exists.
+    fn name_written(&self, text: &str) -> Result<(Option<String>, String), SqlError> {
+        let invalid = || SqlError::new(SqlState::INVALID_NAME, "invalid name syntax");
+        let mut parts = identifier::split(text, '.').ok_or_else(invalid)?;
+        let (name, schema) = (parts.pop().ok_or_else(invalid)?, parts.pop());
+        if !parts
+            .iter()
+            .eq(self.database().filter(|_| !parts.is_empty()))
+        {
+            return Err(SqlError::unsupported("a reference to another database"));
+        }
+        schema
+            .as_deref()
+            .map(|it| self.schema_called(it))
+            .transpose()?;
+        Ok((schema, name))
+    }
+}
+
+pub(super) fn absent(state: SqlState, kind: &str, name: &str) -> SqlError {
+    SqlError::new(state, format!("{kind} \"{name}\" does not exist"))
+}

@@ -1,0 +1,151 @@
+//! The catalogs of features that Ledgerline does not have. Tools read them all, and find them empty.
+
+use crate::relation::Definition;
+
+pub const RELATIONS: &[Definition] = &[
+    relation! {
+        pg_amop 2602: oid oid, amopfamily oid, amoplefttype oid, amoprighttype oid,
+        amopstrategy int2, amoppurpose char, amopopr oid, amopmethod oid, amopsortfamily oid
+    },
+    relation! {
+        pg_amproc 2603: oid oid, amprocfamily oid, amproclefttype oid, amprocrighttype oid,
+        amprocnum int2, amproc regproc
+    },
+    relation! {
+        pg_auth_members 1261: roleid oid, member oid, grantor oid, admin_option bool
+    },
+    relation! {
+        pg_available_extensions 12081: name name, default_version text, installed_version text,
+        comment text
+    },
+    relation! {
+        pg_conversion 2607: oid oid, conname name, connamespace oid, conowner oid,
+        conforencoding int4, contoencoding int4, conproc regproc, condefault bool
+    },
+    relation! {
+        pg_default_acl 826: oid oid, defaclrole oid, defaclnamespace oid, defaclobjtype char,
+        defaclacl _text
+    },
+    relation! {
+        pg_event_trigger 3466: oid oid, evtname name, evtevent name, evtowner oid, evtfoid oid,
+        evtenabled char, evttags _text
+    },
+    relation! {
+        pg_extension 3079: oid oid, extname name, extowner oid, extnamespace oid,
+        extrelocatable bool, extversion text, extconfig _oid, extcondition _text
+    },
+    relation! {
+        pg_foreign_data_wrapper 2328: oid oid, fdwname name, fdwowner oid, fdwhandler oid,
+        fdwvalidator oid, fdwacl _text, fdwoptions _text
+    },
+    relation! {
+        pg_foreign_server 1417: oid oid, srvname name, srvowner oid, srvfdw oid, srvtype text,
+        srvversion text, srvacl _text, srvoptions _text
+    },
+    relation! {
+        pg_foreign_table 3118: ftrelid oid, ftserver oid, ftoptions _text
+    },
+    relation! {
+        pg_inherits 2611: inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool
+    },
+    relation! {
+        pg_init_privs 3394: objoid oid, classoid oid, objsubid int4, privtype char, initprivs _text
+    },
+    relation! {
+        pg_largeobject_metadata 2995: oid oid, lomowner oid, lomacl _text
+    },
+    relation! {
+        pg_matviews 12038: schemaname name, matviewname name, matviewowner name, tablespace name,
+        hasindexes bool, ispopulated bool, definition text
+    },
+    relation! {
+        pg_partitioned_table 3350: partrelid oid, partstrat char, partnatts int2, partdefid oid,
+        partattrs int2vector, partclass oidvector, partcollation oidvector, partexprs text
+    },
+    relation! {
+        pg_policies 12018: schemaname name, tablename name, policyname name, permissive text,
+        roles _name, cmd text, qual text, with_check text
+    },
+    relation! {
+        pg_policy 3256: oid oid, polname name, polrelid oid, polcmd char, polpermissive bool,
+        polroles _oid, polqual text, polwithcheck text
+    },
+    relation! {
+        pg_prepared_xacts 12090: transaction oid, gid text, prepared timestamptz, owner name,
+        database name
+    },
+    relation! {
+        pg_publication 6104: oid oid, pubname name, pubowner oid, puballtables bool, pubinsert bool,
+        pubupdate bool, pubdelete bool, pubtruncate bool, pubviaroot bool
+    },
+    relation! {
+        pg_publication_namespace 6237: oid oid, pnpubid oid, pnnspid oid
+    },
+    relation! {
+        pg_publication_rel 6106: oid oid, prpubid oid, prrelid oid, prqual text, prattrs int2vector
+    },
+    relation! {
+        pg_publication_tables 12068: pubname name, schemaname name, tablename name, attnames _name,
+        rowfilter text
+    },
+    relation! {
+        pg_range 3541: rngtypid oid, rngsubtype oid, rngmultitypid oid, rngcollation oid,
+        rngsubopc oid, rngcanonical regproc, rngsubdiff regproc
+    },
+    relation! {
+        pg_rules 12023: schemaname name, tablename name, rulename name, definition text
+    },
+    relation! {
+        pg_seclabel 3596: objoid oid, classoid oid, objsubid int4, provider text, label text
+    },
+    relation! {
+        pg_seclabels 12099: objoid oid, classoid oid, objsubid int4, objtype text, objnamespace oid,
+        objname text, provider text, label text
+    },
+    relation! {
+        pg_shseclabel 3592: objoid oid, classoid oid, provider text, label text
+    },
+    relation! {
+        pg_statistic_ext 3381: oid oid, stxrelid oid, stxname name, stxnamespace oid, stxowner oid,
+        stxstattarget int4, stxkeys int2vector, stxkind _char, stxexprs text
+    },
+    relation! {
+        pg_stats 12053: schemaname name, tablename name, attname name, inherited bool,
+        null_frac float4, avg_width int4, n_distinct float4, most_common_vals _text,
+        most_common_freqs _float4, histogram_bounds _text, correlation float4,
+        most_common_elems _text, most_common_elem_freqs _float4, elem_count_histogram _float4
+    },
+    relation! {
+        pg_subscription 6100: oid oid, subdbid oid, subskiplsn text, subname name, subowner oid,
+        subenabled bool, subbinary bool, substream bool, subtwophasestate char,
+        subdisableonerr bool, subconninfo text, subslotname name, subsynccommit text,
+        subpublications _text
+    },
+    relation! {
+        pg_transform 3576: oid oid, trftype oid, trflang oid, trffromsql regproc, trftosql regproc
+    },
+    relation! {
+        pg_trigger 2620: oid oid, tgrelid oid, tgparentid oid, tgname name, tgfoid oid, tgtype int2,
+        tgenabled char, tgisinternal bool, tgconstrrelid oid, tgconstrindid oid, tgconstraint oid,
+        tgdeferrable bool, tginitdeferred bool, tgnargs int2, tgattr int2vector, tgargs bytea,
+        tgqual text, tgoldtable name, tgnewtable name
+    },
+    relation! {
+        pg_ts_config 3602: oid oid, cfgname name, cfgnamespace oid, cfgowner oid, cfgparser oid
+    },
+    relation! {
+        pg_ts_dict 3600: oid oid, dictname name, dictnamespace oid, dictowner oid, dicttemplate oid,
+        dictinitoption text
+    },
+    relation! {
+        pg_ts_parser 3601: oid oid, prsname name, prsnamespace oid, prsstart regproc,
+        prstoken regproc, prsend regproc, prsheadline regproc, prslextype regproc
+    },
+    relation! {
+        pg_ts_template 3764: oid oid, tmplname name, tmplnamespace oid, tmplinit regproc,
+        tmpllexize regproc
+    },
+    relation! {
+        pg_user_mapping 1418: oid oid, umuser oid, umserver oid, umoptions _text
+    },
+];

@@ -1,0 +1,161 @@
+//! The functions by which tools learn about the database and the session.
+
+use super::{Answer, Library};
+use crate::identifier::{FOR_COLUMNS, FOR_FUNCTIONS, RESERVED};
+use crate::{Inquiry, Service, Type, Value};
+
+pub(super) fn define(library: &mut Library) {
+    inquiries(library);
+    session(library);
+    constants(library);
+    library.function("pg_size_pretty(T) -> text for int8 numeric", |a| {
+        let bytes = crate::expr::cast(&a[0], Type::BigInt, &a.style()?)?;
+        Ok(bytes.as_integer().map(pretty_size))
+    });
+    library.rows(
+        "pg_options_to_table(text[]) -> (option_name text, option_value text)",
+        |a| {
+            let options = a.array(0)?.elements().iter().filter_map(Value::as_text);
+            Ok(Vec::from_iter(options.map(
+                |option| match option.split_once('=') {
+                    Some((name, value)) => Ok(vec![name.into(), value.into()]),
+                    None => Ok(vec![option.into(), Value::Null]),
+                },
+            )))
+        },
+    );
+    library.rows("_pg_expandarray(anyarray) -> (x anyelement, n int4)", |a| {
+        let numbered = a.array(0)?.elements().to_vec().into_iter().zip(1_i64..);
+        Ok(numbered.map(|(element, number)| Ok(vec![element, number.into()])))
+    });
+    library.rows("pg_get_keywords() -> (word text, catcode char)", |_| {
+        let lists = [(RESERVED, "R"), (FOR_FUNCTIONS, "T"), (FOR_COLUMNS, "C")];
+        Ok(lists.into_iter().flat_map(|(words, code)| {
+            (words.split_whitespace()).map(move |word| Ok(vec![word.into(), code.into()]))
+        }))
+    });
+}
+
+fn inquiries(library: &mut Library) {
+    use Inquiry::*;
+    let inquiries = [
+        ("format_type(oid, int4) -> text", FormatType),
+        ("pg_typeof(any) -> regtype with types", TypeOf),
+        ("pg_get_expr(text, oid, bool?) -> text", Expression),
+        ("pg_get_indexdef(oid) -> text", IndexDefinition),
+        ("pg_get_indexdef(oid, int4, bool) -> text", IndexDefinition),
+        (
+            "pg_get_constraintdef(oid, bool?) -> text",
+            ConstraintDefinition,
+        ),
+        (
+            "pg_get_viewdef(T, bool?) -> text for oid text",
+            ViewDefinition,
+        ),
+        ("pg_get_viewdef(oid, int4) -> text", ViewDefinition),
+        ("pg_get_function_arguments(oid) -> text", FunctionArguments),
+        (
+            "pg_get_function_identity_arguments(oid) -> text",
+            FunctionArguments,
+        ),
+        ("pg_get_function_result(oid) -> text", FunctionResult),
+        ("pg_get_serial_sequence(text, text) -> text", SerialSequence),
+        ("pg_get_userbyid(oid) -> name", RoleName),
+        (
+            "obj_description shobj_description(oid, name?) -> text",
+            Comment,
+        ),
+        ("col_description(oid, int4) -> text", ColumnComment),
+        ("pg_table_is_visible(oid) -> bool", IsClassVisible),
+        ("pg_type_is_visible(oid) -> bool", IsTypeVisible),
+        ("current_schema() -> name", CurrentSchema),
+        ("current_schemas(bool) -> name[]", CurrentSchemas),
+        ("acldefault(char, oid) -> text[]", DefaultPrivileges),
+    ];
+    for (declaration, inquiry) in inquiries {
+        library.service(declaration, Service::Catalog(inquiry));
+    }
+    for ty in Type::ALL.into_iter().filter(|ty| ty.is_reference()) {
+        let declaration = format!("to_{ty}(text) -> {ty}");
+        library.service(&declaration, Service::Catalog(Find(ty)));
+    }
+    let privileges = [
+        (
+            "has_table_privilege has_sequence_privilege has_any_column_privilege",
+            Some(Type::RegClass),
+        ),
+        ("has_schema_privilege", Some(Type::RegNamespace)),
+        ("has_type_privilege", Some(Type::RegType)),
+        ("pg_has_role", Some(Type::RegRole)),
+        ("has_database_privilege", None),
+    ];
+    for (names, ty) in privileges {
+        for role in ["", "name, ", "oid, "] {
+            let declaration = format!("{names}({role}T, text) -> bool for text oid");
+            library.service(&declaration, Service::Catalog(Privilege(ty)));
+        }
+    }
+}
+
+fn session(library: &mut Library) {
+    library.service("current_setting(text, bool?) -> text", Service::Variable);
+    library.service("set_config(text, text, bool) -> text", Service::SetVariable);
+    library.service("pg_backend_pid() -> int4", Service::ConnectionId);
+    library.service("txid_current() -> int8", Service::TransactionId);
+}
+
+/// Those whose answer is the same in every Ledgerline.
+fn constants(library: &mut Library) {
+    let constants: [(&str, Value); 10] = [
+        ("pg_is_in_recovery() -> bool", false.into()),
+        ("pg_relation_is_publishable(regclass) -> bool", false.into()),
+        ("pg_is_other_temp_schema(oid) -> bool", false.into()),
+        ("pg_my_temp_schema() -> oid", 0.into()),
+        ("getdatabaseencoding() -> name", "UTF8".into()),
+        // All of these are in `pg_catalog`.
+        (
+            "pg_function_is_visible pg_operator_is_visible pg_collation_is_visible \
+          pg_opclass_is_visible(oid) -> bool",
+            true.into(),
+        ),
+        // There is no such object.
+        (
+            "pg_get_triggerdef pg_get_ruledef pg_get_partkeydef pg_get_function_sqlbody \
+          pg_get_statisticsobjdef pg_get_statisticsobjdef_columns(oid, bool?) -> text",
+            Value::Null,
+        ),
+        // Shards know their own sizes, but not how much of that is whose.
+        (
+            "pg_table_size pg_indexes_size pg_relation_size pg_total_relation_size(regclass) -> int8",
+            Value::Null,
+        ),
+        ("pg_database_size(T) -> int8 for name oid", Value::Null),
+        ("pg_tablespace_location(oid) -> text", "".into()),
+    ];
+    for (declaration, answer) in constants {
+        library.function(declaration, move |_| Ok(answer.clone()));
+    }
+    library.function("pg_encoding_to_char(int4) -> name", |a| {
+        Ok(if a.integer(0)? == 6 { "UTF8" } else { "" })
+    });
+    library.rows(
+        "pg_partition_ancestors(regclass) -> (relid regclass)",
+        |_| Ok(None::<Answer<Vec<Value>>>),
+    );
+}
+
+/// In the smallest unit of which there are fewer than about ten thousand.
+fn pretty_size(bytes: i64) -> String {
+    const LIMIT: u64 = 10 << 10;
+    if bytes.unsigned_abs() < LIMIT {
+        return format!("{bytes} bytes");
+    }
+    // Counting in halves of the unit leaves a bit to round by.
+    let (mut halves, mut unit) = (bytes / 512, "kB");
+    for larger in ["MB", "GB", "TB", "PB"] {
+        if halves.unsigned_abs() >= 2 * LIMIT - 1 {
+            (halves, unit) = (halves / 1024, larger);
+        }
+    }
+    format!("{} {unit}", (halves + halves.signum()) / 2)
+}

@@ -16,6 +16,7 @@ mod faults;
 mod run;
 mod scenario;
 mod search;
+mod sideshow;
 mod workload;
 
 pub use check::Violation;
@@ -25,4 +26,5 @@ pub use faults::Fault;
 pub use run::{Summary, Trial, run_seed};
 pub use scenario::Scenario;
 pub use search::{Finding, Findings, Search, bugs_to_catch};
+pub use sideshow::{BILLS, Bill};
 pub use workload::{Load, Mix, Skew};

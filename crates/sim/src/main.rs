@@ -10,7 +10,7 @@ use std::time::{Duration, Instant, SystemTime};
 use base::probe;
 use clap::Parser;
 use indicatif::{ProgressBar, ProgressStyle};
-use sim::{Fault, Finding, Findings, Search};
+use sim::{Bill, Fault, Finding, Findings, Search};
 use simhost::Sim;
 
 #[global_allocator]
@@ -42,6 +42,9 @@ struct Options {
     /// Use only this kind of fault
     #[arg(long)]
     fault: Option<Fault>,
+    /// Run this sideshow beside every seed
+    #[arg(long, value_name = "NAME", value_parser = bill)]
+    sideshow: Option<Bill>,
     /// Switch on one planted bug; a search then succeeds if it is caught
     #[arg(long, value_name = "NAME", value_parser = plantable)]
     plant: Option<&'static str>,
@@ -60,6 +63,11 @@ fn plantable(name: &str) -> Result<&'static str, String> {
     let bugs = probe::plantable_bugs();
     let found = bugs.iter().find(|bug| **bug == name).copied();
     found.ok_or_else(|| format!("the bugs are {}", bugs.join(", ")))
+}
+
+fn bill(name: &str) -> Result<Bill, String> {
+    let names: Vec<_> = sim::BILLS.iter().map(|bill| bill.name).collect();
+    Bill::named(name).ok_or_else(|| format!("the sideshows are {}", names.join(", ")))
 }
 
 fn main() -> ExitCode {
@@ -83,7 +91,7 @@ fn replay(seed: u64, options: &Options) -> bool {
     if options.trace {
         sim.print_trace();
     }
-    let outcome = sim::run_seed(&sim, options.fault);
+    let outcome = sim::run_seed(&sim, options.fault, options.sideshow);
     match &outcome {
         Ok(summary) => println!("seed {seed} passed: {summary:?}"),
         Err(violation) => println!("seed {seed} failed: {violation}"),
@@ -110,7 +118,8 @@ fn hunt(options: &Options) -> bool {
         findings.commits,
         findings.virtual_time.as_secs_f64() / 3600.0,
     );
-    let is_long = findings.seeds >= LONG_RUN_SEEDS && options.fault.is_none();
+    let is_long =
+        findings.seeds >= LONG_RUN_SEEDS && options.fault.is_none() && options.sideshow.is_none();
     let unreached: Vec<_> = findings.unreached().filter(|_| is_long).collect();
     for name in &unreached {
         println!("error: no seed reached the rare branch \"{name}\"");
@@ -144,6 +153,7 @@ fn search(options: &Options, planted: Option<&'static str>) -> (Search, Findings
     };
     let mut search = Search::of(first..first.saturating_add(count));
     (search.planted, search.fault) = (planted, options.fault);
+    search.sideshow = options.sideshow;
     search.threads = options.threads.unwrap_or(search.threads).max(1);
     let style = ProgressStyle::with_template("{bar:40} {msg}, {eta} left");
     let bar = ProgressBar::new(options.seconds.unwrap_or(count));

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use base::{Key, TableId};
 use futures_lite::future::or;
-use futures_util::future::join;
+use futures_util::future::{join, join_all};
 use node::Refusal;
-use simhost::Sim;
+use simhost::{Random, Sim};
 use value::Value;
 
 use crate::check::{self, Version, Violation};
@@ -16,6 +16,7 @@ use crate::client::Failure;
 use crate::cluster::{Cluster, Layout, Member};
 use crate::faults::{Fault, Faults, Saboteur, Targets, trouble_founding};
 use crate::scenario::{self, Scenario};
+use crate::sideshow::{Bill, Troupe};
 use crate::workload::{Clients, Delivery, Filter, Load, Record, Shape, Statement, Table};
 
 /// How long a healed cluster has for each thing that is then demanded of it.
@@ -36,19 +37,26 @@ pub struct Summary {
     pub fingerprint: u64,
 }
 
-/// Plays the scenario that a seed draws, or the same with only one kind of fault.
+/// Plays the scenario that a seed draws, or the same with only one kind of fault, or a given sideshow.
 ///
 /// A node's failed assertion comes out as a panic.
-pub fn run_seed(sim: &Sim, only: Option<Fault>) -> Result<Summary, Violation> {
+pub fn run_seed(sim: &Sim, only: Option<Fault>, bill: Option<Bill>) -> Result<Summary, Violation> {
     let mut scenario = Scenario::draw(sim.random());
     scenario.faults = only.map_or(scenario.faults, Faults::only);
-    tracing::info!("{scenario:#?}");
+    // From a source of its own, so that a new sideshow changes no seed that has none.
+    let aside = Random::new(!sim.seed());
+    let bill = bill.or(Bill::draw(&aside));
+    tracing::info!("{scenario:#?}, beside {:?}", bill.map(|it| it.name));
     sim.run(async {
         let cluster = found(sim, &scenario).await;
-        let trial = Trial::on(sim, cluster, scenario.load.clone()).await;
+        let mut trial = Trial::on(sim, cluster, scenario.load.clone()).await;
+        if let Some(bill) = bill {
+            trial.troupe = Some(Troupe::start(bill, &trial.cluster, aside).await?);
+        }
         let summary = trial.endure(&scenario).await;
         // A halt is often the cause of whatever else went wrong.
         trial.check_halts()?;
+        trial.troupe.iter().try_for_each(|it| it.verdict())?;
         summary
     })
 }
@@ -76,6 +84,7 @@ pub struct Trial<'a> {
     pub cluster: Cluster,
     sim: &'a Sim,
     clients: Rc<Clients>,
+    troupe: Option<Rc<Troupe>>,
     /// A table's id is a timestamp taken as it is created, so it lies between two of the client's.
     table_ids: Vec<(Table, Range<TableId>)>,
 }
@@ -102,6 +111,7 @@ impl<'a> Trial<'a> {
             cluster,
             sim,
             clients,
+            troupe: None,
             table_ids,
         };
         let mix = &trial.clients.load.mix;
@@ -151,9 +161,15 @@ impl<'a> Trial<'a> {
 
     /// Awaits `work` while the load starts no new bursts. Its transactions in flight go on.
     pub async fn undisturbed<T>(&self, work: impl Future<Output = T>) -> T {
-        self.clients.resting.set(true);
+        let rest = |is_resting| {
+            self.clients.resting.set(is_resting);
+            self.troupe
+                .iter()
+                .for_each(|it| it.is_resting.set(is_resting));
+        };
+        rest(true);
         let outcome = work.await;
-        self.clients.resting.set(false);
+        rest(false);
         outcome
     }
 
@@ -165,6 +181,10 @@ impl<'a> Trial<'a> {
         for coordinator in 0..cluster.coordinators.len() {
             let reads = self.read_every_row(coordinator);
             self.demand("read every row", reads).await?;
+        }
+        if let Some(troupe) = &self.troupe {
+            self.demand("let its sideshow be judged", troupe.judge())
+                .await?;
         }
         self.await_rebalancing("come to rest", cluster.at_rest())
             .await?;
@@ -187,9 +207,10 @@ impl<'a> Trial<'a> {
 
     /// Whether the clients, and one more such as the auditor, exceed a bound on crowds or on turns.
     fn may_overload(&self) -> bool {
+        let clients =
+            self.clients.load.clients + self.troupe.as_ref().map_or(0, |_| Troupe::CLIENTS);
         let mut settings = self.cluster.members().map(Member::settings);
-        settings
-            .any(|it| it.shard.max_crowd.min(it.postgres.max_running) <= self.clients.load.clients)
+        settings.any(|it| it.shard.max_crowd.min(it.postgres.max_running) <= clients)
     }
 
     async fn endure(&self, Scenario { faults, span, .. }: &Scenario) -> Result<Summary, Violation> {
@@ -218,7 +239,9 @@ impl<'a> Trial<'a> {
 
     async fn demand_progress(&self) -> Result<(), Violation> {
         let stop = self.clients.stop();
-        self.demand("answer its clients", stop).await?;
+        let stop = join(stop, join_all(self.troupe.iter().map(|it| it.stop())));
+        self.demand("answer its clients", async { _ = stop.await })
+            .await?;
         self.demand("write every row", self.write_every_row(0))
             .await
     }

@@ -14,6 +14,7 @@ use simhost::Sim;
 
 use crate::faults::Fault;
 use crate::run::{Summary, run_seed};
+use crate::sideshow::Bill;
 
 /// Deep futures in an unoptimised build need more than a thread's usual stack.
 const STACK_BYTES: usize = 16 << 20;
@@ -85,6 +86,8 @@ pub struct Search {
     pub planted: Option<&'static str>,
     /// The one kind of fault to use, in place of those that each seed draws.
     pub fault: Option<Fault>,
+    /// The sideshow of every seed. By default, the one that catches the planted bug, if any does.
+    pub sideshow: Option<Bill>,
     pub threads: usize,
 }
 
@@ -95,6 +98,7 @@ impl Search {
             seeds,
             planted: None,
             fault: None,
+            sideshow: None,
             threads: thread::available_parallelism().map_or(1, usize::from),
         }
     }
@@ -105,10 +109,17 @@ impl Search {
         if let Some(fault) = self.fault.and_then(|fault| fault.to_possible_value()) {
             command += &format!(" --fault {}", fault.get_name());
         }
+        if let Some(bill) = self.bill() {
+            command += &format!(" --sideshow {}", bill.name);
+        }
         if let Some(bug) = self.planted {
             command += &format!(" --plant {bug}");
         }
         command + " --trace"
+    }
+
+    pub fn bill(&self) -> Option<Bill> {
+        self.sideshow.or_else(|| Bill::catching(self.planted?))
     }
 
     /// Runs the seeds in order, asking after each whether to go on.
@@ -119,7 +130,7 @@ impl Search {
         let work = || {
             probe::plant(self.planted);
             while let Some(seed) = next_seed() {
-                let outcome = catch_unwind(|| run_seed(&Sim::new(seed), self.fault));
+                let outcome = catch_unwind(|| run_seed(&Sim::new(seed), self.fault, self.bill()));
                 let outcome = outcome
                     .map_err(panic_text)
                     .and_then(|it| it.map_err(|it| it.0));

@@ -31,7 +31,7 @@ fn every_seed_that_ever_failed_passes() {
 
 #[test]
 fn a_seed_replays_exactly() {
-    let run = |seed| sim::run_seed(&Sim::new(seed), None).unwrap();
+    let run = |seed| sim::run_seed(&Sim::new(seed), None, None).unwrap();
     let first: Vec<_> = (0..8).map(run).collect();
     for seed in (0..8).rev() {
         assert_eq!(run(seed), first[seed as usize]);
@@ -77,6 +77,7 @@ fn each_planted_bug_is_caught() {
         if let Some(Finding { seed, .. }) = findings.failures.first() {
             assert_passes(&Search {
                 fault: search.fault,
+                sideshow: search.bill(),
                 ..Search::of(*seed..seed + 1)
             });
         }

@@ -24,6 +24,7 @@ const MAX_EVENTS_AT_ONE_INSTANT: u64 = 1_000_000;
 
 /// Owns the machines. Dropping it ends all their processes.
 pub struct Sim {
+    seed: u64,
     world: Rc<World>,
     network: Network,
     /// The first is the observer's, which no fault touches.
@@ -36,6 +37,7 @@ impl Sim {
     pub fn new(seed: u64) -> Self {
         let world = World::new(seed);
         let sim = Self {
+            seed,
             network: Network::new(&world),
             world,
             machines: RefCell::default(),
@@ -70,6 +72,10 @@ impl Sim {
 
     pub fn network(&self) -> &Network {
         &self.network
+    }
+
+    pub fn seed(&self) -> u64 {
+        self.seed
     }
 
     pub fn random(&self) -> &Random {

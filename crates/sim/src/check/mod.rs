@@ -35,6 +35,13 @@ const TRANSIENT: [&str; 7] = [
     ages::TOO_OLD,
 ];
 
+/// Whether a failure says nothing of the data.
+pub fn is_transient(failure: &crate::Failure) -> bool {
+    failure
+        .state()
+        .is_none_or(|state| TRANSIENT.contains(&state))
+}
+
 /// A broken promise, in words.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]

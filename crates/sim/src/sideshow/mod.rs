@@ -1,0 +1,88 @@
+//! Workloads that run beside the main one, on tables of their own, each with its own checks.
+//!
+//! The main workload is judged by an exact model, which knows only plain rows. A sideshow tries one
+//! further feature under the same faults, and is judged by what that feature promises.
+
+mod isolation;
+mod troupe;
+
+use async_trait::async_trait;
+use base::Host;
+use simhost::Random;
+
+pub use self::troupe::Troupe;
+use crate::check::Violation;
+use crate::client::{Client, Failure};
+
+/// The chance that a seed has a sideshow.
+const CHANCE: f64 = 0.4;
+
+/// Every sideshow.
+pub const BILLS: &[Bill] = &[isolation::READ_COMMITTED, isolation::SERIALIZABLE];
+
+/// How a sideshow is named and made.
+#[derive(Clone, Copy, Debug)]
+pub struct Bill {
+    pub name: &'static str,
+    /// The planted bugs that it alone can catch.
+    pub catches: &'static [&'static str],
+    make: fn(&Random) -> Box<dyn Sideshow>,
+}
+
+impl Bill {
+    pub fn draw(random: &Random) -> Option<Self> {
+        random.chance(CHANCE).then(|| random.pick(BILLS))
+    }
+
+    pub fn named(name: &str) -> Option<Self> {
+        BILLS.iter().find(|bill| bill.name == name).copied()
+    }
+
+    pub fn catching(bug: &str) -> Option<Self> {
+        BILLS
+            .iter()
+            .find(|bill| bill.catches.contains(&bug))
+            .copied()
+    }
+}
+
+#[async_trait(?Send)]
+trait Sideshow {
+    /// Makes its tables, on a healthy cluster.
+    async fn open(&self, stage: &mut Stage<'_>) -> Result<(), Halt>;
+
+    /// One client's turn: a transaction or a few. Several clients act at once. The client may hang
+    /// up at any await, and after any error it does.
+    async fn act(&self, stage: &mut Stage<'_>) -> Result<(), Halt>;
+
+    /// The verdict, once the cluster has healed and the others have stopped. It is repeated after a
+    /// transient failure.
+    async fn judge(&self, stage: &mut Stage<'_>) -> Result<(), Halt>;
+}
+
+/// What a sideshow acts with.
+struct Stage<'a> {
+    client: &'a mut Client,
+    random: &'a Random,
+    host: &'a Host,
+}
+
+/// Why a turn ended early. A failure that is not transient is a violation too.
+enum Halt {
+    Failed(Failure),
+    Violated(Violation),
+}
+
+impl From<Failure> for Halt {
+    fn from(failure: Failure) -> Self {
+        Self::Failed(failure)
+    }
+}
+
+/// Ends the run with `what`, unless `holds`.
+fn demand(holds: bool, what: impl FnOnce() -> String) -> Result<(), Halt> {
+    match holds {
+        true => Ok(()),
+        false => Err(Halt::Violated(Violation(what()))),
+    }
+}

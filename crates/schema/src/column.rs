@@ -1,7 +1,7 @@
 //! One column of a table.
 
 use serde::{Deserialize, Serialize};
-use value::{Expr, Modifier, Type, Value};
+use value::{Expr, Modifier, Operation, Service, Type, Value};
 
 use crate::Oid;
 
@@ -66,10 +66,16 @@ impl Column {
         }
     }
 
-    /// What `DEFAULT` stands for, unless it is an identity or generated column.
+    /// What a new row has here if it is given nothing. A generated column is worked out afterwards.
     pub fn default(&self) -> Expr {
-        match &self.source {
-            Source::Default(default) => default.clone(),
+        let call = |service, operands| Expr::Apply(Operation::Service(service), operands);
+        match (self.presence, &self.source) {
+            (Presence::Hidden, _) => call(Service::RowKey, Vec::new()),
+            (Presence::Visible, Source::Default(default)) => default.clone(),
+            (Presence::Visible, Source::Identity(_, sequence)) => {
+                let sequence = Expr::Constant(Value::Integer(sequence.0.into()));
+                call(Service::NextValue, vec![sequence]).cast(Type::BigInt, self.ty)
+            }
             _ => Expr::Constant(Value::Null),
         }
     }

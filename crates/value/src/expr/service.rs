@@ -27,6 +27,13 @@ pub enum Service {
     ConnectionId,
     TransactionId,
 
+    NextValue,
+    CurrentValue,
+    LastValue,
+    SetValue,
+    /// The hidden key of a new row in a table with no primary key. Later ones mostly sort higher.
+    RowKey,
+
     /// A double from 0 up to 1.
     Random,
     RandomUuid,
@@ -49,6 +56,9 @@ impl Service {
             Self::Reference(_) | Self::Catalog(_) => Volatility::Stable,
             Self::Variable | Self::ConnectionId | Self::TransactionId => Volatility::Stable,
             Self::SetVariable => Volatility::Volatile,
+
+            Self::NextValue | Self::CurrentValue | Self::LastValue => Volatility::Volatile,
+            Self::SetValue | Self::RowKey => Volatility::Volatile,
 
             Self::Random | Self::RandomUuid => Volatility::Volatile,
         }

@@ -16,6 +16,7 @@ mod documents;
 mod function;
 mod like;
 mod numbers;
+mod sequences;
 mod strings;
 mod times;
 
@@ -35,6 +36,7 @@ const FAMILIES: &[fn(&mut Library)] = &[
     documents::define,
     like::define,
     numbers::define,
+    sequences::define,
     strings::define,
     times::define,
 ];

@@ -3,7 +3,7 @@
 use value::{Aggregate, Duplicates, Expr, SqlError, SqlState, Type, signature};
 
 use crate::coerce::types_of;
-use crate::expression::identical;
+use crate::query::is_window_function;
 use crate::relation::Schema;
 use crate::scope::{Clause, Scope, Typed};
 use crate::{Bound, Fact};
@@ -18,8 +18,8 @@ impl Scope<'_> {
             filter,
             over,
         } = call;
-        if over.is_some() {
-            return Err(SqlError::unsupported("a window function"));
+        if let Some(over) = over {
+            return self.window_call(call, over);
         }
         let name = function.name.as_str();
         let schema = match function.schema {
@@ -47,12 +47,13 @@ impl Scope<'_> {
         } else {
             &function.to_string()
         };
+        if is_window_function(name) {
+            let message = format!("window function {name} requires an OVER clause");
+            return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message));
+        }
         let signature = signature::function(name, &types_of(&arguments))?;
         let arguments = self.convert_arguments(arguments, &signature)?;
-        Ok(Typed::new(
-            Expr::Apply(signature.callee, arguments),
-            signature.returns,
-        ))
+        self.result_of(&signature, arguments)
     }
 
     /// The functions that ask about the server, the connection or the transaction.
@@ -85,13 +86,13 @@ impl Scope<'_> {
             }
             _ => return Ok(None),
         };
-        if let Clause::Stored(place) = self.clause {
+        if let Clause::Stored(place) = self.clause() {
             return Err(SqlError::unsupported(format!("{name}() in {place}")));
         }
         Ok(Some(Typed::new(self.inputs.fact(fact), ty)))
     }
 
-    fn aggregate(
+    pub fn aggregate_call(
         &mut self,
         Call {
             function,
@@ -99,8 +100,7 @@ impl Scope<'_> {
             filter,
             over: _,
         }: &Call,
-    ) -> Bound<Typed> {
-        self.admit_aggregate()?;
+    ) -> Bound<(Aggregate, Type)> {
         let (arguments, duplicates) = match arguments {
             CallArguments::All(arguments) if arguments.is_empty() && function.name == "count" => {
                 let message = "count(*) must be used to call a parameterless aggregate function";
@@ -110,44 +110,30 @@ impl Scope<'_> {
             CallArguments::All(arguments) => (&arguments[..], Duplicates::Keep),
             CallArguments::Distinct(arguments) => (&arguments[..], Duplicates::Drop),
         };
-        let arguments = self.enter(Clause::AggregateArgument).bind_all(arguments)?;
-        let signature = signature::aggregate(&function.name, &types_of(&arguments))?;
-        self.enter(Clause::Plain("FILTER"));
+        let arguments = self.bind_all(arguments)?;
+        let (mut aggregate, ty) = self.plain_aggregate(&function.name, arguments)?;
+        aggregate.duplicates = duplicates;
+        if let Some(filter) = filter {
+            let bind = |scope: &mut Self| scope.condition("FILTER", filter);
+            aggregate.filter = Some(self.within(Clause::Plain("FILTER"), bind)?);
+        }
+        Ok((aggregate, ty))
+    }
+
+    /// One with no DISTINCT, ORDER BY or FILTER.
+    pub fn plain_aggregate(
+        &mut self,
+        name: &str,
+        arguments: Vec<Typed>,
+    ) -> Bound<(Aggregate, Type)> {
+        let signature = signature::aggregate(name, &types_of(&arguments))?;
         let aggregate = Aggregate {
             function: signature.callee,
             arguments: self.convert_arguments(arguments, &signature)?,
             order: Vec::new(),
-            duplicates,
-            filter: filter
-                .as_ref()
-                .map(|filter| self.condition("FILTER", filter))
-                .transpose()?,
+            duplicates: Duplicates::Keep,
+            filter: None,
         };
-        self.enter(Clause::Results);
-        Ok(Typed::new(self.column_for(aggregate), signature.returns))
-    }
-
-    fn admit_aggregate(&self) -> Bound<()> {
-        let message = match self.clause {
-            Clause::Results => return Ok(()),
-            Clause::AggregateArgument => "aggregate function calls cannot be nested".to_owned(),
-            Clause::Plain(place) | Clause::Stored(place) => {
-                format!("aggregate functions are not allowed in {place}")
-            }
-        };
-        Err(SqlError::new(SqlState::GROUPING_ERROR, message))
-    }
-
-    fn column_for(&mut self, aggregate: Aggregate) -> Expr {
-        let same = |known: &Aggregate| {
-            let mut arguments = known.arguments.iter().zip(&aggregate.arguments);
-            *known == aggregate && arguments.all(|(left, right)| identical(left, right))
-        };
-        let place = self.aggregates.iter().position(same);
-        let place = place.unwrap_or_else(|| {
-            self.aggregates.push(aggregate);
-            self.aggregates.len() - 1
-        });
-        Expr::Column(self.columns().len() + place)
+        Ok((aggregate, signature.returns))
     }
 }

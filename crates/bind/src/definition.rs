@@ -10,12 +10,12 @@ use crate::Bound;
 use crate::coerce::named_type;
 use crate::inputs::{Inference, Inputs};
 use crate::relation::{Schema, column_named, repeated_column, table};
-use crate::scope::{Clause, Scope, Visible};
+use crate::scope::{Clause, Scope};
 use schema::{
     Column, Constraint, Index, IndexKey, IndexMethod, IndexState, Namespace, Oid, Rule, Source,
     Table, Uniqueness,
 };
-use syntax::ast::{ColumnDefinition, ConstraintKind, CreateTable, QualifiedName, TableReference};
+use syntax::ast::{ColumnDefinition, ConstraintKind, CreateTable, QualifiedName};
 
 /// PostgreSQL's limit.
 const MAX_COLUMNS: usize = 1600;
@@ -43,9 +43,10 @@ pub fn table_to_create(
         ));
     }
     let mut inputs = Inputs::new(&[], Inference::FirstUse);
-    let mut columns = columns(&create.columns, &mut inputs)?;
+    let mut scope = Scope::new(tables, &mut inputs);
+    let mut columns = columns(&create.columns, &mut scope)?;
     let mut names = ConstraintNames::given_in(create)?;
-    let checks = checks(create, &columns, &mut names, &mut inputs)?;
+    let checks = checks(create, &columns, &mut names, &mut scope)?;
     let primary_key = primary_key(create, &columns, &mut names)?;
     for (position, column) in columns.iter_mut().enumerate() {
         column.is_not_null =
@@ -102,12 +103,12 @@ pub fn table_to_drop(name: &QualifiedName, tables: &Namespace) -> Bound<Rc<Table
     })
 }
 
-fn columns(definitions: &[ColumnDefinition], inputs: &mut Inputs) -> Bound<Vec<Column>> {
+fn columns(definitions: &[ColumnDefinition], scope: &mut Scope<'_>) -> Bound<Vec<Column>> {
     if definitions.len() > MAX_COLUMNS {
         let message = format!("tables can have at most {MAX_COLUMNS} columns");
         return Err(SqlError::new(SqlState::TOO_MANY_COLUMNS, message));
     }
-    let mut scope = Scope::new(inputs, None, Clause::Stored("DEFAULT expressions"));
+    scope.enter(Clause::Stored("DEFAULT expressions"));
     let mut columns = Vec::new();
     for definition in definitions {
         if column_named(&columns, &definition.name).is_some() {
@@ -173,18 +174,22 @@ fn checks(
     create: &CreateTable,
     columns: &[Column],
     names: &mut ConstraintNames,
-    inputs: &mut Inputs,
+    scope: &mut Scope<'_>,
 ) -> Bound<Vec<Check>> {
     let table = &create.name.name;
-    let reference = &TableReference {
-        name: create.name.clone(),
-        alias: None,
+    let draft = Table {
+        columns: columns.to_vec(),
+        ..Table::new(
+            Oid(0),
+            Oid::PUBLIC_SCHEMA,
+            &create.name.name,
+            "",
+            TableId(0),
+        )
     };
-    let mut scope = Scope::new(
-        inputs,
-        Some(Visible { reference, columns }),
-        Clause::Stored("check constraints"),
-    );
+    scope
+        .enter(Clause::Stored("check constraints"))
+        .add_table(&Rc::new(draft), None);
     let mut checks = Vec::new();
     for constraint in &create.constraints {
         let ConstraintKind::Check(condition) = &constraint.kind else {

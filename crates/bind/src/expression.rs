@@ -17,14 +17,14 @@ fn boolean(operation: Operation, operands: Vec<Expr>) -> Typed {
 
 impl Scope<'_> {
     pub fn bind(&mut self, expression: &Expression) -> Bound<Typed> {
-        self.inputs.count_expression()?;
+        self.inputs.count_expressions(1)?;
         match expression {
             Expression::Literal(value) => literal(value),
             Expression::Parameter(index) => self.parameter(*index),
             Expression::Column(name) => self.column(name),
-            Expression::WholeRow(_) | Expression::Subquery(_) | Expression::Grouping(_) => {
-                Err(SqlError::unsupported("a subquery"))
-            }
+            Expression::WholeRow(table) => self.whole_row(table),
+            Expression::Subquery(subquery) => self.subquery(subquery),
+            Expression::Grouping(keys) => self.grouping(keys),
             Expression::Default => Err(SqlError::new(
                 SqlState::SYNTAX_ERROR,
                 "DEFAULT is not allowed in this context",
@@ -91,13 +91,14 @@ impl Scope<'_> {
     }
 
     fn parameter(&mut self, index: usize) -> Bound<Typed> {
-        if let Clause::Stored(_) = self.clause {
+        if let Clause::Stored(_) = self.clause() {
             let message = format!("there is no parameter ${}", index + 1);
             return Err(SqlError::new(SqlState::UNDEFINED_PARAMETER, message));
         }
         Ok(Typed {
             expr: Expr::Parameter(index),
             ty: self.inputs.parameter(index),
+            modifier: None,
         })
     }
 
@@ -110,7 +111,7 @@ impl Scope<'_> {
         self.apply_operator(name, operands)
     }
 
-    fn apply_operator(&mut self, name: &str, operands: Vec<Typed>) -> Bound<Typed> {
+    pub fn apply_operator(&mut self, name: &str, operands: Vec<Typed>) -> Bound<Typed> {
         let signature = signature::operator(name, &types_of(&operands))?;
         let operands = self.convert_arguments(operands, &signature)?;
         Ok(Typed::new(
@@ -217,6 +218,7 @@ fn literal(literal: &Literal) -> Bound<Typed> {
     Ok(Typed {
         expr: Expr::Constant(value),
         ty,
+        modifier: None,
     })
 }
 

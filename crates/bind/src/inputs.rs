@@ -8,6 +8,8 @@ use crate::Bound;
 /// BETWEEN and CASE repeat their subject, so nesting them multiplies an expression's size.
 const MAX_EXPRESSIONS: usize = 2_000_000;
 
+const FACTS: usize = 6;
+
 /// Worked out once for each run of a statement, so that every shard sees the same value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fact {
@@ -33,6 +35,7 @@ pub struct Inputs {
     inference: Inference,
     parameters: Vec<Option<Type>>,
     facts: Vec<Fact>,
+    slots: usize,
     expressions: usize,
 }
 
@@ -43,6 +46,7 @@ impl Inputs {
             inference,
             parameters: declared.to_vec(),
             facts: Vec::new(),
+            slots: 0,
             expressions: 0,
         }
     }
@@ -77,8 +81,28 @@ impl Inputs {
         Expr::Parameter(self.parameters.len() + place)
     }
 
-    pub fn count_expression(&mut self) -> Bound<()> {
-        self.expressions += 1;
+    /// A new place among the parameters, for a value that the statement itself computes.
+    pub fn slot(&mut self) -> usize {
+        self.slots += 1;
+        self.count() - 1
+    }
+
+    /// How many parameters there are, slots included.
+    pub fn count(&self) -> usize {
+        let facts = if self.slots > 0 {
+            FACTS
+        } else {
+            self.facts.len()
+        };
+        self.parameters.len() + facts + self.slots
+    }
+
+    pub fn has_parameters(&self) -> bool {
+        !self.parameters.is_empty()
+    }
+
+    pub fn count_expressions(&mut self, count: usize) -> Bound<()> {
+        self.expressions += count;
         if self.expressions <= MAX_EXPRESSIONS {
             return Ok(());
         }

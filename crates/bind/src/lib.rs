@@ -10,12 +10,11 @@ mod definition;
 mod description;
 pub mod example;
 mod expression;
-mod grouping;
 mod inputs;
-mod output;
+mod query;
+mod record;
 mod relation;
 mod scope;
-mod select;
 #[cfg(test)]
 mod tests;
 mod write;
@@ -25,14 +24,15 @@ use value::{SqlError, Type};
 pub use definition::{table_to_create, table_to_drop};
 pub use description::{Description, ResultColumn};
 pub use expression::number;
-pub use grouping::Grouping;
 pub use inputs::{Fact, Inference};
-pub use relation::{Relation, table_names, upkeep};
-pub use select::Select;
+pub use query::{ViewQuery, view_query};
+pub use relation::{table_names, upkeep};
 pub use write::{Load, Write, WriteKind, load};
 
+use algebra::{Nested, Relation};
 use inputs::Inputs;
 use schema::Namespace;
+use scope::Scope;
 use syntax::ast::Statement;
 
 type Bound<T> = Result<T, SqlError>;
@@ -42,12 +42,15 @@ pub struct BoundStatement {
     /// What to supply as further parameters, after the client's.
     pub facts: Vec<Fact>,
     pub work: Work,
+    pub nested: Nested,
+    /// How many parameters it has in all: the client's, and then the slots.
+    pub slots: usize,
 }
 
 pub enum Work {
-    Select(Select),
+    Select(Relation),
     /// With the columns that it will give when it is fetched.
-    Declare(Select, Vec<ResultColumn>),
+    Declare(Relation, Vec<ResultColumn>),
     Write(Write),
     /// Neither a query nor a write. Such a statement is bound only when it runs.
     Utility,
@@ -60,11 +63,15 @@ pub fn bind(
     inference: Inference,
 ) -> Bound<BoundStatement> {
     let mut inputs = Inputs::new(declared, inference);
-    let (work, columns) = work(statement, names, &mut inputs)?;
+    let mut scope = Scope::new(names, &mut inputs);
+    let (mut work, columns) = work(statement, &mut scope)?;
+    let nested = scope.finish(work.relation_mut());
+    let slots = inputs.count();
     let (parameters, facts) = inputs.finish()?;
-    if !facts.is_empty() && parameters.len() > declared.len() {
-        // Facts are numbered after the parameters, and only now do we know how many those are.
-        let declared: Vec<_> = parameters.into_iter().map(Some).collect();
+    if slots > parameters.len() && parameters.len() > declared.len() {
+        // Slots are numbered after the parameters, and only now do we know how many those are.
+        let mut declared = declared.to_vec();
+        declared.resize(parameters.len(), None);
         return bind(statement, names, &declared, inference);
     }
     Ok(BoundStatement {
@@ -74,24 +81,31 @@ pub fn bind(
         },
         facts,
         work,
+        nested,
+        slots,
     })
 }
 
-fn work(
-    statement: &Statement,
-    names: &Namespace,
-    inputs: &mut Inputs,
-) -> Bound<(Work, Option<Vec<ResultColumn>>)> {
-    let query = |(select, columns)| (Work::Select(select), Some(columns));
+impl Work {
+    fn relation_mut(&mut self) -> Option<&mut Relation> {
+        match self {
+            Self::Select(relation) | Self::Declare(relation, _) => Some(relation),
+            Self::Write(_) | Self::Utility => None,
+        }
+    }
+}
+
+fn work(statement: &Statement, scope: &mut Scope<'_>) -> Bound<(Work, Option<Vec<ResultColumn>>)> {
+    let query = |query: query::Query| (Work::Select(query.relation), Some(query.columns));
     let write = |(write, columns)| (Work::Write(write), columns);
     match statement {
-        Statement::Select(select) => select::select(select, names, inputs).map(query),
-        Statement::CopyOut(copy) => select::select(&copy.query, names, inputs).map(query),
-        Statement::Declare(declare) => select::select(&declare.query, names, inputs)
-            .map(|(select, columns)| (Work::Declare(select, columns), None)),
-        Statement::Insert(insert) => write::insert(insert, names, inputs).map(write),
-        Statement::Update(update) => write::update(update, names, inputs).map(write),
-        Statement::Delete(delete) => write::delete(delete, names, inputs).map(write),
+        Statement::Select(select) => scope.query_here(select).map(query),
+        Statement::CopyOut(copy) => scope.query_here(&copy.query).map(query),
+        Statement::Declare(declare) => (scope.query(&declare.query))
+            .map(|query| (Work::Declare(query.relation, query.columns), None)),
+        Statement::Insert(insert) => scope.insert(insert).map(write),
+        Statement::Update(update) => scope.update(update).map(write),
+        Statement::Delete(delete) => scope.delete(delete).map(write),
         Statement::Session(_)
         | Statement::Cursor(_)
         | Statement::CopyIn(_)

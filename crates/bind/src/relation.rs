@@ -1,16 +1,58 @@
-//! The names of names, views and schemas.
+//! The names of tables, views and schemas.
 
 use std::rc::Rc;
 
 use value::{SqlError, SqlState};
 
 use crate::Bound;
-use schema::{Column, Namespace, Table};
+use schema::{Column, Namespace, Oid, Relation, Table, View};
 use syntax::ast::{QualifiedName, Statement, Upkeep};
 
-pub enum Relation {
+const PG_CATALOG: &str = "pg_catalog";
+
+/// What FROM can name, apart from a WITH query.
+pub enum Named {
     Table(Rc<Table>),
-    View(system::Relation),
+    View(Rc<View>),
+    System(system::Relation),
+}
+
+impl Named {
+    fn of(relation: Relation<'_>) -> Bound<Self> {
+        match relation {
+            Relation::Table(table) => Ok(Self::Table(table.clone())),
+            Relation::View(view) => Ok(Self::View(view.clone())),
+            Relation::Sequence(_) => Err(SqlError::unsupported("reading a sequence as a table")),
+            Relation::Index(_, index) => {
+                let message = format!("\"{}\" is an index", index.name);
+                Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message))
+            }
+        }
+    }
+
+    pub fn with_oid(oid: Oid, names: &Namespace) -> Bound<Self> {
+        let relation = names.catalog.relation(oid);
+        Self::of(relation.ok_or_else(|| SqlError::internal("a view's source is gone"))?)
+    }
+
+    /// Only what the catalog holds has one.
+    pub fn oid(&self) -> Option<Oid> {
+        match self {
+            Self::Table(table) => Some(table.oid),
+            Self::View(view) => Some(view.oid),
+            Self::System(_) => None,
+        }
+    }
+
+    /// Its schema, if it is named without one.
+    pub fn schema(&self, names: &Namespace) -> Option<String> {
+        let schema = match self {
+            Self::Table(table) => table.schema,
+            Self::View(view) => view.schema,
+            Self::System(_) => return Some(PG_CATALOG.to_owned()),
+        };
+        names.catalog.schema(schema).map(|it| it.name.clone())
+    }
 }
 
 /// The schemas that exist. None can be created.
@@ -59,35 +101,36 @@ pub fn table_names(statement: &Statement) -> Vec<&str> {
     public.map(|name| name.name.as_str()).collect()
 }
 
-pub fn relation(name: &QualifiedName, names: &Namespace) -> Bound<Relation> {
-    let schema = Schema::of(name).ok();
-    let found = match schema {
-        Some(Schema::Public) => match names.relation(name.schema.as_deref(), &name.name) {
-            Some(schema::Relation::Table(table)) => Some(Relation::Table(table.clone())),
-            _ => None,
-        },
-        Some(Schema::Ledgerline) => {
-            system::Relation::named("ledgerline", &name.name).map(Relation::View)
-        }
-        Some(Schema::Postgres) | None => None,
+pub fn relation(name: &QualifiedName, names: &Namespace) -> Bound<Named> {
+    let path = names.path.names().iter().map(String::as_str);
+    let implicit = Some(PG_CATALOG).filter(|&schema| path.clone().all(|it| it != schema));
+    let schemas: Vec<&str> = match &name.schema {
+        Some(schema) => vec![schema],
+        None => implicit.into_iter().chain(path).collect(),
     };
-    found.ok_or_else(|| {
-        if schema == Some(Schema::Postgres)
-            || (name.schema.is_none() && name.name.starts_with("pg_"))
-        {
-            return SqlError::unsupported(format!("the system catalog {name}"));
+    for schema in schemas {
+        if let Some(relation) = system::Relation::named(schema, &name.name) {
+            return Ok(Named::System(relation));
         }
-        SqlError::new(
-            SqlState::UNDEFINED_TABLE,
-            format!("relation \"{name}\" does not exist"),
-        )
-    })
+        if let Some(relation) = names.relation(Some(schema), &name.name) {
+            return Named::of(relation);
+        }
+    }
+    let is_system = match name.schema.as_deref() {
+        Some(schema) => schema == PG_CATALOG || schema == "information_schema",
+        None => name.name.starts_with("pg_"),
+    };
+    if is_system {
+        return Err(SqlError::unsupported(format!("the system catalog {name}")));
+    }
+    let message = format!("relation \"{name}\" does not exist");
+    Err(SqlError::new(SqlState::UNDEFINED_TABLE, message))
 }
 
 pub fn table(name: &QualifiedName, names: &Namespace) -> Bound<Rc<Table>> {
     match relation(name, names)? {
-        Relation::Table(table) => Ok(table),
-        Relation::View(_) => Err(SqlError::new(
+        Named::Table(table) => Ok(table),
+        Named::View(_) | Named::System(_) => Err(SqlError::new(
             SqlState::WRONG_OBJECT_TYPE,
             format!("\"{name}\" is not a table"),
         )),

@@ -68,11 +68,11 @@ fn a_parameter_that_nothing_settles_is_refused() {
 #[test]
 fn a_fact_is_numbered_after_every_parameter_even_a_later_one() {
     let statement = bound("SELECT ledgerline.now(), $1").unwrap();
-    let Work::Select(select) = statement.work else {
+    let Work::Select(crate::algebra::Relation::Project { outputs, .. }) = statement.work else {
         unreachable!()
     };
     assert_eq!(statement.facts, [Fact::Now]);
-    assert_eq!(select.outputs, [Expr::Parameter(1), Expr::Parameter(0)]);
+    assert_eq!(outputs, [Expr::Parameter(1), Expr::Parameter(0)]);
 }
 
 #[test]

@@ -7,11 +7,10 @@ use value::{Assignment, Expr, SqlError, SqlState};
 use crate::Bound;
 use crate::ResultColumn;
 use crate::coerce::fit;
-use crate::inputs::Inputs;
 use crate::relation::{repeated_column, table, target_column};
-use crate::scope::{Clause, Scope, Visible};
+use crate::scope::{Clause, Scope};
 use schema::{Namespace, Table};
-use syntax::ast::{self, Expression, Output, TableReference};
+use syntax::ast::{self, Expression, Output};
 
 pub struct Write {
     pub table: Rc<Table>,
@@ -43,8 +42,8 @@ pub struct Load {
 type Described = (Write, Option<Vec<ResultColumn>>);
 type Returning = (Option<Vec<Expr>>, Option<Vec<ResultColumn>>);
 
-pub fn insert(insert: &ast::Insert, names: &Namespace, inputs: &mut Inputs) -> Bound<Described> {
-    let table = table(&insert.table.name, names)?;
+fn insert(insert: &ast::Insert, scope: &mut Scope<'_>) -> Bound<Described> {
+    let table = table(&insert.table.name, &scope.names)?;
     let (ast::InsertSource::Values(rows), None, None, []) = (
         &insert.source,
         &insert.on_conflict,
@@ -55,13 +54,13 @@ pub fn insert(insert: &ast::Insert, names: &Namespace, inputs: &mut Inputs) -> B
     };
     let targets = targets(&table, &insert.columns)?;
     check_row_lengths(insert, rows, targets.len())?;
-    let mut scope = Scope::new(inputs, None, Clause::Plain("VALUES"));
+    scope.enter(Clause::Plain("VALUES"));
     let rows = rows
         .iter()
         .map(|values| scope.row(&table, &targets, values));
     let kind = WriteKind::Insert(rows.collect::<Bound<_>>()?);
-    let (returning, columns) =
-        scope_of(&insert.table, &table, inputs).returning(&insert.returning)?;
+    scope.add_table(&table, insert.table.alias.as_deref());
+    let (returning, columns) = scope.returning(&insert.returning)?;
     Ok((
         Write {
             table,
@@ -86,9 +85,9 @@ fn check_row_lengths(insert: &ast::Insert, rows: &[Vec<Expression>], targets: us
     Err(SqlError::new(SqlState::SYNTAX_ERROR, complaint))
 }
 
-pub fn update(update: &ast::Update, names: &Namespace, inputs: &mut Inputs) -> Bound<Described> {
-    let table = table(&update.table.name, names)?;
-    let mut scope = scope_of(&update.table, &table, inputs);
+fn update(update: &ast::Update, scope: &mut Scope<'_>) -> Bound<Described> {
+    let table = table(&update.table.name, &scope.names)?;
+    scope.add_table(&table, update.table.alias.as_deref());
     let filter = scope.filter(update.filter.as_ref())?;
     let (returning, columns) = scope.returning(&update.returning)?;
     scope.enter(Clause::Plain("UPDATE"));
@@ -126,12 +125,12 @@ pub fn update(update: &ast::Update, names: &Namespace, inputs: &mut Inputs) -> B
     ))
 }
 
-pub fn delete(delete: &ast::Delete, names: &Namespace, inputs: &mut Inputs) -> Bound<Described> {
-    let table = table(&delete.table.name, names)?;
+fn delete(delete: &ast::Delete, scope: &mut Scope<'_>) -> Bound<Described> {
+    let table = table(&delete.table.name, &scope.names)?;
     if !(delete.using.is_empty() && delete.with.tables.is_empty()) {
         return Err(SqlError::unsupported("DELETE with other tables"));
     }
-    let mut scope = scope_of(&delete.table, &table, inputs);
+    scope.add_table(&table, delete.table.alias.as_deref());
     let kind = WriteKind::Delete {
         filter: scope.filter(delete.filter.as_ref())?,
     };
@@ -152,10 +151,7 @@ pub fn load(copy: &ast::CopyIn, names: &Namespace) -> Bound<Load> {
     for target in targets(&table, &copy.columns)? {
         let column = &table.columns[target];
         stored[target] = fit(Expr::Column(sent.len()), column.ty, column.modifier);
-        sent.push(ResultColumn {
-            name: column.name.clone(),
-            ty: column.ty,
-        });
+        sent.push(ResultColumn::new(&column.name, column.ty));
     }
     Ok(Load {
         table,
@@ -188,19 +184,19 @@ fn defaults(table: &Table) -> Vec<Expr> {
         .collect()
 }
 
-fn scope_of<'a>(
-    reference: &'a TableReference,
-    table: &'a Table,
-    inputs: &'a mut Inputs,
-) -> Scope<'a> {
-    let visible = Visible {
-        reference,
-        columns: &table.columns,
-    };
-    Scope::new(inputs, Some(visible), Clause::Plain("WHERE"))
-}
-
 impl Scope<'_> {
+    pub fn delete(&mut self, statement: &ast::Delete) -> Bound<Described> {
+        delete(statement, self)
+    }
+
+    pub fn update(&mut self, statement: &ast::Update) -> Bound<Described> {
+        update(statement, self)
+    }
+
+    pub fn insert(&mut self, statement: &ast::Insert) -> Bound<Described> {
+        insert(statement, self)
+    }
+
     fn row(&mut self, table: &Table, targets: &[usize], values: &[Expression]) -> Bound<Vec<Expr>> {
         let mut row = defaults(table);
         for (&target, value) in targets.iter().zip(values) {

@@ -6,6 +6,7 @@
 
 mod access;
 mod query;
+mod select;
 mod tag;
 #[cfg(test)]
 mod tests;
@@ -36,15 +37,20 @@ pub enum Root {
     Utility,
 }
 
-pub fn plan(statement: BoundStatement) -> Plan {
-    Plan {
+pub fn plan(statement: BoundStatement) -> Result<Plan, value::SqlError> {
+    if !(statement.nested.subqueries.is_empty() && statement.nested.common_tables.is_empty()) {
+        return Err(value::SqlError::unsupported("a subquery"));
+    }
+    Ok(Plan {
         description: Rc::new(statement.description),
         facts: statement.facts,
         root: match statement.work {
-            Work::Select(select) => Root::Query(query::plan(select)),
-            Work::Declare(select, columns) => Root::Declare(query::plan(select), columns),
+            Work::Select(select) => Root::Query(query::plan(select::Select::of(select)?)),
+            Work::Declare(select, columns) => {
+                Root::Declare(query::plan(select::Select::of(select)?), columns)
+            }
             Work::Write(write) => Root::Write(write::plan(write)),
             Work::Utility => Root::Utility,
         },
-    }
+    })
 }

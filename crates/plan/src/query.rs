@@ -11,7 +11,7 @@ use value::{
 };
 
 use crate::access::Access;
-use bind::{Relation, Select};
+use crate::select::{Relation, Select};
 use schema::Table;
 
 pub struct Query {

@@ -12,7 +12,7 @@ use bind::example::{BOOKS, LOANS, bound};
 
 /// The part of a query that the shards run.
 fn on_shards(text: &str) -> Query {
-    let Root::Query(mut query) = plan(bound(text).unwrap()).root else {
+    let Root::Query(mut query) = plan(bound(text).unwrap()).unwrap().root else {
         panic!("not a query")
     };
     while let Source::Query(input) = query.source {
@@ -29,7 +29,7 @@ fn reach(text: &str) -> Reach {
 }
 
 fn write(text: &str) -> Write {
-    let Root::Write(write) = plan(bound(text).unwrap()).root else {
+    let Root::Write(write) = plan(bound(text).unwrap()).unwrap().root else {
         panic!("not a write")
     };
     write

@@ -316,7 +316,7 @@ impl Engine {
         let statement = prepared.statement();
         let names = self.executor.names(caller, txn).await?;
         let bound = bind::bind(statement, &names, declared, prepared.inference)?;
-        Ok(Rc::new(plan(bound)))
+        Ok(Rc::new(plan(bound)?))
     }
 }
 

@@ -17,6 +17,7 @@ use value::{Aggregate, Duplicates, Expr, SortKey};
 
 pub use nested::{CommonTable, CommonTableBody, Nested, Subquery, SubqueryKind};
 pub use syntax::ast::{FrameExclusion, FrameUnit, JoinKind, LockStrength, LockWait, SetOperator};
+pub(crate) use walk::aggregate_exprs;
 pub use window::{Frame, FrameEdge, FrameOffset, Window, WindowCall, WindowFunction};
 
 #[derive(Clone, Debug)]

@@ -20,6 +20,8 @@ pub struct Subquery {
     pub kind: SubqueryKind,
     pub relation: Relation,
     pub slots: Vec<usize>,
+    /// Whether it calls a volatile function or locks rows, so that two runs may differ from one.
+    pub has_effects: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]

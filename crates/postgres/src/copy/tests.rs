@@ -25,10 +25,7 @@ fn dialect(options: Options, direction: Direction) -> Result<Dialect, SqlError> 
 }
 
 fn columns() -> [ResultColumn; 2] {
-    let column = |name: &str, ty| ResultColumn {
-        name: name.to_owned(),
-        ty,
-    };
+    let column = |name: &str, ty| ResultColumn::new(name, ty);
     [column("id", Type::BigInt), column("note", Type::Text)]
 }
 

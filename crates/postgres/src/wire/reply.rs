@@ -99,11 +99,12 @@ impl Replies {
             out.put_u16(columns.len() as u16);
             for (index, column) in columns.iter().enumerate() {
                 put_string(out, &column.name);
-                out.put_u32(0); // From no table in particular,
-                out.put_u16(0); // and so from none of its columns.
+                let (relation, number) = column.origin.map_or((0, 0), |it| (it.0.0, it.1));
+                out.put_u32(relation);
+                out.put_i16(number);
                 out.put_u32(column.ty.oid());
                 out.put_i16(column.ty.size_bytes());
-                out.put_i32(-1); // No modifier of the type.
+                out.put_i32(column.type_modifier());
                 out.put_u16(format_code(formats.of(index)));
             }
         });

@@ -179,10 +179,7 @@ pub fn columns(statement: &SessionStatement) -> Result<Option<Vec<ResultColumn>>
         SessionStatement::ShowAll => vec!["name", "setting", "description"],
         _ => return Ok(None),
     };
-    let column = |name: &str| ResultColumn {
-        name: name.to_owned(),
-        ty: Type::Text,
-    };
+    let column = |name: &str| ResultColumn::new(name, Type::Text);
     Ok(Some(names.into_iter().map(column).collect()))
 }
 

@@ -1,6 +1,6 @@
 //! Queries as they were written.
 
-use value::Duplicates;
+use value::{Direction, Duplicates, Nulls, SortKey};
 
 use super::{Delete, Expression, FromItem, Insert, Location, QualifiedName, Update, Window};
 
@@ -179,6 +179,23 @@ impl Query {
 impl With {
     pub fn writes(&self) -> bool {
         (self.tables.iter()).any(|table| !matches!(table.body, WithBody::Query(_)))
+    }
+}
+
+impl OrderBy {
+    /// The key that sorts in this way, once the expression is a column.
+    pub fn key(&self, column: usize) -> SortKey {
+        SortKey {
+            column,
+            direction: match self.descending {
+                true => Direction::Descending,
+                false => Direction::Ascending,
+            },
+            nulls: match self.nulls_first {
+                true => Nulls::First,
+                false => Nulls::Last,
+            },
+        }
     }
 }
 

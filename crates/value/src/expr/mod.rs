@@ -153,6 +153,14 @@ impl Expr {
     /// Shards refuse anything deeper, so the binder must too. See [`Expr::depth`].
     pub const MAX_DEPTH: usize = 256;
 
+    /// The AND of `conditions`, if there are any.
+    pub fn all(mut conditions: Vec<Self>) -> Option<Self> {
+        match conditions.len() {
+            0 | 1 => conditions.pop(),
+            _ => Some(Self::Apply(Operation::And, conditions)),
+        }
+    }
+
     pub fn operands(&self) -> &[Expr] {
         match self {
             Self::Apply(_, operands) => operands,

@@ -1,0 +1,76 @@
+//! Calls that cannot be computed from one row of FROM.
+//!
+//! Until the operator that computes one is in place, it stands in expressions as a column far
+//! beyond the end of any row.
+
+use value::{Aggregate, Expr};
+
+use super::budget::too_complex;
+use super::order::Ordering;
+use crate::Bound;
+use crate::algebra::{WindowCall, aggregate_exprs};
+use crate::expression::identical;
+use crate::scope::Scope;
+
+const FIRST_COLUMN: usize = 1 << 30;
+const MAX_CALLS: usize = 4_000;
+
+#[derive(Clone, PartialEq)]
+pub enum Deferred {
+    Aggregate(Aggregate),
+    /// `GROUPING(..)` of these.
+    Grouping(Vec<Expr>),
+    Window(Box<Windowed>),
+}
+
+#[derive(Clone, PartialEq)]
+pub struct Windowed {
+    pub partition: Vec<Expr>,
+    pub order: Vec<Ordering>,
+    pub call: WindowCall,
+}
+
+impl Deferred {
+    /// Which of a level's calls `expr` stands for, if any.
+    pub fn index(expr: &Expr) -> Option<usize> {
+        match expr {
+            Expr::Column(position) => position.checked_sub(FIRST_COLUMN),
+            _ => None,
+        }
+    }
+
+    pub fn exprs_mut(&mut self) -> Vec<&mut Expr> {
+        match self {
+            Self::Aggregate(aggregate) => aggregate_exprs(aggregate).collect(),
+            Self::Grouping(keys) => keys.iter_mut().collect(),
+            Self::Window(window) => (window.call.exprs_mut().into_iter())
+                .chain(&mut window.partition)
+                .chain(window.order.iter_mut().map(|by| &mut by.value))
+                .collect(),
+        }
+    }
+
+    fn is_identical(&mut self, other: &mut Self) -> bool {
+        self == other
+            && (self.exprs_mut().into_iter().zip(other.exprs_mut()))
+                .all(|(one, other)| identical(one, other))
+    }
+}
+
+impl Scope<'_> {
+    /// The column that stands for `call` in this level.
+    pub(super) fn defer(&mut self, mut call: Deferred) -> Bound<Expr> {
+        let calls = &mut self.level_mut().deferred;
+        let known = calls.iter_mut().position(|it| it.is_identical(&mut call));
+        let index = known.unwrap_or_else(|| {
+            calls.push(call);
+            calls.len() - 1
+        });
+        if index == MAX_CALLS {
+            return Err(too_complex(&format!(
+                "query has more than {MAX_CALLS} aggregates and window functions"
+            )));
+        }
+        Ok(Expr::Column(FIRST_COLUMN + index))
+    }
+}

@@ -1,0 +1,115 @@
+//! The frame of a window: which rows around its own a function sees.
+
+use syntax::ast::{self, Expression};
+use value::{Direction, Expr, SqlError, Type, signature};
+
+use super::order::Ordering;
+use super::window::windowing_error;
+use crate::Bound;
+use crate::algebra::{Frame, FrameEdge, FrameExclusion, FrameOffset, FrameUnit};
+use crate::scope::{Clause, Scope, Typed};
+
+impl Scope<'_> {
+    /// May convert the sort key to the type in which a RANGE is measured.
+    pub(super) fn frame(
+        &mut self,
+        frame: Option<&ast::Frame>,
+        order: &mut [Ordering],
+    ) -> Bound<Frame> {
+        let Some(frame) = frame else {
+            return Ok(Frame {
+                unit: FrameUnit::Range,
+                start: FrameEdge::Unbounded,
+                end: FrameEdge::CurrentRow,
+                exclusion: FrameExclusion::NoOthers,
+            });
+        };
+        if frame.unit == FrameUnit::Groups && order.is_empty() {
+            return Err(windowing_error("GROUPS mode requires an ORDER BY clause"));
+        }
+        Ok(Frame {
+            unit: frame.unit,
+            start: self.edge(frame.unit, &frame.start, order)?,
+            end: self.edge(frame.unit, &frame.end, order)?,
+            exclusion: frame.exclusion,
+        })
+    }
+
+    fn edge(
+        &mut self,
+        unit: FrameUnit,
+        edge: &ast::FrameEdge,
+        order: &mut [Ordering],
+    ) -> Bound<FrameEdge> {
+        let mut offset = |amount, lower_if| match (unit, &mut *order) {
+            (FrameUnit::Range, [key]) => {
+                let operator = if key.direction == lower_if { "-" } else { "+" };
+                self.range(key, operator, amount)
+            }
+            (FrameUnit::Range, _) => Err(windowing_error(
+                "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column",
+            )),
+            _ => Ok(FrameOffset {
+                amount: self.invariant("ROWS or GROUPS", amount, Type::BigInt)?,
+                key_at_edge: None,
+            }),
+        };
+        Ok(match edge {
+            ast::FrameEdge::Unbounded => FrameEdge::Unbounded,
+            ast::FrameEdge::CurrentRow => FrameEdge::CurrentRow,
+            ast::FrameEdge::Preceding(it) => {
+                FrameEdge::Preceding(offset(it, Direction::Ascending)?)
+            }
+            ast::FrameEdge::Following(it) => {
+                FrameEdge::Following(offset(it, Direction::Descending)?)
+            }
+        })
+    }
+
+    fn range(
+        &mut self,
+        key: &mut Ordering,
+        operator: &str,
+        amount: &Expression,
+    ) -> Bound<FrameOffset> {
+        let written = self
+            .within(Clause::Plain("RANGE"), |it| it.bind(amount))?
+            .ty;
+        // Integers are measured as numerics, so that an edge can lie beyond their range.
+        let (measure, amount_type) = match (key.ty, written) {
+            (own, None) if own.is_integer() => (Type::Numeric, own),
+            (own, Some(written)) if own.is_integer() && written.is_integer() => {
+                (Type::Numeric, written)
+            }
+            (Type::Numeric, _) => (Type::Numeric, Type::Numeric),
+            (Type::Real | Type::Double, _) => (Type::Double, Type::Double),
+            (Type::Date | Type::Timestamp, _) => (Type::Timestamp, Type::Interval),
+            (Type::TimestampTz | Type::Interval, _) => (key.ty, Type::Interval),
+            _ => return Err(unmeasurable(key.ty)),
+        };
+        let is_implicit =
+            |from| signature::coercion(from, amount_type) == Some(signature::Coercion::Implicit);
+        if !written.is_none_or(is_implicit) {
+            return Err(unmeasurable(key.ty));
+        }
+        let amount = self.invariant("RANGE", amount, amount_type)?;
+        let value = std::mem::replace(&mut key.value, Expr::Column(0));
+        key.value = self.convert(Typed::new(value, key.ty), measure)?;
+        key.ty = measure;
+        let operands = vec![
+            Typed::new(key.value.clone(), measure),
+            Typed::new(amount.clone(), amount_type),
+        ];
+        let key_at_edge = Some(self.apply_operator(operator, operands)?.expr);
+        Ok(FrameOffset {
+            amount,
+            key_at_edge,
+        })
+    }
+}
+
+fn unmeasurable(ty: Type) -> SqlError {
+    SqlError::unsupported(format!(
+        "RANGE with such an offset from a column of type {ty}"
+    ))
+}

@@ -1,0 +1,132 @@
+//! The select list, or RETURNING: the columns of a result and their names.
+
+use syntax::ast::{Expression, Output, Query, QueryBody, SubqueryUse};
+use value::{Expr, SqlError, SqlState};
+
+use crate::scope::{Scope, Typed};
+use crate::{Bound, ResultColumn};
+
+/// PostgreSQL's limit, which keeps a row's column count within the protocol's sixteen bits.
+const MAX_OUTPUTS: usize = 1664;
+
+#[derive(Default)]
+pub struct Outputs {
+    /// One for each of `columns`, and perhaps more that are needed only for sorting.
+    pub exprs: Vec<Expr>,
+    pub columns: Vec<ResultColumn>,
+    /// The positions of those that are only taken for text, until something settles them.
+    pub(super) unknowns: Vec<usize>,
+}
+
+impl Outputs {
+    pub(super) fn push(&mut self, value: Typed, column: ResultColumn) -> Bound<()> {
+        if value.ty.is_none() {
+            self.unknowns.push(self.exprs.len());
+        }
+        self.exprs.push(value.expr);
+        self.columns.push(column);
+        check_width(self.columns.len())
+    }
+}
+
+pub fn check_width(columns: usize) -> Bound<()> {
+    if columns > MAX_OUTPUTS {
+        let message = format!("target lists can have at most {MAX_OUTPUTS} entries");
+        return Err(SqlError::new(SqlState::TOO_MANY_COLUMNS, message));
+    }
+    Ok(())
+}
+
+impl Scope<'_> {
+    pub fn outputs(&mut self, list: &[Output]) -> Bound<Outputs> {
+        let mut outputs = self.unsettled_outputs(list)?;
+        for position in outputs.unknowns.clone() {
+            self.settle_output(&mut outputs, position)?;
+        }
+        Ok(outputs)
+    }
+
+    pub(super) fn unsettled_outputs(&mut self, list: &[Output]) -> Bound<Outputs> {
+        let mut outputs = Outputs::default();
+        for output in list {
+            let found = match output {
+                Output::Star(table, _) => self.star(table.as_ref())?,
+                Output::Expression { expression, alias } => {
+                    vec![self.output(expression, alias.as_deref())?]
+                }
+            };
+            for (value, column) in found {
+                outputs.push(value, column)?;
+            }
+        }
+        Ok(outputs)
+    }
+
+    fn output(&mut self, value: &Expression, alias: Option<&str>) -> Bound<(Typed, ResultColumn)> {
+        let name = alias.unwrap_or_else(|| default_name(value));
+        let (value, origin) = match value {
+            Expression::Column(column) => {
+                (self.described_column(column)).map(|(value, column)| (value, column.origin))?
+            }
+            _ => (self.bind(value)?, None),
+        };
+        let column = ResultColumn {
+            origin,
+            ..ResultColumn::of(name, &value)
+        };
+        Ok((value, column))
+    }
+
+    /// Makes an output text, if its type was unknown.
+    pub(super) fn settle_output(&mut self, outputs: &mut Outputs, position: usize) -> Bound<()> {
+        if outputs.unknowns.contains(&position) {
+            outputs.unknowns.retain(|&unknown| unknown != position);
+            self.settle(Typed::unknown(outputs.exprs[position].clone()))?;
+        }
+        Ok(())
+    }
+}
+
+pub fn default_name(expression: &Expression) -> &str {
+    own_name(expression).unwrap_or_else(|| match expression {
+        Expression::Cast(_, to) => &to.name,
+        Expression::Case(_) => "case",
+        _ => "?column?",
+    })
+}
+
+/// A name that survives being cast, or being the ELSE of a CASE.
+fn own_name(expression: &Expression) -> Option<&str> {
+    match expression {
+        Expression::Column(column) => Some(&column.name),
+        Expression::WholeRow(table) => Some(&table.name),
+        Expression::Call(call) => Some(&call.function.name),
+        Expression::Grouping(_) => Some("grouping"),
+        Expression::Coalesce(_) => Some("coalesce"),
+        Expression::NullIf(_) => Some("nullif"),
+        Expression::Greatest(_) => Some("greatest"),
+        Expression::Least(_) => Some("least"),
+        Expression::Cast(value, _) => own_name(value),
+        Expression::Case(case) => own_name(case.otherwise.as_ref()?),
+        Expression::Subquery(subquery) => match subquery.usage {
+            SubqueryUse::Scalar => first_name(&subquery.query),
+            SubqueryUse::Exists => Some("exists"),
+            SubqueryUse::Array => Some("array"),
+            SubqueryUse::Any(..) | SubqueryUse::All(..) => None,
+        },
+        _ => None,
+    }
+}
+
+fn first_name(query: &Query) -> Option<&str> {
+    match &query.body {
+        QueryBody::Values(_) => Some("column1"),
+        QueryBody::SetOperation(operation) => first_name(&operation.left),
+        QueryBody::Select(select) => match select.outputs.first()? {
+            Output::Star(..) => None,
+            Output::Expression { expression, alias } => {
+                Some(alias.as_deref().unwrap_or_else(|| default_name(expression)))
+            }
+        },
+    }
+}

@@ -1,0 +1,70 @@
+//! Set-returning functions inside expressions.
+//!
+//! Those at one depth of nesting run side by side in one operator, the innermost first.
+
+use value::signature::Signature;
+use value::{Expr, Operation, SqlError, SqlState};
+
+use super::rewrite::{contains, place, replace};
+use crate::algebra::{ProjectSet, Relation, SetCall};
+use crate::scope::{Clause, Scope, Typed};
+use crate::{Bound, ResultColumn};
+
+pub fn returns_set(expr: &Expr) -> bool {
+    matches!(expr, Expr::Apply(Operation::Function(function, _), _) if function.returns_set())
+}
+
+pub fn holds_set(expr: &Expr) -> bool {
+    contains(expr, &returns_set)
+}
+
+pub fn misplaced_set(place: &str) -> SqlError {
+    let message = format!("set-returning functions are not allowed in {place}");
+    SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message)
+}
+
+impl Scope<'_> {
+    /// The call of a function, which may return a set only where one may stand.
+    pub fn result_of(
+        &mut self,
+        signature: &Signature<Operation>,
+        operands: Vec<Expr>,
+    ) -> Bound<Typed> {
+        let mut result = Typed::new(Expr::Apply(signature.callee, operands), signature.returns);
+        if returns_set(&result.expr) && !matches!(self.clause(), Clause::Results | Clause::Sets(_))
+        {
+            return Err(misplaced_set(self.clause().name()));
+        }
+        if signature.columns.len() > 1 {
+            let fields = (signature.columns.iter()).map(|it| ResultColumn::new(&it.name, it.ty));
+            result.modifier = self.record_modifier(fields.collect());
+        }
+        Ok(result)
+    }
+}
+
+/// Extends `input` with the values of the sets in `exprs`, and makes those read them.
+pub fn expand_sets(mut input: Relation, exprs: &mut [Expr]) -> Bound<Relation> {
+    let in_choice = |part: &Expr| {
+        matches!(part, Expr::Apply(Operation::Case | Operation::Coalesce, _)) && holds_set(part)
+    };
+    if exprs.iter().any(|expr| contains(expr, &in_choice)) {
+        return Err(misplaced_set("CASE or COALESCE"));
+    }
+    while exprs.iter().any(holds_set) {
+        let (first, mut calls) = (input.width(), Vec::new());
+        for expr in exprs.iter_mut() {
+            replace(expr, &mut |part| {
+                let is_innermost = returns_set(part) && !part.operands().iter().any(holds_set);
+                is_innermost.then(|| Expr::Column(first + place(&mut calls, part.clone())))
+            });
+        }
+        let calls = calls.into_iter().map(|call| SetCall { call, width: 1 });
+        input = Relation::ProjectSet(Box::new(ProjectSet {
+            input,
+            calls: calls.collect(),
+            ordinality: false,
+        }));
+    }
+    Ok(input)
+}

@@ -1,0 +1,99 @@
+//! Several values taken together: records, and the comparison of rows.
+
+use value::{Expr, Field, Modifier, Operation, SqlError, SqlState, Type};
+
+use crate::scope::{Scope, Typed, syntax_error};
+use crate::{Bound, ResultColumn};
+
+impl Scope<'_> {
+    /// Makes a record of values whose types are settled.
+    pub fn record(&mut self, fields: Vec<(Typed, ResultColumn)>) -> Typed {
+        let (values, columns): (Vec<_>, Vec<_>) = fields.into_iter().unzip();
+        let parts = columns.iter().zip(values).map(|(column, value)| {
+            let (name, ty) = (column.name.clone(), column.ty);
+            (Field { name, ty }, value.expr)
+        });
+        let expr = Expr::record(parts);
+        Typed {
+            modifier: self.record_modifier(columns),
+            ..Typed::new(expr, Type::Record)
+        }
+    }
+
+    /// The modifier of a record that has these fields.
+    pub fn record_modifier(&mut self, fields: Vec<ResultColumn>) -> Option<Modifier> {
+        let known = self.records.iter().position(|known| *known == fields);
+        let index = known.unwrap_or_else(|| {
+            self.records.push(fields);
+            self.records.len() - 1
+        });
+        Modifier::from_number(index.try_into().ok()?)
+    }
+
+    /// Each field of `value`, if it is a record whose fields are known.
+    pub fn fields(&self, value: &Typed) -> Option<Vec<(Typed, ResultColumn)>> {
+        let modifier = value.modifier.filter(|_| value.ty == Some(Type::Record))?;
+        let columns = self.records.get(usize::try_from(modifier.number()).ok()?)?;
+        let field = |(index, column): (usize, &ResultColumn)| {
+            let expr = Expr::Apply(Operation::Field(index), vec![value.expr.clone()]);
+            (column.typed(expr), column.clone())
+        };
+        Some(columns.iter().enumerate().map(field).collect())
+    }
+
+    /// `(a, b) operator (c, d)`, or just `a operator c`.
+    pub fn compare_rows(
+        &mut self,
+        operator: &str,
+        left: Vec<Typed>,
+        right: Vec<Typed>,
+    ) -> Bound<Expr> {
+        if left.len() != right.len() {
+            return Err(syntax_error("unequal number of entries in row expressions"));
+        }
+        let mut pairs: Vec<[Typed; 2]> = left.into_iter().zip(right).map(Into::into).collect();
+        let Some(last) = pairs.pop() else {
+            return Err(SqlError::unsupported("comparing rows of no values"));
+        };
+        let mut tests = |operator: &str, pairs: &[[Typed; 2]]| {
+            let tests = pairs.iter().map(|pair| self.compare(operator, pair));
+            tests.collect::<Bound<Vec<_>>>()
+        };
+        let mut whole = tests(operator, &pairs)?;
+        whole.extend(tests(operator, &[last])?);
+        match operator {
+            _ if pairs.is_empty() => Ok(whole.remove(0)),
+            "=" => Ok(Expr::Apply(Operation::And, whole)),
+            "<>" => Ok(Expr::Apply(Operation::Or, whole)),
+            "<" | "<=" | ">" | ">=" => {
+                let strict = tests(&operator[..1], &pairs)?;
+                let deciding = strict.into_iter().chain(whole.pop()).collect();
+                let equal = tests("=", &pairs)?;
+                self.inputs.count_expressions(equal.len().pow(2))?;
+                Ok(first_difference(deciding, &equal))
+            }
+            _ => Err(SqlError::unsupported(format!(
+                "comparing rows by {operator}"
+            ))),
+        }
+    }
+
+    fn compare(&mut self, operator: &str, pair: &[Typed; 2]) -> Bound<Expr> {
+        let test = self.apply_operator(operator, pair.to_vec())?;
+        if test.ty != Some(Type::Boolean) {
+            let message = "row comparison operator must yield type boolean";
+            return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message));
+        }
+        Ok(test.expr)
+    }
+}
+
+/// Rows are ordered by their first pair that is not equal.
+fn first_difference(deciding: Vec<Expr>, equal: &[Expr]) -> Expr {
+    let mut ways = Vec::new();
+    for (place, test) in deciding.into_iter().enumerate() {
+        let conditions = equal[..place].iter().cloned().chain([test]);
+        ways.push(Expr::all(conditions.collect()).expect("there is a test"));
+    }
+    Expr::Apply(Operation::Or, ways)
+}

@@ -1,0 +1,112 @@
+//! The names that FROM gives to its row.
+
+use syntax::ast::QualifiedName;
+use value::{Expr, SqlError, SqlState, Type};
+
+use super::Typed;
+use crate::{Bound, ResultColumn};
+
+/// A table, a subquery, a function or a join.
+#[derive(Default)]
+pub struct Item {
+    /// A join or a subquery need have none.
+    pub name: Option<String>,
+    /// That of a relation which has no alias.
+    pub schema: Option<String>,
+    pub columns: Vec<ItemColumn>,
+    /// Inside a join, its columns can be named only along with it. The join has its own.
+    pub needs_qualifier: bool,
+    /// The value of the hidden column `tableoid`.
+    pub oid: Option<u32>,
+    /// Null just when an outer join has put nulls in place of its row.
+    pub witness: Option<Expr>,
+    /// A function with one column, whose whole row is that column's value.
+    pub is_scalar: bool,
+}
+
+#[derive(Clone)]
+pub struct ItemColumn {
+    pub description: ResultColumn,
+    /// Reads the row of FROM.
+    pub value: Expr,
+    /// While a view is being defined: the source and the position that naming this reads.
+    pub source: Option<(usize, usize)>,
+}
+
+impl Item {
+    /// One whose columns are those of the row from `first` on.
+    pub fn new(name: Option<&str>, columns: Vec<ResultColumn>, first: usize) -> Self {
+        let placed = (first..).zip(columns);
+        Self {
+            name: name.map(str::to_owned),
+            columns: placed.map(ItemColumn::at).collect(),
+            ..Self::default()
+        }
+    }
+
+    pub fn answers_to(&self, qualifier: &QualifiedName) -> bool {
+        self.name.as_ref() == Some(&qualifier.name)
+            && (qualifier.schema.is_none() || qualifier.schema == self.schema)
+    }
+
+    pub fn columns_named(&self, name: &str) -> impl Iterator<Item = &ItemColumn> {
+        (self.columns.iter()).filter(move |column| column.description.name == name)
+    }
+
+    /// One that `*` leaves out.
+    pub fn hidden_column(&self, name: &str) -> Option<ItemColumn> {
+        let oid = self.oid.filter(|_| name == "tableoid")?;
+        Some(ItemColumn {
+            description: ResultColumn::new(name, Type::Oid),
+            value: self.unless_absent(Expr::Constant(i64::from(oid).into())),
+            source: None,
+        })
+    }
+
+    /// `value`, or null where an outer join found no row of this item.
+    pub fn unless_absent(&self, value: Expr) -> Expr {
+        use value::{Operation, Value};
+        let Some(witness) = self.witness.clone() else {
+            return value;
+        };
+        let is_absent = Expr::Apply(Operation::IsNull, vec![witness]);
+        let arms = vec![is_absent, Expr::Constant(Value::Null), value];
+        Expr::Apply(Operation::Case, arms)
+    }
+
+    pub fn rename(&mut self, alias: &syntax::ast::Alias) -> Bound<()> {
+        let (available, specified) = (self.columns.len(), alias.columns.len());
+        if specified > available {
+            let message = format!(
+                "table \"{}\" has {available} columns available but {specified} columns specified",
+                alias.name
+            );
+            return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
+        }
+        (self.name, self.schema) = (Some(alias.name.clone()), None);
+        for (column, name) in self.columns.iter_mut().zip(&alias.columns) {
+            column.description.name.clone_from(name);
+        }
+        Ok(())
+    }
+
+    /// Two relations of one name may stand side by side if they are in different schemas.
+    pub fn clashes_with(&self, other: &Self) -> bool {
+        let differ = self.schema.is_some() && other.schema.is_some() && self.schema != other.schema;
+        self.name.is_some() && self.name == other.name && !differ
+    }
+}
+
+impl ItemColumn {
+    pub fn at((position, description): (usize, ResultColumn)) -> Self {
+        Self {
+            description,
+            value: Expr::Column(position),
+            source: None,
+        }
+    }
+
+    pub fn typed(&self) -> Typed {
+        self.description.typed(self.value.clone())
+    }
+}

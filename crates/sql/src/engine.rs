@@ -332,6 +332,11 @@ fn parameters_for(plan: &Plan, invocation: Invocation<'_>) -> Option<Arc<[Value]
                 if let Value::Text(text) = literal
                     && ty != Type::Text
                 {
+                    // Only the binder knows what the `3` of `'3'::interval day` counts.
+                    let is_bare = || text.contains(':') || !text.ends_with(char::is_alphabetic);
+                    if ty == Type::Interval && is_bare() {
+                        return None;
+                    }
                     Arc::make_mut(&mut parameters)[place] =
                         wire::parse_in(ty, text, &style).ok()?;
                 }

@@ -2,7 +2,7 @@
 
 use super::{Answer, Arguments, Library};
 use crate::json::{Document, Edit, Jsonb, Punctuation, Writer};
-use crate::{Array, SqlError, SqlState, Type, Value, wire};
+use crate::{Array, SqlError, Type, Value, wire};
 
 pub(super) fn define(library: &mut Library) {
     for ty in ["json", "jsonb"] {
@@ -221,13 +221,10 @@ fn build(a: &Arguments<'_>, write: impl FnOnce(&mut Writer) -> Answer<()>) -> An
 
 /// Writes the arguments at `at` and after it as a key and its value.
 fn member(writer: &mut Writer, a: &Arguments<'_>, at: usize) -> Answer<()> {
-    let written = writer.member((&a[at], a.ty(at)?), (&a[at + 1], a.ty(at + 1)?));
-    written.map_err(|mut error| {
-        if a.returns == Type::Jsonb && error.state == SqlState::NULL_VALUE_NOT_ALLOWED {
-            error.state = SqlState::INVALID_PARAMETER_VALUE;
-        }
-        error
-    })
+    if a[at].is_null() {
+        return Err(SqlError::invalid_parameter("a key must not be null"));
+    }
+    writer.member((&a[at], a.ty(at)?), (&a[at + 1], a.ty(at + 1)?))
 }
 
 /// From keys and values, which alternate in one array or have one each.

@@ -65,6 +65,9 @@ fn pieces(mut picture: &str) -> Result<Vec<Piece>, SqlError> {
         let message = "a picture may have only one decimal point and one sign";
         return Err(SqlError::new(SqlState::SYNTAX_ERROR, message));
     }
+    if pieces.iter().rfind(|it| it.is_place()) == Some(&Piece::Point) {
+        pieces.retain(|it| *it != Piece::Point);
+    }
     Ok(pieces)
 }
 

@@ -90,8 +90,8 @@ pub(super) fn is_relative(word: &str) -> bool {
 
 pub(super) fn read(tokens: &[Token], wanted: Wanted) -> Result<Fields, Flaw> {
     // A time may come after a day, which is then checked and dropped.
-    let has_day = matches!(tokens, [first, second, ..]
-        if first.kind == Kind::Joined && second.kind == Kind::Clock);
+    let has_day = matches!(tokens, [first, second, ..] if first.kind == Kind::Joined
+        && (second.kind == Kind::Clock || tokens[tokens.len() - 1].kind == Kind::Joined));
     let mut reader = Reader {
         wanted,
         expects_day: wanted == Wanted::Day || has_day,

@@ -140,7 +140,7 @@ impl<'a> Reading<'a> {
             self.skip(|it| matches!(it, '+' | '-' | ' '));
         }
         let digits_follow = match next {
-            Some(Piece::Field(next)) => width(next.code).is_some(),
+            Some(Piece::Field(next)) => width(next.code).is_some() && next.code != Code::ZoneHour,
             Some(Piece::Plain(it) | Piece::Quoted(it)) => it.is_ascii_digit(),
             None => false,
         };
@@ -298,7 +298,7 @@ fn width(code: Code) -> Option<usize> {
         Fraction(digits) | Year(digits) | IsoYear(digits) => digits,
         Quarter | Weekday | IsoWeekday | WeekOfMonth | Julian => 1,
         Hour12 | Hour24 | Minute | Second | Century | Month | Day | Week | IsoWeek => 2,
-        ZoneMinute => 2,
+        ZoneHour | ZoneMinute => 2,
         DayOfYear | IsoDayOfYear => 3,
         SecondOfDay | YearWithComma => 5,
         _ => return None,

@@ -71,6 +71,9 @@ impl Subject {
     }
 
     fn show(&self, field: Field) -> Result<String, SqlError> {
+        if field.code == Code::Quarter && self.civil.month == 0 {
+            return Ok(String::new());
+        }
         let number = self
             .of_clock(field.code)
             .or_else(|| self.of_count(field.code));
@@ -132,7 +135,7 @@ impl Subject {
             Code::Year(digits) => last_digits(shown_year, digits),
             Code::YearWithComma => (shown_year, 0),
             Code::Century => (century, 2),
-            Code::Quarter => ((month + 2) / 3, 1),
+            Code::Quarter => ((month - 1) / 3 + 1, 1),
             Code::Month => (month, 2),
             Code::Day => (day, 2),
             Code::DayOfYear => (day_of_year, 3),

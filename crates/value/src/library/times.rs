@@ -10,6 +10,7 @@ pub(super) fn define(library: &mut Library) {
     clocks(library);
     arithmetic(library);
     fields(library);
+    pictures(library);
     constructors(library);
     for (ty, note) in [("timestamp", ""), ("timestamptz", "with zone")] {
         timestamps(library, &|text| format!("{text} {note} for {ty}"));
@@ -105,7 +106,9 @@ fn arithmetic(library: &mut Library) {
         a.date(0)?.days_since(a.date(1)?)
     });
     library.function("-(time, time) -> interval", |a| {
-        Ok(Interval::from_micros(a.time(0)?.0 - a.time(1)?.0))
+        Ok(Interval::from_micros(
+            a.time(0)?.0.saturating_sub(a.time(1)?.0),
+        ))
     });
     library.function("-(T, T) -> interval for timestamp timestamptz", |a| {
         a.timestamp(0)?.since(a.timestamp(1)?)
@@ -222,6 +225,9 @@ fn fields(library: &mut Library) {
                 .map(Value::TimestampTz)
         },
     );
+}
+
+fn pictures(library: &mut Library) {
     library.function("to_char(interval, text) -> text", to_char);
     library.function(
         "to_char(T, text) -> text for int4 int8 float4 float8 numeric",

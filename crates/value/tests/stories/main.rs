@@ -7,6 +7,7 @@ mod hostile;
 mod increments;
 mod mutations;
 mod selections;
+mod times;
 
 use value::{
     Action, Aggregate, AggregateFunction, Arithmetic, Assignment, Check, Comparison, Constraints,

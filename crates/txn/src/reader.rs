@@ -73,14 +73,11 @@ impl Reader {
 
     async fn read(&self, route: Route, keys: &[Key]) -> Result<Vec<Found>, Refusal> {
         let own_writes = |key: &Key| self.own_writes_to(key.table());
-        let own_writes = keys
-            .iter()
-            .map(own_writes)
-            .find(|it| *it == OwnWrites::Seen);
-        let caller = self.caller(route.slots, own_writes.unwrap_or(OwnWrites::Ignored));
         let mut found = Vec::new();
-        while found.len() < keys.len() {
-            let keys = keys[found.len()..].to_vec();
+        while let rest @ [first, ..] = &keys[found.len()..] {
+            let caller = self.caller(route.slots, own_writes(first));
+            let alike = (rest.iter()).take_while(|key| own_writes(key) == own_writes(first));
+            let keys = alike.cloned().collect();
             let verb = Read { caller, keys };
             found.extend(self.shared.router.call(&ToShard { route, verb }).await?);
         }

@@ -35,6 +35,7 @@ pub enum Method {
     Scan,
     Ask,
     Write,
+    Rewind,
     Prepare,
     Decide,
     Finish,

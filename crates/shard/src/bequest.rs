@@ -10,16 +10,18 @@
 
 use std::rc::Rc;
 
-use base::{Key, Slot, Term, TxnId, codec};
+use base::{Key, Slot, TxnId, codec};
 use serde::{Deserialize, Serialize};
 use value::Increment;
 
 use crate::arrivals::Arrivals;
 use crate::footprint::row_cost;
+use crate::journal::Journal;
 use crate::leader::Leader;
-use crate::locks::Locks;
+use crate::locks::{Locks, Pins, Want};
 use crate::machine::Command;
 use crate::participant::{LastWrite, Participant, Stage};
+use crate::protocol::{Mode, Stay};
 use crate::verbs;
 use crate::versions::RowWrite;
 
@@ -37,12 +39,15 @@ pub struct Bequest {
 #[derive(Clone, Serialize, Deserialize)]
 struct Bequeathed {
     txn: TxnId,
-    term: Term,
+    stay: Stay,
     stage: Stage,
+    is_standing: bool,
     writes: u32,
     last_write: LastWrite,
     /// A lock with no write is one that a failed transaction keeps for its rerun.
-    locks: Vec<(Key, Option<RowWrite>)>,
+    locks: Vec<(Key, Mode, Option<RowWrite>)>,
+    pins: Pins,
+    journal: Journal,
     additions: Vec<(Key, Increment)>,
 }
 
@@ -69,10 +74,11 @@ impl Leader {
     pub fn bequest(&self) -> Bequest {
         let locks = self.locks.borrow();
         let mut participants: Vec<_> = locks.participants().collect();
-        participants.sort_by_key(|it| (it.footprint.bytes(), it.txn));
+        let bytes = |it: &Participant| it.footprint.bytes() + it.notes_footprint.bytes();
+        participants.sort_by_key(|it| (bytes(it), it.txn));
         let mut size_bytes = 0;
         let fitting = participants.into_iter().take_while(|it| {
-            size_bytes += it.footprint.bytes();
+            size_bytes += bytes(it);
             size_bytes <= MAX_BEQUEST_BYTES
         });
         Bequest {
@@ -98,17 +104,20 @@ impl Leader {
 
     fn restore(&self, bequeathed: Bequeathed) -> Rc<Participant> {
         let mut locks = self.locks.borrow_mut();
-        let participant = locks.enlist(bequeathed.txn, bequeathed.term);
-        participant.term.set(bequeathed.term);
+        let participant = locks.enlist(bequeathed.txn);
+        participant.stay.set(bequeathed.stay);
+        participant.is_standing.set(bequeathed.is_standing);
+        participant.journal.replace(bequeathed.journal);
         participant.enter(bequeathed.stage);
         participant.writes.set(bequeathed.writes);
         participant.last_write.replace(bequeathed.last_write);
         participant.silent_sweeps.set(0);
-        for (key, write) in bequeathed.locks {
-            assert!(locks.try_lock(&participant, &key), "one writer to a row");
+        locks.inherit_pins(&participant, bequeathed.pins);
+        for (key, mode, write) in bequeathed.locks {
+            locks.seize(&participant, &key, Want::Write(mode));
             if let Some(write) = write {
                 (participant.footprint).grow(&self.node, row_cost(&key, &write));
-                locks.set_write(&participant, &key, write);
+                locks.set_write(&key, write);
             }
         }
         for addition in bequeathed.additions {
@@ -128,18 +137,30 @@ fn describe(participant: &Participant, locks: &Locks) -> Option<Bequeathed> {
         stage @ (Stage::Writing | Stage::Failed(_)) => stage,
     };
     let (keys, additions) = (participant.keys.borrow(), participant.additions.borrow());
-    let held = (keys.iter().filter(|_| participant.part.get().is_none()))
-        .filter(|key| locks.holder(key) == Some(participant.txn))
-        .map(|key| (key.clone(), locks.write(key).cloned()))
-        .filter(|(_, write)| write.is_some() || matches!(stage, Stage::Failed(_)));
+    let (txn, is_logged) = (participant.txn, participant.part.get().is_some());
+    let describe_write = |key: &Key| {
+        let mode = locks.held(txn, key).write?;
+        Some((key.clone(), mode, locks.write(txn, key).cloned()))
+    };
+    let held = (keys.iter().filter(|_| !is_logged))
+        .filter_map(describe_write)
+        .filter(|(.., write)| write.is_some() || matches!(stage, Stage::Failed(_)));
+    let has_pins = !is_logged && !base::planted!("bequeath-no-pins");
     let unlogged = additions.iter().filter(|it| it.part.is_none());
     let unlogged = unlogged.map(|it| (it.key.clone(), locks.increment(it).clone()));
     Some(Bequeathed {
-        txn: participant.txn,
-        term: participant.term.get(),
+        txn,
+        stay: participant.stay.get(),
+        is_standing: participant.is_standing.get(),
         writes: participant.writes.get(),
         last_write: participant.last_write.borrow().interrupted(),
         locks: held.collect(),
+        pins: if has_pins {
+            locks.pins(participant)
+        } else {
+            Pins::default()
+        },
+        journal: participant.journal.borrow().clone(),
         additions: unlogged.collect(),
         stage,
     })
@@ -149,7 +170,9 @@ impl Bequest {
     /// Keeps only what concerns some of the slots. Every participant stays, with its progress.
     pub fn retain(&mut self, is_kept: impl Fn(Slot) -> bool) {
         for participant in &mut self.participants {
-            participant.locks.retain(|(key, _)| is_kept(key.slot()));
+            participant.locks.retain(|(key, ..)| is_kept(key.slot()));
+            participant.pins.retain(&is_kept);
+            participant.journal.retain(&is_kept);
             participant.additions.retain(|(key, _)| is_kept(key.slot()));
             (participant.last_write.rows).retain(|(slot, _)| is_kept(*slot));
         }

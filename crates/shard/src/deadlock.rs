@@ -4,6 +4,7 @@
 //! A detector remembers nothing for long and saves nothing: waits that last are reported again.
 
 use std::cell::RefCell;
+use std::sync::Arc;
 use std::time::Duration;
 
 use base::{HashMap, HashSet, Host, Instant, ShardId, TxnId};
@@ -13,12 +14,34 @@ use serde::{Deserialize, Serialize};
 /// How long a shard's report stands, unless a newer one replaces it.
 const REPORT_LIFE: Duration = Duration::from_millis(300);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Wait {
     pub waiter: TxnId,
     /// The first of the waiter's runs.
     pub seniority: TxnId,
+    /// What else holds locks for the waiter's session, and so cannot release them meanwhile.
+    pub companions: Arc<[TxnId]>,
+    pub holders: Vec<TxnId>,
+}
+
+/// A waiter that must fail, if it still waits for this holder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Victim {
+    pub waiter: TxnId,
     pub holder: TxnId,
+}
+
+impl Wait {
+    /// Those whose locks are stuck for as long as this lasts.
+    fn stuck(&self) -> impl Iterator<Item = TxnId> {
+        let companions = self.companions.iter().copied();
+        let companions = companions.filter(|_| !base::planted!("overlook-a-sessions-locks"));
+        companions.chain([self.waiter])
+    }
+
+    fn age(&self) -> (TxnId, TxnId) {
+        (self.seniority, self.waiter)
+    }
 }
 
 /// All of a shard's waits that are worth reporting.
@@ -30,8 +53,7 @@ pub struct Waits {
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Verdict {
-    /// The reported waits that must be broken.
-    pub victims: Vec<Wait>,
+    pub victims: Vec<Victim>,
     /// A deadlock has just been found, at this shard or another.
     pub is_alert: bool,
 }
@@ -67,34 +89,38 @@ impl Detector {
         Verdict { victims, is_alert }
     }
 
-    fn victims(&mut self, Waits { shard, waits }: Waits, now: Instant) -> Vec<Wait> {
+    fn victims(&mut self, Waits { shard, waits }: Waits, now: Instant) -> Vec<Victim> {
         self.reports.retain(|_, (at, _)| now - *at < REPORT_LIFE);
         self.reports.insert(shard, (now, waits.clone()));
-        let mut by_waiter = HashMap::<_, Vec<_>>::default();
+        let mut by_stuck = HashMap::<_, Vec<_>>::default();
         for wait in self.reports.values().flat_map(|(_, waits)| waits) {
-            by_waiter.entry(wait.waiter).or_default().push(*wait);
+            (wait.stuck()).for_each(|txn| by_stuck.entry(txn).or_default().push(wait));
         }
-        let waits = waits.into_iter();
-        waits
-            .filter(|wait| closes_cycle(&by_waiter, *wait))
-            .collect()
+        let victims = waits.iter().filter_map(|wait| close_cycle(&by_stuck, wait));
+        victims.collect()
     }
 }
 
-/// Whether the holder waits for the waiter, by way of transactions that are all older than it.
-fn closes_cycle(by_waiter: &HashMap<TxnId, Vec<Wait>>, wait: Wait) -> bool {
-    let (mut ahead, mut seen) = (vec![wait.holder], HashSet::default());
-    while let Some(txn) = ahead.pop() {
-        if txn == wait.waiter {
-            return true;
+/// Finds a holder that waits for the waiter, by way of transactions that are all older than it.
+fn close_cycle(by_stuck: &HashMap<TxnId, Vec<&Wait>>, wait: &Wait) -> Option<Victim> {
+    let mut seen = HashSet::default();
+    let mut leads_back = |holder: &TxnId| {
+        let mut ahead = vec![*holder];
+        while let Some(txn) = ahead.pop() {
+            let waits = by_stuck.get(&txn).filter(|_| seen.insert(txn));
+            for next in waits.into_iter().flatten() {
+                if next.waiter == wait.waiter {
+                    return true;
+                }
+                if next.age() < wait.age() {
+                    ahead.extend(&next.holders);
+                }
+            }
         }
-        if seen.insert(txn) {
-            let waits = by_waiter.get(&txn).into_iter().flatten();
-            let older = waits.filter(|it| (it.seniority, txn) < (wait.seniority, wait.waiter));
-            ahead.extend(older.map(|it| it.holder));
-        }
-    }
-    false
+        false
+    };
+    let (waiter, holder) = (wait.waiter, *wait.holders.iter().find(|it| leads_back(it))?);
+    Some(Victim { waiter, holder })
 }
 
 #[cfg(test)]
@@ -111,7 +137,8 @@ mod tests {
         let waits = vec![Wait {
             waiter,
             seniority: waiter,
-            holder,
+            companions: Arc::default(),
+            holders: vec![holder],
         }];
         !detector.victims(Waits { shard, waits }, now).is_empty()
     }
@@ -131,7 +158,8 @@ mod tests {
         let waits = waits.map(|(waiter, seniority, holder)| Wait {
             waiter,
             seniority,
-            holder,
+            companions: Arc::default(),
+            holders: vec![holder],
         });
         let report = Waits {
             shard: ShardId(0),
@@ -139,7 +167,10 @@ mod tests {
         };
         assert_eq!(
             Detector::default().victims(report, Instant::default()),
-            [waits[1]]
+            [Victim {
+                waiter: rival,
+                holder: rerun
+            }]
         );
     }
 

@@ -18,6 +18,11 @@ pub fn row_cost(key: &Key, write: &RowWrite) -> usize {
     LOCK_BYTES + key.as_bytes().len() + write.size_bytes()
 }
 
+/// About how much memory that many pins take.
+pub fn pins_cost(count: usize) -> usize {
+    2 * LOCK_BYTES * count
+}
+
 /// One transaction's share of its node's total, which it gives back when dropped.
 #[derive(Default)]
 pub struct Footprint {
@@ -40,9 +45,10 @@ impl Footprint {
         self.bytes.get() <= SMALL_BYTES
     }
 
-    pub fn is_too_large(&self, node: &DataNode) -> bool {
+    /// Whether it has reached `limit_bytes`, or should make room for others.
+    pub fn is_too_large(&self, node: &DataNode, limit_bytes: usize) -> bool {
         let is_crowded = || node.locked_bytes.get() > node.settings.max_locked_bytes;
-        self.bytes.get() >= node.settings.spill_bytes || (!self.is_small() && is_crowded())
+        self.bytes.get() >= limit_bytes || (!self.is_small() && is_crowded())
     }
 
     pub fn clear(&self) {

@@ -14,7 +14,7 @@ use crate::bequest::Bequest;
 use crate::decisions::Undecided;
 use crate::history::Bounds;
 use crate::lease::Lease;
-use crate::locks::{Locks, Tally};
+use crate::locks::{Locks, Tally, Want};
 use crate::machine::{self, Changes, Command, Part, PartId};
 use crate::meter::Meter;
 use crate::participant::{Participant, Stage};
@@ -23,7 +23,7 @@ use crate::seat::Seat;
 use crate::shards::DataNode;
 use crate::spill::{Spills, UnderWay};
 use crate::verbs::Proposed;
-use crate::versions::Versions;
+use crate::versions::{Version, Versions};
 
 pub struct Leader {
     pub node: Rc<DataNode>,
@@ -44,6 +44,7 @@ pub struct Leader {
     has_ended: Cell<bool>,
     /// How many more times it will report its waits in haste.
     pub alert_looks: Cell<u32>,
+    pub has_reported_waits: Cell<bool>,
     ended: Notify,
 }
 
@@ -65,7 +66,7 @@ impl Leader {
             lease: Lease::inherit(state.lease),
             floor: Cell::default(),
             bounds: state.bounds.into(),
-            locks: RefCell::default(),
+            locks: Locks::new(node.host.random()).into(),
             spills: state.spills.clone(),
             under_way: UnderWay::default(),
             undecided: Undecided::above(state.lease),
@@ -74,6 +75,7 @@ impl Leader {
             meter: Meter::starting(node.host.now()),
             has_ended: Cell::default(),
             alert_looks: Cell::default(),
+            has_reported_waits: Cell::default(),
             ended: Notify::new(),
         });
         for part in state.parts() {
@@ -90,19 +92,30 @@ impl Leader {
     }
 
     /// Locks the rows of a part that an earlier leader prepared.
-    fn inherit(&self, PartId { txn, number }: PartId, Part { home, changes }: Part) {
+    fn inherit(
+        &self,
+        PartId { txn, number }: PartId,
+        Part {
+            home,
+            changes,
+            pins,
+        }: Part,
+    ) {
         base::rare!("shard: a new leader inherits prepared rows");
         let mut locks = self.locks.borrow_mut();
-        let participant = locks.enlist(txn, self.term());
+        let participant = locks.enlist(txn);
         participant.enter(Stage::Prepared { home });
         // News of its outcome has likely gone to the old leader, so it is asked for at once.
         participant.silent_sweeps.set(u32::MAX);
+        if let Some(pins) = pins {
+            locks.inherit_pins(&participant, *pins);
+        }
         match changes {
             Changes::Writes(writes) => {
                 participant.part.set(Some(number));
                 for (key, write) in writes {
-                    assert!(locks.try_lock(&participant, &key), "one writer to a row");
-                    locks.set_write(&participant, &key, write);
+                    locks.seize(&participant, &key, Want::Write(write.mode()));
+                    locks.set_write(&key, write);
                 }
             }
             Changes::Spilled => {
@@ -120,7 +133,7 @@ impl Leader {
 
     /// An empty tally on the newest version of a row, if the row exists.
     pub fn open_tally(&self, key: &Key) -> Option<Tally> {
-        let latest = self.node.host.or_halt(self.versions().latest(key))?;
+        let latest = self.latest(key)?;
         Some(Tally::new(latest.committed, latest.row?))
     }
 
@@ -173,6 +186,10 @@ impl Leader {
         }
     }
 
+    pub fn latest(&self, key: &Key) -> Option<Version> {
+        self.node.host.or_halt(self.versions().latest(key))
+    }
+
     /// How `txn` ended, or `None` if it has not.
     pub fn decision(&self, txn: TxnId) -> Result<Option<Outcome>, Refusal> {
         let decision = machine::logged_decision(&*self.node.store, self.group(), txn);
@@ -186,7 +203,7 @@ impl Leader {
     pub fn resume(&self, txn: TxnId, progress: Progress) -> Result<Rc<Participant>, Refusal> {
         let locks = self.locks.borrow();
         let participant = locks.participant(txn).filter(|participant| {
-            progress.term == participant.term.get() && participant.has_completed(progress.writes)
+            progress.stay == participant.stay.get() && participant.has_completed(progress.writes)
         });
         let Some(participant) = participant else {
             self.check_cutoff(txn)?;

@@ -8,7 +8,7 @@
 //! - A row has one uncommitted write, its lock holder's, or else any number of additions that
 //!   succeed in any order. Its versions are written in the order of their timestamps.
 //! - A version bears its commit timestamp, or else the start of a large transaction that `spill`
-//!   accounts for. No transaction holds more than a few megabytes of a node's memory.
+//!   accounts for. What one transaction holds of a node's memory is bounded.
 //! - Nothing is answered at a snapshot above the leader's lease, and no prepare or commit is
 //!   acknowledged until the oracle has passed every earlier leader's lease.
 //! - Only the very next leader to serve takes up what a leader bequeaths.
@@ -30,6 +30,7 @@ mod folder;
 mod footprint;
 pub mod history;
 pub mod inspect;
+mod journal;
 mod leader;
 mod lease;
 mod locks;
@@ -65,6 +66,8 @@ pub struct Settings {
     pub spill_bytes: usize,
     /// or sooner, unless it is small, while all of a node's locked rows take more than this.
     pub max_locked_bytes: usize,
+    /// Its pins and its journal cannot spill. Beyond this much they are blanketed, or forgotten.
+    pub max_note_bytes: usize,
     /// A write of this many rows, in order, reads them in one pass.
     pub preview_rows: usize,
     /// While more than this many wait for a row,
@@ -89,6 +92,7 @@ impl Default for Settings {
             lease: Duration::from_millis(500),
             spill_bytes: 1 << 20,
             max_locked_bytes: 1 << 30,
+            max_note_bytes: 32 << 20,
             preview_rows: 64,
             max_crowd: 64,
             crowd_patience: Duration::from_secs(2),

@@ -18,6 +18,7 @@ use value::Increment;
 pub use self::estate::Estate;
 use crate::bequest::Bequest;
 use crate::history::Bounds;
+use crate::locks::Pins;
 use crate::protocol::Outcome;
 use crate::spill::{Spills, Undo};
 use crate::split::{Holding, Step};
@@ -82,6 +83,8 @@ pub struct PartId {
 pub struct Part<Write = (Key, RowWrite)> {
     pub home: Slot,
     pub changes: Changes<Write>,
+    /// These go with its writes, even if there are none.
+    pub pins: Option<Box<Pins>>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -1,30 +1,40 @@
 //! One transaction's stay at one leader.
 
 use std::cell::{Cell, RefCell};
+use std::sync::Arc;
 
-use base::{Key, Signal, Slot, Term, Timestamp, TxnId};
+use base::{Key, Signal, Slot, Timestamp, TxnId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::footprint::Footprint;
+use crate::journal::Journal;
 use crate::locks::{Place, Vigil};
-use crate::protocol::{Edit, Effect, Refusal, Written};
+use crate::protocol::{Caller, Edit, Effect, Mode, Progress, Refusal, Stay, Written};
 
 pub struct Participant {
     pub txn: TxnId,
-    /// The term in which it began. It outlives that only by a bequest.
-    pub term: Cell<Term>,
+    /// It outlives a leader only by a bequest.
+    pub stay: Cell<Stay>,
     stage: RefCell<Stage>,
-    /// The rows that it has locked and not spilled, oldest first.
+    /// The rows that it is the writer of and has not spilled, oldest first.
     pub keys: RefCell<SmallVec<[Key; 1]>>,
-    /// The number of the part that holds its writes, once that is on its way to the log.
+    pub pinned: RefCell<Vec<Key>>,
+    pub journal: RefCell<Journal>,
+    /// The number of the part that holds its writes and pins, once that is on its way to the log.
     pub part: Cell<Option<u32>>,
     /// The tallies that it has added to.
     pub additions: RefCell<SmallVec<[Addition; 1]>>,
     /// The lock that it is queued for.
-    pub awaited: RefCell<Option<Key>>,
-    /// Or the transaction whose spilled row it waits for.
-    pub behind: Cell<Option<TxnId>>,
+    pub awaited: RefCell<Option<(Key, Mode)>>,
+    /// Or the transaction whose spilled or blanketed row it waits for, and that row.
+    pub behind: RefCell<Option<Box<(TxnId, Key)>>>,
+    /// Why its wait has been ended for it.
+    pub turned_away: Cell<Option<Box<Refusal>>>,
+    /// What else holds locks for its session.
+    pub companions: RefCell<Option<Arc<[TxnId]>>>,
+    /// Whether it will never prepare, so that the cutoff does not concern it.
+    pub is_standing: Cell<bool>,
     pub seniority: Cell<TxnId>,
     /// How many write requests it has begun.
     pub writes: Cell<u32>,
@@ -32,6 +42,8 @@ pub struct Participant {
     pub copies: Cell<u64>,
     pub last_write: RefCell<LastWrite>,
     pub footprint: Footprint,
+    /// That of its pins and its journal.
+    pub notes_footprint: Footprint,
     /// Sweeps since its coordinator was last heard from.
     pub silent_sweeps: Cell<u32>,
     /// Sweeps since it began to wait.
@@ -63,26 +75,35 @@ pub struct LastWrite {
     pub course: Course,
 }
 
-#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub enum Course {
     #[default]
     Running,
     /// It stopped with an earlier leader, and its next copy goes on from there.
     Interrupted,
     Done,
+    /// It failed under a savepoint.
+    Refused(Box<Refusal>),
 }
 
 impl LastWrite {
-    pub fn answer(&self) -> Option<Vec<Written>> {
-        let rows = self.rows.iter().map(|(_, written)| written.clone());
-        (self.course == Course::Done).then(|| rows.collect())
+    pub fn written(&self) -> Vec<Written> {
+        self.rows.iter().map(|(_, it)| it.clone()).collect()
+    }
+
+    pub fn answer(&self) -> Option<Result<Vec<Written>, Refusal>> {
+        match &self.course {
+            Course::Running | Course::Interrupted => None,
+            Course::Done => Some(Ok(self.written())),
+            Course::Refused(why) => Some(Err(Refusal::clone(why))),
+        }
     }
 
     /// As another leader should find it.
     pub fn interrupted(&self) -> Self {
-        let course = match self.course {
-            Course::Running | Course::Interrupted => Course::Interrupted,
-            Course::Done => Course::Done,
+        let course = match &self.course {
+            Course::Running => Course::Interrupted,
+            course => course.clone(),
         };
         let rows = self.rows.clone();
         Self { rows, course }
@@ -97,21 +118,27 @@ pub struct Addition {
 }
 
 impl Participant {
-    pub fn new(txn: TxnId, term: Term) -> Self {
+    pub fn new(txn: TxnId, stay: Stay) -> Self {
         Self {
             txn,
-            term: term.into(),
+            stay: stay.into(),
             stage: Stage::Writing.into(),
             keys: RefCell::default(),
+            pinned: RefCell::default(),
+            journal: RefCell::default(),
             part: Cell::default(),
             additions: RefCell::default(),
             awaited: RefCell::default(),
-            behind: Cell::default(),
+            behind: RefCell::default(),
+            turned_away: Cell::default(),
+            companions: RefCell::default(),
+            is_standing: Cell::default(),
             seniority: txn.into(),
             writes: Cell::default(),
             copies: Cell::default(),
             last_write: RefCell::default(),
             footprint: Footprint::default(),
+            notes_footprint: Footprint::default(),
             silent_sweeps: Cell::default(),
             waiting_sweeps: Cell::default(),
             vigil: Cell::default(),
@@ -125,6 +152,44 @@ impl Participant {
 
     pub fn enter(&self, stage: Stage) {
         self.stage.replace(stage);
+        self.changed.notify();
+    }
+
+    /// Whether it has yet to begin to commit.
+    pub fn is_running(&self) -> bool {
+        matches!(*self.stage.borrow(), Stage::Writing | Stage::Failed(_))
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        self.awaited.borrow().is_some() || self.behind.borrow().is_some()
+    }
+
+    pub fn row_awaited_from(&self, keeper: TxnId) -> Option<Key> {
+        let behind = self.behind.borrow();
+        let (txn, key) = behind.as_deref()?;
+        (*txn == keeper).then(|| key.clone())
+    }
+
+    pub fn is_companion(&self, txn: TxnId) -> bool {
+        (self.companions.borrow().as_ref()).is_some_and(|companions| companions.contains(&txn))
+    }
+
+    pub fn adds_to(&self, key: &Key) -> bool {
+        self.additions.borrow().iter().any(|it| it.key == *key)
+    }
+
+    /// Where it stands once it has made that many more requests than `caller` knows of.
+    pub fn progress_after(&self, caller: Caller, requests: u32) -> Progress {
+        let earlier = caller.progress.map_or(0, |progress| progress.writes);
+        Progress {
+            stay: self.stay.get(),
+            writes: earlier.saturating_add(requests),
+        }
+    }
+
+    /// Says how its latest request has ended.
+    pub fn conclude(&self, course: Course) {
+        self.last_write.borrow_mut().course = course;
         self.changed.notify();
     }
 
@@ -161,7 +226,7 @@ impl Participant {
     /// Whether that many write requests have run to their end. Having been answered is no proof:
     /// after a dismissal, a late copy of the first may be starting the transaction afresh.
     pub fn has_completed(&self, writes: u32) -> bool {
-        let is_midway = self.last_write.borrow().course != Course::Done;
+        let is_midway = !matches!(self.last_write.borrow().course, Course::Done);
         writes <= self.writes.get().saturating_sub(is_midway.into())
     }
 

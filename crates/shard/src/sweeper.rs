@@ -10,6 +10,7 @@ use std::time::Duration;
 use value::{SqlError, SqlState};
 
 use crate::leader::Leader;
+use crate::locks::DEFERRING_SWEEPS;
 use crate::participant::{Participant, Stage};
 use crate::protocol::{Decide, Finish, Outcome, Refusal};
 use crate::verbs;
@@ -29,6 +30,7 @@ impl Leader {
             let participants: Vec<_> = self.locks.borrow().participants().cloned().collect();
             for participant in &participants {
                 self.check_on(participant);
+                self.note_waiting(participant);
                 self.thin_crowd(participant);
             }
             self.report_lasting_waits();
@@ -41,6 +43,7 @@ impl Leader {
     fn check_on(self: &Rc<Self>, participant: &Rc<Participant>) {
         if let (Stage::Writing, Err(too_old)) =
             (participant.stage(), self.check_cutoff(participant.txn))
+            && !participant.is_standing.get()
         {
             return self.locks.borrow_mut().dismiss(participant, too_old);
         }
@@ -81,11 +84,23 @@ impl Leader {
         verbs::finish(self, Finish { txn, outcome }).await;
     }
 
+    fn note_waiting(&self, participant: &Participant) {
+        if participant.is_waiting() {
+            (participant.waiting_sweeps).update(|sweeps| sweeps.saturating_add(1));
+        }
+        let awaited = participant.awaited.borrow().clone();
+        if let Some((key, _)) = awaited
+            && participant.waiting_sweeps.get() == DEFERRING_SWEEPS
+        {
+            self.locks.borrow_mut().reconsider(key);
+        }
+    }
+
     /// Time spent behind one holder hardly counts, so a long transaction fails none of its waiters.
     fn thin_crowd(&self, participant: &Rc<Participant>) {
         let mut locks = self.locks.borrow_mut();
         let awaited = participant.awaited.borrow().clone();
-        let Some(queue) = awaited.and_then(|key| Some(&locks.get(&key)?.queue)) else {
+        let Some(queue) = awaited.and_then(|(key, _)| Some(&locks.get(&key)?.queue)) else {
             return;
         };
         let (passed, settings) = (SWEEP_EVERY * queue.watch(participant), &self.node.settings);
@@ -94,7 +109,7 @@ impl Leader {
             let message = "more transactions want this row than can be served";
             let error = SqlError::new(SqlState::INSUFFICIENT_RESOURCES, message)
                 .with_hint("Nothing was committed. Try again later.");
-            locks.dismiss(participant, error.into());
+            locks.turn_away(participant, error.into());
         }
     }
 }

@@ -17,6 +17,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use storage::{Batch, DiskError, Space, View};
 
+use crate::protocol::Mode;
 use crate::spill::Sight;
 
 const TIMESTAMP_BYTES: usize = size_of::<u64>();
@@ -78,6 +79,14 @@ impl<Row: Deref<Target = [u8]>> RowWrite<Row> {
     pub fn size_bytes(&self) -> usize {
         let replaced = self.replaces.iter().flat_map(|version| &version.row);
         self.row.iter().chain(replaced).map(|row| row.len()).sum()
+    }
+
+    /// The lock that it amounts to. Only a row that comes or goes concerns those who share its key.
+    pub fn mode(&self) -> Mode {
+        match (self.replaces.as_ref().map(|old| &old.row), &self.row) {
+            (Some(Some(_)), Some(_)) => Mode::NoKeyUpdate,
+            _ => Mode::Update,
+        }
     }
 
     /// How much more the newest version of its row will take. A deleted row counts for nothing.
@@ -148,22 +157,39 @@ impl Versions<'_> {
     }
 
     /// The same, given the stamp of its latest version, which the snapshot does not show.
+    ///
+    /// The row wanted is the one that the oldest hidden version replaced, and the first stamp above
+    /// the snapshot is nearly always that version's. But a spill's stamp may be below the snapshot,
+    /// or below those of versions before it. Each such spill costs a few more steps.
     pub(crate) fn earlier_row(
         self,
         key: &[u8],
         latest: Timestamp,
         sight: &Sight,
     ) -> Result<Option<(Timestamp, Bytes)>, DiskError> {
-        let mut hidden = latest;
-        if latest > sight.snapshot {
-            match self.first_replaced_after(key, sight.snapshot)? {
+        let (mut hidden, mut passed) = (latest, sight.snapshot);
+        loop {
+            let earlier = if hidden <= sight.snapshot {
+                self.replaced_at(key, hidden)?
+            } else {
+                let Some((stamp, replaced)) = self.first_replaced_after(key, passed)? else {
+                    return Ok(None);
+                };
+                passed = stamp;
+                Some(replaced)
+            };
+            hidden = match earlier {
                 Some(version) if sight.shows(version.committed) => return Ok(version.into_row()),
-                Some(version) if version.committed <= sight.snapshot => hidden = version.committed,
-                _ => return Ok(None),
+                Some(version) => version.committed,
+                None => return Ok(None),
+            };
+            if hidden > sight.snapshot {
+                if self.replaced_at(key, hidden)?.is_none() || base::planted!("trust-stamp-order") {
+                    return Ok(None);
+                }
+                base::rare!("shard: a spill has replaced a version that is newer than its stamp");
             }
         }
-        // A spill that began within the snapshot. What it replaced is older than that.
-        Ok(self.replaced_at(key, hidden)?.and_then(Version::into_row))
     }
 
     pub(crate) fn replaced_at(
@@ -179,17 +205,18 @@ impl Versions<'_> {
     fn first_replaced_after(
         self,
         key: &[u8],
-        snapshot: Timestamp,
-    ) -> Result<Option<Version>, DiskError> {
-        let start = [key, &snapshot.0.saturating_add(1).to_be_bytes()].concat();
+        stamp: Timestamp,
+    ) -> Result<Option<(Timestamp, Version)>, DiskError> {
+        let start = [key, &stamp.0.saturating_add(1).to_be_bytes()].concat();
         let end = [key, &[u8::MAX; TIMESTAMP_BYTES]].concat();
         let mut first = None;
-        let mut take_first = |_: &[u8], stored: &[u8]| {
-            first = Some(Bytes::copy_from_slice(stored));
+        let mut take_first = |key: &[u8], stored: &[u8]| {
+            first = replaced_at(key).map(|at| (at, Bytes::copy_from_slice(stored)));
             ControlFlow::Break(())
         };
         let Self { store, group } = self;
         store.scan(group, Space::History, &start, Some(&end), &mut take_first)?;
-        first.as_ref().map(Version::decode).transpose()
+        let decode = |(at, stored)| Ok((at, Version::decode(&stored)?));
+        first.map(decode).transpose()
     }
 }

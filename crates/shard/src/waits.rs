@@ -7,7 +7,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use crate::deadlock::{Wait, Waits};
+use crate::deadlock::{Victim, Wait, Waits};
 use crate::leader::Leader;
 use crate::participant::Participant;
 use crate::protocol::Refusal;
@@ -22,25 +22,15 @@ const DETECTOR_PATIENCE: Duration = Duration::from_millis(200);
 impl Leader {
     /// Is called once a sweep.
     pub fn report_lasting_waits(self: &Rc<Self>) {
-        let lasts = |participant: &Participant| {
-            let sweeps = &participant.waiting_sweeps;
-            sweeps.update(|sweeps| sweeps.saturating_add(1));
-            sweeps.get() >= LASTING_SWEEPS
-        };
-        let waits = self.waits(lasts);
-        if !waits.is_empty() && self.alert_looks.get() == 0 {
+        let waits = self.waits(|waiter| waiter.waiting_sweeps.get() >= LASTING_SWEEPS);
+        if self.alert_looks.get() == 0 {
             self.report(waits);
         }
     }
 
     async fn stay_alert(self: Rc<Self>) {
-        let mut had_waits = true;
         while self.alert_looks.get() > 0 {
-            let waits = self.waits(|_| true);
-            // An empty report withdraws the last.
-            if std::mem::replace(&mut had_waits, !waits.is_empty()) || had_waits {
-                self.report(waits);
-            }
+            self.report(self.waits(|_| true));
             self.node.host.sleep(ALERT_LOOK_EVERY).await;
             self.alert_looks.update(|looks| looks - 1);
         }
@@ -48,19 +38,22 @@ impl Leader {
 
     fn waits(&self, is_chosen: impl Fn(&Participant) -> bool) -> Vec<Wait> {
         let locks = self.locks.borrow();
-        let wait = |participant: &Rc<Participant>| {
-            let holder = locks.blocker(participant)?;
-            is_chosen(participant).then(|| Wait {
-                waiter: participant.txn,
-                seniority: participant.seniority.get(),
-                holder,
-            })
+        let wait = |waiter: &Rc<Participant>| Wait {
+            waiter: waiter.txn,
+            seniority: waiter.seniority.get(),
+            companions: waiter.companions.borrow().clone().unwrap_or_default(),
+            holders: locks.awaited_by(waiter),
         };
-        locks.participants().filter_map(wait).collect()
+        let waiters = (locks.participants()).filter(|it| it.is_waiting() && is_chosen(it));
+        waiters.map(wait).collect()
     }
 
     /// Every oracle node runs a detector. They choose the same victims, so any one will do.
     fn report(self: &Rc<Self>, waits: Vec<Wait>) {
+        // An empty report withdraws the last.
+        if !self.has_reported_waits.replace(!waits.is_empty()) && waits.is_empty() {
+            return;
+        }
         let shard = self.shard;
         let waits = Waits { shard, waits };
         for link in self.node.oracle.links() {
@@ -77,14 +70,14 @@ impl Leader {
         }
     }
 
-    fn break_deadlock(&self, victim: Wait) {
+    fn break_deadlock(&self, victim: Victim) {
         let mut locks = self.locks.borrow_mut();
         let Some(waiter) = locks.participant(victim.waiter).cloned() else {
             return;
         };
-        if locks.blocker(&waiter) == Some(victim.holder) {
+        if locks.awaited_by(&waiter).contains(&victim.holder) {
             base::rare!("shard: a deadlock is broken");
-            locks.dismiss(&waiter, Refusal::Deadlock);
+            locks.turn_away(&waiter, Refusal::Deadlock);
         }
     }
 }

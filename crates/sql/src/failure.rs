@@ -49,6 +49,11 @@ impl From<TxnError> for Failure {
                 Cause::Refused,
                 SqlError::new(SqlState::LOCK_NOT_AVAILABLE, reason),
             ),
+            TxnError::SessionLockLost => (
+                Cause::Refused,
+                SqlError::new(SqlState::CONNECTION_FAILURE, reason)
+                    .with_hint("Another session may hold it now. Connect again."),
+            ),
             TxnError::TooOld => (
                 Cause::Refused,
                 SqlError::new(SqlState::SNAPSHOT_TOO_OLD, reason)

@@ -57,15 +57,20 @@ impl Blind {
         self.catalog
     }
 
-    /// Adds a statement, unless it changes no row, too many, or one that is already changed.
+    /// Adds a statement, unless it changes no row, too many, or one that is already changed, or
+    /// wants an answer.
     #[must_use]
     pub fn push(&mut self, changes: Vec<(Key, Change)>) -> bool {
         let earlier = || self.statements.iter().flatten();
-        let is_new = |(place, (key, _)): (usize, &(Key, Change))| {
-            (earlier().chain(&changes[..place])).all(|(other, _)| other != key)
+        let is_fit = |(place, (key, change)): (usize, &(Key, Change))| {
+            let clashes = |other: &(Key, Change)| other.0 == *key && !other.1.is_key_share();
+            match change {
+                Change::Lock(_) | Change::InsertOrFind(..) => change.is_key_share(),
+                _ => !earlier().chain(&changes[..place]).any(clashes),
+            }
         };
         let fits = (1..=MAX_CHANGES - earlier().count()).contains(&changes.len())
-            && changes.iter().enumerate().all(is_new);
+            && changes.iter().enumerate().all(is_fit);
         if fits {
             self.statements.push(changes);
         }

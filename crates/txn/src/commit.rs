@@ -31,12 +31,20 @@ impl Transaction {
     /// One that itself changes the catalog is never checked, and must lock what it relies on: its
     /// timestamp sends every coordinator to read the catalog, which would overtake it each time.
     pub async fn commit_checked<E: From<TxnError>>(
-        self,
+        mut self,
         check: impl AsyncFn(&Transaction) -> Result<(), E>,
     ) -> Result<Option<Timestamp>, E> {
+        self.check_settled()?;
         let Some(home) = self.home else {
+            if self.has_pins && !base::planted!("commit-lost-locks") {
+                // Nothing need be logged, but its client must not think that it held them all along.
+                Box::pin(self.let_go()).await?;
+            }
             return Ok(None);
         };
+        if let Some(locks) = self.company.guards() {
+            Box::pin(self.take_up(locks)).await?;
+        }
         let early = self.shared.oracle.now();
         let floor = self.prepare(home).await?;
         self.decide(home, floor, early, check).await.map(Some)

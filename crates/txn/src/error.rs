@@ -23,6 +23,8 @@ pub enum TxnError {
     Held(Key),
     #[error("canceling statement due to lock timeout")]
     LockTimeout(Key),
+    #[error("the session lost an advisory lock when a node failed or stalled")]
+    SessionLockLost,
     #[error("the row already exists")]
     Duplicate(Key),
     #[error("snapshot too old")]

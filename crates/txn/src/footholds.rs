@@ -43,7 +43,7 @@ impl Footholds {
 
 #[cfg(test)]
 mod tests {
-    use base::Term;
+    use shard::protocol::Stay;
 
     use super::*;
 
@@ -54,7 +54,7 @@ mod tests {
             last: Slot(last),
         };
         let after = |writes| Progress {
-            term: Term(1),
+            stay: Stay(1),
             writes,
         };
         let mut footholds = Footholds::default();

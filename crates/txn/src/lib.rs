@@ -20,8 +20,10 @@ mod footholds;
 mod holds;
 mod notes;
 mod reader;
+mod savepoints;
 mod scan;
 mod sequence;
+mod session_locks;
 mod snapshot;
 
 mod transaction;
@@ -34,6 +36,7 @@ pub use oracle::CatalogEpoch;
 pub use reader::Reader;
 pub use scan::{Order, OwnWrites, Pages, Scan};
 pub use sequence::Counter;
+pub use session_locks::SessionLocks;
 pub use shard::history::grave;
 pub use shard::protocol::{Aim, Change, Footing, IfHeld, Lock, Mode, Written};
 pub use snapshot::Isolation;

@@ -19,11 +19,13 @@ use tokio::sync::oneshot;
 use crate::coordinator::Shared;
 use crate::deal::{deal, in_order};
 use crate::footholds::Footholds;
+use crate::savepoints::{Activity, Savepoints};
+use crate::session_locks::Company;
 use crate::snapshot::Snapshot;
 use crate::{Isolation, OwnWrites, Pages, Reader, Scan, TxnError};
 
-/// Dropping a transaction, even in the middle of a call, rolls it back. After an error, that is all
-/// that can be done with it.
+/// Dropping a transaction, even in the middle of a call, rolls it back. After an error it can only be
+/// dropped, or [rolled back to a savepoint](Self::roll_back_to).
 pub struct Transaction {
     pub(crate) shared: Rc<Shared>,
     pub(crate) id: TxnId,
@@ -36,7 +38,11 @@ pub struct Transaction {
     /// The first of its runs.
     pub(crate) seniority: TxnId,
     on_conflict: OnConflict,
-    lock_timeout: Option<Duration>,
+    pub(crate) lock_timeout: Option<Duration>,
+    pub(crate) savepoints: Savepoints,
+    pub(crate) company: Company,
+    /// Whether it has locked anything that it has not changed.
+    pub(crate) has_pins: bool,
     pub(crate) footing: Footing,
     pub(crate) progress: Footholds,
     /// Where its decision will be logged: with the first row that it changed.
@@ -53,7 +59,7 @@ impl Transaction {
     pub(crate) fn new(shared: &Rc<Shared>, start: Stamp, footing: Footing) -> Self {
         let id = TxnId(start.timestamp);
         let snapshot = match footing {
-            Footing::Blind => Snapshot::unheld(start),
+            Footing::Blind | Footing::Standing => Snapshot::unheld(start),
             _ => Snapshot::held(shared, start),
         };
         Self {
@@ -66,6 +72,9 @@ impl Transaction {
             seniority: id,
             on_conflict: OnConflict::Rerun,
             lock_timeout: None,
+            savepoints: Savepoints::default(),
+            company: Company::Alone,
+            has_pins: false,
             footing,
             progress: Footholds::default(),
             home: None,
@@ -141,6 +150,8 @@ impl Transaction {
 
     /// Makes the changes, at all their shards at once, and says what each did.
     pub async fn write(&mut self, changes: Vec<(Key, Change)>) -> Result<Vec<Written>, TxnError> {
+        self.check_settled()?;
+        self.savepoints.activity = Activity::Writing;
         let slots: Vec<_> = changes.iter().map(|(key, _)| key.slot()).collect();
         for (key, _) in &changes {
             if !self.written_tables.contains(&key.table()) {
@@ -153,13 +164,18 @@ impl Transaction {
             self.note_unlocked(&read, written.as_deref().ok());
         }
         let written = written?;
+        self.savepoints.activity = Activity::Settled;
+        let is_pin = |it: &Written| matches!(it, Written::Locked(_) | Written::Existing(_));
+        self.has_pins |= written.iter().any(is_pin);
         let changed = written.iter().position(Written::has_changed_row);
         self.home = self.home.or(changed.map(|place| slots[place]));
         Ok(written)
     }
 
-    /// A row that a change looked at and did not keep locked has been read like any other.
+    /// A row that a change looked at and did not keep locked has been read like any other. So
+    /// has one whose change may yet be undone.
     fn note_unlocked(&self, read: &[Option<Key>], written: Option<&[Written]>) {
+        let written = written.filter(|_| self.savepoints() == 0);
         let is_kept = |place: usize| written.is_some_and(|it| it[place].has_changed_row());
         let unlocked = read
             .iter()
@@ -173,6 +189,7 @@ impl Transaction {
         let (router, slot) = (&self.shared.router, |(key, _): &(Key, Change)| key.slot());
         let (mut shares, mut order) = deal(router, changes, slot);
         self.enlist(shares.iter().map(|(route, _)| route.slots));
+        (self.savepoints).touch(shares.iter().map(|(route, _)| route.slots));
         loop {
             let writes: Vec<_> = shares.into_iter().map(|it| self.to_write(it)).collect();
             let routes = writes.iter().map(|write| write.route);
@@ -209,6 +226,8 @@ impl Transaction {
             seniority: self.seniority,
             on_conflict: self.on_conflict,
             lock_timeout: self.lock_timeout,
+            savepoints: self.savepoints.in_force(),
+            companions: self.company.companions(),
             changes,
         };
         ToShard { route, verb }
@@ -244,7 +263,7 @@ impl Transaction {
 /// The key of each change whose answer depends on its row as of the snapshot.
 fn keys_read_by(changes: &[(Key, Change)]) -> Vec<Option<Key>> {
     let key_read = |(key, change): &(Key, Change)| match change {
-        Change::Put(_) => None,
+        Change::Put(_) | Change::Remove(_) => None,
         Change::Lock(lock) if lock.aim != Aim::Row => None,
         _ => Some(key.clone()),
     };

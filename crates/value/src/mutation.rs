@@ -18,7 +18,10 @@ pub struct Mutation {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Echo {
     Nothing,
+    /// The new row, or the old one if it is deleted.
     Row,
+    /// The old row.
+    Before,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

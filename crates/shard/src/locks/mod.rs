@@ -1,72 +1,58 @@
 //! A leader's row locks, with the uncommitted change that each one guards.
 //!
-//! Only writers take locks, and waiters take turns in a [`Queue`]. A lock is exclusive,
-//! unless its holder turns it into a [`Tally`], which others may then add to as well.
+//! Readers take no locks, and heed only changes. A [`Lock`] says who holds a row, and waiters take
+//! turns in its [`Queue`]. Nobody who could be served is ever left waiting: whatever frees anything
+//! goes through [`Locks::amend`].
 
+mod lock;
+mod pins;
 mod queue;
 mod shared;
 mod tally;
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::ops::Bound::{Excluded, Included};
 use std::rc::{Rc, Weak};
 
-use base::{HashMap, Key, KeySpan, Signal, Term, TxnId};
+use base::{HashMap, Key, KeySpan, Signal, TxnId};
 
-pub use self::queue::{Queue, Vigil, Wish};
+use self::lock::Hold;
+pub use self::lock::{Held, Lock, Want};
+use self::pins::Blanket;
+pub use self::pins::Pins;
+pub use self::queue::{DEFERRING_SWEEPS, Queue, Temper, Vigil};
 pub use self::tally::{Place, Tally};
 use crate::participant::{Participant, Stage};
 use crate::preview::Watch;
-use crate::protocol::{Caller, Effect, Refusal};
-use crate::uncommitted::Uncommitted;
+use crate::protocol::{Mode, Refusal, Stay};
 use crate::versions::RowWrite;
+
+/// A waiter names no more of those that it waits for. The others are named as these end.
+const MAX_BLOCKERS: usize = 256;
 
 #[derive(Default)]
 pub struct Locks {
     rows: BTreeMap<Key, Lock>,
+    blankets: Vec<(TxnId, Blanket)>,
     participants: HashMap<TxnId, Rc<Participant>>,
+    last_stay: Stay,
     /// Tallies that may have something to fold.
     ripe: Vec<Key>,
     pub ripened: Rc<Signal>,
     watches: Vec<Weak<Watch>>,
 }
 
-pub struct Lock {
-    hold: Hold,
-    pub queue: Queue,
-}
-
-enum Hold {
-    /// The write is `None` until the holder has looked at the row.
-    Exclusive(Rc<Participant>, Option<RowWrite>),
-    Shared(Box<Tally>),
-}
-
-impl Lock {
-    pub fn as_seen_by(&self, reader: Caller) -> Option<Uncommitted> {
-        let (committed, prepared) = match &self.hold {
-            Hold::Exclusive(_, None) => return None,
-            Hold::Exclusive(holder, Some(write)) if holder.txn == reader.txn => {
-                return reader.progress.map(|_| Uncommitted::Own(write.row.clone()));
-            }
-            Hold::Exclusive(holder, Some(write)) => {
-                let edit =
-                    holder.edit_for(reader.snapshot, || Effect::Replace(write.row.clone()))?;
-                (Vec::new(), vec![edit])
-            }
-            Hold::Shared(tally) => (
-                tally.committed_by(reader.snapshot),
-                tally.in_doubt_for(reader.snapshot),
-            ),
-        };
-        Some(Uncommitted::Others {
-            committed,
-            prepared,
-        })
-    }
-}
-
 impl Locks {
+    /// Numbers its participants' stays from a random start.
+    pub fn new(random: u64) -> Self {
+        Self {
+            last_stay: Stay(random),
+            ..Self::default()
+        }
+    }
+
     pub fn participant(&self, txn: TxnId) -> Option<&Rc<Participant>> {
         self.participants.get(&txn)
     }
@@ -75,10 +61,13 @@ impl Locks {
         self.participants.values()
     }
 
-    pub fn enlist(&mut self, txn: TxnId, term: Term) -> Rc<Participant> {
+    pub fn enlist(&mut self, txn: TxnId) -> Rc<Participant> {
+        if !base::planted!("reuse-a-stay") {
+            self.last_stay.0 = self.last_stay.0.wrapping_add(1);
+        }
         let participant = self.participants.entry(txn);
-        let participant = participant.or_insert_with(|| Participant::new(txn, term).into());
-        participant.clone()
+        let new = || Participant::new(txn, self.last_stay).into();
+        participant.or_insert_with(new).clone()
     }
 
     pub fn get(&self, key: &Key) -> Option<&Lock> {
@@ -91,95 +80,156 @@ impl Locks {
         self.rows.range::<[u8], _>(bounds)
     }
 
-    /// Whom a waiter for `key` is waiting for. Of a tally's holders one is enough: if it ends, the
-    /// next is named, so a deadlock always comes to light.
-    pub fn holder(&self, key: &Key) -> Option<TxnId> {
-        match &self.rows.get(key)?.hold {
-            Hold::Exclusive(holder, _) => Some(holder.txn),
-            Hold::Shared(tally) => tally.oldest_holder(),
+    pub fn held(&self, txn: TxnId, key: &Key) -> Held {
+        let lock = self.rows.get(key);
+        lock.map_or_else(Held::default, |lock| lock.holders.held_by(txn))
+    }
+
+    /// Whether anyone is changing the row in memory, or about to.
+    pub fn has_writer(&self, key: &Key) -> bool {
+        (self.rows.get(key)).is_some_and(|lock| !matches!(lock.holders.hold, Hold::Free))
+    }
+
+    /// The holders of the row who keep `asker` from `mode`.
+    pub fn blockers(&self, asker: &Participant, key: &Key, mode: Mode) -> Vec<Rc<Participant>> {
+        let lock = self.rows.get(key).into_iter();
+        let blockers = lock.flat_map(|lock| lock.holders.blockers(asker, mode));
+        blockers.take(MAX_BLOCKERS).cloned().collect()
+    }
+
+    /// Whom `waiter` is waiting for.
+    pub fn awaited_by(&self, waiter: &Participant) -> Vec<TxnId> {
+        if let Some((key, mode)) = &*waiter.awaited.borrow() {
+            let blockers = self.blockers(waiter, key, *mode);
+            return blockers.iter().map(|holder| holder.txn).collect();
+        }
+        Vec::from_iter(waiter.behind.borrow().as_deref().map(|(txn, _)| *txn))
+    }
+
+    /// What `txn` has made of the row, if that is in memory.
+    pub fn write(&self, txn: TxnId, key: &Key) -> Option<&RowWrite> {
+        match &self.rows.get(key)?.holders.hold {
+            Hold::Exclusive(holder, _, write) if holder.txn == txn => write.as_ref(),
+            _ => None,
         }
     }
 
-    /// Whom `participant` is waiting for, if anyone.
-    pub fn blocker(&self, participant: &Participant) -> Option<TxnId> {
-        let holder = || self.holder(participant.awaited.borrow().as_ref()?);
-        let is_writing = |_: &TxnId| participant.check_writing().is_ok();
-        participant.behind.get().filter(is_writing).or_else(holder)
-    }
-
-    pub fn write(&self, key: &Key) -> Option<&RowWrite> {
-        match &self.rows.get(key)?.hold {
-            Hold::Exclusive(_, write) => write.as_ref(),
-            Hold::Shared(_) => None,
-        }
-    }
-
-    pub fn writes<'a>(&'a self, keys: &'a [Key]) -> Vec<(&'a Key, &'a RowWrite)> {
-        let write = |key| self.write(key).expect("a lock is kept only for a write");
+    pub fn writes<'a>(&'a self, txn: TxnId, keys: &'a [Key]) -> Vec<(&'a Key, &'a RowWrite)> {
+        let write = |key| self.write(txn, key).expect("a writer has a write");
         keys.iter().map(|key| (key, write(key))).collect()
     }
 
-    pub fn set_write(&mut self, participant: &Rc<Participant>, key: &Key, write: RowWrite) {
-        self.lock(key).hold = Hold::Exclusive(participant.clone(), Some(write));
+    /// Says what the row's writer has made of it.
+    pub fn set_write(&mut self, key: &Key, write: RowWrite) {
+        let Hold::Exclusive(_, mode, slot) = &mut self.lock(key).holders.hold else {
+            unreachable!("a write has a writer");
+        };
+        *mode = write.mode().max(*mode);
+        *slot = Some(write);
     }
 
-    /// Takes the lock for `participant` alone, unless another has it.
-    pub fn try_lock(&mut self, participant: &Rc<Participant>, key: &Key) -> bool {
-        let lock = self.rows.entry(key.clone()).or_insert_with(|| {
-            participant.keys.borrow_mut().push(key.clone());
-            Lock {
-                hold: Hold::Exclusive(participant.clone(), None),
-                queue: Queue::default(),
-            }
-        });
-        matches!(&lock.hold, Hold::Exclusive(holder, _) if Rc::ptr_eq(holder, participant))
+    /// Gives `asker` what it wants, if that needs no waiting. Returns what it had before.
+    pub fn try_take(
+        &mut self,
+        asker: &Rc<Participant>,
+        key: &Key,
+        want: Want,
+        temper: Temper,
+    ) -> Option<Held> {
+        let Lock { holders, queue } = self.rows.entry(key.clone()).or_default();
+        let must_defer = || queue.bars(want.mode()) && temper.defers(asker, holders);
+        if !holders.admit(asker, want.mode()) || must_defer() {
+            return None;
+        }
+        queue.rouse();
+        Some(holders.grant(key, asker, want))
     }
 
-    /// Gives `rerun` the lock, ahead of the queue, if an earlier run has it. That one has failed
-    /// before it prepared, and a rerun that queued afresh could fail the same way for ever.
-    pub fn take_over(&mut self, key: &Key, earlier: TxnId, rerun: &Rc<Participant>) {
-        if let Some(Lock { hold, .. }) = self.rows.get_mut(key)
-            && let Hold::Exclusive(holder, _) = hold
-            && holder.txn == earlier
-            && matches!(holder.stage(), Stage::Writing | Stage::Failed(_))
-        {
-            base::rare!("shard: a rerun takes over a lock");
-            holder.enter(Stage::Failed(Refusal::LocksLost));
-            *hold = Hold::Exclusive(rerun.clone(), None);
-            rerun.keys.borrow_mut().push(key.clone());
+    /// Gives `participant` what it is known to be entitled to.
+    pub fn seize(&mut self, participant: &Rc<Participant>, key: &Key, want: Want) {
+        let lock = self.rows.entry(key.clone()).or_default();
+        lock.holders.grant(key, participant, want);
+    }
+
+    /// Takes the row from a transaction that has failed before it prepared, and gives its rerun what
+    /// it wants, ahead of the queue. If that queued afresh it could fail the same way for ever.
+    pub fn take_over(
+        &mut self,
+        key: &Key,
+        earlier: &Rc<Participant>,
+        (rerun, want): (&Rc<Participant>, Want),
+    ) -> Option<Held> {
+        base::rare!("shard: a rerun takes over a lock");
+        earlier.enter(Stage::Failed(Refusal::LocksLost));
+        self.amend(key.clone(), |Lock { holders, .. }| {
+            holders.lower(earlier, Held::default());
+            (holders.admit(rerun, want.mode())).then(|| holders.grant(key, rerun, want))
+        })
+    }
+
+    /// Queues for a row that others hold. `waiter.awaited` is cleared when its turn comes.
+    pub fn queue(&mut self, waiter: &Rc<Participant>, key: &Key, want: Want, temper: Temper) {
+        self.lock(key).queue.join(waiter, want, temper);
+        waiter.awaited.replace(Some((key.clone(), want.mode())));
+    }
+
+    /// Ends whatever wait `waiter` is in.
+    pub fn withdraw(&mut self, waiter: &Rc<Participant>) {
+        waiter.behind.take();
+        if let Some((key, _)) = waiter.awaited.take() {
+            self.amend(key, |lock| lock.queue.leave(waiter));
         }
     }
 
-    /// Gives `spiller` the lock from one who holds it only to wait for that spiller.
-    pub fn cut_in(&mut self, spiller: &Rc<Participant>, key: &Key) {
-        let lock = self.lock(key);
-        let hold = std::mem::replace(&mut lock.hold, Hold::Exclusive(spiller.clone(), None));
-        let Hold::Exclusive(participant, None) = hold else {
-            unreachable!("nobody changes a row that another has spilled");
-        };
-        spiller.keys.borrow_mut().push(key.clone());
-        participant.keys.borrow_mut().retain(|held| held != key);
-        participant.awaited.replace(Some(key.clone()));
-        lock.queue.put_back(&participant);
+    /// Fails the request that `waiter` is waiting in.
+    pub fn turn_away(&mut self, waiter: &Rc<Participant>, why: Refusal) {
+        waiter.turned_away.set(Some(why.into()));
+        waiter.changed.notify();
+        self.withdraw(waiter);
     }
 
-    /// Queues for a lock that another has. `participant.awaited` is cleared when its turn comes.
-    pub fn queue(&mut self, participant: &Rc<Participant>, key: &Key, wish: Wish) {
-        self.lock(key).queue.join(participant, wish);
-        participant.awaited.replace(Some(key.clone()));
-        participant.waiting_sweeps.set(0);
+    /// Serves those who have deferred to other waiters for long enough.
+    pub fn reconsider(&mut self, key: Key) {
+        self.amend(key, |_| ());
     }
 
-    /// Gives back the lock that `participant` has just taken, and did not need.
-    pub fn release_newest(&mut self, participant: &Participant) {
-        let key = participant.keys.borrow_mut().pop();
-        self.pass_on(key.expect("it holds a lock"));
+    /// Leaves `participant` with no more of the row than `most`.
+    pub fn lower(&mut self, participant: &Rc<Participant>, key: &Key, most: Held) {
+        let held = self.held(participant.txn, key);
+        // What is given back was most likely taken last.
+        let place = |keys: &[Key]| keys.iter().rposition(|it| it == key).expect("it is listed");
+        if held.write.is_some() && most.write.is_none() {
+            let mut keys = participant.keys.borrow_mut();
+            let place = place(&keys);
+            keys.remove(place);
+        }
+        if held.pin.is_some() && most.pin.is_none() {
+            let mut pinned = participant.pinned.borrow_mut();
+            let place = place(&pinned);
+            pinned.remove(place);
+        }
+        if held.pin > most.pin || held.write > most.write {
+            self.amend(key.clone(), |lock| lock.holders.lower(participant, most));
+        }
     }
 
-    /// Releases locks that have been taken from their holder's list.
-    pub fn release(&mut self, keys: impl IntoIterator<Item = Key>) {
+    /// Ends its being the writer of rows that have been taken from its list.
+    pub fn release_writes(&mut self, writer: &Rc<Participant>, keys: impl Iterator<Item = Key>) {
+        let (pin, write) = (Some(Mode::Update), None);
         for key in keys {
-            self.pass_on(key);
+            self.amend(key, |lock| lock.holders.lower(writer, Held { pin, write }));
+        }
+    }
+
+    /// Releases all that a participant holds in memory.
+    pub fn release_all(&mut self, participant: &Rc<Participant>) {
+        self.withdraw(participant);
+        self.release_writes(participant, participant.keys.take().into_iter());
+        self.release_pins(participant);
+        self.lift_blankets(participant.txn);
+        for addition in participant.additions.take() {
+            assert!(addition.part.is_none());
+            self.cancel(addition);
         }
     }
 
@@ -189,20 +239,18 @@ impl Locks {
             return;
         }
         assert!(participant.part.get().is_none());
-        if let Some(key) = participant.awaited.take() {
-            self.lock(&key).queue.leave(participant);
-        }
-        for key in participant.keys.take() {
-            if self.holder(&key) == Some(participant.txn) {
-                self.pass_on(key);
-            }
-        }
-        for addition in participant.additions.take() {
-            assert!(addition.part.is_none());
-            self.cancel(addition);
-        }
+        self.release_all(participant);
         self.participants.remove(&participant.txn);
         participant.enter(Stage::Gone(why));
+    }
+
+    /// Lets those who wait for rows that `keeper` has spilled or blanketed look at them again. They
+    /// have no queue, so the longest waiting must look first, or a rerun could starve them.
+    pub fn wake_behind(&self, keeper: TxnId) {
+        let is_behind = |it: &&Rc<Participant>| it.row_awaited_from(keeper).is_some();
+        let mut waiters = Vec::from_iter(self.participants().filter(is_behind));
+        waiters.sort_by_key(|it| (Reverse(it.waiting_sweeps.get()), it.seniority.get(), it.txn));
+        waiters.iter().for_each(|waiter| waiter.changed.notify());
     }
 
     /// Tells `watch` of every lock that is released, for as long as it lives.
@@ -210,17 +258,23 @@ impl Locks {
         self.watches.push(Rc::downgrade(watch));
     }
 
-    fn pass_on(&mut self, key: Key) {
+    /// Changes a lock, and then serves whoever can be served.
+    fn amend<T>(&mut self, key: Key, change: impl FnOnce(&mut Lock) -> T) -> T {
         let tell = |watch: Rc<Watch>| watch.note_release(&key);
         (self.watches).retain(|watch| watch.upgrade().map(tell).is_some());
-        let mut lock = self.rows.remove(&key).expect("a held key has a lock");
-        if let Some(next) = lock.queue.next() {
-            next.awaited.take();
-            next.keys.borrow_mut().push(key.clone());
-            next.changed.notify();
-            lock.hold = Hold::Exclusive(next, None);
-            self.rows.insert(key, lock);
+        let Entry::Occupied(mut entry) = self.rows.entry(key) else {
+            // A rerun has taken the row over, and finished with it.
+            return change(&mut Lock::default());
+        };
+        let outcome = change(entry.get_mut());
+        if entry.get().queue.len() > 0 {
+            let key = entry.key().clone();
+            entry.get_mut().serve(&key);
         }
+        if entry.get().is_unused() {
+            entry.remove();
+        }
+        outcome
     }
 
     fn lock(&mut self, key: &Key) -> &mut Lock {

@@ -3,16 +3,24 @@
 //! Those who only add to the row can all go at once, so they wait as one party. Were they served in
 //! the order they came, each other writer would split them, and wait for the tally before it to
 //! drain. Within each kind the order is that of arrival, and neither kind can starve the other.
+//!
+//! Whoever could share the row with its holders *defers* to a waiter who cannot, or a stream of
+//! sharers would starve that one. But not for long: PostgreSQL would have let it in, and a wait for
+//! one who holds nothing must never become a deadlock.
 
 use std::collections::VecDeque;
 use std::mem;
 use std::rc::Rc;
 
-use super::Place;
+use super::lock::Holders;
+use super::{Place, Want};
 use crate::participant::Participant;
+use crate::protocol::Mode;
 
 /// Additions let other writers go first until they have waited for this many sweeps.
 const YIELDING_SWEEPS: u32 = 2;
+/// Nobody defers to another waiter for longer.
+pub const DEFERRING_SWEEPS: u32 = 2;
 /// A queue in which nobody has had a turn for this long is waiting for one long transaction.
 const STILL_SWEEPS: u32 = 10;
 
@@ -27,18 +35,28 @@ pub struct Queue {
 
 pub(super) struct Waiter {
     pub participant: Rc<Participant>,
-    wish: Wish,
+    want: Want,
+    temper: Temper,
     /// Set if it needs not the lock but only news of the tally's additions, since this place. Such
     /// a watcher holds up nobody: on a hot row, that would start a convoy.
     pub watching_since: Option<Place>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Wish {
-    Add,
-    Lock,
+pub enum Temper {
+    Patient,
     /// It has no use for the lock once another has changed the row.
-    LockUnchanged,
+    Wary,
+    /// It waits only for holders that are committing.
+    Impatient,
+}
+
+impl Temper {
+    /// One who holds some of the row already may be the very one that the others are waiting for.
+    pub(super) fn defers(self, asker: &Participant, holders: &Holders) -> bool {
+        let has_deferred = asker.is_waiting() && asker.waiting_sweeps.get() >= DEFERRING_SWEEPS;
+        self != Self::Impatient && !has_deferred && !holders.include(asker)
+    }
 }
 
 /// What one waiter has seen of its queue.
@@ -65,22 +83,23 @@ impl Queue {
         self.waiters.len()
     }
 
-    pub(super) fn join(&mut self, participant: &Rc<Participant>, wish: Wish) {
+    pub(super) fn join(&mut self, participant: &Rc<Participant>, want: Want, temper: Temper) {
         participant.vigil.set(Vigil {
             turns: self.turns,
             ..Vigil::default()
         });
         self.waiters.push_back(Waiter {
             participant: participant.clone(),
-            wish,
+            want,
+            temper,
             watching_since: None,
         });
     }
 
-    /// Puts one whose turn had come at the front again.
-    pub(super) fn put_back(&mut self, participant: &Rc<Participant>) {
-        self.join(participant, Wish::Lock);
-        self.waiters.rotate_right(1);
+    /// Whether a newcomer who took `mode` would be in the way of anyone who is waiting.
+    pub(super) fn bars(&self, mode: Mode) -> bool {
+        let mut wanted = self.waiters.iter().map(|it| it.want.mode());
+        wanted.any(|it| it.conflicts_with(mode)) && !base::planted!("overtake-the-queue")
     }
 
     pub(super) fn leave(&mut self, participant: &Rc<Participant>) {
@@ -101,32 +120,49 @@ impl Queue {
         }
     }
 
-    /// Someone has been served, so the row may have changed, and some may want to give up.
     pub(super) fn note_turn(&mut self) {
         self.turns = self.turns.wrapping_add(1);
-        for waiter in self
-            .waiters
-            .iter()
-            .filter(|it| it.wish == Wish::LockUnchanged)
-        {
-            waiter.participant.changed.notify();
-        }
+        self.rouse();
     }
 
-    /// Takes out the waiter whose turn it is.
-    pub(super) fn next(&mut self) -> Option<Rc<Participant>> {
-        let first_adder = self.waiters.iter().find(|it| it.wish == Wish::Add);
+    /// The row or its holders may have changed, and some may want to give up.
+    pub(super) fn rouse(&self) {
+        let restless = (self.waiters.iter()).filter(|it| it.temper != Temper::Patient);
+        restless.for_each(|waiter| waiter.participant.changed.notify());
+    }
+
+    /// Takes out the waiter whose turn it is, if anyone can be served.
+    pub(super) fn next(&mut self, holders: &Holders) -> Option<(Rc<Participant>, Want)> {
+        self.servable(holders).next()?;
+        let first_adder = self.waiters.iter().find(|it| it.want == Want::Add);
         let is_due = |it: &Waiter| it.participant.waiting_sweeps.get() >= YIELDING_SWEEPS;
-        let mut place = 0;
+        let mut place = None;
         if self.was_exclusive && first_adder.is_some_and(is_due) {
             base::rare!("shard: waiting additions go ahead together");
-            (self.waiters.make_contiguous()).sort_by_key(|it| it.wish != Wish::Add);
+            (self.waiters.make_contiguous()).sort_by_key(|it| it.want != Want::Add);
         } else if self.was_exclusive {
-            place = (self.waiters.iter().position(|it| it.wish != Wish::Add)).unwrap_or(0);
+            place = (self.servable(holders)).find(|it| self.waiters[*it].want != Want::Add);
         }
+        let place = place.or_else(|| self.servable(holders).next())?;
         let next = self.waiters.remove(place)?;
-        self.was_exclusive = next.wish != Wish::Add;
+        self.was_exclusive = next.want != Want::Add;
         self.note_turn();
-        Some(next.participant)
+        self.nudge();
+        Some((next.participant, next.want))
+    }
+
+    /// The places of those who fit with the holders, and defer to nobody who does not.
+    fn servable(&self, holders: &Holders) -> impl Iterator<Item = usize> {
+        let mut strongest_blocked: Option<Mode> = None;
+        (0..self.waiters.len()).filter(move |place| {
+            let waiter = &self.waiters[*place];
+            let (asker, mode) = (&waiter.participant, waiter.want.mode());
+            if !holders.admit(asker, mode) {
+                strongest_blocked = strongest_blocked.max(Some(mode));
+                return false;
+            }
+            !strongest_blocked.is_some_and(|blocked| blocked.conflicts_with(mode))
+                || !waiter.temper.defers(asker, holders)
+        })
     }
 }

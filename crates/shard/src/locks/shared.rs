@@ -7,7 +7,7 @@ use base::{Key, Timestamp};
 use value::{Increment, Mutation, Reservation, SqlError, Value};
 
 use super::queue::Waiter;
-use super::{Hold, Lock, Locks, Tally};
+use super::{Hold, Lock, Locks, Tally, Want};
 use crate::machine::{Fold, PartId};
 use crate::participant::{Addition, Participant};
 
@@ -18,7 +18,7 @@ impl Locks {
         let key = key.expect("it holds a lock");
         let place = tally.reserve(participant, increment);
         let lock = self.lock(&key);
-        lock.hold = Hold::Shared(tally.into());
+        lock.holders.hold = Hold::Shared(tally.into());
         for waiter in &mut lock.queue.waiters {
             waiter.watching_since = None;
         }
@@ -38,7 +38,8 @@ impl Locks {
         let is_ours = |waiter: &&mut Waiter| Rc::ptr_eq(&waiter.participant, participant);
         let mut waiters = lock.queue.waiters.iter_mut();
         let first = waiters.find(|waiter| is_ours(waiter) || waiter.watching_since.is_none());
-        let (Hold::Shared(tally), true) = (&mut lock.hold, first.as_ref().is_none_or(is_ours))
+        let (Hold::Shared(tally), true) =
+            (&mut lock.holders.hold, first.as_ref().is_none_or(is_ours))
         else {
             return None;
         };
@@ -73,7 +74,8 @@ impl Locks {
         (key, increment): (Key, Increment),
         open: impl FnOnce(&Key) -> Tally,
     ) {
-        if self.try_lock(participant, &key) {
+        if !self.has_writer(&key) {
+            self.seize(participant, &key, Want::Add);
             return self.share(participant, open(&key), increment);
         }
         let place = self.tally(&key).reserve(participant, increment);
@@ -81,7 +83,7 @@ impl Locks {
     }
 
     pub fn increment(&self, addition: &Addition) -> &Increment {
-        match self.rows.get(&addition.key).map(|lock| &lock.hold) {
+        match self.rows.get(&addition.key).map(|lock| &lock.holders.hold) {
             Some(Hold::Shared(tally)) => tally.increment(addition.place),
             _ => unreachable!("an addition has a tally"),
         }
@@ -132,7 +134,7 @@ impl Locks {
         let lock = self.lock(&key);
         lock.queue.nudge();
         if lock.tally().is_some_and(|tally| tally.is_empty()) {
-            self.pass_on(key);
+            self.amend(key, |lock| lock.holders.hold = Hold::Free);
         }
     }
 
@@ -143,8 +145,8 @@ impl Locks {
 
 impl Lock {
     fn tally(&mut self) -> Option<&mut Tally> {
-        match &mut self.hold {
-            Hold::Exclusive(..) => None,
+        match &mut self.holders.hold {
+            Hold::Free | Hold::Exclusive(..) => None,
             Hold::Shared(tally) => Some(tally),
         }
     }

@@ -11,7 +11,7 @@
 use std::collections::VecDeque;
 use std::rc::Rc;
 
-use base::{Timestamp, TxnId};
+use base::Timestamp;
 use bytes::Bytes;
 use value::{Bounds, Increment, Mutation, Reservation, Value};
 
@@ -70,8 +70,8 @@ impl Tally {
     }
 
     /// The transaction that has held up the row the longest.
-    pub fn oldest_holder(&self) -> Option<TxnId> {
-        Some(self.undecided.front()?.holder.txn)
+    pub fn oldest_holder(&self) -> Option<&Rc<Participant>> {
+        Some(&self.undecided.front()?.holder)
     }
 
     /// The place of the next addition to arrive.

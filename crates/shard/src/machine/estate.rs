@@ -154,5 +154,9 @@ fn share(part: &[u8], slots: SlotRange) -> Result<Option<Vec<u8>>, Malformed> {
         Changes::Spilled => true,
         Changes::Addition(key, _) => is_within(key),
     };
+    if let Some(pins) = &mut part.pins {
+        pins.retain(|slot| slots.contains(slot));
+    }
+    let is_any = is_any || part.pins.as_ref().is_some_and(|pins| !pins.is_empty());
     Ok(is_any.then(|| codec::encode(&part)))
 }

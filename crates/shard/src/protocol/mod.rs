@@ -6,7 +6,7 @@ mod write;
 use std::sync::Arc;
 use std::time::Duration;
 
-use base::{Address, Direction, Key, KeySpan, ShardId, Slot, SlotRange, Term, Timestamp, TxnId};
+use base::{Address, Direction, Key, KeySpan, ShardId, Slot, SlotRange, Timestamp, TxnId};
 use bytes::Bytes;
 use oracle::{CatalogEpoch, Stamp};
 use rpc::{Message, Method, Request};
@@ -15,7 +15,10 @@ use serde::{Deserialize, Serialize};
 use value::{Increment, Selected, Selection, SqlError, SqlState, Value};
 
 pub use self::sequence::{Advance, Motion};
-pub use self::write::{Aim, Change, Footing, IfHeld, Lock, Mode, OnConflict, Write, Written};
+pub use self::write::{
+    Aim, Change, Footing, IfHeld, Lock, Mode, OnConflict, Rewind, Savepoint, Savepoints, Write,
+    Written,
+};
 
 /// How often a coordinator says which of its transactions are still running.
 pub const KEEP_ALIVE_EVERY: Duration = Duration::from_millis(200);
@@ -117,10 +120,15 @@ impl From<SqlError> for Refusal {
 /// request shows this to prove that none has been lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
-    /// The term in which it began there.
-    pub term: Term,
+    pub stay: Stay,
     pub writes: u32,
 }
+
+/// Names one unbroken holding of a transaction's locks at a shard. If they are lost or released, and
+/// a late copy of its first write takes some again, that is another stay. Each leader counts from a
+/// random start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stay(pub u64);
 
 /// A transaction, with its progress if it has written at this shard.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -23,7 +23,31 @@ pub struct Write {
     pub on_conflict: OnConflict,
     /// How long it may wait for any one lock.
     pub lock_timeout: Option<Duration>,
+    /// While there are any, a failure costs it none of its locks. It must [`Rewind`].
+    pub savepoints: Option<Savepoints>,
+    /// What else holds locks for its session. Their pins do not keep it out, and whoever waits for
+    /// them waits for it.
+    pub companions: Option<Arc<[TxnId]>>,
     pub changes: Vec<(Key, Change)>,
+}
+
+/// A transaction numbers its savepoints in the order in which it sets them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Savepoint(pub u64);
+
+/// The first and last of those that are in force.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Savepoints {
+    pub outermost: Savepoint,
+    pub innermost: Savepoint,
+}
+
+/// Takes back all that was written and locked since a savepoint. That includes one more [`Write`]
+/// than the caller's progress shows, whether that has failed, is waiting or is yet to arrive.
+#[derive(Serialize, Deserialize)]
+pub struct Rewind {
+    pub caller: Caller,
+    pub to: Savepoint,
 }
 
 /// What becomes of a transaction that meets a version newer than its snapshot.
@@ -45,17 +69,21 @@ pub enum Footing {
     /// The newest too. The transaction reads nothing but the rows that it locks, so it needs no
     /// snapshot, and in effect runs at its commit timestamp.
     Blind,
+    /// None. It only locks keys, for a session, and never prepares. So it may grow as old as it likes.
+    Standing,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Change {
-    /// Fails if the newest version is a row, whatever the footing.
+    /// Fails if the newest version is a row, whatever the footing. Otherwise that may conflict.
     Insert(Bytes),
     /// The same, but answers [`Written::Existing`] instead, and locks that row if a mode is given.
     InsertOrFind(Bytes, Option<Mode>),
     Mutate(Arc<Mutation>, Arc<[Value]>),
     /// Writes or deletes, whatever is there and however new.
     Put(Option<Bytes>),
+    /// Deletes the newest version, if that is just this row.
+    Remove(Bytes),
     Lock(Lock),
 }
 
@@ -109,6 +137,8 @@ pub enum Written {
     Mutated,
     /// The new row.
     Updated(Bytes),
+    /// The old row, of an update.
+    Replaced(Bytes),
     /// The old row.
     Deleted(Bytes),
     /// With the row, unless there is none, or the mode is [`Mode::KeyShare`] and so lets it change.
@@ -121,6 +151,17 @@ impl Verb for Write {
     const WAITS_FOR_LOCKS: bool = true;
 }
 
+impl Verb for Rewind {
+    type Answer = Progress;
+    const METHOD: Method = Method::Rewind;
+    const WAITS_FOR_LOCKS: bool = true;
+}
+
+impl Savepoint {
+    /// The transaction's own beginning.
+    pub const START: Self = Self(0);
+}
+
 impl Change {
     /// What a child row takes on its parent.
     pub const KEY_SHARE: Self = Self::lock(Mode::KeyShare, Aim::NewestRow);
@@ -131,10 +172,17 @@ impl Change {
         Self::Lock(Lock { mode, aim, if_held })
     }
 
+    pub fn is_key_share(&self) -> bool {
+        matches!(self, Self::Lock(lock) if lock.mode == Mode::KeyShare)
+    }
+
     /// About how much it adds to a request, beyond its key.
     pub fn size_bytes(&self) -> usize {
         match self {
-            Self::Insert(row) | Self::InsertOrFind(row, _) | Self::Put(Some(row)) => row.len(),
+            Self::Insert(row)
+            | Self::InsertOrFind(row, _)
+            | Self::Put(Some(row))
+            | Self::Remove(row) => row.len(),
             Self::Mutate(_, parameters) => parameters.iter().map(Value::size_bytes).sum(),
             Self::Put(None) | Self::Lock(_) => 0,
         }
@@ -142,6 +190,8 @@ impl Change {
 }
 
 impl Mode {
+    pub const ALL: [Self; 4] = [Self::KeyShare, Self::Share, Self::NoKeyUpdate, Self::Update];
+
     pub fn conflicts_with(self, other: Self) -> bool {
         match (self.min(other), self.max(other)) {
             (_, Self::Update) => true,
@@ -153,14 +203,19 @@ impl Mode {
 
 impl Written {
     pub fn has_changed_row(&self) -> bool {
-        use Written::{Deleted, Inserted, Mutated, Updated};
-        matches!(self, Inserted | Mutated | Updated(_) | Deleted(_))
+        use Written::{Deleted, Inserted, Mutated, Replaced, Updated};
+        matches!(
+            self,
+            Inserted | Mutated | Updated(_) | Replaced(_) | Deleted(_)
+        )
     }
 
     /// The row that it carries back.
     pub fn row(&self) -> Option<&Bytes> {
         match self {
-            Self::Existing(row) | Self::Updated(row) | Self::Deleted(row) => Some(row),
+            Self::Existing(row) | Self::Updated(row) | Self::Replaced(row) | Self::Deleted(row) => {
+                Some(row)
+            }
             Self::Locked(row) => row.as_ref(),
             Self::Unmatched | Self::Skipped | Self::Inserted | Self::Mutated => None,
         }

@@ -8,6 +8,8 @@
 //! So a commit changes one entry, however many rows there are, and they are never stamped again:
 //! when the horizon has passed the commit, every snapshot is above both timestamps, and the entry is
 //! forgotten. Only a rollback visits the rows a second time.
+//!
+//! At READ COMMITTED the version that a spill replaces may be newer than the spill's stamp.
 
 mod sight;
 mod undo;
@@ -64,6 +66,10 @@ impl Spills {
 
     pub fn is_open(&self, txn: TxnId) -> bool {
         self.open.contains_key(&txn)
+    }
+
+    pub fn has_committed(&self, txn: TxnId) -> bool {
+        self.committed.contains_key(&txn)
     }
 
     /// Oldest first.
@@ -163,7 +169,7 @@ fn record_key(txn: TxnId) -> [u8; 9] {
 }
 
 /// Widens the span of the key's table to take it in.
-fn widen(spans: &mut Vec<KeySpan>, key: &Key) {
+pub fn widen(spans: &mut Vec<KeySpan>, key: &Key) {
     let (table, key) = (key.table().0.to_be_bytes(), key.as_bytes());
     let place = spans.iter().position(|it| it.start.starts_with(&table));
     let place = place.unwrap_or_else(|| {

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::rc::Rc;
 
-use base::{GroupId, Key, KeySpan, SlotRange, TxnId};
+use base::{GroupId, Key, KeySpan, SlotRange, TxnId, codec};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use storage::{Batch, DiskError, Space};
@@ -18,6 +18,8 @@ use crate::Settings;
 use crate::footprint::row_cost;
 use crate::leader::Leader;
 use crate::machine::Command;
+use crate::participant::Participant;
+use crate::protocol::Refusal;
 use crate::versions::{self, RowWrite, Version, Versions};
 
 #[derive(Serialize, Deserialize)]
@@ -63,6 +65,38 @@ impl Leader {
         }
     }
 
+    /// Undoes all that a running transaction has spilled.
+    pub async fn unspill_all(self: &Rc<Self>, spiller: &Participant) -> Result<(), Refusal> {
+        let undoing = &self.under_way.undoing;
+        undoing.borrow_mut().insert(spiller.txn);
+        self.spawn(self.clone().undo(spiller.txn));
+        let is_done = || (!undoing.borrow().contains(&spiller.txn)).then_some(());
+        spiller.while_writing(is_done).await
+    }
+
+    /// Undoes whichever of these rows it has spilled. No spill of its may be on the way.
+    pub async fn unspill(
+        self: &Rc<Self>,
+        spiller: &Rc<Participant>,
+        keys: BTreeSet<Key>,
+    ) -> Result<(), Refusal> {
+        let (txn, mut keys) = (spiller.txn, keys.into_iter().peekable());
+        while keys.peek().is_some() && !base::planted!("keep-a-spilled-row") {
+            let mut page = Page::new(self.versions(), self.slots, txn, self.node.settings.clone());
+            while let Some(key) = keys.next_if(|_| page.has_room()) {
+                self.node.host.or_halt(page.look_up(key.as_bytes()));
+            }
+            if !page.rows.is_empty() {
+                base::rare!("shard: a rewind undoes some spilled rows");
+                let (rows, rest) = (page.rows, self.spills.borrow().open[&txn].clone());
+                let command = codec::encode(&Command::Undo(Undo { txn, rows, rest }));
+                self.send_to_store(spiller, command, Vec::new());
+                self.await_spill(spiller).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// Whether a view that was frozen while `spiller` was open may have lost rows since. Once it is
     /// undone, a sieve takes its stamps at their word, and the view still has them.
     pub fn may_have_sifted(&self, spiller: TxnId) -> bool {
@@ -78,29 +112,23 @@ impl Leader {
             let wanted = self.rows_awaited_from(txn);
             let page = self.node.host.offload(move || {
                 let store = &*frozen;
-                let page = Page {
-                    versions: Versions { store, group },
-                    slots,
-                    txn,
-                    settings,
-                    rows: Vec::new(),
-                    bytes: 0,
-                };
-                page.fill(&wanted, spans)
+                Page::new(Versions { store, group }, slots, txn, settings).fill(&wanted, spans)
             });
             let undo = self.node.host.or_halt(page.await);
             if self.log(&Command::Undo(undo)).await.is_err() {
                 return;
             }
-            self.wake_behind(txn);
+            self.locks.borrow().wake_behind(txn);
         }
         self.under_way.undoing.borrow_mut().remove(&txn);
+        if let Some(rewinding) = self.locks.borrow().participant(txn) {
+            rewinding.changed.notify();
+        }
     }
 
     fn rows_awaited_from(&self, txn: TxnId) -> BTreeSet<Key> {
         let locks = self.locks.borrow();
-        let waiters = (locks.participants()).filter(|it| it.behind.get() == Some(txn));
-        let keys = waiters.filter_map(|it| it.keys.borrow().last().cloned());
+        let keys = (locks.participants()).filter_map(|it| it.row_awaited_from(txn));
         keys.collect()
     }
 }
@@ -115,15 +143,24 @@ struct Page<'a> {
     bytes: usize,
 }
 
-impl Page<'_> {
+impl<'a> Page<'a> {
+    fn new(versions: Versions<'a>, slots: SlotRange, txn: TxnId, settings: Settings) -> Self {
+        Self {
+            versions,
+            slots,
+            txn,
+            settings,
+            rows: Vec::new(),
+            bytes: 0,
+        }
+    }
+
     /// Takes the `wanted` rows, and then those at the start of the last of the spans.
     fn fill(mut self, wanted: &BTreeSet<Key>, mut rest: Vec<KeySpan>) -> Result<Undo, DiskError> {
         let (Versions { store, group }, mut taken) = (self.versions, BTreeSet::new());
         for key in wanted.iter().map(Key::as_bytes) {
-            if self.has_room()
-                && let Some(stored) = store.get(group, Space::Latest, key)?
-            {
-                self.take(key, &stored)?;
+            if self.has_room() {
+                self.look_up(key)?;
                 taken.insert(key);
             }
         }
@@ -145,6 +182,12 @@ impl Page<'_> {
         store.scan(group, Space::Latest, &start, Some(&end), &mut visit)?;
         let (txn, rows) = (self.txn, self.rows);
         result.map(|()| Undo { txn, rows, rest })
+    }
+
+    fn look_up(&mut self, key: &[u8]) -> Result<(), DiskError> {
+        let Versions { store, group } = self.versions;
+        let stored = store.get(group, Space::Latest, key)?;
+        stored.map_or(Ok(()), |stored| self.take(key, &stored))
     }
 
     fn has_room(&self) -> bool {

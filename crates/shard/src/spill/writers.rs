@@ -1,17 +1,16 @@
-//! The leader spills a writer's rows, and makes other writers wait for them.
-//!
-//! A spilled row has no lock of its own. So the first other writer to come takes one, waits with it,
-//! and the rest queue behind as usual. Only the spiller goes ahead of them all.
+//! The leader spills a writer's rows, and tells other writers whose they are.
 
 use std::cell::RefCell;
 use std::rc::Rc;
 
 use base::{HashSet, Key, TxnId, codec};
 
+use crate::footprint::pins_cost;
 use crate::leader::Leader;
 use crate::machine::Command;
 use crate::participant::Participant;
-use crate::protocol::{Footing, Refusal};
+use crate::protocol::{Footing, Mode, Refusal};
+use crate::versions::{RowWrite, Version};
 
 /// The transactions for which the leader is at work on the log.
 #[derive(Default)]
@@ -30,50 +29,68 @@ impl Leader {
         self.under_way.spilling.borrow().contains(&txn)
     }
 
-    /// Spills the participant's rows if they take too much. One lot gathers while the last is on
-    /// its way, and no more, so a writer goes no faster than the log.
+    /// Sees to it that the participant keeps within its bounds, after each change.
     pub async fn make_room(
         self: &Rc<Self>,
         participant: &Rc<Participant>,
         footing: Footing,
     ) -> Result<(), Refusal> {
-        if !participant.footprint.is_too_large(&self.node) {
-            return Ok(());
-        }
+        let (footprint, limit_bytes) = (&participant.footprint, self.node.settings.spill_bytes);
         match footing {
-            // The versions that it replaces may be newer than its start, which is thus no stamp.
-            Footing::Blind if participant.footprint.is_small() => {}
-            Footing::Blind => return Err(Refusal::Busy),
-            Footing::Snapshot | Footing::Newest => {
-                self.await_spill(participant).await?;
-                // Once it is open it holds the sieve back, but not before.
-                self.check_horizon(participant.txn.start())?;
-                self.spill(participant);
+            // It has no hold on history, which a spill needs.
+            Footing::Blind if footprint.is_too_large(&self.node, limit_bytes) => {
+                footprint.is_small().then_some(()).ok_or(Refusal::Busy)
             }
+            Footing::Blind | Footing::Standing => Ok(()),
+            Footing::Snapshot | Footing::Newest => {
+                self.bound_notes(participant);
+                self.spill_if_large(participant).await
+            }
+        }
+    }
+
+    fn bound_notes(&self, participant: &Rc<Participant>) {
+        let pin_bytes = pins_cost(participant.pinned.borrow().len());
+        let (mut journal, footprint) = (
+            participant.journal.borrow_mut(),
+            &participant.notes_footprint,
+        );
+        footprint.clear();
+        footprint.grow(&self.node, pin_bytes + journal.bytes());
+        if !footprint.is_too_large(&self.node, self.node.settings.max_note_bytes) {
+            return;
+        }
+        match pin_bytes > journal.bytes() {
+            true => self.locks.borrow_mut().blanket_pins(participant),
+            false => journal.forget(),
+        }
+    }
+
+    /// One lot gathers while the last is on its way, and no more, so a writer goes no faster than
+    /// the log.
+    pub async fn spill_if_large(
+        self: &Rc<Self>,
+        participant: &Rc<Participant>,
+    ) -> Result<(), Refusal> {
+        if (participant.footprint).is_too_large(&self.node, self.node.settings.spill_bytes) {
+            self.await_spill(participant).await?;
+            // Once it is open it holds the sieve back, but not before.
+            self.check_horizon(participant.txn.start())?;
+            self.spill(participant);
         }
         Ok(())
     }
 
-    /// Sees to it that `writer` can lock the row at once, if it has spilled it.
-    pub async fn come_back_to(&self, writer: &Rc<Participant>, key: &Key) -> Result<(), Refusal> {
-        let holder = || self.locks.borrow().holder(key);
-        if !self.has_spilled(writer.txn) || holder().is_none() {
-            return Ok(());
-        }
-        if holder() == Some(writer.txn) && self.is_spilling(writer.txn) {
+    /// Waits for the row to reach the store, if `writer` is spilling it.
+    pub async fn come_back_to(&self, writer: &Participant, key: &Key) -> Result<(), Refusal> {
+        if self.is_spilling(writer.txn) && self.locks.borrow().write(writer.txn, key).is_some() {
             base::rare!("shard: a transaction comes back to a row that it is spilling");
             self.await_spill(writer).await?;
         }
-        if holder().is_some_and(|holder| holder != writer.txn)
-            && self.stamp(key) == Some(writer.txn)
-        {
-            base::rare!("shard: a spiller goes ahead of those who wait for its row");
-            self.locks.borrow_mut().cut_in(writer, key);
-        }
         Ok(())
     }
 
-    async fn await_spill(&self, participant: &Participant) -> Result<(), Refusal> {
+    pub async fn await_spill(&self, participant: &Participant) -> Result<(), Refusal> {
         let has_landed = || (!self.is_spilling(participant.txn)).then_some(());
         participant.while_writing(has_landed).await
     }
@@ -84,13 +101,24 @@ impl Leader {
         let (txn, keys) = (participant.txn, participant.keys.take());
         participant.footprint.clear();
         let mut command = codec::encode(&Command::Spill(txn));
-        codec::encode_into(&self.locks.borrow().writes(&keys), &mut command);
+        codec::encode_into(&self.locks.borrow().writes(txn, &keys), &mut command);
+        self.send_to_store(participant, command, keys.into_vec());
+    }
+
+    /// Logs a change to the participant's spilled rows, and releases `keys` once the store has it.
+    pub(super) fn send_to_store(
+        self: &Rc<Self>,
+        participant: &Rc<Participant>,
+        command: Vec<u8>,
+        keys: Vec<Key>,
+    ) {
+        let txn = participant.txn;
         let logged = self.leadership.propose(command);
         self.under_way.spilling.borrow_mut().insert(txn);
         let (leader, participant) = (self.clone(), participant.clone());
         self.spawn(async move {
             if logged.await.is_ok() {
-                leader.locks.borrow_mut().release(keys);
+                (leader.locks.borrow_mut()).release_writes(&participant, keys.into_iter());
                 leader.under_way.spilling.borrow_mut().remove(&txn);
                 participant.changed.notify();
             }
@@ -106,33 +134,24 @@ impl Leader {
         {
             return None;
         }
-        (self.stamp(key)).filter(|txn| *txn != writer && spills.is_open(*txn))
+        let stamp = TxnId(self.latest(key)?.committed);
+        (stamp != writer && spills.is_open(stamp)).then_some(stamp)
     }
 
-    /// Whose start the row's newest version bears, if it is a spilled one.
-    fn stamp(&self, key: &Key) -> Option<TxnId> {
-        let latest = self.node.host.or_halt(self.versions().latest(key))?;
-        Some(TxnId(latest.committed))
+    /// The row's newest version, if `txn` has spilled it and not committed.
+    pub fn spilled_by(&self, txn: TxnId, key: &Key) -> Option<Version> {
+        let is_open = self.spills.borrow().is_open(txn);
+        let latest = is_open.then(|| self.latest(key))??;
+        (latest.committed == txn.start()).then_some(latest)
     }
 
-    /// Waits, with the row's lock or first in its queue, until its spiller has committed it or it
-    /// is undone.
-    pub async fn outwait_spiller(&self, writer: &Participant, key: &Key) -> Result<(), Refusal> {
-        base::rare!("shard: a writer waits for a spilled row");
-        writer.waiting_sweeps.set(0);
-        let is_free = || {
-            writer.behind.set(self.spiller(key, writer.txn));
-            (writer.behind.get().is_none() && writer.awaited.borrow().is_none()).then_some(())
+    /// Whether the row that `spiller` has spilled comes or goes, rather than only changing.
+    pub fn has_spilled_key(&self, spiller: TxnId, key: &Key) -> bool {
+        let replaces = self.versions().replaced_at(key.as_bytes(), spiller.start());
+        let write = RowWrite {
+            row: self.latest(key).and_then(|latest| latest.row),
+            replaces: self.node.host.or_halt(replaces),
         };
-        writer.while_writing(is_free).await
-    }
-
-    /// Lets those who wait for `spiller`'s rows look at them again.
-    pub fn wake_behind(&self, spiller: TxnId) {
-        for participant in self.locks.borrow().participants() {
-            if participant.behind.get() == Some(spiller) {
-                participant.changed.notify();
-            }
-        }
+        write.mode() == Mode::Update
     }
 }

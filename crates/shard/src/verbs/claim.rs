@@ -1,100 +1,207 @@
-//! How a write comes by its row: by joining a tally, or by taking the lock when its turn comes.
+//! How a change comes by its row: at once, by joining a tally, or when its turn comes.
+//!
+//! A row that is spilled, or under a blanket, has no lock to queue at. Whoever wants it waits
+//! *behind* its keeper, holding nothing, so the keeper can always come back to it.
 
 use std::rc::Rc;
 
-use base::Key;
-use value::{Echo, Mutation, Reservation, Value};
+use base::{Key, TxnId};
+use futures_lite::future::or;
+use value::{Action, Echo, Mutation, Reservation, Value};
 
-use crate::leader::Leader;
-use crate::locks::Wish;
-use crate::participant::Participant;
-use crate::protocol::{Change, Footing, OnConflict, Refusal};
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum IfLocked {
-    Wait(OnConflict),
-    Refuse,
-}
-
-/// The change, if it only adds to its row and nobody needs to see the sum.
-pub fn as_addition(footing: Footing, change: &Change) -> Option<(&Mutation, &[Value])> {
-    match (footing, change) {
-        (Footing::Blind, Change::Mutate(mutation, parameters))
-            if mutation.echo == Echo::Nothing && mutation.is_additive() =>
-        {
-            Some((mutation, parameters))
-        }
-        _ => None,
-    }
-}
+use super::write::{IfLocked, Writer};
+use crate::locks::{Held, Temper, Want};
+use crate::participant::{Participant, Stage};
+use crate::protocol::{Change, Footing, IfHeld, Mode, OnConflict, Refusal, Written};
 
 pub enum Claim {
-    Added,
-    Locked,
+    /// With what the transaction had of the row before.
+    Granted(Held),
+    /// There is nothing more to do.
+    Settled(Written),
 }
 
-/// Makes `addition` beside others, if there is one and it can be; or else locks the row.
-pub async fn claim(
-    leader: &Leader,
-    participant: &Rc<Participant>,
-    key: &Key,
-    addition: Option<(&Mutation, &[Value])>,
-    if_locked: IfLocked,
-) -> Result<Claim, Refusal> {
-    if let Claim::Added = join_or_lock(leader, participant, key, addition, if_locked).await? {
-        return Ok(Claim::Added);
+impl Writer<'_> {
+    /// `None` if it would have to wait.
+    pub(super) fn try_claim(&self, key: &Key, change: &Change) -> Result<Option<Claim>, Refusal> {
+        let (want, locks) = (self.want(change), &self.leader.locks);
+        if self.keeper(key, want.mode()).is_some() {
+            return Ok(None);
+        }
+        let temper = self.temper(change);
+        let taken = (locks.borrow_mut()).try_take(self.participant, key, want, temper);
+        match taken.or_else(|| self.succeed(key, want)) {
+            Some(before) => Ok(Some(self.open_tally(key, change, before))),
+            None => self.try_add(key, change).transpose(),
+        }
     }
-    if leader.spiller(key, participant.txn).is_some() {
-        if if_locked == IfLocked::Refuse {
+
+    pub(super) async fn await_claim(&self, key: &Key, change: &Change) -> Result<Claim, Refusal> {
+        if self.if_locked == IfLocked::Refuse {
             return Err(Refusal::Busy);
         }
-        leader.outwait_spiller(participant, key).await?;
-    }
-    if let Some((mutation, parameters)) = addition
-        && let Some(tally) = leader.open_tally(key)
-        && let Reservation::Granted(increment) = tally.judge(mutation, parameters)
-    {
-        (leader.locks.borrow_mut()).share(participant, tally, increment);
-        return Ok(Claim::Added);
-    }
-    Ok(Claim::Locked)
-}
-
-/// Joins the row's tally, if it has one, or else takes its lock in memory.
-async fn join_or_lock(
-    leader: &Leader,
-    participant: &Rc<Participant>,
-    key: &Key,
-    addition: Option<(&Mutation, &[Value])>,
-    if_locked: IfLocked,
-) -> Result<Claim, Refusal> {
-    let try_add = || {
-        let added = leader
-            .locks
-            .borrow_mut()
-            .try_add(participant, key, addition?)?;
-        Some(added.map(|()| Claim::Added))
-    };
-    if !leader.locks.borrow_mut().try_lock(participant, key) {
-        if let Some(added) = try_add() {
-            return Ok(added?);
+        if let Some(written) = self.foregone(key, change)? {
+            return Ok(Claim::Settled(written));
         }
-        let wish = match (if_locked, addition) {
-            (IfLocked::Refuse, _) => return Err(Refusal::Busy),
-            (_, Some(_)) => Wish::Add,
-            (IfLocked::Wait(OnConflict::Rerun), None) => Wish::Lock,
-            (IfLocked::Wait(OnConflict::Fail), None) => Wish::LockUnchanged,
+        let (leader, participant) = (self.leader, self.participant);
+        let before = leader.locks.borrow().held(participant.txn, key);
+        participant.waiting_sweeps.set(0);
+        participant.turned_away.take();
+        let giving_up = participant.while_writing(|| self.reason_to_stop(key, change));
+        let waiting = or(async { giving_up.await? }, self.wait(key, change, before));
+        let claim = match self.lock_timeout {
+            Some(timeout) => (leader.node.host.timeout(timeout, waiting).await)
+                .unwrap_or_else(|_| Err(Refusal::LockTimeout(key.clone()))),
+            None => waiting.await,
         };
-        leader.locks.borrow_mut().queue(participant, key, wish);
-        let turn = || {
-            let is_granted = participant.awaited.borrow().is_none();
-            if is_granted {
-                Some(Ok(Claim::Locked))
-            } else {
-                try_add()
-            }
-        };
-        return Ok(participant.while_writing(turn).await??);
+        if !matches!(claim, Ok(Claim::Granted(_))) {
+            // Its turn may have come in the same instant.
+            let mut locks = leader.locks.borrow_mut();
+            locks.withdraw(participant);
+            locks.lower(participant, key, before);
+        }
+        claim
     }
-    Ok(Claim::Locked)
+
+    async fn wait(&self, key: &Key, change: &Change, before: Held) -> Result<Claim, Refusal> {
+        let (participant, locks, want) = (self.participant, &self.leader.locks, self.want(change));
+        loop {
+            let is_unkept = || {
+                let keeper = self.keeper(key, want.mode());
+                (participant.behind).replace(keeper.map(|txn| (txn, key.clone()).into()));
+                keeper.is_none()
+            };
+            participant.changed.wait_until(is_unkept).await;
+            if let Some(claim) = self.try_claim(key, change)? {
+                return Ok(claim);
+            }
+            (locks.borrow_mut()).queue(participant, key, want, self.temper(change));
+            let turn = || {
+                let is_granted = participant.awaited.borrow().is_none();
+                let granted = is_granted.then_some(Ok(Claim::Granted(before)));
+                granted.or_else(|| self.try_add(key, change))
+            };
+            match participant.changed.wait_for(turn).await? {
+                Claim::Granted(_) if self.keeper(key, want.mode()).is_some() => {
+                    base::rare!("shard: a row is spilled or blanketed while it is waited for");
+                    locks.borrow_mut().lower(participant, key, before);
+                }
+                Claim::Granted(_) => return Ok(self.open_tally(key, change, before)),
+                settled => return Ok(settled),
+            }
+        }
+    }
+
+    fn reason_to_stop(&self, key: &Key, change: &Change) -> Option<Result<Claim, Refusal>> {
+        if let Some(refusal) = self.participant.turned_away.take() {
+            return Some(Err(*refusal));
+        }
+        if self.if_locked == IfLocked::Wait(OnConflict::Fail) && self.has_lost(key, change) {
+            base::rare!("shard: a waiter gives up a race that it has lost");
+            return Some(Err(Refusal::Conflict(key.clone())));
+        }
+        match change {
+            Change::Lock(lock) if lock.if_held == IfHeld::Wait => None,
+            Change::Lock(lock) if self.is_held_by_the_running(key, lock.mode) => {
+                Some(match lock.if_held {
+                    IfHeld::Skip => Ok(Claim::Settled(Written::Skipped)),
+                    _ => Err(Refusal::Held(key.clone())),
+                })
+            }
+            _ => None,
+        }
+    }
+
+    fn is_held_by_the_running(&self, key: &Key, mode: Mode) -> bool {
+        let locks = self.leader.locks.borrow();
+        let keeper = self.keeper(key, mode);
+        let keeper = keeper.and_then(|txn| locks.participant(txn));
+        let blockers = locks.blockers(self.participant, key, mode);
+        blockers.iter().chain(keeper).any(|it| it.is_running())
+    }
+
+    /// Another transaction that holds the row against `mode`, without a lock in memory.
+    fn keeper(&self, key: &Key, mode: Mode) -> Option<TxnId> {
+        let (leader, txn) = (self.leader, self.participant.txn);
+        let spiller = leader.spiller(key, txn);
+        let spiller =
+            spiller.filter(|it| mode > Mode::KeyShare || leader.has_spilled_key(*it, key));
+        spiller.or_else(|| leader.locks.borrow().blanketer(txn, key, mode))
+    }
+
+    /// Keeps a rerun from waiting for its own earlier runs, which no deadlock detector would see.
+    fn succeed(&self, key: &Key, want: Want) -> Option<Held> {
+        let (rerun, predecessor) = (self.participant, self.predecessor?);
+        let mut locks = self.leader.locks.borrow_mut();
+        if let Some(waiting) = locks.participant(predecessor)
+            && waiting.awaited.borrow().is_some()
+            && waiting.check_writing().is_ok()
+        {
+            waiting.enter(Stage::Failed(Refusal::LocksLost));
+        }
+        let is_earlier_run = |holder: &Rc<Participant>| {
+            let is_kin = holder.txn < rerun.txn && holder.seniority == rerun.seniority;
+            (holder.txn == predecessor || is_kin && !holder.is_standing.get())
+                && matches!(holder.stage(), Stage::Writing | Stage::Failed(_))
+                && !self.leader.has_spilled(holder.txn)
+        };
+        let blockers = locks.blockers(rerun, key, want.mode());
+        let mut earlier_runs = blockers.into_iter().filter(is_earlier_run);
+        earlier_runs.find_map(|earlier| locks.take_over(key, &earlier, (rerun, want)))
+    }
+
+    /// Turns the lock that has just been granted into a tally, if the change is an addition.
+    fn open_tally(&self, key: &Key, change: &Change, before: Held) -> Claim {
+        if let Some((mutation, parameters)) = self.as_addition(change)
+            && let Some(tally) = self.leader.open_tally(key)
+            && let Reservation::Granted(increment) = tally.judge(mutation, parameters)
+        {
+            (self.leader.locks.borrow_mut()).share(self.participant, tally, increment);
+            return Claim::Settled(Written::Mutated);
+        }
+        Claim::Granted(before)
+    }
+
+    fn try_add(&self, key: &Key, change: &Change) -> Option<Result<Claim, Refusal>> {
+        let (addition, mut locks) = (self.as_addition(change)?, self.leader.locks.borrow_mut());
+        Some(match locks.try_add(self.participant, key, addition)? {
+            Ok(()) => Ok(Claim::Settled(Written::Mutated)),
+            Err(error) => Err(error.into()),
+        })
+    }
+
+    /// The change, if it only adds to its row and nobody needs to see the sum.
+    fn as_addition<'c>(&self, change: &'c Change) -> Option<(&'c Mutation, &'c [Value])> {
+        match (self.footing, change) {
+            (Footing::Blind, Change::Mutate(mutation, parameters))
+                if mutation.echo == Echo::Nothing && mutation.is_additive() =>
+            {
+                Some((mutation, parameters))
+            }
+            _ => None,
+        }
+    }
+
+    fn want(&self, change: &Change) -> Want {
+        match change {
+            _ if self.as_addition(change).is_some() => Want::Add,
+            Change::Lock(lock) => Want::Pin(lock.mode),
+            Change::Mutate(mutation, _) if matches!(mutation.action, Action::Delete) => {
+                Want::Write(Mode::Update)
+            }
+            Change::Put(None) | Change::Remove(_) | Change::InsertOrFind(_, Some(Mode::Update)) => {
+                Want::Write(Mode::Update)
+            }
+            _ => Want::Write(Mode::NoKeyUpdate),
+        }
+    }
+
+    fn temper(&self, change: &Change) -> Temper {
+        let may_lose = self.if_locked == IfLocked::Wait(OnConflict::Fail);
+        match change {
+            Change::Lock(lock) if lock.if_held != IfHeld::Wait => Temper::Impatient,
+            _ if may_lose && self.minds_newer_versions(change) => Temper::Wary,
+            _ => Temper::Patient,
+        }
+    }
 }

@@ -39,7 +39,7 @@ pub async fn finish(leader: Rc<Leader>, Finish { txn, outcome }: Finish) {
     }
     (leader.locks.borrow_mut()).dismiss(&participant, Refusal::LocksLost);
     if has_spilled {
-        leader.wake_behind(txn);
+        leader.locks.borrow().wake_behind(txn);
         leader.undo_orphans();
     }
 }

@@ -6,9 +6,8 @@ use crate::leader::Leader;
 use crate::protocol::{
     Caller, Floor, Footing, Fused, OnConflict, Prepare, Progress, Refusal, Write,
 };
-use crate::verbs::claim::IfLocked;
 use crate::verbs::prepare;
-use crate::verbs::write::write_rows;
+use crate::verbs::write::{IfLocked, write_rows};
 
 pub async fn fused(
     leader: Rc<Leader>,
@@ -25,13 +24,15 @@ pub async fn fused(
         seniority: txn,
         on_conflict: OnConflict::Fail,
         lock_timeout: None,
+        savepoints: None,
+        companions: None,
         changes,
     };
     let earlier = leader.locks.borrow().participant(txn).cloned();
     let progress = match earlier.filter(|earlier| earlier.has_completed(1)) {
         // An earlier copy has made the changes, perhaps at the leader that handed over to this one.
         Some(earlier) => Progress {
-            term: earlier.term.get(),
+            stay: earlier.stay.get(),
             writes: 1,
         },
         None => write_rows(&leader, write, IfLocked::Refuse).await?.0,

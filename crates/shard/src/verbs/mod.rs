@@ -4,6 +4,7 @@
 
 mod advance;
 mod ask;
+mod change;
 mod claim;
 mod decide;
 mod finish;
@@ -11,6 +12,7 @@ mod fused;
 mod keep_alive;
 mod prepare;
 mod read;
+mod rewind;
 mod scan;
 mod verify;
 mod write;
@@ -23,6 +25,7 @@ pub use fused::fused;
 pub use keep_alive::keep_alive;
 pub use prepare::{log_changes, prepare};
 pub use read::read;
+pub use rewind::rewind;
 pub use scan::scan;
 pub use verify::verify;
 pub use write::write;

@@ -34,7 +34,7 @@ pub async fn prepare(leader: Rc<Leader>, request: Prepare) -> Result<Floor, Refu
     participant.changed.wait_for(verdict).await
 }
 
-/// Logs what is not yet logged of its additions and its writes.
+/// Logs what is not yet logged of its additions, its writes and its pins.
 pub async fn log_changes(
     leader: &Rc<Leader>,
     participant: &Rc<Participant>,
@@ -55,22 +55,46 @@ pub async fn log_changes(
         addition.part = Some(number);
         let increment = leader.locks.borrow().increment(addition).clone();
         let changes = Changes::<()>::Addition(addition.key.clone(), increment);
-        codec::encode_into(&Part { home, changes }, &mut command);
+        let pins = None;
+        codec::encode_into(
+            &Part {
+                home,
+                changes,
+                pins,
+            },
+            &mut command,
+        );
         last = Some(leader.leadership.propose(command));
     }
     let has_spilled = leader.has_spilled(txn);
     let has_writes = has_spilled || !participant.keys.borrow().is_empty();
-    if has_writes && participant.part.get().is_none() {
+    let pins = leader.locks.borrow().pins(participant);
+    let pins = (!pins.is_empty() && !base::planted!("prepare-without-pins")).then(|| pins.into());
+    if (has_writes || pins.is_some()) && participant.part.get().is_none() {
         let (number, mut command) = next_part();
         participant.part.set(Some(number));
         if has_spilled {
             leader.spill(participant);
             let changes = Changes::<()>::Spilled;
-            codec::encode_into(&Part { home, changes }, &mut command);
+            codec::encode_into(
+                &Part {
+                    home,
+                    changes,
+                    pins,
+                },
+                &mut command,
+            );
         } else {
             let (locks, keys) = (leader.locks.borrow(), participant.keys.borrow());
-            let changes = Changes::Writes(locks.writes(&keys));
-            codec::encode_into(&Part { home, changes }, &mut command);
+            let changes = Changes::Writes(locks.writes(txn, &keys));
+            codec::encode_into(
+                &Part {
+                    home,
+                    changes,
+                    pins,
+                },
+                &mut command,
+            );
         }
         last = Some(leader.leadership.propose(command));
     }

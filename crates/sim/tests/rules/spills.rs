@@ -197,7 +197,7 @@ fn a_spill_survives_a_handover() {
 
 #[test]
 fn a_late_copy_takes_up_neither_rows_that_are_being_undone_nor_those_committed() {
-    tell_large(&[], async |bank| {
+    tell_large(&["spill-again-after-a-commit"], async |bank| {
         let writer = bank.begin().await;
         let late = writer.write(&[(Bob, 10)]);
         writer.add(Bob, 10).await.unwrap();
@@ -216,7 +216,7 @@ fn a_late_copy_takes_up_neither_rows_that_are_being_undone_nor_those_committed()
         writer.finish(committed).await;
         bank.settled().await;
         let refusal = bank.call(Alice, late).await.unwrap_err();
-        assert!(matches!(refusal, Refusal::Conflict(_) | Refusal::TooOld));
+        assert!(matches!(refusal, Refusal::LocksLost | Refusal::TooOld));
     });
 }
 

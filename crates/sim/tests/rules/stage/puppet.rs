@@ -112,6 +112,8 @@ impl<'a> Puppet<'a> {
             seniority: self.id,
             on_conflict: OnConflict::Rerun,
             lock_timeout: None,
+            savepoints: None,
+            companions: None,
             changes: changes.collect(),
         }
     }

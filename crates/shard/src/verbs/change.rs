@@ -1,0 +1,282 @@
+//! What one change makes of one row.
+
+use base::{Key, Timestamp, TxnId};
+use bytes::Bytes;
+use value::Echo;
+
+use super::claim::Claim;
+use super::write::Writer;
+use crate::footprint::row_cost;
+use crate::journal::Note;
+use crate::locks::{Held, Want};
+use crate::protocol::{Aim, Caller, Change, Footing, Found, Lock, Mode, Refusal, Written};
+use crate::versions::{RowWrite, Version};
+
+/// A row as a change finds it.
+struct Target<'a> {
+    key: &'a Key,
+    /// The transaction's own, or else the newest.
+    row: Option<&'a Bytes>,
+    /// The newest version, if it is another's and the snapshot does not show it.
+    unseen: Option<&'a Version>,
+}
+
+/// What a change leaves behind.
+enum Mark {
+    Nothing,
+    Pin(Mode),
+    Row(Option<Bytes>),
+}
+
+impl Writer<'_> {
+    /// `previewed` may know the row's newest version, once the row is held.
+    pub(super) async fn change(
+        &self,
+        key: &Key,
+        change: Change,
+        previewed: impl FnOnce() -> Option<Option<Version>>,
+    ) -> Result<Written, Refusal> {
+        let (leader, participant) = (self.leader, self.participant);
+        if change.is_key_share() && participant.adds_to(key) {
+            return Ok(Written::Locked(None));
+        }
+        if let Change::Lock(Lock { aim: Aim::Key, .. }) = change {
+            // Until then an earlier leader may still tell the key's last holder that it holds it.
+            leader.lease.outlast_earlier_leaders().await;
+            participant.check_writing()?;
+        }
+        leader.come_back_to(participant, key).await?;
+        self.note_in_journal(key);
+        let claim = match self.try_claim(key, &change)? {
+            Some(claim) => claim,
+            None => Box::pin(self.await_claim(key, &change)).await?,
+        };
+        match claim {
+            Claim::Settled(written) => Ok(written),
+            Claim::Granted(before) => self.change_held_row(key, change, before, previewed()),
+        }
+    }
+
+    fn note_in_journal(&self, key: &Key) {
+        let Some(under) = self.noted_under else {
+            return;
+        };
+        let (leader, txn) = (self.leader, self.participant.txn);
+        let mut held = leader.locks.borrow().held(txn, key);
+        let own = leader.locks.borrow().write(txn, key).cloned();
+        let own = own.map(|write| write.row);
+        let own = own.or_else(|| Some(leader.spilled_by(txn, key)?.row));
+        if let Some(row) = &own {
+            held.write = held.write.max(Some(Mode::NoKeyUpdate));
+            if row.is_none() {
+                // If it puts a row there and spills it, nothing else shows that it may go again.
+                let (mut locks, want) = (leader.locks.borrow_mut(), Want::Pin(Mode::Update));
+                locks.seize(self.participant, key, want);
+            }
+        }
+        self.participant.journal.borrow_mut().note(Note {
+            under,
+            key: key.clone(),
+            held,
+            row: own.flatten(),
+        });
+    }
+
+    /// `before` is what the transaction had of the row until it claimed it for this change.
+    fn change_held_row(
+        &self,
+        key: &Key,
+        change: Change,
+        before: Held,
+        previewed: Option<Option<Version>>,
+    ) -> Result<Written, Refusal> {
+        let (leader, participant) = (self.leader, self.participant);
+        if self.footing != Footing::Standing {
+            // For each row, since it may have waited long for this one.
+            leader.check_horizon(self.caller.snapshot)?;
+        }
+        let own = (before.write).and_then(|_| {
+            let locks = leader.locks.borrow();
+            locks.write(participant.txn, key).cloned()
+        });
+        let held_bytes = own.as_ref().map(|own| row_cost(key, own));
+        let RowWrite { row, replaces } = own.unwrap_or_else(|| {
+            let replaces = previewed.unwrap_or_else(|| leader.latest(key));
+            let row = replaces.as_ref().and_then(|latest| latest.row.clone());
+            RowWrite { row, replaces }
+        });
+        let is_unseen = |latest: &&Version| held_bytes.is_none() && self.is_unseen(latest);
+        let target = Target {
+            key,
+            row: row.as_ref(),
+            unseen: replaces.as_ref().filter(is_unseen),
+        };
+        let (mark, written) = self.judge(&target, change)?;
+        let mut locks = leader.locks.borrow_mut();
+        match mark {
+            Mark::Nothing => locks.lower(participant, key, before),
+            Mark::Pin(mode) => {
+                locks.seize(participant, key, Want::Pin(mode));
+                let pin = before.pin.max(Some(mode));
+                locks.lower(participant, key, Held { pin, ..before });
+            }
+            Mark::Row(row) => {
+                let write = RowWrite { row, replaces };
+                let growth_bytes = row_cost(key, &write).saturating_sub(held_bytes.unwrap_or(0));
+                participant.footprint.grow(&leader.node, growth_bytes);
+                locks.set_write(key, write);
+            }
+        }
+        Ok(written)
+    }
+
+    fn judge(&self, target: &Target, change: Change) -> Result<(Mark, Written), Refusal> {
+        Ok(match (change, target.row) {
+            (Change::Insert(_), Some(_)) => return Err(Refusal::Duplicate(target.key.clone())),
+            (Change::Insert(_) | Change::InsertOrFind(..), _) if target.unseen.is_some() => {
+                return Err(Refusal::Conflict(target.key.clone()));
+            }
+            (Change::Insert(new) | Change::InsertOrFind(new, _), None) => {
+                (Mark::Row(Some(new)), Written::Inserted)
+            }
+            (Change::InsertOrFind(_, mode), Some(row)) => {
+                let mark = mode.map_or(Mark::Nothing, Mark::Pin);
+                (mark, Written::Existing(row.clone()))
+            }
+            (Change::Put(new), _) => (Mark::Row(new), Written::Mutated),
+            (Change::Remove(old), row) if row == Some(&old) => (Mark::Row(None), Written::Mutated),
+            (Change::Remove(_), _) => (Mark::Nothing, Written::Unmatched),
+            (Change::Lock(Lock { mode, aim, .. }), row)
+                if aim == Aim::Key || row.is_some() && mode == Mode::KeyShare =>
+            {
+                let row = row.filter(|_| mode > Mode::KeyShare);
+                (Mark::Pin(mode), Written::Locked(row.cloned()))
+            }
+            (change, _) => match (self.matching_row(target, &change)?, change) {
+                (Some(old), Change::Mutate(mutation, parameters)) => {
+                    let new = mutation.apply(&old, &parameters)?;
+                    let written = match (mutation.echo, &new) {
+                        (Echo::Nothing, _) => Written::Mutated,
+                        (Echo::Row, Some(new)) => Written::Updated(new.clone()),
+                        (Echo::Before, Some(_)) => Written::Replaced(old),
+                        (Echo::Row | Echo::Before, None) => Written::Deleted(old),
+                    };
+                    (Mark::Row(new), written)
+                }
+                (Some(row), Change::Lock(lock)) => {
+                    (Mark::Pin(lock.mode), Written::Locked(Some(row)))
+                }
+                _ if self.footing == Footing::Blind => return Err(Refusal::Unmatched),
+                _ => (Mark::Nothing, Written::Unmatched),
+            },
+        })
+    }
+
+    /// The row that a mutation or a lock is to work on, if there is one.
+    fn matching_row(&self, target: &Target, change: &Change) -> Result<Option<Bytes>, Refusal> {
+        let unseen = target.unseen.filter(|_| self.starts_from_snapshot(change));
+        let seen = match unseen {
+            Some(latest) => self.row_in_snapshot(target.key, latest),
+            None => target.row.cloned(),
+        };
+        match seen {
+            Some(row) if !matches(change, &row)? => Ok(None),
+            Some(_) if unseen.is_some() && !base::planted!("ignore-write-conflict") => {
+                Err(Refusal::Conflict(target.key.clone()))
+            }
+            seen => Ok(seen),
+        }
+    }
+
+    /// What a change that would have to wait comes to, if no holder of the row can alter that.
+    pub(super) fn foregone(&self, key: &Key, change: &Change) -> Result<Option<Written>, Refusal> {
+        let leader = self.leader;
+        match change {
+            _ if self.footing == Footing::Blind => Ok(None),
+            Change::Put(_) | Change::Remove(_) | Change::Lock(Lock { aim: Aim::Key, .. }) => {
+                Ok(None)
+            }
+            Change::InsertOrFind(_, Some(_)) => Ok(None),
+            Change::Insert(_) | Change::InsertOrFind(_, None) => {
+                let is_changing = leader.locks.borrow().has_writer(key)
+                    || leader.spiller(key, self.participant.txn).is_some();
+                let latest = leader.latest(key);
+                let Some(latest) = latest.filter(|it| it.row.is_some() && !is_changing) else {
+                    return Ok(None);
+                };
+                let target = Target {
+                    key,
+                    row: latest.row.as_ref(),
+                    unseen: Some(&latest).filter(|latest| self.is_unseen(latest)),
+                };
+                Ok(Some(self.judge(&target, change.clone())?.1))
+            }
+            Change::Mutate(..) | Change::Lock(_) => {
+                let mut caller = self.caller;
+                leader.check_horizon(caller.snapshot)?;
+                if !self.starts_from_snapshot(change) {
+                    caller.snapshot = Timestamp(u64::MAX - 1);
+                }
+                let is_unmatched = match leader.find(caller, &leader.sight(caller), key)? {
+                    Found::Certain(Some(row)) => !matches(change, &row)?,
+                    Found::Certain(None) => true,
+                    Found::InDoubt(_) => false,
+                };
+                Ok(is_unmatched.then_some(Written::Unmatched))
+            }
+        }
+    }
+
+    /// Whether `change` is certain to meet a conflict once it has the lock.
+    pub(super) fn has_lost(&self, key: &Key, change: &Change) -> bool {
+        let leader = self.leader;
+        let is_own = leader.locks.borrow().write(self.caller.txn, key).is_some();
+        if !self.minds_newer_versions(change) || is_own || base::planted!("ignore-write-conflict") {
+            return false;
+        }
+        // A spilled version may yet be undone.
+        let has_won = |it: &Version| self.is_unseen(it) && !leader.has_spilled(TxnId(it.committed));
+        let Some(latest) = leader.latest(key).filter(has_won) else {
+            return false;
+        };
+        leader.check_horizon(self.caller.snapshot).is_ok()
+            && (self.row_in_snapshot(key, &latest))
+                .is_some_and(|seen| matches(change, &seen).unwrap_or(false))
+    }
+
+    pub(super) fn minds_newer_versions(&self, change: &Change) -> bool {
+        self.starts_from_snapshot(change) && !change.is_key_share()
+    }
+
+    fn starts_from_snapshot(&self, change: &Change) -> bool {
+        let names_a_row = matches!(
+            change,
+            Change::Mutate(..) | Change::Lock(Lock { aim: Aim::Row, .. })
+        );
+        names_a_row && self.footing == Footing::Snapshot
+    }
+
+    fn is_unseen(&self, version: &Version) -> bool {
+        self.footing == Footing::Snapshot
+            && version.committed != self.caller.txn.start()
+            && self.leader.spills.borrow().commit_of(version.committed) > self.caller.snapshot
+    }
+
+    fn row_in_snapshot(&self, key: &Key, latest: &Version) -> Option<Bytes> {
+        let progress = None;
+        let sight = self.leader.sight(Caller {
+            progress,
+            ..self.caller
+        });
+        let versions = self.leader.versions();
+        let row = versions.row_in_sight(key, Some(latest.clone()), &sight);
+        self.leader.node.host.or_halt(row).map(|(_, row)| row)
+    }
+}
+
+fn matches(change: &Change, row: &[u8]) -> Result<bool, Refusal> {
+    match change {
+        Change::Mutate(mutation, parameters) => Ok(mutation.matches(row, parameters)?),
+        _ => Ok(true),
+    }
+}

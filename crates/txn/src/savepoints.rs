@@ -1,0 +1,142 @@
+//! Savepoints. Setting and releasing one sends nothing: each write says which are in force, and the
+//! shards keep the notes. A rollback goes to those that were written to since.
+
+use base::{Slot, SlotRange, Timestamp};
+use futures_util::future::try_join_all;
+use shard::protocol::{self, Caller, Reach, Refusal, Rewind, Route, Savepoint, ToShard};
+
+use crate::deal::across_splits;
+use crate::{Interruption, Transaction, TxnError};
+
+#[derive(Default)]
+pub struct Savepoints {
+    last_set: Savepoint,
+    /// Outermost first.
+    levels: Vec<Level>,
+    pub activity: Activity,
+}
+
+/// Whether the transaction knows how far it has got at each shard.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Activity {
+    #[default]
+    Settled,
+    /// A write is running, or has failed or been dropped. Only a rollback can follow.
+    Writing,
+    /// The same of a rollback. Nothing can follow.
+    Rewinding,
+}
+
+struct Level {
+    savepoint: Savepoint,
+    /// Where it has written since, but for what later levels account for.
+    touched: Vec<SlotRange>,
+    home: Option<Slot>,
+    reach: Reach,
+    has_pins: bool,
+}
+
+impl Savepoints {
+    pub fn in_force(&self) -> Option<protocol::Savepoints> {
+        Some(protocol::Savepoints {
+            outermost: self.levels.first()?.savepoint,
+            innermost: self.levels.last()?.savepoint,
+        })
+    }
+
+    pub fn touch(&mut self, ranges: impl Iterator<Item = SlotRange>) {
+        if let Some(Level { touched, .. }) = self.levels.last_mut() {
+            touched.extend(ranges);
+            touched.sort_unstable_by_key(|it| (it.first, it.last));
+            touched.dedup();
+        }
+    }
+
+    fn keep(&mut self, count: usize) {
+        let released = self.levels.split_off(count);
+        self.touch(released.into_iter().flat_map(|level| level.touched));
+    }
+}
+
+impl Transaction {
+    /// How many are in force.
+    pub fn savepoints(&self) -> usize {
+        self.savepoints.levels.len()
+    }
+
+    pub fn set_savepoint(&mut self) {
+        self.savepoints.last_set.0 += 1;
+        self.savepoints.levels.push(Level {
+            savepoint: self.savepoints.last_set,
+            touched: Vec::new(),
+            home: self.home,
+            reach: self.reach,
+            has_pins: self.has_pins,
+        });
+    }
+
+    /// Releases the savepoint at this depth, which is 0 for the outermost, and all within it.
+    pub fn release_savepoint(&mut self, depth: usize) {
+        self.savepoints.keep(depth);
+    }
+
+    /// Undoes all that was written and locked since the savepoint at this depth, which stays in
+    /// force. This may follow any failure, or a call that was dropped. If it fails or is dropped
+    /// itself, the transaction is lost.
+    pub async fn roll_back_to(&mut self, depth: usize) -> Result<(), TxnError> {
+        self.end_all_peeks();
+        self.savepoints.keep(depth + 1);
+        let level = &mut self.savepoints.levels[depth];
+        (self.home, self.reach, self.has_pins) = (level.home, level.reach, level.has_pins);
+        let (touched, to) = (std::mem::take(&mut level.touched), level.savepoint);
+        self.rewind(&touched, to, self.snapshot()).await
+    }
+
+    /// Releases all of its locks before it returns. Fails if any had been lost by the time of the call.
+    pub(crate) async fn let_go(&mut self) -> Result<(), TxnError> {
+        let shared = &self.shared;
+        let now = shared.while_holding_locks(shared.oracle.now()).await?;
+        let everywhere: Vec<_> = self.progress.iter().map(|(slots, _)| slots).collect();
+        (self.rewind(&everywhere, Savepoint::START, now.timestamp)).await
+    }
+
+    pub(crate) fn check_settled(&self) -> Result<(), TxnError> {
+        match self.savepoints.activity {
+            Activity::Settled => Ok(()),
+            _ => Err(TxnError::Interrupted(Interruption::LocksLost)),
+        }
+    }
+
+    /// Each leader shows that its lease covers `snapshot`.
+    async fn rewind(
+        &mut self,
+        ranges: &[SlotRange],
+        to: Savepoint,
+        snapshot: Timestamp,
+    ) -> Result<(), TxnError> {
+        if self.savepoints.activity == Activity::Rewinding {
+            return Err(TxnError::Interrupted(Interruption::LocksLost));
+        }
+        self.savepoints.activity = Activity::Rewinding;
+        let router = &self.shared.router;
+        let rewind = async |route: Route| {
+            let caller = Caller {
+                snapshot,
+                ..self.caller(route.slots)
+            };
+            let verb = Rewind { caller, to };
+            Ok::<_, Refusal>((route.slots, router.call(&ToShard { route, verb }).await?))
+        };
+        let rewound = across_splits(|| {
+            let mut routes = Vec::from_iter(ranges.iter().flat_map(|it| router.routes(*it)));
+            routes.sort_unstable_by_key(|route| route.slots.first);
+            routes.dedup();
+            try_join_all(routes.into_iter().map(&rewind))
+        });
+        for (slots, progress) in rewound.await? {
+            self.progress.set(slots, progress);
+        }
+        self.savepoints.activity = Activity::Settled;
+        Ok(())
+    }
+}

@@ -167,6 +167,10 @@ impl Seat {
             .store(false, Ordering::Relaxed);
     }
 
+    pub fn is_cancelled(&self) -> bool {
+        self.cancellation.is_requested.load(Ordering::SeqCst)
+    }
+
     /// Resolves, to its last words, when a connection that is idle in `block` must end.
     pub async fn dismissed(&self, block: Block) -> SqlError {
         let news = match block {

@@ -214,6 +214,10 @@ impl Engine {
         value::time::Timestamp::from_unix(self.host.wall_clock())
     }
 
+    pub(crate) fn host(&self) -> &Host {
+        &self.executor().host
+    }
+
     pub(crate) fn coordinator(&self) -> &Coordinator {
         &self.executor.coordinator
     }

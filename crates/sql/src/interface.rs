@@ -1,5 +1,6 @@
 //! What passes between a session and the engine for one statement.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -38,6 +39,9 @@ pub struct Caller {
     pub database_oid: Oid,
     pub last_commit: Option<Timestamp>,
     pub(crate) variables: Variables,
+    pub(crate) locks: txn::SessionLocks,
+    /// Whether the open block has taken or released one of those, which no rollback undoes.
+    pub(crate) has_changed_locks: Cell<bool>,
     /// When the block was opened, by this coordinator's wall clock: what `now()` gives.
     pub(crate) block_time: time::Timestamp,
     pub(crate) statement_time: time::Timestamp,

@@ -1,12 +1,16 @@
 //! Savepoints. Setting and releasing one sends nothing: each write says which are in force, and the
 //! shards keep the notes. A rollback goes to those that were written to since.
 
+use std::time::Duration;
+
 use base::{Slot, SlotRange, Timestamp};
 use futures_util::future::try_join_all;
 use shard::protocol::{self, Caller, Reach, Refusal, Rewind, Route, Savepoint, ToShard};
 
 use crate::deal::across_splits;
 use crate::{Interruption, Transaction, TxnError};
+
+const RELEASE_PATIENCE: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct Savepoints {
@@ -92,12 +96,25 @@ impl Transaction {
         self.rewind(&touched, to, self.snapshot()).await
     }
 
+    /// The same as dropping it. But if it has taken locks on purpose it waits a moment for their
+    /// release, since its client may go on to have another session try them without waiting.
+    pub async fn roll_back(mut self) {
+        if self.has_pins {
+            let (host, everywhere) = (self.shared.host.clone(), self.everywhere());
+            let rewinding = self.rewind(&everywhere, Savepoint::START, self.snapshot());
+            let _dropped_anyway = host.timeout(RELEASE_PATIENCE, rewinding).await;
+        }
+    }
+
     /// Releases all of its locks before it returns. Fails if any had been lost by the time of the call.
     pub(crate) async fn let_go(&mut self) -> Result<(), TxnError> {
         let shared = &self.shared;
         let now = shared.while_holding_locks(shared.oracle.now()).await?;
-        let everywhere: Vec<_> = self.progress.iter().map(|(slots, _)| slots).collect();
-        (self.rewind(&everywhere, Savepoint::START, now.timestamp)).await
+        (self.rewind(&self.everywhere(), Savepoint::START, now.timestamp)).await
+    }
+
+    fn everywhere(&self) -> Vec<SlotRange> {
+        self.progress.iter().map(|(slots, _)| slots).collect()
     }
 
     pub(crate) fn check_settled(&self) -> Result<(), TxnError> {

@@ -45,18 +45,22 @@ struct Standing {
 }
 
 impl SessionLocks {
-    pub fn is_empty(&self) -> bool {
+    /// Whether the session holds any, or has lost one. If so, it must not commit blind.
+    pub fn guard_commits(&self) -> bool {
+        !self.is_empty() || self.is_lost()
+    }
+
+    /// Resolves once a lock is found lost. Nothing that the session writes can then commit.
+    pub async fn lost(&self) {
+        self.0.changed.wait_until(|| self.is_lost()).await;
+    }
+
+    fn is_empty(&self) -> bool {
         self.0.held.borrow().is_empty()
     }
 
-    /// Whether a lock has ever been found lost. Nothing that the session writes can then commit.
-    pub fn is_lost(&self) -> bool {
+    fn is_lost(&self) -> bool {
         self.0.is_lost.get()
-    }
-
-    /// Resolves once [that](Self::is_lost) is so.
-    pub async fn lost(&self) {
-        self.0.changed.wait_until(|| self.is_lost()).await;
     }
 
     /// Takes a lock, in the course of the transaction `within`. False if it was skipped.
@@ -191,7 +195,7 @@ impl Company {
     /// The session's locks, if a commit must heed them.
     pub fn guards(&self) -> Option<SessionLocks> {
         match self {
-            Self::Session(locks) if !locks.is_empty() || locks.is_lost() => Some(locks.clone()),
+            Self::Session(locks) if locks.guard_commits() => Some(locks.clone()),
             _ => None,
         }
     }

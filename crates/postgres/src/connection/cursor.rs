@@ -24,6 +24,7 @@ impl Connection<'_> {
         let portal = Portal {
             formats: Formats::default(),
             stage: Stage::Open(self.open(call).await?),
+            opened_after: self.session.last_savepoint(),
         };
         self.progress.portals.open(name, portal)?;
         Ok(CommandTag::Plain("DECLARE CURSOR"))

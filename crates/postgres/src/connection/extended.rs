@@ -4,6 +4,7 @@ use std::iter::repeat_n;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures_lite::future::or;
 use sql::ast::Statement;
 use sql::{CommandTag, Described, Origin, Prepared, ResultColumn};
 use value::time::Style;
@@ -12,7 +13,7 @@ use value::{SqlError, SqlState, Type, Value, wire};
 use super::Connection;
 use super::answer::Rows;
 use super::portal::{Portal, Stage};
-use super::statement::Call;
+use super::statement::{Call, interruption};
 use crate::error::Error;
 use crate::wire::{Bare, Bind, Formats, Parse, Replies, Target, split_messages, violation};
 
@@ -23,9 +24,10 @@ impl Connection<'_> {
     pub(super) async fn parse(&mut self, parse: &Parse<'_>) -> Result<(), Error> {
         let declared = parse.parameter_oids.iter().map(|&oid| declared_type(oid));
         let declared = declared.collect::<Result<Vec<_>, _>>()?;
-        self.session
-            .prepare(parse.statement, parse.text, &declared)
-            .await?;
+        let timeout = self.session.statement_timeout();
+        let stop = interruption(&self.service.host, &self.seat, timeout);
+        let work = self.session.prepare(parse.statement, parse.text, &declared);
+        or(async { Ok(work.await?) }, stop).await?;
         self.output.replies.bare(Bare::ParseComplete);
         Ok(())
     }
@@ -47,6 +49,7 @@ impl Connection<'_> {
         let portal = Portal {
             formats,
             stage: Stage::Ready(statement, parameters),
+            opened_after: self.session.last_savepoint(),
         };
         self.progress.portals.open(bind.portal, portal)?;
         self.output.replies.bare(Bare::BindComplete);
@@ -70,7 +73,7 @@ impl Connection<'_> {
     }
 
     pub(super) async fn execute(&mut self, name: &str, row_limit: usize) -> Result<(), Error> {
-        let Portal { formats, stage } = self.progress.portals.get(name)?.clone();
+        let Portal { formats, stage, .. } = self.progress.portals.get(name)?.clone();
         let (statement, rows, tag, is_suspended) = match stage {
             Stage::Ready(statement, parameters) if !is_read_in_part(&statement, row_limit) => {
                 let Some(prepared) = &statement.prepared else {

@@ -86,7 +86,13 @@ impl<'a> Connection<'a> {
             self.output.shrink();
             self.input.shrink();
             let dismissal = self.seat.dismissed(self.session.block());
-            let dismissal = async { Err(Error::Fatal(dismissal.await)) };
+            let expiry = self.session.expiry();
+            let dismissal = async {
+                Err(Error::Fatal(match expiry {
+                    Some(expiry) => or(dismissal, expiry).await,
+                    None => dismissal.await,
+                }))
+            };
             self.progress.batch = or(dismissal, self.input.read_batch()).await?;
             self.seat.ignore_cancellation();
             // Boxed, so that an idle connection does not hold the state of a running statement.

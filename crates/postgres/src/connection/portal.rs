@@ -6,7 +6,7 @@ use std::sync::Arc;
 use base::HashMap;
 use bytes::Bytes;
 use sql::ast::{CursorStatement, Statement};
-use sql::{CommandTag, Cursor, Described, ResultColumn};
+use sql::{CommandTag, Cursor, Described, ResultColumn, SavepointNumber};
 use value::{SqlError, SqlState, Value};
 
 use crate::wire::Formats;
@@ -20,6 +20,7 @@ const MAX_HELD_BYTES: usize = 128 << 20;
 pub struct Portal {
     pub formats: Formats,
     pub stage: Stage,
+    pub opened_after: SavepointNumber,
 }
 
 #[derive(Clone)]
@@ -141,6 +142,11 @@ impl Portals {
             "" => self.unnamed = None,
             _ => drop(Rc::make_mut(&mut self.named).remove(name)),
         }
+    }
+
+    pub fn close_since(&mut self, savepoint: SavepointNumber) {
+        self.unnamed.take_if(|it| it.opened_after >= savepoint);
+        Rc::make_mut(&mut self.named).retain(|_, it| it.opened_after < savepoint);
     }
 
     pub fn close_all(&mut self) {

@@ -52,8 +52,8 @@ impl Connection<'_> {
         let Some(start) = attempt.start.take() else {
             return false;
         };
-        let is_hopeless = cause == Cause::Conflict && self.session.has_imported_snapshot();
-        if is_hopeless || !is_worth_a_rerun(cause) || !self.output.is_unseen_since(start.output) {
+        let may_help = is_worth_a_rerun(cause) && self.session.may_rerun(cause);
+        if !may_help || !self.output.is_unseen_since(start.output) {
             return false;
         }
         let host = &self.service.host;
@@ -79,6 +79,9 @@ impl Connection<'_> {
         let start = start.expect("provisional answers never outlast their batch");
         attempt.deadline = start.deadline;
         self.go_back(start, Cause::Interrupted);
+        if self.seat.is_cancelled() {
+            self.session.forgo_blindness();
+        }
     }
 
     fn go_back(&mut self, start: Start, cause: Cause) {

@@ -14,7 +14,7 @@ use super::Connection;
 use super::answer::{Answer, Rows, Shape};
 use crate::copy::{self, Dialect};
 use crate::error::Error;
-use crate::service::Seat;
+use crate::service::{Seat, Service};
 use crate::socket::Input;
 use crate::wire::Direction;
 
@@ -50,9 +50,13 @@ impl Connection<'_> {
     }
 
     /// Waits to be let in, if the next statement to touch data will begin a transaction.
-    pub(super) async fn take_turn(&mut self) -> Result<(), SqlError> {
+    pub(super) async fn take_turn(&mut self) -> Result<(), Error> {
         if self.turn.is_none() && self.session.is_between_transactions() {
-            self.turn = Some(self.service.admission.turn(&self.service.host).await?);
+            let Service {
+                host, admission, ..
+            } = self.service;
+            let stop = interruption(host, &self.seat, self.session.statement_timeout());
+            self.turn = Some(or(async { Ok(admission.turn(host).await?) }, stop).await?);
         }
         Ok(())
     }
@@ -67,6 +71,9 @@ impl Connection<'_> {
         let completion = self.session.control(statement, &mut answer).await?;
         if let Some(warning) = completion.warning {
             answer.tell(Severity::Warning, &warning);
+        }
+        if let Some(savepoint) = completion.rolled_back_to {
+            self.progress.portals.close_since(savepoint);
         }
         self.close_portals_if_idle();
         Ok(completion.tag)

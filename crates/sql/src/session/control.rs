@@ -3,7 +3,7 @@
 use value::{SqlError, SqlState, Type, Value};
 
 use super::course::not_blind;
-use super::{Block, Session};
+use super::{Block, SavepointNumber, Session};
 use crate::variables::{self, DEFAULT_ISOLATION, DEFAULT_READ_ONLY, ISOLATION, Moment, READ_ONLY};
 use crate::{CommandTag, Failure, ResultColumn, RowSink};
 use syntax::ast::{Discard, SessionStatement, SetScope, TransactionMode};
@@ -15,6 +15,8 @@ const LATER_BLOCKS: [&str; 2] = [DEFAULT_ISOLATION.name, DEFAULT_READ_ONLY.name]
 pub struct Completion {
     pub tag: CommandTag,
     pub warning: Option<SqlError>,
+    /// The portals that were opened since this savepoint must be closed.
+    pub rolled_back_to: Option<SavepointNumber>,
 }
 
 impl Session {
@@ -28,16 +30,27 @@ impl Session {
             return Err(not_blind());
         }
         let warning = misplaced(statement, self.state.block);
+        let mut rolled_back_to = None;
         let tag = match statement {
             SessionStatement::Commit if self.state.block != Block::Failed => {
                 self.commit().await?;
                 "COMMIT"
             }
             SessionStatement::Commit | SessionStatement::Rollback => {
+                let transaction = self.transaction.take();
                 self.roll_back();
+                if let Some(transaction) = transaction {
+                    Box::pin(transaction.roll_back()).await;
+                }
                 "ROLLBACK"
             }
-            SessionStatement::Discard(Discard::All) => self.discard_all()?,
+            SessionStatement::Savepoint(name) => self.set_savepoint(name).map(|()| "SAVEPOINT")?,
+            SessionStatement::Release(name) => self.release_savepoint(name).map(|()| "RELEASE")?,
+            SessionStatement::RollbackTo(name) => {
+                rolled_back_to = Some(Box::pin(self.roll_back_to(name)).await?);
+                "ROLLBACK"
+            }
+            SessionStatement::Discard(Discard::All) => Box::pin(self.discard_all()).await?,
             SessionStatement::Show(_) | SessionStatement::ShowAll => {
                 self.refuse_if_failed()?;
                 self.open_implicit_block();
@@ -58,7 +71,11 @@ impl Session {
             }
         };
         let tag = CommandTag::Plain(tag);
-        Ok(Completion { tag, warning })
+        Ok(Completion {
+            tag,
+            warning,
+            rolled_back_to,
+        })
     }
 
     /// Runs a statement that changes the session within its block, and returns its tag.
@@ -101,6 +118,9 @@ impl Session {
             Discard(self::Discard::Temp) => Ok("DISCARD TEMP"),
             Commit
             | Rollback
+            | Savepoint(_)
+            | Release(_)
+            | RollbackTo(_)
             | Discard(self::Discard::All)
             | Show(_)
             | ShowAll
@@ -138,9 +158,9 @@ impl Session {
 
     /// Sets a variable to `text`, or back to the value with which the session started.
     fn set(&self, name: &str, text: Option<&str>, scope: SetScope) -> Result<(), SqlError> {
-        let moment = match self.transaction {
-            Some(_) => Moment::AfterQuery,
-            None => Moment::BeforeQuery,
+        let moment = match self.transaction.is_some() || self.state.savepoints.len() > 0 {
+            true => Moment::AfterQuery,
+            false => Moment::BeforeQuery,
         };
         self.caller.variables.set(name, text, scope, moment)
     }
@@ -161,9 +181,10 @@ impl Session {
         sink.rows(rows).await
     }
 
-    fn discard_all(&mut self) -> Result<&'static str, SqlError> {
+    async fn discard_all(&mut self) -> Result<&'static str, Failure> {
         self.refuse_if_failed()?;
         self.refuse_inside_block("DISCARD ALL")?;
+        self.caller.locks.unlock_all().await?;
         self.state.statements.close_named();
         self.caller.variables.reset_all();
         self.caller.variables.commit();

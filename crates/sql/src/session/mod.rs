@@ -8,6 +8,8 @@ mod control;
 mod course;
 mod cursors;
 mod guess;
+mod idle;
+mod savepoints;
 mod snapshot;
 mod statements;
 
@@ -21,6 +23,7 @@ use value::{SqlError, SqlState, Value};
 
 pub use control::Completion;
 pub use cursors::Cursor;
+pub use savepoints::SavepointNumber;
 pub use statements::Described;
 
 use crate::variables::{Reported, Severity, Variables};
@@ -31,6 +34,7 @@ use crate::{
 use course::Course;
 use cursors::Cursors;
 use guess::Guess;
+use savepoints::{Recovery, Savepoints};
 use statements::Statements;
 use syntax::ast::{Access, SessionStatement, Statement};
 
@@ -41,7 +45,7 @@ pub enum Block {
     /// Statements have run without a BEGIN. They commit when the client next waits for an answer.
     Implicit,
     Explicit,
-    /// An explicit block has met an error and been rolled back, but the client has yet to end it.
+    /// An explicit block has met an error. The client has yet to end it, or go back to a savepoint.
     Failed,
 }
 
@@ -51,6 +55,8 @@ pub struct Session {
     state: State,
     /// Present from the block's first statement that touches data. Dropping it rolls it back.
     transaction: Option<Transaction>,
+    /// Or it is here, after an error under a savepoint.
+    recovery: Option<Recovery>,
     /// Whether it was taken to describe a statement, and will also do to run one.
     is_snapshot_unused: bool,
     cursors: Cursors,
@@ -65,6 +71,7 @@ pub struct Session {
 struct State {
     block: Block,
     statements: Statements,
+    savepoints: Savepoints,
 }
 
 /// A session as it was before a transaction took its snapshot.
@@ -83,6 +90,8 @@ impl Session {
             database: database.to_owned(),
             database_oid: schema::Database::LEDGERLINE,
             last_commit: None,
+            locks: Default::default(),
+            has_changed_locks: Default::default(),
             block_time: engine.wall_time(),
             statement_time: engine.wall_time(),
             variables: Variables::new(user, parameters)?,
@@ -90,12 +99,14 @@ impl Session {
         let state = State {
             block: Block::Idle,
             statements: Statements::default(),
+            savepoints: Savepoints::default(),
         };
         Ok(Self {
             engine,
             caller,
             state,
             transaction: None,
+            recovery: None,
             is_snapshot_unused: false,
             cursors: Cursors::default(),
             course: Course::Open,
@@ -109,7 +120,7 @@ impl Session {
     }
 
     pub fn statement_timeout(&self) -> Option<Duration> {
-        self.caller.variables.statement_timeout()
+        self.caller.variables.timeouts().statement
     }
 
     /// The mildest kind of message that the client wants to hear.
@@ -138,7 +149,7 @@ impl Session {
 
     /// `None` once data has been touched: there is no going back to the middle of a transaction.
     pub fn checkpoint(&self) -> Option<Checkpoint> {
-        let is_untouched = self.transaction.is_none() && !self.is_provisional();
+        let is_untouched = !self.has_transaction() && !self.is_provisional();
         is_untouched.then(|| Checkpoint(self.state.clone(), self.caller.variables.clone()))
     }
 
@@ -150,7 +161,27 @@ impl Session {
 
     /// Whether the next statement to touch data will be the first of its transaction.
     pub fn is_between_transactions(&self) -> bool {
-        self.transaction.is_none() && !self.course.is_provisional()
+        !self.has_transaction() && !self.course.is_provisional()
+    }
+
+    fn has_transaction(&self) -> bool {
+        self.transaction.is_some() || self.recovery.is_some()
+    }
+
+    /// Whether running the transaction again could help, and would do nothing twice.
+    pub fn may_rerun(&self, cause: Cause) -> bool {
+        let is_hopeless = match cause {
+            Cause::Conflict => self.has_imported_snapshot(),
+            // The session's locks may be part of it, and would be again.
+            Cause::Deadlock => self.caller.locks.guard_commits(),
+            _ => false,
+        };
+        !is_hopeless && !self.caller.has_changed_locks.get()
+    }
+
+    /// Has the transaction run in the ordinary way, in which a wait can be cancelled.
+    pub fn forgo_blindness(&mut self) {
+        let _already_gathering = self.course.turn_ordinary();
     }
 
     /// The client is being answered, so there is no going back to any checkpoint.
@@ -164,6 +195,7 @@ impl Session {
     /// Undoes all since the checkpoint. Nothing may have committed since.
     pub fn rewind(&mut self, Checkpoint(state, variables): Checkpoint, cause: Cause) {
         self.cursors.close_all();
+        self.recovery = None;
         let mut failed = self.transaction.take();
         if cause == Cause::Deadlock {
             failed.iter_mut().for_each(Transaction::release);
@@ -186,10 +218,11 @@ impl Session {
         self.engine.prepare_simple(text).await
     }
 
-    /// In a failed block, refuses any statement but one that ends it.
+    /// In a failed block, refuses any statement but one that ends it, or its failure.
     pub fn admit(&self, prepared: &Prepared) -> Result<(), SqlError> {
+        use SessionStatement::{Commit, Rollback, RollbackTo};
         match prepared.statement() {
-            Statement::Session(SessionStatement::Commit | SessionStatement::Rollback) => Ok(()),
+            Statement::Session(Commit | Rollback | RollbackTo(_)) => Ok(()),
             _ => self.refuse_if_failed(),
         }
     }
@@ -204,6 +237,9 @@ impl Session {
         sink: &mut impl RowSink,
     ) -> Result<CommandTag, Failure> {
         self.start(prepared.statement())?;
+        if self.caller.locks.guard_commits() {
+            self.course.turn_ordinary()?;
+        }
         if self.has_cursors() {
             Box::pin(self.shield_cursors(prepared.statement())).await?;
         }
@@ -249,6 +285,7 @@ impl Session {
         if self.state.block == Block::Idle {
             self.state.block = Block::Implicit;
             self.caller.variables.open_block();
+            self.caller.has_changed_locks.set(false);
             self.caller.block_time = self.engine.wall_time();
         }
     }
@@ -263,6 +300,9 @@ impl Session {
 
     /// Rolls back at once, after an error of which the client is being told.
     pub fn fail(&mut self) {
+        if self.state.savepoints.len() > 0 {
+            return self.fail_to_savepoint();
+        }
         let was_explicit = matches!(self.state.block, Block::Explicit | Block::Failed);
         self.roll_back();
         if was_explicit {
@@ -296,7 +336,8 @@ impl Session {
         // A blind transaction commits only in its own epoch. If it does not, its course is lost.
         self.guess.check(self.course.catalog_epoch())?;
         self.state.block = Block::Idle;
-        let patience = self.statement_timeout();
+        self.state.savepoints.clear();
+        let patience = self.blind_patience();
         let mut timestamp = self.course.commit(&self.engine, patience).await?;
         if let Some(transaction) = self.transaction.take() {
             self.cursors.close_all();
@@ -307,7 +348,16 @@ impl Session {
         Ok(())
     }
 
+    /// A blind commit that waits this long is run again, and only then does a timeout start.
+    fn blind_patience(&self) -> Option<Duration> {
+        let timeouts = self.caller.variables.timeouts();
+        let shortest = timeouts.statement.into_iter().chain(timeouts.lock).min();
+        shortest.map(|timeout| timeout / 4)
+    }
+
     fn roll_back(&mut self) {
+        self.state.savepoints.clear();
+        self.recovery = None;
         self.state.block = Block::Idle;
         self.cursors.close_all();
         self.transaction = None;

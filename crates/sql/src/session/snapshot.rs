@@ -18,16 +18,23 @@ impl Session {
         if self.transaction.is_some() {
             self.refresh_snapshot().await?;
         } else {
-            let mut transaction = match self.predecessor.take() {
+            let transaction = match self.predecessor.take() {
                 Some(failed) => self.engine.coordinator().begin_again(failed).await?,
                 None => self.engine.begin().await?,
             };
-            transaction.isolate(self.isolation());
-            self.transaction = Some(transaction);
+            self.adopt(transaction);
         }
         self.is_snapshot_unused = false;
-        let transaction = self.transaction.as_ref().expect("it has begun");
+        let transaction = self.transaction.as_mut().expect("it has begun");
+        transaction.set_lock_timeout(self.caller.variables.timeouts().lock);
         self.guess.check_snapshot(transaction)
+    }
+
+    fn adopt(&mut self, mut transaction: Transaction) -> &mut Transaction {
+        transaction.isolate(self.isolation());
+        transaction.join(&self.caller.locks);
+        (0..self.state.savepoints.len()).for_each(|_| transaction.set_savepoint());
+        self.transaction.insert(transaction)
     }
 
     /// At READ COMMITTED, lets the next statement see all that has been acknowledged by now.
@@ -54,12 +61,12 @@ impl Session {
     }
 
     /// Whether a rerun would have the same snapshot, and so meet the same conflict.
-    pub fn has_imported_snapshot(&self) -> bool {
+    pub(super) fn has_imported_snapshot(&self) -> bool {
         (self.transaction.as_ref()).is_some_and(Transaction::has_imported_snapshot)
     }
 
     pub(super) async fn import_snapshot(&mut self, name: &str) -> Result<(), Failure> {
-        if self.transaction.is_some() {
+        if self.transaction.is_some() || self.state.savepoints.len() > 0 {
             let message = "SET TRANSACTION SNAPSHOT must be called before any query";
             return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message).into());
         }
@@ -68,7 +75,7 @@ impl Session {
             return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message).into());
         }
         self.course.turn_ordinary()?;
-        let mut transaction = self.engine.begin().await?;
+        let transaction = self.engine.begin().await?;
         let now = transaction.snapshot();
         let snapshot = moment(name, now).ok_or_else(|| {
             invalid(name).with_hint(
@@ -79,9 +86,7 @@ impl Session {
         if snapshot > now {
             return Err(invalid(name).with_detail("It is in the future.").into());
         }
-        transaction.isolate(self.isolation());
-        transaction.import_snapshot(snapshot);
-        self.transaction = Some(transaction);
+        self.adopt(transaction).import_snapshot(snapshot);
         Ok(())
     }
 }

@@ -50,6 +50,15 @@ struct Values {
     search_path: Rc<[String]>,
     style: Rc<Style>,
     style_name: Arc<str>,
+    timeouts: Timeouts,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Timeouts {
+    pub statement: Option<Duration>,
+    pub lock: Option<Duration>,
+    pub idle_session: Option<Duration>,
+    pub idle_in_transaction: Option<Duration>,
 }
 
 impl Values {
@@ -68,6 +77,13 @@ impl Values {
         }
         self.size_bytes = size_bytes;
         self.texts.insert(name.into(), text.into());
+        let timeout = |variable| rule::span(self.get(variable)).filter(|span| !span.is_zero());
+        self.timeouts = Timeouts {
+            statement: timeout(&table::STATEMENT_TIMEOUT),
+            lock: timeout(&table::LOCK_TIMEOUT),
+            idle_session: timeout(&table::IDLE_SESSION_TIMEOUT),
+            idle_in_transaction: timeout(&table::IDLE_IN_TRANSACTION_TIMEOUT),
+        };
         if name == table::SEARCH_PATH.name {
             let user = self.get(&table::USER);
             let names = rule::names(text).into_iter().flatten();
@@ -215,11 +231,8 @@ impl Variables {
         rule::isolation(&self.get(&DEFAULT_ISOLATION))
     }
 
-    pub fn statement_timeout(&self) -> Option<Duration> {
-        match &*self.get(&table::STATEMENT_TIMEOUT) {
-            "0" => None,
-            text => rule::span(text),
-        }
+    pub fn timeouts(&self) -> Timeouts {
+        self.current.borrow().timeouts
     }
 
     pub fn least_severity(&self) -> Severity {
@@ -280,6 +293,11 @@ impl Variables {
         }
         self.isolation.set(level);
         Ok(())
+    }
+
+    /// A read-only mode that was set under a savepoint ends with it, even if that is released.
+    pub fn restore_access(&self, earlier: &Self) {
+        self.access.set(earlier.access());
     }
 
     pub fn reset_all(&mut self) {

@@ -22,6 +22,10 @@ pub const SERVER_VERSION: Variable = variable("server_version", "", Rule::Fact);
 pub const USER: Variable = variable("session_authorization", "", Rule::User);
 pub const SEARCH_PATH: Variable = variable("search_path", "\"$user\", public", Rule::Names);
 pub const STATEMENT_TIMEOUT: Variable = variable("statement_timeout", "0", Rule::Span);
+pub const LOCK_TIMEOUT: Variable = variable("lock_timeout", "0", Rule::Span);
+pub const IDLE_SESSION_TIMEOUT: Variable = variable("idle_session_timeout", "0", Rule::Span);
+pub const IDLE_IN_TRANSACTION_TIMEOUT: Variable =
+    variable("idle_in_transaction_session_timeout", "0", Rule::Span);
 /// Belongs to the transaction block, so it is kept apart from the others.
 pub const READ_ONLY: Variable = variable("transaction_read_only", "off", Rule::Boolean);
 pub const DEFAULT_READ_ONLY: Variable =
@@ -74,11 +78,8 @@ static UNREPORTED: &[Variable] = &[
     variable("default_with_oids", "off", Rule::Fixed),
     // Any of these asks for the shortest digits that read back exactly.
     variable("extra_float_digits", "1", Rule::Only(&["1", "2", "3"])),
-    variable(
-        "idle_in_transaction_session_timeout",
-        "0",
-        Rule::Only(&["0"]),
-    ),
+    IDLE_IN_TRANSACTION_TIMEOUT,
+    IDLE_SESSION_TIMEOUT,
     variable("jit", "off", Rule::Fixed),
     variable("lc_collate", "C", Rule::Fact),
     variable("lc_ctype", "C", Rule::Fact),
@@ -86,7 +87,7 @@ static UNREPORTED: &[Variable] = &[
     variable("lc_monetary", "C", LOCALES),
     variable("lc_numeric", "C", LOCALES),
     variable("lc_time", "C", LOCALES),
-    variable("lock_timeout", "0", Rule::Only(&["0"])),
+    LOCK_TIMEOUT,
     variable("max_identifier_length", "63", Rule::Fact),
     variable("max_index_keys", "32", Rule::Fact),
     variable("max_prepared_transactions", "0", Rule::Fact),

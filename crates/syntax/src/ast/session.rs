@@ -7,6 +7,9 @@ pub enum SessionStatement {
     StartTransaction(Vec<TransactionMode>),
     Commit,
     Rollback,
+    Savepoint(String),
+    Release(String),
+    RollbackTo(String),
     SetTransaction(Vec<TransactionMode>),
     SetTransactionSnapshot(String),
     /// `SET SESSION CHARACTERISTICS AS TRANSACTION ...`

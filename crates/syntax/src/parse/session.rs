@@ -13,7 +13,7 @@ pub fn transaction(statement: pg::TransactionStmt) -> Parsed<SessionStatement> {
     let pg::TransactionStmt {
         kind: _,
         options,
-        savepoint_name: _,
+        savepoint_name,
         gid: _,
         chain,
         location: _,
@@ -24,9 +24,9 @@ pub fn transaction(statement: pg::TransactionStmt) -> Parsed<SessionStatement> {
         Kind::TransStmtStart => node::each(options, mode).map(SessionStatement::StartTransaction),
         Kind::TransStmtCommit => Ok(SessionStatement::Commit),
         Kind::TransStmtRollback => Ok(SessionStatement::Rollback),
-        Kind::TransStmtSavepoint | Kind::TransStmtRelease | Kind::TransStmtRollbackTo => {
-            Err(SqlError::unsupported("SAVEPOINT"))
-        }
+        Kind::TransStmtSavepoint => Ok(SessionStatement::Savepoint(savepoint_name)),
+        Kind::TransStmtRelease => Ok(SessionStatement::Release(savepoint_name)),
+        Kind::TransStmtRollbackTo => Ok(SessionStatement::RollbackTo(savepoint_name)),
         Kind::TransStmtPrepare
         | Kind::TransStmtCommitPrepared
         | Kind::TransStmtRollbackPrepared

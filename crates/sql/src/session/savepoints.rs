@@ -1,0 +1,174 @@
+//! SAVEPOINT, RELEASE and ROLLBACK TO, and what an error does to a block that has savepoints.
+//!
+//! As in PostgreSQL, an error at once gives up what was locked since the innermost savepoint, so
+//! that nobody waits for a client that has yet to roll back. Its client is told without waiting for
+//! that: the transaction is *recovered* in the background, and ROLLBACK TO takes it back.
+
+use std::rc::Rc;
+
+use futures_lite::future::or;
+use tokio::sync::oneshot;
+use txn::{Transaction, TxnError};
+use value::{SqlError, SqlState};
+
+use super::{Block, Session};
+use crate::Failure;
+use crate::variables::Variables;
+
+/// The most that are in force at once. Some drivers never release theirs.
+const MAX_SAVEPOINTS: usize = 250_000;
+
+/// Orders a session's savepoints, and the portals that it opens among them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SavepointNumber(u64);
+
+/// Those in force, outermost first. Copied on write.
+#[derive(Clone, Default)]
+pub struct Savepoints {
+    stack: Rc<Vec<Savepoint>>,
+    last_set: SavepointNumber,
+}
+
+#[derive(Clone)]
+struct Savepoint {
+    name: Rc<str>,
+    number: SavepointNumber,
+    variables: Variables,
+}
+
+/// Where the transaction of a failed block is.
+pub enum Recovery {
+    /// Dropping this rolls it back.
+    UnderWay(oneshot::Receiver<Result<Transaction, TxnError>>),
+    Lost(TxnError),
+}
+
+impl Savepoints {
+    pub fn len(&self) -> usize {
+        self.stack.len()
+    }
+
+    pub fn clear(&mut self) {
+        if self.len() > 0 {
+            self.stack = Rc::default();
+        }
+    }
+
+    fn depth_of(&self, name: &str) -> Result<usize, SqlError> {
+        let depth = self.stack.iter().rposition(|it| *it.name == *name);
+        depth.ok_or_else(|| {
+            let message = format!("savepoint \"{name}\" does not exist");
+            SqlError::new(SqlState::INVALID_SAVEPOINT_SPECIFICATION, message)
+        })
+    }
+}
+
+impl Session {
+    /// A rollback to this one, or to any before it, closes the portals that are opened now.
+    pub fn last_savepoint(&self) -> SavepointNumber {
+        self.state.savepoints.last_set
+    }
+
+    pub(super) fn set_savepoint(&mut self, name: &str) -> Result<(), Failure> {
+        self.refuse_if_failed()?;
+        self.refuse_outside_block("SAVEPOINT")?;
+        self.course.turn_ordinary()?;
+        let savepoints = &mut self.state.savepoints;
+        if savepoints.len() >= MAX_SAVEPOINTS {
+            let message =
+                format!("a transaction cannot have more than {MAX_SAVEPOINTS} savepoints");
+            let error = SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message);
+            return Err(error.with_hint("Release those that are done with.").into());
+        }
+        savepoints.last_set.0 += 1;
+        Rc::make_mut(&mut savepoints.stack).push(Savepoint {
+            name: name.into(),
+            number: savepoints.last_set,
+            variables: self.caller.variables.clone(),
+        });
+        (self.transaction.iter_mut()).for_each(Transaction::set_savepoint);
+        Ok(())
+    }
+
+    pub(super) fn release_savepoint(&mut self, name: &str) -> Result<(), SqlError> {
+        self.refuse_if_failed()?;
+        self.refuse_outside_block("RELEASE SAVEPOINT")?;
+        let depth = self.state.savepoints.depth_of(name)?;
+        let stack = Rc::make_mut(&mut self.state.savepoints.stack);
+        (self.caller.variables).restore_access(&stack[depth].variables);
+        stack.truncate(depth);
+        if let Some(transaction) = &mut self.transaction {
+            transaction.release_savepoint(depth);
+        }
+        Ok(())
+    }
+
+    pub(super) async fn roll_back_to(&mut self, name: &str) -> Result<SavepointNumber, Failure> {
+        self.refuse_outside_block("ROLLBACK TO SAVEPOINT")?;
+        let depth = self.state.savepoints.depth_of(name)?;
+        if let Err(error) = self.rewind_transaction(depth).await {
+            base::rare!("sql: a transaction is lost, savepoints and all");
+            self.transaction = None;
+            self.recovery = Some(Recovery::Lost(error.clone()));
+            return Err(error.into());
+        }
+        self.go_back_to(depth);
+        self.state.block = Block::Explicit;
+        Ok(self.state.savepoints.stack[depth].number)
+    }
+
+    /// Fails the block, but keeps all that it did before its innermost savepoint.
+    pub(super) fn fail_to_savepoint(&mut self) {
+        let depth = self.state.savepoints.len() - 1;
+        self.go_back_to(depth);
+        self.state.block = Block::Failed;
+        let Some(mut transaction) = self.transaction.take() else {
+            return;
+        };
+        transaction.forgo_rerun();
+        let (mut back, recovery) = oneshot::channel();
+        self.recovery = Some(Recovery::UnderWay(recovery));
+        self.engine.host().spawn(async move {
+            let rewinding = async { Some(transaction.roll_back_to(depth).await) };
+            let unwanted = async {
+                back.closed().await;
+                None
+            };
+            if let Some(outcome) = or(unwanted, rewinding).await {
+                let _unwanted = back.send(outcome.map(|()| transaction));
+            }
+        });
+    }
+
+    async fn rewind_transaction(&mut self, depth: usize) -> Result<(), TxnError> {
+        match self.recovery.take() {
+            Some(Recovery::UnderWay(recovery)) => {
+                self.transaction = Some(recovery.await.expect("a recovery runs to its end")?);
+            }
+            Some(Recovery::Lost(error)) => return Err(error),
+            None => {}
+        }
+        match &mut self.transaction {
+            Some(transaction) => transaction.roll_back_to(depth).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Puts back what the session itself keeps for its transaction.
+    fn go_back_to(&mut self, depth: usize) {
+        let stack = Rc::make_mut(&mut self.state.savepoints.stack);
+        stack.truncate(depth + 1);
+        self.caller.variables = stack[depth].variables.clone();
+        self.is_snapshot_unused = false;
+    }
+
+    fn refuse_outside_block(&self, name: &str) -> Result<(), SqlError> {
+        match self.state.block {
+            Block::Explicit | Block::Failed => Ok(()),
+            Block::Idle | Block::Implicit => Err(SqlError::new(
+                SqlState::NO_ACTIVE_SQL_TRANSACTION,
+                format!("{name} can only be used in transaction blocks"),
+            )),
+        }
+    }
+}

@@ -42,7 +42,7 @@ mod types;
 mod value;
 pub mod wire;
 
-pub use aggregate::{Accumulator, Aggregate, AggregateFunction, Duplicates};
+pub use aggregate::{Accumulator, Aggregate, AggregateFunction, Duplicates, Spread};
 pub use base::Direction;
 pub use composite::{Array, Dimension, Field, Record};
 pub use constraints::{Check, Constraints, NotNull};

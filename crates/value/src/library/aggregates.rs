@@ -2,7 +2,7 @@
 
 use super::{Answer, Arguments, Library, strings};
 use crate::AggregateFunction::{Average, Count, Max, Min, SumAsBigInt, SumAsNumeric};
-use crate::{Arithmetic, Array, SqlError, SqlState, Type, Value};
+use crate::{AggregateFunction, Spread, Arithmetic, Array, SqlError, SqlState, Type, Value};
 
 const ORDERED: &str = "int2 int4 int8 numeric float4 float8 text bpchar oid \
     date time timestamp timestamptz interval anyarray anyenum";
@@ -32,6 +32,11 @@ pub(super) fn define(library: &mut Library) {
     library.fold("bit_xor(T) -> T for int2 int4 int8", |a, b| {
         Arithmetic::BitXor.apply(Type::BigInt, a, b)
     });
+    define_lists(library);
+    define_statistics(library);
+}
+
+fn define_lists(library: &mut Library) {
     library.collect("array_agg(anynonarray) -> anyarray", |rows| {
         Ok(Array::list(rows[0].returns, firsts(rows))?.into())
     });
@@ -47,6 +52,67 @@ pub(super) fn define(library: &mut Library) {
         let pieces = delimited(rows, Arguments::bytes)?;
         Ok((!pieces.is_empty()).then(|| pieces.concat()).into())
     });
+}
+
+fn define_statistics(library: &mut Library) {
+    for (names, spread) in [
+        ("var_pop", Spread::PopulationVariance),
+        ("var_samp variance", Spread::SampleVariance),
+        ("stddev_pop", Spread::PopulationDeviation),
+        ("stddev_samp stddev", Spread::SampleDeviation),
+    ] {
+        let function = AggregateFunction::Spread(spread);
+        library.aggregate(&format!("{names}(T) -> numeric for int2 int4 int8 numeric"), function);
+        library.aggregate(&format!("{names}(float8) -> float8"), function);
+    }
+    library.collect("mode(anyelement) -> anyelement within group", |rows| {
+        let values = ranked(rows);
+        let runs = values.chunk_by(|left, right| left == right).rev();
+        Ok(runs.max_by_key(|run| run.len()).map(|run| run[0].clone()).into())
+    });
+    library.collect("percentile_disc(float8, anyelement) -> anyelement within group", |rows| percentile(rows, nearest));
+    library.collect("percentile_disc(float8[], anyelement) -> anyarray within group", |rows| percentile(rows, nearest));
+    library.collect("percentile_cont(float8, T) -> T within group for float8 interval", |rows| percentile(rows, between));
+    library.collect("percentile_cont(float8[], T) -> T[] within group for float8 interval", |rows| percentile(rows, between));
+}
+
+/// The values of `WITHIN GROUP`, without the nulls.
+fn ranked<'a>(rows: &'a [Arguments<'_>]) -> Vec<&'a Value> {
+    let values = rows.iter().filter_map(|row| row.last());
+    values.filter(|value| !value.is_null()).collect()
+}
+
+/// `pick` is given at least one value, and a fraction from 0 to 1.
+fn percentile(rows: &[Arguments<'_>], pick: fn(&[&Value], f64) -> Answer) -> Answer {
+    let values = ranked(rows);
+    let at = |fraction: &Value| match fraction.as_double() {
+        None => Ok(Value::Null),
+        Some(fraction @ 0.0..=1.0) => pick(&values, fraction),
+        Some(_) => {
+            let message = format!("percentile value {fraction} is not between 0 and 1");
+            Err(SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, message))
+        }
+    };
+    match &rows[0][0] {
+        _ if values.is_empty() => Ok(Value::Null),
+        Value::Array(fractions) => Ok(fractions.map(rows[0].returns, at)?.into()),
+        fraction => at(fraction),
+    }
+}
+
+fn nearest(values: &[&Value], fraction: f64) -> Answer {
+    let rank = (fraction * values.len() as f64).ceil() as usize;
+    Ok(values[rank.saturating_sub(1)].clone())
+}
+
+fn between(values: &[&Value], fraction: f64) -> Answer {
+    let place = fraction * (values.len() - 1) as f64;
+    match (values[place.floor() as usize], values[place.ceil() as usize]) {
+        (exact, _) if place.fract() == 0.0 => Ok(exact.clone()),
+        (Value::Double(low), Value::Double(high)) => Ok((low.0 + place.fract() * (high.0 - low.0)).into()),
+        (Value::Interval(low), Value::Interval(high)) => Ok(high.subtract(*low)?.multiply(place.fract())?.add(*low)?.into()),
+        _ => Err(SqlError::ill_typed()),
+    }
 }
 
 fn firsts(rows: &[Arguments<'_>]) -> Vec<Value> {

@@ -61,11 +61,7 @@ fn matches_ignoring_case(text: &str, pattern: &str) -> Result<bool, SqlError> {
 
 /// Rewrites a pattern whose escape character is `escape`, or that has none, into the usual form.
 fn escape_with_backslash(pattern: &str, escape: &str) -> Result<String, SqlError> {
-    let mut escapes = escape.chars();
-    let (escape, None) = (escapes.next(), escapes.next()) else {
-        let error = SqlError::new(SqlState::INVALID_ESCAPE_SEQUENCE, "invalid escape string");
-        return Err(error.with_hint("Escape string must be empty or one character."));
-    };
+    let escape = escape_character(escape)?;
     let mut rewritten = String::new();
     let mut characters = pattern.chars();
     while let Some(character) = characters.next() {
@@ -79,6 +75,15 @@ fn escape_with_backslash(pattern: &str, escape: &str) -> Result<String, SqlError
         }
     }
     Ok(rewritten)
+}
+
+pub(super) fn escape_character(escape: &str) -> Result<Option<char>, SqlError> {
+    let mut escapes = escape.chars();
+    let (escape, None) = (escapes.next(), escapes.next()) else {
+        let error = SqlError::new(SqlState::INVALID_ESCAPE_SEQUENCE, "invalid escape string");
+        return Err(error.with_hint("Escape string must be empty or one character."));
+    };
+    Ok(escape)
 }
 
 fn dangling_escape() -> SqlError {

@@ -10,7 +10,15 @@
 mod aggregates;
 mod arguments;
 mod catalog;
+mod arrays;
+mod bytes;
 mod comparisons;
+mod enums;
+mod formatting;
+mod mathematics;
+mod pictures;
+mod regex;
+mod sets;
 pub(crate) mod declaration;
 mod documents;
 mod function;
@@ -31,12 +39,20 @@ use crate::{AggregateFunction, Operation, Service, SqlError, Type, Value};
 
 const FAMILIES: &[fn(&mut Library)] = &[
     aggregates::define,
+    arrays::define,
+    bytes::define,
     catalog::define,
     comparisons::define,
     documents::define,
+    enums::define,
+    formatting::define,
     like::define,
+    mathematics::define,
     numbers::define,
+    pictures::define,
+    regex::define,
     sequences::define,
+    sets::define,
     strings::define,
     times::define,
 ];

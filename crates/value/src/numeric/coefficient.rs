@@ -69,7 +69,7 @@ impl Coefficient {
         }
     }
 
-    fn big(&self) -> Cow<'_, BigInt> {
+    pub(super) fn big(&self) -> Cow<'_, BigInt> {
         match self {
             Self::Small(bytes) => Cow::Owned(i128::from_le_bytes(*bytes).into()),
             Self::Big(big) => Cow::Borrowed(big),

@@ -6,6 +6,7 @@
 mod coefficient;
 mod formats;
 mod picture;
+mod powers;
 mod precision;
 
 use std::cmp::Ordering;

@@ -1,10 +1,14 @@
 //! Aggregates, kept as partial states that merge in any order, so that any can run on shards.
 
+mod spread;
+
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use self::spread::Moments;
+pub use self::spread::Spread;
 use crate::{
     Arithmetic, Columns, Expr, Function, Numeric, SortKey, SqlError, Type, Value, compare_rows, row,
 };
@@ -17,6 +21,7 @@ pub enum AggregateFunction {
     Average,
     Min,
     Max,
+    Spread(Spread),
     /// Combines its values two at a time.
     Fold(Function),
     /// Needs all its rows at once, and gives this type.
@@ -59,6 +64,7 @@ pub struct Accumulator(State);
 enum State {
     Count(u64),
     Sum(Sum),
+    Moments(Box<Moments>),
     Least(Value),
     Greatest(Value),
     Fold(Function, Value),
@@ -76,6 +82,7 @@ impl State {
         match function {
             Count => Self::Count(0),
             SumAsBigInt | SumAsNumeric | Average => Self::Sum(Sum::default()),
+            AggregateFunction::Spread(_) => Self::Moments(Box::new(Moments::Empty)),
             Min => Self::Least(Value::Null),
             Max => Self::Greatest(Value::Null),
             Fold(function) => Self::Fold(function, Value::Null),
@@ -137,6 +144,7 @@ impl Accumulator {
             (State::Count(count), _) => *count = count.saturating_add(1),
             (_, []) => return Err(SqlError::ill_typed()),
             (State::Sum(sum), [value, ..]) => sum.add(value)?,
+(State::Moments(moments), [value, ..]) => moments.merge(Moments::of(value)?)?,
             (State::Least(least), [value, ..]) if least.is_null() || value <= least => {
                 *least = value.clone()
             }
@@ -159,6 +167,7 @@ impl Accumulator {
                 Ok(())
             }
             (State::Sum(sum), State::Sum(more)) => sum.merge(&more),
+(State::Moments(moments), State::Moments(more)) => moments.merge(*more),
             (State::Least(_), State::Least(value))
             | (State::Greatest(_), State::Greatest(value))
             | (State::Fold(..), State::Fold(_, value)) => self.add(&[value]),
@@ -176,6 +185,7 @@ impl Accumulator {
         size_of::<Self>()
             + match &self.0 {
                 State::Count(_) => 0,
+State::Moments(_) => size_of::<Moments>(),
                 State::Sum(sum) => sum.others.as_ref().map_or(0, Value::size_bytes),
                 State::Least(value) | State::Greatest(value) | State::Fold(_, value) => {
                     value.size_bytes()
@@ -189,6 +199,10 @@ impl Accumulator {
         match &self.0 {
             State::Count(count) => Type::BigInt.narrow((*count).into()),
             State::Sum(sum) => sum.finish(aggregate.function),
+State::Moments(moments) => match aggregate.function {
+AggregateFunction::Spread(spread) => moments.finish(spread),
+_ => Err(SqlError::ill_typed()),
+},
             State::Least(value) | State::Greatest(value) | State::Fold(_, value) => {
                 Ok(value.clone())
             }

@@ -1,0 +1,36 @@
+//! The patterns of `SIMILAR TO`, rewritten as regular expressions.
+
+use crate::library::{Answer, like};
+use crate::{SqlError, SqlState};
+
+/// What two escaped double quotes enclose becomes the only group that captures.
+pub(super) fn to_regex(pattern: &str, escape: &str) -> Answer<String> {
+    let escape = like::escape_character(escape)?;
+    let (mut regex, mut characters) = ("^(?:".to_owned(), pattern.chars());
+    let (mut quotes, mut is_in_brackets) = ([r"){1,1}?(", r"){1,1}(?:"].into_iter(), false);
+    while let Some(character) = characters.next() {
+        match character {
+            _ if Some(character) == escape => match characters.next() {
+                Some('"') if !is_in_brackets => regex += quotes.next().ok_or_else(too_many_quotes)?,
+                Some(escaped) => regex.extend(['\\', escaped]),
+                None => {}
+            },
+            '\\' => regex += r"\\",
+            _ if is_in_brackets || character == '[' => {
+                is_in_brackets = character != ']' || regex.ends_with(['[', ':']);
+                regex.push(character);
+            }
+            '%' => regex += ".*",
+            '_' => regex += ".",
+            '(' => regex += "(?:",
+            '.' | '^' | '$' => regex.extend(['\\', character]),
+            _ => regex.push(character),
+        }
+    }
+    Ok(regex + ")$")
+}
+
+fn too_many_quotes() -> SqlError {
+    let message = "SQL regular expression may not contain more than two escape-double-quote separators";
+    SqlError::new(SqlState::INVALID_USE_OF_ESCAPE_CHARACTER, message)
+}

@@ -1,0 +1,341 @@
+//! From PostgreSQL's "advanced" regular expressions to the syntax of the library that runs them.
+//!
+//! Every literal is written as an escape, so nothing means there what it did not mean here. Under
+//! the C collation only ASCII has cases and classes.
+
+use std::fmt::Write;
+use std::iter::Peekable;
+use std::str::Chars;
+
+use crate::library::Answer;
+use crate::wire::is_space;
+use crate::{SqlError, SqlState};
+
+const MAX_PATTERN_BYTES: usize = 32 << 10;
+const MAX_REPEATS: u32 = 255;
+const CLASSES: [&str; 14] = [
+    "alnum", "alpha", "ascii", "blank", "cntrl", "digit", "graph", "lower", "print", "punct", "space", "upper", "word", "xdigit",
+];
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct Flags {
+    pub is_global: bool,
+    ignores_case: bool,
+    /// `.` and `[^..]` do not match a newline.
+    stops_at_newline: bool,
+    /// `^` and `$` match at one.
+    anchors_at_newline: bool,
+    ignores_blanks: bool,
+    is_literal: bool,
+}
+
+impl Flags {
+    pub fn parse(letters: &str) -> Answer<Self> {
+        letters.chars().try_fold(Self::default(), Self::with)
+    }
+
+    fn with(mut self, letter: char) -> Answer<Self> {
+        match letter {
+            'g' => self.is_global = true,
+            'c' | 'i' => self.ignores_case = letter == 'i',
+            'm' | 'n' | 'p' | 's' | 'w' => {
+                self.stops_at_newline = matches!(letter, 'm' | 'n' | 'p');
+                self.anchors_at_newline = matches!(letter, 'm' | 'n' | 'w');
+            }
+            't' | 'x' => self.ignores_blanks = letter == 'x',
+            'q' => self.is_literal = true,
+            'b' | 'e' => return Err(SqlError::unsupported(format!("the regular expression option \"{letter}\""))),
+            _ => return Err(SqlError::invalid_parameter(format!("invalid regular expression option: \"{letter}\""))),
+        }
+        Ok(self)
+    }
+
+    /// How many matches are wanted.
+    pub fn count(self) -> usize {
+        if self.is_global { usize::MAX } else { 1 }
+    }
+}
+
+/// Which match a pattern prefers. Its first quantifier or alternation decides.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Length {
+    #[default]
+    Either,
+    Longest,
+    Shortest,
+}
+
+#[derive(Default)]
+pub(super) struct Translation {
+    pub pattern: String,
+    pub length: Length,
+    pub backtracks: bool,
+}
+
+pub(super) fn invalid(reason: &str) -> SqlError {
+    SqlError::new(SqlState::INVALID_REGULAR_EXPRESSION, format!("invalid regular expression: {reason}"))
+}
+
+pub(super) fn translate(mut pattern: &str, mut flags: Flags) -> Answer<Translation> {
+    if pattern.len() > MAX_PATTERN_BYTES {
+        return Err(invalid("regular expression is too complex"));
+    }
+    if let Some(rest) = pattern.strip_prefix("***=").filter(|_| !flags.is_literal) {
+        (pattern, flags.is_literal) = (rest, true);
+    }
+    let options = pattern.strip_prefix("(?").filter(|rest| !flags.is_literal && rest.starts_with(char::is_alphabetic));
+    if let Some(options) = options {
+        let bad = || invalid("invalid embedded option");
+        let (letters, rest) = options.split_once(')').ok_or_else(bad)?;
+        (pattern, flags) = (rest, letters.chars().try_fold(flags, Flags::with).map_err(|_| bad())?);
+    }
+    let mut translator = Translator { rest: pattern.chars().peekable(), flags, groups: 0, output: Translation::default() };
+    if flags.is_literal {
+        pattern.chars().for_each(|character| translator.literal(character));
+        return Ok(translator.output);
+    }
+    translator.output.length = translator.alternatives(0)?;
+    match translator.rest.next() {
+        None => Ok(translator.output),
+        Some(_) => Err(invalid("parentheses () not balanced")),
+    }
+}
+
+struct Translator<'a> {
+    rest: Peekable<Chars<'a>>,
+    flags: Flags,
+    groups: u32,
+    output: Translation,
+}
+
+/// What a backslash and what follows it stand for, inside brackets or out.
+enum Escape {
+    Character(char),
+    Class(&'static str),
+    Constraint(&'static str),
+}
+
+impl Translator<'_> {
+    const MAX_DEPTH: usize = 50;
+
+    fn takes(&mut self, wanted: char) -> bool {
+        self.rest.next_if_eq(&wanted).is_some()
+    }
+
+    fn emit(&mut self, text: &str) {
+        self.output.pattern += text;
+    }
+
+    /// Reads up to a closing parenthesis, or the end.
+    fn alternatives(&mut self, depth: usize) -> Answer<Length> {
+        if depth > Self::MAX_DEPTH {
+            return Err(invalid("regular expression is too complex"));
+        }
+        let mut length = Length::Either;
+        loop {
+            self.skip_blanks();
+            match self.rest.next_if(|it| *it != ')') {
+                None => return Ok(length),
+                Some('|') => {
+                    self.emit("|");
+                    length = Length::Longest;
+                }
+                Some(first) => {
+                    let atom = self.atom(first, depth)?;
+                    self.skip_blanks();
+                    let piece = atom.map_or(Ok(Length::Either), |own| self.quantifier(own))?;
+                    length = if length == Length::Either { piece } else { length };
+                }
+            }
+        }
+    }
+
+    fn skip_blanks(&mut self) {
+        while self.flags.ignores_blanks
+            && let Some(blank) = self.rest.next_if(|it| is_space(*it) || *it == '#')
+        {
+            while blank == '#' && self.rest.next_if(|it| *it != '\n').is_some() {}
+        }
+    }
+
+    /// `None` for a constraint, which cannot be repeated.
+    fn atom(&mut self, first: char, depth: usize) -> Answer<Option<Length>> {
+        let is_bound = first == '{' && self.rest.peek().is_some_and(char::is_ascii_digit);
+        match first {
+            _ if is_bound || matches!(first, '*' | '+' | '?') => return Err(invalid("quantifier operand invalid")),
+            '(' => return self.group(depth),
+            '^' | '$' => {
+                let mode = if self.flags.anchors_at_newline { "m" } else { "" };
+                self.emit(&format!("(?{mode}:{first})"));
+                return Ok(None);
+            }
+            '.' => self.emit(if self.flags.stops_at_newline { "." } else { "(?s:.)" }),
+            '[' => self.brackets()?,
+            '\\' if self.rest.peek().is_some_and(|it| matches!(it, '1'..='9')) => {
+                let group = self.number(10, 1).filter(|it| *it <= self.groups);
+                let group = group.ok_or_else(|| invalid("invalid backreference number"))?;
+                self.emit(&format!("(?{}:\\{group})", if self.flags.ignores_case { "i" } else { "" }));
+                self.output.backtracks = true;
+            }
+            '\\' => match self.escape()? {
+                Escape::Character(character) => self.literal(character),
+                Escape::Class(class) => self.emit(&format!("[{class}]")),
+                Escape::Constraint(constraint) => {
+                    self.emit(constraint);
+                    return Ok(None);
+                }
+            },
+            _ => self.literal(first),
+        }
+        Ok(Some(Length::Either))
+    }
+
+    fn group(&mut self, depth: usize) -> Answer<Option<Length>> {
+        let mut opening = "(".to_owned();
+        if self.takes('?') {
+            opening += if self.takes('<') { "?<" } else { "?" };
+            opening.extend(self.rest.next());
+        }
+        let is_lookaround = match opening.as_str() {
+            "(" | "(?:" => false,
+            "(?=" | "(?!" | "(?<=" | "(?<!" => true,
+            _ => return Err(invalid("quantifier operand invalid")),
+        };
+        self.groups += u32::from(opening == "(");
+        self.output.backtracks |= is_lookaround;
+        self.emit(&opening);
+        let length = self.alternatives(depth + 1)?;
+        if !self.takes(')') {
+            return Err(invalid("parentheses () not balanced"));
+        }
+        self.emit(")");
+        Ok((!is_lookaround).then_some(length))
+    }
+
+    /// The preference of an atom whose own is `own`, once any quantifier is applied.
+    fn quantifier(&mut self, own: Length) -> Answer<Length> {
+        let is_bound = self.rest.clone().nth(1).is_some_and(|it| it.is_ascii_digit());
+        let mut is_exact = false;
+        match self.rest.next_if(|it| matches!(it, '*' | '+' | '?') || (*it == '{' && is_bound)) {
+            None => return Ok(own),
+            Some('{') => {
+                let least = self.number(10, 4).unwrap_or(0);
+                is_exact = !self.takes(',');
+                let most = if is_exact { Some(least) } else { self.number(10, 4) };
+                if self.rest.peek().is_none() {
+                    return Err(invalid("braces {} not balanced"));
+                }
+                if !self.takes('}') || !(least..=MAX_REPEATS).contains(&most.unwrap_or(least)) {
+                    return Err(invalid("invalid repetition count(s)"));
+                }
+                self.emit(&format!("{{{least},{}}}", most.map_or(String::new(), |it| it.to_string())));
+            }
+            Some(symbol) => self.output.pattern.push(symbol),
+        }
+        let is_lazy = self.takes('?');
+        self.emit(if is_lazy { "?" } else { "" });
+        Ok(match (is_exact, is_lazy) {
+            (true, _) => own,
+            (false, true) => Length::Shortest,
+            (false, false) => Length::Longest,
+        })
+    }
+
+    fn number(&mut self, radix: u32, most_digits: usize) -> Option<u32> {
+        let digits = std::iter::from_fn(|| self.rest.next_if(|it| it.is_digit(radix)));
+        u32::from_str_radix(&digits.take(most_digits).collect::<String>(), radix).ok()
+    }
+
+    fn escape(&mut self) -> Answer<Escape> {
+        let bad = || invalid("invalid escape \\ sequence");
+        let coded = |code: Option<u32>| code.and_then(char::from_u32).map(Escape::Character).ok_or_else(bad);
+        let letter = self.rest.next().ok_or_else(bad)?;
+        Ok(match letter {
+            'd' => Escape::Class("[:digit:]"),
+            'D' => Escape::Class("[:^digit:]"),
+            's' => Escape::Class("[:space:]"),
+            'S' => Escape::Class("[:^space:]"),
+            'w' => Escape::Class("[:word:]"),
+            'W' => Escape::Class("[:^word:]"),
+            'A' => Escape::Constraint(r"\A"),
+            'Z' => Escape::Constraint(r"\z"),
+            'm' => Escape::Constraint(r"(?-u:\b{start})"),
+            'M' => Escape::Constraint(r"(?-u:\b{end})"),
+            'y' => Escape::Constraint(r"(?-u:\b)"),
+            'Y' => Escape::Constraint(r"(?-u:\B)"),
+            'x' | 'U' => coded(self.number(16, 8))?,
+            'u' => coded(self.number(16, 4))?,
+            '0' => coded(self.number(8, 2).or(Some(0)))?,
+            'c' => coded(self.rest.next().map(|it| u32::from(it) & 0x1f))?,
+            _ if letter.is_ascii_alphanumeric() => {
+                let mut controls = "abBefnrtv".chars().zip("\x07\x08\\\x1b\x0c\n\r\t\x0b".chars());
+                Escape::Character(controls.find(|it| it.0 == letter).ok_or_else(bad)?.1)
+            }
+            _ => Escape::Character(letter),
+        })
+    }
+
+    fn literal(&mut self, character: char) {
+        self.emit("[");
+        self.range(character, character);
+        self.emit("]");
+    }
+
+    fn range(&mut self, first: char, last: char) {
+        let pattern = &mut self.output.pattern;
+        _ = write!(pattern, "\\x{{{:x}}}-\\x{{{:x}}}", u32::from(first), u32::from(last));
+        if self.flags.ignores_case {
+            let letters = (first..=last.min('z')).filter(char::is_ascii_alphabetic);
+            pattern.extend(letters.flat_map(|it| [it.to_ascii_lowercase(), it.to_ascii_uppercase()]));
+        }
+    }
+
+    fn brackets(&mut self) -> Answer<()> {
+        let is_negated = self.takes('^');
+        self.emit(match (is_negated, self.flags.stops_at_newline) {
+            (true, true) => "[^\\n",
+            (true, false) => "[^",
+            (false, _) => "[",
+        });
+        loop {
+            let first = self.member()?;
+            let is_range = self.rest.clone().nth(1) != Some(']') && self.takes('-');
+            match (first, is_range.then(|| self.member()).transpose()?) {
+                (Some(only), None) => self.range(only, only),
+                (Some(first), Some(Some(last))) if first <= last => self.range(first, last),
+                (None, None) => {}
+                _ => return Err(invalid("invalid character range")),
+            }
+            if self.takes(']') {
+                self.emit("]");
+                return Ok(());
+            }
+        }
+    }
+
+    /// The next character in brackets, or `None` once it has emitted a class.
+    fn member(&mut self) -> Answer<Option<char>> {
+        let unbalanced = || invalid("brackets [] not balanced");
+        match self.rest.next().ok_or_else(unbalanced)? {
+            '[' if self.takes(':') => {
+                let name: String = std::iter::from_fn(|| self.rest.next_if(|it| *it != ':')).collect();
+                if !self.takes(':') || !self.takes(']') {
+                    return Err(unbalanced());
+                }
+                match name.as_str() {
+                    "lower" | "upper" if self.flags.ignores_case => self.emit("[:alpha:]"),
+                    name if CLASSES.contains(&name) => self.emit(&format!("[:{name}:]")),
+                    _ => return Err(invalid("invalid character class")),
+                }
+            }
+            '[' if self.takes('.') || self.takes('=') => return Err(SqlError::unsupported("a collating element")),
+            '\\' => match self.escape()? {
+                Escape::Character(character) => return Ok(Some(character)),
+                Escape::Class(class) => self.emit(class),
+                Escape::Constraint(_) => return Err(invalid("invalid escape \\ sequence")),
+            },
+            character => return Ok(Some(character)),
+        }
+        Ok(None)
+    }
+}

@@ -1,9 +1,10 @@
 //! Calls of functions and aggregates.
 
-use value::{Aggregate, Duplicates, Expr, SqlError, SqlState, Type, signature};
+use value::signature::{self, Parameter};
+use value::{Aggregate, Duplicates, Expr, Function, SqlError, SqlState, Type};
 
 use crate::coerce::types_of;
-use crate::query::is_window_function;
+use crate::query::{check_ordered, is_window_function};
 use crate::relation::Schema;
 use crate::scope::{Clause, Scope, Typed};
 use crate::{Bound, Fact};
@@ -12,28 +13,25 @@ use syntax::ast::{Call, CallArguments};
 
 impl Scope<'_> {
     pub fn call(&mut self, call: &Call) -> Bound<Typed> {
-        let Call {
-            function,
-            arguments,
-            filter,
-            over,
-        } = call;
-        if let Some(over) = over {
+        if let Some(over) = &call.over {
             return self.window_call(call, over);
         }
+        let function = &call.function;
         let name = function.name.as_str();
-        let schema = match function.schema {
+        let schema = match function.schema.as_deref() {
             None => Schema::Postgres,
+            Some("information_schema") if name.starts_with("_pg_") => Schema::Postgres,
             Some(_) => Schema::of(function)?,
         };
         if schema == Schema::Postgres && signature::is_aggregate(name) {
             return self.aggregate(call);
         }
-        let (CallArguments::All(arguments), None) = (arguments, filter) else {
-            let message = format!(
-                "*, DISTINCT or FILTER specified, but {function} is not an aggregate function"
-            );
-            return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message));
+        let (CallArguments::All(arguments), None, []) =
+            (&call.arguments, &call.filter, &call.order[..])
+        else {
+            return Err(wrong_kind(format!(
+                "*, DISTINCT, ORDER BY or FILTER specified, but {function} is not an aggregate function"
+            )));
         };
         if arguments.is_empty()
             && let Some(answer) = self.enquiry(schema, name)?
@@ -42,14 +40,33 @@ impl Scope<'_> {
         }
         let arguments = self.bind_all(arguments)?;
         // The signatures are those of `pg_catalog`, so a name in any other schema matches none.
-        let name = if schema == Schema::Postgres {
-            name
-        } else {
-            &function.to_string()
-        };
+        match schema {
+            Schema::Postgres => self.plain_call(name, arguments, &call.names),
+            _ => self.plain_call(&function.to_string(), arguments, &call.names),
+        }
+    }
+
+    fn plain_call(
+        &mut self,
+        name: &str,
+        mut arguments: Vec<Typed>,
+        names: &[String],
+    ) -> Bound<Typed> {
         if is_window_function(name) {
-            let message = format!("window function {name} requires an OVER clause");
-            return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message));
+            return Err(wrong_kind(format!(
+                "window function {name} requires an OVER clause"
+            )));
+        }
+        if !names.is_empty() {
+            arguments = in_position(name, arguments, names)?;
+        }
+        // A cast may be written as a call.
+        if let (Some(to), [value]) = (Type::from_catalog_name(name), &arguments[..])
+            && value
+                .ty
+                .is_none_or(|from| signature::coercion(from, to).is_some())
+        {
+            return Ok(Typed::new(self.convert(arguments.remove(0), to)?, to));
         }
         let signature = signature::function(name, &types_of(&arguments))?;
         let arguments = self.convert_arguments(arguments, &signature)?;
@@ -77,13 +94,6 @@ impl Scope<'_> {
                     env!("CARGO_PKG_VERSION")
                 ));
             }
-            (
-                Schema::Postgres,
-                "current_date" | "current_time" | "current_timestamp" | "localtime"
-                | "localtimestamp",
-            ) => {
-                return Err(SqlError::unsupported(name.to_ascii_uppercase()));
-            }
             _ => return Ok(None),
         };
         if let Clause::Stored(place) = self.clause() {
@@ -92,28 +102,49 @@ impl Scope<'_> {
         Ok(Some(Typed::new(self.inputs.fact(fact), ty)))
     }
 
-    pub fn aggregate_call(
-        &mut self,
-        Call {
-            function,
-            arguments,
-            filter,
-            over: _,
-        }: &Call,
-    ) -> Bound<(Aggregate, Type)> {
-        let (arguments, duplicates) = match arguments {
-            CallArguments::All(arguments) if arguments.is_empty() && function.name == "count" => {
-                let message = "count(*) must be used to call a parameterless aggregate function";
-                return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message));
+    pub fn aggregate_call(&mut self, call: &Call) -> Bound<(Aggregate, Type)> {
+        let name = call.function.name.as_str();
+        let (arguments, duplicates) = match &call.arguments {
+            _ if !call.names.is_empty() => {
+                return Err(SqlError::unsupported("a named argument of an aggregate"));
+            }
+            CallArguments::All(arguments) if arguments.is_empty() && name == "count" => {
+                return Err(wrong_kind(
+                    "count(*) must be used to call a parameterless aggregate function",
+                ));
             }
             CallArguments::Star => (&[][..], Duplicates::Keep),
             CallArguments::All(arguments) => (&arguments[..], Duplicates::Keep),
             CallArguments::Distinct(arguments) => (&arguments[..], Duplicates::Drop),
         };
-        let arguments = self.bind_all(arguments)?;
-        let (mut aggregate, ty) = self.plain_aggregate(&function.name, arguments)?;
+        let mut arguments = self.bind_all(arguments)?;
+        let keys = self.bind_all(call.order.iter().map(|by| &by.expression))?;
+        check_grouping(call, &arguments)?;
+        if call.within_group {
+            arguments.extend_from_slice(&keys);
+        }
+        let (mut aggregate, ty) = self.plain_aggregate(name, arguments.clone())?;
         aggregate.duplicates = duplicates;
-        if let Some(filter) = filter {
+        if duplicates == Duplicates::Drop {
+            arguments
+                .iter()
+                .flat_map(|it| it.ty)
+                .try_for_each(check_ordered)?;
+            if !keys
+                .iter()
+                .all(|key| arguments.iter().any(|it| it.expr == key.expr))
+            {
+                let message = "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list";
+                return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
+            }
+        }
+        for (by, key) in call.order.iter().zip(keys) {
+            let (key, ty) = self.settle(key)?;
+            check_ordered(ty)?;
+            aggregate.order.push(by.key(aggregate.arguments.len()));
+            aggregate.arguments.push(key);
+        }
+        if let Some(filter) = &call.filter {
             let bind = |scope: &mut Self| scope.condition("FILTER", filter);
             aggregate.filter = Some(self.within(Clause::Plain("FILTER"), bind)?);
         }
@@ -136,4 +167,65 @@ impl Scope<'_> {
         };
         Ok((aggregate, signature.returns))
     }
+}
+
+fn wrong_kind(message: impl Into<String>) -> SqlError {
+    SqlError::new(SqlState::WRONG_OBJECT_TYPE, message)
+}
+
+/// Checks that `WITHIN GROUP` is there if, and only if, the aggregate takes it.
+fn check_grouping(call: &Call, arguments: &[Typed]) -> Bound<()> {
+    let name = &call.function.name;
+    let takes_it = Function::named(name)
+        .iter()
+        .any(|it| it.declaration().within_group);
+    match (takes_it, call.within_group) {
+        (true, false) => Err(wrong_kind(format!(
+            "WITHIN GROUP is required for ordered-set aggregate {name}"
+        ))),
+        (false, true) => Err(wrong_kind(format!(
+            "{name} is not an ordered-set aggregate, so it cannot have WITHIN GROUP"
+        ))),
+        (true, true) if arguments.iter().any(|it| it.expr.reads_columns()) => Err(
+            SqlError::unsupported(format!("a column among the direct arguments of {name}")),
+        ),
+        _ => Ok(()),
+    }
+}
+
+/// Puts named arguments where the first overload that has those names wants them, with its
+/// defaults in the gaps.
+fn in_position(function: &str, arguments: Vec<Typed>, names: &[String]) -> Bound<Vec<Typed>> {
+    let (positional, named) = arguments.split_at(arguments.len() - names.len());
+    let arrange = |overload: &Function| {
+        let rest = overload.declaration().parameters.get(positional.len()..)?;
+        let place = |parameter: &Parameter| {
+            names
+                .iter()
+                .position(|it| Some(it) == parameter.name.as_ref())
+        };
+        let value = |parameter: &Parameter| match place(parameter) {
+            Some(place) => Some(named[place].clone()),
+            None => Some(Typed::unknown(Expr::Constant(
+                parameter.default.as_deref()?.into(),
+            ))),
+        };
+        let uses_all = rest.iter().filter_map(place).count() == names.len();
+        let values = positional
+            .iter()
+            .cloned()
+            .map(Some)
+            .chain(rest.iter().map(value));
+        values.collect::<Option<Vec<_>>>().filter(|_| uses_all)
+    };
+    Function::named(function)
+        .iter()
+        .find_map(arrange)
+        .ok_or_else(|| {
+            let message = format!(
+                "function {function} with arguments named {} does not exist",
+                names.join(", ")
+            );
+            SqlError::new(SqlState::UNDEFINED_FUNCTION, message)
+        })
 }

@@ -1,26 +1,14 @@
 //! Making an expression be of the type that its place demands.
 
 use value::signature::{self, Coercion, Signature};
-use value::{Expr, Modifier, Operation, SqlError, SqlState, Type, Value, wire};
+use value::time::{self, Style};
+use value::{Expr, Modifier, Operation, Service, SqlError, SqlState, Type, Value, wire};
 
 use crate::Bound;
 use crate::scope::{Scope, Typed};
+use crate::type_name::named_type;
 use schema::Column;
-use syntax::ast::{Expression, TypeName};
-
-pub fn named_type(TypeName { name, modifiers }: &TypeName) -> Bound<(Type, Option<Modifier>)> {
-    let Some(ty) = Type::from_catalog_name(name) else {
-        return Err(if signature::is_missing_type(name) {
-            SqlError::unsupported(format!("the type {name}"))
-        } else {
-            SqlError::new(
-                SqlState::UNDEFINED_OBJECT,
-                format!("type \"{name}\" does not exist"),
-            )
-        });
-    };
-    Ok((ty, Modifier::new(ty, modifiers)?))
-}
+use syntax::ast::{Expression, Literal, TypeName};
 
 pub fn fit(expr: Expr, ty: Type, modifier: Option<Modifier>) -> Expr {
     match modifier {
@@ -31,6 +19,19 @@ pub fn fit(expr: Expr, ty: Type, modifier: Option<Modifier>) -> Expr {
 
 pub fn types_of(operands: &[Typed]) -> Vec<Option<Type>> {
     operands.iter().map(|operand| operand.ty).collect()
+}
+
+/// The modifier that all of `operands` have, if they are all of type `ty`.
+pub fn common_modifier(operands: &[Typed], ty: Type) -> Option<Modifier> {
+    let first = operands.first()?.modifier?;
+    operands
+        .iter()
+        .all(|it| it.ty == Some(ty) && it.modifier == Some(first))
+        .then_some(first)
+}
+
+pub fn mismatch(message: impl Into<String>) -> SqlError {
+    SqlError::new(SqlState::DATATYPE_MISMATCH, message)
 }
 
 /// The type of `typed`, if it cannot become `to` in such a place.
@@ -44,14 +45,52 @@ impl Scope<'_> {
     /// Converts to a type that the caller knows to be within reach.
     pub fn convert(&mut self, typed: Typed, to: Type) -> Bound<Expr> {
         match (typed.ty, typed.expr) {
+            (Some(from), expr) if from != to && matches!(to.scalar(), Type::Enum(_)) => {
+                self.finish_input(expr.cast(from, to), to)
+            }
             (Some(from), expr) => Ok(expr.cast(from, to)),
-            (None, Expr::Constant(Value::Text(text))) => wire::parse(to, &text).map(Expr::Constant),
+            (None, Expr::Constant(Value::Text(text))) => self.read_literal(&text, to),
             (None, Expr::Parameter(index)) => {
                 self.inputs.infer(index, to)?;
-                Ok(Expr::Parameter(index))
+                self.finish_input(Expr::Parameter(index), to)
             }
             (None, null) => Ok(null),
         }
+    }
+
+    fn read_literal(&self, text: &str, ty: Type) -> Bound<Expr> {
+        // A plan outlives the day, and the roles that there are.
+        if time::needs_clock(ty, text) || ty.scalar() == Type::RegRole {
+            return Ok(Expr::Constant(text.into()).cast(Type::Text, ty));
+        }
+        let style = Style {
+            zone: self.names.zone.clone(),
+            ..Style::default()
+        };
+        let value = wire::parse_in(ty, text, &style)?;
+        Ok(Expr::Constant(match ty.scalar() {
+            Type::Enum(_) => self
+                .finish_input(Expr::Constant(value), ty)?
+                .evaluate_alone(&[])?,
+            scalar if scalar.is_reference() => {
+                system::Mirror::new(self.names.clone(), "").reference(ty, &value)?
+            }
+            _ => value,
+        }))
+    }
+
+    /// Makes a value of type `ty` out of what [`wire`] read as one. See [`Type::needs_catalog`].
+    pub fn finish_input(&self, input: Expr, ty: Type) -> Bound<Expr> {
+        Ok(match ty.scalar() {
+            Type::Enum(_) => {
+                let (found, labels) = self.labels(ty)?;
+                input.enum_from_text(ty, &found.name, labels)
+            }
+            scalar if scalar.is_reference() => {
+                Expr::Apply(Operation::Service(Service::Reference(ty)), vec![input])
+            }
+            _ => input,
+        })
     }
 
     /// Settles an expression that nothing else will: an unknown becomes text.
@@ -66,10 +105,13 @@ impl Scope<'_> {
         signature: &Signature<Callee>,
     ) -> Bound<Vec<Expr>> {
         let pairs = arguments.into_iter().zip(&signature.parameters);
-        pairs
-            .map(|(argument, &ty)| self.convert(argument, ty))
-            .chain(signature.extra.iter().cloned().map(Ok))
-            .collect()
+        let operands = pairs.map(|(argument, &ty)| self.convert(argument, ty));
+        let mut operands = operands.collect::<Bound<Vec<_>>>()?;
+        operands.extend_from_slice(&signature.extra);
+        if signature.function.needs_labels() {
+            operands.push(Expr::Constant(self.labels(signature.returns)?.1.into()));
+        }
+        Ok(operands)
     }
 
     /// Converts the operands of `construct`, such as COALESCE, to the one type that suits them all.
@@ -82,29 +124,54 @@ impl Scope<'_> {
     }
 
     pub fn cast(&mut self, expression: &Expression, name: &TypeName) -> Bound<Typed> {
-        let (to, modifier) = named_type(name)?;
-        let typed = self.bind(expression)?;
-        if let Some(from) = misfit(&typed, to, Coercion::Explicit) {
-            return Err(SqlError::new(
-                SqlState::CANNOT_COERCE,
-                format!("cannot cast type {from} to {to}"),
-            ));
-        }
-        let mut expr = self.convert(typed, to)?;
+        let (to, modifier) = named_type(&self.names, name)?;
+        let typed = match (expression, to, modifier) {
+            (Expression::Array(elements), Type::Array(_), _) => self.array(elements, Some(to))?,
+            (Expression::Literal(Literal::String(text)), Type::Interval, Some(fields)) => {
+                Typed::new(Expr::Constant(fields.parse_interval(text)?.into()), to)
+            }
+            _ => self.bind(expression)?,
+        };
+        let fields = typed.modifier.filter(|_| to.scalar() == Type::Record);
+        let mut expr = self.convert_explicitly(typed, to)?;
         if let Some(modifier) = modifier {
             expr = Expr::Apply(Operation::Cut(to, modifier), vec![expr]);
         }
-        Ok(Typed::new(expr, to))
+        Ok(Typed {
+            modifier: modifier.or(fields),
+            ..Typed::new(expr, to)
+        })
+    }
+
+    pub fn convert_explicitly(&mut self, typed: Typed, to: Type) -> Bound<Expr> {
+        if let Some(from) = misfit(&typed, to, Coercion::Explicit) {
+            let message = format!("cannot cast type {from} to {to}");
+            return Err(SqlError::new(SqlState::CANNOT_COERCE, message));
+        }
+        self.convert(typed, to)
+    }
+
+    /// Converts as an assignment would. `refusal` is given the type, if that cannot be.
+    pub fn convert_for_storage(
+        &mut self,
+        typed: Typed,
+        to: Type,
+        refusal: impl FnOnce(Type) -> SqlError,
+    ) -> Bound<Expr> {
+        match misfit(&typed, to, Coercion::Assignment) {
+            Some(from) => Err(refusal(from)),
+            None => self.convert(typed, to),
+        }
     }
 
     /// Binds the argument of `construct`, such as LIMIT, which must be of type `to`.
     pub fn argument(&mut self, construct: &str, expression: &Expression, to: Type) -> Bound<Expr> {
         let typed = self.bind(expression)?;
-        if let Some(from) = misfit(&typed, to, Coercion::Assignment) {
-            let message = format!("argument of {construct} must be type {to}, not type {from}");
-            return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message));
-        }
-        self.convert(typed, to)
+        self.convert_for_storage(typed, to, |from| {
+            mismatch(format!(
+                "argument of {construct} must be type {to}, not type {from}"
+            ))
+        })
     }
 
     pub fn condition(&mut self, construct: &str, expression: &Expression) -> Bound<Expr> {
@@ -116,16 +183,21 @@ impl Scope<'_> {
         if matches!(expression, Expression::Default) {
             return Ok(column.default());
         }
+        let typed = self.bind(expression)?;
+        self.assign(typed, column)
+    }
+
+    /// Makes a value fit to be stored in `column`.
+    pub fn assign(&mut self, typed: Typed, column: &Column) -> Bound<Expr> {
         let Column {
             name, ty, modifier, ..
         } = column;
-        let typed = self.bind(expression)?;
-        if let Some(from) = misfit(&typed, *ty, Coercion::Assignment) {
-            let message =
-                format!("column \"{name}\" is of type {ty} but expression is of type {from}");
-            let error = SqlError::new(SqlState::DATATYPE_MISMATCH, message);
-            return Err(error.with_hint("You will need to rewrite or cast the expression."));
-        }
-        Ok(fit(self.convert(typed, *ty)?, *ty, *modifier))
+        let expr = self.convert_for_storage(typed, *ty, |from| {
+            mismatch(format!(
+                "column \"{name}\" is of type {ty} but expression is of type {from}"
+            ))
+            .with_hint("You will need to rewrite or cast the expression.")
+        })?;
+        Ok(fit(expr, *ty, *modifier))
     }
 }

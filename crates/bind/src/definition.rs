@@ -7,10 +7,10 @@ use base::TableId;
 use value::{Check, Direction, Expr, Nulls, SqlError, SqlState};
 
 use crate::Bound;
-use crate::coerce::named_type;
 use crate::inputs::{Inference, Inputs};
 use crate::relation::{Schema, column_named, repeated_column, table};
 use crate::scope::{Clause, Scope};
+use crate::type_name::named_type;
 use schema::{
     Column, Constraint, Index, IndexKey, IndexMethod, IndexState, Namespace, Oid, Rule, Source,
     Table, Uniqueness,
@@ -114,7 +114,7 @@ fn columns(definitions: &[ColumnDefinition], scope: &mut Scope<'_>) -> Bound<Vec
         if column_named(&columns, &definition.name).is_some() {
             return Err(repeated_column(&definition.name));
         }
-        let (ty, modifier) = named_type(&definition.type_name)?;
+        let (ty, modifier) = named_type(&scope.names, &definition.type_name)?;
         let mut column = Column {
             modifier,
             number: columns.len() as i16 + 1,

@@ -1,19 +1,19 @@
-//! Literals, operators and the conditional forms.
+//! Each kind of expression, and among them literals and the conditional forms.
 
-use value::{Expr, Operation, SqlError, SqlState, Type, Value, signature, wire};
+use std::slice::from_ref;
+
+use value::{Expr, Operation, SqlError, SqlState, Type, Value, wire};
 
 use crate::Bound;
-use crate::coerce::types_of;
+use crate::coerce::common_modifier;
+use crate::comparison::boolean;
+use crate::query::check_ordered;
 use crate::scope::{Clause, Scope, Typed};
 use syntax::ast::{Case, Expression, Literal};
 
 /// One level of the parser's tree becomes at most this many of ours, so shards will take them all.
 const MAX_LEVELS_EACH: usize = 5;
 const _: () = assert!(MAX_LEVELS_EACH * syntax::MAX_NESTING <= Expr::MAX_DEPTH);
-
-fn boolean(operation: Operation, operands: Vec<Expr>) -> Typed {
-    Typed::new(Expr::Apply(operation, operands), Type::Boolean)
-}
 
 impl Scope<'_> {
     pub fn bind(&mut self, expression: &Expression) -> Bound<Typed> {
@@ -29,46 +29,36 @@ impl Scope<'_> {
                 SqlState::SYNTAX_ERROR,
                 "DEFAULT is not allowed in this context",
             )),
-            Expression::Operator(name, operands) => self.operator(name, operands),
+            Expression::Operator(name, operands) => match &operands[..] {
+                [left, right] => self.infix(name, left, right),
+                _ => self
+                    .bind_all(operands)
+                    .and_then(|it| self.apply_operator(name, it)),
+            },
+            Expression::Quantified(name, quantifier, pair) => {
+                self.quantified(name, *quantifier, pair)
+            }
+            Expression::Collate(value, collation) => self.collate(value, collation),
+            Expression::Array(elements) => self.array(elements, None),
+            Expression::Row(values) => self.row_constructor(values),
+            Expression::Subscript(whole, subscripts) => self.subscript(whole, subscripts),
+            Expression::Field(record, Some(name)) => self.field(record, name),
+            Expression::Field(_, None) => {
+                Err(SqlError::unsupported("row expansion via \"*\" here"))
+            }
             Expression::Call(call) => self.call(call),
             Expression::Cast(value, name) => self.cast(value, name),
             Expression::And(operands) => self.connective("AND", Operation::And, operands),
             Expression::Or(operands) => self.connective("OR", Operation::Or, operands),
-            Expression::Not(operand) => Ok(boolean(
-                Operation::Not,
-                vec![self.condition("NOT", operand)?],
-            )),
-            Expression::IsNull(operand) => {
-                Ok(boolean(Operation::IsNull, vec![self.bind(operand)?.expr]))
-            }
-            Expression::IsTruth(operand, truth) => {
-                let (name, test) = match truth {
-                    Some(true) => ("IS TRUE", Operation::IsTrue),
-                    Some(false) => ("IS FALSE", Operation::IsFalse),
-                    None => ("IS UNKNOWN", Operation::IsNull),
-                };
-                Ok(boolean(test, vec![self.condition(name, operand)?]))
-            }
-            Expression::IsDistinct(pair) => {
-                Ok(boolean(Operation::IsDistinctFrom, self.comparable(pair)?.0))
-            }
-            Expression::NullIf(pair) => {
-                let (operands, ty) = self.comparable(pair)?;
-                Ok(Typed::new(Expr::Apply(Operation::NullIf, operands), ty))
-            }
+            Expression::Not(operand) => self.connective("NOT", Operation::Not, from_ref(operand)),
+            Expression::IsNull(operand) => self.is_null(operand),
+            Expression::IsNotNull(operand) => self.is_not_null(operand),
+            Expression::IsTruth(operand, truth) => self.is_truth(operand, *truth),
+            Expression::IsDistinct(pair) => self.is_distinct(pair),
+            Expression::NullIf(pair) => self.null_if(pair),
             Expression::In(subject, candidates) => self.is_among(subject, candidates),
-            Expression::Between(operands) => {
-                let [subject, low, high] = &**operands;
-                self.between(subject, low, high)
-            }
-            Expression::BetweenEither(operands) => {
-                let [subject, one, other] = &**operands;
-                let ways = vec![
-                    self.between(subject, one, other)?.expr,
-                    self.between(subject, other, one)?.expr,
-                ];
-                Ok(boolean(Operation::Or, ways))
-            }
+            Expression::Between(all) => self.between(&all[0], &all[1], &all[2]),
+            Expression::BetweenEither(operands) => self.between_either(operands),
             Expression::Case(case) => self.case(case),
             Expression::Coalesce(operands) => {
                 self.choice("COALESCE", Operation::Coalesce, operands)
@@ -95,41 +85,20 @@ impl Scope<'_> {
             let message = format!("there is no parameter ${}", index + 1);
             return Err(SqlError::new(SqlState::UNDEFINED_PARAMETER, message));
         }
-        Ok(Typed {
-            expr: Expr::Parameter(index),
-            ty: self.inputs.parameter(index),
-            modifier: None,
+        let expr = Expr::Parameter(index);
+        Ok(match self.inputs.parameter(index) {
+            Some(ty) => Typed::new(self.finish_input(expr, ty)?, ty),
+            None => Typed::unknown(expr),
         })
     }
 
-    fn operator<'e>(
-        &mut self,
-        name: &str,
-        operands: impl IntoIterator<Item = &'e Expression>,
-    ) -> Bound<Typed> {
-        let operands = self.bind_all(operands)?;
-        self.apply_operator(name, operands)
-    }
-
-    pub fn apply_operator(&mut self, name: &str, operands: Vec<Typed>) -> Bound<Typed> {
-        let signature = signature::operator(name, &types_of(&operands))?;
-        let operands = self.convert_arguments(operands, &signature)?;
-        Ok(Typed::new(
-            Expr::Apply(signature.callee, operands),
-            signature.returns,
-        ))
-    }
-
-    /// Two operands as `=` would take them, and the type that the first then has.
-    fn comparable(&mut self, pair: &[Expression; 2]) -> Bound<(Vec<Expr>, Type)> {
-        let operands = self.bind_all(pair)?;
-        let signature = signature::operator("=", &types_of(&operands))?;
-        // Integers are compared across widths, with no conversion.
-        let ty = match (operands[0].ty, signature.parameters[0]) {
-            (Some(own), common) if own.is_integer() && common.is_integer() => own,
-            (_, common) => common,
+    fn is_truth(&mut self, operand: &Expression, truth: Option<bool>) -> Bound<Typed> {
+        let (name, test) = match truth {
+            Some(true) => ("IS TRUE", Operation::IsTrue),
+            Some(false) => ("IS FALSE", Operation::IsFalse),
+            None => ("IS UNKNOWN", Operation::IsNull),
         };
-        Ok((self.convert_arguments(operands, &signature)?, ty))
+        Ok(boolean(test, vec![self.condition(name, operand)?]))
     }
 
     fn connective(
@@ -142,29 +111,12 @@ impl Scope<'_> {
         Ok(boolean(operation, operands.collect::<Bound<_>>()?))
     }
 
-    fn is_among(&mut self, subject: &Expression, candidates: &[Expression]) -> Bound<Typed> {
-        let operands = self.bind_all([subject].into_iter().chain(candidates))?;
-        if signature::common_type("IN", &types_of(&operands)).is_ok() {
-            return Ok(boolean(Operation::In, self.unify("IN", operands)?.0));
-        }
-        // With no type in common, each pair may still be comparable, or shows which is not.
-        let tests = candidates
-            .iter()
-            .map(|candidate| Ok(self.operator("=", [subject, candidate])?.expr));
-        Ok(boolean(Operation::Or, tests.collect::<Bound<_>>()?))
-    }
-
-    fn between(
-        &mut self,
-        subject: &Expression,
-        low: &Expression,
-        high: &Expression,
-    ) -> Bound<Typed> {
-        let sides = vec![
-            self.operator(">=", [subject, low])?.expr,
-            self.operator("<=", [subject, high])?.expr,
+    fn between_either(&mut self, [subject, one, other]: &[Expression; 3]) -> Bound<Typed> {
+        let ways = vec![
+            self.between(subject, one, other)?.expr,
+            self.between(subject, other, one)?.expr,
         ];
-        Ok(boolean(Operation::And, sides))
+        Ok(boolean(Operation::Or, ways))
     }
 
     fn choice(
@@ -174,8 +126,15 @@ impl Scope<'_> {
         operands: &[Expression],
     ) -> Bound<Typed> {
         let operands = self.bind_all(operands)?;
+        let modifier = operands[0].ty.and_then(|ty| common_modifier(&operands, ty));
         let (operands, ty) = self.unify(name, operands)?;
-        Ok(Typed::new(Expr::Apply(operation, operands), ty))
+        if operation != Operation::Coalesce {
+            check_ordered(ty)?;
+        }
+        Ok(Typed {
+            modifier,
+            ..Typed::new(Expr::Apply(operation, operands), ty)
+        })
     }
 
     fn case(&mut self, case: &Case) -> Bound<Typed> {
@@ -194,16 +153,20 @@ impl Scope<'_> {
         }
         let null = Expression::Literal(Literal::Null);
         results.push(self.bind(case.otherwise.as_ref().unwrap_or(&null))?);
+        // The ELSE has the first say in their type.
+        results.rotate_right(1);
+        let modifier = results[0].ty.and_then(|ty| common_modifier(&results, ty));
         let (mut results, ty) = self.unify("CASE", results)?;
-        let otherwise = results.pop();
+        let otherwise = results.remove(0);
         let arms = conditions
             .into_iter()
             .zip(results)
             .flat_map(<[Expr; 2]>::from);
-        Ok(Typed::new(
-            Expr::Apply(Operation::Case, arms.chain(otherwise).collect()),
-            ty,
-        ))
+        let expr = Expr::Apply(Operation::Case, arms.chain([otherwise]).collect());
+        Ok(Typed {
+            modifier,
+            ..Typed::new(expr, ty)
+        })
     }
 }
 
@@ -231,13 +194,11 @@ pub fn number(digits: &str) -> Bound<(Value, Type)> {
     })
 }
 
-/// Whether two expressions always give the same answer, down to a numeric's trailing zeros.
+/// Whether two expressions always give the same answer, down to how it is shown.
 pub fn identical(left: &Expr, right: &Expr) -> bool {
     fn same_digits(left: &Expr, right: &Expr) -> bool {
         match (left, right) {
-            (Expr::Constant(Value::Numeric(left)), Expr::Constant(Value::Numeric(right))) => {
-                left.to_string() == right.to_string()
-            }
+            (Expr::Constant(left), Expr::Constant(right)) => left.to_string() == right.to_string(),
             _ => left
                 .operands()
                 .iter()

@@ -6,6 +6,8 @@
 pub mod algebra;
 mod call;
 mod coerce;
+mod comparison;
+mod composite;
 mod definition;
 mod description;
 pub mod example;
@@ -17,6 +19,7 @@ mod relation;
 mod scope;
 #[cfg(test)]
 mod tests;
+mod type_name;
 mod write;
 
 use value::{SqlError, Type};
@@ -64,7 +67,8 @@ pub fn bind(
 ) -> Bound<BoundStatement> {
     let mut inputs = Inputs::new(declared, inference);
     let mut scope = Scope::new(names, &mut inputs);
-    let (mut work, columns) = work(statement, &mut scope)?;
+    let (mut work, columns) =
+        work(statement, &mut scope).map_err(|it| type_name::name_enums(names, it))?;
     let nested = scope.finish(work.relation_mut());
     let slots = inputs.count();
     let (parameters, facts) = inputs.finish()?;

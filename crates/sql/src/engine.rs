@@ -333,6 +333,10 @@ fn parameters_for(plan: &Plan, invocation: Invocation<'_>) -> Option<Arc<[Value]
         Origin::Lifted(_) => {
             let style = invocation.caller.input_style();
             for (place, (literal, &ty)) in invocation.parameters.iter().zip(types).enumerate() {
+                // A label that is not there must be refused, even if no row is ever compared with it.
+                if ty.needs_catalog() {
+                    return None;
+                }
                 if let Value::Text(text) = literal
                     && ty != Type::Text
                 {

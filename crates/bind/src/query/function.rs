@@ -87,9 +87,11 @@ fn one_array_each(function: &FromFunction) -> Bound<Vec<Expression>> {
     match &function.call {
         Expression::Call(call) if call.function.name == "unnest" => match &call.arguments {
             CallArguments::All(arrays) if arrays.len() > 1 => {
-                let unnest = |array: &Expression| Call {
-                    arguments: CallArguments::All(vec![array.clone()]),
-                    ..call.clone()
+                let unnest = |array: &Expression| {
+                    Box::new(Call {
+                        arguments: CallArguments::All(vec![array.clone()]),
+                        ..(**call).clone()
+                    })
                 };
                 Ok(arrays.iter().map(unnest).map(Expression::Call).collect())
             }

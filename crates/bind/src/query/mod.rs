@@ -33,6 +33,7 @@ use value::{Expr, Type};
 pub use budget::Budget;
 pub use deferred::Deferred;
 pub use inline::Usage;
+pub use order::check_ordered;
 pub use output::Outputs;
 pub use recursion::WorkingRead;
 pub use view::{ViewQuery, Views, view_query};

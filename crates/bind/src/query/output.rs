@@ -51,6 +51,10 @@ impl Scope<'_> {
         for output in list {
             let found = match output {
                 Output::Star(table, _) => self.star(table.as_ref())?,
+                Output::Expression {
+                    expression: Expression::Field(record, None),
+                    ..
+                } => self.all_fields(record)?,
                 Output::Expression { expression, alias } => {
                     vec![self.output(expression, alias.as_deref())?]
                 }
@@ -106,7 +110,12 @@ fn own_name(expression: &Expression) -> Option<&str> {
         Expression::NullIf(_) => Some("nullif"),
         Expression::Greatest(_) => Some("greatest"),
         Expression::Least(_) => Some("least"),
-        Expression::Cast(value, _) => own_name(value),
+        Expression::Array(_) => Some("array"),
+        Expression::Row(_) => Some("row"),
+        Expression::Field(_, name) => name.as_deref(),
+        Expression::Cast(value, _)
+        | Expression::Collate(value, _)
+        | Expression::Subscript(value, _) => own_name(value),
         Expression::Case(case) => own_name(case.otherwise.as_ref()?),
         Expression::Subquery(subquery) => match subquery.usage {
             SubqueryUse::Scalar => first_name(&subquery.query),

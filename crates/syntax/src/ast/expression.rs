@@ -1,6 +1,6 @@
 //! Expressions as they were written.
 
-use super::{Over, QualifiedName, Subquery};
+use super::{OrderBy, Over, QualifiedName, Subquery};
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Expression {
@@ -17,12 +17,22 @@ pub enum Expression {
     Default,
     /// One operand for a prefix operator, otherwise two.
     Operator(String, Vec<Expression>),
-    Call(Call),
-    Cast(Box<Expression>, TypeName),
+    /// `left operator ANY (array)`, or `ALL`.
+    Quantified(String, Quantifier, Box<[Expression; 2]>),
+    Call(Box<Call>),
+    Cast(Box<Expression>, Box<TypeName>),
+    Collate(Box<Expression>, String),
+    Array(Vec<Expression>),
+    Row(Vec<Expression>),
+    Subscript(Box<Expression>, Vec<Subscript>),
+    /// `(record).name` or, with `None`, `(record).*`.
+    Field(Box<Expression>, Option<String>),
     And(Vec<Expression>),
     Or(Vec<Expression>),
     Not(Box<Expression>),
     IsNull(Box<Expression>),
+    /// Of a row, it is not the opposite of IS NULL.
+    IsNotNull(Box<Expression>),
     /// IS TRUE, IS FALSE or, with `None`, IS UNKNOWN.
     IsTruth(Box<Expression>, Option<bool>),
     IsDistinct(Box<[Expression; 2]>),
@@ -49,6 +59,19 @@ pub enum Literal {
     String(String),
 }
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Quantifier {
+    Any,
+    All,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Subscript {
+    One(Expression),
+    /// `[lower:upper]`, where either may be left out.
+    Slice(Option<Expression>, Option<Expression>),
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub struct ColumnName {
     pub table: Option<QualifiedName>,
@@ -59,6 +82,11 @@ pub struct ColumnName {
 pub struct Call {
     pub function: QualifiedName,
     pub arguments: CallArguments,
+    /// Those of the last arguments, if they are written `name => value`.
+    pub names: Vec<String>,
+    /// An aggregate's `ORDER BY`, after its arguments or in `WITHIN GROUP`.
+    pub order: Vec<OrderBy>,
+    pub within_group: bool,
     /// An aggregate's `FILTER (WHERE ...)`.
     pub filter: Option<Box<Expression>>,
     pub over: Option<Box<Over>>,
@@ -81,8 +109,10 @@ pub struct Case {
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct TypeName {
+    pub schema: Option<String>,
     /// As PostgreSQL's catalog spells it: `int8`, not `bigint`.
     pub name: String,
     /// The 10 and 2 of `numeric(10, 2)`.
     pub modifiers: Vec<i32>,
+    pub is_array: bool,
 }

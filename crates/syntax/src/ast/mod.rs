@@ -14,7 +14,9 @@ mod window;
 mod write;
 
 pub use cursor::{CursorStatement, Declare, Motion};
-pub use expression::{Call, CallArguments, Case, ColumnName, Expression, Literal, TypeName};
+pub use expression::{
+    Call, CallArguments, Case, ColumnName, Expression, Literal, Quantifier, Subscript, TypeName,
+};
 pub use from::{Alias, FromFunction, FromItem, Join, JoinCondition, JoinKind, Location};
 pub use name::{QualifiedName, TableReference};
 pub use schema::{ColumnDefinition, Constraint, ConstraintKind, CreateTable, DropTable, Upkeep};

@@ -1,13 +1,12 @@
-//! Expressions, and the names of types.
+//! Expressions.
 
 use pg_query::NodeEnum;
 use pg_query::protobuf as pg;
 use value::{SqlError, SqlState};
 
-use super::{Parsed, node, refuse, select, syntax_error, window};
-use crate::ast::{
-    Call, CallArguments, Case, ColumnName, Expression, Literal, QualifiedName, TypeName,
-};
+pub use super::call::type_name;
+use super::{Parsed, call, composite, node, select};
+use crate::ast::{Case, ColumnName, Expression, Literal, Quantifier};
 
 /// The protocol counts a statement's parameters in sixteen bits.
 const MAX_PARAMETERS: usize = u16::MAX as usize;
@@ -16,7 +15,7 @@ pub fn optional(node: Option<Box<pg::Node>>) -> Parsed<Option<Expression>> {
     node.map(|node| expression(node::open(*node)?)).transpose()
 }
 
-fn required(node: Option<Box<pg::Node>>) -> Parsed<Expression> {
+pub fn required(node: Option<Box<pg::Node>>) -> Parsed<Expression> {
     expression(node::required(node)?)
 }
 
@@ -39,19 +38,13 @@ pub fn expression(node: NodeEnum) -> Parsed<Expression> {
         NodeEnum::NullTest(test) => null_test(*test),
         NodeEnum::BooleanTest(test) => truth_test(*test),
         NodeEnum::CaseExpr(choice) => case(*choice),
-        NodeEnum::FuncCall(function) => call(*function),
-        NodeEnum::SqlvalueFunction(function) => keyword_function(function.op()),
-        NodeEnum::TypeCast(cast) => {
-            let pg::TypeCast {
-                arg,
-                type_name: target,
-                location: _,
-            } = *cast;
-            Ok(Expression::Cast(
-                Box::new(required(arg)?),
-                type_name(target)?,
-            ))
-        }
+        NodeEnum::FuncCall(function) => call::call(*function),
+        NodeEnum::SqlvalueFunction(function) => Ok(call::keyword_function(&function)),
+        NodeEnum::AArrayExpr(array) => composite::array(array),
+        NodeEnum::RowExpr(row) => composite::row(*row),
+        NodeEnum::AIndirection(steps) => composite::indirection(*steps),
+        NodeEnum::CollateClause(clause) => collate(*clause),
+        NodeEnum::TypeCast(it) => cast(*it),
         NodeEnum::CoalesceExpr(coalesce) => {
             let pg::CoalesceExpr {
                 xpr: _,
@@ -62,24 +55,52 @@ pub fn expression(node: NodeEnum) -> Parsed<Expression> {
             } = *coalesce;
             node::each(args, expression).map(Expression::Coalesce)
         }
-        NodeEnum::MinMaxExpr(extreme) => {
-            let build = match extreme.op() {
-                pg::MinMaxOp::IsGreatest => Expression::Greatest,
-                pg::MinMaxOp::IsLeast | pg::MinMaxOp::Undefined => Expression::Least,
-            };
-            let pg::MinMaxExpr {
-                xpr: _,
-                minmaxtype: _,
-                minmaxcollid: _,
-                inputcollid: _,
-                op: _,
-                args,
-                location: _,
-            } = *extreme;
-            node::each(args, expression).map(build)
-        }
+        NodeEnum::MinMaxExpr(it) => extreme(*it),
         other => Err(node::unsupported(&other)),
     }
+}
+
+fn cast(
+    pg::TypeCast {
+        arg,
+        type_name: target,
+        location: _,
+    }: pg::TypeCast,
+) -> Parsed<Expression> {
+    Ok(Expression::Cast(
+        Box::new(required(arg)?),
+        Box::new(type_name(target)?),
+    ))
+}
+
+fn collate(
+    pg::CollateClause {
+        arg,
+        collname,
+        location: _,
+    }: pg::CollateClause,
+) -> Parsed<Expression> {
+    Ok(Expression::Collate(
+        Box::new(required(arg)?),
+        built_in(collname)?,
+    ))
+}
+
+fn extreme(extreme: pg::MinMaxExpr) -> Parsed<Expression> {
+    let build = match extreme.op() {
+        pg::MinMaxOp::IsGreatest => Expression::Greatest,
+        pg::MinMaxOp::IsLeast | pg::MinMaxOp::Undefined => Expression::Least,
+    };
+    let pg::MinMaxExpr {
+        xpr: _,
+        minmaxtype: _,
+        minmaxcollid: _,
+        inputcollid: _,
+        op: _,
+        args,
+        location: _,
+    } = extreme;
+    node::each(args, expression).map(build)
 }
 
 fn literal(
@@ -145,7 +166,11 @@ fn operator(operation: pg::AExpr) -> Parsed<Expression> {
         right => operands.push(expression(right)?),
     }
     Ok(match kind {
-        Kind::AexprOp | Kind::AexprLike | Kind::AexprIlike => Expression::Operator(name, operands),
+        Kind::AexprOp
+        | Kind::AexprLike
+        | Kind::AexprIlike
+        | Kind::AexprSimilar
+        | Kind::Undefined => Expression::Operator(name, operands),
         Kind::AexprDistinct => Expression::IsDistinct(exactly(operands)?),
         Kind::AexprNotDistinct => negated(Expression::IsDistinct(exactly(operands)?)),
         Kind::AexprNullif => Expression::NullIf(exactly(operands)?),
@@ -157,10 +182,8 @@ fn operator(operation: pg::AExpr) -> Parsed<Expression> {
             let test = Expression::In(Box::new(operands.remove(0)), operands);
             if name == "=" { test } else { negated(test) }
         }
-        Kind::AexprSimilar => return Err(SqlError::unsupported("SIMILAR TO")),
-        Kind::AexprOpAny | Kind::AexprOpAll | Kind::Undefined => {
-            return Err(SqlError::unsupported("ANY or ALL over an array"));
-        }
+        Kind::AexprOpAny => Expression::Quantified(name, Quantifier::Any, exactly(operands)?),
+        Kind::AexprOpAll => Expression::Quantified(name, Quantifier::All, exactly(operands)?),
     })
 }
 
@@ -168,13 +191,13 @@ fn exactly<const N: usize>(operands: Vec<Expression>) -> Parsed<Box<[Expression;
     node::present(operands.try_into().ok())
 }
 
-/// The name of an operator or a type, all of which live in `pg_catalog`.
+/// The name of an operator or a collation, all of which live in `pg_catalog`.
 pub fn built_in(words: Vec<pg::Node>) -> Parsed<String> {
     let name = node::qualified_name(node::each(words, node::word)?)?;
     match name.schema.as_deref() {
         None | Some("pg_catalog") => Ok(name.name),
         Some(_) => Err(SqlError::unsupported(format!(
-            "the user-defined type or operator {name}"
+            "the user-defined operator or collation {name}"
         ))),
     }
 }
@@ -206,11 +229,10 @@ fn null_test(test: pg::NullTest) -> Parsed<Expression> {
         argisrow: _,
         location: _,
     } = test;
-    let test = Expression::IsNull(Box::new(required(arg)?));
-    Ok(if kind == pg::NullTestType::IsNull {
-        test
-    } else {
-        negated(test)
+    let subject = Box::new(required(arg)?);
+    Ok(match kind {
+        pg::NullTestType::IsNull => Expression::IsNull(subject),
+        _ => Expression::IsNotNull(subject),
     })
 }
 
@@ -261,81 +283,4 @@ fn case(choice: pg::CaseExpr) -> Parsed<Expression> {
         arms: node::each(args, arm)?,
         otherwise: optional(defresult)?,
     })))
-}
-
-fn call(function: pg::FuncCall) -> Parsed<Expression> {
-    let pg::FuncCall {
-        funcname,
-        args,
-        agg_order,
-        agg_filter,
-        over,
-        agg_within_group,
-        agg_star,
-        agg_distinct,
-        func_variadic,
-        funcformat: _,
-        location: _,
-    } = function;
-    refuse([
-        (agg_within_group, "WITHIN GROUP"),
-        (!agg_order.is_empty(), "ORDER BY inside an aggregate"),
-        (func_variadic, "VARIADIC"),
-    ])?;
-    let arguments = node::each(args, expression)?;
-    Ok(Expression::Call(Call {
-        function: node::qualified_name(node::each(funcname, node::word)?)?,
-        arguments: match (agg_star, agg_distinct) {
-            (true, _) => CallArguments::Star,
-            (false, true) => CallArguments::Distinct(arguments),
-            (false, false) => CallArguments::All(arguments),
-        },
-        filter: optional(agg_filter)?.map(Box::new),
-        over: over.map(|over| window::over(*over)).transpose()?,
-    }))
-}
-
-/// A function written without parentheses, such as CURRENT_USER.
-fn keyword_function(function: pg::SqlValueFunctionOp) -> Parsed<Expression> {
-    let keyword = function
-        .as_str_name()
-        .trim_start_matches("SVFOP_")
-        .trim_end_matches("_N");
-    Ok(Expression::Call(Call {
-        function: QualifiedName {
-            schema: None,
-            name: keyword.to_ascii_lowercase(),
-        },
-        arguments: CallArguments::All(Vec::new()),
-        filter: None,
-        over: None,
-    }))
-}
-
-pub fn type_name(name: Option<pg::TypeName>) -> Parsed<TypeName> {
-    let pg::TypeName {
-        names,
-        type_oid: _,
-        setof,
-        pct_type,
-        typmods,
-        typemod: _,
-        array_bounds,
-        location: _,
-    } = node::present(name)?;
-    refuse([
-        (setof, "SETOF"),
-        (pct_type, "%TYPE"),
-        (!array_bounds.is_empty(), "an array"),
-    ])?;
-    let modifier = |node| match expression(node)? {
-        Expression::Literal(Literal::Integer(modifier)) => Ok(modifier),
-        _ => Err(syntax_error(
-            "type modifiers must be simple constants or identifiers",
-        )),
-    };
-    Ok(TypeName {
-        name: built_in(names)?,
-        modifiers: node::each(typmods, modifier)?,
-    })
 }

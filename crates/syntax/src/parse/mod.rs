@@ -8,6 +8,8 @@
 //! That bound is what makes recursion safe here and in every later stage. Lists are flat, so
 //! AND, OR, IN and VALUES may be very long.
 
+mod call;
+mod composite;
 mod copy;
 mod cursor;
 mod expression;
@@ -27,6 +29,9 @@ use crate::ast::{Statement, TypeName};
 
 /// Each level of an expression is two of the hundred nodes that the decoder will descend.
 pub const MAX_NESTING: usize = 50;
+
+/// How many subscripts and names of fields may follow a value.
+const MAX_STEPS: usize = 16;
 
 /// While it is being parsed, a text takes some hundreds of bytes for each of its tokens.
 const MAX_TOKENS: usize = 2_000_000;
@@ -77,14 +82,24 @@ fn check_length(text: &str) -> Parsed<()> {
         .with_hint("Use COPY for bulk data."))
 }
 
+fn too_deep() -> SqlError {
+    SqlError::new(
+        SqlState::STATEMENT_TOO_COMPLEX,
+        "statement is nested too deeply",
+    )
+    .with_hint("Split the deepest expression into smaller ones.")
+}
+
+/// For what is a list in the grammar's tree, and nested in ours.
+fn check_depth(depth: usize) -> Parsed<()> {
+    if depth > MAX_STEPS {
+        Err(too_deep())
+    } else {
+        Ok(())
+    }
+}
+
 fn grammar_error(error: pg_query::Error) -> SqlError {
-    let too_deep = || {
-        SqlError::new(
-            SqlState::STATEMENT_TOO_COMPLEX,
-            "statement is nested too deeply",
-        )
-        .with_hint("Split the deepest expression into smaller ones.")
-    };
     match error {
         pg_query::Error::Decode(_) => too_deep(),
         pg_query::Error::Parse(message) => {

@@ -126,8 +126,6 @@ pub fn non_empty(name: String) -> Option<String> {
 
 pub fn unsupported(node: &NodeEnum) -> SqlError {
     let feature = match node {
-        NodeEnum::AArrayExpr(_) => "an array",
-        NodeEnum::AIndirection(_) | NodeEnum::AIndices(_) => "a subscript or field selection",
         NodeEnum::AStar(_) => "* inside an expression",
         NodeEnum::CollateClause(_) => "COLLATE",
         NodeEnum::CreateSeqStmt(_) => "CREATE SEQUENCE",
@@ -136,10 +134,8 @@ pub fn unsupported(node: &NodeEnum) -> SqlError {
         NodeEnum::CurrentOfExpr(_) => "WHERE CURRENT OF",
         NodeEnum::IndexStmt(_) => "CREATE INDEX",
         NodeEnum::MultiAssignRef(_) => "assignment to a list of columns",
-        NodeEnum::NamedArgExpr(_) => "a named argument",
         NodeEnum::RangeTableSample(_) => "TABLESAMPLE",
         NodeEnum::RenameStmt(_) => "ALTER ... RENAME",
-        NodeEnum::RowExpr(_) => "a row constructor",
         NodeEnum::TableLikeClause(_) => "CREATE TABLE (LIKE ...)",
         NodeEnum::ViewStmt(_) => "CREATE VIEW",
         other => return SqlError::unsupported(name_in_grammar(other)),

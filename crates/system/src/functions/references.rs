@@ -75,12 +75,14 @@ impl Mirror {
 
     fn type_written(&self, text: &str) -> Result<Type, SqlError> {
         let written = syntax::parse_type_name(text)?;
-        let ty = self.type_named(None, &written.name);
-        let ty = if text.ends_with(']') {
-            ty.and_then(Type::array)
-        } else {
-            ty
-        };
+        let ty = self.type_named(written.schema.as_deref(), &written.name);
+        let ty = ty.and_then(|ty| {
+            if written.is_array {
+                ty.array()
+            } else {
+                Some(ty)
+            }
+        });
         ty.ok_or_else(|| absent(SqlState::UNDEFINED_OBJECT, "type", text))
     }
 

@@ -144,7 +144,7 @@ impl Accumulator {
             (State::Count(count), _) => *count = count.saturating_add(1),
             (_, []) => return Err(SqlError::ill_typed()),
             (State::Sum(sum), [value, ..]) => sum.add(value)?,
-(State::Moments(moments), [value, ..]) => moments.merge(Moments::of(value)?)?,
+            (State::Moments(moments), [value, ..]) => moments.merge(Moments::of(value)?)?,
             (State::Least(least), [value, ..]) if least.is_null() || value <= least => {
                 *least = value.clone()
             }
@@ -167,7 +167,7 @@ impl Accumulator {
                 Ok(())
             }
             (State::Sum(sum), State::Sum(more)) => sum.merge(&more),
-(State::Moments(moments), State::Moments(more)) => moments.merge(*more),
+            (State::Moments(moments), State::Moments(more)) => moments.merge(*more),
             (State::Least(_), State::Least(value))
             | (State::Greatest(_), State::Greatest(value))
             | (State::Fold(..), State::Fold(_, value)) => self.add(&[value]),
@@ -185,7 +185,7 @@ impl Accumulator {
         size_of::<Self>()
             + match &self.0 {
                 State::Count(_) => 0,
-State::Moments(_) => size_of::<Moments>(),
+                State::Moments(_) => size_of::<Moments>(),
                 State::Sum(sum) => sum.others.as_ref().map_or(0, Value::size_bytes),
                 State::Least(value) | State::Greatest(value) | State::Fold(_, value) => {
                     value.size_bytes()
@@ -199,10 +199,10 @@ State::Moments(_) => size_of::<Moments>(),
         match &self.0 {
             State::Count(count) => Type::BigInt.narrow((*count).into()),
             State::Sum(sum) => sum.finish(aggregate.function),
-State::Moments(moments) => match aggregate.function {
-AggregateFunction::Spread(spread) => moments.finish(spread),
-_ => Err(SqlError::ill_typed()),
-},
+            State::Moments(moments) => match aggregate.function {
+                AggregateFunction::Spread(spread) => moments.finish(spread),
+                _ => Err(SqlError::ill_typed()),
+            },
             State::Least(value) | State::Greatest(value) | State::Fold(_, value) => {
                 Ok(value.clone())
             }

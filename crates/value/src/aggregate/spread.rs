@@ -16,20 +16,36 @@ pub enum Spread {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Moments {
     Empty,
-    Exact { count: u64, sum: Numeric, squares: Numeric },
+    Exact {
+        count: u64,
+        sum: Numeric,
+        squares: Numeric,
+    },
     /// Subtracting large sums would lose every digit, so these squares are of the distances from
     /// the mean (Youngs and Cramer, 1971).
-    Rounded { count: f64, sum: f64, squares: f64 },
+    Rounded {
+        count: f64,
+        sum: f64,
+        squares: f64,
+    },
 }
 
 impl Moments {
     pub(super) fn of(value: &Value) -> Result<Self, SqlError> {
         Ok(match value {
-            Value::Numeric(sum) => Self::Exact { count: 1, squares: sum.multiply(sum)?, sum: sum.clone() },
+            Value::Numeric(sum) => Self::Exact {
+                count: 1,
+                squares: sum.multiply(sum)?,
+                sum: sum.clone(),
+            },
             Value::Integer(integer) => Self::of(&Numeric::from(i128::from(*integer)).into())?,
             Value::Double(sum) => {
                 let squares = if sum.0.is_finite() { 0.0 } else { f64::NAN };
-                Self::Rounded { count: 1.0, sum: sum.0, squares }
+                Self::Rounded {
+                    count: 1.0,
+                    sum: sum.0,
+                    squares,
+                }
             }
             _ => return Err(SqlError::ill_typed()),
         })
@@ -39,10 +55,33 @@ impl Moments {
         match (&mut *self, other) {
             (_, Self::Empty) => {}
             (Self::Empty, other) => *self = other,
-            (Self::Exact { count, sum, squares }, Self::Exact { count: n, sum: x, squares: xx }) => {
-                (*count, *sum, *squares) = (count.saturating_add(n), sum.add(&x)?, squares.add(&xx)?);
+            (
+                Self::Exact {
+                    count,
+                    sum,
+                    squares,
+                },
+                Self::Exact {
+                    count: n,
+                    sum: x,
+                    squares: xx,
+                },
+            ) => {
+                (*count, *sum, *squares) =
+                    (count.saturating_add(n), sum.add(&x)?, squares.add(&xx)?);
             }
-            (Self::Rounded { count, sum, squares }, Self::Rounded { count: n, sum: x, squares: xx }) => {
+            (
+                Self::Rounded {
+                    count,
+                    sum,
+                    squares,
+                },
+                Self::Rounded {
+                    count: n,
+                    sum: x,
+                    squares: xx,
+                },
+            ) => {
                 let (all, total) = (*count + n, *sum + x);
                 let between = match n {
                     1.0 => (x * all - total).powi(2) / (all * *count),
@@ -58,21 +97,37 @@ impl Moments {
     }
 
     pub(super) fn finish(&self, spread: Spread) -> Result<Value, SqlError> {
-        let lost = u8::from(matches!(spread, Spread::SampleVariance | Spread::SampleDeviation));
-        let is_root = matches!(spread, Spread::PopulationDeviation | Spread::SampleDeviation);
+        let lost = u8::from(matches!(
+            spread,
+            Spread::SampleVariance | Spread::SampleDeviation
+        ));
+        let is_root = matches!(
+            spread,
+            Spread::PopulationDeviation | Spread::SampleDeviation
+        );
         match self {
             Self::Rounded { count, squares, .. } if *count > lost.into() => {
                 let variance = squares / (count - f64::from(lost));
                 Ok(if is_root { variance.sqrt() } else { variance }.into())
             }
-            Self::Exact { count, sum, squares } if *count > lost.into() => {
-                let [count, freedom] = [0, lost].map(|less| Numeric::from(i128::from(*count) - i128::from(less)));
+            Self::Exact {
+                count,
+                sum,
+                squares,
+            } if *count > lost.into() => {
+                let [count, freedom] =
+                    [0, lost].map(|less| Numeric::from(i128::from(*count) - i128::from(less)));
                 let scatter = count.multiply(squares)?.add(&sum.multiply(sum)?.negate())?;
                 if scatter.sign().is_le() {
                     return Ok(scatter.abs().round(0, Rounding::TowardZero)?.into());
                 }
                 let variance = scatter.divide(&count.multiply(&freedom)?)?;
-                Ok(if is_root { variance.root_to(variance.scale())? } else { variance }.into())
+                Ok(if is_root {
+                    variance.root_to(variance.scale())?
+                } else {
+                    variance
+                }
+                .into())
             }
             _ => Ok(Value::Null),
         }

@@ -168,6 +168,10 @@ impl Expr {
         }
     }
 
+    pub fn node_count(&self) -> usize {
+        1 + self.operands().iter().map(Self::node_count).sum::<usize>()
+    }
+
     pub fn depth(&self) -> usize {
         1 + self.operands().iter().map(Self::depth).max().unwrap_or(0)
     }

@@ -27,14 +27,10 @@ enum Node<Constant> {
 
 impl Serialize for Expr {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let mut nodes = serializer.serialize_seq(Some(node_count(self)))?;
+        let mut nodes = serializer.serialize_seq(Some(self.node_count()))?;
         write(self, &mut nodes)?;
         nodes.end()
     }
-}
-
-fn node_count(expr: &Expr) -> usize {
-    1 + expr.operands().iter().map(node_count).sum::<usize>()
 }
 
 fn write<S: SerializeSeq>(expr: &Expr, nodes: &mut S) -> Result<(), S::Error> {

@@ -2,7 +2,7 @@
 
 use super::{Answer, Arguments, Library, strings};
 use crate::AggregateFunction::{Average, Count, Max, Min, SumAsBigInt, SumAsNumeric};
-use crate::{AggregateFunction, Spread, Arithmetic, Array, SqlError, SqlState, Type, Value};
+use crate::{AggregateFunction, Arithmetic, Array, Spread, SqlError, SqlState, Type, Value};
 
 const ORDERED: &str = "int2 int4 int8 numeric float4 float8 text bpchar oid \
     date time timestamp timestamptz interval anyarray anyenum";
@@ -62,18 +62,36 @@ fn define_statistics(library: &mut Library) {
         ("stddev_samp stddev", Spread::SampleDeviation),
     ] {
         let function = AggregateFunction::Spread(spread);
-        library.aggregate(&format!("{names}(T) -> numeric for int2 int4 int8 numeric"), function);
+        library.aggregate(
+            &format!("{names}(T) -> numeric for int2 int4 int8 numeric"),
+            function,
+        );
         library.aggregate(&format!("{names}(float8) -> float8"), function);
     }
     library.collect("mode(anyelement) -> anyelement within group", |rows| {
         let values = ranked(rows);
         let runs = values.chunk_by(|left, right| left == right).rev();
-        Ok(runs.max_by_key(|run| run.len()).map(|run| run[0].clone()).into())
+        Ok(runs
+            .max_by_key(|run| run.len())
+            .map(|run| run[0].clone())
+            .into())
     });
-    library.collect("percentile_disc(float8, anyelement) -> anyelement within group", |rows| percentile(rows, nearest));
-    library.collect("percentile_disc(float8[], anyelement) -> anyarray within group", |rows| percentile(rows, nearest));
-    library.collect("percentile_cont(float8, T) -> T within group for float8 interval", |rows| percentile(rows, between));
-    library.collect("percentile_cont(float8[], T) -> T[] within group for float8 interval", |rows| percentile(rows, between));
+    library.collect(
+        "percentile_disc(float8, anyelement) -> anyelement within group",
+        |rows| percentile(rows, nearest),
+    );
+    library.collect(
+        "percentile_disc(float8[], anyelement) -> anyarray within group",
+        |rows| percentile(rows, nearest),
+    );
+    library.collect(
+        "percentile_cont(float8, T) -> T within group for float8 interval",
+        |rows| percentile(rows, between),
+    );
+    library.collect(
+        "percentile_cont(float8[], T) -> T[] within group for float8 interval",
+        |rows| percentile(rows, between),
+    );
 }
 
 /// The values of `WITHIN GROUP`, without the nulls.
@@ -107,10 +125,19 @@ fn nearest(values: &[&Value], fraction: f64) -> Answer {
 
 fn between(values: &[&Value], fraction: f64) -> Answer {
     let place = fraction * (values.len() - 1) as f64;
-    match (values[place.floor() as usize], values[place.ceil() as usize]) {
+    match (
+        values[place.floor() as usize],
+        values[place.ceil() as usize],
+    ) {
         (exact, _) if place.fract() == 0.0 => Ok(exact.clone()),
-        (Value::Double(low), Value::Double(high)) => Ok((low.0 + place.fract() * (high.0 - low.0)).into()),
-        (Value::Interval(low), Value::Interval(high)) => Ok(high.subtract(*low)?.multiply(place.fract())?.add(*low)?.into()),
+        (Value::Double(low), Value::Double(high)) => {
+            Ok((low.0 + place.fract() * (high.0 - low.0)).into())
+        }
+        (Value::Interval(low), Value::Interval(high)) => Ok(high
+            .subtract(*low)?
+            .multiply(place.fract())?
+            .add(*low)?
+            .into()),
         _ => Err(SqlError::ill_typed()),
     }
 }

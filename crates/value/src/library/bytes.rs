@@ -14,11 +14,21 @@ use crate::{Array, Service, SqlError, Value};
 const BASE64_LINE: usize = 76;
 
 pub(super) fn define(library: &mut Library) {
-    library.function("length octet_length(bytea) -> int4", |a| Ok(a.bytes(0)?.len() as i64));
-    library.function("bit_length(bytea) -> int4", |a| Ok(8 * a.bytes(0)?.len() as i64));
-    library.function("||(bytea, bytea) -> bytea", |a| join(&[a.bytes(0)?, a.bytes(1)?]));
+    library.function("length octet_length(bytea) -> int4", |a| {
+        Ok(a.bytes(0)?.len() as i64)
+    });
+    library.function("bit_length(bytea) -> int4", |a| {
+        Ok(8 * a.bytes(0)?.len() as i64)
+    });
+    library.function("||(bytea, bytea) -> bytea", |a| {
+        join(&[a.bytes(0)?, a.bytes(1)?])
+    });
     library.function("substr substring(bytea, int4, int4?) -> bytea", |a| {
-        Ok(slice(a.bytes(0)?, strings::span(a.integer(1)?, a.optional(2, Arguments::integer)?)?).to_vec())
+        Ok(slice(
+            a.bytes(0)?,
+            strings::span(a.integer(1)?, a.optional(2, Arguments::integer)?)?,
+        )
+        .to_vec())
     });
     library.function("overlay(bytea, bytea, int4, int4?) -> bytea", |a| {
         let (bytes, inset) = (a.bytes(0)?, a.bytes(1)?);
@@ -29,14 +39,24 @@ pub(super) fn define(library: &mut Library) {
         Ok(memchr::memmem::find(a.bytes(0)?, a.bytes(1)?).map_or(0, |offset| offset as i64 + 1))
     });
     library.function("btrim(bytea, bytea) -> bytea", |a| {
-        let (bytes, is_trimmed) = (a.bytes(0)?, a.bytes(1)?.iter().collect::<base::HashSet<_>>());
+        let (bytes, is_trimmed) = (
+            a.bytes(0)?,
+            a.bytes(1)?.iter().collect::<base::HashSet<_>>(),
+        );
         let is_kept = |byte| !is_trimmed.contains(byte);
-        let kept = bytes.iter().position(is_kept).zip(bytes.iter().rposition(is_kept));
+        let kept = bytes
+            .iter()
+            .position(is_kept)
+            .zip(bytes.iter().rposition(is_kept));
         Ok(kept.map_or(Vec::new(), |(first, last)| bytes[first..=last].to_vec()))
     });
-    library.function("get_byte(bytea, int4) -> int4", |a| Ok(i64::from(a.bytes(0)?[offset(a, 1)?])));
+    library.function("get_byte(bytea, int4) -> int4", |a| {
+        Ok(i64::from(a.bytes(0)?[offset(a, 1)?]))
+    });
     library.function("get_bit(bytea, int8) -> int4", |a| {
-        Ok(i64::from(a.bytes(0)?[offset(a, 8)? / 8] >> (offset(a, 8)? % 8) & 1))
+        Ok(i64::from(
+            a.bytes(0)?[offset(a, 8)? / 8] >> (offset(a, 8)? % 8) & 1,
+        ))
     });
     library.function("set_byte(bytea, int4, int4) -> bytea", |a| {
         let mut bytes = a.bytes(0)?.to_vec();
@@ -48,24 +68,48 @@ pub(super) fn define(library: &mut Library) {
 }
 
 fn define_encodings(library: &mut Library) {
-    library.function("encode(bytea, text) -> text", |a| encode(a.bytes(0)?, a.text(1)?));
-    library.function("decode(text, text) -> bytea", |a| decode(a.text(0)?, a.text(1)?));
+    library.function("encode(bytea, text) -> text", |a| {
+        encode(a.bytes(0)?, a.text(1)?)
+    });
+    library.function("decode(text, text) -> bytea", |a| {
+        decode(a.text(0)?, a.text(1)?)
+    });
     library.function("convert_to(text, name) -> bytea", |a| {
         check_encoding(a.text(1)?).and(Ok(Value::from(a.text(0)?.as_bytes())))
     });
     library.function("convert_from(bytea, name) -> text", |a| {
         check_encoding(a.text(1)?).and_then(|()| wire::utf8(a.bytes(0)?).map(Value::from))
     });
-    library.function("to_hex(int4) -> text", |a| Ok(format!("{:x}", a.integer(0)? as i32)));
-    library.function("to_hex(int8) -> text", |a| Ok(format!("{:x}", a.integer(0)?)));
-    library.function("md5(text) -> text", |a| Ok(hex::encode(Md5::digest(a.text(0)?))));
-    library.function("md5(bytea) -> text", |a| Ok(hex::encode(Md5::digest(a.bytes(0)?))));
-    library.function("sha224(bytea) -> bytea", |a| Ok(Sha224::digest(a.bytes(0)?).to_vec()));
-    library.function("sha256(bytea) -> bytea", |a| Ok(Sha256::digest(a.bytes(0)?).to_vec()));
-    library.function("sha384(bytea) -> bytea", |a| Ok(Sha384::digest(a.bytes(0)?).to_vec()));
-    library.function("sha512(bytea) -> bytea", |a| Ok(Sha512::digest(a.bytes(0)?).to_vec()));
-    library.function("hashtext(text) -> int4", |a| Ok(i64::from(jenkins(a.text(0)?.as_bytes(), 0) as i32)));
-    library.function("hashtextextended(text, int8) -> int8", |a| Ok(jenkins(a.text(0)?.as_bytes(), a.integer(1)?)));
+    library.function("to_hex(int4) -> text", |a| {
+        Ok(format!("{:x}", a.integer(0)? as i32))
+    });
+    library.function("to_hex(int8) -> text", |a| {
+        Ok(format!("{:x}", a.integer(0)?))
+    });
+    library.function("md5(text) -> text", |a| {
+        Ok(hex::encode(Md5::digest(a.text(0)?)))
+    });
+    library.function("md5(bytea) -> text", |a| {
+        Ok(hex::encode(Md5::digest(a.bytes(0)?)))
+    });
+    library.function("sha224(bytea) -> bytea", |a| {
+        Ok(Sha224::digest(a.bytes(0)?).to_vec())
+    });
+    library.function("sha256(bytea) -> bytea", |a| {
+        Ok(Sha256::digest(a.bytes(0)?).to_vec())
+    });
+    library.function("sha384(bytea) -> bytea", |a| {
+        Ok(Sha384::digest(a.bytes(0)?).to_vec())
+    });
+    library.function("sha512(bytea) -> bytea", |a| {
+        Ok(Sha512::digest(a.bytes(0)?).to_vec())
+    });
+    library.function("hashtext(text) -> int4", |a| {
+        Ok(i64::from(jenkins(a.text(0)?.as_bytes(), 0) as i32))
+    });
+    library.function("hashtextextended(text, int8) -> int8", |a| {
+        Ok(jenkins(a.text(0)?.as_bytes(), a.integer(1)?))
+    });
 }
 
 fn join(pieces: &[&[u8]]) -> Answer<Vec<u8>> {
@@ -84,7 +128,9 @@ fn offset(a: &Arguments<'_>, units: i64) -> Answer<usize> {
     if (0..=last).contains(&index) {
         return Ok(index as usize);
     }
-    Err(Array::bad_subscript(&format!("index {index} out of valid range, 0..{last}")))
+    Err(Array::bad_subscript(&format!(
+        "index {index} out of valid range, 0..{last}"
+    )))
 }
 
 fn encode(bytes: &[u8], format: &str) -> Answer<String> {
@@ -94,7 +140,14 @@ fn encode(bytes: &[u8], format: &str) -> Answer<String> {
         1..0x80 => char::from(*byte).to_string(),
         _ => format!("\\{byte:03o}"),
     };
-    let line = |bytes: &[u8]| BASE64.encode(bytes) + if bytes.len() == BASE64_LINE / 4 * 3 { "\n" } else { "" };
+    let line = |bytes: &[u8]| {
+        BASE64.encode(bytes)
+            + if bytes.len() == BASE64_LINE / 4 * 3 {
+                "\n"
+            } else {
+                ""
+            }
+    };
     match format.to_ascii_lowercase().as_str() {
         "hex" => Ok(hex::encode(bytes)),
         "escape" => Ok(bytes.iter().map(escape).collect()),
@@ -112,7 +165,10 @@ fn decode(text: &str, format: &str) -> Answer<Vec<u8>> {
             let config = GeneralPurposeConfig::new().with_decode_allow_trailing_bits(true);
             let decoded = GeneralPurpose::new(&base64::alphabet::STANDARD, config)
                 .decode(text.replace([' ', '\t', '\n', '\r'], ""));
-            decoded.map_err(|error| SqlError::invalid_parameter("invalid base64 sequence").with_detail(error.to_string()))
+            decoded.map_err(|error| {
+                SqlError::invalid_parameter("invalid base64 sequence")
+                    .with_detail(error.to_string())
+            })
         }
         _ => Err(unknown_format(format)),
     }
@@ -133,7 +189,10 @@ fn check_encoding(name: &str) -> Answer<()> {
 /// with it, and may have stored them.
 fn jenkins(bytes: &[u8], seed: i64) -> i64 {
     let absorb = |state: &mut [u32; 3], words: [u32; 3]| {
-        state.iter_mut().zip(words).for_each(|(part, word)| *part = part.wrapping_add(word));
+        state
+            .iter_mut()
+            .zip(words)
+            .for_each(|(part, word)| *part = part.wrapping_add(word));
     };
     let mix = |state: &mut [u32; 3]| {
         for (step, distance) in [4, 6, 8, 16, 19, 4].into_iter().enumerate() {
@@ -142,7 +201,8 @@ fn jenkins(bytes: &[u8], seed: i64) -> i64 {
             state[z] = state[z].wrapping_add(state[y]);
         }
     };
-    let words = |block: &[u8; 12]| [0, 1, 2].map(|index| u32::from_le_bytes(block.as_chunks().0[index]));
+    let words =
+        |block: &[u8; 12]| [0, 1, 2].map(|index| u32::from_le_bytes(block.as_chunks().0[index]));
     let mut state = [(0x9e37_79b9_u32 + 3_923_095).wrapping_add(bytes.len() as u32); 3];
     if seed != 0 {
         absorb(&mut state, [(seed >> 32) as u32, seed as u32, 0]);

@@ -7,16 +7,30 @@ use crate::{Array, Expr, Function, Operation, SqlError, SqlState, Type, Value};
 const NEED_LABELS: [&str; 3] = ["enum_first", "enum_last", "enum_range"];
 
 pub(super) fn define(library: &mut Library) {
-    library.function("enum_in(any, anyarray, name) -> anyelement", |a| match &a[0] {
-        Value::Array(names) => Ok(names.map(a.returns, |name| look_up(a, name))?.into()),
-        name => look_up(a, name),
+    library.function("enum_in(any, anyarray, name) -> anyelement", |a| {
+        match &a[0] {
+            Value::Array(names) => Ok(names.map(a.returns, |name| look_up(a, name))?.into()),
+            name => look_up(a, name),
+        }
     });
-    library.lenient("enum_first(anyenum) -> anyenum", |a| Ok(a.array(1)?.elements().first().cloned()));
-    library.lenient("enum_last(anyenum) -> anyenum", |a| Ok(a.array(1)?.elements().last().cloned()));
+    library.lenient("enum_first(anyenum) -> anyenum", |a| {
+        Ok(a.array(1)?.elements().first().cloned())
+    });
+    library.lenient("enum_last(anyenum) -> anyenum", |a| {
+        Ok(a.array(1)?.elements().last().cloned())
+    });
     library.lenient("enum_range(anyenum) -> anyarray", |a| a.array(1).cloned());
     library.lenient("enum_range(anyenum, anyenum) -> anyarray", |a| {
         let is_within = |label: &&Value| **label >= a[0] && (a[1].is_null() || **label <= a[1]);
-        Array::list(a.returns, a.array(2)?.elements().iter().filter(is_within).cloned().collect())
+        Array::list(
+            a.returns,
+            a.array(2)?
+                .elements()
+                .iter()
+                .filter(is_within)
+                .cloned()
+                .collect(),
+        )
     });
 }
 
@@ -25,10 +39,15 @@ fn look_up(a: &Arguments<'_>, name: &Value) -> Answer {
         return Ok(name.clone());
     };
     let is_named = |label: &&Value| matches!(label, Value::Label(it) if *it.name == *name);
-    a.array(1)?.elements().iter().find(is_named).cloned().ok_or_else(|| {
-        let message = format!("invalid input value for enum {}: \"{name}\"", a[2]);
-        SqlError::new(SqlState::INVALID_TEXT_REPRESENTATION, message)
-    })
+    a.array(1)?
+        .elements()
+        .iter()
+        .find(is_named)
+        .cloned()
+        .ok_or_else(|| {
+            let message = format!("invalid input value for enum {}: \"{name}\"", a[2]);
+            SqlError::new(SqlState::INVALID_TEXT_REPRESENTATION, message)
+        })
 }
 
 impl Function {
@@ -41,6 +60,13 @@ impl Expr {
     /// Turns text, or an array of it, into `ty`: the enum called `name`, or an array of it.
     pub fn enum_from_text(self, ty: Type, name: &str, labels: Array) -> Self {
         let operation = Operation::Function(Function::named("enum_in")[0], ty);
-        Self::Apply(operation, vec![self, Self::Constant(labels.into()), Self::Constant(name.into())])
+        Self::Apply(
+            operation,
+            vec![
+                self,
+                Self::Constant(labels.into()),
+                Self::Constant(name.into()),
+            ],
+        )
     }
 }

@@ -1,21 +1,43 @@
 //! `format` and the quoting functions.
 
 use super::{Answer, Arguments, Library, check_size, strings};
-use crate::identifier::{quote, quote_literal};
+use crate::identifier::quote;
 use crate::wire::{self, split_digits};
 use crate::{SqlError, SqlState, Type, Value};
 
 pub(super) fn define(library: &mut Library) {
-    library.lenient("format(text, printed...?) -> text", |a| a.optional(0, |a, _| format(a.text(0)?, &a[1..])));
-    library.function("quote_ident(text) -> text", |a| Ok(quote(a.text(0)?).into_owned()));
-    library.function("quote_literal(T) -> text with zone for text anyelement", |a| Ok(quote_literal(&as_text(a)?)));
-    library.lenient("quote_nullable(T) -> text with zone for text anyelement", |a| {
-        Ok(a.optional(0, |a, _| as_text(a))?.map_or("NULL".to_owned(), |it| quote_literal(&it)))
+    library.lenient("format(text, printed...?) -> text", |a| {
+        a.optional(0, |a, _| format(a.text(0)?, &a[1..]))
     });
-    library.function("int4(char) -> int4", |a| Ok(i64::from(wire::byte_of_char(a.text(0)?).cast_signed())));
+    library.function("quote_ident(text) -> text", |a| {
+        Ok(quote(a.text(0)?).into_owned())
+    });
+    library.function(
+        "quote_literal(T) -> text with zone for text anyelement",
+        |a| Ok(quote_literal(&as_text(a)?)),
+    );
+    library.lenient(
+        "quote_nullable(T) -> text with zone for text anyelement",
+        |a| {
+            Ok(a.optional(0, |a, _| as_text(a))?
+                .map_or("NULL".to_owned(), |it| quote_literal(&it)))
+        },
+    );
+    library.function("int4(char) -> int4", |a| {
+        Ok(i64::from(wire::byte_of_char(a.text(0)?).cast_signed()))
+    });
     library.function("int4(oid) -> int4", |a| Ok(i64::from(a.integer(0)? as i32)));
-    library.function("oid(T) -> oid for int2 int4", |a| Ok(i64::from(a.integer(0)? as u32)));
-    library.function("pg_size_pretty(int8) -> text", |a| Ok(size_pretty(a.integer(0)?)));
+    library.function("oid(T) -> oid for int2 int4", |a| {
+        Ok(i64::from(a.integer(0)? as u32))
+    });
+}
+
+fn quote_literal(text: &str) -> String {
+    let prefix = if text.contains('\\') { "E" } else { "" };
+    format!(
+        "{prefix}'{}'",
+        text.replace('\\', "\\\\").replace('\'', "''")
+    )
 }
 
 fn as_text(a: &Arguments<'_>) -> Answer<String> {
@@ -27,7 +49,9 @@ fn format(mut template: &str, values: &[Value]) -> Answer<String> {
     let (mut output, mut next) = (String::new(), 0);
     let mut take = |position: Option<usize>| {
         next = position.unwrap_or(next + 1);
-        values.get(next - 1).ok_or_else(|| SqlError::invalid_parameter("too few arguments for format()"))
+        values
+            .get(next - 1)
+            .ok_or_else(|| SqlError::invalid_parameter("too few arguments for format()"))
     };
     while let Some((plain, mut rest)) = template.split_once('%') {
         output += plain;
@@ -42,7 +66,11 @@ fn format(mut template: &str, values: &[Value]) -> Answer<String> {
             Some(after) => {
                 rest = after;
                 let given = take(take_position(&mut rest)?)?;
-                if given.is_null() { 0 } else { width(&given.to_string())? }
+                if given.is_null() {
+                    0
+                } else {
+                    width(&given.to_string())?
+                }
             }
             None => {
                 let digits;
@@ -55,7 +83,11 @@ fn format(mut template: &str, values: &[Value]) -> Answer<String> {
         let blanks = usize::try_from(width.abs() - strings::length(&text)).unwrap_or(0);
         check_size(output.len() + text.len() + blanks)?;
         let blanks = " ".repeat(blanks);
-        output += &if is_left || width < 0 { text + &blanks } else { blanks + &text };
+        output += &if is_left || width < 0 {
+            text + &blanks
+        } else {
+            blanks + &text
+        };
         template = characters.as_str();
     }
     Ok(output + template)
@@ -68,20 +100,26 @@ fn take_position(rest: &mut &str) -> Answer<Option<usize>> {
     };
     *rest = after;
     match width(digits)? {
-        0 => Err(SqlError::invalid_parameter("format specifies argument 0, but arguments are numbered from 1")),
+        0 => Err(SqlError::invalid_parameter(
+            "format specifies argument 0, but arguments are numbered from 1",
+        )),
         position => Ok(Some(position as usize)),
     }
 }
 
 fn width(text: &str) -> Answer<i64> {
-    wire::parse(Type::Integer, text)?.as_integer().ok_or_else(SqlError::ill_typed)
+    wire::parse(Type::Integer, text)?
+        .as_integer()
+        .ok_or_else(SqlError::ill_typed)
 }
 
 fn convert<'a>(kind: Option<char>, take: impl FnOnce() -> Answer<&'a Value>) -> Answer<String> {
     let Some(kind @ ('s' | 'I' | 'L')) = kind else {
         let unknown = |kind| format!("unrecognized format() type specifier \"{kind}\"");
         let message = kind.map_or("unterminated format() type specifier".to_owned(), unknown);
-        return Err(SqlError::invalid_parameter(message).with_hint("For a single \"%\" use \"%%\"."));
+        return Err(
+            SqlError::invalid_parameter(message).with_hint("For a single \"%\" use \"%%\".")
+        );
     };
     Ok(match (kind, take()?) {
         ('s', Value::Null) => String::new(),
@@ -94,17 +132,4 @@ fn convert<'a>(kind: Option<char>, take: impl FnOnce() -> Answer<&'a Value>) -> 
         }
         (_, value) => quote(&value.to_string()).into_owned(),
     })
-}
-
-/// In the largest unit of which it is ten or more.
-fn size_pretty(bytes: i64) -> String {
-    const LIMIT: i64 = 10 << 10;
-    if (-LIMIT + 1..LIMIT).contains(&bytes) {
-        return format!("{bytes} bytes");
-    }
-    let (mut halves, mut units) = (bytes / 512, &["kB", "MB", "GB", "TB", "PB"][..]);
-    while halves.abs() >= 2 * LIMIT - 1 && units.len() > 1 {
-        (halves, units) = (halves / 1024, &units[1..]);
-    }
-    format!("{} {}", (halves + halves.signum()) / 2, units[0])
 }

@@ -15,50 +15,82 @@ const MAX_FACTORIAL: i64 = 32_177;
 pub(super) fn define(library: &mut Library) {
     define_powers(library);
     define_angles(library);
-    library.function("gcd(T, T) -> T for int4 int8", |a| a.returns.narrow(gcd(a.integer(0)?, a.integer(1)?)));
+    library.function("gcd(T, T) -> T for int4 int8", |a| {
+        a.returns.narrow(gcd(a.integer(0)?, a.integer(1)?))
+    });
     library.function("lcm(T, T) -> T for int4 int8", |a| {
         let (left, right) = (a.integer(0)?, a.integer(1)?);
         let product = (i128::from(left) * i128::from(right)).abs();
-        a.returns.narrow(product.checked_div(gcd(left, right)).unwrap_or(0))
+        a.returns
+            .narrow(product.checked_div(gcd(left, right)).unwrap_or(0))
     });
     library.function("factorial(int8) -> numeric", |a| factorial(a.integer(0)?));
-    library.function("min_scale(numeric) -> int4", |a| Ok(i64::from(least_scale(a.numeric(0)?))));
+    library.function("min_scale(numeric) -> int4", |a| {
+        Ok(i64::from(least_scale(a.numeric(0)?)))
+    });
     library.function("trim_scale(numeric) -> numeric", |a| {
-        a.numeric(0)?.round(least_scale(a.numeric(0)?), Rounding::TowardZero)
+        a.numeric(0)?
+            .round(least_scale(a.numeric(0)?), Rounding::TowardZero)
     });
-    library.function("width_bucket(numeric, numeric, numeric, int4) -> int4", |a| {
-        width_bucket(a, |count| {
-            let from_start = |index| a.numeric(index)?.add(&a.numeric(1)?.negate());
-            let scaled = from_start(0)?.multiply(&i128::from(count).into())?;
-            Ok(scaled.divide_to(&from_start(2)?, 0, Rounding::Floor)?.to_integer().unwrap_or(0))
-        })
-    });
+    library.function(
+        "width_bucket(numeric, numeric, numeric, int4) -> int4",
+        |a| {
+            width_bucket(a, |count| {
+                let from_start = |index| a.numeric(index)?.add(&a.numeric(1)?.negate());
+                let scaled = from_start(0)?.multiply(&i128::from(count).into())?;
+                Ok(scaled
+                    .divide_to(&from_start(2)?, 0, Rounding::Floor)?
+                    .to_integer()
+                    .unwrap_or(0))
+            })
+        },
+    );
     library.function("width_bucket(float8, float8, float8, int4) -> int4", |a| {
         let (value, start, end) = (a.double(0)?, a.double(1)?, a.double(2)?);
         if value.is_nan() || !start.is_finite() || !end.is_finite() {
-            return Err(bad_buckets("the operand cannot be NaN, and the bounds must be finite"));
+            return Err(bad_buckets(
+                "the operand cannot be NaN, and the bounds must be finite",
+            ));
         }
-        width_bucket(a, |count| Ok((count as f64 * (value - start) / (end - start)) as i128))
+        width_bucket(a, |count| {
+            Ok((count as f64 * (value - start) / (end - start)) as i128)
+        })
     });
     library.service("random() -> float8", Service::Random);
 }
 
 fn define_powers(library: &mut Library) {
     library.function("sqrt(numeric) -> numeric", |a| a.numeric(0)?.root());
-    library.function("^ pow power(numeric, numeric) -> numeric", |a| a.numeric(0)?.power(a.numeric(1)?));
+    library.function("^ pow power(numeric, numeric) -> numeric", |a| {
+        a.numeric(0)?.power(a.numeric(1)?)
+    });
     library.function("exp(numeric) -> numeric", |a| a.numeric(0)?.exp());
     library.function("ln(numeric) -> numeric", |a| a.numeric(0)?.ln());
-    library.function("log log10(numeric) -> numeric", |a| a.numeric(0)?.log(&10.into()));
-    library.function("log(numeric, numeric) -> numeric", |a| a.numeric(1)?.log(a.numeric(0)?));
+    library.function("log log10(numeric) -> numeric", |a| {
+        a.numeric(0)?.log(&10.into())
+    });
+    library.function("log(numeric, numeric) -> numeric", |a| {
+        a.numeric(1)?.log(a.numeric(0)?)
+    });
     library.function("|/ sqrt(float8) -> float8", |a| match a.double(0)? {
-        ..0.0 => Err(SqlError::bad_power("cannot take square root of a negative number")),
+        ..0.0 => Err(SqlError::bad_power(
+            "cannot take square root of a negative number",
+        )),
         number => Ok(number.sqrt()),
     });
-    library.function("||/ cbrt(float8) -> float8", |a| Ok(libm::cbrt(a.double(0)?)));
-    library.function("^ pow power(float8, float8) -> float8", |a| power(a.double(0)?, a.double(1)?));
+    library.function("||/ cbrt(float8) -> float8", |a| {
+        Ok(libm::cbrt(a.double(0)?))
+    });
+    library.function("^ pow power(float8, float8) -> float8", |a| {
+        power(a.double(0)?, a.double(1)?)
+    });
     library.function("exp(float8) -> float8", |a| {
         let exponent = a.double(0)?;
-        float::checked(libm::exp(exponent), exponent.is_infinite(), exponent.is_infinite())
+        float::checked(
+            libm::exp(exponent),
+            exponent.is_infinite(),
+            exponent.is_infinite(),
+        )
     });
     library.function("ln(float8) -> float8", |a| logarithm(a, libm::log));
     library.function("log log10(float8) -> float8", |a| logarithm(a, libm::log10));
@@ -67,11 +99,14 @@ fn define_powers(library: &mut Library) {
 fn define_angles(library: &mut Library) {
     const ANY: f64 = f64::INFINITY;
     let mut define = |name: &str, function: fn(f64) -> f64, least: f64, most: f64| {
-        library.function(&format!("{name}(float8) -> float8"), move |a| match a.double(0)? {
-            number if number < least || number > most => {
-                Err(SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, "input is out of range"))
+        library.function(&format!("{name}(float8) -> float8"), move |a| {
+            match a.double(0)? {
+                number if number < least || number > most => Err(SqlError::new(
+                    SqlState::NUMERIC_VALUE_OUT_OF_RANGE,
+                    "input is out of range",
+                )),
+                number => Ok(function(number)),
             }
-            number => Ok(function(number)),
         });
     };
     define("sin", libm::sin, f64::MIN, f64::MAX);
@@ -88,9 +123,15 @@ fn define_angles(library: &mut Library) {
     define("acosh", libm::acosh, 1.0, ANY);
     define("atanh", libm::atanh, -1.0, 1.0);
     let scaled = |angle: f64, result| float::checked(result, angle.is_infinite(), angle == 0.0);
-    library.function("degrees(float8) -> float8", move |a| scaled(a.double(0)?, a.double(0)? / (PI / 180.0)));
-    library.function("radians(float8) -> float8", move |a| scaled(a.double(0)?, a.double(0)? * (PI / 180.0)));
-    library.function("atan2(float8, float8) -> float8", |a| Ok(libm::atan2(a.double(0)?, a.double(1)?)));
+    library.function("degrees(float8) -> float8", move |a| {
+        scaled(a.double(0)?, a.double(0)? / (PI / 180.0))
+    });
+    library.function("radians(float8) -> float8", move |a| {
+        scaled(a.double(0)?, a.double(0)? * (PI / 180.0))
+    });
+    library.function("atan2(float8, float8) -> float8", |a| {
+        Ok(libm::atan2(a.double(0)?, a.double(1)?))
+    });
     library.function("pi() -> float8", |_| Ok(PI));
 }
 
@@ -99,9 +140,17 @@ fn sign(number: f64) -> Ordering {
 }
 
 fn power(base: f64, exponent: f64) -> Answer<f64> {
-    SqlError::check_power(sign(base), sign(exponent), exponent.is_nan() || exponent.floor() == exponent)?;
+    SqlError::check_power(
+        sign(base),
+        sign(exponent),
+        exponent.is_nan() || exponent.floor() == exponent,
+    )?;
     let is_endless = base.is_infinite() || exponent.is_infinite();
-    float::checked(libm::pow(base, exponent), is_endless, is_endless || base == 0.0)
+    float::checked(
+        libm::pow(base, exponent),
+        is_endless,
+        is_endless || base == 0.0,
+    )
 }
 
 fn logarithm(a: &Arguments<'_>, function: fn(f64) -> f64) -> Answer<f64> {
@@ -128,7 +177,11 @@ fn factorial(count: i64) -> Answer<Numeric> {
 
 fn least_scale(numeric: &Numeric) -> i32 {
     let scientific = numeric.to_scientific();
-    if scientific.sign.is_eq() { 0 } else { (scientific.digits.len() as i32 - scientific.exponent).max(0) }
+    if scientific.sign.is_eq() {
+        0
+    } else {
+        (scientific.digits.len() as i32 - scientific.exponent).max(0)
+    }
 }
 
 /// `passed` says how many whole buckets lie before a value that is between the bounds.
@@ -144,5 +197,8 @@ fn width_bucket(a: &Arguments<'_>, passed: impl Fn(i64) -> Answer<i128>) -> Answ
 }
 
 fn bad_buckets(message: &str) -> SqlError {
-    SqlError::new(SqlState::INVALID_ARGUMENT_FOR_WIDTH_BUCKET_FUNCTION, message)
+    SqlError::new(
+        SqlState::INVALID_ARGUMENT_FOR_WIDTH_BUCKET_FUNCTION,
+        message,
+    )
 }

@@ -9,22 +9,22 @@
 
 mod aggregates;
 mod arguments;
-mod catalog;
 mod arrays;
 mod bytes;
+mod catalog;
 mod comparisons;
-mod enums;
-mod formatting;
-mod mathematics;
-mod pictures;
-mod regex;
-mod sets;
 pub(crate) mod declaration;
 mod documents;
+mod enums;
+mod formatting;
 mod function;
 mod like;
+mod mathematics;
 mod numbers;
+mod pictures;
+mod regex;
 mod sequences;
+mod sets;
 mod strings;
 mod times;
 

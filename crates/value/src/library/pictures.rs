@@ -7,7 +7,9 @@ use crate::numeric::Rounding;
 use crate::{Numeric, SqlError, SqlState, Type};
 
 pub(super) fn define(library: &mut Library) {
-    library.function("to_char(numeric, text) -> text", |a| Picture::parse(a.text(1)?)?.write(a.numeric(0)?));
+    library.function("to_char(numeric, text) -> text", |a| {
+        Picture::parse(a.text(1)?)?.write(a.numeric(0)?)
+    });
     library.function("to_char(T, text) -> text for int4 int8", |a| {
         Picture::parse(a.text(1)?)?.write(&i128::from(a.integer(0)?).into())
     });
@@ -16,7 +18,9 @@ pub(super) fn define(library: &mut Library) {
             Picture::parse(a.text(1)?)?.write_float(a.double(0)?, digits as usize)
         });
     }
-    library.function("to_number(text, text) -> numeric", |a| Picture::parse(a.text(1)?)?.read(a.text(0)?));
+    library.function("to_number(text, text) -> numeric", |a| {
+        Picture::parse(a.text(1)?)?.read(a.text(0)?)
+    });
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -69,13 +73,24 @@ impl Part {
 impl Picture {
     fn parse(mut text: &str) -> Answer<Self> {
         if text.len() > MAX_PICTURE_BYTES {
-            return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "number format is too long"));
+            return Err(SqlError::new(
+                SqlState::PROGRAM_LIMIT_EXCEEDED,
+                "number format is too long",
+            ));
         }
         let (mut parts, mut is_quoted) = (Vec::new(), false);
         while let Some(first) = text.chars().next() {
-            let starts = |word: &str| !is_quoted && (text.starts_with(word) || text.starts_with(&word.to_ascii_lowercase()));
-            if let Some(word) = ["V", "RN", "TH", "EEEE", "B", "C"].into_iter().find(|it| starts(it)) {
-                return Err(SqlError::unsupported(format!("\"{word}\" in a number format")));
+            let starts = |word: &str| {
+                !is_quoted
+                    && (text.starts_with(word) || text.starts_with(&word.to_ascii_lowercase()))
+            };
+            if let Some(word) = ["V", "RN", "TH", "EEEE", "B", "C"]
+                .into_iter()
+                .find(|it| starts(it))
+            {
+                return Err(SqlError::unsupported(format!(
+                    "\"{word}\" in a number format"
+                )));
             }
             let (length, part) = match (KEYWORDS.iter().find(|(word, _)| starts(word)), first) {
                 (Some((word, part)), _) => (word.len(), Some(*part)),
@@ -88,10 +103,25 @@ impl Picture {
             text = &text[length..];
         }
         let digits = |parts: &[Part]| parts.iter().filter(|part| part.is_digit()).count();
-        match parts.split(|part| *part == Part::Point).map(digits).collect::<Vec<_>>()[..] {
-            [whole] => Ok(Self { parts, whole, places: 0 }),
-            [whole, places] => Ok(Self { parts, whole, places }),
-            _ => Err(SqlError::new(SqlState::SYNTAX_ERROR, "multiple decimal points")),
+        match parts
+            .split(|part| *part == Part::Point)
+            .map(digits)
+            .collect::<Vec<_>>()[..]
+        {
+            [whole] => Ok(Self {
+                parts,
+                whole,
+                places: 0,
+            }),
+            [whole, places] => Ok(Self {
+                parts,
+                whole,
+                places,
+            }),
+            _ => Err(SqlError::new(
+                SqlState::SYNTAX_ERROR,
+                "multiple decimal points",
+            )),
         }
     }
 
@@ -101,9 +131,14 @@ impl Picture {
 
     /// Places beyond the digits that the type is sure of are left out.
     fn write_float(mut self, number: f64, sure_digits: usize) -> Answer<String> {
-        let places = self.places.min(sure_digits.saturating_sub(format!("{:.0}", number.abs()).len()));
+        let places = self
+            .places
+            .min(sure_digits.saturating_sub(format!("{:.0}", number.abs()).len()));
         for _ in places..self.places {
-            self.parts.iter().rposition(|part| part.is_digit()).map(|last| self.parts.remove(last));
+            self.parts
+                .iter()
+                .rposition(|part| part.is_digit())
+                .map(|last| self.parts.remove(last));
         }
         if places == 0 && self.places > 0 {
             self.parts.retain(|part| *part != Part::Point);
@@ -116,17 +151,28 @@ impl Picture {
     fn digits(&self, rounded: &Numeric) -> Vec<Option<char>> {
         let text = rounded.abs().to_string();
         let (whole, fraction) = text.split_once('.').unwrap_or((&text, ""));
-        let whole = if self.places > 0 { whole.trim_start_matches('0') } else { whole };
+        let whole = if self.places > 0 {
+            whole.trim_start_matches('0')
+        } else {
+            whole
+        };
         let Some(blanks) = self.whole.checked_sub(whole.len()) else {
             return vec![Some('#'); self.whole + self.places];
         };
         let parts: Vec<_> = self.parts.iter().filter(|part| part.is_digit()).collect();
-        let first_zero = parts.iter().position(|part| **part == Part::Zero).unwrap_or(usize::MAX);
+        let first_zero = parts
+            .iter()
+            .position(|part| **part == Part::Zero)
+            .unwrap_or(usize::MAX);
         let padding = (0..blanks).map(|index| (index >= first_zero).then_some('0'));
-        let mut digits: Vec<_> = padding.chain(whole.chars().chain(fraction.chars()).map(Some)).collect();
+        let mut digits: Vec<_> = padding
+            .chain(whole.chars().chain(fraction.chars()).map(Some))
+            .collect();
         if self.has(Part::Fill) {
             let fraction = digits.iter_mut().zip(parts).skip(self.whole).rev();
-            fraction.take_while(|(digit, part)| **digit == Some('0') && **part == Part::Nine).for_each(|it| *it.0 = None);
+            fraction
+                .take_while(|(digit, part)| **digit == Some('0') && **part == Part::Nine)
+                .for_each(|it| *it.0 = None);
             if self.whole > 0 && digits.iter().all(Option::is_none) {
                 digits[self.whole - 1] = Some('0');
             }
@@ -140,7 +186,13 @@ impl Picture {
         let sign = if is_negative { "-" } else { "+" };
         let anchor = self.parts.iter().position(|part| *part == Part::Anchored);
         match anchor {
-            _ if self.parts.iter().any(|part| matches!(part, Part::Sign('-', _))) => ("", ""),
+            _ if self
+                .parts
+                .iter()
+                .any(|part| matches!(part, Part::Sign('-', _))) =>
+            {
+                ("", "")
+            }
             Some(at) if self.parts[at..].iter().any(|part| part.is_digit()) => (sign, ""),
             Some(_) => ("", sign),
             None if self.has(Part::Brackets) && is_negative => ("<", ">"),
@@ -153,15 +205,21 @@ impl Picture {
         let rounded = number.round(self.places as i32, Rounding::HalfAwayFromZero)?;
         let is_negative = rounded.sign().is_lt();
         let (before, after) = self.signs(is_negative);
-        let last = self.parts.iter().rposition(|part| part.is_digit() || *part == Part::Point);
-        let (mut digits, mut output, mut has_begun) = (self.digits(&rounded).into_iter(), String::new(), false);
+        let last = self
+            .parts
+            .iter()
+            .rposition(|part| part.is_digit() || *part == Part::Point);
+        let (mut digits, mut output, mut has_begun) =
+            (self.digits(&rounded).into_iter(), String::new(), false);
         for (index, part) in self.parts.iter().enumerate() {
             let shown = match *part {
                 Part::Nine | Part::Zero => digits.next().flatten(),
                 Part::Point => Some('.'),
                 Part::Comma => has_begun.then_some(','),
                 Part::Currency => Some(' '),
-                Part::Sign(minus, plus) => Some(if is_negative { minus } else { plus }).filter(|it| *it != ' '),
+                Part::Sign(minus, plus) => {
+                    Some(if is_negative { minus } else { plus }).filter(|it| *it != ' ')
+                }
                 Part::Literal(character) => Some(character),
                 Part::Anchored | Part::Brackets | Part::Fill => continue,
             };
@@ -178,13 +236,16 @@ impl Picture {
 
     /// Each part of the picture takes a character, whether or not that is a digit.
     fn read(&self, text: &str) -> Answer<Option<Numeric>> {
-        let (mut rest, mut digits, mut is_negative) = (text.chars().peekable(), String::new(), false);
+        let (mut rest, mut digits, mut is_negative) =
+            (text.chars().peekable(), String::new(), false);
         for part in &self.parts {
             match part {
                 Part::Nine | Part::Zero | Part::Point => {
                     rest.next_if_eq(&' ');
                     if digits.is_empty() {
-                        is_negative |= rest.next_if(|it| "+-<".contains(*it)).is_some_and(|it| it != '+');
+                        is_negative |= rest
+                            .next_if(|it| "+-<".contains(*it))
+                            .is_some_and(|it| it != '+');
                     }
                     let places = digits.split_once('.').map(|(_, fraction)| fraction.len());
                     digits.extend(rest.next().filter(|it| match it {
@@ -195,7 +256,8 @@ impl Picture {
                 }
                 Part::Comma => _ = rest.next_if_eq(&','),
                 Part::Currency | Part::Sign(..) => {
-                    is_negative |= rest.next_if(|it| !it.is_ascii_digit() && !".,".contains(*it)) == Some('-');
+                    is_negative |=
+                        rest.next_if(|it| !it.is_ascii_digit() && !".,".contains(*it)) == Some('-');
                 }
                 Part::Literal(_) => _ = rest.next(),
                 Part::Anchored | Part::Brackets | Part::Fill => {}
@@ -204,10 +266,19 @@ impl Picture {
         if self.parts.is_empty() {
             return Ok(None);
         }
-        let magnitude: Numeric = digits.parse().map_err(|_| Type::Numeric.invalid_syntax(" "))?;
+        let magnitude: Numeric = digits
+            .parse()
+            .map_err(|_| Type::Numeric.invalid_syntax(" "))?;
         if magnitude.to_scientific().exponent > self.whole as i32 && magnitude.sign().is_ne() {
-            return Err(SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, "numeric field overflow"));
+            return Err(SqlError::new(
+                SqlState::NUMERIC_VALUE_OUT_OF_RANGE,
+                "numeric field overflow",
+            ));
         }
-        Ok(Some(if is_negative { magnitude.negate() } else { magnitude }))
+        Ok(Some(if is_negative {
+            magnitude.negate()
+        } else {
+            magnitude
+        }))
     }
 }

@@ -8,7 +8,10 @@ use std::f64::consts::{LN_10, LOG10_E};
 
 use num_bigint::BigInt;
 
-use super::{GROUP_DIGITS, MAX_QUOTIENT_SCALE, MAX_WHOLE_DIGITS, Numeric, QUOTIENT_DIGITS, Rounding, overflow};
+use super::{
+    GROUP_DIGITS, MAX_QUOTIENT_SCALE, MAX_WHOLE_DIGITS, Numeric, QUOTIENT_DIGITS, Rounding,
+    overflow,
+};
 use crate::{SqlError, SqlState};
 
 const SPARE_PLACES: i32 = 30;
@@ -23,7 +26,9 @@ impl Numeric {
 
     pub(crate) fn root_to(&self, scale: i32) -> Result<Self, SqlError> {
         if self.sign().is_lt() {
-            return Err(SqlError::bad_power("cannot take square root of a negative number"));
+            return Err(SqlError::bad_power(
+                "cannot take square root of a negative number",
+            ));
         }
         Fixed(scale + 1).rounded(Fixed(2 * (scale + 1)).of(self).sqrt(), scale)
     }
@@ -49,9 +54,14 @@ impl Numeric {
     pub(crate) fn power(&self, exponent: &Self) -> Result<Self, SqlError> {
         let is_whole = exponent.round(0, Rounding::TowardZero)? == *exponent;
         SqlError::check_power(self.sign(), exponent.sign(), is_whole)?;
-        let small = exponent.to_integer().filter(|_| is_whole).and_then(|it| i32::try_from(it).ok());
+        let small = exponent
+            .to_integer()
+            .filter(|_| is_whole)
+            .and_then(|it| i32::try_from(it).ok());
         let whole_scale = scale_for(0, &[self]);
-        let exact_digits = |count: &i32| i64::from(self.coefficient.digit_count().max(self.scale)) * i64::from(*count).abs();
+        let exact_digits = |count: &i32| {
+            i64::from(self.coefficient.digit_count().max(self.scale)) * i64::from(*count).abs()
+        };
         if let Some(count) = small.filter(|it| exact_digits(it) <= MAX_WHOLE_DIGITS.into()) {
             let exact = Self {
                 coefficient: self.coefficient.big().pow(count.unsigned_abs()).into(),
@@ -78,7 +88,11 @@ impl Numeric {
             magnitude = magnitude.round(whole_scale, Rounding::HalfAwayFromZero)?;
         }
         let is_odd = exponent.remainder(&2.into())?.sign().is_ne();
-        Ok(if self.sign().is_lt() && is_odd { magnitude.negate() } else { magnitude })
+        Ok(if self.sign().is_lt() && is_odd {
+            magnitude.negate()
+        } else {
+            magnitude
+        })
     }
 
     pub(crate) fn factorial(count: u64) -> Result<Self, SqlError> {
@@ -95,7 +109,11 @@ impl Numeric {
         SqlError::check_logarithm(self.sign())?;
         let excess = self.add(&(-1).into())?;
         if excess.to_double().abs() <= 0.1 {
-            return Ok(if excess.sign().is_eq() { 0 } else { excess.whole_digits() - 1 });
+            return Ok(if excess.sign().is_eq() {
+                0
+            } else {
+                excess.whole_digits() - 1
+            });
         }
         let (mantissa, exponent) = self.normalised();
         let ln = libm::log(mantissa.to_double()) + f64::from(exponent) * LN_10;
@@ -105,24 +123,40 @@ impl Numeric {
     /// A number from 1 up to 10, and the power of ten that multiplies it.
     fn normalised(&self) -> (Self, i32) {
         let exponent = self.whole_digits() - 1;
-        (Self { coefficient: self.coefficient.clone(), scale: self.scale + exponent }, exponent)
+        (
+            Self {
+                coefficient: self.coefficient.clone(),
+                scale: self.scale + exponent,
+            },
+            exponent,
+        )
     }
 }
 
 fn scale_for(whole_digits: i32, operands: &[&Numeric]) -> i32 {
     let scales = operands.iter().map(|operand| operand.scale);
-    scales.fold(QUOTIENT_DIGITS - whole_digits, i32::max).min(MAX_QUOTIENT_SCALE)
+    scales
+        .fold(QUOTIENT_DIGITS - whole_digits, i32::max)
+        .min(MAX_QUOTIENT_SCALE)
 }
 
 /// `exponent` gives, to any precision, the number that `estimate` is near.
-fn exp(estimate: f64, operands: &[&Numeric], exponent: impl Fn(Fixed) -> BigInt) -> Result<Numeric, SqlError> {
+fn exp(
+    estimate: f64,
+    operands: &[&Numeric],
+    exponent: impl Fn(Fixed) -> BigInt,
+) -> Result<Numeric, SqlError> {
     if estimate >= MAX_EXPONENT {
         return Err(overflow());
     }
     let whole_digits = (estimate.max(-MAX_EXPONENT) * LOG10_E) as i32;
     let scale = scale_for(whole_digits, operands);
     let fixed = Fixed(scale + whole_digits.max(0) + SPARE_PLACES);
-    let power = if estimate > -MAX_EXPONENT { fixed.exp(&exponent(fixed)) } else { BigInt::ZERO };
+    let power = if estimate > -MAX_EXPONENT {
+        fixed.exp(&exponent(fixed))
+    } else {
+        BigInt::ZERO
+    };
     fixed.rounded(power, scale)
 }
 
@@ -136,11 +170,17 @@ impl Fixed {
     }
 
     fn of(self, number: &Numeric) -> BigInt {
-        number.coefficient_at(self.0, Rounding::TowardZero).big().into_owned()
+        number
+            .coefficient_at(self.0, Rounding::TowardZero)
+            .big()
+            .into_owned()
     }
 
     fn rounded(self, number: BigInt, scale: i32) -> Result<Numeric, SqlError> {
-        let exact = Numeric { coefficient: number.into(), scale: self.0 };
+        let exact = Numeric {
+            coefficient: number.into(),
+            scale: self.0,
+        };
         exact.round(scale, Rounding::HalfAwayFromZero)
     }
 
@@ -184,9 +224,15 @@ impl SqlError {
     }
 
     /// Given how the base and the exponent compare with zero.
-    pub(crate) fn check_power(base: Ordering, exponent: Ordering, is_whole: bool) -> Result<(), Self> {
+    pub(crate) fn check_power(
+        base: Ordering,
+        exponent: Ordering,
+        is_whole: bool,
+    ) -> Result<(), Self> {
         match (base, exponent) {
-            (Ordering::Equal, Ordering::Less) => Err(Self::bad_power("zero raised to a negative power is undefined")),
+            (Ordering::Equal, Ordering::Less) => Err(Self::bad_power(
+                "zero raised to a negative power is undefined",
+            )),
             (Ordering::Less, _) if !is_whole => Err(Self::bad_power(
                 "a negative number raised to a non-integer power yields a complex result",
             )),

@@ -50,7 +50,9 @@ pub(super) struct Groups {
 impl Matcher {
     pub fn get(pattern: &str, flags: Flags) -> Answer<Rc<Self>> {
         REMEMBERED.with_borrow_mut(|remembered| {
-            let place = remembered.iter().rposition(|it| it.pattern == pattern && it.flags == flags);
+            let place = remembered
+                .iter()
+                .rposition(|it| it.pattern == pattern && it.flags == flags);
             let matcher = match place {
                 Some(place) => remembered.remove(place),
                 None => Rc::new(Self::compile(pattern, flags)?),
@@ -68,43 +70,72 @@ impl Matcher {
         let engine = if translation.backtracks {
             let mut builder = fancy_regex::RegexBuilder::new(&translation.pattern);
             let built = builder.delegate_size_limit(MAX_COMPILED_BYTES).build();
-            Engine::Backtracking(built.map_err(|error| SqlError::unsupported("this regular expression").with_detail(error.to_string()))?)
+            Engine::Backtracking(built.map_err(|error| {
+                SqlError::unsupported("this regular expression").with_detail(error.to_string())
+            })?)
         } else {
             let config = meta::Config::new().nfa_size_limit(Some(MAX_COMPILED_BYTES));
-            Engine::Linear(meta::Builder::new().configure(config).build(&translation.pattern).map_err(too_complex)?)
+            Engine::Linear(
+                meta::Builder::new()
+                    .configure(config)
+                    .build(&translation.pattern)
+                    .map_err(too_complex)?,
+            )
         };
-        Ok(Self { pattern: pattern.to_owned(), flags, translation, engine, measurer: OnceCell::new() })
+        Ok(Self {
+            pattern: pattern.to_owned(),
+            flags,
+            translation,
+            engine,
+            measurer: OnceCell::new(),
+        })
     }
 
     pub fn is_match(&self, text: &str) -> Answer<bool> {
         match &self.engine {
             Engine::Linear(regex) => Ok(regex.is_match(text)),
             Engine::Backtracking(regex) => regex.is_match(text).map_err(|_| {
-                SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "regular expression is too costly to match")
+                SqlError::new(
+                    SqlState::PROGRAM_LIMIT_EXCEEDED,
+                    "regular expression is too costly to match",
+                )
             }),
         }
     }
 
     pub fn find(&self, text: &str, from: usize) -> Answer<Option<Groups>> {
         let Engine::Linear(regex) = &self.engine else {
-            let error = SqlError::unsupported("extracting a match with lookaround or a back reference");
+            let error =
+                SqlError::unsupported("extracting a match with lookaround or a back reference");
             return Err(error.with_hint("Such a pattern can be tested, with ~ or regexp_like."));
         };
         let Some(first) = regex.find(Input::new(text).range(from..)) else {
             return Ok(None);
         };
-        let (machine, cache) = self.measurer.get_or_init(|| self.build_measurer()).as_ref().map_err(Clone::clone)?;
-        let input = Input::new(text).range(first.start()..).anchored(Anchored::Yes);
+        let (machine, cache) = self
+            .measurer
+            .get_or_init(|| self.build_measurer())
+            .as_ref()
+            .map_err(Clone::clone)?;
+        let input = Input::new(text)
+            .range(first.start()..)
+            .anchored(Anchored::Yes);
         let mut captures = machine.create_captures();
         let input = input.earliest(self.translation.length == Length::Shortest);
         machine.search(&mut cache.borrow_mut(), &input, &mut captures);
         let mut spans = captures.iter().map(|span| span.map(|it| it.range()));
-        Ok(spans.next().flatten().map(|whole| Groups { whole, parts: spans.collect() }))
+        Ok(spans.next().flatten().map(|whole| Groups {
+            whole,
+            parts: spans.collect(),
+        }))
     }
 
     fn build_measurer(&self) -> Answer<(PikeVM, RefCell<Cache>)> {
         let config = PikeVM::config().match_kind(MatchKind::All);
-        let machine = PikeVM::builder().configure(config).build(&self.translation.pattern).map_err(too_complex)?;
+        let machine = PikeVM::builder()
+            .configure(config)
+            .build(&self.translation.pattern)
+            .map_err(too_complex)?;
         let cache = RefCell::new(machine.create_cache());
         Ok((machine, cache))
     }

@@ -11,7 +11,9 @@ pub(super) fn to_regex(pattern: &str, escape: &str) -> Answer<String> {
     while let Some(character) = characters.next() {
         match character {
             _ if Some(character) == escape => match characters.next() {
-                Some('"') if !is_in_brackets => regex += quotes.next().ok_or_else(too_many_quotes)?,
+                Some('"') if !is_in_brackets => {
+                    regex += quotes.next().ok_or_else(too_many_quotes)?
+                }
                 Some(escaped) => regex.extend(['\\', escaped]),
                 None => {}
             },
@@ -31,6 +33,7 @@ pub(super) fn to_regex(pattern: &str, escape: &str) -> Answer<String> {
 }
 
 fn too_many_quotes() -> SqlError {
-    let message = "SQL regular expression may not contain more than two escape-double-quote separators";
+    let message =
+        "SQL regular expression may not contain more than two escape-double-quote separators";
     SqlError::new(SqlState::INVALID_USE_OF_ESCAPE_CHARACTER, message)
 }

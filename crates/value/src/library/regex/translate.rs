@@ -14,7 +14,8 @@ use crate::{SqlError, SqlState};
 const MAX_PATTERN_BYTES: usize = 32 << 10;
 const MAX_REPEATS: u32 = 255;
 const CLASSES: [&str; 14] = [
-    "alnum", "alpha", "ascii", "blank", "cntrl", "digit", "graph", "lower", "print", "punct", "space", "upper", "word", "xdigit",
+    "alnum", "alpha", "ascii", "blank", "cntrl", "digit", "graph", "lower", "print", "punct",
+    "space", "upper", "word", "xdigit",
 ];
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -44,8 +45,16 @@ impl Flags {
             }
             't' | 'x' => self.ignores_blanks = letter == 'x',
             'q' => self.is_literal = true,
-            'b' | 'e' => return Err(SqlError::unsupported(format!("the regular expression option \"{letter}\""))),
-            _ => return Err(SqlError::invalid_parameter(format!("invalid regular expression option: \"{letter}\""))),
+            'b' | 'e' => {
+                return Err(SqlError::unsupported(format!(
+                    "the regular expression option \"{letter}\""
+                )));
+            }
+            _ => {
+                return Err(SqlError::invalid_parameter(format!(
+                    "invalid regular expression option: \"{letter}\""
+                )));
+            }
         }
         Ok(self)
     }
@@ -73,7 +82,10 @@ pub(super) struct Translation {
 }
 
 pub(super) fn invalid(reason: &str) -> SqlError {
-    SqlError::new(SqlState::INVALID_REGULAR_EXPRESSION, format!("invalid regular expression: {reason}"))
+    SqlError::new(
+        SqlState::INVALID_REGULAR_EXPRESSION,
+        format!("invalid regular expression: {reason}"),
+    )
 }
 
 pub(super) fn translate(mut pattern: &str, mut flags: Flags) -> Answer<Translation> {
@@ -83,15 +95,30 @@ pub(super) fn translate(mut pattern: &str, mut flags: Flags) -> Answer<Translati
     if let Some(rest) = pattern.strip_prefix("***=").filter(|_| !flags.is_literal) {
         (pattern, flags.is_literal) = (rest, true);
     }
-    let options = pattern.strip_prefix("(?").filter(|rest| !flags.is_literal && rest.starts_with(char::is_alphabetic));
+    let options = pattern
+        .strip_prefix("(?")
+        .filter(|rest| !flags.is_literal && rest.starts_with(char::is_alphabetic));
     if let Some(options) = options {
         let bad = || invalid("invalid embedded option");
         let (letters, rest) = options.split_once(')').ok_or_else(bad)?;
-        (pattern, flags) = (rest, letters.chars().try_fold(flags, Flags::with).map_err(|_| bad())?);
+        (pattern, flags) = (
+            rest,
+            letters
+                .chars()
+                .try_fold(flags, Flags::with)
+                .map_err(|_| bad())?,
+        );
     }
-    let mut translator = Translator { rest: pattern.chars().peekable(), flags, groups: 0, output: Translation::default() };
+    let mut translator = Translator {
+        rest: pattern.chars().peekable(),
+        flags,
+        groups: 0,
+        output: Translation::default(),
+    };
     if flags.is_literal {
-        pattern.chars().for_each(|character| translator.literal(character));
+        pattern
+            .chars()
+            .for_each(|character| translator.literal(character));
         return Ok(translator.output);
     }
     translator.output.length = translator.alternatives(0)?;
@@ -144,7 +171,11 @@ impl Translator<'_> {
                     let atom = self.atom(first, depth)?;
                     self.skip_blanks();
                     let piece = atom.map_or(Ok(Length::Either), |own| self.quantifier(own))?;
-                    length = if length == Length::Either { piece } else { length };
+                    length = if length == Length::Either {
+                        piece
+                    } else {
+                        length
+                    };
                 }
             }
         }
@@ -162,19 +193,32 @@ impl Translator<'_> {
     fn atom(&mut self, first: char, depth: usize) -> Answer<Option<Length>> {
         let is_bound = first == '{' && self.rest.peek().is_some_and(char::is_ascii_digit);
         match first {
-            _ if is_bound || matches!(first, '*' | '+' | '?') => return Err(invalid("quantifier operand invalid")),
+            _ if is_bound || matches!(first, '*' | '+' | '?') => {
+                return Err(invalid("quantifier operand invalid"));
+            }
             '(' => return self.group(depth),
             '^' | '$' => {
-                let mode = if self.flags.anchors_at_newline { "m" } else { "" };
+                let mode = if self.flags.anchors_at_newline {
+                    "m"
+                } else {
+                    ""
+                };
                 self.emit(&format!("(?{mode}:{first})"));
                 return Ok(None);
             }
-            '.' => self.emit(if self.flags.stops_at_newline { "." } else { "(?s:.)" }),
+            '.' => self.emit(if self.flags.stops_at_newline {
+                "."
+            } else {
+                "(?s:.)"
+            }),
             '[' => self.brackets()?,
             '\\' if self.rest.peek().is_some_and(|it| matches!(it, '1'..='9')) => {
                 let group = self.number(10, 1).filter(|it| *it <= self.groups);
                 let group = group.ok_or_else(|| invalid("invalid backreference number"))?;
-                self.emit(&format!("(?{}:\\{group})", if self.flags.ignores_case { "i" } else { "" }));
+                self.emit(&format!(
+                    "(?{}:\\{group})",
+                    if self.flags.ignores_case { "i" } else { "" }
+                ));
                 self.output.backtracks = true;
             }
             '\\' => match self.escape()? {
@@ -214,21 +258,35 @@ impl Translator<'_> {
 
     /// The preference of an atom whose own is `own`, once any quantifier is applied.
     fn quantifier(&mut self, own: Length) -> Answer<Length> {
-        let is_bound = self.rest.clone().nth(1).is_some_and(|it| it.is_ascii_digit());
+        let is_bound = self
+            .rest
+            .clone()
+            .nth(1)
+            .is_some_and(|it| it.is_ascii_digit());
         let mut is_exact = false;
-        match self.rest.next_if(|it| matches!(it, '*' | '+' | '?') || (*it == '{' && is_bound)) {
+        match self
+            .rest
+            .next_if(|it| matches!(it, '*' | '+' | '?') || (*it == '{' && is_bound))
+        {
             None => return Ok(own),
             Some('{') => {
                 let least = self.number(10, 4).unwrap_or(0);
                 is_exact = !self.takes(',');
-                let most = if is_exact { Some(least) } else { self.number(10, 4) };
+                let most = if is_exact {
+                    Some(least)
+                } else {
+                    self.number(10, 4)
+                };
                 if self.rest.peek().is_none() {
                     return Err(invalid("braces {} not balanced"));
                 }
                 if !self.takes('}') || !(least..=MAX_REPEATS).contains(&most.unwrap_or(least)) {
                     return Err(invalid("invalid repetition count(s)"));
                 }
-                self.emit(&format!("{{{least},{}}}", most.map_or(String::new(), |it| it.to_string())));
+                self.emit(&format!(
+                    "{{{least},{}}}",
+                    most.map_or(String::new(), |it| it.to_string())
+                ));
             }
             Some(symbol) => self.output.pattern.push(symbol),
         }
@@ -248,7 +306,11 @@ impl Translator<'_> {
 
     fn escape(&mut self) -> Answer<Escape> {
         let bad = || invalid("invalid escape \\ sequence");
-        let coded = |code: Option<u32>| code.and_then(char::from_u32).map(Escape::Character).ok_or_else(bad);
+        let coded = |code: Option<u32>| {
+            code.and_then(char::from_u32)
+                .map(Escape::Character)
+                .ok_or_else(bad)
+        };
         let letter = self.rest.next().ok_or_else(bad)?;
         Ok(match letter {
             'd' => Escape::Class("[:digit:]"),
@@ -268,7 +330,9 @@ impl Translator<'_> {
             '0' => coded(self.number(8, 2).or(Some(0)))?,
             'c' => coded(self.rest.next().map(|it| u32::from(it) & 0x1f))?,
             _ if letter.is_ascii_alphanumeric() => {
-                let mut controls = "abBefnrtv".chars().zip("\x07\x08\\\x1b\x0c\n\r\t\x0b".chars());
+                let mut controls = "abBefnrtv"
+                    .chars()
+                    .zip("\x07\x08\\\x1b\x0c\n\r\t\x0b".chars());
                 Escape::Character(controls.find(|it| it.0 == letter).ok_or_else(bad)?.1)
             }
             _ => Escape::Character(letter),
@@ -283,10 +347,16 @@ impl Translator<'_> {
 
     fn range(&mut self, first: char, last: char) {
         let pattern = &mut self.output.pattern;
-        _ = write!(pattern, "\\x{{{:x}}}-\\x{{{:x}}}", u32::from(first), u32::from(last));
+        _ = write!(
+            pattern,
+            "\\x{{{:x}}}-\\x{{{:x}}}",
+            u32::from(first),
+            u32::from(last)
+        );
         if self.flags.ignores_case {
             let letters = (first..=last.min('z')).filter(char::is_ascii_alphabetic);
-            pattern.extend(letters.flat_map(|it| [it.to_ascii_lowercase(), it.to_ascii_uppercase()]));
+            pattern
+                .extend(letters.flat_map(|it| [it.to_ascii_lowercase(), it.to_ascii_uppercase()]));
         }
     }
 
@@ -318,7 +388,8 @@ impl Translator<'_> {
         let unbalanced = || invalid("brackets [] not balanced");
         match self.rest.next().ok_or_else(unbalanced)? {
             '[' if self.takes(':') => {
-                let name: String = std::iter::from_fn(|| self.rest.next_if(|it| *it != ':')).collect();
+                let name: String =
+                    std::iter::from_fn(|| self.rest.next_if(|it| *it != ':')).collect();
                 if !self.takes(':') || !self.takes(']') {
                     return Err(unbalanced());
                 }
@@ -328,7 +399,9 @@ impl Translator<'_> {
                     _ => return Err(invalid("invalid character class")),
                 }
             }
-            '[' if self.takes('.') || self.takes('=') => return Err(SqlError::unsupported("a collating element")),
+            '[' if self.takes('.') || self.takes('=') => {
+                return Err(SqlError::unsupported("a collating element"));
+            }
             '\\' => match self.escape()? {
                 Escape::Character(character) => return Ok(Some(character)),
                 Escape::Class(class) => self.emit(class),

@@ -1,0 +1,85 @@
+//! The names of types, and the enums behind some of them.
+
+use std::rc::Rc;
+
+use schema::{Enum, Namespace, Oid};
+use syntax::ast::TypeName;
+use value::signature::{self, array_of};
+use value::{Array, Label, Modifier, SqlError, SqlState, Type};
+
+use crate::Bound;
+use crate::scope::Scope;
+
+pub fn named_type(names: &Namespace, written: &TypeName) -> Bound<(Type, Option<Modifier>)> {
+    let TypeName {
+        schema,
+        name,
+        modifiers,
+        is_array,
+    } = written;
+    let is_built_in = matches!(schema.as_deref(), None | Some("pg_catalog"));
+    let built_in = Type::from_catalog_name(name).filter(|_| is_built_in);
+    let made = |name| {
+        Some(Type::Enum(
+            names.enumeration(schema.as_deref(), name)?.oid.0,
+        ))
+    };
+    let ty = built_in
+        .or_else(|| made(name))
+        .or_else(|| made(name.strip_prefix('_')?)?.array());
+    let ty = ty.ok_or_else(|| match schema {
+        _ if is_built_in && signature::is_missing_type(name) => {
+            SqlError::unsupported(format!("the type {name}"))
+        }
+        _ if names.relation(schema.as_deref(), name).is_some() => {
+            SqlError::unsupported("a table's row type")
+        }
+        Some(schema) if !is_built_in && names.catalog.schema_named(schema).is_none() => {
+            SqlError::new(
+                SqlState::INVALID_SCHEMA_NAME,
+                format!("schema \"{schema}\" does not exist"),
+            )
+        }
+        _ => {
+            let schema = schema.as_ref().map_or(String::new(), |it| format!("{it}."));
+            let brackets = if *is_array { "[]" } else { "" };
+            SqlError::new(
+                SqlState::UNDEFINED_OBJECT,
+                format!("type \"{schema}{name}{brackets}\" does not exist"),
+            )
+        }
+    })?;
+    let modifier = Modifier::new(ty, modifiers)?;
+    Ok((if *is_array { array_of(ty)? } else { ty }, modifier))
+}
+
+/// A [`Type`] shows an enum by its OID. This puts the names in.
+pub fn name_enums(names: &Namespace, mut error: SqlError) -> SqlError {
+    for it in names.catalog.enums() {
+        error.message = error
+            .message
+            .replace(&Type::Enum(it.oid.0).to_string(), &it.name);
+    }
+    error
+}
+
+impl Scope<'_> {
+    /// The enum that `ty` is, or is an array of, and its values in their order.
+    pub fn labels(&self, ty: Type) -> Bound<(Rc<Enum>, Array)> {
+        let found = self.names.catalog.enumeration(Oid(ty.scalar().oid()));
+        let found = found.ok_or_else(|| {
+            SqlError::new(
+                SqlState::UNDEFINED_OBJECT,
+                format!("type {ty} does not exist"),
+            )
+        })?;
+        let labels = found.labels.iter().map(|it| {
+            Label {
+                number: it.rank,
+                name: it.name.as_str().into(),
+            }
+            .into()
+        });
+        Ok((found.clone(), Array::list(ty, labels.collect())?))
+    }
+}

@@ -229,13 +229,6 @@ fn fields(library: &mut Library) {
 
 fn pictures(library: &mut Library) {
     library.function("to_char(interval, text) -> text", to_char);
-    library.function(
-        "to_char(T, text) -> text for int4 int8 float4 float8 numeric",
-        |a| match crate::expr::cast(&a[0], Type::Numeric, &a.style()?)? {
-            Value::Numeric(numeric) => numeric.to_char(a.text(1)?),
-            _ => Err(SqlError::ill_typed()),
-        },
-    );
 }
 
 fn constructors(library: &mut Library) {

@@ -5,7 +5,6 @@
 
 mod coefficient;
 mod formats;
-mod picture;
 mod powers;
 mod precision;
 

@@ -1,13 +1,13 @@
 //! Calls of functions and aggregates.
 
 use value::signature::{self, Parameter};
-use value::{Aggregate, Duplicates, Expr, Function, SqlError, SqlState, Type};
+use value::{Aggregate, Duplicates, Expr, Function, Operation, Service, SqlError, SqlState, Type};
 
+use crate::Bound;
 use crate::coerce::types_of;
 use crate::query::{check_ordered, is_window_function};
 use crate::relation::Schema;
 use crate::scope::{Clause, Scope, Typed};
-use crate::{Bound, Fact};
 use schema::POSTGRES_VERSION;
 use syntax::ast::{Call, CallArguments};
 
@@ -76,16 +76,16 @@ impl Scope<'_> {
     /// The functions that ask about the server, the connection or the transaction.
     fn enquiry(&mut self, schema: Schema, name: &str) -> Bound<Option<Typed>> {
         let text = |text: &str| Ok(Some(Typed::new(Expr::Constant(text.into()), Type::Text)));
-        let (fact, ty) = match (schema, name) {
-            (Schema::Ledgerline, "now") => (Fact::Now, Type::BigInt),
-            (Schema::Ledgerline, "snapshot_timestamp") => (Fact::Snapshot, Type::BigInt),
-            (Schema::Ledgerline, "last_commit_timestamp") => (Fact::LastCommit, Type::BigInt),
-            (Schema::Postgres, "pg_export_snapshot") => (Fact::SnapshotName, Type::Text),
+        let (service, ty) = match (schema, name) {
+            (Schema::Ledgerline, "now") => (Service::OracleTime, Type::BigInt),
+            (Schema::Ledgerline, "snapshot_timestamp") => (Service::Snapshot, Type::BigInt),
+            (Schema::Ledgerline, "last_commit_timestamp") => (Service::LastCommit, Type::BigInt),
+            (Schema::Postgres, "pg_export_snapshot") => (Service::SnapshotName, Type::Text),
             (Schema::Postgres, "current_user" | "current_role" | "session_user" | "user") => {
-                (Fact::User, Type::Text)
+                (Service::User, Type::Name)
             }
             (Schema::Postgres, "current_database" | "current_catalog") => {
-                (Fact::Database, Type::Text)
+                (Service::Database, Type::Name)
             }
             (Schema::Postgres, "current_schema") => return text("public"),
             (Schema::Postgres, "version") => {
@@ -99,7 +99,10 @@ impl Scope<'_> {
         if let Clause::Stored(place) = self.clause() {
             return Err(SqlError::unsupported(format!("{name}() in {place}")));
         }
-        Ok(Some(Typed::new(self.inputs.fact(fact), ty)))
+        Ok(Some(Typed::new(
+            Expr::Apply(Operation::Service(service), Vec::new()),
+            ty,
+        )))
     }
 
     pub fn aggregate_call(&mut self, call: &Call) -> Bound<(Aggregate, Type)> {

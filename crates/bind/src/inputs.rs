@@ -1,25 +1,11 @@
-//! What a statement needs from outside: the client's parameters, and facts that only the
-//! coordinator knows.
+//! A statement's parameters: the client's, and then the slots that it fills itself.
 
-use value::{Expr, SqlError, SqlState, Type};
+use value::{SqlError, SqlState, Type};
 
 use crate::Bound;
 
 /// BETWEEN and CASE repeat their subject, so nesting them multiplies an expression's size.
 const MAX_EXPRESSIONS: usize = 2_000_000;
-
-const FACTS: usize = 6;
-
-/// Worked out once for each run of a statement, so that every shard sees the same value.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Fact {
-    Now,
-    Snapshot,
-    SnapshotName,
-    LastCommit,
-    User,
-    Database,
-}
 
 /// How a parameter that was not declared comes by its type.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -34,7 +20,6 @@ pub struct Inputs {
     declared: Vec<Option<Type>>,
     inference: Inference,
     parameters: Vec<Option<Type>>,
-    facts: Vec<Fact>,
     slots: usize,
     expressions: usize,
 }
@@ -45,7 +30,6 @@ impl Inputs {
             declared: declared.to_vec(),
             inference,
             parameters: declared.to_vec(),
-            facts: Vec::new(),
             slots: 0,
             expressions: 0,
         }
@@ -72,15 +56,6 @@ impl Inputs {
             .with_detail(format!("{settled} versus {ty}")))
     }
 
-    pub fn fact(&mut self, fact: Fact) -> Expr {
-        let place = self.facts.iter().position(|known| *known == fact);
-        let place = place.unwrap_or_else(|| {
-            self.facts.push(fact);
-            self.facts.len() - 1
-        });
-        Expr::Parameter(self.parameters.len() + place)
-    }
-
     /// A new place among the parameters, for a value that the statement itself computes.
     pub fn slot(&mut self) -> usize {
         self.slots += 1;
@@ -89,12 +64,7 @@ impl Inputs {
 
     /// How many parameters there are, slots included.
     pub fn count(&self) -> usize {
-        let facts = if self.slots > 0 {
-            FACTS
-        } else {
-            self.facts.len()
-        };
-        self.parameters.len() + facts + self.slots
+        self.parameters.len() + self.slots
     }
 
     pub fn has_parameters(&self) -> bool {
@@ -110,7 +80,7 @@ impl Inputs {
         Err(SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, message))
     }
 
-    pub fn finish(self) -> Bound<(Vec<Type>, Vec<Fact>)> {
+    pub fn finish(self) -> Bound<Vec<Type>> {
         let settled = |(index, ty): (usize, Option<Type>)| {
             ty.ok_or_else(|| {
                 let message = format!("could not determine data type of parameter ${}", index + 1);
@@ -118,6 +88,6 @@ impl Inputs {
             })
         };
         let parameters = self.parameters.into_iter().enumerate().map(settled);
-        Ok((parameters.collect::<Bound<_>>()?, self.facts))
+        parameters.collect()
     }
 }

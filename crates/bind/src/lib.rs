@@ -27,7 +27,7 @@ use value::{SqlError, Type};
 pub use definition::{table_to_create, table_to_drop};
 pub use description::{Description, ResultColumn};
 pub use expression::number;
-pub use inputs::{Fact, Inference};
+pub use inputs::Inference;
 pub use query::{ViewQuery, view_query};
 pub use relation::{table_names, upkeep};
 pub use write::{Load, Write, WriteKind, load};
@@ -42,8 +42,6 @@ type Bound<T> = Result<T, SqlError>;
 
 pub struct BoundStatement {
     pub description: Description,
-    /// What to supply as further parameters, after the client's.
-    pub facts: Vec<Fact>,
     pub work: Work,
     pub nested: Nested,
     /// How many parameters it has in all: the client's, and then the slots.
@@ -71,7 +69,7 @@ pub fn bind(
         work(statement, &mut scope).map_err(|it| type_name::name_enums(names, it))?;
     let nested = scope.finish(work.relation_mut());
     let slots = inputs.count();
-    let (parameters, facts) = inputs.finish()?;
+    let parameters = inputs.finish()?;
     if slots > parameters.len() && parameters.len() > declared.len() {
         // Slots are numbered after the parameters, and only now do we know how many those are.
         let mut declared = declared.to_vec();
@@ -83,7 +81,6 @@ pub fn bind(
             parameters,
             columns,
         },
-        facts,
         work,
         nested,
         slots,

@@ -1,10 +1,9 @@
 //! What a client is told before a statement runs. The expectations are PostgreSQL's answers.
 
 use value::Type::{BigInt, Boolean, Integer, Numeric, Text};
-use value::{Expr, SqlState, Type};
+use value::{SqlState, Type};
 
 use crate::example::bound;
-use crate::{Fact, Work};
 
 fn parameters(text: &str) -> Vec<Type> {
     bound(text).unwrap().description.parameters
@@ -63,16 +62,6 @@ fn a_parameter_that_nothing_settles_is_refused() {
         SqlState::INDETERMINATE_DATATYPE
     );
     assert_eq!(refusal("SELECT $1 + $2"), SqlState::AMBIGUOUS_FUNCTION);
-}
-
-#[test]
-fn a_fact_is_numbered_after_every_parameter_even_a_later_one() {
-    let statement = bound("SELECT ledgerline.now(), $1").unwrap();
-    let Work::Select(crate::algebra::Relation::Project { outputs, .. }) = statement.work else {
-        unreachable!()
-    };
-    assert_eq!(statement.facts, [Fact::Now]);
-    assert_eq!(outputs, [Expr::Parameter(1), Expr::Parameter(0)]);
 }
 
 #[test]

@@ -1,56 +1,69 @@
 //! Decides how a bound statement will run: which keys it touches, and what the shards do for it.
 //!
-//! A plan holds no parameter's value, so one serves every run of its statement until the schema
-//! changes. Planning is synchronous, and so is everything that can be worked out from a plan and
-//! its parameters alone.
+//! The algebra is first put in a form that can be rearranged (`tree`). Nodes are then chosen for
+//! that from the top down (`build`), and each scan finds its keys in its conditions (`access`).
+//!
+//! Invariants:
+//! - A plan holds no parameter's value and uses no statistics, so one serves every run of its
+//!   statement until the schema changes.
+//! - Whatever is sent to a shard is pure. What is volatile is evaluated only for the rows that it
+//!   was written for, and never twice.
+//! - Planning is synchronous and bounded, and so is all that follows from a plan and its parameters.
 
 mod access;
-mod query;
-mod select;
+mod build;
+mod expr;
+mod node;
+mod planner;
 mod tag;
-#[cfg(test)]
-mod tests;
+mod tree;
 mod write;
 
 use std::rc::Rc;
 
-pub use access::Reach;
-pub use query::{Query, Source};
+use bind::algebra::{Nested, Relation};
+use bind::{BoundStatement, Description, ResultColumn, Work};
+use schema::Catalog;
+
+pub use access::{Access, Reach, Span};
+pub use node::*;
+pub use planner::{Annex, CommonBody, CommonTable, Planner, Subquery};
 pub use tag::CommandTag;
 pub use write::{Changes, Effects, Write};
 
-use bind::{BoundStatement, Fact, Work};
-use bind::{Description, ResultColumn};
+type Planned<T> = Result<T, value::SqlError>;
 
 pub struct Plan {
     pub description: Rc<Description>,
-    /// What to supply as further parameters, after the client's.
-    pub facts: Vec<Fact>,
     pub root: Root,
+    pub annex: Rc<Annex>,
 }
 
 pub enum Root {
-    Query(Query),
-    Declare(Query, Vec<ResultColumn>),
+    Query(Node),
+    Declare(Node, Vec<ResultColumn>),
     Write(Write),
     /// Run straight from its statement.
     Utility,
 }
 
-pub fn plan(statement: BoundStatement) -> Result<Plan, value::SqlError> {
-    if !(statement.nested.subqueries.is_empty() && statement.nested.common_tables.is_empty()) {
-        return Err(value::SqlError::unsupported("a subquery"));
-    }
+pub fn plan(statement: BoundStatement, catalog: &Rc<Catalog>) -> Planned<Plan> {
+    let mut planner = Planner::new(catalog, statement.nested, statement.slots)?;
+    let root = match statement.work {
+        Work::Select(query) => Root::Query(planner.query(&query)?),
+        Work::Declare(query, columns) => Root::Declare(planner.query(&query)?, columns),
+        Work::Write(write) => Root::Write(write::plan(write, &mut planner)?),
+        Work::Utility => Root::Utility,
+    };
     Ok(Plan {
         description: Rc::new(statement.description),
-        facts: statement.facts,
-        root: match statement.work {
-            Work::Select(select) => Root::Query(query::plan(select::Select::of(select)?)),
-            Work::Declare(select, columns) => {
-                Root::Declare(query::plan(select::Select::of(select)?), columns)
-            }
-            Work::Write(write) => Root::Write(write::plan(write)),
-            Work::Utility => Root::Utility,
-        },
+        root,
+        annex: Rc::new(planner.finish()?),
     })
+}
+
+/// The plan of a query that has no parameters and no subqueries.
+pub fn lone_query(query: &Relation, catalog: &Rc<Catalog>) -> Planned<(Node, Annex)> {
+    let mut planner = Planner::new(catalog, Nested::default(), 0)?;
+    Ok((planner.query(query)?, planner.finish()?))
 }

@@ -9,8 +9,9 @@ use value::{Action, Assignment, Echo, Expr, Mutation, SqlError, Value, row};
 
 use crate::CommandTag;
 use crate::access::Access;
-use crate::query::{Query, key_search};
+use crate::{Node, Planned, Planner};
 use bind::WriteKind;
+use bind::algebra::Relation;
 use schema::Table;
 
 pub type Changes = Vec<(Key, Change)>;
@@ -44,10 +45,10 @@ enum Method {
     MutateNamed(Access, Arc<Mutation>),
     /// The query finds the keys. A row that has changed since is a conflict, so the mutation
     /// need not filter again.
-    MutateFound(Query, Arc<Mutation>),
+    MutateFound(Node, Arc<Mutation>),
 }
 
-pub fn plan(write: bind::Write) -> Write {
+pub fn plan(write: bind::Write, planner: &mut Planner) -> Planned<Write> {
     let bind::Write {
         table,
         kind,
@@ -66,12 +67,14 @@ pub fn plan(write: bind::Write) -> Write {
     let sets_key = |assignment: &Assignment| table.key.contains(&assignment.column);
     let (method, moves) = match kind {
         WriteKind::Insert(rows) => (Method::Insert(rows), None),
-        WriteKind::Delete { filter } => (mutate(&table, filter, Action::Delete, echo), None),
+        WriteKind::Delete { filter } => {
+            (mutate(planner, &table, filter, Action::Delete, echo)?, None)
+        }
         WriteKind::Update {
             filter,
             assignments,
         } if assignments.iter().any(sets_key) => (
-            mutate(&table, filter, Action::Delete, Echo::Row),
+            mutate(planner, &table, filter, Action::Delete, Echo::Row)?,
             Some(assignments),
         ),
         WriteKind::Update {
@@ -82,21 +85,26 @@ pub fn plan(write: bind::Write) -> Write {
                 assignments,
                 constraints: table.row_rules.clone(),
             };
-            (mutate(&table, filter, action, echo), None)
+            (mutate(planner, &table, filter, action, echo)?, None)
         }
     };
-    Write {
+    Ok(Write {
         mutation_bytes: method.mutation_bytes(),
         table,
         method,
         moves,
         returning,
         tag,
-    }
+    })
 }
 
-fn mutate(table: &Table, filter: Option<Expr>, action: Action, echo: Echo) -> Method {
-    let (access, filter) = Access::choose(table, filter);
+fn mutate(
+    planner: &mut Planner,
+    table: &Rc<Table>,
+    filter: Option<Expr>,
+    action: Action,
+    echo: Echo,
+) -> Planned<Method> {
     let mutation = |filter| {
         Arc::new(Mutation {
             padding: table.padding.clone(),
@@ -105,11 +113,21 @@ fn mutate(table: &Table, filter: Option<Expr>, action: Action, echo: Echo) -> Me
             echo,
         })
     };
-    if access.names_whole_keys() {
-        Method::MutateNamed(access, mutation(filter))
-    } else {
-        Method::MutateFound(key_search(table, access, filter), mutation(None))
+    if let Some((access, rest)) = Access::naming_whole_keys(table, filter.as_ref()) {
+        return Ok(Method::MutateNamed(access, mutation(rest)));
     }
+    let ascending = |&column| value::SortKey {
+        column,
+        direction: value::Direction::Ascending,
+        nulls: value::Nulls::Last,
+    };
+    let keys = (Relation::Scan(table.clone()).filter(filter.clone()))
+        .sort(table.key.iter().map(ascending).collect())
+        .project(table.key.iter().copied().map(Expr::Column).collect());
+    Ok(Method::MutateFound(
+        planner.query(&keys)?,
+        mutation(filter.filter(Expr::is_pure)),
+    ))
 }
 
 impl Method {
@@ -125,7 +143,7 @@ impl Method {
 
 impl Write {
     /// The query that must first find the primary keys to change, if the statement names none.
-    pub fn search(&self) -> Option<&Query> {
+    pub fn search(&self) -> Option<&Node> {
         match &self.method {
             Method::MutateFound(query, _) => Some(query),
             Method::Insert(_) | Method::MutateNamed(..) => None,

@@ -146,7 +146,7 @@ impl Engine {
     pub(crate) async fn open(
         &self,
         invocation: Invocation<'_>,
-        txn: &Transaction,
+        txn: &mut Transaction,
     ) -> Result<(Reading, Vec<ResultColumn>), Failure> {
         let (plan, parameters) = self.plan_for(invocation, txn).await?;
         let ((Root::Query(query), Some(columns)) | (Root::Declare(query, columns), None)) =
@@ -154,15 +154,9 @@ impl Engine {
         else {
             return Err(SqlError::internal("only a query can be a cursor").into());
         };
-        let invocation = Invocation {
-            parameters: &parameters,
-            ..invocation
-        };
-        let parameters = self
-            .executor
-            .add_facts(&plan.facts, invocation, txn)
+        let reading = (self.executor)
+            .start_reading((&plan, query), &parameters, invocation.caller, txn)
             .await?;
-        let reading = self.executor.start_reading(query, &parameters, txn).await?;
         Ok((reading, columns.clone()))
     }
 
@@ -197,7 +191,7 @@ impl Engine {
         let Root::Write(write) = &plan.root else {
             return None;
         };
-        if !(plan.facts.is_empty() && write.is_blind()) {
+        if !write.is_blind() {
             return None;
         }
         let parameters = parameters_for(plan, invocation)?;
@@ -320,7 +314,7 @@ impl Engine {
         let statement = prepared.statement();
         let names = self.executor.names(caller, txn).await?;
         let bound = bind::bind(statement, &names, declared, prepared.inference)?;
-        Ok(Rc::new(plan(bound)?))
+        Ok(Rc::new(plan(bound, &names.catalog)?))
     }
 }
 

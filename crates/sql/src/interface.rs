@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use base::Timestamp;
-use schema::{Oid, SearchPath};
+use schema::{Catalog, Namespace, Oid, SearchPath};
 use value::time::{self, Style};
 use value::{SqlError, Value};
 
@@ -53,6 +53,15 @@ impl Caller {
             database: self.database_oid,
             search_path: self.variables.search_path().into(),
             style: self.variables.style_name(),
+        }
+    }
+
+    /// What names mean to it in this catalog.
+    pub(crate) fn names_in(&self, catalog: Rc<Catalog>) -> Namespace {
+        Namespace {
+            zone: self.variables.style().zone.clone(),
+            catalog,
+            path: self.variables.search_path().into(),
         }
     }
 

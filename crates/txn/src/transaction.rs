@@ -172,6 +172,22 @@ impl Transaction {
         Ok(written)
     }
 
+    /// The same, but each is made only once those before it have been, as taking locks in a fixed
+    /// order demands. That takes a round trip for each run of keys that share a shard.
+    pub async fn write_in_order(
+        &mut self,
+        changes: Vec<(Key, Change)>,
+    ) -> Result<Vec<Written>, TxnError> {
+        let (mut changes, mut written) = (changes.into_iter(), Vec::new());
+        while let [(first, _), ..] = changes.as_slice() {
+            let slots = self.shared.router.route(first.slot()).slots;
+            let is_there = |(key, _): &&(Key, Change)| slots.contains(key.slot());
+            let run = changes.as_slice().iter().take_while(is_there).count();
+            written.extend(self.write(changes.by_ref().take(run).collect()).await?);
+        }
+        Ok(written)
+    }
+
     /// A row that a change looked at and did not keep locked has been read like any other. So
     /// has one whose change may yet be undone.
     fn note_unlocked(&self, read: &[Option<Key>], written: Option<&[Written]>) {

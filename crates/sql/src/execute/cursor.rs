@@ -1,93 +1,117 @@
 //! A query that is read a few rows at a time, with other statements in between.
 //!
-//! It must not see what its transaction writes meanwhile. If the table had not been written when it
+//! It must not see what its transaction writes meanwhile. If a table had not been written when it
 //! was opened, it simply asks the shards for none of the transaction's writes. Otherwise the rest of
-//! its rows are read into memory before the table is written again.
+//! its rows are read into memory before that table is written again.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::rc::Rc;
 
+use plan::{CommonBody, Node, Plan};
+use schema::Table;
 use txn::{OwnWrites, Transaction};
-use value::{Value, row};
+use value::row;
 
-use super::Executor;
 use super::memory::Share;
-use super::query::{Row, Stream};
-use crate::{Failure, RowSink};
-use plan::Query;
+use super::{Context, Executor, Parameters, Row, Run, Stream};
+use crate::{Caller, Failure, RowSink};
 
 pub struct Reading {
+    run: Run,
+    rows: Rows,
+}
+
+struct Rows {
     stream: Stream,
-    /// Rows that have been read and not yet fetched.
+    /// Those that have been read and not yet fetched.
     ahead: VecDeque<Row>,
     ahead_bytes: usize,
+    /// What the streams themselves have read ahead.
+    streams_bytes: Rc<Cell<usize>>,
     share: Share,
 }
 
 impl Reading {
-    pub fn would_see_later_writes(&self) -> bool {
-        self.stream.own_writes() == OwnWrites::Seen
+    pub fn would_see_writes_to(&self, table: &Table) -> bool {
+        let mut stores = table.all_indexes().map(|index| index.id).chain([table.id]);
+        stores.any(|id| {
+            self.run.annex.read.contains(&id)
+                && self.run.reader.own_writes_to(id) == OwnWrites::Seen
+        })
     }
 }
 
 impl Executor {
     pub async fn start_reading(
         &self,
-        query: &Query,
-        parameters: &Arc<[Value]>,
-        txn: &Transaction,
+        (plan, query): (&Plan, &Node),
+        parameters: &Parameters,
+        caller: &Caller,
+        txn: &mut Transaction,
     ) -> Result<Reading, Failure> {
-        Ok(Reading {
-            stream: self.open(query, parameters, txn).await?,
+        let mut run = Run::new(&plan.annex, parameters, txn);
+        let rows = Rows {
+            stream: Stream::open(query, parameters),
             ahead: VecDeque::new(),
             ahead_bytes: 0,
+            streams_bytes: run.kept.ahead_bytes.insert(Rc::default()).clone(),
             share: Share::default(),
-        })
+        };
+        let mut reading = Reading { run, rows };
+        let mut bodies = plan.annex.common_tables.iter().map(|table| &table.body);
+        if bodies.any(|body| matches!(body, CommonBody::Write(_))) {
+            self.read_to_end(&mut reading, caller, txn).await?;
+        }
+        Ok(reading)
     }
 
     /// Sends `sink` the next `wanted` rows, or as many as there are, and counts them.
     pub async fn fetch(
         &self,
-        reading: &mut Reading,
+        Reading { run, rows }: &mut Reading,
         wanted: u64,
-        txn: &Transaction,
+        (caller, txn): (&Caller, &mut Transaction),
         sink: &mut impl RowSink,
     ) -> Result<u64, Failure> {
+        let cx = Context::new(self, caller, run, txn);
         let mut sent = 0;
-        while sent < wanted && (!reading.ahead.is_empty() || reading.read_on(txn).await?) {
-            let count = (reading.ahead.len()).min(self.settings.max_batch_rows);
-            let count = (wanted - sent).min(count as u64);
-            let rows: Vec<_> = reading.ahead.drain(..count as usize).collect();
-            reading.ahead_bytes -= size_bytes(&rows);
-            sent += count;
-            sink.rows(rows).await?;
+        while sent < wanted
+            && let Some(taken) = rows.take(&cx, wanted - sent).await?
+        {
+            sent += taken.len() as u64;
+            sink.rows(taken).await?;
         }
-        let held_bytes = reading.ahead_bytes + reading.stream.ahead_bytes();
-        self.hold(&mut reading.share, held_bytes)?;
+        cx.hold(&mut rows.share, rows.ahead_bytes + rows.streams_bytes.get())?;
+        run.send_notices(sink);
         Ok(sent)
     }
 
     pub async fn read_to_end(
         &self,
-        reading: &mut Reading,
-        txn: &Transaction,
+        Reading { run, rows }: &mut Reading,
+        caller: &Caller,
+        txn: &mut Transaction,
     ) -> Result<(), Failure> {
-        while reading.read_on(txn).await? {
-            self.hold(&mut reading.share, reading.ahead_bytes)?;
+        let cx = Context::new(self, caller, run, txn);
+        while let Some(more) = rows.stream.next(&cx).await? {
+            rows.ahead_bytes += size_bytes(&more);
+            rows.ahead.extend(more);
+            cx.hold(&mut rows.share, rows.ahead_bytes)?;
         }
-        Ok(())
+        cx.finish().await
     }
 }
 
-impl Reading {
-    /// False at the end.
-    async fn read_on(&mut self, txn: &Transaction) -> Result<bool, Failure> {
-        let Some(rows) = self.stream.next(txn).await? else {
-            return Ok(false);
-        };
-        self.ahead_bytes += size_bytes(&rows);
-        self.ahead.extend(rows);
-        Ok(true)
+impl Rows {
+    async fn take(&mut self, cx: &Context<'_>, wanted: u64) -> Result<Option<Vec<Row>>, Failure> {
+        let wanted = wanted.min(cx.batch_rows() as u64) as usize;
+        if self.ahead.is_empty() {
+            return self.stream.take(cx, wanted).await;
+        }
+        let rows: Vec<_> = self.ahead.drain(..wanted.min(self.ahead.len())).collect();
+        self.ahead_bytes -= size_bytes(&rows);
+        Ok(Some(rows))
     }
 }
 

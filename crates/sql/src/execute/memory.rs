@@ -1,10 +1,13 @@
 //! Bounds the rows that statements hold: each statement's, and those of a whole coordinator.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use value::{SqlError, SqlState};
+use value::{SqlError, SqlState, Value, row};
 
+use super::{Context, Row};
 use crate::Settings;
 
 /// So little is not counted, and so is never refused for the sake of others.
@@ -56,6 +59,57 @@ impl Drop for Share {
     fn drop(&mut self) {
         if let Some(HeldRows(total)) = &self.of {
             total.fetch_sub(self.bytes, Ordering::Relaxed);
+        }
+    }
+}
+
+/// Counts rows as they are kept. It is a [`Share`] that only grows.
+#[derive(Default)]
+pub struct Hoard {
+    bytes: usize,
+    share: Share,
+}
+
+impl Hoard {
+    /// Counts a row. It is only [`Hoard::check`] that can fail.
+    pub fn add(&mut self, values: &[Value]) {
+        self.bytes += row::held_bytes(values);
+    }
+
+    pub fn check(&mut self, cx: &Context<'_>) -> Result<(), SqlError> {
+        cx.hold(&mut self.share, self.bytes)
+    }
+
+    pub fn keep(&mut self, cx: &Context<'_>, rows: &[Row]) -> Result<(), SqlError> {
+        rows.iter().for_each(|row| self.add(row));
+        self.check(cx)
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// What it holds that is too little to have a share.
+    pub fn uncounted_bytes(&self) -> usize {
+        self.bytes.saturating_sub(self.share.bytes)
+    }
+}
+
+/// Adds to a total for as long as it lives.
+#[derive(Default)]
+pub struct Gauge(Option<(Rc<Cell<usize>>, usize)>);
+
+impl Gauge {
+    pub fn new(total: &Rc<Cell<usize>>, bytes: usize) -> Self {
+        total.update(|total| total + bytes);
+        Self(Some((total.clone(), bytes)))
+    }
+}
+
+impl Drop for Gauge {
+    fn drop(&mut self) {
+        if let Some((total, bytes)) = &self.0 {
+            total.update(|total| total - bytes);
         }
     }
 }

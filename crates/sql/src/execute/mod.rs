@@ -1,26 +1,31 @@
 //! Carries out plans in a transaction. This is the only part of the engine that waits.
 
+mod context;
 mod cursor;
+mod evaluate;
+mod gather;
+mod kept;
 mod load;
 mod memory;
-mod query;
+mod services;
+mod stream;
+mod subquery;
 mod system;
 mod utility;
 mod write;
 
-use std::sync::Arc;
-
-use base::{Host, Timestamp};
+use base::Host;
 use txn::{Coordinator, Transaction};
-use value::{SqlError, Value};
+use value::SqlError;
 
+pub use context::{Context, Parameters, Row, Run};
 pub use cursor::Reading;
 pub use load::Loader;
 pub use memory::HeldRows;
+pub use stream::Stream;
 
 use crate::catalog::Catalogs;
 use crate::{Caller, CommandTag, Failure, Invocation, RowSink, Settings};
-use bind::Fact;
 use plan::{Plan, Root};
 use schema::Namespace;
 use syntax::ast::Statement;
@@ -44,20 +49,29 @@ impl Executor {
         sink: &mut impl RowSink,
     ) -> Result<CommandTag, Failure> {
         let statement = invocation.prepared.statement();
-        let with_facts;
-        let parameters = if plan.facts.is_empty() {
-            invocation.parameters
-        } else {
-            with_facts = self.add_facts(&plan.facts, invocation, txn).await?;
-            &with_facts
-        };
+        let (parameters, caller) = (invocation.parameters, invocation.caller);
         if let Some(columns) = &plan.description.columns {
             sink.columns(columns);
         }
         match &plan.root {
-            Root::Write(write) => self.write(write, parameters, txn, sink).await,
+            Root::Write(write) => {
+                let run = Run::new(&plan.annex, parameters, txn);
+                let cx = Context::new(self, caller, &run, txn);
+                let tag = cx.write(write, parameters, sink).await?;
+                cx.finish().await?;
+                run.send_notices(sink);
+                Ok(tag)
+            }
             Root::Query(query) => {
-                let count = self.send(query, parameters, txn, sink).await?;
+                let run = Run::new(&plan.annex, parameters, txn);
+                let cx = Context::new(self, caller, &run, txn);
+                let (mut stream, mut count) = (Stream::open(query, parameters), 0);
+                while let Some(rows) = stream.next(&cx).await? {
+                    count += rows.len() as u64;
+                    sink.rows(rows).await?;
+                }
+                cx.finish().await?;
+                run.send_notices(sink);
                 Ok(match statement {
                     Statement::CopyOut(_) => CommandTag::Copy(count),
                     _ => CommandTag::Select(count),
@@ -65,41 +79,13 @@ impl Executor {
             }
             Root::Declare(..) => Err(SqlError::internal("a cursor is opened, not run").into()),
             // Boxed, so that its size is not paid by every other statement's future.
-            Root::Utility => Box::pin(self.utility(statement, invocation.caller, txn, sink)).await,
+            Root::Utility => Box::pin(self.utility(statement, caller, txn, sink)).await,
         }
     }
 
     /// What names mean to `caller` in `txn`.
     pub async fn names(&self, caller: &Caller, txn: &Transaction) -> Result<Namespace, Failure> {
-        Ok(Namespace {
-            zone: caller.variables.style().zone.clone(),
-            catalog: self.catalogs.get(caller.database_oid, txn).await?,
-            path: caller.variables.search_path().into(),
-        })
-    }
-
-    pub async fn add_facts(
-        &self,
-        facts: &[Fact],
-        invocation: Invocation<'_>,
-        txn: &Transaction,
-    ) -> Result<Arc<[Value]>, Failure> {
-        let Invocation {
-            parameters, caller, ..
-        } = invocation;
-        let bigint = |timestamp: Timestamp| Value::from(timestamp.0.cast_signed());
-        let mut parameters = parameters.to_vec();
-        for fact in facts {
-            parameters.push(match fact {
-                Fact::Now => bigint(self.coordinator.now().await?),
-                Fact::Snapshot => bigint(txn.snapshot()),
-                Fact::SnapshotName => txn.snapshot().to_string().into(),
-                Fact::LastCommit => caller.last_commit.map(bigint).into(),
-                Fact::User => caller.user.as_str().into(),
-                Fact::Database => caller.database.as_str().into(),
-            });
-        }
-        Ok(parameters.into())
+        Ok(caller.names_in(self.catalogs.get(caller.database_oid, txn).await?))
     }
 
     fn hold(&self, share: &mut memory::Share, bytes: usize) -> Result<(), SqlError> {

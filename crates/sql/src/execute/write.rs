@@ -6,11 +6,11 @@ use base::Key;
 use txn::{Change, Transaction, Written};
 use value::{Value, key};
 
-use super::Executor;
 use super::memory::Share;
+use super::{Context, Stream};
 use crate::catalog::Table;
 use crate::{CommandTag, Failure, RowSink, Settings};
-use plan::{Changes, Effects, Query, Write};
+use plan::{Changes, Effects, Node, Write};
 
 /// A batch is closed once it is this large, so that it fits in a frame.
 const MAX_BATCH_BYTES: usize = 1 << 20;
@@ -43,19 +43,17 @@ impl Batch {
     }
 }
 
-impl Executor {
+impl Context<'_> {
     pub(super) async fn write(
         &self,
         write: &Write,
         parameters: &Arc<[Value]>,
-        txn: &mut Transaction,
         sink: &mut impl RowSink,
     ) -> Result<CommandTag, Failure> {
         let mut writer = Writer {
-            executor: self,
+            cx: self,
             write,
             parameters,
-            txn,
             sink,
             effects: Effects::default(),
             memory: Share::default(),
@@ -73,26 +71,22 @@ impl Executor {
 }
 
 /// One statement's writing.
-struct Writer<'a, S> {
-    executor: &'a Executor,
+struct Writer<'a, 'c, S> {
+    cx: &'a Context<'c>,
     write: &'a Write,
     parameters: &'a Arc<[Value]>,
-    txn: &'a mut Transaction,
     sink: &'a mut S,
     effects: Effects,
     memory: Share,
 }
 
-impl<S: RowSink> Writer<'_, S> {
+impl<S: RowSink> Writer<'_, '_, S> {
     /// Changes rows as the search finds them, which is always behind where it has got to. They come
     /// in order, so that two statements lock the rows of a shard in the same order.
-    async fn change_found(&mut self, search: &Query) -> Result<(), Failure> {
-        let mut found = self
-            .executor
-            .open(search, self.parameters, self.txn)
-            .await?;
+    async fn change_found(&mut self, search: &Node) -> Result<(), Failure> {
+        let mut found = Stream::open(search, self.parameters);
         let mut batch = Batch::default();
-        while let Some(rows) = found.next(self.txn).await? {
+        while let Some(rows) = found.next(self.cx).await? {
             let table = self.write.table.id;
             let keys = rows.iter().map(|values| key::encode(table, values));
             let changes = self.write.changes(self.parameters, keys.collect())?;
@@ -112,7 +106,7 @@ impl<S: RowSink> Writer<'_, S> {
         for (key, change) in changes {
             let bytes = self.write.size_bytes(&change);
             batch.push(key, change, bytes);
-            if batch.is_full(&self.executor.settings) {
+            if batch.is_full(&self.cx.executor.settings) {
                 self.send(std::mem::take(batch)).await?;
             }
         }
@@ -125,9 +119,9 @@ impl<S: RowSink> Writer<'_, S> {
         }
         let (write, effects) = (self.write, &mut self.effects);
         write.note_sending(&batch.changes, self.parameters, effects)?;
-        let written = batch.send(&write.table, self.txn).await?;
+        let written = batch.send(&write.table, *self.cx.txn().await).await?;
         write.note_written(written, self.parameters, effects)?;
-        (self.executor).hold(&mut self.memory, effects.reinsertion_bytes)?;
+        self.cx.hold(&mut self.memory, effects.reinsertion_bytes)?;
         if !effects.returned.is_empty() {
             (self.sink.rows(std::mem::take(&mut effects.returned))).await?;
         }

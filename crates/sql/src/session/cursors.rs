@@ -15,7 +15,6 @@ use syntax::ast::{Motion, Statement};
 /// Dropping it closes it.
 pub struct Cursor {
     pub columns: Vec<ResultColumn>,
-    table: Option<String>,
     /// Absent while it is being read, and once its transaction has ended.
     reading: Cell<Option<Reading>>,
     /// The row that it is on, counted from 1, or would be if it had not run off the end.
@@ -81,7 +80,6 @@ impl Session {
         let (reading, columns) = self.engine.open(invocation, transaction).await?;
         let cursor = Rc::new(Cursor {
             columns,
-            table: bind::table_names(statement).pop().map(str::to_owned),
             reading: Some(reading).into(),
             position: Cell::default(),
             is_on_a_row: Cell::default(),
@@ -93,18 +91,21 @@ impl Session {
 
     /// Moves the cursor, sends `sink` the rows that it takes, and counts them.
     pub async fn fetch(
-        &self,
+        &mut self,
         cursor: &Cursor,
         motion: Motion,
         sink: &mut impl RowSink,
     ) -> Result<u64, Failure> {
         let (to_pass, to_take) = cursor.plan(motion)?;
         let mut reading = cursor.take_reading()?;
-        let txn = (self.transaction.as_ref()).expect("its cursors end with a transaction");
+        let txn = (self.transaction.as_mut()).expect("its cursors end with a transaction");
         let executor = self.engine.executor();
         sink.columns(&cursor.columns);
-        let passed = (executor.fetch(&mut reading, to_pass, txn, &mut Nowhere)).await?;
-        let taken = executor.fetch(&mut reading, to_take, txn, sink).await?;
+        let passed =
+            (executor.fetch(&mut reading, to_pass, (&self.caller, txn), &mut Nowhere)).await?;
+        let taken = executor
+            .fetch(&mut reading, to_take, (&self.caller, txn), sink)
+            .await?;
         cursor.reading.set(Some(reading));
         if to_take > 0 {
             cursor.position.update(|row| row + passed + taken);
@@ -114,7 +115,7 @@ impl Session {
     }
 
     /// The same, but the rows go nowhere.
-    pub async fn skip(&self, cursor: &Cursor, motion: Motion) -> Result<u64, Failure> {
+    pub async fn skip(&mut self, cursor: &Cursor, motion: Motion) -> Result<u64, Failure> {
         match motion {
             Motion::Forward(0) => Ok(cursor.is_on_a_row.get().into()),
             _ => self.fetch(cursor, motion, &mut Nowhere).await,
@@ -126,19 +127,25 @@ impl Session {
     }
 
     /// Sees to it that no cursor will show what `statement` is about to write.
-    pub(super) async fn shield_cursors(&self, statement: &Statement) -> Result<(), Failure> {
-        let (Some(txn), Some(_)) = (&self.transaction, statement.writes()) else {
+    pub(super) async fn shield_cursors(&mut self, statement: &Statement) -> Result<(), Failure> {
+        let (Some(txn), Some(_)) = (&mut self.transaction, statement.writes()) else {
             return Ok(());
         };
-        let tables = bind::table_names(statement);
-        let is_at_risk = |cursor: &Rc<Cursor>| {
-            (cursor.table.as_deref()).is_some_and(|table| tables.contains(&table))
+        let executor = self.engine.executor();
+        let catalog = executor.names(&self.caller, txn).await?.catalog;
+        let names = bind::table_names(statement);
+        let tables = || {
+            catalog
+                .tables()
+                .filter(|it| names.contains(&it.name.as_str()))
         };
-        for cursor in (self.cursors.0.iter().filter_map(Weak::upgrade)).filter(is_at_risk) {
+        for cursor in self.cursors.0.iter().filter_map(Weak::upgrade) {
             let mut reading = cursor.take_reading()?;
-            if reading.would_see_later_writes() && !base::planted!("show-a-cursor-later-writes") {
+            if tables().any(|it| reading.would_see_writes_to(it))
+                && !base::planted!("show-a-cursor-later-writes")
+            {
                 base::rare!("sql: a cursor is read to its end before its table is written");
-                (self.engine.executor().read_to_end(&mut reading, txn)).await?;
+                (executor.read_to_end(&mut reading, &self.caller, txn)).await?;
             }
             cursor.reading.set(Some(reading));
         }

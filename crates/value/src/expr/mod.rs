@@ -149,6 +149,12 @@ impl Columns for [Value] {
     }
 }
 
+impl Columns for Vec<Value> {
+    fn column(&self, index: usize) -> Result<Value, SqlError> {
+        self[..].column(index)
+    }
+}
+
 impl Expr {
     /// Shards refuse anything deeper, so the binder must too. See [`Expr::depth`].
     pub const MAX_DEPTH: usize = 256;

@@ -17,6 +17,14 @@ pub enum Service {
     StatementTime,
     ClockTime,
 
+    User,
+    Database,
+    /// A new timestamp from the oracle, the same throughout a statement.
+    OracleTime,
+    Snapshot,
+    SnapshotName,
+    LastCommit,
+
     /// A `regclass` or its like, or an array of them, from an OID or from a name.
     Reference(Type),
     Catalog(Inquiry),
@@ -52,6 +60,9 @@ impl Service {
         match self {
             Self::TimeZone | Self::Now | Self::StatementTime => Volatility::Stable,
             Self::ClockTime => Volatility::Volatile,
+
+            Self::User | Self::Database | Self::OracleTime => Volatility::Stable,
+            Self::Snapshot | Self::SnapshotName | Self::LastCommit => Volatility::Stable,
 
             Self::Reference(_) | Self::Catalog(_) => Volatility::Stable,
             Self::Variable | Self::ConnectionId | Self::TransactionId => Volatility::Stable,

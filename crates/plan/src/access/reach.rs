@@ -1,0 +1,194 @@
+//! Turns an access and its parameters into keys and spans.
+
+use std::ops::Bound::{self as End, Excluded, Included, Unbounded};
+
+use base::{Key, KeySpan, Slot};
+use smallvec::SmallVec;
+use value::{Comparison, Expr, Operation, SqlError, Type, Value, key};
+
+use super::{Access, Bound, Candidates, Way};
+
+/// Where an [`Access`] leads with one set of parameters, in key order. Nothing is listed twice.
+#[derive(Debug, PartialEq)]
+pub enum Reach {
+    Keys(Vec<Key>),
+    Spans(Vec<Span>),
+}
+
+#[derive(Debug, PartialEq)]
+pub struct Span {
+    pub keys: KeySpan,
+    /// That of all its rows, if they share one.
+    pub slot: Option<Slot>,
+}
+
+type Prefix = SmallVec<[Value; 2]>;
+
+impl Reach {
+    pub fn reverse(&mut self) {
+        match self {
+            Self::Keys(keys) => keys.reverse(),
+            Self::Spans(spans) => spans.reverse(),
+        }
+    }
+}
+
+impl Access {
+    pub fn reach(&self, parameters: &[Value]) -> Result<Reach, SqlError> {
+        if self.names_whole_keys() {
+            return self.keys(parameters).map(Reach::Keys);
+        }
+        let mut spans = Vec::new();
+        for way in &self.ways {
+            let ends = (way.bounds.iter())
+                .map(|bound| bound.ends(self.types[way.fixed.len()], parameters))
+                .collect::<Result<Vec<_>, _>>()?;
+            let prefixes = self.prefixes(way, parameters)?;
+            spans.extend(prefixes.iter().map(|prefix| self.span(prefix, &ends)));
+        }
+        spans.retain(|span| !span.keys.is_empty());
+        spans.sort_by(|a, b| a.keys.start.cmp(&b.keys.start));
+        spans.dedup_by(|next, last| last.absorb(next));
+        Ok(Reach::Spans(spans))
+    }
+
+    /// The keys of an access that [names whole ones](Self::names_whole_keys), in order.
+    pub fn keys(&self, parameters: &[Value]) -> Result<Vec<Key>, SqlError> {
+        let mut keys = Vec::new();
+        for way in &self.ways {
+            let prefixes = self.prefixes(way, parameters)?;
+            keys.extend(prefixes.iter().map(|it| key::encode(self.storage, it)));
+        }
+        keys.sort_unstable();
+        keys.dedup();
+        Ok(keys)
+    }
+
+    /// Every combination of the fixed columns' values.
+    fn prefixes(&self, way: &Way, parameters: &[Value]) -> Result<SmallVec<[Prefix; 1]>, SqlError> {
+        let mut prefixes = SmallVec::from_buf([Prefix::new()]);
+        for (candidates, &ty) in way.fixed.iter().zip(&self.types) {
+            let values = candidates.values(ty, parameters)?;
+            let longer =
+                |prefix: &Prefix, value: &Value| prefix.iter().chain([value]).cloned().collect();
+            prefixes = (prefixes.iter())
+                .flat_map(|prefix| values.iter().map(|value| longer(prefix, value)))
+                .collect();
+        }
+        Ok(prefixes)
+    }
+
+    /// The keys with this prefix whose next column is within all of these pairs of ends.
+    fn span(&self, prefix: &[Value], ends: &[[End<Value>; 2]]) -> Span {
+        let mut keys = key::span(self.storage, prefix, Unbounded, Unbounded);
+        if !ends.is_empty() {
+            let nulls = [prefix, &[Value::Null]].concat();
+            keys.end = key::span(self.storage, &nulls, Unbounded, Unbounded).start;
+        }
+        for [lower, upper] in ends {
+            let within = key::span(self.storage, prefix, lower.as_ref(), upper.as_ref());
+            keys.start = keys.start.max(within.start);
+            keys.end = keys.end.min(within.end);
+        }
+        let slot = prefix.first().map(key::slot);
+        Span { keys, slot }
+    }
+}
+
+impl Span {
+    /// Takes in one that starts no earlier, if they meet and no more shards need be asked for that.
+    fn absorb(&mut self, next: &mut Self) -> bool {
+        let meets = next.keys.start <= self.keys.end
+            && (self.slot == next.slot || self.slot.is_none() || next.slot.is_none());
+        if meets {
+            self.slot = self.slot.and(next.slot);
+            if next.keys.end > self.keys.end {
+                std::mem::swap(&mut self.keys.end, &mut next.keys.end);
+            }
+        }
+        meets
+    }
+}
+
+impl Candidates {
+    fn values(&self, ty: Type, parameters: &[Value]) -> Result<SmallVec<[Value; 1]>, SqlError> {
+        let mut values = SmallVec::new();
+        match self {
+            Self::List(exprs) => {
+                for expr in exprs {
+                    values.extend(equal_key_value(expr.evaluate_alone(parameters)?, ty));
+                }
+            }
+            Self::Array(array) => {
+                if let Value::Array(array) = array.evaluate_alone(parameters)? {
+                    let elements = array.elements().iter().cloned();
+                    values.extend(elements.filter_map(|it| equal_key_value(it, ty)));
+                }
+            }
+            Self::Null => values.push(Value::Null),
+        }
+        Ok(values)
+    }
+}
+
+impl Bound {
+    /// The lower and the upper.
+    fn ends(&self, ty: Type, parameters: &[Value]) -> Result<[End<Value>; 2], SqlError> {
+        let (how, value) = match self {
+            Self::NotNull => return Ok([Unbounded, Unbounded]),
+            Self::Like(pattern) => return Ok(like_ends(pattern.evaluate_alone(parameters)?)),
+            Self::Compare(how, value) => (*how, value.evaluate_alone(parameters)?),
+        };
+        let end = match (how, value) {
+            // No integer lies between a number and the integer nearest to it.
+            (_, number @ Value::Numeric(_)) if ty.is_integer() => {
+                cast(&number, Type::BigInt).map_or(Unbounded, Included)
+            }
+            (Comparison::Less | Comparison::Greater, value) => Excluded(value),
+            (_, value) => Included(value),
+        };
+        Ok(match how {
+            Comparison::Less | Comparison::LessOrEqual => [Unbounded, end],
+            _ => [end, Unbounded],
+        })
+    }
+}
+
+fn like_ends(pattern: Value) -> [End<Value>; 2] {
+    let Value::Text(pattern) = pattern else {
+        return [Included(Value::Null), Unbounded];
+    };
+    let (mut prefix, mut characters) = (String::new(), pattern.chars());
+    while let Some(character) = characters.next().filter(|it| !"%_".contains(*it)) {
+        prefix.extend(match character {
+            '\\' => characters.next(),
+            plain => Some(plain),
+        });
+    }
+    let lower = Included(prefix.as_str().into());
+    while let Some(last) = prefix.pop() {
+        if let Some(following) = (last..=char::MAX).nth(1) {
+            prefix.push(following);
+            return [lower, Excluded(prefix.into())];
+        }
+    }
+    [lower, Unbounded]
+}
+
+/// The value of a column of type `ty` that equals `value`, if any does.
+fn equal_key_value(value: Value, ty: Type) -> Option<Value> {
+    match value {
+        Value::Null => None,
+        Value::Numeric(_) if ty.is_integer() => {
+            let nearest = cast(&value, Type::BigInt)?;
+            (cast(&nearest, Type::Numeric)? == value).then_some(nearest)
+        }
+        _ => Some(value),
+    }
+}
+
+/// `None` if the value is out of the type's range.
+fn cast(value: &Value, to: Type) -> Option<Value> {
+    let cast = Expr::Apply(Operation::Cast(to), vec![Expr::Constant(value.clone())]);
+    cast.evaluate_alone(&[]).ok()
+}

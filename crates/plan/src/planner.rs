@@ -1,0 +1,311 @@
+//! What is shared while one statement is planned: its slots, subqueries and common tables.
+
+use std::rc::Rc;
+
+use base::{HashMap, TableId};
+use bind::algebra::{self, CommonTableBody, Nested, Relation, SubqueryKind};
+use schema::{Catalog, Table};
+use value::{Expr, Operation, SqlError, SqlState, Value, Volatility};
+
+use crate::build::{Demand, Estimate, Need};
+use crate::expr::Id;
+use crate::{Binding, Node, Operator, Planned, Write, write};
+
+/// How deep a query may be, as a tree to plan and as streams that pull from each other.
+const MAX_DEPTH: usize = 300;
+/// How many of the latest slots are searched for one that already holds a value.
+const MAX_SLOTS_SEARCHED: usize = 64;
+
+/// What a plan's nodes refer to.
+pub struct Annex {
+    /// That from which it was made.
+    pub catalog: Rc<Catalog>,
+    pub subqueries: Vec<Subquery>,
+    pub common_tables: Vec<CommonTable>,
+    /// The tables and indexes that it may read.
+    pub read: Vec<TableId>,
+    /// The tables whose rows it may lock, other than to write them.
+    pub locked: Vec<Rc<Table>>,
+}
+
+/// As [in the algebra](algebra::Subquery).
+pub struct Subquery {
+    pub kind: SubqueryKind,
+    pub slots: Vec<usize>,
+    pub node: Node,
+}
+
+/// As [in the algebra](algebra::CommonTable).
+pub struct CommonTable {
+    pub name: String,
+    pub slots: Vec<usize>,
+    pub body: CommonBody,
+}
+
+pub enum CommonBody {
+    Query(Node),
+    Write(Write),
+}
+
+pub struct Planner {
+    pub(crate) annex: Annex,
+    subqueries: Rc<[algebra::Subquery]>,
+    common_estimates: Vec<Estimate>,
+    first_slot: usize,
+    /// What each slot that the planner has allotted is for.
+    slots: Vec<Option<Expr>>,
+    working_slots: HashMap<usize, usize>,
+    columns: usize,
+    depth: usize,
+    /// How many alternatives have been weighed.
+    pub(crate) effort: usize,
+}
+
+impl Planner {
+    /// Plans what is `nested` in a statement whose parameters and slots end before `first_slot`.
+    pub fn new(catalog: &Rc<Catalog>, mut nested: Nested, first_slot: usize) -> Planned<Self> {
+        contain_effects(&mut nested);
+        let mut planner = Self {
+            annex: Annex {
+                catalog: catalog.clone(),
+                subqueries: Vec::new(),
+                common_tables: Vec::new(),
+                read: Vec::new(),
+                locked: Vec::new(),
+            },
+            subqueries: nested.subqueries.into(),
+            common_estimates: Vec::new(),
+            first_slot,
+            slots: Vec::new(),
+            working_slots: HashMap::default(),
+            columns: 0,
+            depth: 0,
+            effort: 0,
+        };
+        for table in nested.common_tables {
+            planner.plan_common_table(table)?;
+        }
+        for subquery in planner.subqueries().iter() {
+            planner.plan_subquery(subquery)?;
+        }
+        Ok(planner)
+    }
+
+    pub fn catalog(&self) -> &Rc<Catalog> {
+        &self.annex.catalog
+    }
+
+    /// A node that gives the relation's rows.
+    pub fn query(&mut self, relation: &Relation) -> Planned<Node> {
+        let shaped = self.lower(relation)?;
+        let node = self.whole(&shaped).node;
+        self.annex.check_depth(&node)?;
+        Ok(node)
+    }
+
+    pub fn finish(self) -> Planned<Annex> {
+        for subquery in &self.annex.subqueries {
+            self.annex.check_depth(&subquery.node)?;
+        }
+        Ok(self.annex)
+    }
+
+    fn plan_common_table(&mut self, table: algebra::CommonTable) -> Planned<()> {
+        let (body, estimate) = match table.body {
+            CommonTableBody::Query(relation) => {
+                let shaped = self.lower(&relation)?;
+                let built = self.whole(&shaped);
+                (CommonBody::Query(built.node), built.estimate)
+            }
+            CommonTableBody::Write(it) => {
+                (CommonBody::Write(write::plan(*it, self)?), Estimate::FEW)
+            }
+        };
+        self.common_estimates.push(estimate);
+        let (name, slots) = (table.name, table.slots);
+        (self.annex.common_tables).push(CommonTable { name, slots, body });
+        Ok(())
+    }
+
+    fn plan_subquery(&mut self, subquery: &algebra::Subquery) -> Planned<()> {
+        let shaped = self.lower(&subquery.relation)?;
+        let one = || Demand {
+            need: Need::AtMost(Expr::Constant(Value::Integer(1))),
+            ..Demand::default()
+        };
+        let built = match subquery.kind {
+            SubqueryKind::Exists => self.build(&shaped.tree, one()),
+            _ => self.whole(&shaped),
+        };
+        self.annex.subqueries.push(Subquery {
+            kind: subquery.kind.clone(),
+            slots: subquery.slots.clone(),
+            node: built.node,
+        });
+        Ok(())
+    }
+
+    /// Replaces with slots the parts of `expr` that only a coordinator can answer and that are the
+    /// same for every row, and adds to `bindings` what is to fill those.
+    pub fn hoist(&mut self, expr: &mut Expr, bindings: &mut Vec<Binding>) {
+        self.hoist_if(expr, bindings, |_| true);
+    }
+
+    fn hoist_if(&mut self, expr: &mut Expr, bindings: &mut Vec<Binding>, may: fn(&Expr) -> bool) {
+        if expr.is_pure() {
+            return;
+        }
+        if may(expr) && !expr.reads_columns() && !self.is_volatile(expr) {
+            return *expr = self.bind(expr, bindings);
+        }
+        let Expr::Apply(operation, operands) = expr else {
+            return;
+        };
+        // What might never have been evaluated is hoisted only if it cannot fail.
+        let is_safe =
+            |it: &Expr| matches!(it, Expr::Apply(Operation::Service(_), all) if all.is_empty());
+        let is_lazy = matches!(operation, Operation::Case | Operation::Coalesce);
+        for (place, operand) in operands.iter_mut().enumerate() {
+            let may = if is_lazy && place > 0 { is_safe } else { may };
+            self.hoist_if(operand, bindings, may);
+        }
+    }
+
+    /// The slot that is to hold `value`, having added that to `bindings`.
+    pub(crate) fn bind(&mut self, value: &Expr, bindings: &mut Vec<Binding>) -> Expr {
+        // Constants are told apart by more than `==`, by which 1.0 is 1.00.
+        let is_same = |it: &Expr| it == value && format!("{it:?}") == format!("{value:?}");
+        let mut latest = self.slots.iter().enumerate().rev().take(MAX_SLOTS_SEARCHED);
+        let known = latest.find(|(_, it)| it.as_ref().is_some_and(is_same));
+        let slot = match known {
+            Some((place, _)) => self.first_slot + place,
+            None => self.new_slot(Some(value.clone())),
+        };
+        if is_unbound(slot, bindings) {
+            bindings.push((slot, value.clone()));
+        }
+        Expr::Parameter(slot)
+    }
+
+    fn new_slot(&mut self, value: Option<Expr>) -> usize {
+        self.slots.push(value);
+        self.first_slot + self.slots.len() - 1
+    }
+
+    pub(crate) fn working_slot(&mut self, recursive: usize) -> usize {
+        let known = self.working_slots.get(&recursive).copied();
+        let slot = known.unwrap_or_else(|| self.new_slot(None));
+        self.working_slots.insert(recursive, slot);
+        slot
+    }
+
+    /// Whether it matters how often, and for which rows, the expression is evaluated.
+    pub fn is_volatile(&self, expr: &Expr) -> bool {
+        expr.contains(&|operation| match operation {
+            Operation::Service(service) => service.volatility() == Volatility::Volatile,
+            Operation::Subquery(index) => {
+                let subquery = &self.subqueries[index];
+                subquery.has_effects && !subquery.slots.is_empty()
+            }
+            _ => false,
+        })
+    }
+
+    pub(crate) fn new_column(&mut self) -> Id {
+        self.new_columns(1).0
+    }
+
+    /// The first of them, and all of them.
+    pub(crate) fn new_columns(&mut self, count: usize) -> (Id, Vec<Id>) {
+        let first = self.columns;
+        self.columns += count;
+        (first, (first..self.columns).collect())
+    }
+
+    pub(crate) fn subqueries(&self) -> Rc<[algebra::Subquery]> {
+        self.subqueries.clone()
+    }
+
+    pub(crate) fn common_estimate(&self, index: usize) -> Estimate {
+        (self.common_estimates.get(index).copied()).unwrap_or(Estimate::FEW)
+    }
+
+    pub(crate) fn descend<T>(&mut self, work: impl FnOnce(&mut Self) -> Planned<T>) -> Planned<T> {
+        if self.depth == MAX_DEPTH {
+            return Err(too_deep());
+        }
+        self.depth += 1;
+        let result = work(self);
+        self.depth -= 1;
+        result
+    }
+}
+
+fn is_unbound(slot: usize, bindings: &[Binding]) -> bool {
+    !(bindings.iter().rev().take(MAX_SLOTS_SEARCHED)).any(|(it, _)| *it == slot)
+}
+
+/// A subquery that has effects and is not correlated is to run just once, wherever its calls are
+/// moved or copied, so it is made a common table.
+fn contain_effects(nested: &mut Nested) {
+    for subquery in &mut nested.subqueries {
+        if subquery.has_effects && subquery.slots.is_empty() {
+            let reading = Relation::CommonTable {
+                index: nested.common_tables.len(),
+                arguments: Vec::new(),
+                width: subquery.relation.width(),
+            };
+            nested.common_tables.push(algebra::CommonTable {
+                name: "subquery".to_owned(),
+                body: CommonTableBody::Query(std::mem::replace(&mut subquery.relation, reading)),
+                slots: Vec::new(),
+            });
+        }
+    }
+}
+
+impl Annex {
+    /// The subqueries and common tables that a node itself runs, of those planned so far.
+    pub fn nested_in<'a>(&'a self, operator: &Operator) -> Vec<&'a Node> {
+        let (mut nested, mut unseen) = (Vec::new(), operator.exprs());
+        while let Some(expr) = unseen.pop() {
+            if let Expr::Apply(Operation::Subquery(index), _) = expr {
+                nested.extend(self.subqueries.get(*index).map(|it| &it.node));
+            }
+            unseen.extend(expr.operands());
+        }
+        if let Operator::CommonRows(rows) = operator
+            && let Some(CommonBody::Query(node)) =
+                self.common_tables.get(rows.index).map(|it| &it.body)
+        {
+            nested.push(node);
+        }
+        nested
+    }
+
+    fn check_depth(&self, root: &Node) -> Planned<()> {
+        let (mut deepest, mut unseen) = (HashMap::default(), vec![(root, 1)]);
+        while let Some((node, depth)) = unseen.pop() {
+            if depth > MAX_DEPTH {
+                return Err(too_deep());
+            }
+            let known = deepest.entry(node.identity()).or_insert(0);
+            if std::mem::replace(known, depth.max(*known)) < depth {
+                let below =
+                    (node.operator.inputs().into_iter()).chain(self.nested_in(&node.operator));
+                unseen.extend(below.map(|node| (node, depth + 1)));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn too_deep() -> SqlError {
+    SqlError::new(
+        SqlState::STATEMENT_TOO_COMPLEX,
+        "stack depth limit exceeded",
+    )
+    .with_detail(format!(
+        "A query may be {MAX_DEPTH} operators deep, with its views, subqueries and WITH queries."
+    ))
+}

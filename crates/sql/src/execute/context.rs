@@ -1,0 +1,126 @@
+//! What the parts of one running statement share.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::sync::Arc;
+
+use base::Phase;
+use plan::Annex;
+use schema::Catalog;
+use tokio::sync::{Mutex, MutexGuard};
+use txn::{Reader, Transaction};
+use value::{SqlError, Value};
+
+use super::Executor;
+use super::gather::Gatherer;
+use super::kept::Kept;
+use super::memory::Share;
+use super::services::Services;
+use crate::{Caller, Failure, RowSink};
+
+pub type Row = Vec<Value>;
+/// The client's, and then as many slots as have been filled.
+pub type Parameters = Arc<[Value]>;
+
+/// A statement lets its thread's other work go on each time it has handled this many rows.
+const ROWS_BETWEEN_BREATHS: usize = 8192;
+
+/// One statement's surroundings. A cursor makes a new one for each fetch, around the same [`Run`].
+pub struct Context<'a> {
+    pub executor: &'a Executor,
+    pub caller: &'a Caller,
+    pub run: &'a Run,
+    /// Lookups run side by side, and may each need it. A guard is held only for one call of the
+    /// transaction, and never while rows are pulled or expressions evaluated.
+    txn: Mutex<&'a mut Transaction>,
+    pub(super) gatherer: Gatherer,
+    rows_since_breath: Cell<usize>,
+}
+
+/// What a statement keeps from its start to its end.
+pub struct Run {
+    pub catalog: Rc<Catalog>,
+    pub annex: Rc<Annex>,
+    /// As it began with them.
+    pub parameters: Parameters,
+    /// Shows its snapshot, and what its transaction had written before it began.
+    pub reader: Reader,
+    pub(super) kept: Kept,
+    /// For the client, once the statement ends.
+    pub notices: RefCell<Vec<String>>,
+}
+
+impl Run {
+    pub fn new(annex: &Rc<Annex>, parameters: &Parameters, txn: &Transaction) -> Self {
+        Self {
+            catalog: annex.catalog.clone(),
+            reader: txn.reader(),
+            annex: annex.clone(),
+            parameters: parameters.clone(),
+            kept: Kept::default(),
+            notices: RefCell::default(),
+        }
+    }
+
+    pub(super) fn send_notices(&self, sink: &mut impl RowSink) {
+        (self.notices.take().into_iter()).for_each(|message| sink.notice(message));
+    }
+}
+
+impl<'a> Context<'a> {
+    pub fn new(
+        executor: &'a Executor,
+        caller: &'a Caller,
+        run: &'a Run,
+        txn: &'a mut Transaction,
+    ) -> Self {
+        Self {
+            executor,
+            caller,
+            run,
+            txn: Mutex::new(txn),
+            gatherer: Gatherer::default(),
+            rows_since_breath: Cell::new(0),
+        }
+    }
+
+    /// The transaction, to write or lock with.
+    pub async fn txn(&self) -> MutexGuard<'_, &'a mut Transaction> {
+        self.txn.lock().await
+    }
+
+    /// Does what is left once the statement's own rows have all been given.
+    pub async fn finish(&self) -> Result<(), Failure> {
+        if !self.run.annex.common_tables.is_empty() {
+            Box::pin(self.finish_common_writes()).await?;
+        }
+        Ok(())
+    }
+
+    pub fn services(&self) -> Services<'_> {
+        Services {
+            executor: self.executor,
+            caller: self.caller,
+            catalog: &self.run.catalog,
+        }
+    }
+
+    /// The most rows to handle in one go.
+    pub fn batch_rows(&self) -> usize {
+        self.executor.settings.max_batch_rows
+    }
+
+    /// Makes `share` as large as `bytes`, or fails with 53200.
+    pub fn hold(&self, share: &mut Share, bytes: usize) -> Result<(), SqlError> {
+        self.executor.hold(share, bytes)
+    }
+
+    /// Counts work on some rows. Now and then it yields, so that the statement can be cancelled.
+    pub async fn breathe(&self, rows: usize) {
+        self.rows_since_breath.update(|count| count + rows);
+        if self.rows_since_breath.get() >= ROWS_BETWEEN_BREATHS {
+            self.rows_since_breath.set(0);
+            self.executor.host.end_of_turn(Phase::Send).await;
+        }
+    }
+}

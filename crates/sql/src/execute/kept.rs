@@ -1,0 +1,69 @@
+//! What a statement works out once, when it is first needed, and keeps until it ends.
+
+use std::cell::{Cell, RefCell};
+use std::rc::{Rc, Weak};
+
+use base::HashMap;
+use bytes::Bytes;
+use tokio::sync::{Mutex, OnceCell};
+use value::Value;
+
+use super::Row;
+use super::stream::Spool;
+use super::subquery::Answer;
+
+type Shared<K, V> = RefCell<HashMap<K, Rc<V>>>;
+
+#[derive(Default)]
+pub struct Kept {
+    /// Of the subqueries that are not correlated.
+    answers: Shared<usize, OnceCell<Rc<Answer>>>,
+    /// By common table and arguments.
+    spools: Shared<(usize, Bytes), Mutex<Spool>>,
+    described: Shared<u32, OnceCell<Rc<system::Rows>>>,
+    /// What `ledgerline.now()` gives.
+    pub oracle_time: OnceCell<base::Timestamp>,
+    /// The working tables of recursive queries. A slot names one by its place.
+    rounds: RefCell<Vec<Weak<Vec<Row>>>>,
+    /// What all of a cursor's streams have read ahead, which stays in memory between fetches.
+    pub ahead_bytes: Option<Rc<Cell<usize>>>,
+}
+
+impl Kept {
+    pub fn answer(&self, subquery: usize) -> Rc<OnceCell<Rc<Answer>>> {
+        (self.answers.borrow_mut().entry(subquery).or_default()).clone()
+    }
+
+    pub fn spool(&self, common_table: usize, arguments: &[Value]) -> Rc<Mutex<Spool>> {
+        let key = (common_table, value::row::encode(arguments));
+        self.spools.borrow_mut().entry(key).or_default().clone()
+    }
+
+    pub fn described(&self, relation: system::Relation) -> Rc<OnceCell<Rc<system::Rows>>> {
+        (self
+            .described
+            .borrow_mut()
+            .entry(relation.oid())
+            .or_default())
+        .clone()
+    }
+
+    /// A value by which [`Kept::round`] finds these rows, for as long as the caller keeps them.
+    pub fn name_round(&self, rows: &Rc<Vec<Row>>) -> Value {
+        let rounds = &mut *self.rounds.borrow_mut();
+        let free = rounds.iter().position(|it| it.strong_count() == 0);
+        let place = free.unwrap_or_else(|| {
+            rounds.push(Weak::new());
+            rounds.len() - 1
+        });
+        rounds[place] = Rc::downgrade(rows);
+        Value::Integer(place as i64)
+    }
+
+    pub fn round(&self, name: &Value) -> Option<Rc<Vec<Row>>> {
+        let Value::Integer(place) = name else {
+            return None;
+        };
+        self.rounds.borrow().get(*place as usize)?.upgrade()
+    }
+}

@@ -1,0 +1,125 @@
+//! The one place where each [`Service`] is answered: at once if it can be, and otherwise for many
+//! rows together.
+
+use base::{Host, Timestamp};
+use plan::Binding;
+use schema::Catalog;
+use value::{Columns, Expr, Operation, Service, SqlError, Value, time};
+
+use super::evaluate::with_slots;
+use super::{Context, Executor, Parameters, Row};
+use crate::{Caller, Failure};
+
+/// All that is needed to answer without waiting. It holds no transaction, so a blind write has it.
+#[derive(Clone, Copy)]
+pub struct Services<'a> {
+    pub executor: &'a Executor,
+    pub caller: &'a Caller,
+    pub catalog: &'a Catalog,
+}
+
+impl Services<'_> {
+    /// `None` if the answer must be waited for.
+    pub(super) fn answer(
+        &self,
+        service: Service,
+        operands: &[Value],
+    ) -> Result<Option<Value>, SqlError> {
+        let host = &self.executor.host;
+        Ok(Some(match service {
+            Service::TimeZone => Value::Text(self.caller.variables.style_name()),
+            Service::Now => Value::TimestampTz(self.caller.block_time),
+            Service::StatementTime => Value::TimestampTz(self.caller.statement_time),
+            Service::ClockTime => Value::TimestampTz(time::Timestamp::from_unix(host.wall_clock())),
+
+            Service::User => self.caller.user.as_str().into(),
+            Service::Database => self.caller.database.as_str().into(),
+            Service::LastCommit => self.caller.last_commit.map(bigint).into(),
+
+            Service::Random => ((host.random() >> 11) as f64 / (1_u64 << 53) as f64).into(),
+            Service::RandomUuid => random_uuid(host),
+
+            _ => return Ok(None),
+        }))
+    }
+
+    /// Fails if the expression calls a subquery, or a service that must be waited for.
+    pub fn evaluate_at_once(
+        &self,
+        expr: &Expr,
+        row: &[Value],
+        parameters: &[Value],
+    ) -> Result<Value, SqlError> {
+        let services = *self;
+        expr.evaluate(&Served { services, row }, parameters)
+    }
+
+    /// As [`Context::bind`], but it fails where that would wait.
+    pub fn bind_at_once(
+        &self,
+        bindings: &[Binding],
+        parameters: &Parameters,
+    ) -> Result<Parameters, SqlError> {
+        let values = (bindings.iter()).map(|(_, it)| self.evaluate_at_once(it, &[], parameters));
+        let values = values.collect::<Result<Vec<_>, _>>()?;
+        let slots = bindings.iter().map(|(slot, _)| *slot);
+        Ok(with_slots(parameters, slots, values))
+    }
+}
+
+impl Context<'_> {
+    /// One answer for each list of operands, as if the calls were made in that order.
+    pub(super) async fn serve(
+        &self,
+        service: Service,
+        calls: Vec<Row>,
+    ) -> Result<Vec<Value>, Failure> {
+        let for_all = |value: Value| Ok(vec![value; calls.len()]);
+        match service {
+            Service::Snapshot => for_all(bigint(self.run.reader.snapshot())),
+            Service::SnapshotName => for_all(self.run.reader.snapshot().to_string().into()),
+            Service::OracleTime => {
+                let now = || self.executor.coordinator.now();
+                for_all(bigint(
+                    *self.run.kept.oracle_time.get_or_try_init(now).await?,
+                ))
+            }
+
+            _ => Err(unanswered().into()),
+        }
+    }
+}
+
+struct Served<'a> {
+    services: Services<'a>,
+    row: &'a [Value],
+}
+
+impl Columns for Served<'_> {
+    fn column(&self, index: usize) -> Result<Value, SqlError> {
+        self.row.column(index)
+    }
+
+    fn ask(&self, operation: Operation, operands: &[Value]) -> Result<Value, SqlError> {
+        let Operation::Service(service) = operation else {
+            return Err(unanswered());
+        };
+        (self.services.answer(service, operands)?).ok_or_else(unanswered)
+    }
+}
+
+fn bigint(timestamp: Timestamp) -> Value {
+    timestamp.0.cast_signed().into()
+}
+
+/// Of version 4.
+fn random_uuid(host: &Host) -> Value {
+    let mut bytes = (u128::from(host.random()) << 64 | u128::from(host.random())).to_be_bytes();
+    bytes[6] = bytes[6] & 0x0f | 0x40;
+    bytes[8] = bytes[8] & 0x3f | 0x80;
+    Value::Uuid(bytes)
+}
+
+fn unanswered() -> SqlError {
+    SqlError::internal("a function cannot be answered here")
+}

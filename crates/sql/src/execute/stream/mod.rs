@@ -1,0 +1,157 @@
+//! Runs a plan's nodes, each as a stream of batches that pulls from those below it.
+//!
+//! Nothing is read before it is asked for, and a reader says how many rows it wants. A node with
+//! effects makes no more than that, so a LIMIT above it locks no row too many. Any other is asked
+//! for twice as many each time, so a reader of one row at a time does not cost a round trip a row.
+
+mod common;
+mod frame;
+mod gathered;
+mod join;
+mod lock;
+mod passing;
+mod read;
+mod sets;
+mod sources;
+mod window;
+
+use std::collections::VecDeque;
+
+use async_trait::async_trait;
+use plan::{Node, Operator};
+
+pub use common::Spool;
+pub use join::Pair;
+
+use super::memory::{Gauge, Hoard};
+use super::{Context, Parameters, Row};
+use crate::Failure;
+
+/// Some rows, or `None` at the end.
+pub type Pulled = Result<Option<Vec<Row>>, Failure>;
+
+/// One operator at work.
+#[async_trait(?Send)]
+trait Source {
+    /// It may give no rows, or more than are wanted. It is not called again once it has ended.
+    async fn pull(&mut self, cx: &Context<'_>, wanted: usize) -> Pulled;
+
+    /// About how much it has read ahead from the shards.
+    fn ahead_bytes(&self) -> usize {
+        0
+    }
+}
+
+/// The rows of one node. Dropping it stops the reading.
+pub struct Stream {
+    node: Node,
+    state: State,
+    /// Rows that have been made and not yet taken.
+    surplus: VecDeque<Row>,
+    last_asked: usize,
+    gauge: Gauge,
+}
+
+enum State {
+    Unopened(Parameters),
+    Running(Box<dyn Source>),
+    Ended,
+}
+
+impl Stream {
+    pub fn open(node: &Node, parameters: &Parameters) -> Self {
+        Self {
+            node: node.clone(),
+            state: State::Unopened(parameters.clone()),
+            surplus: VecDeque::new(),
+            last_asked: 0,
+            gauge: Gauge::default(),
+        }
+    }
+
+    /// At least one more row, for a reader that will take them all.
+    pub async fn next(&mut self, cx: &Context<'_>) -> Pulled {
+        self.take(cx, usize::MAX).await
+    }
+
+    /// At least one more row, and no more than are `wanted`.
+    pub async fn take(&mut self, cx: &Context<'_>, wanted: usize) -> Pulled {
+        let wanted = wanted.clamp(1, cx.batch_rows());
+        while self.surplus.is_empty() {
+            let Some(rows) = self.pull(cx, wanted).await? else {
+                self.state = State::Ended;
+                self.gauge = Gauge::default();
+                return Ok(None);
+            };
+            cx.breathe(rows.len().max(self.last_asked / 8).max(1)).await;
+            self.surplus = rows.into();
+        }
+        let rows: Vec<_> = match self.surplus.len() <= wanted {
+            true => std::mem::take(&mut self.surplus).into(),
+            false => self.surplus.drain(..wanted).collect(),
+        };
+        if let (Some(total), State::Running(source)) = (&cx.run.kept.ahead_bytes, &self.state) {
+            let row_bytes = self
+                .surplus
+                .front()
+                .map_or(0, |it| value::row::held_bytes(it));
+            self.gauge = Gauge::new(total, self.surplus.len() * row_bytes + source.ahead_bytes());
+        }
+        Ok(Some(rows))
+    }
+
+    /// All the rest of its rows, and their claim on memory.
+    pub async fn collect(mut self, cx: &Context<'_>) -> Result<(Vec<Row>, Hoard), Failure> {
+        let (mut all, mut hoard) = (Vec::new(), Hoard::default());
+        while let Some(rows) = self.next(cx).await? {
+            hoard.keep(cx, &rows)?;
+            all.extend(rows);
+        }
+        Ok((all, hoard))
+    }
+
+    async fn pull(&mut self, cx: &Context<'_>, wanted: usize) -> Pulled {
+        if let State::Unopened(parameters) = &self.state {
+            self.state = State::Running(source(&self.node, parameters));
+        }
+        let State::Running(source) = &mut self.state else {
+            return Ok(None);
+        };
+        self.last_asked = match self.node.has_effects {
+            true => wanted,
+            false => wanted.max(2 * self.last_asked).min(cx.batch_rows()),
+        };
+        source.pull(cx, self.last_asked).await
+    }
+}
+
+fn source(node: &Node, parameters: &Parameters) -> Box<dyn Source> {
+    match &node.operator {
+        Operator::Read(it) => Box::new(read::Reading::new(it, parameters)),
+        Operator::Fetch(it) => Box::new(read::Fetching::new(it, parameters)),
+        Operator::Choice(it) => Box::new(passing::Choosing::new(it, parameters)),
+        Operator::System(it) => Box::new(sources::Describing::new(it, parameters)),
+        Operator::Values(it) => Box::new(sources::Listing::new(it, parameters)),
+        Operator::ProjectSet(it) => Box::new(sources::Expanding::new(it, parameters)),
+        Operator::CommonRows(it) => Box::new(common::Sharing::new(it, parameters)),
+        Operator::WorkingRows(it) => Box::new(common::Recalling::new(it, parameters)),
+        Operator::Recursive(it) => Box::new(common::Recursing::new(it, parameters)),
+        Operator::Filter(it) => Box::new(passing::Filtering::new(it, parameters)),
+        Operator::Project(it) => Box::new(passing::Projecting::new(it, parameters)),
+        Operator::Limit(it) => Box::new(passing::Limiting::new(it, parameters)),
+        Operator::HashJoin(it) => Box::new(join::Hashing::new(it, parameters)),
+        Operator::LookupJoin(it) => Box::new(join::LookingUp::new(it, parameters)),
+        Operator::Aggregate(it) => Box::new(gathered::Grouping::new(it, parameters)),
+        Operator::Sort(it) => Box::new(gathered::Sorting::new(it, parameters)),
+        Operator::Window(it) => Box::new(window::Windowing::new(it, parameters)),
+        Operator::Distinct(it) => Box::new(sets::Deduplicating::new(it, parameters)),
+        Operator::Append(it) => Box::new(sets::Appending::new(it, parameters)),
+        Operator::Tally(it) => Box::new(sets::Tallying::new(it, parameters)),
+        Operator::Lock(it) => Box::new(lock::Locking::new(it, parameters)),
+    }
+}
+
+/// These columns of a row.
+fn pick(row: &[value::Value], columns: &[usize]) -> Row {
+    columns.iter().map(|&column| row[column].clone()).collect()
+}

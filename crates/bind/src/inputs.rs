@@ -22,6 +22,8 @@ pub struct Inputs {
     parameters: Vec<Option<Type>>,
     slots: usize,
     expressions: usize,
+    /// Whether `set_config` has been called so far.
+    pub sets_variables: bool,
 }
 
 impl Inputs {
@@ -32,6 +34,7 @@ impl Inputs {
             parameters: declared.to_vec(),
             slots: 0,
             expressions: 0,
+            sets_variables: false,
         }
     }
 

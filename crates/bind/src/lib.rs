@@ -22,7 +22,7 @@ mod tests;
 mod type_name;
 mod write;
 
-use value::{SqlError, Type};
+use value::{Expr, SqlError, SqlState, Type};
 
 pub use definition::{table_to_create, table_to_drop};
 pub use description::{Description, ResultColumn};
@@ -30,13 +30,14 @@ pub use expression::number;
 pub use inputs::Inference;
 pub use query::{ViewQuery, view_query};
 pub use relation::{table_names, upkeep};
+pub use type_name::named_type;
 pub use write::{Load, Write, WriteKind, load};
 
 use algebra::{Nested, Relation};
 use inputs::Inputs;
 use schema::Namespace;
-use scope::Scope;
-use syntax::ast::Statement;
+use scope::{Clause, Scope};
+use syntax::ast::{Execute, Statement};
 
 type Bound<T> = Result<T, SqlError>;
 
@@ -87,6 +88,20 @@ pub fn bind(
     })
 }
 
+/// The arguments of EXECUTE, converted to the types of the statement's parameters.
+pub fn arguments(execute: &Execute, types: &[Type], names: &Namespace) -> Bound<Vec<Expr>> {
+    let Execute { name, arguments } = execute;
+    if arguments.len() != types.len() {
+        let message = format!("wrong number of parameters for prepared statement \"{name}\"");
+        return Err(SqlError::new(SqlState::SYNTAX_ERROR, message));
+    }
+    let mut inputs = Inputs::new(&[], Inference::FirstUse);
+    let mut scope = Scope::new(names, &mut inputs);
+    let scope = scope.enter(Clause::Stored("EXECUTE parameter"));
+    let pairs = arguments.iter().zip(types);
+    (pairs.map(|(argument, &ty)| scope.argument("EXECUTE", argument, ty))).collect()
+}
+
 impl Work {
     fn relation_mut(&mut self) -> Option<&mut Relation> {
         match self {
@@ -109,6 +124,8 @@ fn work(statement: &Statement, scope: &mut Scope<'_>) -> Bound<(Work, Option<Vec
         Statement::Delete(delete) => scope.delete(delete).map(write),
         Statement::Session(_)
         | Statement::Cursor(_)
+        | Statement::Prepare(_)
+        | Statement::Execute(_)
         | Statement::CopyIn(_)
         | Statement::CreateTable(_)
         | Statement::DropTable(_)

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use value::{SqlError, SqlState};
 
 use crate::Bound;
-use schema::{Column, Namespace, Oid, Relation, Table, View};
+use schema::{Column, Namespace, Oid, Relation, Sequence, Table, View};
 use syntax::ast::{QualifiedName, Statement, Upkeep};
 
 const PG_CATALOG: &str = "pg_catalog";
@@ -14,6 +14,7 @@ const PG_CATALOG: &str = "pg_catalog";
 pub enum Named {
     Table(Rc<Table>),
     View(Rc<View>),
+    Sequence(Rc<Sequence>),
     System(system::Relation),
 }
 
@@ -22,7 +23,7 @@ impl Named {
         match relation {
             Relation::Table(table) => Ok(Self::Table(table.clone())),
             Relation::View(view) => Ok(Self::View(view.clone())),
-            Relation::Sequence(_) => Err(SqlError::unsupported("reading a sequence as a table")),
+            Relation::Sequence(sequence) => Ok(Self::Sequence(sequence.clone())),
             Relation::Index(_, index) => {
                 let message = format!("\"{}\" is an index", index.name);
                 Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message))
@@ -40,6 +41,7 @@ impl Named {
         match self {
             Self::Table(table) => Some(table.oid),
             Self::View(view) => Some(view.oid),
+            Self::Sequence(sequence) => Some(sequence.oid),
             Self::System(_) => None,
         }
     }
@@ -49,6 +51,7 @@ impl Named {
         let schema = match self {
             Self::Table(table) => table.schema,
             Self::View(view) => view.schema,
+            Self::Sequence(sequence) => sequence.schema,
             Self::System(_) => return Some(PG_CATALOG.to_owned()),
         };
         names.catalog.schema(schema).map(|it| it.name.clone())
@@ -81,7 +84,10 @@ impl Schema {
 /// The tables that `statement` names.
 pub fn table_names(statement: &Statement) -> Vec<&str> {
     let names: Vec<&QualifiedName> = match statement {
-        Statement::Session(_) | Statement::Cursor(_) => Vec::new(),
+        Statement::Session(_)
+        | Statement::Cursor(_)
+        | Statement::Prepare(_)
+        | Statement::Execute(_) => Vec::new(),
         Statement::Declare(declare) => names_in(&declare.query),
         Statement::Select(select) => names_in(select),
         Statement::CopyOut(copy) => names_in(&copy.query),
@@ -130,7 +136,7 @@ pub fn relation(name: &QualifiedName, names: &Namespace) -> Bound<Named> {
 pub fn table(name: &QualifiedName, names: &Namespace) -> Bound<Rc<Table>> {
     match relation(name, names)? {
         Named::Table(table) => Ok(table),
-        Named::View(_) | Named::System(_) => Err(SqlError::new(
+        Named::View(_) | Named::Sequence(_) | Named::System(_) => Err(SqlError::new(
             SqlState::WRONG_OBJECT_TYPE,
             format!("\"{name}\" is not a table"),
         )),

@@ -41,8 +41,9 @@ async fn converse(
     let login = service
         .host
         .timeout(LOGIN_PATIENCE, log_in(service, input, output));
-    let session = login.await.map_err(|_| Error::Closed)??;
+    let mut session = login.await.map_err(|_| Error::Closed)??;
     let seat = service.admit()?;
+    session.set_connection_id((seat.key.0 >> 32) as i32);
     output.replies.authentication_ok();
     output.replies.backend_key(seat.key.0);
     Connection::new(service, seat, session, input, output)

@@ -47,3 +47,12 @@ impl Sequence {
         }
     }
 }
+
+impl Sequence {
+    /// Those that it has when it is read as a table.
+    pub const COLUMNS: [(&str, Type); 3] = [
+        ("last_value", Type::BigInt),
+        ("log_cnt", Type::BigInt),
+        ("is_called", Type::Boolean),
+    ];
+}

@@ -28,6 +28,8 @@ pub struct View {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ViewColumn {
     pub name: String,
+    /// What the query itself calls it.
+    pub name_in_query: String,
     pub ty: Type,
     pub modifier: Option<Modifier>,
     pub comment: Option<String>,

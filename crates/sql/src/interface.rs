@@ -37,6 +37,8 @@ pub struct Caller {
     pub user: String,
     pub database: String,
     pub database_oid: Oid,
+    /// What its client knows as its process ID.
+    pub connection_id: i32,
     pub last_commit: Option<Timestamp>,
     pub(crate) variables: Variables,
     pub(crate) locks: txn::SessionLocks,

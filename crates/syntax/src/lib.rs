@@ -9,4 +9,5 @@
 pub mod ast;
 mod parse;
 
+pub use parse::spelling::{Mention, Spelling, spelling};
 pub use parse::{MAX_NESTING, parse, parse_type_name};

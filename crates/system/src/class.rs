@@ -25,12 +25,6 @@ pub struct Attribute<'a> {
     pub column: Option<&'a Column>,
 }
 
-const SEQUENCE_COLUMNS: [(&str, Type); 3] = [
-    ("last_value", Type::BigInt),
-    ("log_cnt", Type::BigInt),
-    ("is_called", Type::Boolean),
-];
-
 impl<'a> Class<'a> {
     pub fn oid(self) -> Oid {
         match self {
@@ -118,8 +112,14 @@ impl<'a> Class<'a> {
                     ..plain(((&column.name, column.ty), number))
                 })
                 .collect(),
-            Self::Made(Sequence(_)) => SEQUENCE_COLUMNS.into_iter().zip(1..).map(plain).collect(),
-            Self::BuiltIn(relation) => relation.columns().zip(1..).map(|it| plain(it)).collect(),
+            Self::Made(Sequence(_)) => schema::Sequence::COLUMNS
+                .into_iter()
+                .zip(1..)
+                .map(plain)
+                .collect(),
+            Self::BuiltIn(relation) => (relation.columns().zip(1..))
+                .map(|((name, ty), number)| plain(((name, ty), number)))
+                .collect(),
         }
     }
 

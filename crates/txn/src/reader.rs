@@ -29,6 +29,10 @@ pub struct Reader {
 }
 
 impl Reader {
+    pub fn txn(&self) -> TxnId {
+        self.txn
+    }
+
     pub fn snapshot(&self) -> Timestamp {
         self.snapshot.timestamp
     }

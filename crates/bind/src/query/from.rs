@@ -2,9 +2,9 @@
 
 use std::rc::Rc;
 
-use schema::{Oid, Table};
+use schema::{Oid, Sequence, Table};
 use syntax::ast::{self, Alias, FromItem, QualifiedName};
-use value::{Expr, SqlError, SqlState};
+use value::{Expr, Operation, Service, SqlError, SqlState};
 
 use super::rewrite::columns_of;
 use super::{Query, Surroundings};
@@ -158,6 +158,14 @@ impl Scope<'_> {
                 let Query { relation, columns } = self.expand_view(view, called)?;
                 (relation, Item::new(None, columns, first))
             }
+            Named::Sequence(sequence) => {
+                self.forbid_named_lock(called, "a sequence")?;
+                let columns = Sequence::COLUMNS.map(|(name, ty)| ResultColumn::new(name, ty));
+                (
+                    sequence_row(sequence),
+                    Item::new(None, columns.into(), first),
+                )
+            }
             Named::System(system) => {
                 self.forbid_named_lock(called, "a system relation")?;
                 (Relation::System(*system), system_item(*system, first))
@@ -217,6 +225,14 @@ fn table_item(table: &Table, first: usize) -> Item {
         oid: Some(table.oid.0),
         ..Item::default()
     }
+}
+
+/// The one row of a sequence that is read as a table.
+fn sequence_row(sequence: &Sequence) -> Relation {
+    let oid = Expr::Constant(i64::from(sequence.oid.0).into());
+    let row = Expr::Apply(Operation::Service(Service::SequenceRow), vec![oid]);
+    let field = |index| Expr::Apply(Operation::Field(index), vec![Expr::Column(0)]);
+    Relation::Values(vec![vec![row]]).project((0..Sequence::COLUMNS.len()).map(field).collect())
 }
 
 fn system_item(relation: system::Relation, first: usize) -> Item {

@@ -3,7 +3,7 @@
 //! Those at one depth of nesting run side by side in one operator, the innermost first.
 
 use value::signature::Signature;
-use value::{Expr, Operation, SqlError, SqlState};
+use value::{Expr, Operation, Service, SqlError, SqlState};
 
 use super::rewrite::{contains, place, replace};
 use crate::algebra::{ProjectSet, Relation, SetCall};
@@ -30,7 +30,14 @@ impl Scope<'_> {
         signature: &Signature<Operation>,
         operands: Vec<Expr>,
     ) -> Bound<Typed> {
-        let mut result = Typed::new(Expr::Apply(signature.callee, operands), signature.returns);
+        self.inputs.sets_variables |= signature.callee == Operation::Service(Service::SetVariable);
+        let callee = match signature.callee {
+            Operation::Service(Service::Variable) if self.inputs.sets_variables => {
+                Operation::Service(Service::ChangingVariable)
+            }
+            callee => callee,
+        };
+        let mut result = Typed::new(Expr::Apply(callee, operands), signature.returns);
         if returns_set(&result.expr) && !matches!(self.clause(), Clause::Results | Clause::Sets(_))
         {
             return Err(misplaced_set(self.clause().name()));

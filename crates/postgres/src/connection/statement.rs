@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use base::Host;
 use futures_lite::future::or;
-use sql::ast::{CopyOption, SessionStatement, Statement};
+use sql::ast::{CopyOption, Execute, Prepare, SessionStatement, Statement};
 use sql::{CommandTag, Failure, Origin, Prepared, Severity};
 use value::{SqlError, SqlState, Value};
 
@@ -43,6 +43,8 @@ impl Connection<'_> {
             // These are boxed so that they do not swell the future of every other statement.
             Statement::Declare(declare) => Box::pin(self.declare(&declare.name, call)).await,
             Statement::Cursor(statement) => Box::pin(self.use_cursor(statement, rows)).await,
+            Statement::Prepare(prepare) => Box::pin(self.prepare_by_sql(prepare)).await,
+            Statement::Execute(execute) => Box::pin(self.execute_by_sql(execute, rows)).await,
             Statement::CopyIn(copy) => Box::pin(self.copy_in(call.prepared, &copy.options)).await,
             Statement::CopyOut(copy) => Box::pin(self.copy_out(call, &copy.options)).await,
             _ => self.run_on_data(call, rows).await,
@@ -77,6 +79,30 @@ impl Connection<'_> {
         }
         self.close_portals_if_idle();
         Ok(completion.tag)
+    }
+
+    async fn prepare_by_sql(&mut self, prepare: &Prepare) -> Result<CommandTag, Error> {
+        self.session.prepare_by_sql(prepare).await?;
+        Ok(CommandTag::Plain("PREPARE"))
+    }
+
+    async fn execute_by_sql(
+        &mut self,
+        execute: &Execute,
+        rows: &mut Rows<'_>,
+    ) -> Result<CommandTag, Error> {
+        let (statement, parameters) = self.session.resolve(execute).await?;
+        // A driver can give any statement a name, even an EXECUTE of that name.
+        let is_runnable = |it: &&Prepared| !matches!(it.statement(), Statement::Execute(_));
+        let Some(prepared) = statement.prepared.as_deref().filter(is_runnable) else {
+            return Err(SqlError::unsupported("EXECUTE of this kind of statement").into());
+        };
+        let call = Call {
+            prepared,
+            origin: Origin::Bound(&statement.description),
+            parameters: &parameters,
+        };
+        self.run(call, rows).await
     }
 
     async fn run_on_data(

@@ -10,7 +10,6 @@ mod memory;
 mod services;
 mod stream;
 mod subquery;
-mod system;
 mod utility;
 mod write;
 
@@ -22,6 +21,7 @@ pub use context::{Context, Parameters, Row, Run};
 pub use cursor::Reading;
 pub use load::Loader;
 pub use memory::HeldRows;
+pub use services::Services;
 pub use stream::Stream;
 
 use crate::catalog::Catalogs;
@@ -36,7 +36,7 @@ pub struct Executor {
     pub coordinator: Coordinator,
     pub placement: placement::Client,
     pub catalogs: Catalogs,
-    pub mirrors: ::system::Mirrors,
+    pub mirrors: system::Mirrors,
     pub settings: Settings,
 }
 

@@ -89,6 +89,7 @@ impl Session {
             user: user.to_owned(),
             database: database.to_owned(),
             database_oid: schema::Database::LEDGERLINE,
+            connection_id: 0,
             last_commit: None,
             locks: Default::default(),
             has_changed_locks: Default::default(),
@@ -113,6 +114,10 @@ impl Session {
             guess: Guess::Allowed,
             predecessor: None,
         })
+    }
+
+    pub fn set_connection_id(&mut self, id: i32) {
+        self.caller.connection_id = id;
     }
 
     pub fn block(&self) -> Block {

@@ -1,15 +1,18 @@
 //! The statements that a session has prepared, by name.
 
 use std::rc::Rc;
+use std::sync::Arc;
 
 use base::HashMap;
-use value::{SqlError, SqlState, Type};
+use value::{SqlError, SqlState, Type, Value};
 
 use super::course::Course;
 use super::guess::Guess;
 use super::{Session, control};
+use crate::execute::Services;
 use crate::{Description, Failure, Prepared, ResultColumn};
-use syntax::ast::Statement;
+use schema::Namespace;
+use syntax::ast::{Execute, Prepare, Statement};
 
 /// The most statements that a session may keep under names. One more is refused with 54000.
 const MAX_NAMED: usize = 10_000;
@@ -96,6 +99,42 @@ impl Session {
         Ok(self.state.statements.insert(name, Rc::new(statement))?)
     }
 
+    /// Runs PREPARE.
+    pub async fn prepare_by_sql(&mut self, prepare: &Prepare) -> Result<(), Failure> {
+        let names = self.names().await?;
+        let declared = (prepare.types.iter()).map(|it| Ok(Some(bind::named_type(&names, it)?.0)));
+        let declared = declared.collect::<Result<Vec<_>, SqlError>>()?;
+        self.prepare(&prepare.name, &prepare.text, &declared).await
+    }
+
+    /// The statement that EXECUTE names, and the parameters that it gives that.
+    pub async fn resolve(
+        &mut self,
+        execute: &Execute,
+    ) -> Result<(Rc<Described>, Arc<[Value]>), Failure> {
+        let statement = self.statement(&execute.name)?.clone();
+        self.open_implicit_block();
+        let names = self.names().await?;
+        let arguments = bind::arguments(execute, &statement.description.parameters, &names)?;
+        let services = Services {
+            executor: self.engine.executor(),
+            caller: &self.caller,
+            catalog: &names.catalog,
+        };
+        let values = (arguments.iter()).map(|it| services.evaluate_at_once(it, &[], &[]));
+        Ok((statement, values.collect::<Result<_, _>>()?))
+    }
+
+    /// What names mean now, without taking the snapshot of a transaction that has none.
+    async fn names(&mut self) -> Result<Namespace, Failure> {
+        self.refresh_snapshot().await?;
+        let (executor, caller) = (self.engine.executor(), &self.caller);
+        match &self.transaction {
+            Some(transaction) => executor.names(caller, transaction).await,
+            None => executor.names(caller, &self.engine.begin().await?).await,
+        }
+    }
+
     pub fn statement(&self, name: &str) -> Result<&Rc<Described>, SqlError> {
         let Statements { unnamed, named, .. } = &self.state.statements;
         let missing = |message| SqlError::new(SqlState::INVALID_SQL_STATEMENT_NAME, message);
@@ -123,11 +162,15 @@ impl Session {
         prepared: &Prepared,
         declared: &[Option<Type>],
     ) -> Result<Rc<Description>, Failure> {
-        if let Statement::Session(statement) = prepared.statement() {
-            return Ok(describe_unbound(declared, control::columns(statement)?));
-        }
-        if let Statement::Cursor(_) = prepared.statement() {
-            return Ok(describe_unbound(declared, None));
+        let unbound = |columns| Ok(describe_unbound(declared, columns));
+        match prepared.statement() {
+            Statement::Session(statement) => return unbound(control::columns(statement)?),
+            Statement::Cursor(_) | Statement::Prepare(_) => return unbound(None),
+            Statement::Execute(execute) => {
+                let named = self.statement(&execute.name).ok();
+                return unbound(named.and_then(|it| it.description.columns.clone()));
+            }
+            _ => {}
         }
         if let Some(description) = self.guess_description(prepared) {
             return Ok(description);

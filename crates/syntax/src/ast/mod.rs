@@ -26,8 +26,8 @@ pub use select::{
     With, WithBody,
 };
 pub use session::{
-    Access, CopyOption, CopyOptionValue, Discard, IsolationLevel, SessionStatement, SetScope,
-    TransactionMode,
+    Access, CopyOption, CopyOptionValue, Discard, Execute, IsolationLevel, Prepare,
+    SessionStatement, SetScope, TransactionMode,
 };
 pub use window::{Frame, FrameEdge, FrameExclusion, FrameUnit, Over, Window};
 pub use write::{
@@ -40,6 +40,8 @@ pub enum Statement {
     Session(SessionStatement),
     Cursor(CursorStatement),
     Declare(Declare),
+    Prepare(Prepare),
+    Execute(Execute),
     Select(Box<Query>),
     Insert(Box<Insert>),
     Update(Box<Update>),
@@ -67,6 +69,8 @@ impl Statement {
             Self::Session(_)
             | Self::Cursor(_)
             | Self::Declare(_)
+            | Self::Prepare(_)
+            | Self::Execute(_)
             | Self::Select(_)
             | Self::CopyOut(_)
             | Self::Vacuum(_)

@@ -1,5 +1,7 @@
 //! Statements about the connection itself, and the options of COPY.
 
+use super::{Expression, TypeName};
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum SessionStatement {
     Begin(Vec<TransactionMode>),
@@ -64,6 +66,21 @@ pub enum Discard {
     Plans,
     Sequences,
     Temp,
+}
+
+#[derive(Debug)]
+pub struct Prepare {
+    pub name: String,
+    /// Those of the leading parameters.
+    pub types: Vec<TypeName>,
+    /// The statement, which is then prepared as one sent by a driver is.
+    pub text: String,
+}
+
+#[derive(Debug)]
+pub struct Execute {
+    pub name: String,
+    pub arguments: Vec<Expression>,
 }
 
 /// One option of COPY, in either syntax. Whoever knows the data formats judges it.

@@ -18,6 +18,7 @@ mod node;
 mod schema;
 mod select;
 mod session;
+pub mod spelling;
 mod window;
 mod write;
 
@@ -43,15 +44,18 @@ pub fn parse(text: &str) -> Parsed<Vec<Statement>> {
     check_length(text)?;
     let tree = pg_query::parse(text, pg_query::ParserOptions::DEFAULT).map_err(grammar_error)?;
     let statements = tree.protobuf.stmts.into_iter();
-    statements
-        .map(
-            |pg::RawStmt {
-                 stmt,
-                 stmt_location: _,
-                 stmt_len: _,
-             }| statement(node::required(stmt)?),
-        )
-        .collect()
+    let convert = |raw| {
+        let pg::RawStmt {
+            stmt,
+            stmt_location,
+            stmt_len,
+        } = raw;
+        let rest = text.get(stmt_location as usize..).unwrap_or_default();
+        // The last statement has no length, unless a semicolon ends it.
+        let own = rest.get(..stmt_len as usize).filter(|it| !it.is_empty());
+        statement(node::required(stmt)?, own.unwrap_or(rest))
+    };
+    statements.map(convert).collect()
 }
 
 /// A type's name, written alone.
@@ -118,7 +122,7 @@ fn grammar_error(error: pg_query::Error) -> SqlError {
     }
 }
 
-fn statement(node: NodeEnum) -> Parsed<Statement> {
+fn statement(node: NodeEnum, text: &str) -> Parsed<Statement> {
     Ok(match node {
         NodeEnum::SelectStmt(select) => Statement::Select(Box::new(select::query(*select)?)),
         NodeEnum::InsertStmt(insert) => Statement::Insert(Box::new(write::insert(*insert)?)),
@@ -134,6 +138,8 @@ fn statement(node: NodeEnum) -> Parsed<Statement> {
         NodeEnum::TransactionStmt(control) => Statement::Session(session::transaction(control)?),
         NodeEnum::VariableSetStmt(set) => Statement::Session(session::set(set)?),
         NodeEnum::VariableShowStmt(show) => Statement::Session(session::show(show)),
+        NodeEnum::PrepareStmt(prepare) => Statement::Prepare(session::prepare(*prepare, text)?),
+        NodeEnum::ExecuteStmt(execute) => Statement::Execute(session::execute(execute)?),
         NodeEnum::DeallocateStmt(deallocate) => Statement::Session(session::deallocate(deallocate)),
         NodeEnum::DiscardStmt(discard) => Statement::Session(session::discard(discard)?),
         other => return Err(node::unsupported(&other)),

@@ -1,11 +1,13 @@
-//! Transaction control, settings, DEALLOCATE and DISCARD.
+//! Transaction control, settings, prepared statements and DISCARD.
 
 use pg_query::NodeEnum;
 use pg_query::protobuf as pg;
 use value::SqlError;
 
-use super::{Parsed, node, refuse};
-use crate::ast::{Access, Discard, IsolationLevel, SessionStatement, SetScope, TransactionMode};
+use super::{Parsed, expression, node, refuse, spelling};
+use crate::ast::{
+    Access, Discard, Execute, IsolationLevel, Prepare, SessionStatement, SetScope, TransactionMode,
+};
 
 pub fn transaction(statement: pg::TransactionStmt) -> Parsed<SessionStatement> {
     use pg::TransactionStmtKind as Kind;
@@ -116,6 +118,25 @@ pub fn show(pg::VariableShowStmt { name }: pg::VariableShowStmt) -> SessionState
         name if name == "all" => SessionStatement::ShowAll,
         name => SessionStatement::Show(name),
     }
+}
+
+pub fn prepare(statement: pg::PrepareStmt, text: &str) -> Parsed<Prepare> {
+    let pg::PrepareStmt {
+        name,
+        argtypes,
+        query: _,
+    } = statement;
+    let types = node::each(argtypes, |ty| match ty {
+        NodeEnum::TypeName(name) => expression::type_name(Some(name)),
+        other => Err(node::unsupported(&other)),
+    })?;
+    let text = spelling::after_as(text)?.to_owned();
+    Ok(Prepare { name, types, text })
+}
+
+pub fn execute(pg::ExecuteStmt { name, params }: pg::ExecuteStmt) -> Parsed<Execute> {
+    let arguments = node::each(params, expression::expression)?;
+    Ok(Execute { name, arguments })
 }
 
 pub fn deallocate(statement: pg::DeallocateStmt) -> SessionStatement {

@@ -129,6 +129,9 @@ impl Printer<'_> {
             (Cast(ty) | Service(self::Service::Reference(ty)), [operand, ..]) => {
                 self.cast(self.print(operand, None), ty, None)
             }
+            (Function(function, ty), [text, ..]) if function.name() == "enum_in" => {
+                self.cast(self.print(text, None), ty, None)
+            }
             (Fit(ty, modifier) | Cut(ty, modifier), [operand]) => self.fit(operand, ty, modifier),
             (Array(ty), []) => self.cast(array(None), ty, None),
             (Array(ty), _) => array(ty.element()),

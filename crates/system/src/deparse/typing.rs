@@ -82,6 +82,11 @@ pub(super) fn declared_as(operation: Operation, operands: &[Expr]) -> Option<Fun
 /// The operands but for those that the binder adds.
 pub(super) fn written(function: Function, operands: &[Expr]) -> &[Expr] {
     let declaration = function.declaration();
-    let added = usize::from(declaration.with_types) + usize::from(declaration.with_zone);
+    let added = [
+        declaration.with_types,
+        declaration.with_now,
+        declaration.with_zone,
+    ];
+    let added = added.into_iter().filter(|is_added| *is_added).count();
     &operands[..operands.len().saturating_sub(added)]
 }

@@ -1,5 +1,6 @@
 //! The functions that look something up in the catalog. Most are null if it is not there.
 
+mod privileges;
 mod references;
 
 use schema::{Oid, Relation};
@@ -10,7 +11,6 @@ use crate::cell::Cell;
 use crate::class::Class;
 use crate::deparse::{Layout, Stored};
 use crate::pg_catalog::{self, routines};
-use references::absent;
 
 impl Mirror {
     pub fn answer(&self, inquiry: Inquiry, operands: &[Value]) -> Result<Value, SqlError> {
@@ -22,6 +22,7 @@ impl Mirror {
         Ok(match inquiry {
             Inquiry::Find(ty) => self.find_reference(ty, given.text(0).unwrap_or_default())?,
             Inquiry::Privilege(ty) => self.has_privilege(ty, operands)?,
+            Inquiry::ColumnPrivilege => self.has_column_privilege(operands)?,
             Inquiry::SerialSequence => self.serial_sequence(given)?.into(),
             _ => self.describe(inquiry, given).into(),
         })
@@ -43,21 +44,7 @@ impl Mirror {
             Inquiry::Expression => self
                 .stored_expression(&Stored::parse(given.text(0)?)?, layout)
                 .into(),
-            Inquiry::IndexDefinition => {
-                let Relation::Index(table, index) = self.catalog().relation(oid?)? else {
-                    return None;
-                };
-                match usize::try_from(given.integer(1).unwrap_or(0))
-                    .ok()?
-                    .checked_sub(1)
-                {
-                    None => self.index_definition(table, index, layout),
-                    Some(place) => self
-                        .index_column(table, index, place, layout)
-                        .unwrap_or_default(),
-                }
-                .into()
-            }
+            Inquiry::IndexDefinition => self.index_part(oid?, given.integer(1), layout).into(),
             Inquiry::ConstraintDefinition => {
                 let (table, constraint) = self.catalog().constraint(oid?)?;
                 self.constraint_definition(table, constraint, layout).into()
@@ -95,8 +82,21 @@ impl Mirror {
                     .value(Type::Name.array()?)
             }
             Inquiry::DefaultPrivileges => self.default_privileges(given.text(0)?, given.oid(1)?)?,
-            Inquiry::Find(_) | Inquiry::Privilege(_) | Inquiry::SerialSequence => return None,
+            _ => return None,
         })
+    }
+
+    /// An index's definition, or else its column with this number.
+    fn index_part(&self, index: Oid, number: Option<i64>, layout: Layout) -> Option<String> {
+        let Relation::Index(table, index) = self.catalog().relation(index)? else {
+            return None;
+        };
+        Some(
+            match usize::try_from(number.unwrap_or(0)).ok()?.checked_sub(1) {
+                None => self.index_definition(table, index, layout),
+                Some(place) => (self.index_column(table, index, place, layout)).unwrap_or_default(),
+            },
+        )
     }
 
     /// A modifier of -1 says that there is none, and an absent one that it is not known.
@@ -185,45 +185,6 @@ impl Mirror {
         let owner = Some(schema::Owner { table, column });
         let sequence = self.catalog().sequences().find(|it| it.owned_by == owner);
         Ok(sequence.map(|it| self.qualified(it.schema, &it.name)))
-    }
-
-    /// Every role has every privilege on whatever exists. That is named last but one, and is of the
-    /// kind that `ty` refers to. With no such type, it is a database.
-    fn has_privilege(&self, ty: Option<Type>, operands: &[Value]) -> Result<Value, SqlError> {
-        let cluster = self.catalog().cluster();
-        let exists = match (ty, operands) {
-            (Some(Type::RegNamespace), [.., Value::Text(name), _]) => {
-                self.schema_called(name).map(|_| true)?
-            }
-            (Some(ty), [.., Value::Text(name), _]) => self.look_up(ty, name).map(|_| true)?,
-            (Some(ty), [.., Value::Integer(oid), _]) => {
-                *self.label(ty, *oid).name != oid.to_string()
-            }
-            (None, [.., Value::Text(name), _]) if cluster.database_named(name).is_none() => {
-                return Err(absent(SqlState::INVALID_CATALOG_NAME, "database", name));
-            }
-            (None, [.., Value::Integer(oid), _]) => cluster.database(Oid(*oid as u32)).is_some(),
-            _ => true,
-        };
-        Ok(exists.then_some(true).into())
-    }
-
-    /// The privileges that PostgreSQL's catalogs mean by null, for an object of this kind.
-    fn default_privileges(&self, kind: &str, owner: Oid) -> Option<Value> {
-        let owner = value::identifier::quote(self.roles().get(&owner)?);
-        let (anyones, owners) = match kind {
-            "r" => ("", "arwdDxt"),
-            "s" => ("", "rwU"),
-            "d" => ("Tc", "CTc"),
-            "n" => ("", "UC"),
-            "f" => ("X", "X"),
-            "l" | "T" => ("U", "U"),
-            _ => return None,
-        };
-        let grants = [("", anyones), (&owner, owners)].into_iter();
-        let grants = grants.filter(|(_, privileges)| !privileges.is_empty());
-        let grants = grants.map(|(role, privileges)| format!("{role}={privileges}/{owner}"));
-        Some(Vec::from_iter(grants).value(Type::Text.array()?))
     }
 }
 

@@ -65,7 +65,7 @@ impl Mirror {
         }
     }
 
-    pub(super) fn class_written(&self, text: &str) -> Result<Class<'_>, SqlError> {
+    pub(crate) fn class_written(&self, text: &str) -> Result<Class<'_>, SqlError> {
         let (schema, name) = self.name_written(text)?;
         self.class_named(schema.as_deref(), &name).ok_or_else(|| {
             let name = Vec::from_iter(schema.into_iter().chain([name])).join(".");

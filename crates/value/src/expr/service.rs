@@ -30,8 +30,12 @@ pub enum Service {
     Catalog(Inquiry),
     /// `current_setting`
     Variable,
+    /// Likewise, in a statement that also sets one.
+    ChangingVariable,
     /// `set_config`
     SetVariable,
+    /// A record of the columns that a sequence has as a table.
+    SequenceRow,
     ConnectionId,
     TransactionId,
 
@@ -66,7 +70,7 @@ impl Service {
 
             Self::Reference(_) | Self::Catalog(_) => Volatility::Stable,
             Self::Variable | Self::ConnectionId | Self::TransactionId => Volatility::Stable,
-            Self::SetVariable => Volatility::Volatile,
+            Self::ChangingVariable | Self::SetVariable | Self::SequenceRow => Volatility::Volatile,
 
             Self::NextValue | Self::CurrentValue | Self::LastValue => Volatility::Volatile,
             Self::SetValue | Self::RowKey => Volatility::Volatile,
@@ -100,4 +104,5 @@ pub enum Inquiry {
     Find(Type),
     /// On what this type refers to, or else on a database.
     Privilege(Option<Type>),
+    ColumnPrivilege,
 }

@@ -6,6 +6,7 @@ use crate::{Inquiry, Service, Type, Value};
 
 pub(super) fn define(library: &mut Library) {
     inquiries(library);
+    privileges(library);
     session(library);
     constants(library);
     library.function("pg_size_pretty(T) -> text for int8 numeric", |a| {
@@ -79,6 +80,10 @@ fn inquiries(library: &mut Library) {
         let declaration = format!("to_{ty}(text) -> {ty}");
         library.service(&declaration, Service::Catalog(Find(ty)));
     }
+}
+
+fn privileges(library: &mut Library) {
+    use Inquiry::{ColumnPrivilege, Privilege};
     let privileges = [
         (
             "has_table_privilege has_sequence_privilege has_any_column_privilege",
@@ -94,6 +99,14 @@ fn inquiries(library: &mut Library) {
             let declaration = format!("{names}({role}T, text) -> bool for text oid");
             library.service(&declaration, Service::Catalog(Privilege(ty)));
         }
+    }
+    for (role, table) in ["", "name, ", "oid, "]
+        .into_iter()
+        .flat_map(|it| [(it, "text"), (it, "oid")])
+    {
+        let declaration =
+            format!("has_column_privilege({role}{table}, T, text) -> bool for text int2");
+        library.service(&declaration, Service::Catalog(ColumnPrivilege));
     }
 }
 

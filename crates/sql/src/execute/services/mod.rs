@@ -1,6 +1,10 @@
 //! The one place where each [`Service`] is answered: at once if it can be, and otherwise for many
 //! rows together.
 
+mod catalog;
+
+use std::rc::Rc;
+
 use base::{Host, Timestamp};
 use plan::Binding;
 use schema::Catalog;
@@ -15,7 +19,7 @@ use crate::{Caller, Failure};
 pub struct Services<'a> {
     pub executor: &'a Executor,
     pub caller: &'a Caller,
-    pub catalog: &'a Catalog,
+    pub catalog: &'a Rc<Catalog>,
 }
 
 impl Services<'_> {
@@ -35,6 +39,14 @@ impl Services<'_> {
             Service::User => self.caller.user.as_str().into(),
             Service::Database => self.caller.database.as_str().into(),
             Service::LastCommit => self.caller.last_commit.map(bigint).into(),
+
+            Service::ConnectionId => i64::from(self.caller.connection_id).into(),
+            Service::Variable | Service::ChangingVariable => self.variable(operands)?,
+            Service::SetVariable => self.set_variable(operands)?,
+            Service::Catalog(inquiry) => self.mirror().answer(inquiry, operands)?,
+            Service::Reference(ty) => {
+                (self.mirror()).reference(ty, operands.first().unwrap_or(&Value::Null))?
+            }
 
             Service::Random => ((host.random() >> 11) as f64 / (1_u64 << 53) as f64).into(),
             Service::RandomUuid => random_uuid(host),
@@ -78,6 +90,8 @@ impl Context<'_> {
         match service {
             Service::Snapshot => for_all(bigint(self.run.reader.snapshot())),
             Service::SnapshotName => for_all(self.run.reader.snapshot().to_string().into()),
+            Service::TransactionId => for_all(bigint(self.run.reader.txn().0)),
+            Service::SequenceRow => self.sequence_rows(&calls).await,
             Service::OracleTime => {
                 let now = || self.executor.coordinator.now();
                 for_all(bigint(
@@ -121,5 +135,5 @@ fn random_uuid(host: &Host) -> Value {
 }
 
 fn unanswered() -> SqlError {
-    SqlError::internal("a function cannot be answered here")
+    SqlError::unsupported("calling a function that must wait for the cluster in this place")
 }

@@ -1,0 +1,103 @@
+//! The services that look at the catalog or at the session's variables, and the system relations.
+
+use std::rc::Rc;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use schema::{Oid, Sequence};
+use syntax::ast::SetScope;
+use system::{Mirror, Positions, Relation, Rows, Source};
+use value::{Field, Record, SqlError, SqlState, Value};
+
+use super::Services;
+use crate::Failure;
+use crate::execute::{Context, Row};
+use crate::variables::Moment;
+
+/// How many sequences are asked at once where they stand.
+const MAX_SEQUENCES_ASKED: usize = 64;
+
+impl Services<'_> {
+    pub(super) fn mirror(&self) -> Rc<Mirror> {
+        let names = self.caller.names_in(self.catalog.clone());
+        self.executor.mirrors.get(&names, &self.caller.user)
+    }
+
+    /// `current_setting(name, missing_ok)`
+    pub(super) fn variable(&self, operands: &[Value]) -> Result<Value, SqlError> {
+        match operands {
+            [Value::Text(name), Value::Boolean(true)] => {
+                Ok(self.caller.variables.show(name).ok().into())
+            }
+            [Value::Text(name)] | [Value::Text(name), Value::Boolean(false)] => {
+                self.caller.variables.show(name).map(Value::from)
+            }
+            _ => Ok(Value::Null),
+        }
+    }
+
+    /// `set_config(name, text, is_local)`
+    pub(super) fn set_variable(&self, operands: &[Value]) -> Result<Value, SqlError> {
+        let [Value::Text(name), text, is_local] = operands else {
+            let message = "SET requires parameter name";
+            return Err(SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, message));
+        };
+        let scope = match is_local {
+            Value::Boolean(true) => SetScope::Local,
+            _ => SetScope::Session,
+        };
+        let variables = &self.caller.variables;
+        variables.set(name, text.as_text(), scope, Moment::AfterQuery)?;
+        variables.show(name).map(Value::from)
+    }
+}
+
+impl Context<'_> {
+    pub(in crate::execute) async fn system_rows(
+        &self,
+        relation: Relation,
+    ) -> Result<Rc<Rows>, Failure> {
+        let mirror = self.services().mirror();
+        let rows = match relation.source() {
+            Source::Catalog(compute) => return Ok(mirror.rows(relation, compute)),
+            Source::Sequences(compute) => compute((&mirror, &self.positions().await?)),
+            Source::Settings(compute) => compute(&self.caller.variables.settings()),
+            Source::Cluster(compute) => compute(&self.executor.placement.status().await?),
+        };
+        Ok(Rc::new(rows.into()))
+    }
+
+    async fn position(&self, sequence: &Sequence) -> Result<value::sequence::Position, Failure> {
+        let counter = txn::Counter {
+            key: value::key::encode(sequence.id, [&Value::Integer(sequence.oid.0.into())]),
+            progression: sequence.progression(),
+        };
+        Ok(self.executor.coordinator.position_of(counter).await?)
+    }
+
+    async fn positions(&self) -> Result<Positions, Failure> {
+        let ask = async |it: &Rc<Sequence>| Ok((it.oid, self.position(it).await?));
+        let sequences = stream::iter(self.run.catalog.sequences());
+        sequences
+            .map(ask)
+            .buffered(MAX_SEQUENCES_ASKED)
+            .try_collect()
+            .await
+    }
+
+    pub(super) async fn sequence_rows(&self, calls: &[Row]) -> Result<Vec<Value>, Failure> {
+        let mut rows = Vec::new();
+        for call in calls {
+            let oid = call.first().and_then(Value::as_integer);
+            let sequence = oid.and_then(|oid| self.run.catalog.sequence(Oid(oid as u32)));
+            let sequence = sequence.ok_or_else(|| SqlError::internal("a sequence is gone"))?;
+            let [last, is_called] = self.position(sequence).await?.values();
+            let fields = Sequence::COLUMNS.map(|(name, ty)| Field {
+                name: name.to_owned(),
+                ty,
+            });
+            // No number is ever logged ahead of its use.
+            rows.push(Record::new(fields.into(), vec![last, 0.into(), is_called])?.into());
+        }
+        Ok(rows)
+    }
+}

@@ -33,6 +33,8 @@ pub struct Driver {
     /// Log writes under way, oldest first, each with the groups that wait for its sync.
     log_writes: VecDeque<(DiskWork, Vec<(GroupId, BootId)>)>,
     flush: Option<DiskWork>,
+    /// The next flush is due at this much. It varies, so that nodes do not flush together.
+    flush_at_bytes: usize,
     /// How much was unflushed when the present lull began, and for how many ticks that has lasted.
     lull: (usize, u32),
     next_tick: LocalFuture<'static, ()>,
@@ -53,6 +55,7 @@ impl Driver {
             writes: Writes::default(),
             log_writes: VecDeque::new(),
             flush: None,
+            flush_at_bytes: draw_flush_bytes(context),
             lull: (0, 0),
             next_tick: context.host.sleep(TICK),
         }
@@ -207,7 +210,7 @@ impl Driver {
     fn is_flush_due(&self) -> bool {
         let enough = match self.lull {
             (_, QUIET_TICKS..) => self.trickle_bytes(),
-            _ => self.context.settings.flush_every_bytes,
+            _ => self.flush_at_bytes,
         };
         let has_gathered = self.writes.unflushed_bytes >= enough;
         self.flush.is_none() && (has_gathered || self.writes.snapshot_awaits_flush)
@@ -215,10 +218,16 @@ impl Driver {
 
     fn begin_flush(&mut self, groups: &mut Groups) {
         self.writes.unflushed_bytes = 0;
+        self.flush_at_bytes = draw_flush_bytes(&self.context);
         self.writes.snapshot_awaits_flush = false;
         groups.values_mut().for_each(Group::flush_began);
         self.flush = Some(self.context.disk.store.flush());
     }
+}
+
+fn draw_flush_bytes(context: &Context) -> usize {
+    let most = context.settings.flush_every_bytes;
+    most - context.host.random() as usize % (most / 3).max(1)
 }
 
 /// Finds a group, and gives it a part in the rest of this turn.

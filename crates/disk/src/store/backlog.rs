@@ -25,7 +25,7 @@ const FLUSHES_TO_PAUSE: usize = 2;
 const FLUSHES_TO_BLOCK: usize = 3;
 
 pub struct Backlog {
-    /// A flush is due at this size.
+    /// A flush is due at this size, at the latest.
     flush_bytes: usize,
     state: Mutex<State>,
     merge_due: Condvar,
@@ -39,6 +39,9 @@ struct State {
     /// How many of the oldest are being flushed.
     flushing: usize,
     is_flush_asked: bool,
+    /// How much sooner the next flush is due. Nodes fill at one rate, and all those on a machine
+    /// would otherwise flush together.
+    early_bytes: usize,
     /// Runs that have left, which frozen views may still hold, and their sizes.
     retired: Vec<(Weak<Run>, usize)>,
     failure: Option<DiskError>,
@@ -47,6 +50,10 @@ struct State {
 
 fn size_bytes(runs: &[Arc<Run>]) -> usize {
     runs.iter().map(|run| run.size_bytes()).sum()
+}
+
+fn draw_early_bytes(flush_bytes: usize) -> usize {
+    fastrand::usize(..=flush_bytes / 5 * 2)
 }
 
 impl State {
@@ -64,9 +71,13 @@ impl State {
 
 impl Backlog {
     pub fn new(flush_bytes: usize) -> Self {
+        let state = State {
+            early_bytes: draw_early_bytes(flush_bytes),
+            ..State::default()
+        };
         Self {
             flush_bytes,
-            state: Mutex::default(),
+            state: state.into(),
             merge_due: Condvar::new(),
             flush_ended: Condvar::new(),
         }
@@ -80,7 +91,7 @@ impl Backlog {
         if self.due_merge(&state).is_some() {
             self.merge_due.notify_one();
         }
-        let room = self.flush_bytes.saturating_sub(state.retired_bytes() / 2);
+        let room = (self.flush_bytes - state.early_bytes).saturating_sub(state.retired_bytes() / 2);
         let room = room.max(self.flush_bytes / MAX_HASTE);
         let recent = &state.runs[state.flushing..];
         let is_due = size_bytes(recent) >= room || recent.len() >= MAX_RUNS;
@@ -119,6 +130,7 @@ impl Backlog {
     ) -> Result<(), DiskError> {
         let mut state = self.state();
         (state.flushing, state.is_flush_asked) = (state.runs.len(), false);
+        state.early_bytes = draw_early_bytes(self.flush_bytes);
         let runs = state.runs.clone();
         drop(state);
         let outcome = file(&runs);

@@ -10,7 +10,7 @@ use super::rewrite::columns_of;
 use super::{Query, Surroundings};
 use crate::algebra::{JoinKind, Relation};
 use crate::relation::{Named, relation};
-use crate::scope::{Boundary, Capture, Item, ItemColumn, PlacedTable, Scope};
+use crate::scope::{Boundary, Capture, Clause, Item, ItemColumn, PlacedTable, Scope};
 use crate::{Bound, ResultColumn};
 
 /// Some adjacent items of FROM.
@@ -94,6 +94,9 @@ impl Scope<'_> {
                 alias,
                 ordinality,
             } => {
+                if let Some(alias) = alias {
+                    self.forbid_named_lock(&alias.name, "a function")?;
+                }
                 let bind = |scope: &mut Self| {
                     scope.functions(functions, alias.as_ref(), *ordinality, first)
                 };
@@ -117,7 +120,7 @@ impl Scope<'_> {
 
     /// Binds something that may read the items to its left.
     fn beside<T>(&mut self, bind: impl FnOnce(&mut Self) -> Bound<T>) -> Bound<(T, Vec<Capture>)> {
-        let clause = crate::scope::Clause::Plain("the FROM clause of their own query");
+        let clause = Clause::Plain("the FROM clause of their own query");
         self.within(clause, |scope| scope.descend(Boundary::Open, bind))
     }
 

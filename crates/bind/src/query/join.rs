@@ -14,10 +14,10 @@ type Sides = [Vec<ItemColumn>; 2];
 
 impl Scope<'_> {
     pub(super) fn join(&mut self, join: &ast::Join, side: Side) -> Bound<Piece> {
-        let (start, reads) = (self.level().items.len(), self.working_reads.len());
-        let left = self.join_side(join, &join.left, side, JoinKind::Right, reads)?;
-        let (middle, reads) = (self.level().items.len(), self.working_reads.len());
-        let right = self.join_side(join, &join.right, side, JoinKind::Left, reads)?;
+        let start = self.level().items.len();
+        let left = self.join_side(join, &join.left, side, JoinKind::Right)?;
+        let middle = self.level().items.len();
+        let right = self.join_side(join, &join.right, side, JoinKind::Left)?;
         self.check_names(start, middle)?;
 
         // The last item of each side has all of that side's columns.
@@ -33,7 +33,7 @@ impl Scope<'_> {
             JoinCondition::Using { columns, .. } => self.using(join.kind, columns, &mut sides)?,
             JoinCondition::Natural => self.using(join.kind, &common_names(&sides), &mut sides)?,
         };
-        self.name_join(join, start, merged, sides)?;
+        self.name_join(join, side, start, merged, sides)?;
         left.join(join.kind, right, condition)
     }
 
@@ -44,11 +44,11 @@ impl Scope<'_> {
         item: &ast::FromItem,
         side: Side,
         nulled_by: JoinKind,
-        reads: usize,
     ) -> Bound<Piece> {
         if join.kind != nulled_by && join.kind != JoinKind::Full {
             return self.piece(item, side);
         }
+        let reads = self.working_reads.len();
         let piece = self.piece(item, Side::Nullable)?;
         self.forbid_recursion(reads, "an outer join")
             .map(|()| piece)
@@ -57,6 +57,7 @@ impl Scope<'_> {
     fn name_join(
         &mut self,
         join: &ast::Join,
+        side: Side,
         start: usize,
         merged: Vec<ItemColumn>,
         [left, right]: Sides,
@@ -84,7 +85,15 @@ impl Scope<'_> {
         };
         self.inputs.count_expressions(whole.columns.len())?;
         if let Some(alias) = &join.alias {
+            self.forbid_named_lock(&alias.name, "a join")?;
             whole.rename(alias)?;
+            // Every row of the join has a row of some item in it.
+            let witnesses = self.level().items[start..]
+                .iter()
+                .filter_map(|it| it.witness.clone());
+            let witnesses: Vec<_> = witnesses.collect();
+            whole.witness =
+                (side == Side::Nullable).then(|| Expr::Apply(Operation::Coalesce, witnesses));
             self.level_mut().items.truncate(start);
         }
         self.level_mut().items.push(whole);

@@ -12,6 +12,7 @@ mod frame;
 mod from;
 mod function;
 mod grouping;
+mod groups;
 mod inline;
 mod join;
 mod lock;
@@ -23,6 +24,8 @@ mod select;
 mod set_operation;
 mod sets;
 mod subquery;
+#[cfg(test)]
+mod tests;
 mod view;
 mod window;
 mod with;

@@ -1,13 +1,14 @@
 //! The select list, or RETURNING: the columns of a result and their names.
 
 use syntax::ast::{Expression, Output, Query, QueryBody, SubqueryUse};
-use value::{Expr, SqlError, SqlState};
+use value::{Expr, Operation, SqlError, SqlState};
 
 use crate::scope::{Scope, Typed};
 use crate::{Bound, ResultColumn};
 
 /// PostgreSQL's limit, which keeps a row's column count within the protocol's sixteen bits.
 const MAX_OUTPUTS: usize = 1664;
+const NAMELESS: &str = "?column?";
 
 #[derive(Default)]
 pub struct Outputs {
@@ -67,12 +68,22 @@ impl Scope<'_> {
     }
 
     fn output(&mut self, value: &Expression, alias: Option<&str>) -> Bound<(Typed, ResultColumn)> {
-        let name = alias.unwrap_or_else(|| default_name(value));
-        let (value, origin) = match value {
+        let written = value;
+        let (value, origin) = match written {
             Expression::Column(column) => {
                 (self.described_column(column)).map(|(value, column)| (value, column.origin))?
             }
             _ => (self.bind(value)?, None),
+        };
+        let name = match (alias, &value.expr) {
+            (Some(alias), _) => alias,
+            // Only binding shows what a subquery's `*` is called.
+            (None, Expr::Apply(Operation::Subquery(index), _)) if own_name(written).is_none() => {
+                self.subquery_names
+                    .get(index)
+                    .map_or(NAMELESS, String::as_str)
+            }
+            (None, _) => default_name(written),
         };
         let column = ResultColumn {
             origin,
@@ -95,7 +106,7 @@ pub fn default_name(expression: &Expression) -> &str {
     own_name(expression).unwrap_or_else(|| match expression {
         Expression::Cast(_, to) => &to.name,
         Expression::Case(_) => "case",
-        _ => "?column?",
+        _ => NAMELESS,
     })
 }
 

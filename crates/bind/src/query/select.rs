@@ -3,7 +3,7 @@
 use syntax::ast::{self, Expression};
 use value::Expr;
 
-use super::grouping::Groups;
+use super::groups::Groups;
 use super::order::Finish;
 use super::{Deferred, Outputs, Query, Unsettled};
 use crate::Bound;

@@ -5,8 +5,9 @@ use value::{Duplicates, SqlError, Type, signature};
 
 use super::order::check_ordered;
 use super::output::check_width;
+use super::recursion::check_recursive;
 use super::{Outputs, Query, Surroundings, Unsettled};
-use crate::algebra::{Relation, SetOperation, SetOperator};
+use crate::algebra::{Recursive, Relation, SetOperation, SetOperator};
 use crate::scope::{Clause, Item, Scope, Typed, syntax_error};
 use crate::{Bound, ResultColumn};
 
@@ -66,13 +67,13 @@ impl Scope<'_> {
         }
         let columns = common_columns(operation, &left, &right)?;
         if recursion.is_some() {
-            super::recursion::check_recursive(query, &left.query.columns, &columns)?;
+            check_recursive(query, &left.query.columns, &columns)?;
         }
         let types: Vec<Type> = columns.iter().map(|column| column.ty).collect();
         let left = self.convert_query(left, &types)?.relation;
         let right = self.convert_query(right, &types)?.relation;
         let relation = match recursion {
-            Some(id) => Relation::Recursive(Box::new(crate::algebra::Recursive {
+            Some(id) => Relation::Recursive(Box::new(Recursive {
                 id,
                 duplicates,
                 seed: left,

@@ -53,6 +53,8 @@ impl Scope<'_> {
         let not = |test| Expr::Apply(Operation::Not, vec![test]);
         let test = match (usage, &query.columns[..]) {
             (SubqueryUse::Scalar, [column]) => {
+                let index = self.nested.subqueries.len();
+                self.subquery_names.insert(index, column.name.clone());
                 let value =
                     self.call_subquery(SubqueryKind::Scalar, query.relation, captures, Vec::new())?;
                 return Ok(column.typed(value));

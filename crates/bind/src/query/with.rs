@@ -9,7 +9,7 @@ use super::inline::Usage;
 use super::recursion::WorkingRead;
 use super::{Query, Surroundings};
 use crate::algebra::{CommonTable, CommonTableBody, Relation};
-use crate::scope::{Boundary, Capture, Scope};
+use crate::scope::{Boundary, Capture, Level, Scope};
 use crate::{Bound, ResultColumn};
 
 pub struct WithEntry {
@@ -153,7 +153,7 @@ impl Scope<'_> {
 
     /// The rows of the WITH query that `name` means, if it means one.
     pub(super) fn with_query(&mut self, name: &QualifiedName) -> Bound<Option<Query>> {
-        let in_level = |(depth, level): (usize, &crate::scope::Level)| {
+        let in_level = |(depth, level): (usize, &Level)| {
             Some((
                 depth,
                 level.with.iter().position(|it| it.name == name.name)?,

@@ -7,6 +7,7 @@ mod item;
 mod level;
 mod lookup;
 
+use base::HashMap;
 use schema::Namespace;
 use value::{Expr, Modifier, SqlError, SqlState, Type};
 
@@ -80,6 +81,8 @@ pub struct Scope<'a> {
     /// The outermost first. There is always one.
     pub levels: Vec<Level>,
     pub nested: Nested,
+    /// What each scalar subquery calls its column, by its index in `nested`.
+    pub subquery_names: HashMap<usize, String>,
     /// One for each of `nested`'s common tables.
     pub usages: Vec<Usage>,
     pub budget: Budget,
@@ -98,6 +101,7 @@ impl<'a> Scope<'a> {
             names: names.clone(),
             levels: vec![Level::new(Boundary::Open)],
             nested: Nested::default(),
+            subquery_names: HashMap::default(),
             usages: Vec::new(),
             budget: Budget::default(),
             views: Views::default(),

@@ -1,0 +1,18 @@
+//! Puts the same random queries to Ledgerline and to PostgreSQL, and compares what they answer:
+//! the columns' names, types and modifiers, the rows, and the SQLSTATE of any error.
+//!
+//! A [`Round`] is some tables and some queries over them, all drawn from one seed.
+//!
+//! Invariants:
+//! - A query has one right answer. Whatever depends on the order of rows is given a total order,
+//!   floats stay exact, and nothing can fail at run time unless the query is marked as [`Risk`]y.
+//! - A query that could not be judged is counted apart, never as agreement.
+//!
+//! This crate knows nothing of Ledgerline but that it speaks PostgreSQL's protocol.
+
+mod answer;
+mod generate;
+mod trial;
+
+pub use generate::{Question, Risk, Round};
+pub use trial::{Difference, Pair, Tally};

@@ -152,6 +152,13 @@ impl Group {
         let mut staying = voters.filter(|&node| Some(node) != outgoing);
         let must_go = self.context.is_leaving.get() || outgoing == Some(self.context.node);
         if office.is_serving && must_go {
+            // A preferred member that is about to be ready is worth a tick: it saves a second handover.
+            let first = staying.clone().next();
+            let is_nearly_ready =
+                |peer| (1..HURRIED_TICKS).contains(&office.followers[&peer].steady_ticks);
+            if outgoing.is_some() && first.is_some_and(is_nearly_ready) {
+                return None;
+            }
             return staying.find(|&peer| is_ready(peer, HURRIED_TICKS));
         }
         if office.followers.values().any(|f| f.shipment.is_some()) {

@@ -253,7 +253,14 @@ impl Jsonb {
             (Node::Object(_), Node::Object(wanted)) => (wanted.iter())
                 .all(|(key, wanted)| self.member(key).is_some_and(|it| it.covers(wanted))),
             (Node::Array(elements), Node::Array(wanted)) => {
-                (wanted.iter()).all(|wanted| elements.iter().any(|it| it.covers(wanted)))
+                // Sorted, so that two long lists of scalars do not take the product of their lengths.
+                let (mut scalars, others): (Vec<_>, Vec<_>) =
+                    elements.iter().partition(|it| it.is_scalar());
+                scalars.sort_unstable();
+                wanted.iter().all(|wanted| match wanted.is_scalar() {
+                    true => scalars.binary_search(&wanted).is_ok(),
+                    false => others.iter().any(|it| it.covers(wanted)),
+                })
             }
             _ => self == other,
         }

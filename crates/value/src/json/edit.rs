@@ -1,5 +1,7 @@
 //! Makes a `jsonb` that differs from another. The two share whatever is untouched.
 
+use base::HashSet;
+
 use super::document::{Document, as_index, position};
 use super::jsonb::{Jsonb, Member, Node};
 use super::{MAX_BYTES, too_large};
@@ -34,8 +36,8 @@ impl Jsonb {
 
     /// Without the members that have these keys, or the elements that are these strings.
     pub(crate) fn without(&self, texts: &[Value]) -> Result<Self, SqlError> {
-        let is_named =
-            |name: &str| (texts.iter()).any(|it| matches!(it, Value::Text(it) if **it == *name));
+        let names: HashSet<_> = texts.iter().filter_map(Value::as_text).collect();
+        let is_named = |name: &str| names.contains(name);
         match self.node() {
             Node::Object(members) => Self::object(
                 members

@@ -2,10 +2,11 @@
 //! does not exist.
 
 const FUNCTIONS: &str = "
-    aclexplode array_to_tsvector convert corr covar_pop covar_samp daterange
+    aclexplode array_to_tsvector convert corr covar_pop covar_samp current_time daterange
     int4range int8range json_populate_record json_populate_recordset json_to_record
     json_to_recordset jsonb_path_exists jsonb_path_match jsonb_path_query jsonb_path_query_array
     jsonb_path_query_first jsonb_populate_record jsonb_populate_recordset jsonb_to_record
+    jsonb_path_exists_tz jsonb_path_match_tz jsonb_path_query_tz jsonb_set_lax timeofday
     jsonb_to_recordset lo_create lo_import normalize numrange phraseto_tsquery plainto_tsquery
     point regr_avgx regr_avgy regr_count regr_intercept regr_r2 regr_slope regr_sxx regr_sxy
     regr_syy setseed setweight to_ascii to_tsquery to_tsvector ts_headline ts_rank ts_rank_cd

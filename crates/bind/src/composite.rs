@@ -1,5 +1,6 @@
 //! Making arrays and rows, and taking them apart.
 
+use schema::Column;
 use syntax::ast::{Expression, Quantifier, Subscript};
 use value::signature::{self, array_of};
 use value::{Array, Expr, Field, Operation, SqlError, SqlState, Test, Type};
@@ -104,10 +105,7 @@ impl Scope<'_> {
             ty => ty.and_then(Type::element),
         };
         let part = part.ok_or_else(|| {
-            let ty = whole.ty.map_or("unknown".to_owned(), |ty| ty.to_string());
-            mismatch(format!(
-                "cannot subscript type {ty} because it does not support subscripting"
-            ))
+            not_subscriptable(whole.ty.map_or("unknown".to_owned(), |ty| ty.to_string()))
         })?;
         Array::check_dimensions(subscripts.len())?;
         let mut operands = vec![whole.expr];
@@ -148,20 +146,62 @@ impl Scope<'_> {
     /// A jsonb's subscripts are a path.
     fn json_path(&mut self, whole: Typed, subscripts: &[Subscript]) -> Bound<Typed> {
         let steps = subscripts.iter().map(|subscript| {
-            let Subscript::One(step) = subscript else {
-                return Err(mismatch("jsonb subscript does not support slices"));
-            };
-            let step = self.bind(step)?;
-            match step.ty {
-                None | Some(Type::SmallInt | Type::Integer | Type::Text | Type::Varchar) => {
-                    self.convert(step, Type::Text)
-                }
-                Some(ty) => Err(mismatch(format!("subscript type {ty} is not supported"))),
-            }
+            let step = self.json_step(subscript)?;
+            self.convert(step, Type::Text)
         });
         let ty = array_of(Type::Text)?;
         let path = Expr::Apply(Operation::Array(ty), steps.collect::<Bound<_>>()?);
         self.apply_operator("#>", vec![whole, Typed::new(path, ty)])
+    }
+
+    fn json_step(&mut self, subscript: &Subscript) -> Bound<Typed> {
+        let Subscript::One(step) = subscript else {
+            return Err(mismatch("jsonb subscript does not support slices"));
+        };
+        let step = self.bind(step)?;
+        match step.ty {
+            None | Some(Type::SmallInt | Type::Integer | Type::Text | Type::Varchar) => Ok(step),
+            Some(ty) => Err(mismatch(format!("subscript type {ty} is not supported"))),
+        }
+    }
+
+    /// `SET column[subscripts] = part`, where `whole` is what the column holds so far.
+    pub fn store(
+        &mut self,
+        column: &Column,
+        whole: Expr,
+        subscripts: &[Subscript],
+        part: &Expression,
+    ) -> Bound<Expr> {
+        let ty = match column.ty {
+            Type::Jsonb | Type::Array(_) => column.ty.scalar(),
+            ty => return Err(not_subscriptable(ty)),
+        };
+        let part = self.bind(part)?;
+        let mut operands = vec![
+            whole,
+            self.assign(
+                part,
+                &Column {
+                    ty,
+                    ..column.clone()
+                },
+            )?,
+        ];
+        for subscript in subscripts {
+            operands.push(match subscript {
+                _ if column.ty == Type::Jsonb => {
+                    let step = self.json_step(subscript)?;
+                    self.settle(step)?.0
+                }
+                Subscript::One(index) => self.index(index)?,
+                Subscript::Slice(..) => {
+                    return Err(SqlError::unsupported("assignment to a slice of an array")
+                        .with_hint("Assign each element, or the whole array."));
+                }
+            });
+        }
+        Ok(Expr::Apply(Operation::Store(column.ty), operands))
     }
 
     /// The values of `ROW(..)`, with each `table.*` in it spread out.
@@ -221,4 +261,10 @@ impl Scope<'_> {
             SqlError::new(SqlState::UNDEFINED_COLUMN, message)
         })
     }
+}
+
+fn not_subscriptable(ty: impl std::fmt::Display) -> SqlError {
+    mismatch(format!(
+        "cannot subscript type {ty} because it does not support subscripting"
+    ))
 }

@@ -6,6 +6,7 @@ use std::mem::discriminant;
 use smallvec::SmallVec;
 
 use super::{cast, style, subscript};
+use crate::json::Jsonb;
 use crate::signature::Coercion;
 use crate::time::Style;
 use crate::{Array, Columns, Comparison, Expr, Operation, Record, SqlError, Test, Type, Value};
@@ -179,6 +180,9 @@ fn compute(operation: Operation, values: &[Value]) -> Result<Value, SqlError> {
         (Operation::Subscript, [whole, subscripts @ ..]) => subscript::element(whole, subscripts)?,
         (Operation::Slice, [Value::Array(array), bounds @ ..]) => {
             subscript::slice(array, bounds)?.into()
+        }
+        (Operation::Store(Type::Jsonb), [whole, part, path @ ..]) => {
+            Jsonb::store(whole, part, path)?.into()
         }
         (Operation::Store(ty), [array, element, subscripts @ ..]) => {
             subscript::store(ty, array.as_array(), element, subscripts)?.into()

@@ -67,7 +67,7 @@ pub enum Operation {
     Subscript,
     /// `[array, lower, upper, lower, upper, ..]`
     Slice,
-    /// `[array, element, subscript, ..]`: the array, of this type, with that element stored.
+    /// `[array, element, subscript, ..]`: the array or jsonb, of this type, with that element stored.
     Store(Type),
     /// `[value, .., record]`: those values, with the fields of that record. See [`Expr::record`].
     Record,

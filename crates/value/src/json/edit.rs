@@ -61,6 +61,29 @@ impl Jsonb {
         }
     }
 
+    /// Assignment by subscripts, which are integers or texts. A null `whole` starts out empty.
+    pub(crate) fn store(
+        whole: &Value,
+        part: &Value,
+        subscripts: &[Value],
+    ) -> Result<Self, SqlError> {
+        if subscripts.iter().any(Value::is_null) {
+            let message = "jsonb subscript in assignment must not be null";
+            return Err(SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, message));
+        }
+        let whole = match (whole, subscripts) {
+            (Value::Jsonb(whole), _) => whole.clone(),
+            (_, [Value::Integer(_), ..]) => Self::array(Vec::new())?,
+            _ => Self::object(Vec::new())?,
+        };
+        let part = match part {
+            Value::Jsonb(part) => part.clone(),
+            _ => Self::new(Node::Null)?,
+        };
+        let path: Vec<_> = subscripts.iter().map(|it| it.to_string().into()).collect();
+        whole.edit(&path, Edit::Assign(&part))
+    }
+
     pub(crate) fn edit(&self, path: &[Value], edit: Edit) -> Result<Self, SqlError> {
         let is_empty = match self.node() {
             Node::Array(elements) => elements.is_empty(),

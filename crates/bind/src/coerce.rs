@@ -192,6 +192,15 @@ impl Scope<'_> {
         let Column {
             name, ty, modifier, ..
         } = column;
+        if let (None, Expr::Constant(Value::Text(text)), Type::Interval, Some(fields)) =
+            (typed.ty, &typed.expr, ty, modifier)
+        {
+            return Ok(fit(
+                Expr::Constant(fields.parse_interval(text)?.into()),
+                *ty,
+                *modifier,
+            ));
+        }
         let expr = self.convert_for_storage(typed, *ty, |from| {
             mismatch(format!(
                 "column \"{name}\" is of type {ty} but expression is of type {from}"

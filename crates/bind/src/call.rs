@@ -81,13 +81,6 @@ impl Scope<'_> {
             (Schema::Ledgerline, "snapshot_timestamp") => (Service::Snapshot, Type::BigInt),
             (Schema::Ledgerline, "last_commit_timestamp") => (Service::LastCommit, Type::BigInt),
             (Schema::Postgres, "pg_export_snapshot") => (Service::SnapshotName, Type::Text),
-            (Schema::Postgres, "current_user" | "current_role" | "session_user" | "user") => {
-                (Service::User, Type::Name)
-            }
-            (Schema::Postgres, "current_database" | "current_catalog") => {
-                (Service::Database, Type::Name)
-            }
-            (Schema::Postgres, "current_schema") => return text("public"),
             (Schema::Postgres, "version") => {
                 return text(&format!(
                     "PostgreSQL {POSTGRES_VERSION} (Ledgerline {})",

@@ -97,9 +97,16 @@ pub fn arguments(execute: &Execute, types: &[Type], names: &Namespace) -> Bound<
     }
     let mut inputs = Inputs::new(&[], Inference::FirstUse);
     let mut scope = Scope::new(names, &mut inputs);
-    let scope = scope.enter(Clause::Stored("EXECUTE parameter"));
+    let scope = scope.enter(Clause::Plain("EXECUTE parameter"));
     let pairs = arguments.iter().zip(types);
-    (pairs.map(|(argument, &ty)| scope.argument("EXECUTE", argument, ty))).collect()
+    let bound = pairs.map(|(argument, &ty)| scope.argument("EXECUTE", argument, ty));
+    let bound = bound.collect::<Bound<_>>()?;
+    if inputs.has_parameters() {
+        return Err(SqlError::unsupported(
+            "a parameter in the arguments of EXECUTE",
+        ));
+    }
+    Ok(bound)
 }
 
 impl Work {

@@ -4,6 +4,9 @@ use super::{Answer, Library};
 use crate::identifier::{FOR_COLUMNS, FOR_FUNCTIONS, RESERVED};
 use crate::{Inquiry, Service, Type, Value};
 
+/// PostgreSQL's number for the one encoding that there is.
+const UTF8: i64 = 6;
+
 pub(super) fn define(library: &mut Library) {
     inquiries(library);
     privileges(library);
@@ -113,6 +116,14 @@ fn privileges(library: &mut Library) {
 fn session(library: &mut Library) {
     library.service("current_setting(text, bool?) -> text", Service::Variable);
     library.service("set_config(text, text, bool) -> text", Service::SetVariable);
+    library.service(
+        "current_user current_role session_user user() -> name",
+        Service::User,
+    );
+    library.service(
+        "current_database current_catalog() -> name",
+        Service::Database,
+    );
     library.service("pg_backend_pid() -> int4", Service::ConnectionId);
     library.service("txid_current() -> int8", Service::TransactionId);
 }
@@ -128,7 +139,8 @@ fn constants(library: &mut Library) {
         // All of these are in `pg_catalog`.
         (
             "pg_function_is_visible pg_operator_is_visible pg_collation_is_visible \
-          pg_opclass_is_visible(oid) -> bool",
+          pg_opclass_is_visible pg_opfamily_is_visible pg_conversion_is_visible \
+          pg_statistics_obj_is_visible(oid) -> bool",
             true.into(),
         ),
         // There is no such object.
@@ -149,7 +161,14 @@ fn constants(library: &mut Library) {
         library.function(declaration, move |_| Ok(answer.clone()));
     }
     library.function("pg_encoding_to_char(int4) -> name", |a| {
-        Ok(if a.integer(0)? == 6 { "UTF8" } else { "" })
+        Ok(if a.integer(0)? == UTF8 { "UTF8" } else { "" })
+    });
+    library.function("pg_char_to_encoding(name) -> int4", |a| {
+        Ok(if a.text(0)?.eq_ignore_ascii_case("UTF8") {
+            UTF8
+        } else {
+            -1
+        })
     });
     library.rows(
         "pg_partition_ancestors(regclass) -> (relid regclass)",

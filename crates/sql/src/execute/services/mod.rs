@@ -135,5 +135,5 @@ fn random_uuid(host: &Host) -> Value {
 }
 
 fn unanswered() -> SqlError {
-    SqlError::unsupported("calling a function that must wait for the cluster in this place")
+    SqlError::unsupported("waiting for a subquery or for the cluster in this place")
 }

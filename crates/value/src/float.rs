@@ -1,12 +1,16 @@
 //! `real` and `double precision`.
 
 use std::fmt::{self, LowerExp};
+use std::str::FromStr;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::value::ordered_by;
 use crate::wire::trim;
 use crate::{SqlError, SqlState, Type, Value};
+
+/// With this many places after its first digit, any float reads back the same.
+const MAX_PLACES: usize = 16;
 
 /// In PostgreSQL's order: the two zeros are equal, and NaN equals itself and exceeds all else.
 /// A `real` is held as the double that equals it.
@@ -96,17 +100,64 @@ pub(crate) fn parse(ty: Type, text: &str) -> Result<Value, SqlError> {
 }
 
 /// Writes the fewest digits that read back the same, with an exponent from `10^sure_digits` on.
-pub(crate) fn write(
-    number: impl LowerExp + fmt::Display + Copy,
-    sure_digits: i32,
-    out: &mut impl fmt::Write,
-) -> fmt::Result {
-    let scientific = format!("{number:e}");
-    let Some((mantissa, exponent)) = scientific.split_once('e') else {
-        return out.write_str(&scientific.replace("inf", "Infinity"));
+pub(crate) fn write<F>(number: F, sure_digits: i32, out: &mut impl fmt::Write) -> fmt::Result
+where
+    F: LowerExp + fmt::Display + FromStr + PartialEq + Copy,
+{
+    let Some(shortest) = Decimal::read(&format!("{number:e}")) else {
+        return out.write_str(&number.to_string().replace("inf", "Infinity"));
     };
-    match exponent.parse().map_err(|_| fmt::Error)? {
-        exponent if (-4..sure_digits).contains(&exponent) => write!(out, "{number}"),
-        exponent => write!(out, "{mantissa}e{exponent:+03}"),
+    if (-4..sure_digits).contains(&shortest.exponent) {
+        return write!(out, "{number}");
+    }
+    let longer = (shortest.places()..=MAX_PLACES)
+        .filter_map(|places| Decimal::read(&format!("{number:.places$e}")));
+    let mut candidates = [shortest.clone()].into_iter().chain(longer);
+    let Decimal { mantissa, exponent } = candidates
+        .find(|it| it.is_surely(number))
+        .unwrap_or(shortest);
+    write!(out, "{mantissa}e{exponent:+03}")
+}
+
+#[derive(Clone)]
+struct Decimal {
+    mantissa: String,
+    exponent: i32,
+}
+
+impl Decimal {
+    fn read(scientific: &str) -> Option<Self> {
+        let (mantissa, exponent) = scientific.split_once('e')?;
+        Some(Self {
+            mantissa: mantissa.to_owned(),
+            exponent: exponent.parse().ok()?,
+        })
+    }
+
+    fn places(&self) -> usize {
+        self.mantissa
+            .split_once('.')
+            .map_or(0, |(_, fraction)| fraction.len())
+    }
+
+    /// Whether it reads as `number` without a tie being broken. PostgreSQL relies on none.
+    fn is_surely<F: FromStr + PartialEq>(&self, number: F) -> bool {
+        let (sign, exponent) = (
+            if self.mantissa.starts_with('-') {
+                "-"
+            } else {
+                ""
+            },
+            self.exponent - self.places() as i32,
+        );
+        let digits: u64 = self.mantissa.replace(['-', '.'], "").parse().unwrap_or(1);
+        let nudged = [
+            (digits, format!("{:0>40}", 1)),
+            (digits.saturating_sub(1), "9".repeat(40)),
+        ];
+        let read = |(whole, fraction)| format!("{sign}{whole}.{fraction}e{exponent}").parse::<F>();
+        nudged
+            .into_iter()
+            .all(|it| read(it).is_ok_and(|it| it == number))
     }
 }

@@ -106,7 +106,7 @@ pub fn default_name(expression: &Expression) -> &str {
     own_name(expression).unwrap_or_else(|| match expression {
         Expression::Cast(_, to) => &to.name,
         Expression::Case(_) => "case",
-        Expression::Subscript(whole, _) => default_name(whole),
+        Expression::Collate(value, _) | Expression::Subscript(value, _) => default_name(value),
         _ => NAMELESS,
     })
 }

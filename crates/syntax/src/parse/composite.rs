@@ -4,7 +4,7 @@ use pg_query::NodeEnum;
 use pg_query::protobuf as pg;
 
 use super::expression::{expression, optional, required};
-use super::{Parsed, node};
+use super::{Parsed, nesting, node};
 use crate::ast::{Expression, Subscript};
 
 pub fn array(array: pg::AArrayExpr) -> Parsed<Expression> {
@@ -31,13 +31,13 @@ pub fn row(row: pg::RowExpr) -> Parsed<Expression> {
 
 /// Subscripts that follow one another are those of one array.
 pub fn indirection(pg::AIndirection { arg, indirection }: pg::AIndirection) -> Parsed<Expression> {
+    let _levels = nesting::descend(indirection.len())?;
     let (mut value, mut subscripts) = (required(arg)?, Vec::new());
     let subscripted = |value, subscripts: Vec<_>| match subscripts.is_empty() {
         true => value,
         false => Expression::Subscript(Box::new(value), subscripts),
     };
-    for (count, step) in indirection.into_iter().enumerate() {
-        super::check_depth(count)?;
+    for step in indirection {
         let field = match node::open(step)? {
             NodeEnum::AIndices(indices) => {
                 subscripts.push(subscript(*indices)?);

@@ -5,7 +5,7 @@ use pg_query::protobuf as pg;
 use value::{SqlError, SqlState};
 
 pub use super::call::type_name;
-use super::{Parsed, call, composite, node, select};
+use super::{Parsed, call, composite, nesting, node, select};
 use crate::ast::{Case, ColumnName, Expression, Literal, Quantifier};
 
 /// The protocol counts a statement's parameters in sixteen bits.
@@ -20,6 +20,7 @@ pub fn required(node: Option<Box<pg::Node>>) -> Parsed<Expression> {
 }
 
 pub fn expression(node: NodeEnum) -> Parsed<Expression> {
+    let _level = nesting::descend(1)?;
     match node {
         NodeEnum::AConst(constant) => literal(constant).map(Expression::Literal),
         NodeEnum::ParamRef(pg::ParamRef {

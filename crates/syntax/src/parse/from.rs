@@ -5,10 +5,11 @@ use pg_query::protobuf as pg;
 
 use super::expression::{expression, optional, type_name};
 use super::select::{location, required_query};
-use super::{Parsed, node, refuse, syntax_error};
+use super::{Parsed, nesting, node, refuse, syntax_error};
 use crate::ast::{Alias, FromFunction, FromItem, Join, JoinCondition, JoinKind, TypeName};
 
 pub fn item(node: NodeEnum) -> Parsed<FromItem> {
+    let _level = nesting::descend(1)?;
     match node {
         NodeEnum::RangeVar(mut relation) => Ok(FromItem::Named {
             alias: alias(relation.alias.take())?,

@@ -4,9 +4,9 @@
 //! so a clause is either carried into our tree or refused by name; a new field in a later grammar
 //! is a compile error.
 //!
-//! The grammar checks its own stack, and its tree is decoded only to a depth of a hundred nodes.
-//! That bound is what makes recursion safe here and in every later stage. Lists are flat, so
-//! AND, OR, IN and VALUES may be very long.
+//! The grammar checks its own stack, and hands over no tree deeper than 10,000 nodes. Decoding one
+//! that deep takes some megabytes of stack, which the host's threads have. Ours is then kept within
+//! [`MAX_NESTING`]. Lists are flat, so AND, OR, IN and VALUES may be very long.
 
 mod call;
 mod composite;
@@ -14,6 +14,7 @@ mod copy;
 mod cursor;
 mod expression;
 mod from;
+mod nesting;
 mod node;
 mod schema;
 mod select;
@@ -26,13 +27,9 @@ use pg_query::NodeEnum;
 use pg_query::protobuf as pg;
 use value::{SqlError, SqlState};
 
+pub use self::nesting::MAX_NESTING;
+use self::nesting::too_deep;
 use crate::ast::{Statement, TypeName};
-
-/// Each level of an expression is two of the hundred nodes that the decoder will descend.
-pub const MAX_NESTING: usize = 50;
-
-/// How many subscripts and names of fields may follow a value.
-const MAX_STEPS: usize = 16;
 
 /// While it is being parsed, a text takes some hundreds of bytes for each of its tokens.
 const MAX_TOKENS: usize = 2_000_000;
@@ -86,26 +83,8 @@ fn check_length(text: &str) -> Parsed<()> {
         .with_hint("Use COPY for bulk data."))
 }
 
-fn too_deep() -> SqlError {
-    SqlError::new(
-        SqlState::STATEMENT_TOO_COMPLEX,
-        "statement is nested too deeply",
-    )
-    .with_hint("Split the deepest expression into smaller ones.")
-}
-
-/// For what is a list in the grammar's tree, and nested in ours.
-fn check_depth(depth: usize) -> Parsed<()> {
-    if depth > MAX_STEPS {
-        Err(too_deep())
-    } else {
-        Ok(())
-    }
-}
-
 fn grammar_error(error: pg_query::Error) -> SqlError {
     match error {
-        pg_query::Error::Decode(_) => too_deep(),
         pg_query::Error::Parse(message) => {
             let signs_of_depth = [
                 "stack depth limit",
@@ -168,9 +147,36 @@ mod tests {
         parse(text).expect_err("it parsed")
     }
 
+    /// Half of what the host gives a thread.
+    fn with_a_large_stack(test: fn()) {
+        let thread = std::thread::Builder::new().stack_size(32 << 20);
+        thread.spawn(test).unwrap().join().unwrap();
+    }
+
+    #[test]
+    fn a_chain_of_operators_may_be_long() {
+        with_a_large_stack(|| {
+            parse(&format!("SELECT 'a'{}", " || 'b'".repeat(MAX_NESTING - 2))).unwrap();
+        });
+    }
+
     #[test]
     fn no_depth_of_nesting_overflows_the_stack() {
-        for depth in [200, 1_000, 5_000, 20_000, 100_000] {
+        with_a_large_stack(refuse_what_is_too_deep);
+    }
+
+    fn refuse_what_is_too_deep() {
+        for depth in [
+            MAX_NESTING + 1,
+            1_000,
+            1_600,
+            2_400,
+            3_300,
+            4_990,
+            5_000,
+            20_000,
+            100_000,
+        ] {
             let chains = [
                 ("1", " + 1"),
                 ("1", "::int"),

@@ -6,7 +6,7 @@ use value::Duplicates;
 
 use super::expression::{built_in, expression, optional};
 use super::write::{delete, insert, target, update};
-use super::{Parsed, from, node, refuse, syntax_error, window};
+use super::{Parsed, from, nesting, node, refuse, syntax_error, window};
 use crate::ast::{
     CommonTable, Distinct, Expression, GroupItem, Limit, Location, LockStrength, LockWait, Locking,
     Materialization, OrderBy, Output, Query, QueryBody, Select, SetOperation, SetOperator,
@@ -14,6 +14,7 @@ use crate::ast::{
 };
 
 pub fn query(mut statement: pg::SelectStmt) -> Parsed<Query> {
+    let _level = nesting::descend(1)?;
     use std::mem::take;
     Ok(Query {
         with: with(statement.with_clause.take())?,
@@ -135,6 +136,7 @@ pub fn output(node: NodeEnum) -> Parsed<Output> {
 }
 
 fn group_item(node: NodeEnum) -> Parsed<GroupItem> {
+    let _level = nesting::descend(1)?;
     use pg::GroupingSetKind as Kind;
     match node {
         NodeEnum::GroupingSet(set) => {
@@ -225,6 +227,7 @@ pub fn with(clause: Option<pg::WithClause>) -> Parsed<With> {
 }
 
 fn common_table(node: NodeEnum) -> Parsed<CommonTable> {
+    let _level = nesting::descend(1)?;
     let NodeEnum::CommonTableExpr(table) = node else {
         return Err(node::unsupported(&node));
     };

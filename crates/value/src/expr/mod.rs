@@ -157,7 +157,7 @@ impl Columns for Vec<Value> {
 
 impl Expr {
     /// Shards refuse anything deeper, so the binder must too. See [`Expr::depth`].
-    pub const MAX_DEPTH: usize = 256;
+    pub const MAX_DEPTH: usize = 2500;
 
     /// The AND of `conditions`, if there are any.
     pub fn all(mut conditions: Vec<Self>) -> Option<Self> {

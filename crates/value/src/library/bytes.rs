@@ -39,16 +39,16 @@ pub(super) fn define(library: &mut Library) {
         Ok(memchr::memmem::find(a.bytes(0)?, a.bytes(1)?).map_or(0, |offset| offset as i64 + 1))
     });
     library.function("btrim(bytea, bytea) -> bytea", |a| {
-        let (bytes, is_trimmed) = (
-            a.bytes(0)?,
-            a.bytes(1)?.iter().collect::<base::HashSet<_>>(),
-        );
-        let is_kept = |byte| !is_trimmed.contains(byte);
-        let kept = bytes
-            .iter()
-            .position(is_kept)
-            .zip(bytes.iter().rposition(is_kept));
-        Ok(kept.map_or(Vec::new(), |(first, last)| bytes[first..=last].to_vec()))
+        Ok(a.bytes(0)?[..kept(a)?.end]
+            .get(kept(a)?.start..)
+            .unwrap_or(&[])
+            .to_vec())
+    });
+    library.function("ltrim(bytea, bytea) -> bytea", |a| {
+        Ok(a.bytes(0)?[kept(a)?.start..].to_vec())
+    });
+    library.function("rtrim(bytea, bytea) -> bytea", |a| {
+        Ok(a.bytes(0)?[..kept(a)?.end].to_vec())
     });
     library.function("get_byte(bytea, int4) -> int4", |a| {
         Ok(i64::from(a.bytes(0)?[offset(a, 1)?]))
@@ -120,6 +120,17 @@ fn join(pieces: &[&[u8]]) -> Answer<Vec<u8>> {
 fn slice(bytes: &[u8], span: Range<i64>) -> &[u8] {
     let end = span.end.clamp(0, bytes.len() as i64);
     &bytes[span.start.clamp(0, end) as usize..end as usize]
+}
+
+/// From the first byte that is not among the second argument's to the last.
+fn kept(a: &Arguments<'_>) -> Answer<Range<usize>> {
+    let (bytes, trimmed) = (
+        a.bytes(0)?,
+        a.bytes(1)?.iter().collect::<base::HashSet<_>>(),
+    );
+    let is_kept = |byte| !trimmed.contains(byte);
+    let end = bytes.iter().rposition(is_kept).map_or(0, |last| last + 1);
+    Ok(bytes.iter().position(is_kept).unwrap_or(bytes.len())..end)
 }
 
 /// The second argument, as an index into the first, which has `units` for each byte.

@@ -12,17 +12,15 @@ pub(super) fn define(library: &mut Library) {
     library.function("quote_ident(text) -> text", |a| {
         Ok(quote(a.text(0)?).into_owned())
     });
-    library.function(
-        "quote_literal(T) -> text with zone for text anyelement",
-        |a| Ok(quote_literal(&as_text(a)?)),
-    );
-    library.lenient(
-        "quote_nullable(T) -> text with zone for text anyelement",
-        |a| {
+    for rest in ["(text) -> text", "(anyelement) -> text with zone"] {
+        library.function(&format!("quote_literal{rest}"), |a| {
+            Ok(quote_literal(&as_text(a)?))
+        });
+        library.lenient(&format!("quote_nullable{rest}"), |a| {
             Ok(a.optional(0, |a, _| as_text(a))?
                 .map_or("NULL".to_owned(), |it| quote_literal(&it)))
-        },
-    );
+        });
+    }
     library.function("int4(char) -> int4", |a| {
         Ok(i64::from(wire::byte_of_char(a.text(0)?).cast_signed()))
     });

@@ -17,6 +17,15 @@ pub(super) fn define(library: &mut Library) {
     library.function("!~~*(T, text) -> bool for text bpchar", move |a| {
         Ok(!caseless(a)?)
     });
+    let bytewise = |a: &Arguments<'_>| {
+        let text = |index| {
+            a.bytes(index)
+                .map(|it| it.iter().copied().map(char::from).collect::<String>())
+        };
+        matches(&text(0)?, &text(1)?)
+    };
+    library.function("~~(bytea, bytea) -> bool", bytewise);
+    library.function("!~~(bytea, bytea) -> bool", move |a| Ok(!bytewise(a)?));
     library.function("like_escape(text, text) -> text", |a| {
         escape_with_backslash(a.text(0)?, a.text(1)?)
     });

@@ -1,13 +1,13 @@
 //! Powers, logarithms, angles and the like.
 //!
-//! Floats go through `libm` rather than the platform's library, so that every node agrees.
+//! Floats go through a library that rounds correctly, not the platform's, so that every node agrees.
 
 use std::cmp::Ordering;
 use std::f64::consts::PI;
 
 use super::{Answer, Arguments, Library};
 use crate::numeric::Rounding;
-use crate::{Float, Numeric, Service, SqlError, SqlState, Type, float};
+use crate::{Array, Float, Numeric, Service, SqlError, SqlState, Type, Value, float};
 
 /// The largest whose factorial is a numeric.
 const MAX_FACTORIAL: i64 = 32_177;
@@ -24,6 +24,12 @@ pub(super) fn define(library: &mut Library) {
         a.returns
             .narrow(product.checked_div(gcd(left, right)).unwrap_or(0))
     });
+    library.function("gcd(numeric, numeric) -> numeric", |a| {
+        a.numeric(0)?.gcd(a.numeric(1)?)
+    });
+    library.function("lcm(numeric, numeric) -> numeric", |a| {
+        a.numeric(0)?.lcm(a.numeric(1)?)
+    });
     library.function("factorial(int8) -> numeric", |a| factorial(a.integer(0)?));
     library.function("min_scale(numeric) -> int4", |a| {
         Ok(i64::from(least_scale(a.numeric(0)?)))
@@ -32,6 +38,29 @@ pub(super) fn define(library: &mut Library) {
         a.numeric(0)?
             .round(least_scale(a.numeric(0)?), Rounding::TowardZero)
     });
+    library.service("random() -> float8", Service::Random);
+    define_buckets(library);
+}
+
+fn define_buckets(library: &mut Library) {
+    library.function(
+        "width_bucket(anycompatible, anycompatiblearray) -> int4",
+        |a| {
+            let thresholds = a.array(1)?;
+            if thresholds.dimensions().len() > 1 {
+                return Err(Array::bad_subscript(
+                    "thresholds must be one-dimensional array",
+                ));
+            }
+            if thresholds.elements().iter().any(Value::is_null) {
+                return Err(SqlError::new(
+                    SqlState::NULL_VALUE_NOT_ALLOWED,
+                    "thresholds array must not contain NULLs",
+                ));
+            }
+            Ok(thresholds.elements().partition_point(|it| *it <= a[0]) as i64)
+        },
+    );
     library.function(
         "width_bucket(numeric, numeric, numeric, int4) -> int4",
         |a| {
@@ -56,7 +85,6 @@ pub(super) fn define(library: &mut Library) {
             Ok((count as f64 * (value - start) / (end - start)) as i128)
         })
     });
-    library.service("random() -> float8", Service::Random);
 }
 
 fn define_powers(library: &mut Library) {
@@ -79,7 +107,7 @@ fn define_powers(library: &mut Library) {
         number => Ok(number.sqrt()),
     });
     library.function("||/ cbrt(float8) -> float8", |a| {
-        Ok(libm::cbrt(a.double(0)?))
+        Ok(pxfm::f_cbrt(a.double(0)?))
     });
     library.function("^ pow power(float8, float8) -> float8", |a| {
         power(a.double(0)?, a.double(1)?)
@@ -87,13 +115,15 @@ fn define_powers(library: &mut Library) {
     library.function("exp(float8) -> float8", |a| {
         let exponent = a.double(0)?;
         float::checked(
-            libm::exp(exponent),
+            pxfm::f_exp(exponent),
             exponent.is_infinite(),
             exponent.is_infinite(),
         )
     });
-    library.function("ln(float8) -> float8", |a| logarithm(a, libm::log));
-    library.function("log log10(float8) -> float8", |a| logarithm(a, libm::log10));
+    library.function("ln(float8) -> float8", |a| logarithm(a, pxfm::f_log));
+    library.function("log log10(float8) -> float8", |a| {
+        logarithm(a, pxfm::f_log10)
+    });
 }
 
 fn define_angles(library: &mut Library) {
@@ -109,19 +139,19 @@ fn define_angles(library: &mut Library) {
             }
         });
     };
-    define("sin", libm::sin, f64::MIN, f64::MAX);
-    define("cos", libm::cos, f64::MIN, f64::MAX);
-    define("tan", libm::tan, f64::MIN, f64::MAX);
-    define("cot", |angle| 1.0 / libm::tan(angle), f64::MIN, f64::MAX);
-    define("asin", libm::asin, -1.0, 1.0);
-    define("acos", libm::acos, -1.0, 1.0);
-    define("atan", libm::atan, -ANY, ANY);
-    define("sinh", libm::sinh, -ANY, ANY);
-    define("cosh", libm::cosh, -ANY, ANY);
-    define("tanh", libm::tanh, -ANY, ANY);
-    define("asinh", libm::asinh, -ANY, ANY);
-    define("acosh", libm::acosh, 1.0, ANY);
-    define("atanh", libm::atanh, -1.0, 1.0);
+    define("sin", pxfm::f_sin, f64::MIN, f64::MAX);
+    define("cos", pxfm::f_cos, f64::MIN, f64::MAX);
+    define("tan", pxfm::f_tan, f64::MIN, f64::MAX);
+    define("cot", |angle| 1.0 / pxfm::f_tan(angle), f64::MIN, f64::MAX);
+    define("asin", pxfm::f_asin, -1.0, 1.0);
+    define("acos", pxfm::f_acos, -1.0, 1.0);
+    define("atan", pxfm::f_atan, -ANY, ANY);
+    define("sinh", pxfm::f_sinh, -ANY, ANY);
+    define("cosh", pxfm::f_cosh, -ANY, ANY);
+    define("tanh", pxfm::f_tanh, -ANY, ANY);
+    define("asinh", pxfm::f_asinh, -ANY, ANY);
+    define("acosh", pxfm::f_acosh, 1.0, ANY);
+    define("atanh", pxfm::f_atanh, -1.0, 1.0);
     let scaled = |angle: f64, result| float::checked(result, angle.is_infinite(), angle == 0.0);
     library.function("degrees(float8) -> float8", move |a| {
         scaled(a.double(0)?, a.double(0)? / (PI / 180.0))
@@ -130,7 +160,7 @@ fn define_angles(library: &mut Library) {
         scaled(a.double(0)?, a.double(0)? * (PI / 180.0))
     });
     library.function("atan2(float8, float8) -> float8", |a| {
-        Ok(libm::atan2(a.double(0)?, a.double(1)?))
+        Ok(pxfm::f_atan2(a.double(0)?, a.double(1)?))
     });
     library.function("pi() -> float8", |_| Ok(PI));
 }
@@ -147,7 +177,7 @@ fn power(base: f64, exponent: f64) -> Answer<f64> {
     )?;
     let is_endless = base.is_infinite() || exponent.is_infinite();
     float::checked(
-        libm::pow(base, exponent),
+        pxfm::f_pow(base, exponent),
         is_endless,
         is_endless || base == 0.0,
     )

@@ -102,6 +102,14 @@ impl Picture {
             parts.extend(part);
             text = &text[length..];
         }
+        let signs = parts
+            .iter()
+            .filter(|it| matches!(it, Part::Anchored | Part::Sign(..) | Part::Brackets));
+        if signs.count() > 1 && (parts.contains(&Part::Anchored) || parts.contains(&Part::Brackets))
+        {
+            let message = "cannot use \"S\" or \"PR\" together with another sign";
+            return Err(SqlError::new(SqlState::SYNTAX_ERROR, message));
+        }
         let digits = |parts: &[Part]| parts.iter().filter(|part| part.is_digit()).count();
         match parts
             .split(|part| *part == Part::Point)
@@ -140,9 +148,6 @@ impl Picture {
                 .rposition(|part| part.is_digit())
                 .map(|last| self.parts.remove(last));
         }
-        if places == 0 && self.places > 0 {
-            self.parts.retain(|part| *part != Part::Point);
-        }
         self.places = places;
         self.write(&format!("{number:.places$}").parse()?)
     }
@@ -151,7 +156,7 @@ impl Picture {
     fn digits(&self, rounded: &Numeric) -> Vec<Option<char>> {
         let text = rounded.abs().to_string();
         let (whole, fraction) = text.split_once('.').unwrap_or((&text, ""));
-        let whole = if self.places > 0 {
+        let whole = if self.places > 0 && self.whole > 0 {
             whole.trim_start_matches('0')
         } else {
             whole
@@ -205,15 +210,13 @@ impl Picture {
         let rounded = number.round(self.places as i32, Rounding::HalfAwayFromZero)?;
         let is_negative = rounded.sign().is_lt();
         let (before, after) = self.signs(is_negative);
-        let last = self
-            .parts
-            .iter()
-            .rposition(|part| part.is_digit() || *part == Part::Point);
+        let last = self.parts.iter().rposition(|part| part.is_digit());
         let (mut digits, mut output, mut has_begun) =
             (self.digits(&rounded).into_iter(), String::new(), false);
         for (index, part) in self.parts.iter().enumerate() {
             let shown = match *part {
                 Part::Nine | Part::Zero => digits.next().flatten(),
+                Part::Point if self.places == 0 => continue,
                 Part::Point => Some('.'),
                 Part::Comma => has_begun.then_some(','),
                 Part::Currency => Some(' '),
@@ -238,6 +241,10 @@ impl Picture {
     fn read(&self, text: &str) -> Answer<Option<Numeric>> {
         let (mut rest, mut digits, mut is_negative) =
             (text.chars().peekable(), String::new(), false);
+        let is_signed = self
+            .parts
+            .iter()
+            .any(|it| matches!(it, Part::Anchored | Part::Sign(..)));
         for part in &self.parts {
             match part {
                 Part::Nine | Part::Zero | Part::Point => {
@@ -252,7 +259,7 @@ impl Picture {
                         '.' => self.has(Part::Point) && places.is_none(),
                         _ => it.is_ascii_digit() && places.is_none_or(|it| it < self.places),
                     }));
-                    is_negative |= rest.peek() == Some(&'-') && !digits.is_empty();
+                    is_negative |= is_signed && rest.peek() == Some(&'-') && !digits.is_empty();
                 }
                 Part::Comma => _ = rest.next_if_eq(&','),
                 Part::Currency | Part::Sign(..) => {

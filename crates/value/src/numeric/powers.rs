@@ -7,6 +7,7 @@ use std::cmp::Ordering;
 use std::f64::consts::{LN_10, LOG10_E};
 
 use num_bigint::BigInt;
+use num_integer::Integer;
 
 use super::{
     GROUP_DIGITS, MAX_QUOTIENT_SCALE, MAX_WHOLE_DIGITS, Numeric, QUOTIENT_DIGITS, Rounding,
@@ -95,6 +96,16 @@ impl Numeric {
         })
     }
 
+    pub(crate) fn gcd(&self, other: &Self) -> Result<Self, SqlError> {
+        let (left, right, scale) = self.align(other);
+        Self::new(left.big().gcd(&right.big()).into(), scale)
+    }
+
+    pub(crate) fn lcm(&self, other: &Self) -> Result<Self, SqlError> {
+        let (left, right, scale) = self.align(other);
+        Self::new(left.big().lcm(&right.big()).into(), scale)
+    }
+
     pub(crate) fn factorial(count: u64) -> Result<Self, SqlError> {
         Self::new((1..=count).product::<BigInt>().into(), 0)
     }
@@ -116,8 +127,8 @@ impl Numeric {
             });
         }
         let (mantissa, exponent) = self.normalised();
-        let ln = libm::log(mantissa.to_double()) + f64::from(exponent) * LN_10;
-        Ok(libm::log10(ln.abs()) as i32)
+        let ln = pxfm::f_log(mantissa.to_double()) + f64::from(exponent) * LN_10;
+        Ok(pxfm::f_log10(ln.abs()) as i32)
     }
 
     /// A number from 1 up to 10, and the power of ten that multiplies it.

@@ -36,6 +36,7 @@ pub enum Method {
     Ask,
     Write,
     Rewind,
+    Attest,
     Prepare,
     Decide,
     Finish,

@@ -23,6 +23,7 @@ impl Shards {
         self.serve(server, verbs::ask);
         self.serve(server, verbs::write);
         self.serve(server, verbs::rewind);
+        self.serve(server, verbs::attest);
         self.serve(server, verbs::prepare);
         self.serve(server, verbs::fused);
         self.serve(server, verbs::verify);

@@ -90,6 +90,7 @@ fn draw_settings(random: &Random) -> Settings {
     vary(random, &mut oracle.window, &[ms(200), ms(10_000)]);
     vary(random, &mut shard.lease, &[ms(20), ms(2000), ms(5000)]);
     vary(random, &mut shard.spill_bytes, &[1, 700, 1500]);
+    vary(random, &mut shard.max_note_bytes, &[1, 1200, 100_000]);
     vary(random, &mut shard.max_crowd, &[0, 2]);
     vary(random, &mut shard.crowd_patience, &[ms(50)]);
     vary(random, &mut shard.preview_rows, &[1, 2]);

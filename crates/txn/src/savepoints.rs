@@ -3,9 +3,9 @@
 
 use std::time::Duration;
 
-use base::{Slot, SlotRange, Timestamp};
+use base::{Slot, SlotRange};
 use futures_util::future::try_join_all;
-use shard::protocol::{self, Caller, Reach, Refusal, Rewind, Route, Savepoint, ToShard};
+use shard::protocol::{self, Reach, Refusal, Rewind, Route, Savepoint, ToShard};
 
 use crate::deal::across_splits;
 use crate::{Interruption, Transaction, TxnError};
@@ -93,28 +93,22 @@ impl Transaction {
         let level = &mut self.savepoints.levels[depth];
         (self.home, self.reach, self.has_pins) = (level.home, level.reach, level.has_pins);
         let (touched, to) = (std::mem::take(&mut level.touched), level.savepoint);
-        self.rewind(&touched, to, self.snapshot()).await
+        self.rewind(&touched, to).await
     }
 
     /// The same as dropping it. But if it has taken locks on purpose it waits a moment for their
     /// release, since its client may go on to have another session try them without waiting.
     pub async fn roll_back(mut self) {
         if self.has_pins {
-            let (host, everywhere) = (self.shared.host.clone(), self.everywhere());
-            let rewinding = self.rewind(&everywhere, Savepoint::START, self.snapshot());
-            let _dropped_anyway = host.timeout(RELEASE_PATIENCE, rewinding).await;
+            let host = self.shared.host.clone();
+            let _dropped_anyway = host.timeout(RELEASE_PATIENCE, self.let_go()).await;
         }
     }
 
     /// Releases all of its locks before it returns. Fails if any had been lost by the time of the call.
     pub(crate) async fn let_go(&mut self) -> Result<(), TxnError> {
-        let shared = &self.shared;
-        let now = shared.while_holding_locks(shared.oracle.now()).await?;
-        (self.rewind(&self.everywhere(), Savepoint::START, now.timestamp)).await
-    }
-
-    fn everywhere(&self) -> Vec<SlotRange> {
-        self.progress.iter().map(|(slots, _)| slots).collect()
+        let everywhere: Vec<_> = self.progress.iter().map(|(slots, _)| slots).collect();
+        self.rewind(&everywhere, Savepoint::START).await
     }
 
     pub(crate) fn check_settled(&self) -> Result<(), TxnError> {
@@ -124,23 +118,14 @@ impl Transaction {
         }
     }
 
-    /// Each leader shows that its lease covers `snapshot`.
-    async fn rewind(
-        &mut self,
-        ranges: &[SlotRange],
-        to: Savepoint,
-        snapshot: Timestamp,
-    ) -> Result<(), TxnError> {
+    async fn rewind(&mut self, ranges: &[SlotRange], to: Savepoint) -> Result<(), TxnError> {
         if self.savepoints.activity == Activity::Rewinding {
             return Err(TxnError::Interrupted(Interruption::LocksLost));
         }
         self.savepoints.activity = Activity::Rewinding;
         let router = &self.shared.router;
         let rewind = async |route: Route| {
-            let caller = Caller {
-                snapshot,
-                ..self.caller(route.slots)
-            };
+            let caller = self.caller(route.slots);
             let verb = Rewind { caller, to };
             Ok::<_, Refusal>((route.slots, router.call(&ToShard { route, verb }).await?))
         };

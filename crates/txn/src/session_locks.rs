@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use base::{Key, Signal, TxnId};
 use futures_util::future::try_join_all;
-use shard::protocol::{Aim, Caller, Change, Footing, IfHeld, Lock, Mode, Read, Refusal, Written};
+use shard::protocol::{Aim, Attest, Change, Footing, IfHeld, Lock, Mode, Written};
 use value::{SqlError, SqlState};
 
 use crate::coordinator::Shared;
@@ -129,21 +129,14 @@ impl SessionLocks {
 
     /// Fails unless every lock has been held without a break until after this call.
     async fn check(&self, shared: &Shared) -> Result<(), TxnError> {
-        let now = shared.while_holding_locks(shared.oracle.now()).await?;
         let ask = |((key, _), Standing { holder, .. }): (&(Key, Mode), &Standing)| {
-            let caller = Caller {
-                snapshot: now.timestamp,
-                ..holder.caller(shared.router.route(key.slot()).slots)
-            };
-            let (slot, keys) = (key.slot(), Vec::new());
+            let (slot, txn) = (key.slot(), holder.id);
+            let progress = holder.progress.get(shared.router.route(slot).slots);
+            let progress = progress.expect("it has locked its key");
             async move {
-                match shared.router.call_at(slot, Read { caller, keys }).await {
-                    // Unless it has been released meanwhile.
-                    Err(Refusal::LocksLost | Refusal::TooOld | Refusal::NotLeader(_))
-                        if self.holders().contains(&caller.txn) =>
-                    {
-                        Err(self.lose())
-                    }
+                match shared.router.call_at(slot, Attest { txn, progress }).await {
+                    // It may have been released meanwhile.
+                    Err(_) if self.holders().contains(&txn) => Err(self.lose()),
                     _ => Ok(()),
                 }
             }

@@ -48,7 +48,8 @@ pub use composite::{Array, Dimension, Field, Record};
 pub use constraints::{Check, Constraints, NotNull};
 pub use error::{Report, SqlError, SqlState};
 pub use expr::{
-    Arithmetic, Columns, Comparison, Expr, Inquiry, Operation, Service, Test, Volatility,
+    Advice, Advisory, Arithmetic, Columns, Comparison, Expr, Inquiry, Operation, Service, Sharing,
+    Test, Volatility,
 };
 pub use float::Float;
 pub use groups::Groups;

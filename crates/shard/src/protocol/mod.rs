@@ -16,8 +16,8 @@ use value::{Increment, Selected, Selection, SqlError, SqlState, Value};
 
 pub use self::sequence::{Advance, Motion};
 pub use self::write::{
-    Aim, Change, Footing, IfHeld, Lock, Mode, OnConflict, Rewind, Savepoint, Savepoints, Write,
-    Written,
+    Aim, Attest, Change, Footing, IfHeld, Lock, Mode, OnConflict, Rewind, Savepoint, Savepoints,
+    Write, Written,
 };
 
 /// How often a coordinator says which of its transactions are still running.

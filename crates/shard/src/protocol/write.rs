@@ -47,7 +47,15 @@ pub struct Savepoints {
 #[derive(Serialize, Deserialize)]
 pub struct Rewind {
     pub caller: Caller,
+    /// If this is the start, success also [attests](Attest) to the locks that it released.
     pub to: Savepoint,
+}
+
+/// Fails unless the transaction has held its locks without a break until after this was sent.
+#[derive(Serialize, Deserialize)]
+pub struct Attest {
+    pub txn: TxnId,
+    pub progress: Progress,
 }
 
 /// What becomes of a transaction that meets a version newer than its snapshot.
@@ -155,6 +163,11 @@ impl Verb for Rewind {
     type Answer = Progress;
     const METHOD: Method = Method::Rewind;
     const WAITS_FOR_LOCKS: bool = true;
+}
+
+impl Verb for Attest {
+    type Answer = ();
+    const METHOD: Method = Method::Attest;
 }
 
 impl Savepoint {

@@ -40,11 +40,6 @@ impl Writer<'_> {
         if change.is_key_share() && participant.adds_to(key) {
             return Ok(Written::Locked(None));
         }
-        if let Change::Lock(Lock { aim: Aim::Key, .. }) = change {
-            // Until then an earlier leader may still tell the key's last holder that it holds it.
-            leader.lease.outlast_earlier_leaders().await;
-            participant.check_writing()?;
-        }
         leader.come_back_to(participant, key).await?;
         self.note_in_journal(key);
         let claim = match self.try_claim(key, &change)? {

@@ -4,6 +4,7 @@
 
 mod advance;
 mod ask;
+mod attest;
 mod change;
 mod claim;
 mod decide;
@@ -19,6 +20,7 @@ mod write;
 
 pub use advance::{Proposed, advance};
 pub use ask::ask;
+pub use attest::attest;
 pub use decide::decide;
 pub use finish::finish;
 pub use fused::fused;

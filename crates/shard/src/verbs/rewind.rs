@@ -22,7 +22,9 @@ pub async fn rewind(
     leader: Rc<Leader>,
     Rewind { caller, to }: Rewind,
 ) -> Result<Progress, Refusal> {
-    leader.lease_for(caller.snapshot).await;
+    if to == Savepoint::START {
+        leader.leadership.confirm().await?;
+    }
     let participant = find_or_enlist(&leader, caller, Footing::Newest)?;
     // The number between is that of a write which may have been cut short, or may be yet to come.
     let step = if base::planted!("rewind-as-the-next-write") {

@@ -4,6 +4,8 @@
 //! further feature under the same faults, and is judged by what that feature promises.
 
 mod isolation;
+mod locks;
+mod savepoints;
 mod troupe;
 
 use async_trait::async_trait;
@@ -18,7 +20,13 @@ use crate::client::{Client, Failure};
 const CHANCE: f64 = 0.4;
 
 /// Every sideshow.
-pub const BILLS: &[Bill] = &[isolation::READ_COMMITTED, isolation::SERIALIZABLE];
+pub const BILLS: &[Bill] = &[
+    isolation::READ_COMMITTED,
+    isolation::SERIALIZABLE,
+    locks::ROW_LOCKS,
+    locks::ADVISORY_LOCKS,
+    savepoints::SAVEPOINTS,
+];
 
 /// How a sideshow is named and made.
 #[derive(Clone, Copy, Debug)]

@@ -46,6 +46,10 @@ pub enum Service {
     /// The hidden key of a new row in a table with no primary key. Later ones mostly sort higher.
     RowKey,
 
+    Advisory(Advisory),
+    /// Releases all of the session's advisory locks.
+    UnlockAll,
+
     /// A double from 0 up to 1.
     Random,
     RandomUuid,
@@ -75,9 +79,34 @@ impl Service {
             Self::NextValue | Self::CurrentValue | Self::LastValue => Volatility::Volatile,
             Self::SetValue | Self::RowKey => Volatility::Volatile,
 
+            Self::Advisory(_) | Self::UnlockAll => Volatility::Volatile,
+
             Self::Random | Self::RandomUuid => Volatility::Volatile,
         }
     }
+}
+
+/// What to do with the advisory lock that the operands name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Advisory {
+    pub advice: Advice,
+    pub sharing: Sharing,
+}
+
+/// A lock is the session's, unless it is said to be for the transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Advice {
+    Lock,
+    LockForTransaction,
+    Try,
+    TryForTransaction,
+    Unlock,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Sharing {
+    Shared,
+    Exclusive,
 }
 
 /// A question that the catalog answers. `library::catalog` gives each its name in SQL.

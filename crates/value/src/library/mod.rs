@@ -19,6 +19,7 @@ mod enums;
 mod formatting;
 mod function;
 mod like;
+mod locks;
 mod mathematics;
 mod numbers;
 mod pictures;
@@ -47,6 +48,7 @@ const FAMILIES: &[fn(&mut Library)] = &[
     enums::define,
     formatting::define,
     like::define,
+    locks::define,
     mathematics::define,
     numbers::define,
     pictures::define,

@@ -1,0 +1,13 @@
+//! Says whether a transaction that will never prepare still has its locks.
+//!
+//! A lease would not do: within it, a deposed leader knows nothing of what its successor grants.
+
+use std::rc::Rc;
+
+use crate::leader::Leader;
+use crate::protocol::{Attest, Refusal};
+
+pub async fn attest(leader: Rc<Leader>, Attest { txn, progress }: Attest) -> Result<(), Refusal> {
+    leader.leadership.confirm().await?;
+    leader.resume(txn, progress)?.check_writing()
+}

@@ -20,10 +20,13 @@ use crate::sideshow::Bill;
 const STACK_BYTES: usize = 16 << 20;
 
 /// These need a run of coincidences across several moves of one group, or attempts at one split,
-/// which random faults do not make. A story stages each, and fails if it goes unnoticed.
-const STAGED_BUGS: [&str; 5] = [
+/// which random faults do not make; or they cost only fairness, or time. A story stages each, and fails if it goes unnoticed.
+const STAGED_BUGS: [&str; 8] = [
     "discard-on-stale-word",
     "heed-an-earlier-attempt",
+    "overlook-a-sessions-locks",
+    "overtake-the-queue",
+    "spill-again-after-a-commit",
     "swap-for-a-learner-with-no-copy",
     "swap-voters-unannounced",
     "trust-a-rejoined-replica",

@@ -297,7 +297,11 @@ impl Engine {
         let plan = self
             .plan_afresh(invocation.prepared, &declared, invocation.caller, txn)
             .await?;
-        if plan.description.columns != described.columns {
+        let shape = |description: &Description| {
+            let shape = |it: &ResultColumn| (it.name.clone(), it.ty, it.modifier);
+            (description.columns.as_ref()).map(|columns| Vec::from_iter(columns.iter().map(shape)))
+        };
+        if shape(&plan.description) != shape(described) {
             let message = "cached plan must not change result type";
             return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message).into());
         }

@@ -6,6 +6,7 @@
 //! `docs/guarantees.md` says which story shows what.
 
 mod additions;
+mod advisory;
 mod blind;
 mod crowds;
 mod decisions;
@@ -16,7 +17,9 @@ mod handovers;
 mod hard_cases;
 mod history;
 mod leases;
+mod locks;
 mod reads;
+mod savepoints;
 mod spills;
 mod splits;
 mod stage;

@@ -287,3 +287,26 @@ fn a_write_that_previews_a_spill_as_it_is_undone_and_sifted_misses_no_row() {
         assert_eq!(state(bank.reader().await.run(insert).await), "23505");
     });
 }
+
+#[test]
+fn a_spill_over_versions_newer_than_its_start_hides_none_of_them_from_its_readers() {
+    tell_large(&["trust-stamp-order"], async |bank| {
+        let mut readers = vec![(bank.reader().await, 100)];
+        let (mut first, mut second) =
+            (bank.holder("SELECT 1").await, bank.holder("SELECT 1").await);
+        for balance in [100, 101, 102] {
+            readers.push((bank.reader().await, balance));
+            bank.teller().await.add(Bob, 1).await.unwrap();
+        }
+        for (writer, balance) in [(&mut second, 103), (&mut first, 113)] {
+            writer.add(Bob, 10).await.unwrap();
+            readers.push((bank.reader().await, balance));
+            writer.run("COMMIT").await.unwrap();
+        }
+        bank.settled().await;
+        for (mut reader, balance) in readers {
+            assert_eq!(reader.balances().await, [100, balance]);
+        }
+        assert_eq!(bank.balances().await, [100, 123]);
+    });
+}

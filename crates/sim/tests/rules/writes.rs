@@ -87,6 +87,22 @@ fn a_late_write_and_prepare_cannot_commit_a_transaction_twice() {
 }
 
 #[test]
+fn a_late_write_and_prepare_cannot_commit_twice_where_no_conflict_stops_them() {
+    tell_catching(&["reuse-a-stay"], async |bank| {
+        let credit = bank.begin_on_newest().await;
+        let late = credit.write(&[(Bob, 10)]);
+        credit.add(Bob, 10).await.unwrap();
+        credit.prepare(Bob).await.unwrap();
+        let committed = Outcome::Committed(credit.commit().await);
+        credit.finish(committed).await;
+
+        bank.call(Bob, late).await.unwrap();
+        assert!(matches!(credit.prepare(Bob).await, Err(Refusal::LocksLost)));
+        assert_eq!(bank.balances().await, [100, 110]);
+    });
+}
+
+#[test]
 fn a_late_write_and_prepare_cannot_revive_an_aborted_transaction() {
     tell_catching(&["last-decision-wins"], async |bank| {
         let credit = bank.begin().await;

@@ -105,7 +105,6 @@ fn what_would_not_be_honoured_is_refused() {
         "SET client_encoding = latin1",
         "SET standard_conforming_strings = off",
         "SET bytea_output = escape",
-        "SET lock_timeout = '1s'",
     ] {
         assert_eq!(client.query(request), "ERROR 0A000, idle", "{request}");
     }

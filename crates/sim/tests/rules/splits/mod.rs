@@ -3,6 +3,7 @@
 mod faults;
 mod history;
 mod in_flight;
+mod locks;
 
 use std::cell::Cell;
 use std::rc::Rc;

@@ -1,5 +1,6 @@
 //! A cluster with three accounts of 100 each, and a way to speak to its shards directly.
 
+use std::pin::Pin;
 use std::time::Duration;
 
 use base::{GroupId, Key, TableId, Timestamp};
@@ -74,6 +75,28 @@ impl<'a> Bank<'a> {
         let mut reader = Teller::new(self.cluster.connect(1).await.unwrap(), self.ids);
         reader.run("BEGIN; SELECT 1").await.unwrap();
         reader
+    }
+
+    /// A client of the second coordinator, at READ COMMITTED, that has run `sql` in its transaction.
+    pub async fn holder(&self, sql: &str) -> Teller {
+        let mut holder = Teller::new(self.cluster.connect(1).await.unwrap(), self.ids);
+        let begin = format!("BEGIN ISOLATION LEVEL READ COMMITTED; {sql}");
+        holder.run(&begin).await.unwrap();
+        holder
+    }
+
+    /// Runs `work`, which must take only a few round trips.
+    pub async fn promptly<T>(&self, work: impl Future<Output = T>) -> T {
+        let outcome = self.sim.host().timeout(30 * MILLISECOND, work).await;
+        outcome.expect("it had to wait")
+    }
+
+    /// Starts `work`, which must still be waiting after `span`, and returns the rest of it.
+    pub async fn stalled<F: Future>(&self, span: Duration, work: F) -> Pin<Box<F>> {
+        let mut work = Box::pin(work);
+        let outcome = self.sim.host().timeout(span, &mut work).await;
+        assert!(outcome.is_err(), "it did not wait");
+        work
     }
 
     /// Alice's and Bob's, at a new snapshot.

@@ -7,8 +7,9 @@ use std::sync::Arc;
 
 use base::{KeySpan, Timestamp, TxnId};
 use shard::protocol::{
-    Ask, Caller, Change, Decide, Finish, Floor, Footing, Found, Fused, KEEP_ALIVE_EVERY, KeepAlive,
-    OnConflict, Outcome, Prepare, Progress, Read, Refusal, Route, Scan, ToShard, Write,
+    Aim, Ask, Caller, Change, Decide, Finish, Floor, Footing, Found, Fused, KEEP_ALIVE_EVERY,
+    KeepAlive, Mode, OnConflict, Outcome, Prepare, Progress, Read, Refusal, Route, Scan, ToShard,
+    Write,
 };
 use sim::Member;
 use value::{
@@ -33,6 +34,10 @@ pub struct Puppet<'a> {
 impl Bank<'_> {
     pub async fn begin(&self) -> Puppet<'_> {
         Puppet::begin(self, Footing::Snapshot).await
+    }
+
+    pub async fn begin_on_newest(&self) -> Puppet<'_> {
+        Puppet::begin(self, Footing::Newest).await
     }
 
     pub async fn begin_blind(&self) -> Puppet<'_> {
@@ -115,6 +120,15 @@ impl<'a> Puppet<'a> {
             savepoints: None,
             companions: None,
             changes: changes.collect(),
+        }
+    }
+
+    /// The same, of a lock.
+    pub fn lock(&self, account: Account, mode: Mode) -> Write {
+        let changes = vec![(self.bank.key(account), Change::lock(mode, Aim::Row))];
+        Write {
+            changes,
+            ..self.write(&[(account, 0)])
         }
     }
 

@@ -1,0 +1,60 @@
+//! The timeouts that end a wait or a session, and cancellation in each kind of wait.
+
+use super::server::Server;
+
+#[test]
+fn each_kind_of_wait_is_ended_by_either_timeout_and_by_a_cancel() {
+    let server = Server::shared();
+    let mut holder = server.with_accounts("awaited");
+    holder.run("BEGIN; SELECT pg_advisory_lock(4711), * FROM awaited WHERE id = 1 FOR UPDATE");
+    holder.run("INSERT INTO awaited VALUES (4, 0)");
+    for wait in [
+        "UPDATE awaited SET balance = balance + 1 WHERE id = 1",
+        "INSERT INTO awaited VALUES (4, 0)",
+        "SELECT FROM awaited FOR KEY SHARE",
+        "SELECT pg_advisory_lock_shared(4711)",
+        "SELECT pg_advisory_xact_lock(4711)",
+    ] {
+        for (timeout, state) in [("lock_timeout", "55P03"), ("statement_timeout", "57014")] {
+            let mut waiter = server.connect();
+            waiter.run(&format!("SET {timeout} = 50"));
+            let answer = waiter.query(wait);
+            assert!(
+                answer.ends_with(&format!("ERROR {state}, idle")),
+                "{answer}"
+            );
+        }
+        let answer = server.connect().simple(wait).cancel_until_answered();
+        assert!(answer.ends_with("ERROR 57014, idle"), "{answer}");
+    }
+    holder.run("ROLLBACK; SELECT pg_advisory_unlock(4711)");
+    // No abandoned wait is granted later.
+    server
+        .connect()
+        .run("SELECT pg_advisory_lock(4711); DELETE FROM awaited");
+}
+
+#[test]
+fn a_session_that_idles_in_a_transaction_is_ended_and_its_locks_are_freed() {
+    let server = Server::shared();
+    let mut idler = server.with_accounts("idled");
+    idler.run("BEGIN; DELETE FROM idled; SET idle_in_transaction_session_timeout = 50");
+    assert_eq!(idler.reply(), "FATAL 25P03");
+    assert_eq!(
+        server.connect().query("DELETE FROM idled"),
+        "DELETE 3, idle"
+    );
+}
+
+#[test]
+fn each_idle_timeout_counts_only_its_own_kind_of_idleness() {
+    let server = Server::shared();
+    let (mut outside, mut inside, mut ended) =
+        (server.connect(), server.connect(), server.connect());
+    outside.run("SET idle_in_transaction_session_timeout = 10");
+    inside.run("BEGIN; SET idle_session_timeout = 10");
+    ended.run("SET idle_session_timeout = 100");
+    assert_eq!(ended.reply(), "FATAL 57P05");
+    outside.run("SELECT 1");
+    inside.run("SELECT 1");
+}

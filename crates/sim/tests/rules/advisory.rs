@@ -1,0 +1,124 @@
+//! Advisory locks that a session holds from one transaction to the next.
+
+use std::time::Duration;
+
+use node::Settings;
+use rpc::Method;
+use simhost::Fate;
+
+use crate::stage::*;
+
+/// Enough keys that every shard has some.
+const LOCK: &str = "SELECT pg_advisory_lock(key) FROM generate_series(1, 16) key";
+const TRY: &str =
+    "SELECT count(*) FROM generate_series(1, 16) key WHERE pg_try_advisory_xact_lock(key)";
+
+async fn locker(bank: &Bank<'_>) -> Teller {
+    bank.holder(&format!("{LOCK}; COMMIT")).await
+}
+
+async fn free_keys(bank: &Bank<'_>) -> i64 {
+    bank.teller().await.run(TRY).await.unwrap().integers()[0][0]
+}
+
+#[test]
+fn a_lock_outlasts_the_oldest_snapshot_and_a_handover_and_holds_back_no_history() {
+    let mut settings = Settings::default();
+    settings.history.retention = Duration::ZERO;
+    tell_with(settings, &[], async |bank| {
+        let mut locker = locker(bank).await;
+        let before = bank.now().await;
+        locker.add(Bob, 1).await.unwrap();
+        bank.sim.sleep(5 * SECOND).await;
+        let past = format!(
+            "BEGIN; SET TRANSACTION SNAPSHOT '{}'; TABLE accounts",
+            before.0
+        );
+        assert_eq!(state(bank.teller().await.run(&past).await), "72000");
+
+        bank.hand_over(bank.group(Bob)).await;
+        assert_eq!(free_keys(bank).await, 0);
+        locker.add(Bob, 1).await.unwrap();
+        locker.run("SELECT pg_advisory_unlock_all()").await.unwrap();
+        assert_eq!(free_keys(bank).await, 16);
+    });
+}
+
+#[test]
+fn the_locks_of_a_dead_coordinator_are_freed() {
+    tell(async |bank| {
+        let _locker = locker(bank).await;
+        bank.cluster.coordinators[1].crash();
+        bank.sim.sleep(2 * SECOND).await;
+        assert_eq!(free_keys(bank).await, 16);
+    });
+}
+
+#[test]
+fn an_idle_session_whose_lock_died_with_a_leader_is_ended() {
+    tell(async |bank| {
+        let mut locker = locker(bank).await;
+        bank.kill_leader(Bob).await;
+        assert_eq!(locker.client.last_words().await, "08006");
+    });
+}
+
+#[test]
+fn a_session_that_has_yet_to_notice_a_lost_lock_commits_nothing() {
+    tell_catching(&["trust-the-sessions-locks"], async |bank| {
+        let (mut locker, coordinator) = (locker(bank).await, &bank.cluster.coordinators[1]);
+        // Its checks are lost for long enough that the leader changes behind its back.
+        divert(
+            &bank.cluster,
+            coordinator,
+            Passage::Sent(Method::Attest),
+            Fate::Lose,
+        );
+        bank.kill_leader(Bob).await;
+        assert!(free_keys(bank).await > 0);
+        let debit = bank.sim.host().timeout(20 * SECOND, locker.add(Alice, -1));
+        assert_eq!(state(debit.await.unwrap()), "08006");
+        assert_eq!(bank.balances().await, [100, 100]);
+    });
+}
+
+#[test]
+fn the_next_holder_sees_a_commit_that_was_under_way_when_the_lock_was_lost() {
+    tell_catching(&["commit-without-the-sessions-locks"], async |bank| {
+        let (mut locker, coordinator) = (locker(bank).await, &bank.cluster.coordinators[1]);
+        let delay = Fate::Delay(8 * SECOND);
+        divert(
+            &bank.cluster,
+            coordinator,
+            Passage::Sent(Method::Decide),
+            delay,
+        );
+        locker.run("BEGIN").await.unwrap();
+        locker.add(Alice, -1).await.unwrap();
+        let committing = bank.stalled(SECOND / 10, locker.run("COMMIT")).await;
+        bank.kill_leader(Bob).await;
+
+        let mut next = bank.teller().await;
+        let is_free = free_keys(bank).await > 0;
+        let seen = next.balances().await;
+        let _either_way = committing.await;
+        assert!(is_free && seen == bank.balances().await);
+    });
+}
+
+#[test]
+fn a_deadlock_through_a_sessions_lock_and_a_row_is_broken_within_200_ms() {
+    tell_catching(&["overlook-a-sessions-locks"], async |bank| {
+        let mut locker = locker(bank).await;
+        let mut writer = bank.holder("DELETE FROM accounts WHERE id = bob").await;
+        let waiting = writer.run("SELECT pg_advisory_lock(7)");
+        let waiting = bank.stalled(SECOND, waiting).await;
+        locker.run("BEGIN").await.unwrap();
+        let lost = bank.sim.host().timeout(SECOND / 5, locker.add(Bob, 1));
+        assert_eq!(state(lost.await.unwrap()), "40P01");
+
+        let waiting = bank.stalled(SECOND, waiting).await;
+        drop(locker);
+        bank.promptly(waiting).await.unwrap();
+    });
+}

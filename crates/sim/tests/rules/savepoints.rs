@@ -1,0 +1,135 @@
+//! Going back to a savepoint: after a failure, over spilled rows, and past a write that is late.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use futures_lite::future::zip;
+use node::Settings;
+use rpc::Method;
+use shard::protocol::{Rewind, Savepoint, Savepoints};
+use simhost::Fate;
+
+use crate::locks::{is_held, lock};
+use crate::stage::*;
+
+const ADD_TO_ALL: &str = "UPDATE accounts SET balance = balance + 1";
+
+#[test]
+fn an_error_at_once_frees_what_was_locked_since_the_savepoint_and_nothing_else() {
+    tell(async |bank| {
+        let mut writer = bank.holder(&lock("bob", "SHARE")).await;
+        writer
+            .run(&format!("SAVEPOINT s; {ADD_TO_ALL}"))
+            .await
+            .unwrap();
+        assert_eq!(state(writer.add(Alice, -1000).await), "23514");
+        bank.sim.sleep(10 * MILLISECOND).await;
+        assert!(!is_held(bank, "alice", "UPDATE").await);
+        assert!(!is_held(bank, "bob", "SHARE").await);
+        assert!(is_held(bank, "bob", "UPDATE").await);
+    });
+}
+
+#[test]
+fn the_victim_of_a_deadlock_or_a_timeout_carries_on_from_its_savepoint() {
+    tell(async |bank| {
+        let (mut older, mut younger) =
+            (bank.holder("SELECT 1").await, bank.holder("SELECT 1").await);
+        older.add(Alice, -10).await.unwrap();
+        younger.add(Carol, 7).await.unwrap();
+        younger.run("SAVEPOINT s").await.unwrap();
+        younger.add(Bob, -1).await.unwrap();
+        let (won, lost) = zip(older.add(Bob, 10), younger.add(Alice, 1)).await;
+        assert_eq!((won.unwrap().count(), state(lost).as_str()), (1, "40P01"));
+
+        for (timeout, expected) in [("lock_timeout", "55P03"), ("statement_timeout", "57014")] {
+            let again = format!("ROLLBACK TO s; SET {timeout} = 50; {ADD_TO_ALL}");
+            assert_eq!(state(younger.run(&again).await), expected);
+        }
+        older.run("COMMIT").await.unwrap();
+        younger.run("ROLLBACK TO s; COMMIT").await.unwrap();
+        let sum = "SELECT sum(balance) FROM accounts";
+        assert_eq!(older.run(sum).await.unwrap().integers(), [[307]]);
+    });
+}
+
+#[test]
+fn savepoints_cost_no_message_until_one_is_rolled_back_to() {
+    tell(async |bank| {
+        let (mut writer, rewinds) = (bank.holder("SELECT 1").await, Rc::new(Cell::new(0)));
+        let counted = rewinds.clone();
+        tap(
+            &bank.cluster,
+            &bank.cluster.coordinators[1],
+            move |passages| {
+                let is_rewind = |it: &&Passage| **it == Passage::Sent(Method::Rewind);
+                counted.update(|count| count + passages.iter().filter(is_rewind).count());
+                Fate::Deliver
+            },
+        );
+        let wrapped = format!("SAVEPOINT s; {ADD_TO_ALL}; RELEASE s; SAVEPOINT s; ROLLBACK TO s");
+        writer.run(&wrapped).await.unwrap();
+        assert_eq!(rewinds.get(), 0);
+        writer.add(Bob, 1).await.unwrap();
+        writer.run("ROLLBACK TO s; COMMIT").await.unwrap();
+        assert_eq!((rewinds.get(), bank.balances().await), (1, [101, 101]));
+    });
+}
+
+#[test]
+fn a_write_that_arrives_after_the_rewind_that_gave_up_on_it_is_not_made() {
+    tell_catching(&["rewind-as-the-next-write"], async |bank| {
+        let (writer, to) = (bank.begin().await, Savepoint(1));
+        writer.add(Bob, 1).await.unwrap();
+        let [mut first, mut late] = [10, 10].map(|amount| writer.write(&[(Bob, amount)]));
+        let (outermost, innermost, caller) = (to, to, first.caller);
+        first.savepoints = Some(Savepoints {
+            outermost,
+            innermost,
+        });
+        late.savepoints = first.savepoints;
+        bank.call(Bob, first).await.unwrap();
+        bank.call(Bob, Rewind { caller, to }).await.unwrap();
+
+        let leader = bank.leader(Bob);
+        assert!(bank.call_node(&leader, Bob, late).await.unwrap().is_err());
+        assert_eq!(writer.certain_balance(&leader, Bob).await, Some(101));
+    });
+}
+
+#[test]
+fn spilled_rows_go_back_to_what_they_were_at_each_savepoint() {
+    let mut settings = Settings::default();
+    settings.shard.spill_bytes = 1;
+    let bugs = ["keep-a-spilled-row", "keep-a-write-over-ones-own"];
+    tell_with(settings, &bugs, async |bank| {
+        let mut writer = bank.holder("SAVEPOINT start").await;
+        writer.add(Carol, 1).await.unwrap();
+        for name in ["first", "second"] {
+            let step = format!("SAVEPOINT {name}; {ADD_TO_ALL}");
+            writer.run(&step).await.unwrap();
+        }
+        for (name, sum) in [("second", 304), ("first", 301), ("start", 300)] {
+            let back = format!("ROLLBACK TO {name}; SELECT sum(balance) FROM accounts");
+            assert_eq!(writer.run(&back).await.unwrap().integers(), [[sum]]);
+            assert_eq!(is_held(bank, "bob", "UPDATE").await, name == "second");
+        }
+        writer.run(&format!("{ADD_TO_ALL}; COMMIT")).await.unwrap();
+        assert_eq!(bank.balances().await, [101, 101]);
+    });
+}
+
+#[test]
+fn a_transaction_that_has_changed_too_much_to_go_back_is_told_so_and_commits_nothing() {
+    let mut settings = Settings::default();
+    settings.shard.max_note_bytes = 1;
+    tell_with(settings, &[], async |bank| {
+        let twice = format!("{ADD_TO_ALL}; SAVEPOINT s; {ADD_TO_ALL}");
+        let mut writer = bank.holder(&twice).await;
+        for _ in 0..2 {
+            assert_eq!(state(writer.run("ROLLBACK TO s").await), "54000");
+        }
+        assert_eq!(writer.run("COMMIT").await.unwrap().tag, "ROLLBACK");
+        assert_eq!(bank.balances().await, [100, 100]);
+    });
+}

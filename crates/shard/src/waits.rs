@@ -7,6 +7,8 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use base::Phase;
+
 use crate::deadlock::{Victim, Wait, Waits};
 use crate::leader::Leader;
 use crate::participant::Participant;
@@ -22,21 +24,34 @@ const DETECTOR_PATIENCE: Duration = Duration::from_millis(200);
 impl Leader {
     /// Is called once a sweep.
     pub fn report_lasting_waits(self: &Rc<Self>) {
-        let waits = self.waits(|waiter| waiter.waiting_sweeps.get() >= LASTING_SWEEPS);
         if self.alert_looks.get() == 0 {
-            self.report(waits);
+            self.report();
+        }
+    }
+
+    /// Is called when a transaction has released locks and lives on. It may wait next for one who
+    /// was waiting for it, and with the last report that would look like a deadlock.
+    pub fn retract_waits(self: &Rc<Self>) {
+        if self.has_reported_waits.get() {
+            let leader = self.clone();
+            self.spawn(async move {
+                leader.node.host.end_of_turn(Phase::Send).await;
+                leader.report();
+            });
         }
     }
 
     async fn stay_alert(self: Rc<Self>) {
         while self.alert_looks.get() > 0 {
-            self.report(self.waits(|_| true));
+            self.report();
             self.node.host.sleep(ALERT_LOOK_EVERY).await;
             self.alert_looks.update(|looks| looks - 1);
         }
     }
 
-    fn waits(&self, is_chosen: impl Fn(&Participant) -> bool) -> Vec<Wait> {
+    fn waits(&self) -> Vec<Wait> {
+        let is_alert = self.alert_looks.get() > 0;
+        let is_chosen = |it: &Participant| is_alert || it.waiting_sweeps.get() >= LASTING_SWEEPS;
         let locks = self.locks.borrow();
         let wait = |waiter: &Rc<Participant>| Wait {
             waiter: waiter.txn,
@@ -49,7 +64,8 @@ impl Leader {
     }
 
     /// Every oracle node runs a detector. They choose the same victims, so any one will do.
-    fn report(self: &Rc<Self>, waits: Vec<Wait>) {
+    fn report(self: &Rc<Self>) {
+        let waits = self.waits();
         // An empty report withdraws the last.
         if !self.has_reported_waits.replace(!waits.is_empty()) && waits.is_empty() {
             return;

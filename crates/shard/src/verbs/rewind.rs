@@ -44,6 +44,7 @@ pub async fn rewind(
         return Err(refusal);
     }
     leader.locks.borrow().wake_behind(participant.txn);
+    leader.retract_waits();
     participant.conclude(Course::Done);
     Ok(progress)
 }

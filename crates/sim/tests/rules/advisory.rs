@@ -76,8 +76,8 @@ fn a_session_that_has_yet_to_notice_a_lost_lock_commits_nothing() {
         );
         bank.kill_leader(Bob).await;
         assert!(free_keys(bank).await > 0);
-        let debit = bank.sim.host().timeout(20 * SECOND, locker.add(Alice, -1));
-        assert_eq!(state(debit.await.unwrap()), "08006");
+        let debit = bank.within(20 * SECOND, locker.add(Alice, -1));
+        assert_eq!(state(debit.await), "08006");
         assert_eq!(bank.balances().await, [100, 100]);
     });
 }
@@ -86,12 +86,11 @@ fn a_session_that_has_yet_to_notice_a_lost_lock_commits_nothing() {
 fn the_next_holder_sees_a_commit_that_was_under_way_when_the_lock_was_lost() {
     tell_catching(&["commit-without-the-sessions-locks"], async |bank| {
         let (mut locker, coordinator) = (locker(bank).await, &bank.cluster.coordinators[1]);
-        let delay = Fate::Delay(8 * SECOND);
         divert(
             &bank.cluster,
             coordinator,
             Passage::Sent(Method::Decide),
-            delay,
+            Fate::Hold,
         );
         locker.run("BEGIN").await.unwrap();
         locker.add(Alice, -1).await.unwrap();
@@ -101,6 +100,7 @@ fn the_next_holder_sees_a_commit_that_was_under_way_when_the_lock_was_lost() {
         let mut next = bank.teller().await;
         let is_free = free_keys(bank).await > 0;
         let seen = next.balances().await;
+        bank.cluster.network.release();
         let _either_way = committing.await;
         assert!(is_free && seen == bank.balances().await);
     });
@@ -114,8 +114,8 @@ fn a_deadlock_through_a_sessions_lock_and_a_row_is_broken_within_200_ms() {
         let waiting = writer.run("SELECT pg_advisory_lock(7)");
         let waiting = bank.stalled(SECOND, waiting).await;
         locker.run("BEGIN").await.unwrap();
-        let lost = bank.sim.host().timeout(SECOND / 5, locker.add(Bob, 1));
-        assert_eq!(state(lost.await.unwrap()), "40P01");
+        let lost = bank.within(SECOND / 5, locker.add(Bob, 1));
+        assert_eq!(state(lost.await), "40P01");
 
         let waiting = bank.stalled(SECOND, waiting).await;
         drop(locker);

@@ -97,12 +97,8 @@ fn a_new_sharer_lets_a_waiting_writer_go_first_but_does_not_wait_long_for_that()
         let (mut writer, mut patient) = (bank.teller().await, bank.holder("SELECT 1").await);
         let writing = bank.stalled(moment, writer.run(UPDATE_BOB)).await;
 
-        let mut late = bank
-            .sim
-            .host()
-            .timeout(SECOND / 5, bank.holder(&share))
-            .await;
-        late.as_mut().unwrap().run("COMMIT").await.unwrap();
+        let mut late = bank.within(SECOND / 5, bank.holder(&share)).await;
+        late.run("COMMIT").await.unwrap();
 
         let sharing = bank.stalled(moment, patient.run(&share)).await;
         first.run("COMMIT").await.unwrap();
@@ -119,8 +115,8 @@ fn a_deadlock_of_upgrades_is_broken_within_200_ms_though_an_older_sharer_sits_by
         let mut bystander = bank.holder(&share).await;
         let (mut older, mut younger) = (bank.holder(&share).await, bank.holder(&share).await);
         let upgrading = bank.stalled(SECOND, older.run(UPDATE_BOB)).await;
-        let lost = bank.sim.host().timeout(SECOND / 5, younger.run(UPDATE_BOB));
-        assert_eq!(state(lost.await.unwrap()), "40P01");
+        let lost = bank.within(SECOND / 5, younger.run(UPDATE_BOB));
+        assert_eq!(state(lost.await), "40P01");
         bystander.run("COMMIT").await.unwrap();
         assert_eq!(upgrading.await.unwrap().count(), 1);
     });

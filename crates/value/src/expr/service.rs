@@ -49,6 +49,7 @@ pub enum Service {
     Advisory(Advisory),
     /// Releases all of the session's advisory locks.
     UnlockAll,
+    Sleep,
 
     /// A double from 0 up to 1.
     Random,
@@ -79,7 +80,7 @@ impl Service {
             Self::NextValue | Self::CurrentValue | Self::LastValue => Volatility::Volatile,
             Self::SetValue | Self::RowKey => Volatility::Volatile,
 
-            Self::Advisory(_) | Self::UnlockAll => Volatility::Volatile,
+            Self::Advisory(_) | Self::UnlockAll | Self::Sleep => Volatility::Volatile,
 
             Self::Random | Self::RandomUuid => Volatility::Volatile,
         }

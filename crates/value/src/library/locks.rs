@@ -1,4 +1,4 @@
-//! Advisory locks. Their keys are one `bigint`, or two `integer`s, which never name the same lock.
+//! Advisory locks, and sleep. A lock's keys are one `bigint`, or two `integer`s, which never name the same lock.
 
 use super::Library;
 use crate::{Advice, Advisory, Service, Sharing};
@@ -24,4 +24,5 @@ pub fn define(library: &mut Library) {
         }
     }
     library.service("pg_advisory_unlock_all() -> void", Service::UnlockAll);
+    library.service("pg_sleep(float8) -> void", Service::Sleep);
 }

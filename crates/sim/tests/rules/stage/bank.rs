@@ -87,8 +87,12 @@ impl<'a> Bank<'a> {
 
     /// Runs `work`, which must take only a few round trips.
     pub async fn promptly<T>(&self, work: impl Future<Output = T>) -> T {
-        let outcome = self.sim.host().timeout(30 * MILLISECOND, work).await;
-        outcome.expect("it had to wait")
+        self.within(30 * MILLISECOND, work).await
+    }
+
+    pub async fn within<T>(&self, span: Duration, work: impl Future<Output = T>) -> T {
+        let outcome = self.sim.host().timeout(span, work).await;
+        outcome.expect("it took too long")
     }
 
     /// Starts `work`, which must still be waiting after `span`, and returns the rest of it.

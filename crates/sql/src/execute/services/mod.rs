@@ -1,9 +1,11 @@
 //! The one place where each [`Service`] is answered: at once if it can be, and otherwise for many
 //! rows together.
 
+mod advisory;
 mod catalog;
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use base::{Host, Timestamp};
 use plan::Binding;
@@ -13,6 +15,9 @@ use value::{Columns, Expr, Operation, Service, SqlError, Value, time};
 use super::evaluate::with_slots;
 use super::{Context, Executor, Parameters, Row};
 use crate::{Caller, Failure};
+
+/// A year, which no clock overflows on.
+const MAX_SLEEP_SECONDS: f64 = 365.0 * 24.0 * 3600.0;
 
 /// All that is needed to answer without waiting. It holds no transaction, so a blind write has it.
 #[derive(Clone, Copy)]
@@ -99,6 +104,22 @@ impl Context<'_> {
                 ))
             }
 
+            Service::UnlockAll => for_all(self.unlock_all().await?),
+            Service::Advisory(call) => {
+                let mut answers = Vec::with_capacity(calls.len());
+                for name in &calls {
+                    answers.push(self.advise(call, name).await?);
+                }
+                Ok(answers)
+            }
+            Service::Sleep => {
+                let seconds = calls.iter().filter_map(|call| sleep_seconds(&call[0]));
+                let span = Duration::from_secs_f64(seconds.sum::<f64>().min(MAX_SLEEP_SECONDS));
+                self.executor.host.sleep(span).await;
+                let answer = |call: &Row| sleep_seconds(&call[0]).map(|_| advisory::void());
+                Ok(calls.iter().map(|call| answer(call).into()).collect())
+            }
+
             _ => Err(unanswered().into()),
         }
     }
@@ -124,6 +145,13 @@ impl Columns for Served<'_> {
 
 fn bigint(timestamp: Timestamp) -> Value {
     timestamp.0.cast_signed().into()
+}
+
+fn sleep_seconds(operand: &Value) -> Option<f64> {
+    match operand {
+        Value::Double(seconds) => Some(seconds.0.max(0.0)),
+        _ => None,
+    }
 }
 
 /// Of version 4.

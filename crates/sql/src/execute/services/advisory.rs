@@ -1,0 +1,62 @@
+//! Advisory locks: locks on keys that have no rows, spread over the shards like any others.
+
+use base::TableId;
+use txn::{Aim, Change, IfHeld, Lock, Mode, Written};
+use value::{Advice, Advisory, Sharing, Value, key};
+
+use crate::Failure;
+use crate::execute::Context;
+
+const ADVISORY_LOCKS: TableId = TableId(5);
+
+impl Context<'_> {
+    pub(super) async fn advise(&self, call: Advisory, name: &[Value]) -> Result<Value, Failure> {
+        if name.contains(&Value::Null) {
+            return Ok(Value::Null);
+        }
+        let database = Value::Integer(self.caller.database_oid.0.into());
+        let parts = Value::Integer(name.len() as i64);
+        let key = key::encode(ADVISORY_LOCKS, name.iter().chain([&database, &parts]));
+        let (mode, kind) = match call.sharing {
+            Sharing::Shared => (Mode::Share, "ShareLock"),
+            Sharing::Exclusive => (Mode::Update, "ExclusiveLock"),
+        };
+        let if_held = match call.advice {
+            Advice::Lock | Advice::LockForTransaction => IfHeld::Wait,
+            Advice::Try | Advice::TryForTransaction | Advice::Unlock => IfHeld::Skip,
+        };
+        let (locks, mut txn) = (&self.caller.locks, self.txn().await);
+        let is_done = match call.advice {
+            Advice::LockForTransaction | Advice::TryForTransaction => {
+                let aim = Aim::Key;
+                let change = Change::Lock(Lock { mode, aim, if_held });
+                txn.write(vec![(key, change)]).await? != [Written::Skipped]
+            }
+            Advice::Lock | Advice::Try => self.note(locks.lock(&txn, key, mode, if_held).await?),
+            Advice::Unlock => self.note(locks.unlock(key, mode).await?),
+        };
+        if call.advice == Advice::Unlock && !is_done {
+            let message = format!("you don't own a lock of type {kind}");
+            self.run.notices.borrow_mut().push(message);
+        }
+        Ok(match if_held {
+            IfHeld::Wait => void(),
+            IfHeld::Fail | IfHeld::Skip => is_done.into(),
+        })
+    }
+
+    pub(super) async fn unlock_all(&self) -> Result<Value, Failure> {
+        self.caller.locks.unlock_all().await?;
+        self.note(true);
+        Ok(void())
+    }
+
+    fn note(&self, has_changed_locks: bool) -> bool {
+        (self.caller.has_changed_locks).update(|earlier| earlier || has_changed_locks);
+        has_changed_locks
+    }
+}
+
+pub(super) fn void() -> Value {
+    "".into()
+}

@@ -29,9 +29,12 @@ pub use description::{Description, ResultColumn};
 pub use expression::number;
 pub use inputs::Inference;
 pub use query::{ViewQuery, view_query};
-pub use relation::{table_names, upkeep};
+pub use relation::upkeep;
 pub use type_name::named_type;
-pub use write::{Load, Write, WriteKind, load};
+pub use write::{
+    Choice, Insertion, Load, OnConflict, Resolution, Write, WriteKind, assignment,
+    constraints_to_set, stored_in,
+};
 
 use algebra::{Nested, Relation};
 use inputs::Inputs;
@@ -54,6 +57,7 @@ pub enum Work {
     /// With the columns that it will give when it is fetched.
     Declare(Relation, Vec<ResultColumn>),
     Write(Write),
+    Load(Load),
     /// Neither a query nor a write. Such a statement is bound only when it runs.
     Utility,
 }
@@ -113,7 +117,8 @@ impl Work {
     fn relation_mut(&mut self) -> Option<&mut Relation> {
         match self {
             Self::Select(relation) | Self::Declare(relation, _) => Some(relation),
-            Self::Write(_) | Self::Utility => None,
+            Self::Write(write) => Some(write.source_mut()),
+            Self::Load(_) | Self::Utility => None,
         }
     }
 }
@@ -129,11 +134,12 @@ fn work(statement: &Statement, scope: &mut Scope<'_>) -> Bound<(Work, Option<Vec
         Statement::Insert(insert) => scope.insert(insert).map(write),
         Statement::Update(update) => scope.update(update).map(write),
         Statement::Delete(delete) => scope.delete(delete).map(write),
+        Statement::CopyIn(copy) => scope.load(copy).map(|load| (Work::Load(load), None)),
         Statement::Session(_)
         | Statement::Cursor(_)
         | Statement::Prepare(_)
         | Statement::Execute(_)
-        | Statement::CopyIn(_)
+        | Statement::SetConstraints(_)
         | Statement::CreateTable(_)
         | Statement::DropTable(_)
         | Statement::Vacuum(_)

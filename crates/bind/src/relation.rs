@@ -6,7 +6,7 @@ use value::{SqlError, SqlState};
 
 use crate::Bound;
 use schema::{Column, Namespace, Oid, Relation, Sequence, Table, View};
-use syntax::ast::{QualifiedName, Statement, Upkeep};
+use syntax::ast::{QualifiedName, Upkeep};
 
 const PG_CATALOG: &str = "pg_catalog";
 
@@ -81,32 +81,6 @@ impl Schema {
     }
 }
 
-/// The tables that `statement` names.
-pub fn table_names(statement: &Statement) -> Vec<&str> {
-    let names: Vec<&QualifiedName> = match statement {
-        Statement::Session(_)
-        | Statement::Cursor(_)
-        | Statement::Prepare(_)
-        | Statement::Execute(_) => Vec::new(),
-        Statement::Declare(declare) => names_in(&declare.query),
-        Statement::Select(select) => names_in(select),
-        Statement::CopyOut(copy) => names_in(&copy.query),
-        Statement::Insert(insert) => vec![&insert.table.name],
-        Statement::Update(update) => vec![&update.table.name],
-        Statement::Delete(delete) => vec![&delete.table.name],
-        Statement::CopyIn(copy) => vec![&copy.table],
-        Statement::CreateTable(create) => vec![&create.name],
-        Statement::DropTable(drop) => drop.names.iter().collect(),
-        Statement::Vacuum(tables) | Statement::Analyze(tables) => {
-            tables.iter().map(|upkeep| &upkeep.table).collect()
-        }
-    };
-    let public = names
-        .into_iter()
-        .filter(|name| Schema::of(name) == Ok(Schema::Public));
-    public.map(|name| name.name.as_str()).collect()
-}
-
 pub fn relation(name: &QualifiedName, names: &Namespace) -> Bound<Named> {
     let path = names.path.names().iter().map(String::as_str);
     let implicit = Some(PG_CATALOG).filter(|&schema| path.clone().all(|it| it != schema));
@@ -172,14 +146,4 @@ pub fn upkeep(upkeep: &Upkeep, names: &Namespace) -> Bound<()> {
         .columns
         .iter()
         .try_for_each(|name| target_column(&table, name).map(drop))
-}
-
-fn names_in(query: &syntax::ast::Query) -> Vec<&QualifiedName> {
-    match &query.body {
-        syntax::ast::QueryBody::Select(select) => match &select.from[..] {
-            [syntax::ast::FromItem::Named { name, .. }] => vec![name],
-            _ => Vec::new(),
-        },
-        _ => Vec::new(),
-    }
 }

@@ -23,13 +23,13 @@ use std::rc::Rc;
 
 use bind::algebra::{Nested, Relation};
 use bind::{BoundStatement, Description, ResultColumn, Work};
-use schema::Catalog;
+use schema::{Catalog, Table};
 
 pub use access::{Access, Reach, Span};
 pub use node::*;
 pub use planner::{Annex, CommonBody, CommonTable, Planner, Subquery};
 pub use tag::CommandTag;
-pub use write::{Changes, Effects, Write};
+pub use write::*;
 
 type Planned<T> = Result<T, value::SqlError>;
 
@@ -37,33 +37,63 @@ pub struct Plan {
     pub description: Rc<Description>,
     pub root: Root,
     pub annex: Rc<Annex>,
+    /// The tables whose rows it may write or lock, or look into for a foreign key.
+    pub written: Vec<Rc<Table>>,
 }
 
 pub enum Root {
     Query(Node),
     Declare(Node, Vec<ResultColumn>),
     Write(Write),
+    Load(Rc<Load>),
     /// Run straight from its statement.
     Utility,
 }
 
-pub fn plan(statement: BoundStatement, catalog: &Rc<Catalog>) -> Planned<Plan> {
-    let mut planner = Planner::new(catalog, statement.nested, statement.slots)?;
+pub fn plan(mut statement: BoundStatement, catalog: &Rc<Catalog>) -> Planned<Plan> {
+    let uses = Uses::of(&mut statement.work, &mut statement.nested);
+    let mut planner = Planner::new(catalog, statement.nested, statement.slots, uses)?;
     let root = match statement.work {
         Work::Select(query) => Root::Query(planner.query(&query)?),
         Work::Declare(query, columns) => Root::Declare(planner.query(&query)?, columns),
-        Work::Write(write) => Root::Write(write::plan(write, &mut planner)?),
+        Work::Write(write) => Root::Write(planner.write(write)?),
+        Work::Load(load) => Root::Load(Load::new(load, catalog).into()),
         Work::Utility => Root::Utility,
     };
+    let annex = planner.finish()?;
     Ok(Plan {
         description: Rc::new(statement.description),
+        written: written_by(&root, &annex),
         root,
-        annex: Rc::new(planner.finish()?),
+        annex: Rc::new(annex),
     })
+}
+
+fn written_by(root: &Root, annex: &Annex) -> Vec<Rc<Table>> {
+    let mut tables = match root {
+        Root::Write(write) => write.reach(&annex.catalog),
+        Root::Load(load) => load.target.with_parents(),
+        Root::Query(_) | Root::Declare(..) | Root::Utility => Vec::new(),
+    };
+    for table in &annex.common_tables {
+        if let CommonBody::Write(write) = &table.body {
+            tables.extend(write.reach(&annex.catalog));
+        }
+    }
+    tables.extend_from_slice(&annex.locked);
+    tables.sort_by_key(|table| table.oid);
+    tables.dedup_by_key(|table| table.oid);
+    tables
 }
 
 /// The plan of a query that has no parameters and no subqueries.
 pub fn lone_query(query: &Relation, catalog: &Rc<Catalog>) -> Planned<(Node, Annex)> {
-    let mut planner = Planner::new(catalog, Nested::default(), 0)?;
+    let mut planner = Planner::new(catalog, Nested::default(), 0, Uses::default())?;
     Ok((planner.query(query)?, planner.finish()?))
+}
+
+/// Likewise, of a write.
+pub fn lone_write(write: bind::Write, catalog: &Rc<Catalog>) -> Planned<(Write, Annex)> {
+    let mut planner = Planner::new(catalog, Nested::default(), 0, Uses::default())?;
+    Ok((planner.write(write)?, planner.finish()?))
 }

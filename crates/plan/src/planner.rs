@@ -9,7 +9,7 @@ use value::{Expr, Operation, SqlError, SqlState, Value, Volatility};
 
 use crate::build::{Demand, Estimate, Need};
 use crate::expr::Id;
-use crate::{Binding, Node, Operator, Planned, Write, write};
+use crate::{Binding, Node, Operator, Planned, Uses, Write};
 
 /// How deep a query may be, as a tree to plan and as streams that pull from each other.
 const MAX_DEPTH: usize = 300;
@@ -49,6 +49,7 @@ pub enum CommonBody {
 
 pub struct Planner {
     pub(crate) annex: Annex,
+    pub(crate) uses: Uses,
     subqueries: Rc<[algebra::Subquery]>,
     common_estimates: Vec<Estimate>,
     first_slot: usize,
@@ -63,16 +64,16 @@ pub struct Planner {
 
 impl Planner {
     /// Plans what is `nested` in a statement whose parameters and slots end before `first_slot`.
-    pub fn new(catalog: &Rc<Catalog>, mut nested: Nested, first_slot: usize) -> Planned<Self> {
+    pub fn new(
+        catalog: &Rc<Catalog>,
+        mut nested: Nested,
+        first_slot: usize,
+        uses: Uses,
+    ) -> Planned<Self> {
         contain_effects(&mut nested);
         let mut planner = Self {
-            annex: Annex {
-                catalog: catalog.clone(),
-                subqueries: Vec::new(),
-                common_tables: Vec::new(),
-                read: Vec::new(),
-                locked: Vec::new(),
-            },
+            annex: Annex::new(catalog),
+            uses,
             subqueries: nested.subqueries.into(),
             common_estimates: Vec::new(),
             first_slot,
@@ -117,9 +118,7 @@ impl Planner {
                 let built = self.whole(&shaped);
                 (CommonBody::Query(built.node), built.estimate)
             }
-            CommonTableBody::Write(it) => {
-                (CommonBody::Write(write::plan(*it, self)?), Estimate::FEW)
-            }
+            CommonTableBody::Write(it) => (CommonBody::Write(self.write(*it)?), Estimate::FEW),
         };
         self.common_estimates.push(estimate);
         let (name, slots) = (table.name, table.slots);
@@ -265,6 +264,17 @@ fn contain_effects(nested: &mut Nested) {
 }
 
 impl Annex {
+    /// That of a statement with nothing in it yet.
+    pub fn new(catalog: &Rc<Catalog>) -> Self {
+        Self {
+            catalog: catalog.clone(),
+            subqueries: Vec::new(),
+            common_tables: Vec::new(),
+            read: Vec::new(),
+            locked: Vec::new(),
+        }
+    }
+
     /// The subqueries and common tables that a node itself runs, of those planned so far.
     pub fn nested_in<'a>(&'a self, operator: &Operator) -> Vec<&'a Node> {
         let (mut nested, mut unseen) = (Vec::new(), operator.exprs());

@@ -171,17 +171,4 @@ impl Table {
         }
         Ok((key, row))
     }
-
-    /// A key as PostgreSQL's errors show it: `(region, id)=(north, 7)`.
-    pub fn show_key(&self, key: &Key) -> String {
-        let names: Vec<&str> = (self.key.iter())
-            .map(|&column| self.columns[column].name.as_str())
-            .collect();
-        let values: Vec<String> = key::decode(key)
-            .iter()
-            .flatten()
-            .map(Value::to_string)
-            .collect();
-        format!("({})=({})", names.join(", "), values.join(", "))
-    }
 }

@@ -9,16 +9,16 @@ use txn::{Blind, Coordinator, Transaction};
 use value::{SqlError, SqlState, Type, Value, wire};
 
 use crate::catalog::{Catalogs, Table, shared_epoch};
-use crate::execute::{Executor, HeldRows, Reading};
+use crate::execute::{Executor, HeldRows, Reading, Run, Services};
 use crate::lift::lift;
 use crate::prepared::{StatementCache, script};
+use crate::session::Step;
 use crate::{
     Caller, Cause, CommandTag, Description, Failure, Invocation, Loader, Origin, Prepared,
     ResultColumn, RowSink, SimpleStatement,
 };
 use bind::Inference;
 use plan::{Plan, Root, plan};
-use syntax::ast::Statement;
 use syntax::parse;
 
 /// A longer text is mostly data. It seldom comes twice, so it is not cached, and parsing it could
@@ -71,6 +71,7 @@ impl Engine {
                 catalogs: Catalogs::default(),
                 mirrors: system::Mirrors::default(),
                 settings,
+                last_row_key: Default::default(),
             }),
             statements: Rc::default(),
         }
@@ -180,24 +181,48 @@ impl Engine {
     }
 
     /// Adds the statement's changes to `blind`, if it can be run so and has a plan already, and
-    /// returns its table and the tag that it will have earned if it finds all its rows.
+    /// returns the tag that it will have earned if it finds all its rows.
     pub(crate) fn gather(
         &self,
         invocation: Invocation<'_>,
         blind: &mut Blind,
-    ) -> Option<(Rc<Table>, CommandTag)> {
+        steps: &mut Vec<Step>,
+    ) -> Option<CommandTag> {
         let plans = invocation.prepared.plans.borrow();
         let plan = plans.get(blind.catalog_epoch(), &invocation.caller.outlook())?;
         let Root::Write(write) = &plan.root else {
             return None;
         };
-        if !write.is_blind() {
+        if !(write.is_blind() && plan.annex.common_tables.is_empty()) {
             return None;
         }
-        let parameters = parameters_for(plan, invocation)?;
-        let changes = write.changes(&parameters, Vec::new()).ok()?;
-        let tag = (write.tag)(changes.len() as u64);
-        blind.push(changes).then(|| (write.table.clone(), tag))
+        let services = Services {
+            executor: &self.executor,
+            caller: invocation.caller,
+            catalog: &plan.annex.catalog,
+        };
+        let (batch, tag) = services.gather(write, &parameters_for(plan, invocation)?)?;
+        for round in batch.into_rounds().0 {
+            blind
+                .push(round)
+                .then(|| steps.push((plan.clone(), None)))?;
+        }
+        steps.last_mut()?.1 = Some(tag);
+        Some(tag)
+    }
+
+    /// The tables whose rows the statement may change. If it has no plan that says, that is all.
+    pub(crate) async fn written_by(
+        &self,
+        prepared: &Prepared,
+        caller: &Caller,
+        txn: &Transaction,
+    ) -> Result<Vec<Rc<Table>>, Failure> {
+        if let Ok(plan) = self.plan(prepared, caller, txn).await {
+            return Ok(plan.written.clone());
+        }
+        let names = self.executor.names(caller, txn).await?;
+        Ok(names.catalog.tables().cloned().collect())
     }
 
     pub(crate) fn executor(&self) -> &Executor {
@@ -217,20 +242,18 @@ impl Engine {
     }
 
     /// Starts a COPY FROM.
-    pub async fn load(
-        &self,
+    pub async fn load<'a>(
+        &'a self,
         prepared: &Prepared,
-        caller: &Caller,
+        caller: &'a Caller,
         txn: &Transaction,
-    ) -> Result<Loader, Failure> {
-        let Statement::CopyIn(copy) = prepared.statement() else {
+    ) -> Result<Loader<'a>, Failure> {
+        let plan = self.plan(prepared, caller, txn).await?;
+        let Root::Load(load) = &plan.root else {
             return Err(SqlError::internal("only COPY FROM loads rows").into());
         };
-        let names = self.executor.names(caller, txn).await?;
-        Ok(Loader::new(
-            bind::load(copy, &names)?,
-            self.executor.settings.clone(),
-        ))
+        let run = Run::new(&plan.annex, &Arc::default(), txn);
+        Ok(Loader::new(load.clone(), &self.executor, caller, run))
     }
 
     async fn plan(

@@ -2,6 +2,9 @@
 //!
 //! This is the one place where a transaction's errors become SQLSTATEs.
 
+use std::rc::Rc;
+
+use schema::{Catalog, Index};
 use txn::TxnError;
 use value::{SqlError, SqlState};
 
@@ -102,38 +105,51 @@ impl From<placement::Unavailable> for Failure {
 }
 
 impl Failure {
-    /// The failure of a write to `table`, naming the row at fault.
-    pub(crate) fn in_table(table: &Table, error: TxnError) -> Self {
-        let name = &table.name;
-        match error {
-            TxnError::Conflict(key) => {
-                let key = table.show_key(&key);
-                let detail = format!(
-                    "Key {key} of table \"{name}\" was changed after this transaction began."
-                );
+    /// The failure of a write to one of `tables` or of their indexes, naming the key at fault.
+    pub(crate) fn naming_key(catalog: &Rc<Catalog>, tables: &[Rc<Table>], error: TxnError) -> Self {
+        let (TxnError::Conflict(key) | TxnError::Duplicate(key) | TxnError::Held(key)) = &error
+        else {
+            return error.into();
+        };
+        let keeps_it = |index: &&Index| index.id == key.table();
+        let holds_it =
+            |it: &&Rc<Table>| it.id == key.table() || it.indexes.iter().any(|it| keeps_it(&it));
+        let Some(table) = tables.iter().find(holds_it) else {
+            return error.into();
+        };
+        let (name, index) = (&table.name, table.all_indexes().find(keeps_it));
+        let shown = index.map(|index| system::show_key(catalog, table, index, key));
+        match (&error, index.zip(shown)) {
+            (
+                TxnError::Duplicate(_),
+                Some((
+                    Index {
+                        name: constraint, ..
+                    },
+                    key,
+                )),
+            ) => {
+                let message =
+                    format!("duplicate key value violates unique constraint \"{constraint}\"");
+                SqlError::new(SqlState::UNIQUE_VIOLATION, message)
+                    .with_detail(format!("Key {key} already exists."))
+                    .with_table(name)
+                    .with_constraint(constraint)
+                    .into()
+            }
+            (TxnError::Held(_), _) => {
+                let message = format!("could not obtain lock on row in relation \"{name}\"");
+                SqlError::new(SqlState::LOCK_NOT_AVAILABLE, message).into()
+            }
+            (_, named) => {
+                let what = named.map_or("A row".to_owned(), |(_, key)| format!("Key {key}"));
+                let detail =
+                    format!("{what} of table \"{name}\" was changed after this transaction began.");
                 Self {
                     error: conflict().with_detail(detail).with_table(name),
                     cause: Cause::Conflict,
                 }
             }
-            TxnError::Duplicate(key) => {
-                let constraint = table
-                    .primary_index
-                    .as_ref()
-                    .map_or(name, |index| &index.name);
-                let message =
-                    format!("duplicate key value violates unique constraint \"{constraint}\"");
-                SqlError::new(SqlState::UNIQUE_VIOLATION, message)
-                    .with_detail(format!("Key {} already exists.", table.show_key(&key)))
-                    .with_table(name)
-                    .with_constraint(constraint)
-                    .into()
-            }
-            TxnError::Held(_) => {
-                let message = format!("could not obtain lock on row in relation \"{name}\"");
-                SqlError::new(SqlState::LOCK_NOT_AVAILABLE, message).into()
-            }
-            other => other.into(),
         }
     }
 

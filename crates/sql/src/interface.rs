@@ -1,14 +1,16 @@
 //! What passes between a session and the engine for one statement.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 
 use base::Timestamp;
 use schema::{Catalog, Namespace, Oid, SearchPath};
+use syntax::ast::Access;
 use value::time::{self, Style};
-use value::{SqlError, Value};
+use value::{SqlError, SqlState, Value};
 
+use crate::execute::{Deferred, Sequences};
 use crate::variables::Variables;
 use crate::{Description, Prepared, ResultColumn};
 
@@ -44,6 +46,8 @@ pub struct Caller {
     pub(crate) locks: txn::SessionLocks,
     /// Whether the open block has taken or released one of those, which no rollback undoes.
     pub(crate) has_changed_locks: Cell<bool>,
+    pub(crate) sequences: RefCell<Sequences>,
+    pub(crate) deferred: RefCell<Deferred>,
     /// When the block was opened, by this coordinator's wall clock: what `now()` gives.
     pub(crate) block_time: time::Timestamp,
     pub(crate) statement_time: time::Timestamp,
@@ -65,6 +69,14 @@ impl Caller {
             catalog,
             path: self.variables.search_path().into(),
         }
+    }
+
+    pub(crate) fn refuse_if_read_only(&self, command: &str) -> Result<(), SqlError> {
+        if self.variables.access() != Access::ReadOnly {
+            return Ok(());
+        }
+        let message = format!("cannot execute {command} in a read-only transaction");
+        Err(SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, message))
     }
 
     /// How dates and times are read in the open block.

@@ -26,6 +26,7 @@ mod role;
 mod rows;
 mod session;
 
+pub use deparse::show_key;
 pub use mirror::{Mirror, Mirrors};
 pub use relation::{Positions, Relation, Source};
 pub use rows::Rows;

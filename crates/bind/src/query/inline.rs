@@ -78,11 +78,10 @@ impl Scope<'_> {
         };
         for index in 0..tables.len() {
             let (earlier, rest) = tables.split_at_mut(index);
-            if let CommonTableBody::Query(query) = &mut rest[0].body {
-                match self.usages[index].reads {
-                    0 => *query = Relation::unit(),
-                    _ => inline_all(query, earlier),
-                }
+            match (&mut rest[0].body, self.usages[index].reads) {
+                (CommonTableBody::Query(query), 0) => *query = Relation::unit(),
+                (CommonTableBody::Query(query), _) => inline_all(query, earlier),
+                (CommonTableBody::Write(write), _) => inline_all(write.source_mut(), earlier),
             }
         }
         for subquery in &mut subqueries {

@@ -25,7 +25,7 @@ impl<'a> Source<'a> {
     pub fn new(
         dialect: Dialect,
         style: Style,
-        loader: &Loader,
+        loader: &Loader<'_>,
         batch: &'a mut Batch,
         input: &'a mut Input,
     ) -> Result<Self, SqlError> {
@@ -40,7 +40,7 @@ impl<'a> Source<'a> {
     pub async fn load(
         mut self,
         host: &Host,
-        mut loader: Loader,
+        mut loader: Loader<'_>,
         transaction: &mut Transaction,
     ) -> Result<CommandTag, Error> {
         while self.fill(&mut loader).await? {
@@ -58,12 +58,12 @@ impl<'a> Source<'a> {
     }
 
     /// False if the rows end before the loader is full.
-    async fn fill(&mut self, loader: &mut Loader) -> Result<bool, Error> {
+    async fn fill(&mut self, loader: &mut Loader<'_>) -> Result<bool, Error> {
         while !loader.is_full() {
             let Some(Row { line, values }) = self.read_row().await? else {
                 return Ok(false);
             };
-            (loader.push(values)).map_err(|error| self.decoder.locate(error, line))?;
+            loader.push(values, line)?;
         }
         Ok(true)
     }

@@ -16,6 +16,7 @@ use super::gather::Gatherer;
 use super::kept::Kept;
 use super::memory::Share;
 use super::services::Services;
+use super::write::Aftermath;
 use crate::{Caller, Failure, RowSink};
 
 pub type Row = Vec<Value>;
@@ -46,6 +47,7 @@ pub struct Run {
     /// Shows its snapshot, and what its transaction had written before it began.
     pub reader: Reader,
     pub(super) kept: Kept,
+    pub(super) aftermath: RefCell<Aftermath>,
     /// For the client, once the statement ends.
     pub notices: RefCell<Vec<String>>,
 }
@@ -58,6 +60,7 @@ impl Run {
             annex: annex.clone(),
             parameters: parameters.clone(),
             kept: Kept::default(),
+            aftermath: RefCell::default(),
             notices: RefCell::default(),
         }
     }
@@ -94,7 +97,7 @@ impl<'a> Context<'a> {
         if !self.run.annex.common_tables.is_empty() {
             Box::pin(self.finish_common_writes()).await?;
         }
-        Ok(())
+        self.settle().await
     }
 
     pub fn services(&self) -> Services<'_> {

@@ -8,8 +8,9 @@
 use std::cell::RefCell;
 use std::mem;
 
+use base::HashSet;
 use plan::Binding;
-use value::{Columns, Expr, Operation, SqlError, Value, Volatility};
+use value::{Columns, Expr, Operation, Service, SqlError, Value, Volatility};
 
 use super::{Context, Parameters, Row};
 use crate::Failure;
@@ -73,10 +74,9 @@ impl Context<'_> {
             let values = rows.iter().map(|row| evaluate(row).collect());
             return Ok(values.collect::<Result<_, _>>()?);
         }
-        // One volatile call can see what another did, as currval does after nextval.
-        let together = match exprs.iter().map(volatile_calls).sum() {
-            0 | 1 => rows.len().max(1),
-            _ => 1,
+        let together = match calls_are_independent(exprs) {
+            true => rows.len().max(1),
+            false => 1,
         };
         let mut values = Vec::with_capacity(rows.len());
         for rows in rows.chunks(together) {
@@ -206,10 +206,22 @@ impl Context<'_> {
     }
 }
 
-fn volatile_calls(expr: &Expr) -> usize {
-    let is_volatile = matches!(expr, Expr::Apply(Operation::Service(service), _)
-        if service.volatility() == Volatility::Volatile);
-    usize::from(is_volatile) + expr.operands().iter().map(volatile_calls).sum::<usize>()
+/// Whether none can see what another did, as `currval` does after `nextval`.
+fn calls_are_independent(exprs: &[Expr]) -> bool {
+    use Service::{ClockTime, NextValue, Random, RandomUuid, RowKey};
+    let (mut unseen, mut sequences, mut others) = (Vec::from_iter(exprs), HashSet::default(), 0);
+    while let Some(expr) = unseen.pop() {
+        unseen.extend(expr.operands());
+        let Expr::Apply(Operation::Service(service), operands) = expr else {
+            continue;
+        };
+        match (service, &operands[..]) {
+            (ClockTime | Random | RandomUuid | RowKey, _) => {}
+            (NextValue, [Expr::Constant(sequence)]) if sequences.insert(sequence) => {}
+            _ => others += usize::from(service.volatility() == Volatility::Volatile),
+        }
+    }
+    others + sequences.len().min(1) <= 1
 }
 
 /// A copy of the parameters, with each of the values in its slot.

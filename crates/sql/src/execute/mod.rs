@@ -5,7 +5,6 @@ mod cursor;
 mod evaluate;
 mod gather;
 mod kept;
-mod load;
 mod memory;
 mod services;
 mod stream;
@@ -13,16 +12,18 @@ mod subquery;
 mod utility;
 mod write;
 
+use std::cell::Cell;
+
 use base::Host;
 use txn::{Coordinator, Transaction};
 use value::SqlError;
 
 pub use context::{Context, Parameters, Row, Run};
 pub use cursor::Reading;
-pub use load::Loader;
 pub use memory::HeldRows;
-pub use services::Services;
+pub use services::{Sequences, Services};
 pub use stream::Stream;
+pub use write::{Deferred, Loader};
 
 use crate::catalog::Catalogs;
 use crate::{Caller, CommandTag, Failure, Invocation, RowSink, Settings};
@@ -38,6 +39,8 @@ pub struct Executor {
     pub catalogs: Catalogs,
     pub mirrors: system::Mirrors,
     pub settings: Settings,
+    /// The hidden key that was last given to a row.
+    pub last_row_key: Cell<u128>,
 }
 
 impl Executor {
@@ -78,6 +81,7 @@ impl Executor {
                 })
             }
             Root::Declare(..) => Err(SqlError::internal("a cursor is opened, not run").into()),
+            Root::Load(_) => Err(SqlError::internal("COPY FROM is fed, not run").into()),
             // Boxed, so that its size is not paid by every other statement's future.
             Root::Utility => Box::pin(self.utility(statement, caller, txn, sink)).await,
         }

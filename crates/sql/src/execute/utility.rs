@@ -23,6 +23,7 @@ impl Executor {
         match statement {
             Statement::CreateTable(create) => self.create_table(create, &tables, txn, sink).await,
             Statement::DropTable(drop) => drop_tables(drop, &tables, txn, sink).await,
+            Statement::SetConstraints(set) => self.set_constraints(set, caller, txn).await,
             Statement::Vacuum(named) => upkeep("VACUUM", named, &tables),
             Statement::Analyze(named) => upkeep("ANALYZE", named, &tables),
             _ => Err(SqlError::internal(

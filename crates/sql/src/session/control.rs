@@ -112,9 +112,12 @@ impl Session {
                 self.state.statements.close_named();
                 Ok("DEALLOCATE ALL")
             }
-            // A session has no plans, sequences or temporary tables of its own.
+            // A session has no plans or temporary tables of its own.
             Discard(self::Discard::Plans) => Ok("DISCARD PLANS"),
-            Discard(self::Discard::Sequences) => Ok("DISCARD SEQUENCES"),
+            Discard(self::Discard::Sequences) => {
+                self.caller.sequences.take();
+                Ok("DISCARD SEQUENCES")
+            }
             Discard(self::Discard::Temp) => Ok("DISCARD TEMP"),
             Commit
             | Rollback
@@ -189,6 +192,7 @@ impl Session {
         self.caller.variables.reset_all();
         self.caller.variables.commit();
         self.caller.last_commit = None;
+        self.caller.sequences.take();
         Ok("DISCARD ALL")
     }
 }

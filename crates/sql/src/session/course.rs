@@ -11,9 +11,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use base::Timestamp;
+use plan::Plan;
 use txn::{Blind, BlindError, CatalogEpoch, Interruption, TxnError};
 
-use crate::catalog::Table;
 use crate::{CommandTag, Engine, Failure, Invocation};
 
 /// How often a transaction that has run out of patience is tried blind again. Run in the ordinary way
@@ -30,13 +30,16 @@ pub enum Course {
     /// The same, but it has run out of patience this many times.
     Reopened(u32),
     /// With the answers given so far, and how many times it ran out of patience before.
-    Gathering(Blind, Vec<(Rc<Table>, CommandTag)>, u32),
+    Gathering(Blind, Vec<Step>, u32),
     /// The bet is lost, and this is what to do after rewinding.
     Lost(Box<Course>),
     /// Run blind, it failed. These are the true answers to its statements.
     Replaying(VecDeque<Result<CommandTag, Failure>>),
     Ordinary,
 }
+
+/// One round of a statement's changes, with the statement's answer if it is the last.
+pub type Step = (Rc<Plan>, Option<CommandTag>);
 
 impl Course {
     pub fn is_provisional(&self) -> bool {
@@ -71,15 +74,14 @@ impl Course {
                     Self::Reopened(timeouts) => timeouts,
                     _ => 0,
                 };
-                let mut blind = engine.coordinator().blind();
-                if let Some((table, tag)) = engine.gather(invocation, &mut blind) {
-                    *self = Self::Gathering(blind, vec![(table, tag)], timeouts);
+                let (mut blind, mut steps) = (engine.coordinator().blind(), Vec::new());
+                if let Some(tag) = engine.gather(invocation, &mut blind, &mut steps) {
+                    *self = Self::Gathering(blind, steps, timeouts);
                     return Ok(Some(tag));
                 }
             }
-            Self::Gathering(blind, statements, _) => {
-                if let Some((table, tag)) = engine.gather(invocation, blind) {
-                    statements.push((table, tag));
+            Self::Gathering(blind, steps, _) => {
+                if let Some(tag) = engine.gather(invocation, blind, steps) {
                     return Ok(Some(tag));
                 }
             }
@@ -104,7 +106,7 @@ impl Course {
         engine: &Engine,
         patience: Option<Duration>,
     ) -> Result<Option<Timestamp>, Failure> {
-        let Self::Gathering(blind, statements, timeouts) = mem::take(self) else {
+        let Self::Gathering(blind, steps, timeouts) = mem::take(self) else {
             return Ok(None);
         };
         let next = match engine.coordinator().commit_blind(blind, patience).await {
@@ -118,8 +120,12 @@ impl Course {
             }
             Err(BlindError::NeedsSnapshot | BlindError::OutOfPatience) => Self::Ordinary,
             Err(BlindError::Statement(place, error)) => {
-                let failure = Failure::in_table(&statements[place].0, error);
-                let earlier = statements[..place].iter().map(|(_, tag)| Ok(*tag));
+                let failure = Failure::naming_key(
+                    &steps[place].0.annex.catalog,
+                    &steps[place].0.written,
+                    error,
+                );
+                let earlier = steps[..place].iter().filter_map(|(_, tag)| tag.map(Ok));
                 Self::Replaying(earlier.chain([Err(failure)]).collect())
             }
         };

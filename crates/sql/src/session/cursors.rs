@@ -127,21 +127,15 @@ impl Session {
     }
 
     /// Sees to it that no cursor will show what `statement` is about to write.
-    pub(super) async fn shield_cursors(&mut self, statement: &Statement) -> Result<(), Failure> {
-        let (Some(txn), Some(_)) = (&mut self.transaction, statement.writes()) else {
+    pub(super) async fn shield_cursors(&mut self, prepared: &Prepared) -> Result<(), Failure> {
+        let (Some(txn), Some(_)) = (&mut self.transaction, prepared.statement().writes()) else {
             return Ok(());
         };
         let executor = self.engine.executor();
-        let catalog = executor.names(&self.caller, txn).await?.catalog;
-        let names = bind::table_names(statement);
-        let tables = || {
-            catalog
-                .tables()
-                .filter(|it| names.contains(&it.name.as_str()))
-        };
+        let tables = self.engine.written_by(prepared, &self.caller, txn).await?;
         for cursor in self.cursors.0.iter().filter_map(Weak::upgrade) {
             let mut reading = cursor.take_reading()?;
-            if tables().any(|it| reading.would_see_writes_to(it))
+            if tables.iter().any(|it| reading.would_see_writes_to(it))
                 && !base::planted!("show-a-cursor-later-writes")
             {
                 base::rare!("sql: a cursor is read to its end before its table is written");

@@ -22,6 +22,7 @@ use value::time::Style;
 use value::{SqlError, SqlState, Value};
 
 pub use control::Completion;
+pub(crate) use course::Step;
 pub use cursors::Cursor;
 pub use savepoints::SavepointNumber;
 pub use statements::Described;
@@ -36,7 +37,7 @@ use cursors::Cursors;
 use guess::Guess;
 use savepoints::{Recovery, Savepoints};
 use statements::Statements;
-use syntax::ast::{Access, SessionStatement, Statement};
+use syntax::ast::{SessionStatement, Statement};
 
 /// Where a session stands in its transaction block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -93,6 +94,8 @@ impl Session {
             last_commit: None,
             locks: Default::default(),
             has_changed_locks: Default::default(),
+            sequences: Default::default(),
+            deferred: Default::default(),
             block_time: engine.wall_time(),
             statement_time: engine.wall_time(),
             variables: Variables::new(user, parameters)?,
@@ -216,6 +219,7 @@ impl Session {
         self.course.rewind();
         self.state = state;
         self.caller.variables = variables;
+        self.caller.deferred.take();
     }
 
     /// The statements of a query, to be run once.
@@ -246,7 +250,7 @@ impl Session {
             self.course.turn_ordinary()?;
         }
         if self.has_cursors() {
-            Box::pin(self.shield_cursors(prepared.statement())).await?;
+            Box::pin(self.shield_cursors(prepared)).await?;
         }
         let invocation = Invocation {
             prepared,
@@ -272,9 +276,9 @@ impl Session {
     pub async fn load(
         &mut self,
         prepared: &Prepared,
-    ) -> Result<(Loader, &mut Transaction), Failure> {
+    ) -> Result<(Loader<'_>, &mut Transaction), Failure> {
         self.start(prepared.statement())?;
-        self.shield_cursors(prepared.statement()).await?;
+        self.shield_cursors(prepared).await?;
         self.course.turn_ordinary()?;
         self.take_snapshot().await?;
         let transaction = self.transaction.as_mut().expect("it has a snapshot");
@@ -327,13 +331,7 @@ impl Session {
             true => self.caller.block_time,
             false => self.engine.wall_time(),
         };
-        match statement.writes() {
-            Some(name) if self.caller.variables.access() == Access::ReadOnly => Err(SqlError::new(
-                SqlState::READ_ONLY_SQL_TRANSACTION,
-                format!("cannot execute {name} in a read-only transaction"),
-            )),
-            _ => Ok(()),
-        }
+        (statement.writes()).map_or(Ok(()), |name| self.caller.refuse_if_read_only(name))
     }
 
     /// Ends the block, even if the commit fails.
@@ -342,6 +340,17 @@ impl Session {
         self.guess.check(self.course.catalog_epoch())?;
         self.state.block = Block::Idle;
         self.state.savepoints.clear();
+        if let Some(transaction) = &mut self.transaction
+            && self.caller.deferred.get_mut().has_checks()
+        {
+            Box::pin(
+                self.engine
+                    .executor()
+                    .check_deferred(&self.caller, transaction),
+            )
+            .await?;
+        }
+        self.caller.deferred.take();
         let patience = self.blind_patience();
         let mut timestamp = self.course.commit(&self.engine, patience).await?;
         if let Some(transaction) = self.transaction.take() {
@@ -370,6 +379,7 @@ impl Session {
         self.course = Course::Open;
         self.guess = Guess::Allowed;
         self.caller.variables.roll_back();
+        self.caller.deferred.take();
     }
 
     pub fn refuse_if_failed(&self) -> Result<(), SqlError> {

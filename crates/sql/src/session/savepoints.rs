@@ -13,6 +13,7 @@ use value::{SqlError, SqlState};
 
 use super::{Block, Session};
 use crate::Failure;
+use crate::execute::Deferred;
 use crate::variables::Variables;
 
 /// The most that are in force at once. Some drivers never release theirs.
@@ -34,6 +35,7 @@ struct Savepoint {
     name: Rc<str>,
     number: SavepointNumber,
     variables: Variables,
+    deferred: Deferred,
 }
 
 /// Where the transaction of a failed block is.
@@ -85,6 +87,7 @@ impl Session {
             name: name.into(),
             number: savepoints.last_set,
             variables: self.caller.variables.clone(),
+            deferred: self.caller.deferred.get_mut().clone(),
         });
         (self.transaction.iter_mut()).for_each(Transaction::set_savepoint);
         Ok(())
@@ -159,6 +162,7 @@ impl Session {
         let stack = Rc::make_mut(&mut self.state.savepoints.stack);
         stack.truncate(depth + 1);
         self.caller.variables = stack[depth].variables.clone();
+        self.caller.deferred = stack[depth].deferred.clone().into();
         self.is_snapshot_unused = false;
     }
 

@@ -31,7 +31,8 @@ pub use session::{
 };
 pub use window::{Frame, FrameEdge, FrameExclusion, FrameUnit, Over, Window};
 pub use write::{
-    Arbiter, Assignment, Delete, Insert, InsertSource, OnConflict, Overriding, Resolution, Update,
+    Arbiter, Assignment, Delete, Insert, InsertSource, OnConflict, Overriding, Resolution,
+    SetConstraints, Timing, Update,
 };
 
 #[derive(Debug)]
@@ -46,6 +47,7 @@ pub enum Statement {
     Insert(Box<Insert>),
     Update(Box<Update>),
     Delete(Box<Delete>),
+    SetConstraints(SetConstraints),
     CopyIn(CopyIn),
     CopyOut(CopyOut),
     CreateTable(CreateTable),
@@ -72,6 +74,7 @@ impl Statement {
             | Self::Prepare(_)
             | Self::Execute(_)
             | Self::Select(_)
+            | Self::SetConstraints(_)
             | Self::CopyOut(_)
             | Self::Vacuum(_)
             | Self::Analyze(_) => None,

@@ -1,6 +1,6 @@
-//! INSERT, UPDATE and DELETE as they were written.
+//! INSERT, UPDATE, DELETE and SET CONSTRAINTS as they were written.
 
-use super::{Expression, FromItem, Output, Query, TableReference, With};
+use super::{Expression, FromItem, Output, QualifiedName, Query, TableReference, With};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Insert {
@@ -75,4 +75,18 @@ pub struct Delete {
     pub using: Vec<FromItem>,
     pub filter: Option<Expression>,
     pub returning: Vec<Output>,
+}
+
+/// SET CONSTRAINTS.
+#[derive(Debug)]
+pub struct SetConstraints {
+    /// Empty for ALL.
+    pub names: Vec<QualifiedName>,
+    pub timing: Timing,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Timing {
+    Immediate,
+    Deferred,
 }

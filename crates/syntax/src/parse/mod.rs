@@ -109,6 +109,9 @@ fn statement(node: NodeEnum, text: &str) -> Parsed<Statement> {
         NodeEnum::InsertStmt(insert) => Statement::Insert(Box::new(write::insert(*insert)?)),
         NodeEnum::UpdateStmt(update) => Statement::Update(Box::new(write::update(*update)?)),
         NodeEnum::DeleteStmt(delete) => Statement::Delete(Box::new(write::delete(*delete)?)),
+        NodeEnum::ConstraintsSetStmt(set) => {
+            Statement::SetConstraints(write::set_constraints(set)?)
+        }
         NodeEnum::CopyStmt(copy) => copy::copy(*copy)?,
         NodeEnum::DeclareCursorStmt(declare) => Statement::Declare(cursor::declare(*declare)?),
         NodeEnum::FetchStmt(fetch) => Statement::Cursor(cursor::fetch(fetch)?),

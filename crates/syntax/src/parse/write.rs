@@ -1,4 +1,4 @@
-//! INSERT, UPDATE and DELETE.
+//! INSERT, UPDATE, DELETE and SET CONSTRAINTS.
 
 use pg_query::NodeEnum;
 use pg_query::protobuf as pg;
@@ -9,7 +9,7 @@ use super::select::{output, query, required_query, with};
 use super::{Parsed, from, node, refuse, syntax_error};
 use crate::ast::{
     Arbiter, Assignment, ColumnName, Delete, Expression, Insert, InsertSource, Limit, OnConflict,
-    Output, Overriding, Query, QueryBody, Resolution, Update,
+    Output, Overriding, Query, QueryBody, Resolution, SetConstraints, Timing, Update,
 };
 
 /// The name and the value of an item in a select list, a column list or a SET clause.
@@ -230,5 +230,23 @@ pub fn delete(statement: pg::DeleteStmt) -> Parsed<Delete> {
         using: node::each(using_clause, from::item)?,
         filter: optional(where_clause)?,
         returning: returning(returning_clause)?,
+    })
+}
+
+pub fn set_constraints(statement: pg::ConstraintsSetStmt) -> Parsed<SetConstraints> {
+    let pg::ConstraintsSetStmt {
+        constraints,
+        deferred,
+    } = statement;
+    let name = |node| match node {
+        NodeEnum::RangeVar(name) => Ok(node::table(Some(name))?.name),
+        other => Err(node::unsupported(&other)),
+    };
+    Ok(SetConstraints {
+        names: node::each(constraints, name)?,
+        timing: match deferred {
+            true => Timing::Deferred,
+            false => Timing::Immediate,
+        },
     })
 }

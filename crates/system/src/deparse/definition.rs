@@ -67,7 +67,7 @@ impl Mirror {
         }
     }
 
-    fn index_key(&self, table: &Table, key: &IndexKey, layout: Layout) -> String {
+    pub(super) fn index_key(&self, table: &Table, key: &IndexKey, layout: Layout) -> String {
         self.printer(table, layout).index_key(&key.value, key.ty)
     }
 

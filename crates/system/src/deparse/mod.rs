@@ -4,6 +4,7 @@
 mod constant;
 mod definition;
 mod expression;
+mod key;
 mod parentheses;
 mod typing;
 mod view;
@@ -14,6 +15,7 @@ use schema::{Oid, Relation, Rule};
 use value::{Expr, Type};
 
 pub use definition::{action_name, index_columns};
+pub use key::show_key;
 
 use crate::Mirror;
 

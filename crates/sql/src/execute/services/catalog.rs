@@ -66,16 +66,8 @@ impl Context<'_> {
         Ok(Rc::new(rows.into()))
     }
 
-    async fn position(&self, sequence: &Sequence) -> Result<value::sequence::Position, Failure> {
-        let counter = txn::Counter {
-            key: value::key::encode(sequence.id, [&Value::Integer(sequence.oid.0.into())]),
-            progression: sequence.progression(),
-        };
-        Ok(self.executor.coordinator.position_of(counter).await?)
-    }
-
     async fn positions(&self) -> Result<Positions, Failure> {
-        let ask = async |it: &Rc<Sequence>| Ok((it.oid, self.position(it).await?));
+        let ask = async |it: &Rc<Sequence>| Ok((it.oid, self.executor.position_of(it).await?));
         let sequences = stream::iter(self.run.catalog.sequences());
         sequences
             .map(ask)
@@ -90,7 +82,7 @@ impl Context<'_> {
             let oid = call.first().and_then(Value::as_integer);
             let sequence = oid.and_then(|oid| self.run.catalog.sequence(Oid(oid as u32)));
             let sequence = sequence.ok_or_else(|| SqlError::internal("a sequence is gone"))?;
-            let [last, is_called] = self.position(sequence).await?.values();
+            let [last, is_called] = self.executor.position_of(sequence).await?.values();
             let fields = Sequence::COLUMNS.map(|(name, ty)| Field {
                 name: name.to_owned(),
                 ty,

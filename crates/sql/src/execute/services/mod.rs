@@ -3,6 +3,7 @@
 
 mod advisory;
 mod catalog;
+mod sequence;
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -11,6 +12,8 @@ use base::{Host, Timestamp};
 use plan::Binding;
 use schema::Catalog;
 use value::{Columns, Expr, Operation, Service, SqlError, Value, time};
+
+pub use sequence::Sequences;
 
 use super::evaluate::with_slots;
 use super::{Context, Executor, Parameters, Row};
@@ -55,6 +58,10 @@ impl Services<'_> {
 
             Service::Random => ((host.random() >> 11) as f64 / (1_u64 << 53) as f64).into(),
             Service::RandomUuid => random_uuid(host),
+
+            Service::CurrentValue => self.current_value(operands)?,
+            Service::LastValue => self.last_value()?,
+            Service::RowKey => self.row_key(),
 
             _ => return Ok(None),
         }))
@@ -119,6 +126,8 @@ impl Context<'_> {
                 let answer = |call: &Row| sleep_seconds(&call[0]).map(|_| advisory::void());
                 Ok(calls.iter().map(|call| answer(call).into()).collect())
             }
+            Service::NextValue => self.services().next_values(&calls).await,
+            Service::SetValue => self.services().set_values(&calls).await,
 
             _ => Err(unanswered().into()),
         }

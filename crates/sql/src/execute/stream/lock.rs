@@ -91,7 +91,7 @@ impl Source for Locking {
 /// The row at each key, if there is one and it could be locked.
 pub async fn lock_rows(
     cx: &Context<'_>,
-    table: &Table,
+    table: &Rc<Table>,
     keys: &[Key],
     lock: txn::Lock,
 ) -> Result<Vec<Option<Bytes>>, Failure> {
@@ -101,7 +101,7 @@ pub async fn lock_rows(
 
 async fn lock_keys(
     cx: &Context<'_>,
-    table: &Table,
+    table: &Rc<Table>,
     keys: &[Key],
     lock: txn::Lock,
 ) -> Result<Vec<Written>, Failure> {
@@ -111,5 +111,5 @@ async fn lock_keys(
         IfHeld::Wait => txn.write_in_order(changes.collect()).await,
         IfHeld::Fail | IfHeld::Skip => txn.write(changes.collect()).await,
     };
-    written.map_err(|error| Failure::in_table(table, error))
+    written.map_err(|error| cx.failure_in(table, error))
 }

@@ -1,0 +1,111 @@
+//! ON CONFLICT: which unique indexes it means, and what it does to the row in the way.
+
+use std::rc::Rc;
+
+use schema::{Index, Oid, Table};
+use syntax::ast::{self, Arbiter, Expression};
+use value::{Expr, Operation, SqlError, SqlState};
+
+use crate::Bound;
+use crate::scope::{Clause, Scope};
+
+pub struct OnConflict {
+    /// Unique indexes, in the table's order.
+    pub arbiters: Vec<Oid>,
+    /// `None` for DO NOTHING.
+    pub resolution: Option<Resolution>,
+}
+
+/// Its expressions read the existing row followed by the one that was proposed.
+pub struct Resolution {
+    pub filter: Option<Expr>,
+    pub columns: Vec<usize>,
+    /// One for each of those.
+    pub values: Vec<Expr>,
+}
+
+impl Scope<'_> {
+    /// The level's row must be the table's.
+    pub(super) fn on_conflict(
+        &mut self,
+        clause: &ast::OnConflict,
+        table: &Rc<Table>,
+    ) -> Bound<OnConflict> {
+        let unique = (table.all_indexes()).filter(|it| it.is_unique() && it.is_complete());
+        let arbiters = match &clause.arbiter {
+            Arbiter::All => unique.map(|index| index.oid).collect(),
+            Arbiter::Constraint(name) => vec![index_of_constraint(table, name)?],
+            Arbiter::Inferred(keys, predicate) => self.infer_arbiters(unique, keys, predicate)?,
+        };
+        let resolution = clause.resolution.as_ref();
+        Ok(OnConflict {
+            arbiters,
+            resolution: (resolution.map(|it| self.resolution(it, table))).transpose()?,
+        })
+    }
+
+    fn infer_arbiters<'t>(
+        &mut self,
+        unique: impl Iterator<Item = &'t Index>,
+        keys: &[Expression],
+        predicate: &Option<Expression>,
+    ) -> Bound<Vec<Oid>> {
+        self.enter(Clause::Plain("index expressions"));
+        let mut wanted = Vec::new();
+        for key in keys {
+            let key = self.bind(key)?;
+            wanted.push(self.settle(key)?.0);
+        }
+        let predicate = self.filter(predicate.as_ref())?;
+        let known: Vec<_> = predicate.iter().flat_map(conjuncts).collect();
+        let suits = |index: &&Index| {
+            let keys = || index.keys.iter().map(|key| &key.value);
+            keys().all(|key| wanted.contains(key))
+                && wanted.iter().all(|it| keys().any(|key| key == it))
+                && (index.predicate.iter().flat_map(conjuncts)).all(|it| known.contains(&it))
+        };
+        let arbiters: Vec<_> = unique.filter(suits).map(|index| index.oid).collect();
+        if arbiters.is_empty() {
+            let message = "there is no unique or exclusion constraint matching the ON CONFLICT \
+                           specification";
+            return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
+        }
+        Ok(arbiters)
+    }
+
+    fn resolution(&mut self, written: &ast::Resolution, table: &Rc<Table>) -> Bound<Resolution> {
+        let (items, width) = (self.level().items.len(), self.level().width);
+        self.add_table(table, Some("excluded"));
+        let assignments = self.assignments(&written.assignments, table)?;
+        let filter = self.filter(written.filter.as_ref())?;
+        // RETURNING cannot name it.
+        self.level_mut().items.truncate(items);
+        self.level_mut().width = width;
+        let (columns, values) = assignments
+            .into_iter()
+            .map(|it| (it.column, it.value))
+            .unzip();
+        Ok(Resolution {
+            filter,
+            columns,
+            values,
+        })
+    }
+}
+
+fn index_of_constraint(table: &Table, name: &str) -> Bound<Oid> {
+    let Some(constraint) = table.constraint_named(name) else {
+        let table = &table.name;
+        let message = format!("constraint \"{name}\" for table \"{table}\" does not exist");
+        return Err(SqlError::new(SqlState::UNDEFINED_OBJECT, message));
+    };
+    let message = "constraint in ON CONFLICT clause has no associated index";
+    (constraint.index()).ok_or_else(|| SqlError::new(SqlState::WRONG_OBJECT_TYPE, message))
+}
+
+fn conjuncts(condition: &Expr) -> Vec<&Expr> {
+    match condition {
+        Expr::Apply(Operation::And, all) => all.iter().flat_map(conjuncts).collect(),
+        other => vec![other],
+    }
+}

@@ -1,0 +1,214 @@
+//! INSERT and COPY FROM: how the values that are given become a row of the table.
+
+use std::rc::Rc;
+
+use schema::{Column, Identity, Source, Table};
+use syntax::ast::{self, Expression, InsertSource, Overriding};
+use value::{Expr, Operation, Service, SqlError, SqlState};
+
+use super::{Described, OnConflict, WriteKind};
+use crate::algebra::Relation;
+use crate::relation::{repeated_column, table, target_column};
+use crate::scope::{Clause, Scope, Typed, syntax_error};
+use crate::{Bound, ResultColumn};
+
+pub struct Insertion {
+    pub given: Relation,
+    /// One for each stored column. These read a given row.
+    pub completion: Vec<Expr>,
+    /// Whether a default draws each row's key, so that nobody else is inserting it too.
+    pub draws_keys: bool,
+    pub on_conflict: Option<OnConflict>,
+}
+
+/// How a row that the client sends to COPY becomes a row of the table.
+pub struct Load {
+    pub table: Rc<Table>,
+    pub sent: Vec<ResultColumn>,
+    /// As for an [`Insertion`].
+    pub completion: Vec<Expr>,
+    pub draws_keys: bool,
+}
+
+/// The rows given, and for each of the columns that take their values from those, how.
+type Given = (Relation, Vec<(usize, Expr)>);
+
+impl Scope<'_> {
+    pub fn insert(&mut self, insert: &ast::Insert) -> Bound<Described> {
+        self.with(&insert.with, |scope| {
+            let table = table(&insert.table.name, &scope.names)?;
+            let targets = targets(&table, &insert.columns)?;
+            let (given, filled) = match &insert.source {
+                InsertSource::Values(rows) => scope.listed(insert, rows, &table, &targets)?,
+                InsertSource::Query(query) => scope.queried(insert, query, &table, &targets)?,
+            };
+            scope.add_table(&table, insert.table.alias.as_deref());
+            let on_conflict = insert.on_conflict.as_ref();
+            let completion = complete(&table, filled);
+            let insertion = Insertion {
+                given,
+                draws_keys: draws_keys(&table, &completion),
+                completion,
+                on_conflict: (on_conflict.map(|it| scope.on_conflict(it, &table))).transpose()?,
+            };
+            scope.returning(
+                table,
+                WriteKind::Insert(insertion.into()),
+                &insert.returning,
+            )
+        })
+    }
+
+    /// A column for which every row says DEFAULT is as good as left out.
+    fn listed(
+        &mut self,
+        insert: &ast::Insert,
+        rows: &[Vec<Expression>],
+        table: &Table,
+        targets: &[usize],
+    ) -> Bound<Given> {
+        let width = rows.first().map_or(0, Vec::len);
+        if rows.iter().any(|row| row.len() != width) {
+            return Err(syntax_error("VALUES lists must all be the same length"));
+        }
+        check_width(insert, width, targets)?;
+        let mut kept = Vec::new();
+        for (place, &target) in targets[..width].iter().enumerate() {
+            let is_given = rows.iter().any(|row| row[place] != Expression::Default);
+            if is_given && takes_value(&table.columns[target], insert.overriding)? {
+                kept.push(place);
+            }
+        }
+        self.enter(Clause::Plain("VALUES"));
+        let mut given = Vec::with_capacity(rows.len());
+        for row in rows {
+            let mut values = Vec::with_capacity(kept.len());
+            for (place, (value, &target)) in row.iter().zip(targets).enumerate() {
+                let value = self.assigned(value, &table.columns[target])?;
+                values.extend(kept.binary_search(&place).is_ok().then_some(value));
+            }
+            given.push(values);
+        }
+        let filled = kept.iter().map(|&place| targets[place]);
+        let filled = filled.zip((0..).map(Expr::Column)).collect();
+        Ok((Relation::Values(given), filled))
+    }
+
+    fn queried(
+        &mut self,
+        insert: &ast::Insert,
+        query: &ast::Query,
+        table: &Table,
+        targets: &[usize],
+    ) -> Bound<Given> {
+        let types: Vec<_> = targets.iter().map(|&it| table.columns[it].ty).collect();
+        let query = self.insert_source(query, &types)?;
+        check_width(insert, query.columns.len(), targets)?;
+        let mut filled = Vec::new();
+        for (value, &target) in query.values(0).into_iter().zip(targets) {
+            let column = &table.columns[target];
+            let value = self.assign(value, column)?;
+            if takes_value(column, insert.overriding)? {
+                filled.push((target, value));
+            }
+        }
+        Ok((query.relation, filled))
+    }
+
+    pub fn load(&mut self, copy: &ast::CopyIn) -> Bound<Load> {
+        let table = table(&copy.table, &self.names)?;
+        let (mut sent, mut filled) = (Vec::new(), Vec::new());
+        for target in targets(&table, &copy.columns)? {
+            let column = &table.columns[target];
+            if let Source::Generated(_) = column.source {
+                if copy.columns.is_empty() {
+                    continue;
+                }
+                let message = format!("column \"{}\" is a generated column", column.name);
+                return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message)
+                    .with_detail("Generated columns cannot be used in COPY."));
+            }
+            let value = self.finish_input(Expr::Column(sent.len()), column.ty)?;
+            filled.push((target, self.assign(Typed::new(value, column.ty), column)?));
+            sent.push(ResultColumn::new(&column.name, column.ty));
+        }
+        let completion = complete(&table, filled);
+        Ok(Load {
+            draws_keys: draws_keys(&table, &completion),
+            table,
+            sent,
+            completion,
+        })
+    }
+}
+
+/// The columns that are named, or all of them if none is.
+fn targets(table: &Table, names: &[String]) -> Bound<Vec<usize>> {
+    if names.is_empty() {
+        return Ok(table.visible_columns().map(|(it, _)| it).collect());
+    }
+    let mut targets = Vec::new();
+    for name in names {
+        let column = target_column(table, name)?;
+        if targets.contains(&column) {
+            return Err(repeated_column(name));
+        }
+        targets.push(column);
+    }
+    Ok(targets)
+}
+
+fn check_width(insert: &ast::Insert, width: usize, targets: &[usize]) -> Bound<()> {
+    if width > targets.len() {
+        Err(syntax_error(
+            "INSERT has more expressions than target columns",
+        ))
+    } else if width < insert.columns.len() {
+        Err(syntax_error(
+            "INSERT has more target columns than expressions",
+        ))
+    } else {
+        Ok(())
+    }
+}
+
+/// Whether a value that is given for `column` is used, or else set aside.
+fn takes_value(column: &Column, overriding: Option<Overriding>) -> Bound<bool> {
+    let name = &column.name;
+    let refusal = || {
+        let message = format!("cannot insert a non-DEFAULT value into column \"{name}\"");
+        generated_always(column, message)
+    };
+    match (&column.source, overriding) {
+        (Source::Identity(..), Some(Overriding::UserValue)) => Ok(false),
+        (Source::Identity(Identity::Always, _), None) => {
+            Err(refusal().with_hint("Use OVERRIDING SYSTEM VALUE to override."))
+        }
+        (Source::Generated(_), _) => Err(refusal()),
+        _ => Ok(true),
+    }
+}
+
+pub(super) fn generated_always(column: &Column, message: String) -> SqlError {
+    let kind = match column.source {
+        Source::Generated(_) => "a generated column",
+        _ => "an identity column defined as GENERATED ALWAYS",
+    };
+    let detail = format!("Column \"{}\" is {kind}.", column.name);
+    SqlError::new(SqlState::GENERATED_ALWAYS, message).with_detail(detail)
+}
+
+/// Gives each column that is not `filled` its default.
+fn complete(table: &Table, filled: Vec<(usize, Expr)>) -> Vec<Expr> {
+    let mut completion: Vec<_> = table.columns.iter().map(Column::default).collect();
+    for (column, value) in filled {
+        completion[column] = value;
+    }
+    completion
+}
+
+fn draws_keys(table: &Table, completion: &[Expr]) -> bool {
+    use Service::{NextValue, RandomUuid, RowKey};
+    let draws = |it| matches!(it, Operation::Service(NextValue | RandomUuid | RowKey));
+    (table.key.iter()).any(|&column| completion[column].contains(&draws))
+}

@@ -1,0 +1,187 @@
+//! Chooses how a write is carried out.
+
+use base::codec;
+use bind::algebra::{Lock, LockStrength, LockTarget, LockWait, Relation};
+use bind::{Choice, Insertion, WriteKind};
+use schema::Table;
+use value::{
+    Action, Assignment, Direction, Echo, Expr, Mutation, Nulls, Operation, SortKey, Value,
+};
+
+use super::target::reads;
+use super::{Given, Insert, Keys, Method, Mutate, Overlap, Rewrite, Target, Upsert, Write};
+use crate::{Access, CommandTag, Planned, Planner};
+
+impl Planner {
+    pub(crate) fn write(&mut self, write: bind::Write) -> Planned<Write> {
+        let bind::Write {
+            table,
+            kind,
+            returning,
+        } = write;
+        let draws_keys = matches!(&kind, WriteKind::Insert(it) if it.draws_keys);
+        let target = Target::new(&table, self.catalog(), draws_keys);
+        let overlap = self.uses.overlap(table.oid);
+        let changing = |choice, assignments| Changing {
+            target: &target,
+            choice,
+            assignments,
+            returning: returning.as_deref(),
+        };
+        let (method, tag): (_, fn(_) -> _) = match kind {
+            WriteKind::Insert(insertion) => (self.insert(*insertion, &table)?, CommandTag::Insert),
+            WriteKind::Update(choice, assignments) => (
+                self.change(changing(choice, Some(assignments)), overlap)?,
+                CommandTag::Update,
+            ),
+            WriteKind::Delete(choice) => (
+                self.change(changing(choice, None), overlap)?,
+                CommandTag::Delete,
+            ),
+        };
+        Ok(Write {
+            target,
+            method,
+            returning,
+            tag,
+            overlap,
+        })
+    }
+
+    fn insert(&mut self, insertion: Insertion, table: &Table) -> Planned<Method> {
+        let given_columns = (0..insertion.given.width()).map(Expr::Column);
+        let is_whole = insertion.completion.iter().cloned().eq(given_columns);
+        Ok(Method::Insert(Insert {
+            given: match insertion.given {
+                Relation::Values(rows) => Given::Listed(rows),
+                query => Given::Found(self.query(&query)?),
+            },
+            completion: (!is_whole).then_some(insertion.completion),
+            upsert: (insertion.on_conflict).map(|clause| Upsert::new(clause, table).into()),
+        }))
+    }
+
+    fn change(&mut self, changing: Changing<'_>, overlap: Overlap) -> Planned<Method> {
+        if !(overlap.is_read || overlap.is_written)
+            && let Some(mutate) = self.mutate(&changing)?
+        {
+            return Ok(Method::Mutate(mutate));
+        }
+        self.rewrite(changing).map(Method::Rewrite)
+    }
+
+    /// `None` if it takes more than a shard can do.
+    fn mutate(&mut self, changing: &Changing<'_>) -> Planned<Option<Mutate>> {
+        let (target, table) = (changing.target, &changing.target.table);
+        let (mut filter, mut assignments) =
+            (changing.choice.filter.clone(), changing.assignments.clone());
+        let is_structural = |it: &Assignment| target.is_structural(it.column);
+        if changing.is_joined() || assignments.iter().flatten().any(is_structural) {
+            return Ok(None);
+        }
+        let mut hoisted = Vec::new();
+        let values = assignments.iter_mut().flatten().map(|it| &mut it.value);
+        for expr in values.chain(&mut filter) {
+            self.hoist(expr, &mut hoisted);
+            if !expr.is_pure() {
+                return Ok(None);
+            }
+        }
+        let (keys, filter) = match Access::naming_whole_keys(table, filter.as_ref()) {
+            Some((access, rest)) => (Keys::Named(access), rest),
+            None => (Keys::Found(self.query(&changing.keys())?), filter),
+        };
+        let mutation = Mutation {
+            filter,
+            echo: changing.echo(),
+            action: assignments.map_or(Action::Delete, |assignments| Action::Update {
+                assignments,
+                constraints: table.row_rules.clone(),
+            }),
+            padding: table.padding.clone(),
+        };
+        Ok(Some(Mutate {
+            keys,
+            hoisted,
+            mutation_bytes: codec::encode(&mutation).len(),
+            mutation: mutation.into(),
+        }))
+    }
+
+    fn rewrite(&mut self, changing: Changing<'_>) -> Planned<Rewrite> {
+        let (table, may_repeat) = (&changing.target.table, changing.is_joined());
+        let Choice { rows, filter } = changing.choice;
+        let is_wanted = |column: usize| {
+            let mut returning = changing.returning.into_iter().flatten();
+            column < table.columns.len() || returning.any(|it| reads(it, column))
+        };
+        let passed = (0..rows.width()).map(|column| match is_wanted(column) {
+            true => Expr::Column(column),
+            false => Expr::Constant(Value::Null),
+        });
+        let assignments = changing.assignments.iter().flatten();
+        let outputs = passed.chain(assignments.map(|it| it.value.clone()));
+        let lock = Lock {
+            input: rows.filter(filter.clone()),
+            targets: vec![LockTarget {
+                table: table.clone(),
+                first_column: 0,
+                // A row that moves is locked outright when it is deleted from its old key.
+                strength: match changing.assignments {
+                    Some(_) => LockStrength::NoKeyUpdate,
+                    None => LockStrength::Update,
+                },
+                wait: LockWait::Wait,
+            }],
+            recheck: filter,
+        };
+        let columns = |all: &Vec<Assignment>| all.iter().map(|it| it.column).collect();
+        Ok(Rewrite {
+            rows: self.query(&Relation::Lock(lock.into()).project(outputs.collect()))?,
+            assigned: changing.assignments.as_ref().map(columns),
+            may_repeat,
+        })
+    }
+}
+
+/// An UPDATE, or with no assignments a DELETE.
+struct Changing<'a> {
+    target: &'a Target,
+    choice: Choice,
+    assignments: Option<Vec<Assignment>>,
+    returning: Option<&'a [Expr]>,
+}
+
+impl Changing<'_> {
+    /// Whether other rows than its own have a say in which are chosen.
+    fn is_joined(&self) -> bool {
+        let has_subquery = |it: &Expr| it.contains(&|it| matches!(it, Operation::Subquery(_)));
+        !matches!(self.choice.rows, Relation::Scan(_))
+            || self.choice.filter.iter().any(has_subquery)
+    }
+
+    /// In order, so that two statements lock the rows of a shard in the same order.
+    fn keys(&self) -> Relation {
+        let (Choice { rows, filter }, key) = (&self.choice, &self.target.table.key);
+        let ascending = |&column| SortKey {
+            column,
+            direction: Direction::Ascending,
+            nulls: Nulls::Last,
+        };
+        let chosen = rows.clone().filter(filter.clone());
+        (chosen.sort(key.iter().map(ascending).collect()))
+            .project(key.iter().copied().map(Expr::Column).collect())
+    }
+
+    fn echo(&self) -> Echo {
+        let has_effects = match &self.assignments {
+            Some(assignments) => assignments.iter().any(|it| self.target.minds(it.column)),
+            None => self.target.minds_deletion(),
+        };
+        match (has_effects, self.returning) {
+            (true, _) => Echo::Before,
+            (false, Some(_)) => Echo::Row,
+            (false, None) => Echo::Nothing,
+        }
+    }
+}

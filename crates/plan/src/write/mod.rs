@@ -1,0 +1,136 @@
+//! Writes, as changes to be sent to the rows' shards.
+//!
+//! An INSERT makes its rows here. An UPDATE or DELETE is shipped to the shards as a mutation if it
+//! needs nothing but the row, and is otherwise worked out here, from rows that are locked first.
+//! Either way a [`Target`] then says what else must change.
+
+mod batch;
+mod children;
+mod method;
+mod overlap;
+mod reference;
+mod target;
+mod upsert;
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use base::Key;
+use bind::ResultColumn;
+use schema::{Catalog, Table};
+use txn::Change;
+use value::{Echo, Expr, Mutation, Value};
+
+pub use batch::{Batch, Changes};
+pub use children::{action, any_child};
+pub use overlap::{Overlap, Uses};
+pub use reference::{Departure, End, Link, Reference};
+pub use target::{Effects, NewRow, Target};
+pub use upsert::{Claim, Upsert};
+
+use crate::{Access, Binding, CommandTag, Node};
+
+pub struct Write {
+    pub target: Target,
+    pub method: Method,
+    /// These read each row as it was written, or as it was before being deleted, followed by the
+    /// rows of other tables that it was joined to.
+    pub returning: Option<Vec<Expr>>,
+    pub tag: fn(u64) -> CommandTag,
+    pub overlap: Overlap,
+}
+
+pub enum Method {
+    Insert(Insert),
+    Mutate(Mutate),
+    Rewrite(Rewrite),
+}
+
+pub struct Insert {
+    pub given: Given,
+    /// A value for each stored column, unless the given rows are just that. These read such a row.
+    pub completion: Option<Vec<Expr>>,
+    pub upsert: Option<Box<Upsert>>,
+}
+
+pub enum Given {
+    Listed(Vec<Vec<Expr>>),
+    Found(Node),
+}
+
+/// Has the shards change each row, on its newest version if need be.
+pub struct Mutate {
+    pub keys: Keys,
+    /// What the shards cannot work out, and so are told.
+    pub hoisted: Vec<Binding>,
+    pub mutation: Arc<Mutation>,
+    /// The size of the mutation, which travels with every key.
+    mutation_bytes: usize,
+}
+
+pub enum Keys {
+    /// The statement names them, so nothing is read first.
+    Named(Access),
+    /// Its rows are their values.
+    Found(Node),
+}
+
+pub struct Rewrite {
+    /// Each is a row of the table, which is locked, then those that it was joined to, then a value
+    /// for each column that is assigned.
+    pub rows: Node,
+    /// `None` for a DELETE.
+    pub assigned: Option<Vec<usize>>,
+    /// Whether a row of the table can come twice. Only its first time counts.
+    pub may_repeat: bool,
+}
+
+/// COPY FROM.
+pub struct Load {
+    pub target: Target,
+    pub sent: Vec<ResultColumn>,
+    /// A value for each stored column. These read a row that was sent.
+    pub completion: Vec<Expr>,
+}
+
+impl Load {
+    pub(crate) fn new(load: bind::Load, catalog: &Catalog) -> Self {
+        Self {
+            target: Target::new(&load.table, catalog, load.draws_keys),
+            sent: load.sent,
+            completion: load.completion,
+        }
+    }
+}
+
+impl Write {
+    /// Whether all that it sends follows from its parameters, and it needs nothing back.
+    pub fn is_blind(&self) -> bool {
+        let needs_no_reading = match &self.method {
+            Method::Insert(it) => matches!(it.given, Given::Listed(_)) && it.upsert.is_none(),
+            Method::Mutate(it) => {
+                matches!(it.keys, Keys::Named(_)) && it.mutation.echo == Echo::Nothing
+            }
+            Method::Rewrite(_) => false,
+        };
+        needs_no_reading && self.returning.is_none()
+    }
+
+    /// Its table, and every other that it may write, lock or look into for a foreign key.
+    pub fn reach(&self, catalog: &Catalog) -> Vec<Rc<Table>> {
+        match &self.method {
+            Method::Mutate(it) if it.mutation.echo != Echo::Before => {
+                vec![self.target.table.clone()]
+            }
+            Method::Insert(Insert { upsert: None, .. }) => self.target.with_parents(),
+            _ => self.target.with_relatives(catalog),
+        }
+    }
+}
+
+impl Mutate {
+    pub fn add(&self, key: Key, parameters: &Arc<[Value]>, batch: &mut Batch) {
+        let change = Change::Mutate(self.mutation.clone(), parameters.clone());
+        batch.add_heavy(key, change, self.mutation_bytes);
+    }
+}

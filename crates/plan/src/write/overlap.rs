@@ -1,0 +1,72 @@
+//! Whether the parts of one statement could meet in a table that it writes.
+
+use base::HashMap;
+use bind::algebra::{CommonTableBody, Nested, Relation};
+use bind::{Work, WriteKind};
+use schema::Oid;
+
+/// What else its statement does with the table of a write.
+#[derive(Clone, Copy, Default)]
+pub struct Overlap {
+    /// Other than to choose the rows of a write. Such a read must not see what is written.
+    pub is_read: bool,
+    /// By another write, which must not change the same rows.
+    pub is_written: bool,
+}
+
+/// How often one statement reads and writes each table.
+#[derive(Default)]
+pub struct Uses(HashMap<Oid, Count>);
+
+#[derive(Default)]
+struct Count {
+    scans: usize,
+    /// How many of those choose the rows of a write.
+    choices: usize,
+    writes: usize,
+}
+
+impl Uses {
+    pub fn of(work: &mut Work, nested: &mut Nested) -> Self {
+        let mut uses = Self::default();
+        match work {
+            Work::Select(query) | Work::Declare(query, _) => uses.add_query(query),
+            Work::Write(write) => uses.add_write(write),
+            Work::Load(_) | Work::Utility => {}
+        }
+        for table in &mut nested.common_tables {
+            match &mut table.body {
+                CommonTableBody::Query(query) => uses.add_query(query),
+                CommonTableBody::Write(write) => uses.add_write(write),
+            }
+        }
+        (nested.subqueries.iter_mut()).for_each(|it| uses.add_query(&mut it.relation));
+        uses
+    }
+
+    pub(super) fn overlap(&self, table: Oid) -> Overlap {
+        self.0
+            .get(&table)
+            .map_or_else(Overlap::default, |count| Overlap {
+                is_read: count.scans > count.choices,
+                is_written: count.writes > 1,
+            })
+    }
+
+    fn add_write(&mut self, write: &mut bind::Write) {
+        let count = self.0.entry(write.table.oid).or_default();
+        count.writes += 1;
+        count.choices += usize::from(!matches!(write.kind, WriteKind::Insert(_)));
+        self.add_query(write.source_mut());
+    }
+
+    fn add_query(&mut self, query: &mut Relation) {
+        let mut unseen = vec![query];
+        while let Some(relation) = unseen.pop() {
+            if let Relation::Scan(table) = relation {
+                self.0.entry(table.oid).or_default().scans += 1;
+            }
+            unseen.extend(relation.inputs_mut());
+        }
+    }
+}

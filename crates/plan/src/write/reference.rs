@@ -1,0 +1,183 @@
+//! One foreign key, as writers of its two tables see it.
+//!
+//! A child holds a KEY SHARE lock on its parent's key in the index that is referred to. A parent
+//! that gives up that key locks it outright, so by then every child that it will ever have has
+//! committed, and can be found.
+
+use std::cmp::Ordering;
+use std::rc::Rc;
+
+use base::{Key, TableId};
+use schema::{Catalog, Constraint, ForeignKey, Match, Oid, ReferentialAction, Table};
+use value::{Expr, SqlError, SqlState, Type, Value, key, row};
+
+pub struct Reference {
+    pub oid: Oid,
+    pub name: String,
+    pub key: ForeignKey,
+    pub child: Rc<Table>,
+    pub parent: Rc<Table>,
+    /// The child's columns, as values of the parent's types.
+    pub(super) referring: Vec<Expr>,
+    /// Where the parent's keys are, and which of the values comes at each place in one.
+    index: (TableId, Vec<usize>),
+}
+
+/// Values that no child may refer to unless a parent has them.
+#[derive(Clone)]
+pub struct Link {
+    pub reference: Rc<Reference>,
+    /// Of the parent's types. None is null.
+    pub values: Vec<Value>,
+    pub parent_key: Key,
+    pub end: End,
+}
+
+/// The end of a foreign key at which something was written.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum End {
+    Child,
+    Parent,
+}
+
+/// A parent has given up the values of `link`.
+pub struct Departure {
+    pub link: Link,
+    /// What it has in their place, unless it was deleted.
+    pub successor: Option<Vec<Value>>,
+}
+
+impl Reference {
+    /// `None` unless `constraint`, which is one of `child`'s, is a foreign key.
+    pub fn new(child: &Rc<Table>, constraint: &Constraint, catalog: &Catalog) -> Option<Self> {
+        let key = constraint.foreign_key()?;
+        let parent = catalog.table(key.parent)?;
+        let index = parent.index(key.parent_index)?;
+        let place = |column| key.parent_columns.iter().position(|it| *it == column);
+        let places = index.columns()?.into_iter().map(place);
+        let referring = key
+            .columns
+            .iter()
+            .zip(&key.parent_columns)
+            .map(|(own, its)| {
+                let (from, to) = (child.columns[*own].ty, parent.columns[*its].ty);
+                comparable(Expr::Column(*own), from, to)
+            });
+        Some(Self {
+            oid: constraint.oid,
+            name: constraint.name.clone(),
+            key: key.clone(),
+            child: child.clone(),
+            parent: parent.clone(),
+            referring: referring.collect(),
+            index: (index.id, places.collect::<Option<_>>()?),
+        })
+    }
+
+    /// The parent that a child row needs, if it needs one.
+    pub fn link_from(self: &Rc<Self>, child: &[Value]) -> Result<Option<Link>, SqlError> {
+        let values = self.referring.iter().map(|it| it.evaluate(child, &[]));
+        let values = values.collect::<Result<Vec<_>, _>>()?;
+        let nulls = values.iter().filter(|value| value.is_null()).count();
+        if nulls == 0 {
+            return Ok(Some(self.link(values, End::Child)));
+        }
+        if self.key.matching == Match::Full && nulls < values.len() {
+            let detail = "MATCH FULL does not allow mixing of null and nonnull key values.";
+            return Err(self.violation_at(End::Child).with_detail(detail));
+        }
+        Ok(None)
+    }
+
+    /// `None` if no child can have referred to the old row.
+    pub(super) fn departure(
+        self: &Rc<Self>,
+        old: &[Value],
+        new: Option<&[Value]>,
+    ) -> Option<Departure> {
+        let referred = |row: &[Value]| -> Vec<Value> {
+            let columns = self.key.parent_columns.iter();
+            columns.map(|&column| row[column].clone()).collect()
+        };
+        let values = referred(old);
+        (!values.iter().any(Value::is_null)).then(|| Departure {
+            link: self.link(values, End::Parent),
+            successor: new.map(referred),
+        })
+    }
+
+    pub fn link(self: &Rc<Self>, values: Vec<Value>, end: End) -> Link {
+        let (index, places) = &self.index;
+        Link {
+            reference: self.clone(),
+            parent_key: key::encode(*index, places.iter().map(|&place| &values[place])),
+            values,
+            end,
+        }
+    }
+
+    fn violation_at(&self, end: End) -> SqlError {
+        let (name, child, parent) = (&self.name, &self.child.name, &self.parent.name);
+        let message = match end {
+            End::Child => format!(
+                "insert or update on table \"{child}\" violates foreign key constraint \"{name}\""
+            ),
+            End::Parent => format!(
+                "update or delete on table \"{parent}\" violates foreign key constraint \
+                 \"{name}\" on table \"{child}\""
+            ),
+        };
+        (SqlError::new(SqlState::FOREIGN_KEY_VIOLATION, message).with_table(child))
+            .with_constraint(name)
+    }
+}
+
+impl Link {
+    /// The error for a child that has these values while no parent does.
+    pub fn violation(&self) -> SqlError {
+        let Reference {
+            key, child, parent, ..
+        } = &*self.reference;
+        let (table, columns, complaint, other) = match self.end {
+            End::Child => (child, &key.columns, "is not present in", parent),
+            End::Parent => (
+                parent,
+                &key.parent_columns,
+                "is still referenced from",
+                child,
+            ),
+        };
+        let names: Vec<_> = columns.iter().map(|&it| &*table.columns[it].name).collect();
+        let values: Vec<_> = self.values.iter().map(Value::to_string).collect();
+        let (names, values, other) = (names.join(", "), values.join(", "), &other.name);
+        let detail = format!("Key ({names})=({values}) {complaint} table \"{other}\".");
+        self.reference.violation_at(self.end).with_detail(detail)
+    }
+
+    /// Brings together those of one foreign key and one end.
+    pub fn order(&self, other: &Self) -> Ordering {
+        let rank = |link: &Self| (link.reference.oid, link.end);
+        (rank(self), &self.parent_key).cmp(&(rank(other), &other.parent_key))
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        size_of::<Self>() + row::held_bytes(&self.values)
+    }
+}
+
+impl Departure {
+    pub fn action(&self) -> ReferentialAction {
+        match self.successor {
+            Some(_) => self.link.reference.key.on_update,
+            None => self.link.reference.key.on_delete,
+        }
+    }
+}
+
+/// Integers of any widths compare as they are, and a cast could overflow.
+fn comparable(value: Expr, from: Type, to: Type) -> Expr {
+    match from.is_integer() && to.is_integer() {
+        true => value,
+        false => value.cast(from, to),
+    }
+}

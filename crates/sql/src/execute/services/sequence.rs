@@ -1,0 +1,181 @@
+//! `nextval`, `currval`, `lastval` and `setval`; and the keys of rows that have no other.
+
+use std::rc::Rc;
+
+use base::HashMap;
+use schema::{Oid, Sequence};
+use txn::Counter;
+use value::sequence::{Position, Run};
+use value::{Label, SqlError, SqlState, Value, key};
+
+use super::Services;
+use crate::Failure;
+use crate::execute::{Executor, Row};
+
+/// What a session remembers of them. No rollback touches this.
+#[derive(Default)]
+pub struct Sequences {
+    current: HashMap<Oid, i64>,
+    last: Option<Oid>,
+    /// Numbers that were drawn ahead, under this definition.
+    cached: HashMap<Oid, (Rc<Sequence>, Run)>,
+}
+
+impl Services<'_> {
+    /// Calls in a row for one sequence share a request.
+    pub(super) async fn next_values(&self, calls: &[Row]) -> Result<Vec<Value>, Failure> {
+        let mut values = Vec::with_capacity(calls.len());
+        for alike in calls.chunk_by(|a, b| a == b) {
+            match self.sequence(&alike[0])? {
+                Some(sequence) => self.draw(sequence, alike.len(), &mut values).await?,
+                None => values.resize(values.len() + alike.len(), Value::Null),
+            }
+        }
+        Ok(values)
+    }
+
+    async fn draw(
+        &self,
+        sequence: &Rc<Sequence>,
+        count: usize,
+        values: &mut Vec<Value>,
+    ) -> Result<(), Failure> {
+        self.caller.refuse_if_read_only("nextval()")?;
+        let (remembered, end) = (&self.caller.sequences, values.len() + count);
+        let cached = remembered.borrow_mut().cached.remove(&sequence.oid);
+        let mut run = cached.and_then(|(then, run)| (then == *sequence).then_some(run));
+        loop {
+            for number in run.iter_mut().flatten().take(end - values.len()) {
+                values.push(number.into());
+                let mut remembered = remembered.borrow_mut();
+                remembered.current.insert(sequence.oid, number);
+                remembered.last = Some(sequence.oid);
+            }
+            let lacking = (end - values.len()) as u64;
+            if lacking == 0 {
+                let rest = run.map(|run| (sequence.oid, (sequence.clone(), run)));
+                remembered.borrow_mut().cached.extend(rest);
+                return Ok(());
+            }
+            let wanted = lacking.next_multiple_of(sequence.cache.unsigned_abs());
+            let drawn = (self.executor.coordinator.draw(counter(sequence), wanted)).await?;
+            run = Some(drawn.ok_or_else(|| exhausted(sequence))?);
+        }
+    }
+
+    pub(super) async fn set_values(&self, calls: &[Row]) -> Result<Vec<Value>, Failure> {
+        let mut values = Vec::with_capacity(calls.len());
+        for operands in calls {
+            values.push(self.set_value(operands).await?);
+        }
+        Ok(values)
+    }
+
+    async fn set_value(&self, operands: &[Value]) -> Result<Value, Failure> {
+        let Some(sequence) = self.sequence(operands)? else {
+            return Ok(Value::Null);
+        };
+        self.caller.refuse_if_read_only("setval()")?;
+        let (number, position) = match operands[1..] {
+            [Value::Integer(next), Value::Boolean(false)] => (next, Position::Before(next)),
+            [Value::Integer(last), ..] => (last, Position::After(last)),
+            _ => return Err(SqlError::internal("setval was given no number").into()),
+        };
+        let Sequence { name, min, max, .. } = &**sequence;
+        if !(min..=max).contains(&&number) {
+            let message = format!(
+                "setval: value {number} is out of bounds for sequence \"{name}\" ({min}..{max})"
+            );
+            return Err(SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, message).into());
+        }
+        (self
+            .executor
+            .coordinator
+            .set_position(counter(sequence), position))
+        .await?;
+        let mut remembered = self.caller.sequences.borrow_mut();
+        remembered.cached.remove(&sequence.oid);
+        if let Position::After(last) = position {
+            remembered.current.insert(sequence.oid, last);
+        }
+        Ok(number.into())
+    }
+
+    pub(super) fn current_value(&self, operands: &[Value]) -> Result<Value, SqlError> {
+        let Some(sequence) = self.sequence(operands)? else {
+            return Ok(Value::Null);
+        };
+        let current = (self.caller.sequences.borrow().current.get(&sequence.oid)).copied();
+        let undefined = || not_yet_defined(&format!("currval of sequence \"{}\"", sequence.name));
+        current.map(Value::from).ok_or_else(undefined)
+    }
+
+    pub(super) fn last_value(&self) -> Result<Value, SqlError> {
+        let remembered = self.caller.sequences.borrow();
+        let last = (remembered.last).filter(|oid| self.catalog.sequence(*oid).is_some());
+        let number = last.and_then(|oid| remembered.current.get(&oid).copied());
+        (number.map(Value::from)).ok_or_else(|| not_yet_defined("lastval"))
+    }
+
+    /// The time, then random bits. Those of one thread rise, so rows mostly keep their order.
+    pub(super) fn row_key(&self) -> Value {
+        let Executor {
+            host, last_row_key, ..
+        } = self.executor;
+        let fresh = host.wall_clock().as_micros() << 64 | u128::from(host.random());
+        last_row_key.update(|last| fresh.max(last + 1));
+        Value::Uuid(last_row_key.get().to_be_bytes())
+    }
+
+    /// The one that the first operand names, unless any operand is null.
+    fn sequence(&self, operands: &[Value]) -> Result<Option<&Rc<Sequence>>, SqlError> {
+        if operands.iter().any(Value::is_null) {
+            return Ok(None);
+        }
+        let oid = match &operands[0] {
+            Value::Label(Label { number, .. }) | Value::Integer(number) => Oid(*number as u32),
+            _ => return Err(SqlError::internal("a sequence is named by its OID")),
+        };
+        let missing = || match self.catalog.relation(oid) {
+            Some(other) => {
+                let message = format!("\"{}\" is not a sequence", other.name());
+                SqlError::new(SqlState::WRONG_OBJECT_TYPE, message)
+            }
+            None => {
+                let message = format!("could not open relation with OID {}", oid.0);
+                SqlError::new(SqlState::UNDEFINED_TABLE, message)
+            }
+        };
+        self.catalog.sequence(oid).map(Some).ok_or_else(missing)
+    }
+}
+
+impl Executor {
+    /// Where a sequence stands now, whatever any snapshot shows.
+    pub async fn position_of(&self, sequence: &Sequence) -> Result<Position, Failure> {
+        Ok(self.coordinator.position_of(counter(sequence)).await?)
+    }
+}
+
+fn counter(sequence: &Sequence) -> Counter {
+    Counter {
+        // By its OID, so that sequences are spread over the shards.
+        key: key::encode(sequence.id, [&Value::Integer(sequence.oid.0.into())]),
+        progression: sequence.progression(),
+    }
+}
+
+fn exhausted(sequence: &Sequence) -> SqlError {
+    let (which, limit) = match sequence.increment > 0 {
+        true => ("maximum", sequence.max),
+        false => ("minimum", sequence.min),
+    };
+    let name = &sequence.name;
+    let message = format!("nextval: reached {which} value of sequence \"{name}\" ({limit})");
+    SqlError::new(SqlState::SEQUENCE_GENERATOR_LIMIT_EXCEEDED, message)
+}
+
+fn not_yet_defined(what: &str) -> SqlError {
+    let message = format!("{what} is not yet defined in this session");
+    SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+}

@@ -1,0 +1,82 @@
+//! What the writes of one statement must remember, and what they leave to be done at its end.
+
+use std::mem;
+use std::rc::Rc;
+
+use base::{HashSet, Key};
+use plan::{Batch, Departure, Link};
+use schema::Table;
+use value::SqlError;
+
+use crate::Failure;
+use crate::execute::Context;
+use crate::execute::memory::Share;
+
+#[derive(Default)]
+pub struct Aftermath {
+    /// The rows that it has written, of those that it could meet again.
+    touched: HashSet<Key>,
+    held_back: Vec<(Rc<Table>, Batch)>,
+    pub(super) departures: Vec<Departure>,
+    /// Those whose parents may be missing.
+    pub(super) doubtful: Vec<Link>,
+    bytes: usize,
+    share: Share,
+}
+
+impl Context<'_> {
+    /// Ends a statement that may have written: sees to its foreign keys, unless they are deferred.
+    pub(in crate::execute) async fn settle(&self) -> Result<(), Failure> {
+        let is_settled = |it: &Aftermath| {
+            it.held_back.is_empty() && it.departures.is_empty() && it.doubtful.is_empty()
+        };
+        if is_settled(&self.run.aftermath.borrow()) {
+            return Ok(());
+        }
+        Box::pin(async {
+            let held_back = mem::take(&mut self.run.aftermath.borrow_mut().held_back);
+            for (table, batch) in held_back {
+                self.send(&table, batch).await?;
+            }
+            self.keep_references().await
+        })
+        .await
+    }
+
+    /// Counts memory that is kept until the statement ends.
+    pub(super) fn retain(&self, bytes: usize) -> Result<(), SqlError> {
+        let aftermath = &mut *self.run.aftermath.borrow_mut();
+        aftermath.bytes += bytes;
+        self.hold(&mut aftermath.share, aftermath.bytes)
+    }
+
+    /// Notes that the statement writes at `key`, and says whether that is for the first time.
+    pub(super) fn touch(&self, key: &Key) -> Result<bool, SqlError> {
+        self.retain(size_of::<Key>() + key.as_bytes().len())?;
+        Ok(self.run.aftermath.borrow_mut().touched.insert(key.clone()))
+    }
+
+    pub(super) fn has_touched(&self, key: &Key) -> bool {
+        self.run.aftermath.borrow().touched.contains(key)
+    }
+
+    pub(super) fn hold_back(&self, table: &Rc<Table>, batch: Batch) -> Result<(), SqlError> {
+        self.retain(batch.size_bytes())?;
+        (self.run.aftermath.borrow_mut().held_back).push((table.clone(), batch));
+        Ok(())
+    }
+
+    pub(super) fn note_departures(&self, departures: Vec<Departure>) -> Result<(), SqlError> {
+        self.retain(departures.iter().map(|it| it.link.size_bytes()).sum())?;
+        (self.run.aftermath.borrow_mut().departures).extend(departures);
+        Ok(())
+    }
+
+    pub(super) fn doubt(&self, links: impl IntoIterator<Item = Link>) -> Result<(), SqlError> {
+        links.into_iter().try_for_each(|link| {
+            self.retain(link.size_bytes())?;
+            self.run.aftermath.borrow_mut().doubtful.push(link);
+            Ok(())
+        })
+    }
+}

@@ -1,0 +1,142 @@
+//! UPDATE and DELETE, whether the shards work out the new rows or the coordinator does.
+
+use std::mem;
+
+use plan::{Batch, Keys, Mutate, Node, Rewrite};
+use txn::Written;
+use value::{SqlError, Value, key};
+
+use super::Writer;
+use crate::execute::{Parameters, Row, Stream};
+use crate::{Failure, RowSink};
+
+impl<S: RowSink> Writer<'_, '_, S> {
+    pub(super) async fn mutate(&mut self, mutate: &Mutate) -> Result<(), Failure> {
+        let parameters = match mutate.hoisted.is_empty() {
+            true => self.parameters.clone(),
+            false => Box::pin(self.cx.bind(&mutate.hoisted, self.parameters)).await?,
+        };
+        let mut batch = Batch::default();
+        match &mutate.keys {
+            Keys::Named(access) => {
+                for key in access.keys(&parameters)? {
+                    mutate.add(key, &parameters, &mut batch);
+                    if batch.is_full(self.cx.batch_rows()) {
+                        Box::pin(self.apply(mutate, &parameters, mem::take(&mut batch))).await?;
+                    }
+                }
+            }
+            Keys::Found(search) => {
+                batch = Box::pin(self.mutate_found(mutate, search, &parameters)).await?;
+            }
+        }
+        self.apply(mutate, &parameters, batch).await
+    }
+
+    /// Changes rows behind where the search has got to, and returns the last batch unsent.
+    async fn mutate_found(
+        &mut self,
+        mutate: &Mutate,
+        search: &Node,
+        parameters: &Parameters,
+    ) -> Result<Batch, Failure> {
+        let (mut found, mut batch) = (Stream::open(search, self.parameters), Batch::default());
+        while let Some(rows) = found.next(self.cx).await? {
+            for values in rows {
+                mutate.add(
+                    key::encode(self.table().id, &values),
+                    parameters,
+                    &mut batch,
+                );
+                if batch.is_full(self.cx.batch_rows()) {
+                    (self.apply(mutate, parameters, mem::take(&mut batch))).await?;
+                }
+            }
+        }
+        Ok(batch)
+    }
+
+    async fn apply(
+        &mut self,
+        mutate: &Mutate,
+        parameters: &[Value],
+        batch: Batch,
+    ) -> Result<(), Failure> {
+        for written in self.cx.send(self.table(), batch).await? {
+            self.follow(mutate, parameters, written)?;
+            if self.is_full() {
+                Box::pin(self.flush()).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Sees to all that follows from what a shard did to a row.
+    fn follow(
+        &mut self,
+        mutate: &Mutate,
+        parameters: &[Value],
+        written: Written,
+    ) -> Result<(), SqlError> {
+        let (target, table) = (&self.write.target, self.table());
+        match written {
+            Written::Mutated => self.count += 1,
+            Written::Updated(new) => self.count(table.decode(&new)?),
+            Written::Deleted(old) => {
+                let old = table.decode(&old)?;
+                target.follow_deletion(&old, &mut self.effects);
+                self.count(old);
+            }
+            Written::Replaced(old) => {
+                let new = mutate.mutation.apply(&old, parameters)?.unwrap_or_default();
+                let new = table.decode(&new)?;
+                target.follow_update(&table.decode(&old)?, &new, &mut self.effects)?;
+                self.count(new);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    pub(super) async fn rewrite(&mut self, rewrite: &Rewrite) -> Result<(), Failure> {
+        let may_repeat = rewrite.may_repeat || self.write.overlap.is_written;
+        let mut found = Stream::open(&rewrite.rows, self.parameters);
+        while let Some(rows) = found.next(self.cx).await? {
+            for mut row in rows {
+                if may_repeat && !self.cx.touch(&self.table().key_of(&row))? {
+                    continue;
+                }
+                if let Some(assigned) = &rewrite.assigned {
+                    let values = row.split_off(row.len() - assigned.len());
+                    let joined = row.split_off(self.table().columns.len());
+                    row = self.update(&row, assigned, values)?;
+                    if self.write.overlap.is_written {
+                        self.cx.touch(&self.table().key_of(&row))?;
+                    }
+                    row.extend(joined);
+                } else {
+                    self.write.target.delete(&row, &mut self.effects);
+                }
+                self.count(row);
+                if self.is_full() {
+                    self.flush().await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives the `assigned` columns of a locked row these values, and returns the new row.
+    pub(super) fn update(
+        &mut self,
+        old: &[Value],
+        assigned: &[usize],
+        values: Row,
+    ) -> Result<Row, SqlError> {
+        let (target, mut new) = (&self.write.target, old.to_vec());
+        for (&column, value) in assigned.iter().zip(values) {
+            new[column] = value;
+        }
+        target.update(old, target.admit(new)?, &mut self.effects)
+    }
+}

@@ -1,0 +1,180 @@
+//! Runs INSERT, UPDATE, DELETE and COPY FROM.
+//!
+//! A statement must not see its own writes. Its reads show none in a table that its transaction had
+//! not written before, which covers most. Otherwise, if it reads what it writes, its changes are
+//! *held back* until it has read everything.
+
+mod aftermath;
+mod blind;
+mod change;
+mod deferred;
+mod insert;
+mod load;
+mod references;
+mod upsert;
+
+use std::mem;
+use std::rc::Rc;
+
+use plan::{Batch, Effects, Method, Write};
+use schema::Table;
+use txn::{OwnWrites, TxnError, Written};
+
+pub use aftermath::Aftermath;
+pub use deferred::Deferred;
+pub use load::Loader;
+
+use super::{Context, Parameters, Row};
+use crate::{CommandTag, Failure, RowSink};
+
+impl Context<'_> {
+    /// Runs one of a statement's writes. What it leaves is seen to when the statement finishes.
+    pub async fn write(
+        &self,
+        write: &Write,
+        parameters: &Parameters,
+        sink: &mut impl RowSink,
+    ) -> Result<CommandTag, Failure> {
+        let mut writer = Writer {
+            cx: self,
+            write,
+            parameters,
+            sink,
+            effects: Effects::default(),
+            arrivals: Vec::new(),
+            to_return: Vec::new(),
+            count: 0,
+        };
+        match &write.method {
+            Method::Insert(insert) => writer.insert(insert).await?,
+            Method::Mutate(mutate) => writer.mutate(mutate).await?,
+            // Boxed, so that a write to named keys stays a small future.
+            Method::Rewrite(rewrite) => Box::pin(writer.rewrite(rewrite)).await?,
+        }
+        writer.send_all().await?;
+        Ok((write.tag)(writer.count))
+    }
+
+    /// Returns the answers to the first round. Parents that are missing are looked for again later.
+    async fn send(&self, table: &Rc<Table>, batch: Batch) -> Result<Vec<Written>, Failure> {
+        let (mut rounds, links) = batch.into_rounds();
+        let Some(first) = rounds.next() else {
+            return Ok(Vec::new());
+        };
+        let mut written = self.send_round(table, first).await?;
+        if !links.is_empty() {
+            let locks = written.drain(written.len() - links.len()..);
+            let missing = (links.into_iter().zip(locks)).filter(|it| it.1 == Written::Unmatched);
+            self.doubt(missing.map(|(link, _)| link))?;
+        }
+        for round in rounds {
+            self.send_round(table, round).await?;
+        }
+        Ok(written)
+    }
+
+    async fn send_round(
+        &self,
+        table: &Rc<Table>,
+        changes: plan::Changes,
+    ) -> Result<Vec<Written>, Failure> {
+        let mut txn = self.txn().await;
+        // Boxed, so that an ordinary write stays a small future.
+        if txn.has_imported_snapshot() && Box::pin(txn.began_after_drop_of(table.id)).await? {
+            return Err(Failure::concurrent_definition(&table.name));
+        }
+        let written = txn.write(changes).await;
+        written.map_err(|error| self.failure_in(table, error))
+    }
+
+    pub(super) fn failure_in(&self, table: &Rc<Table>, error: TxnError) -> Failure {
+        Failure::naming_key(&self.run.catalog, std::slice::from_ref(table), error)
+    }
+}
+
+/// One write at work.
+struct Writer<'a, 'c, S> {
+    cx: &'a Context<'c>,
+    write: &'a Write,
+    parameters: &'a Parameters,
+    sink: &'a mut S,
+    effects: Effects,
+    /// Full batches of them.
+    arrivals: Vec<Batch>,
+    /// What RETURNING will read, once the changes to these rows have been sent.
+    to_return: Vec<Row>,
+    count: u64,
+}
+
+impl<'a, S: RowSink> Writer<'a, '_, S> {
+    fn table(&self) -> &'a Rc<Table> {
+        &self.write.target.table
+    }
+
+    fn sees_own_writes(&self) -> bool {
+        self.cx.run.reader.own_writes_to(self.table().id) == OwnWrites::Seen
+    }
+
+    fn holds_back(&self) -> bool {
+        self.write.overlap.is_read && self.sees_own_writes()
+    }
+
+    /// Counts a row whose changes are among the effects.
+    fn count(&mut self, row: Row) {
+        self.count += 1;
+        if self.write.returning.is_some() {
+            self.to_return.push(row);
+        }
+    }
+
+    fn is_full(&self) -> bool {
+        let (effects, rows) = (&self.effects, self.cx.batch_rows());
+        effects.batch.is_full(rows)
+            || effects.arrivals.is_full(rows)
+            || effects.departures.len().max(self.to_return.len()) >= rows
+    }
+
+    /// Sends what has gathered, but for arrivals that must wait for the end of the write.
+    async fn flush(&mut self) -> Result<(), Failure> {
+        let arrivals = mem::take(&mut self.effects.arrivals);
+        if arrivals.inserts() || !arrivals.is_empty() && self.sees_own_writes() {
+            self.cx.retain(arrivals.size_bytes())?;
+            self.arrivals.push(arrivals);
+        } else {
+            self.effects.batch.append(arrivals);
+        }
+        self.send_effects().await
+    }
+
+    async fn send_all(&mut self) -> Result<(), Failure> {
+        let arrivals = mem::take(&mut self.effects.arrivals);
+        self.effects.batch.append(arrivals);
+        loop {
+            self.send_effects().await?;
+            match self.arrivals.pop() {
+                Some(arrivals) => self.effects.batch = arrivals,
+                None => return Ok(()),
+            }
+        }
+    }
+
+    async fn send_effects(&mut self) -> Result<(), Failure> {
+        let (cx, batch) = (self.cx, mem::take(&mut self.effects.batch));
+        if self.holds_back() {
+            cx.hold_back(self.table(), batch)?;
+        } else {
+            cx.send(self.table(), batch).await?;
+        }
+        if !self.effects.departures.is_empty() {
+            cx.note_departures(mem::take(&mut self.effects.departures))?;
+        }
+        if let Some(returning) = &self.write.returning
+            && !self.to_return.is_empty()
+        {
+            let rows = mem::take(&mut self.to_return);
+            let returned = Box::pin(cx.evaluate(returning, &rows, self.parameters)).await?;
+            self.sink.rows(returned).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,169 @@
+//! Keeps foreign keys at the end of a statement: carries out their actions, and then checks them.
+//!
+//! Children are looked for in a *peek*, which begins when their parents are locked. So it shows
+//! every child that was given one of those parents, at any isolation level.
+
+use std::mem;
+use std::rc::Rc;
+
+use plan::{Annex, Batch, Departure, End, Link, Node};
+use schema::ReferentialAction;
+use txn::{Change, Written};
+use value::{SqlError, Value};
+
+use crate::execute::{Context, Parameters, Row, Run, Stream};
+use crate::{Failure, ResultColumn, RowSink};
+
+/// The most parents whose children one statement looks for.
+const MAX_PARENTS: usize = 1 << 16;
+
+impl Context<'_> {
+    pub(super) async fn keep_references(&self) -> Result<(), Failure> {
+        loop {
+            let departures = mem::take(&mut self.run.aftermath.borrow_mut().departures);
+            let is_passive = |it: &Departure| it.action() == ReferentialAction::NoAction;
+            let (passive, active): (Vec<_>, Vec<_>) = departures.into_iter().partition(is_passive);
+            self.doubt(passive.into_iter().map(|departure| departure.link))?;
+            if active.is_empty() {
+                break;
+            }
+            self.peeking(self.act_on(active)).await?;
+        }
+        let doubtful = mem::take(&mut self.run.aftermath.borrow_mut().doubtful);
+        self.check(self.defer(doubtful)?).await
+    }
+
+    async fn peeking(
+        &self,
+        work: impl Future<Output = Result<(), Failure>>,
+    ) -> Result<(), Failure> {
+        if base::planted!("look-for-children-in-the-snapshot") {
+            return work.await;
+        }
+        self.txn().await.peek().await?;
+        work.await?;
+        self.txn().await.end_peek();
+        Ok(())
+    }
+
+    /// What these actions lead to is left in the aftermath, for the next turn.
+    async fn act_on(&self, mut departures: Vec<Departure>) -> Result<(), Failure> {
+        let kind = |it: &Departure| {
+            let acts = it.action() != ReferentialAction::Restrict;
+            (acts, it.link.reference.oid, it.successor.is_some())
+        };
+        departures.sort_by_key(kind);
+        for alike in departures.chunk_by(|a, b| kind(a) == kind(b)) {
+            let links = || alike.iter().map(|departure| departure.link.clone());
+            match (alike[0].action(), &alike[0].successor) {
+                (ReferentialAction::Restrict, _) => {
+                    self.refuse_children(&links().collect::<Vec<_>>()).await?;
+                }
+                // All at once, lest a child follow its parent to a key that a later one has left.
+                (ReferentialAction::Cascade, Some(_)) => self.carry_out(alike).await?,
+                (action, _) => {
+                    for some in alike.chunks(MAX_PARENTS) {
+                        self.carry_out(some).await?;
+                    }
+                    // The default may be the very key that has gone.
+                    self.doubt(links().filter(|_| action == ReferentialAction::SetDefault))?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn carry_out(&self, departures: &[Departure]) -> Result<(), Failure> {
+        let (write, annex) = plan::lone_write(plan::action(departures), &self.run.catalog)?;
+        let run = self.run_inside(annex).await;
+        let mut txn = self.txn().await;
+        let inner = Context::new(self.executor, self.caller, &run, &mut txn);
+        inner.write(&write, &run.parameters, &mut NoRows).await?;
+        let aftermath = run.aftermath.take();
+        self.note_departures(aftermath.departures)?;
+        Ok(self.doubt(aftermath.doubtful)?)
+    }
+
+    /// Fails if a child has the values of one of `links` and no parent does.
+    pub(super) async fn check(&self, mut links: Vec<Link>) -> Result<(), Failure> {
+        links.sort_by(Link::order);
+        links.dedup_by(|a, b| a.order(b).is_eq());
+        // Each end first asks what most likely settles it.
+        let (of_children, of_parents): (Vec<_>, Vec<_>) =
+            links.into_iter().partition(|link| link.end == End::Child);
+        let orphaned = self.without_parents(&of_children).await?;
+        if orphaned.is_empty() && of_parents.is_empty() {
+            return Ok(());
+        }
+        let is_alike = |a: &Link, b: &Link| a.reference.oid == b.reference.oid;
+        self.peeking(async {
+            for alike in orphaned.chunk_by(is_alike) {
+                self.refuse_children(alike).await?;
+            }
+            for alike in of_parents.chunk_by(is_alike) {
+                if self.with_child(alike).await?.is_some() {
+                    (self.refuse_children(&self.without_parents(alike).await?)).await?;
+                }
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    /// Locks the parents that there are, and returns the links that have none.
+    async fn without_parents(&self, links: &[Link]) -> Result<Vec<Link>, Failure> {
+        let (mut missing, mut batch, mut first) = (Vec::new(), Batch::default(), 0);
+        for (place, link) in links.iter().enumerate() {
+            batch.add(0, link.parent_key.clone(), Change::KEY_SHARE);
+            if batch.is_full(self.batch_rows()) || place + 1 == links.len() {
+                let answers = (self.send(&link.reference.parent, mem::take(&mut batch))).await?;
+                let asked = links[mem::replace(&mut first, place + 1)..].iter();
+                let unmatched = asked.zip(answers).filter(|it| it.1 == Written::Unmatched);
+                missing.extend(unmatched.map(|(link, _)| link.clone()));
+            }
+        }
+        Ok(missing)
+    }
+
+    async fn refuse_children(&self, links: &[Link]) -> Result<(), Failure> {
+        let broken = self.with_child(links).await?;
+        broken.map_or(Ok(()), |link| Err(link.violation().into()))
+    }
+
+    /// One of `links`, which are of one foreign key, that a child refers to.
+    async fn with_child<'l>(&self, links: &'l [Link]) -> Result<Option<&'l Link>, Failure> {
+        for links in links.chunks(MAX_PARENTS) {
+            let (query, annex) = plan::lone_query(&plan::any_child(links), &self.run.catalog)?;
+            if let Some([Value::Integer(place)]) = self.first_row(&query, annex).await?.as_deref() {
+                return Ok(links.get(*place as usize));
+            }
+        }
+        Ok(None)
+    }
+
+    async fn first_row(&self, query: &Node, annex: Annex) -> Result<Option<Row>, Failure> {
+        let run = self.run_inside(annex).await;
+        let mut txn = self.txn().await;
+        let inner = Context::new(self.executor, self.caller, &run, &mut txn);
+        let rows = Stream::open(query, &run.parameters).take(&inner, 1).await?;
+        Ok(rows.and_then(|mut rows| rows.pop()))
+    }
+
+    /// For a statement that sees all that this one has written.
+    async fn run_inside(&self, annex: Annex) -> Run {
+        Run::new(&Rc::new(annex), &Parameters::default(), *self.txn().await)
+    }
+}
+
+/// For a write that returns nothing.
+struct NoRows;
+
+impl RowSink for NoRows {
+    fn columns(&mut self, _: &[ResultColumn]) {}
+
+    async fn rows(&mut self, _: Vec<Row>) -> Result<(), SqlError> {
+        Ok(())
+    }
+
+    fn notice(&mut self, _: String) {}
+}

@@ -1,0 +1,275 @@
+//! INSERT ... ON CONFLICT.
+//!
+//! Each row tries to *claim* its key in each arbiter: the shard waits for whoever is writing that
+//! key, then inserts or tells what is there. A row that wins every claim is inserted. Any other
+//! gives back what it won, and does nothing, or locks and updates the row in its way. If that has
+//! gone by the time it is locked, the row tries again.
+
+use std::mem;
+
+use base::{HashSet, Key};
+use bind::Resolution;
+use bytes::Bytes;
+use plan::{Batch, NewRow, Upsert};
+use schema::Index;
+use txn::{Aim, Change, Mode, TxnError, Written};
+use value::{SqlError, SqlState};
+
+use super::Writer;
+use crate::execute::Row;
+use crate::{Failure, RowSink};
+
+/// How often in a row the rows in the way may all vanish before they can be locked.
+const MAX_RACES: usize = 100;
+/// The rows that are proposed together must fit in a frame.
+const MAX_PROPOSED_BYTES: usize = 1 << 20;
+
+struct Proposal<'a> {
+    /// Among those of its batch.
+    place: usize,
+    row: NewRow,
+    claimed: Vec<Key>,
+    obstacle: Option<Obstacle<'a>>,
+}
+
+struct Obstacle<'a> {
+    arbiter: Option<&'a Index>,
+    key: Key,
+    /// What is at the key, unless this statement has put it there and holds it back.
+    found: Option<Bytes>,
+}
+
+/// The rows that were written, each with the place of its proposal.
+type Outcomes = Vec<(usize, Row)>;
+
+impl<S: RowSink> Writer<'_, '_, S> {
+    pub(super) async fn upsert(&mut self, upsert: &Upsert, rows: Vec<Row>) -> Result<(), Failure> {
+        let (mut proposals, mut bytes) = (Vec::new(), 0);
+        for (place, values) in rows.into_iter().enumerate() {
+            let row = self.write.target.admit(values)?;
+            bytes += row.encoded.len();
+            proposals.push(Proposal {
+                place,
+                row,
+                claimed: Vec::new(),
+                obstacle: None,
+            });
+            if bytes >= MAX_PROPOSED_BYTES {
+                self.propose(upsert, mem::take(&mut proposals)).await?;
+                bytes = 0;
+            }
+        }
+        self.propose(upsert, proposals).await
+    }
+
+    async fn propose<'u>(
+        &mut self,
+        upsert: &'u Upsert,
+        mut proposals: Vec<Proposal<'u>>,
+    ) -> Result<(), Failure> {
+        let (mut outcomes, mut races) = (Outcomes::new(), 0);
+        while let Some(first) = proposals.first() {
+            if races > MAX_RACES {
+                let conflict = TxnError::Conflict(first.row.key.clone());
+                return Err(self.cx.failure_in(self.table(), conflict));
+            }
+            let tried = proposals.len();
+            proposals = self.try_once(upsert, proposals, &mut outcomes).await?;
+            races = if proposals.len() < tried {
+                0
+            } else {
+                races + 1
+            };
+        }
+        outcomes.sort_by_key(|(place, _)| *place);
+        outcomes.into_iter().for_each(|(_, row)| self.count(row));
+        self.send_effects().await
+    }
+
+    /// Returns those that must try again.
+    async fn try_once<'u>(
+        &mut self,
+        upsert: &'u Upsert,
+        mut proposals: Vec<Proposal<'u>>,
+        outcomes: &mut Outcomes,
+    ) -> Result<Vec<Proposal<'u>>, Failure> {
+        for arbiter in &upsert.arbiters {
+            self.claim(upsert, arbiter.as_ref(), &mut proposals).await?;
+        }
+        let given_back = self.give_back(&mut proposals).await?;
+        let (mut again, mut obstructed) = (Vec::new(), Vec::new());
+        for proposal in proposals {
+            match &proposal.obstacle {
+                None => outcomes.push(self.accept(upsert, proposal)?),
+                Some(obstacle) if given_back.contains(&obstacle.key) => again.push(proposal),
+                Some(_) => obstructed.push(proposal),
+            }
+            if self.is_full() {
+                self.send_all().await?;
+            }
+        }
+        if let Some(resolution) = &upsert.resolution {
+            let met = self.lock_obstacles(obstructed, &mut again).await?;
+            self.resolve(resolution, met, outcomes).await?;
+        }
+        // Arrivals too, since the next proposals must meet them.
+        self.send_all().await?;
+        again.iter_mut().for_each(|it| it.obstacle = None);
+        again.sort_by_key(|proposal| proposal.place);
+        Ok(again)
+    }
+
+    async fn claim<'u>(
+        &self,
+        upsert: &Upsert,
+        arbiter: Option<&'u Index>,
+        proposals: &mut [Proposal<'u>],
+    ) -> Result<(), Failure> {
+        let is_to_lock = arbiter.is_none() && upsert.resolution.is_some();
+        let mode = is_to_lock.then_some(Mode::NoKeyUpdate);
+        let (mut batch, mut claimants) = (Batch::default(), Vec::new());
+        let obstacle = |key, found| Obstacle {
+            arbiter,
+            key,
+            found,
+        };
+        for proposal in proposals.iter_mut().filter(|it| it.obstacle.is_none()) {
+            let Some((key, row)) = Upsert::claim(self.table(), arbiter, &proposal.row)? else {
+                continue;
+            };
+            if self.holds_back() && self.cx.has_touched(&key) {
+                proposal.obstacle = Some(obstacle(key, None));
+                continue;
+            }
+            batch.add(0, key.clone(), Change::InsertOrFind(row, mode));
+            claimants.push((proposal, key));
+        }
+        let answers = self.cx.send(self.table(), batch).await?;
+        for ((proposal, key), answer) in claimants.into_iter().zip(answers) {
+            match answer {
+                Written::Existing(found) => proposal.obstacle = Some(obstacle(key, Some(found))),
+                _ => proposal.claimed.push(key),
+            }
+        }
+        Ok(())
+    }
+
+    /// Empties the keys that were won in vain, and returns them. A statement that holds its changes
+    /// back empties the others too, and keeps just their locks.
+    async fn give_back(&self, proposals: &mut [Proposal<'_>]) -> Result<HashSet<Key>, Failure> {
+        let (mut batch, mut in_vain) = (Batch::default(), HashSet::default());
+        for proposal in proposals {
+            let has_lost = proposal.obstacle.is_some();
+            if !(has_lost || self.holds_back()) {
+                continue;
+            }
+            for key in proposal.claimed.drain(..) {
+                batch.add(0, key.clone(), Change::Put(None));
+                match has_lost {
+                    true => in_vain.insert(key),
+                    false => self.cx.touch(&key)?,
+                };
+            }
+        }
+        self.cx.send(self.table(), batch).await?;
+        Ok(in_vain)
+    }
+
+    fn accept(&mut self, upsert: &Upsert, winner: Proposal<'_>) -> Result<(usize, Row), SqlError> {
+        if upsert.resolution.is_some() || self.write.overlap.is_written {
+            self.cx.touch(&winner.row.key)?;
+        }
+        let (target, batch) = (&self.write.target, &mut self.effects.batch);
+        let row = target.insert(winner.row, &winner.claimed, batch)?;
+        Ok((winner.place, row))
+    }
+
+    /// For each proposal, the row in its way followed by its own. If that row has left the key by the
+    /// time it is locked, the proposal goes to `again` instead.
+    async fn lock_obstacles<'u>(
+        &self,
+        obstructed: Vec<Proposal<'u>>,
+        again: &mut Vec<Proposal<'u>>,
+    ) -> Result<Outcomes, Failure> {
+        let (table, mut batch) = (self.table(), Batch::default());
+        for obstacle in obstructed.iter().flat_map(|it| &it.obstacle) {
+            let found = obstacle.found.as_ref().ok_or_else(affected_twice)?;
+            let owner = obstacle.arbiter.map(|index| table.owner_of(index, found));
+            let owner = owner.transpose()?;
+            if self.cx.has_touched(owner.as_ref().unwrap_or(&obstacle.key)) {
+                return Err(affected_twice().into());
+            }
+            if let Some(owner) = owner {
+                batch.add(0, owner, Change::lock(Mode::NoKeyUpdate, Aim::Row));
+            }
+        }
+        let mut locked = self.cx.send(table, batch).await?.into_iter();
+        let mut met = Outcomes::new();
+        for mut proposal in obstructed {
+            let obstacle = proposal.obstacle.take().expect("it is obstructed");
+            let row = match obstacle.arbiter {
+                None => obstacle.found,
+                Some(_) => locked.next().and_then(|it| it.row().cloned()),
+            };
+            let mut row = row.map(|row| table.decode(&row)).transpose()?;
+            if let (Some(index), Some(values)) = (obstacle.arbiter, &row)
+                && (table.entry(index, values)?).is_none_or(|entry| entry.key != obstacle.key)
+                && !base::planted!("update-a-row-that-left-the-key")
+            {
+                row = None;
+            }
+            match row {
+                Some(row) => met.push((proposal.place, [row, proposal.row.values].concat())),
+                None => {
+                    base::rare!("sql: the row in an upsert's way goes before it is locked");
+                    again.push(proposal);
+                }
+            }
+        }
+        Ok(met)
+    }
+
+    async fn resolve(
+        &mut self,
+        resolution: &Resolution,
+        met: Outcomes,
+        outcomes: &mut Outcomes,
+    ) -> Result<(), Failure> {
+        let (cx, (places, pairs)): (_, (Vec<_>, Vec<_>)) = (self.cx, met.into_iter().unzip());
+        let passes = match &resolution.filter {
+            Some(filter) => cx.test(filter, &pairs, self.parameters).await?,
+            None => vec![true; pairs.len()],
+        };
+        let (mut chosen_places, mut chosen) = (Vec::new(), Vec::new());
+        for ((place, pair), passes) in places.into_iter().zip(pairs).zip(passes) {
+            let key = self.table().key_of(&pair);
+            if cx.has_touched(&key) {
+                return Err(affected_twice().into());
+            }
+            if passes {
+                cx.touch(&key)?;
+                chosen_places.push(place);
+                chosen.push(pair);
+            }
+        }
+        let values = (cx.evaluate(&resolution.values, &chosen, self.parameters)).await?;
+        for ((place, pair), values) in chosen_places.into_iter().zip(chosen).zip(values) {
+            let old = &pair[..self.table().columns.len()];
+            let new = self.update(old, &resolution.columns, values)?;
+            cx.touch(&self.table().key_of(&new))?;
+            outcomes.push((place, new));
+            if self.is_full() {
+                self.send_all().await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn affected_twice() -> SqlError {
+    let message = "ON CONFLICT DO UPDATE command cannot affect row a second time";
+    SqlError::new(SqlState::CARDINALITY_VIOLATION, message).with_hint(
+        "Ensure that no rows proposed for insertion within the same command have duplicate \
+         constrained values.",
+    )
+}

@@ -143,6 +143,8 @@ pub struct Lock {
     /// WHERE and the conditions of inner joins. It held for each input row, and must still hold
     /// once newer versions of the locked rows have been put in their places.
     pub recheck: Option<Expr>,
+    /// Whether the statement has said in what order to lock, by sorting the input.
+    pub is_ordered: bool,
 }
 
 #[derive(Clone, Debug)]

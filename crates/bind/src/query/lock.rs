@@ -19,6 +19,7 @@ pub struct Locks {
 impl Locks {
     pub fn over(self, input: Relation) -> Relation {
         Relation::Lock(Box::new(Lock {
+            is_ordered: matches!(input, Relation::Sort { .. }),
             input,
             targets: self.targets,
             recheck: self.recheck,

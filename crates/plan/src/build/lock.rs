@@ -7,7 +7,7 @@ use value::{Expr, Output};
 use super::estimate::KEY_COST;
 use super::{Built, Demand};
 use crate::expr::{Id, Ids, all_of, columns_of, place, place_of};
-use crate::tree::{self, Tree};
+use crate::tree;
 use crate::{Lock, LockTarget, Operator, Planner, Read};
 
 impl Planner {
@@ -77,7 +77,7 @@ impl Planner {
             targets: lock.targets.iter().map(placed).collect(),
             width: layout.len(),
             recheck: all_of(recheck.iter().map(|it| place(it, &layout)).collect()),
-            is_ordered: matches!(*lock.input, Tree::Sort { .. }),
+            is_ordered: lock.is_ordered,
         };
         self.built(operator, layout, input.estimate.costing(KEY_COST))
     }

@@ -305,6 +305,7 @@ impl Planner {
                 input,
                 targets: lock.targets.iter().map(with_columns).collect(),
                 recheck: shaped.name_conditions(&lock.recheck),
+                is_ordered: lock.is_ordered,
             })
         }))
     }

@@ -143,6 +143,7 @@ pub struct Lock {
     /// Each with the ids of its table's columns.
     pub targets: Vec<(LockTarget, Vec<Id>)>,
     pub recheck: Vec<Expr>,
+    pub is_ordered: bool,
 }
 
 /// One key of an order.

@@ -110,7 +110,7 @@ impl Planner {
 
     fn rewrite(&mut self, changing: Changing<'_>) -> Planned<Rewrite> {
         let (table, may_repeat) = (&changing.target.table, changing.is_joined());
-        let Choice { rows, filter } = changing.choice;
+        let rows = changing.chosen();
         let is_wanted = |column: usize| {
             let mut returning = changing.returning.into_iter().flatten();
             column < table.columns.len() || returning.any(|it| reads(it, column))
@@ -122,7 +122,7 @@ impl Planner {
         let assignments = changing.assignments.iter().flatten();
         let outputs = passed.chain(assignments.map(|it| it.value.clone()));
         let lock = Lock {
-            input: rows.filter(filter.clone()),
+            input: rows,
             targets: vec![LockTarget {
                 table: table.clone(),
                 first_column: 0,
@@ -133,7 +133,8 @@ impl Planner {
                 },
                 wait: LockWait::Wait,
             }],
-            recheck: filter,
+            recheck: changing.choice.filter,
+            is_ordered: false,
         };
         let columns = |all: &Vec<Assignment>| all.iter().map(|it| it.column).collect();
         Ok(Rewrite {
@@ -160,17 +161,21 @@ impl Changing<'_> {
             || self.choice.filter.iter().any(has_subquery)
     }
 
-    /// In order, so that two statements lock the rows of a shard in the same order.
-    fn keys(&self) -> Relation {
-        let (Choice { rows, filter }, key) = (&self.choice, &self.target.table.key);
+    /// Those of one table come in order, so that two statements lock a shard's rows in the same one.
+    fn chosen(&self) -> Relation {
+        let Choice { rows, filter } = &self.choice;
         let ascending = |&column| SortKey {
             column,
             direction: Direction::Ascending,
             nulls: Nulls::Last,
         };
-        let chosen = rows.clone().filter(filter.clone());
-        (chosen.sort(key.iter().map(ascending).collect()))
-            .project(key.iter().copied().map(Expr::Column).collect())
+        let key = self.target.table.key.iter().filter(|_| !self.is_joined());
+        (rows.clone().filter(filter.clone())).sort(key.map(ascending).collect())
+    }
+
+    fn keys(&self) -> Relation {
+        let key = self.target.table.key.iter().copied().map(Expr::Column);
+        self.chosen().project(key.collect())
     }
 
     fn echo(&self) -> Echo {

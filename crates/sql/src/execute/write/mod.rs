@@ -51,6 +51,9 @@ impl Context<'_> {
             // Boxed, so that a write to named keys stays a small future.
             Method::Rewrite(rewrite) => Box::pin(writer.rewrite(rewrite)).await?,
         }
+        if !writer.effects.arrivals.is_empty() {
+            self.retain(writer.effects.arrivals.size_bytes())?;
+        }
         writer.send_all().await?;
         Ok((write.tag)(writer.count))
     }

@@ -256,6 +256,7 @@ impl Reader {
         let (digits, fraction) = split_digits(text);
         let is_blank = self.year.or(self.month).or(self.day).is_none();
         match digits.len() {
+            _ if matches!(self.special, Some(Special::Exactly(_))) => Err(Flaw::Syntax),
             _ if self.knows_day() => self.packed_time(text),
             // `1999.008`
             _ if !fraction.is_empty() && is_blank => self.whole_day(text),

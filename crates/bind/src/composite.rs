@@ -177,6 +177,10 @@ impl Scope<'_> {
             Type::Jsonb | Type::Array(_) => column.ty.scalar(),
             ty => return Err(not_subscriptable(ty)),
         };
+        if whole.depth() >= Expr::MAX_DEPTH {
+            let message = format!("column \"{}\" is assigned too many elements", column.name);
+            return Err(SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, message));
+        }
         let part = self.bind(part)?;
         let mut operands = vec![
             whole,

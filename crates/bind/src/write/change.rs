@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use schema::{Column, Identity, Source, Table};
 use syntax::ast::{self, Expression, FromItem, TableReference};
-use value::{Assignment, Expr, Type};
+use value::{Assignment, Expr, Operation, Type};
 
 use super::insert::generated_always;
 use super::{Choice, Described, WriteKind};
@@ -60,6 +60,25 @@ impl Scope<'_> {
                         check_updatable(column)?;
                     }
                     assignments.push(assignment(table, position, self.assigned(value, column)?));
+                }
+                ast::Assignment::Element(name, subscripts, part) => {
+                    // Assignments to elements of one column build on one another.
+                    let position = target_column(table, name)?;
+                    let builds = |it: &Assignment| {
+                        it.column == position
+                            && matches!(it.value, Expr::Apply(Operation::Store(_), _))
+                    };
+                    let whole = match assignments.iter().position(builds) {
+                        Some(earlier) => assignments.remove(earlier).value,
+                        None => Expr::Column(unassigned(table, name, &assignments)?),
+                    };
+                    let column = &table.columns[position];
+                    check_updatable(column)?;
+                    assignments.push(assignment(
+                        table,
+                        position,
+                        self.store(column, whole, subscripts, part)?,
+                    ));
                 }
                 ast::Assignment::Row(names, query) => {
                     let values = self.row_subquery(query)?;

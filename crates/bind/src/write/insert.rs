@@ -130,7 +130,10 @@ impl Scope<'_> {
             }
             let value = self.finish_input(Expr::Column(sent.len()), column.ty)?;
             filled.push((target, self.assign(Typed::new(value, column.ty), column)?));
-            sent.push(ResultColumn::new(&column.name, column.ty));
+            sent.push(ResultColumn {
+                modifier: column.modifier,
+                ..ResultColumn::new(&column.name, column.ty)
+            });
         }
         let completion = complete(&table, filled);
         Ok(Load {

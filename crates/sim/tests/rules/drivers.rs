@@ -185,3 +185,28 @@ fn a_statement_that_is_only_parsed_finds_its_table_dropped() {
         assert_eq!(db.parse_only(sql).await.unwrap_err().state(), Some("42P01"));
     });
 }
+
+#[test]
+fn an_insert_that_is_stamped_with_the_time_runs_blind() {
+    tell(async |cluster, db| {
+        let columns = "id int PRIMARY KEY, at timestamptz DEFAULT now(), day date";
+        db.execute(&format!("CREATE TABLE t ({columns})"))
+            .await
+            .unwrap();
+        let mut ids = 0..;
+        let mut insert = || {
+            Request::new(
+                "INSERT INTO t (id, day) VALUES ($1, CURRENT_DATE)",
+                [ids.next().unwrap()],
+            )
+        };
+        for protocol in PROTOCOLS {
+            // The first run makes the plan.
+            db.send(&[insert()], protocol).await.last().unwrap();
+            let work = async { db.send(&[insert()], protocol).await.last().unwrap() };
+            let sent = sent_during(cluster, work).await;
+            assert_eq!(count(&sent, Method::Fused), 1, "{protocol:?}");
+            assert_eq!(count(&sent, Method::Write), 0, "{protocol:?}");
+        }
+    });
+}

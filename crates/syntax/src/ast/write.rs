@@ -1,6 +1,6 @@
 //! INSERT, UPDATE, DELETE and SET CONSTRAINTS as they were written.
 
-use super::{Expression, FromItem, Output, QualifiedName, Query, TableReference, With};
+use super::{Expression, FromItem, Output, QualifiedName, Query, Subscript, TableReference, With};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Insert {
@@ -64,6 +64,8 @@ pub struct Update {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Assignment {
     Column(String, Expression),
+    /// `a[1] = ..`, in an array or a jsonb.
+    Element(String, Vec<Subscript>, Expression),
     /// `(a, b) = (SELECT ..)`.
     Row(Vec<String>, Box<Query>),
 }

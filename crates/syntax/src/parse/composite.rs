@@ -54,7 +54,7 @@ pub fn indirection(pg::AIndirection { arg, indirection }: pg::AIndirection) -> P
     Ok(subscripted(value, subscripts))
 }
 
-fn subscript(
+pub fn subscript(
     pg::AIndices {
         is_slice,
         lidx,

@@ -173,7 +173,13 @@ pub fn update(statement: pg::UpdateStmt) -> Parsed<Update> {
 fn assignments(items: Vec<pg::Node>) -> Parsed<Vec<Assignment>> {
     let (mut assignments, mut columns) = (Vec::new(), Vec::new());
     for item in items {
-        let (column, value) = target(node::open(item)?)?;
+        let (column, value) = match node::open(item)? {
+            NodeEnum::ResTarget(item) if !item.indirection.is_empty() => {
+                assignments.push(assign_element(*item)?);
+                continue;
+            }
+            item => target(item)?,
+        };
         let part = match node::required(value)? {
             NodeEnum::MultiAssignRef(part) => part,
             value => {
@@ -193,6 +199,15 @@ fn assignments(items: Vec<pg::Node>) -> Parsed<Vec<Assignment>> {
         }
     }
     Ok(assignments)
+}
+
+fn assign_element(item: pg::ResTarget) -> Parsed<Assignment> {
+    let subscripts = node::each(item.indirection, |step| match step {
+        NodeEnum::AIndices(indices) => super::composite::subscript(*indices),
+        _ => Err(SqlError::unsupported("assignment to a field of a column")),
+    })?;
+    let value = expression(node::required(item.val)?)?;
+    Ok(Assignment::Element(item.name, subscripts, value))
 }
 
 fn assign_row(columns: Vec<String>, source: NodeEnum) -> Parsed<Vec<Assignment>> {

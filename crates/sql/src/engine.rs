@@ -2,11 +2,12 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::slice::from_ref;
 use std::sync::Arc;
 
 use base::{Host, Timestamp};
 use txn::{Blind, Coordinator, Transaction};
-use value::{SqlError, SqlState, Type, Value, wire};
+use value::{Array, SqlError, SqlState, Type, Value, wire};
 
 use crate::catalog::{Catalogs, Table, shared_epoch};
 use crate::execute::{Executor, HeldRows, Reading, Run, Services};
@@ -354,10 +355,6 @@ fn parameters_for(plan: &Plan, invocation: Invocation<'_>) -> Option<Arc<[Value]
         Origin::Lifted(_) => {
             let style = invocation.caller.input_style();
             for (place, (literal, &ty)) in invocation.parameters.iter().zip(types).enumerate() {
-                // A label that is not there must be refused, even if no row is ever compared with it.
-                if ty.needs_catalog() {
-                    return None;
-                }
                 if let Value::Text(text) = literal
                     && ty != Type::Text
                 {
@@ -366,8 +363,15 @@ fn parameters_for(plan: &Plan, invocation: Invocation<'_>) -> Option<Arc<[Value]
                     if ty == Type::Interval && is_bare() {
                         return None;
                     }
-                    Arc::make_mut(&mut parameters)[place] =
-                        wire::parse_in(ty, text, &style).ok()?;
+                    let value = wire::parse_in(ty, text, &style).ok()?;
+                    // A label that is not there is refused even if no row is compared with it.
+                    if let Type::Enum(oid) = ty.scalar() {
+                        let labels = plan.annex.catalog.enumeration(schema::Oid(oid))?;
+                        let names = value.as_array().map_or(from_ref(&value), Array::elements);
+                        let mut names = names.iter().filter_map(Value::as_text);
+                        names.try_for_each(|name| labels.label_named(name).map(drop))?;
+                    }
+                    Arc::make_mut(&mut parameters)[place] = value;
                 }
             }
             Some(parameters)

@@ -66,6 +66,8 @@ impl Stage {
             Self::Start if is_among(word, &VERBS) => Self::Head,
             Self::Start => Self::Tail,
             _ if is_among(word, &CLOSERS) => Self::Tail,
+            // DISTINCT ON may give positions too, in a subquery.
+            Self::Lifting if word.eq_ignore_ascii_case("distinct") => Self::Tail,
             Self::Head if is_among(word, &OPENERS) => Self::Lifting,
             stage => stage,
         }
@@ -207,6 +209,7 @@ mod tests {
             shapes("SELECT a + 1, 2 FROM t WHERE b > 3 GROUP BY a + 1, 2 ORDER BY 1, 2"),
             ["SELECT a + 1, 2 FROM t WHERE b > $1 GROUP BY a + 1, 2 ORDER BY 1, 2 [3]"]
         );
+        assert!(lift("SELECT a FROM t WHERE a IN (SELECT DISTINCT ON (1) b FROM u)").is_none());
         for value in ["-2147483648", "E'a'", "U&'a'", "bigint '1'", ".5"] {
             assert!(lift(&format!("DELETE FROM t WHERE a = {value}")).is_none());
         }

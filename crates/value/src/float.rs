@@ -108,18 +108,24 @@ where
         return out.write_str(&number.to_string().replace("inf", "Infinity"));
     };
     if (-4..sure_digits).contains(&shortest.exponent) {
+        // Of two that are as short and as near, PostgreSQL takes the even one.
+        if shortest.places() as i32 >= sure_digits {
+            let places = (shortest.places() as i32 - shortest.exponent) as usize;
+            let even = format!("{number:.places$}");
+            if even.parse().is_ok_and(|it: F| it == number) {
+                return out.write_str(&even);
+            }
+        }
         return write!(out, "{number}");
     }
-    let longer = (shortest.places()..=MAX_PLACES)
+    let mut candidates = (shortest.places()..=MAX_PLACES)
         .filter_map(|places| Decimal::read(&format!("{number:.places$e}")));
-    let mut candidates = [shortest.clone()].into_iter().chain(longer);
     let Decimal { mantissa, exponent } = candidates
         .find(|it| it.is_surely(number))
         .unwrap_or(shortest);
     write!(out, "{mantissa}e{exponent:+03}")
 }
 
-#[derive(Clone)]
 struct Decimal {
     mantissa: String,
     exponent: i32,

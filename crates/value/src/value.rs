@@ -134,7 +134,7 @@ impl Hash for Value {
                 number: integer, ..
             }) => integer.hash(hasher),
             Self::Text(text) => text.hash(hasher),
-            Self::Array(array) => array.elements().hash(hasher),
+            Self::Array(array) => (array.elements(), array.shape()).hash(hasher),
             Self::Record(record) => record.values().hash(hasher),
             _ => key::columns([self]).hash(hasher),
         }

@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 
-use super::{Extent, check_count};
+use super::{Extent, check_count, check_size};
 use crate::value::ordered_by;
 use crate::{SqlError, SqlState, Type, Value};
 
@@ -156,9 +156,14 @@ impl Array {
     pub fn map(
         &self,
         ty: Type,
-        convert: impl FnMut(&Value) -> Result<Value, SqlError>,
+        mut convert: impl FnMut(&Value) -> Result<Value, SqlError>,
     ) -> Result<Self, SqlError> {
-        let elements = self.elements.iter().map(convert);
+        let mut size_bytes = 0;
+        let elements = self.elements.iter().map(|element| {
+            let converted = convert(element)?;
+            size_bytes += converted.size_bytes();
+            check_size(size_bytes).map(|()| converted)
+        });
         Self::new(ty, &self.dimensions, elements.collect::<Result<_, _>>()?)
     }
 }

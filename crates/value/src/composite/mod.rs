@@ -13,7 +13,7 @@ use crate::{SqlError, SqlState, Value};
 
 const MAX_BYTES: usize = 64 << 20;
 /// How deep records and arrays may lie inside one another.
-pub(crate) const MAX_NESTING: usize = 64;
+pub(crate) const MAX_NESTING: usize = 16;
 
 /// How much a list of values holds, and how deep.
 #[derive(Clone, Copy, Debug)]
@@ -34,8 +34,9 @@ impl Extent {
             let message = format!("a value is nested more than {MAX_NESTING} deep");
             return Err(SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, message));
         }
-        let size_bytes = values.iter().map(Value::size_bytes).sum();
-        check_size(size_bytes)?;
+        let size_bytes = values.iter().map(Value::size_bytes).sum::<usize>();
+        // As text, each level doubles the quotes of those inside it.
+        check_size(size_bytes << depth.saturating_sub(2))?;
         Ok(Self { size_bytes, depth })
     }
 }

@@ -9,7 +9,12 @@ use super::{cast, style, subscript};
 use crate::json::Jsonb;
 use crate::signature::Coercion;
 use crate::time::Style;
-use crate::{Array, Columns, Comparison, Expr, Operation, Record, SqlError, Test, Type, Value};
+use crate::{
+    Array, Columns, Comparison, Expr, Operation, Record, SqlError, SqlState, Test, Type, Value,
+};
+
+/// The most that the operands of one operation may hold together.
+const MAX_OPERAND_BYTES: usize = 512 << 20;
 
 impl Expr {
     #[inline]
@@ -77,8 +82,17 @@ impl<R: Columns + ?Sized> Scope<'_, R> {
     #[inline(never)]
     fn apply_eagerly(&self, operation: Operation, operands: &[Expr]) -> Result<Value, SqlError> {
         let mut values = SmallVec::<[_; 3]>::new();
+        let mut size_bytes = 0;
         for operand in operands {
-            values.push(self.value(operand)?);
+            let value = self.value(operand)?;
+            size_bytes += value.size_bytes();
+            if size_bytes > MAX_OPERAND_BYTES {
+                return Err(SqlError::new(
+                    SqlState::OUT_OF_MEMORY,
+                    "an expression's operands are too large",
+                ));
+            }
+            values.push(value);
         }
         match operation {
             Operation::Service(_) | Operation::Subquery(_) => self.row.ask(operation, &values),

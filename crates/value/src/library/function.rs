@@ -86,7 +86,6 @@ impl Function {
     /// Calls a function that [returns a set](Self::returns_set).
     pub fn rows(self, returns: Type, operands: &[Value]) -> Answer<Rows> {
         match self.body() {
-            Body::Rows(_) if operands.iter().any(Value::is_null) => Ok(Box::new([].into_iter())),
             Body::Rows(body) => body(&self.arguments(returns, operands)?),
             _ => Err(SqlError::ill_typed()),
         }

@@ -122,6 +122,19 @@ impl Library {
         declaration: &str,
         body: impl Fn(&Arguments<'_>) -> Answer<I> + Send + Sync + 'static,
     ) {
+        let body = move |it: &Arguments<'_>| match it.iter().any(Value::is_null) {
+            true => Ok(None),
+            false => body(it).map(Some),
+        };
+        self.lenient_rows(declaration, move |it| Ok(body(it)?.into_iter().flatten()));
+    }
+
+    /// A function that returns a set, and is called with nulls too.
+    pub fn lenient_rows<I: IntoIterator<Item = Answer<Vec<Value>>> + 'static>(
+        &mut self,
+        declaration: &str,
+        body: impl Fn(&Arguments<'_>) -> Answer<I> + Send + Sync + 'static,
+    ) {
         let body = move |it: &Arguments<'_>| Ok(Box::new(body(it)?.into_iter()) as Rows);
         self.add(declaration, &Body::Rows(Arc::new(body)));
     }

@@ -42,8 +42,10 @@ pub(super) fn define(library: &mut Library) {
             if is_reversed { lower + upper - it } else { it }
         })))
     });
-    library.rows("string_to_table(text, text, text?) -> text", |a| {
-        Ok(singly(arrays::split(a)?))
+    library.lenient_rows("string_to_table(text, text, text?) -> text", |a| {
+        Ok(singly(
+            a.optional(0, |a, _| arrays::split(a))?.unwrap_or_default(),
+        ))
     });
 }
 

@@ -1,10 +1,14 @@
 //! Rows and keys. The bytes spelled out here are on disks: a change to them loses data.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::{Bound, RangeBounds};
+use std::slice::from_ref;
 
-use base::{Slot, TableId};
+use base::{Slot, TableId, codec};
 use proptest::prelude::*;
-use value::{Columns, Value, key, row};
+use value::time::Style;
+use value::wire::{self, Format};
+use value::{Columns, Label, Type, Value, key, row};
 
 use crate::numeric;
 
@@ -68,6 +72,137 @@ fn a_null_bound_admits_no_row() {
     let null = Bound::Included(&Value::Null);
     assert!(key::span(TABLE, &[], null, Bound::Unbounded).is_empty());
     assert!(key::span(TABLE, &[], Bound::Unbounded, null).is_empty());
+}
+
+/// For each type, texts of its values in their order. Those in one list are equal.
+const LADDERS: &[(&str, &[&[&str]])] = &[
+    (
+        "float8",
+        &[
+            &["-inf"],
+            &["-1e300"],
+            &["-1e-300"],
+            &["0", "-0"],
+            &["0.1"],
+            &["inf"],
+            &["NaN", "-NaN"],
+        ],
+    ),
+    ("float4", &[&["-1.5"], &["0", "-0"], &["1e-40"], &["NaN"]]),
+    ("bpchar", &[&["", " "], &["a", "a  "], &["a b"], &["b"]]),
+    (
+        "bytea",
+        &[
+            &[""],
+            &["\\x00"],
+            &["\\x0000"],
+            &["\\x0001"],
+            &["\\x01"],
+            &["\\x02"],
+            &["\\xff"],
+        ],
+    ),
+    (
+        "uuid",
+        &[
+            &["00000000-0000-0000-0000-0000000000ff"],
+            &["ff000000000000000000000000000000"],
+        ],
+    ),
+    (
+        "_numeric",
+        &[
+            &["{}"],
+            &["[0:0]={1}"],
+            &["{1}", "{1.0}"],
+            &["{1,2}"],
+            &["{{1,2}}"],
+            &["{{1},{2}}"],
+            &["{1,NULL}"],
+            &["{2}"],
+            &["{NULL}"],
+        ],
+    ),
+    ("_text", &[&["{\"\"}"], &["{a}"], &["{a,\"\"}"], &["{ab}"]]),
+];
+
+#[test]
+fn keys_and_hashes_agree_with_the_order_of_every_type() {
+    let hash = |value: &Value| BuildHasherDefault::<DefaultHasher>::default().hash_one(value);
+    for (name, ladder) in LADDERS {
+        let ty = Type::from_catalog_name(name).unwrap();
+        let rungs = ladder.iter().enumerate();
+        let values = rungs.flat_map(|(rank, texts)| {
+            texts
+                .iter()
+                .map(move |it| (rank, wire::parse(ty, it).unwrap()))
+        });
+        let values: Vec<_> = values.collect();
+        // A column that follows must not upset the order.
+        let key = |value: &Value| key::encode(TABLE, [value, &Value::Null]);
+        for (rank, value) in &values {
+            for (other_rank, other) in &values {
+                assert_eq!(
+                    value.cmp(other),
+                    rank.cmp(other_rank),
+                    "{value} and {other}"
+                );
+                assert_eq!(
+                    key(value).cmp(&key(other)),
+                    rank.cmp(other_rank),
+                    "{value} and {other}"
+                );
+                assert_eq!(
+                    hash(value) == hash(other),
+                    rank == other_rank,
+                    "{value} and {other}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn every_type_comes_back_from_a_row_a_message_and_a_client_as_it_went() {
+    for (name, ladder) in LADDERS {
+        let (ty, style) = (Type::from_catalog_name(name).unwrap(), Style::default());
+        for text in ladder.concat() {
+            let value = wire::parse(ty, text).unwrap();
+            let mut returned = row::decode(&row::encode(from_ref(&value))).unwrap();
+            returned.push(codec::decode(&codec::encode(&value)).unwrap());
+            for format in [Format::Text, Format::Binary] {
+                let mut bytes = Vec::new();
+                wire::write(&value, ty, format, &style, &mut bytes);
+                returned.push(wire::read(ty, format, &bytes, &style).unwrap());
+            }
+            assert!(
+                returned
+                    .iter()
+                    .all(|it| it.to_string() == value.to_string()),
+                "{returned:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn an_enum_sorts_by_its_ranks_and_a_key_remembers_its_label() {
+    let label = |number, name: &str| {
+        [Value::Label(Label {
+            number,
+            name: name.into(),
+        })]
+    };
+    let [low, high] = [label(1, "low"), label(2, "high")].map(|it| key::encode(TABLE, &it));
+    assert!(low < high);
+    assert_eq!(key::decode(&high).unwrap()[0].to_string(), "high");
+}
+
+#[test]
+fn a_range_leaves_out_the_nulls_that_follow_it() {
+    let null = key::encode(TABLE, &[Value::Null]);
+    let from = |lower| key::span(TABLE, &[], lower, Bound::Unbounded).contains(null.as_bytes());
+    assert!(from(Bound::Unbounded) && !from(Bound::Included(&Value::Integer(1))));
 }
 
 /// Three values of one type, often close to each other.

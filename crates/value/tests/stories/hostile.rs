@@ -2,9 +2,10 @@
 
 use base::{Key, Slot, TableId, codec};
 use proptest::prelude::*;
+use value::signature::{self, Pattern};
 use value::time::Style;
 use value::wire::{self, Format};
-use value::{Expr, Merger, Operation, Selector, SqlState, Type, Value, key, row};
+use value::{Expr, Field, Function, Merger, Operation, Selector, SqlState, Type, Value, key, row};
 
 use crate::{BALANCE, OWNER, account, audit, constant, credit, numeric};
 
@@ -63,6 +64,95 @@ fn every_operation_survives_every_kind_of_operand() {
             let _ = Expr::Apply(operation, operands.clone()).evaluate_alone(&[]);
         }
     }
+}
+
+/// Awkward values that a parameter might be given.
+fn extremes(pattern: Pattern) -> Vec<Value> {
+    let texts = [
+        "",
+        "é%\\",
+        "0",
+        "-1",
+        "2147483647",
+        "-2147483648",
+        "-9223372036854775808",
+        "1e-40",
+        "NaN",
+        "-Infinity",
+        "t",
+        "{}",
+        "{-1,NULL}",
+        "[2147483645:2147483645][1:2]={{1,2}}",
+        "2000-01-01",
+    ];
+    let types = match pattern {
+        Pattern::Exactly(ty) => vec![ty],
+        _ => vec![Type::BigInt, Type::BigInt.array().unwrap()],
+    };
+    let values = types
+        .into_iter()
+        .flat_map(|ty| texts.map(|text| wire::parse(ty, text)));
+    values.flatten().chain([Value::Null]).collect()
+}
+
+#[test]
+fn every_function_survives_awkward_arguments() {
+    const TRIES: usize = 150;
+    let mut runner = proptest::test_runner::TestRunner::deterministic();
+    for function in Function::all() {
+        let declaration = function.declaration();
+        let choices: Vec<_> = declaration
+            .parameters
+            .iter()
+            .map(|it| extremes(it.pattern))
+            .collect();
+        let types: Vec<_> = (declaration.parameters.iter())
+            .map(|it| match it.pattern {
+                Pattern::Exactly(ty) => Some(ty),
+                Pattern::AnyArray | Pattern::AnyCompatibleArray => Type::BigInt.array(),
+                _ => Some(Type::BigInt),
+            })
+            .collect();
+        let Ok(signature) = signature::function(function.name(), &types) else {
+            continue;
+        };
+        let extra = signature
+            .extra
+            .iter()
+            .map(|it| it.evaluate_alone(&[]).unwrap_or("UTC".into()));
+        for _ in 0..TRIES {
+            let arguments = choices
+                .iter()
+                .map(|it| it[runner.rng().next_u32() as usize % it.len()].clone());
+            let operands: Vec<_> = arguments.chain(extra.clone()).collect();
+            if function.returns_set() {
+                _ = function
+                    .rows(signature.returns, &operands)
+                    .map(|rows| rows.take(3).count());
+            } else {
+                _ = Expr::Apply(
+                    signature.callee,
+                    operands.into_iter().map(Expr::Constant).collect(),
+                )
+                .evaluate_alone(&[]);
+            }
+        }
+    }
+}
+
+#[test]
+fn records_cannot_be_nested_until_their_text_is_huge() {
+    let wrap = |inner: Expr, _| Expr::record([(Field::unnamed(0, Type::Record), inner)]);
+    let nested = |depth, text: String| (0..depth).fold(constant(text), wrap).evaluate_alone(&[]);
+    assert!(nested(8, "\"".into()).is_ok());
+    assert_eq!(
+        nested(40, "\"".into()).unwrap_err().state,
+        SqlState::STATEMENT_TOO_COMPLEX
+    );
+    assert_eq!(
+        nested(12, "\"".repeat(1 << 20)).unwrap_err().state,
+        SqlState::PROGRAM_LIMIT_EXCEEDED
+    );
 }
 
 /// Mostly small bytes, which are the ones that mean something as tags and lengths.

@@ -16,7 +16,7 @@ use regex_automata::{Anchored, Input, MatchKind, meta};
 
 use super::translate::{Flags, Length, Translation, invalid, translate};
 use crate::composite::check_count;
-use crate::library::Answer;
+use crate::library::{Answer, check_size};
 use crate::{SqlError, SqlState};
 
 /// How many compiled patterns each thread keeps.
@@ -124,6 +124,14 @@ impl Matcher {
         let input = input.earliest(self.translation.length == Length::Shortest);
         machine.search(&mut cache.borrow_mut(), &input, &mut captures);
         let mut spans = captures.iter().map(|span| span.map(|it| it.range()));
+        check_size(
+            captures
+                .iter()
+                .skip(2)
+                .flatten()
+                .map(|span| span.len())
+                .sum(),
+        )?;
         Ok(spans.next().flatten().map(|whole| Groups {
             whole,
             parts: spans.collect(),

@@ -5,6 +5,7 @@ use std::rc::Rc;
 
 use base::TableId;
 use serde::{Deserialize, Serialize};
+use value::Type;
 
 use crate::{Database, Enum, Sequence, Setting, Table, View};
 
@@ -19,6 +20,20 @@ impl Oid {
     /// type of its arrays or of its rows.
     pub const STEP: u32 = 4;
     pub const PUBLIC_SCHEMA: Self = Self(2200);
+
+    /// The type that has this OID, if it is a type's. Whether there is such an enum is not checked.
+    pub fn as_type(self) -> Option<Type> {
+        match self
+            .0
+            .checked_sub(Self::FIRST_FREE.0)
+            .map(|it| it % Self::STEP)
+        {
+            None => Type::from_oid(self.0),
+            Some(0) => Some(Type::Enum(self.0)),
+            Some(1) => Type::Enum(self.0 - 1).array(),
+            Some(_) => None,
+        }
+    }
 }
 
 impl fmt::Display for Oid {

@@ -64,23 +64,29 @@ pub(crate) fn narrow(ty: Type, number: f64) -> Result<Value, SqlError> {
     if ty != Type::Real {
         return Ok(number.into());
     }
-    let narrowed = checked((number as f32).into(), number.is_infinite(), number == 0.0)?;
+    let narrowed = check_range((number as f32).into(), &[number])?;
     Ok(Value::Real(Float(narrowed)))
 }
 
-/// Refuses an infinity or a zero that is the mere result of rounding.
-pub(crate) fn checked(
-    number: f64,
-    may_be_infinite: bool,
-    may_be_zero: bool,
-) -> Result<f64, SqlError> {
-    let problem = match number {
-        _ if number.is_infinite() && !may_be_infinite => "overflow",
-        0.0 if !may_be_zero => "underflow",
-        _ => return Ok(number),
-    };
+/// Refuses an infinite `result` unless one of `operands` was infinite.
+pub(crate) fn check_overflow(result: f64, operands: &[f64]) -> Result<f64, SqlError> {
+    match result.is_infinite() && !operands.iter().any(|it| it.is_infinite()) {
+        true => Err(out_of_range("overflow")),
+        false => Ok(result),
+    }
+}
+
+/// Refuses that too, and a zero unless one of `operands` was zero or infinite.
+pub(crate) fn check_range(result: f64, operands: &[f64]) -> Result<f64, SqlError> {
+    match result == 0.0 && !operands.iter().any(|it| *it == 0.0 || it.is_infinite()) {
+        true => Err(out_of_range("underflow")),
+        false => check_overflow(result, operands),
+    }
+}
+
+fn out_of_range(problem: &str) -> SqlError {
     let message = format!("value out of range: {problem}");
-    Err(SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, message))
+    SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, message)
 }
 
 pub(crate) fn parse(ty: Type, text: &str) -> Result<Value, SqlError> {

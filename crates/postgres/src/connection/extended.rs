@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_lite::future::or;
+use schema::Oid;
 use sql::ast::Statement;
 use sql::{CommandTag, Described, Origin, Prepared, ResultColumn};
 use value::time::Style;
@@ -18,7 +19,6 @@ use crate::error::Error;
 use crate::wire::{Bare, Bind, Formats, Parse, Replies, Target, split_messages, violation};
 
 const UNKNOWN_OID: u32 = 705;
-const VARCHAR_OID: u32 = 1043;
 
 impl Connection<'_> {
     pub(super) async fn parse(&mut self, parse: &Parse<'_>) -> Result<(), Error> {
@@ -152,9 +152,8 @@ fn is_read_in_part(statement: &Described, row_limit: usize) -> bool {
 fn declared_type(oid: u32) -> Result<Option<Type>, SqlError> {
     match oid {
         0 | UNKNOWN_OID => Ok(None),
-        // Several drivers declare every string so.
-        VARCHAR_OID => Ok(Some(Type::Text)),
-        _ => Type::from_oid(oid)
+        _ => Oid(oid)
+            .as_type()
             .map(Some)
             .ok_or_else(|| SqlError::unsupported(format_args!("the type with OID {oid}"))),
     }

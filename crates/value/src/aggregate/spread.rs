@@ -87,8 +87,7 @@ impl Moments {
                     1.0 => (x * all - total).powi(2) / (all * *count),
                     _ => *count * n * (*sum / *count - x / n).powi(2) / all,
                 };
-                let was_infinite = sum.is_infinite() || x.is_infinite();
-                *squares = float::checked(*squares + xx + between, was_infinite, true)?;
+                *squares = float::check_overflow(*squares + xx + between, &[*sum, x])?;
                 (*count, *sum) = (all, total);
             }
             _ => return Err(SqlError::ill_typed()),

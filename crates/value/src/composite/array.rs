@@ -75,9 +75,8 @@ impl Array {
 
     /// Makes arrays of one shape the rows of an array with one dimension more.
     pub(crate) fn stack(ty: Type, rows: &[Value]) -> Result<Self, SqlError> {
-        let parts = |row| match row {
-            &Value::Array(ref array) => (array.dimensions(), array.elements()),
-            _ => (&[][..], &[][..]),
+        let parts = |row| {
+            Value::as_array(row).map_or((&[][..], &[][..]), |it| (it.dimensions(), it.elements()))
         };
         let inner = rows.first().map_or(&[][..], |row| parts(row).0);
         if rows.iter().any(|row| parts(row).0 != inner) {

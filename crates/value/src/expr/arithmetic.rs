@@ -79,21 +79,14 @@ impl Arithmetic {
     }
 
     fn on_floats(self, left: f64, right: f64) -> Result<f64, SqlError> {
-        let (result, may_be_zero) = match self {
-            Self::Add => (left + right, true),
-            Self::Subtract => (left - right, true),
-            Self::Multiply => (left * right, left == 0.0 || right == 0.0),
-            Self::Divide if right == 0.0 && !left.is_nan() => {
-                return Err(SqlError::division_by_zero());
-            }
-            Self::Divide => (left / right, left == 0.0 || right.is_infinite()),
-            _ => return Err(SqlError::ill_typed()),
-        };
-        float::checked(
-            result,
-            left.is_infinite() || right.is_infinite(),
-            may_be_zero,
-        )
+        match self {
+            Self::Add => float::check_overflow(left + right, &[left, right]),
+            Self::Subtract => float::check_overflow(left - right, &[left, right]),
+            Self::Multiply => float::check_range(left * right, &[left, right]),
+            Self::Divide if right == 0.0 && !left.is_nan() => Err(SqlError::division_by_zero()),
+            Self::Divide => float::check_range(left / right, &[left, right]),
+            _ => Err(SqlError::ill_typed()),
+        }
     }
 
     fn on_numerics(self, left: &Numeric, right: &Numeric) -> Result<Numeric, SqlError> {

@@ -114,11 +114,7 @@ fn define_powers(library: &mut Library) {
     });
     library.function("exp(float8) -> float8", |a| {
         let exponent = a.double(0)?;
-        float::checked(
-            pxfm::f_exp(exponent),
-            exponent.is_infinite(),
-            exponent.is_infinite(),
-        )
+        float::check_range(pxfm::f_exp(exponent), &[exponent])
     });
     library.function("ln(float8) -> float8", |a| logarithm(a, pxfm::f_log));
     library.function("log log10(float8) -> float8", |a| {
@@ -152,7 +148,7 @@ fn define_angles(library: &mut Library) {
     define("asinh", pxfm::f_asinh, -ANY, ANY);
     define("acosh", pxfm::f_acosh, 1.0, ANY);
     define("atanh", pxfm::f_atanh, -1.0, 1.0);
-    let scaled = |angle: f64, result| float::checked(result, angle.is_infinite(), angle == 0.0);
+    let scaled = |angle: f64, result| float::check_range(result, &[angle]);
     library.function("degrees(float8) -> float8", move |a| {
         scaled(a.double(0)?, a.double(0)? / (PI / 180.0))
     });
@@ -175,12 +171,7 @@ fn power(base: f64, exponent: f64) -> Answer<f64> {
         sign(exponent),
         exponent.is_nan() || exponent.floor() == exponent,
     )?;
-    let is_endless = base.is_infinite() || exponent.is_infinite();
-    float::checked(
-        pxfm::f_pow(base, exponent),
-        is_endless,
-        is_endless || base == 0.0,
-    )
+    float::check_range(pxfm::f_pow(base, exponent), &[base, exponent])
 }
 
 fn logarithm(a: &Arguments<'_>, function: fn(f64) -> f64) -> Answer<f64> {

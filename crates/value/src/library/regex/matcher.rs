@@ -14,7 +14,8 @@ use std::rc::Rc;
 use regex_automata::nfa::thompson::pikevm::{Cache, PikeVM};
 use regex_automata::{Anchored, Input, MatchKind, meta};
 
-use super::translate::{Flags, Length, Translation, invalid, translate};
+use super::flags::Flags;
+use super::translate::{Length, Translation, invalid, translate};
 use crate::composite::check_count;
 use crate::library::{Answer, check_size};
 use crate::{SqlError, SqlState};

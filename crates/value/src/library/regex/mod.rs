@@ -1,13 +1,15 @@
 //! The operators and functions that take a regular expression, `SIMILAR TO` among them.
 
+mod flags;
 mod matcher;
 mod similar;
 mod translate;
 
+use std::ops::{Range, RangeInclusive};
 use std::rc::Rc;
 
+use self::flags::Flags;
 use self::matcher::{Groups, Matcher};
-use self::translate::Flags;
 use super::sets::singly;
 use super::{Answer, Arguments, Library, check_size, strings};
 use crate::composite::check_count;
@@ -36,7 +38,27 @@ pub(super) fn define(library: &mut Library) {
     library.function("substring(text, text, text) -> text", |a| {
         substring(a.text(0)?, &similar::to_regex(a.text(1)?, a.text(2)?)?)
     });
-    library.function("regexp_replace(text, text, text, text?) -> text", replace);
+    define_searches(library);
+}
+
+fn define_searches(library: &mut Library) {
+    library.function("regexp_replace(text, text, text, text?) -> text", |a| {
+        let flags = flags(a, 3)?;
+        replace(
+            a,
+            Matcher::get(a.text(1)?, flags)?.find_all(a.text(0)?, 0, flags.count())?,
+        )
+    });
+    library.function(
+        "regexp_replace(text, text, text, int4, int4?, text?) -> text",
+        |a| {
+            let matcher = Matcher::get(a.text(1)?, flags(a, 5)?)?;
+            match a.get(4).and_then(Value::as_integer) {
+                Some(0) => replace(a, matches_from(a, &matcher, 3, usize::MAX)?),
+                _ => replace(a, Vec::from_iter(nth_match(a, &matcher, 3)?)),
+            }
+        },
+    );
     library.function("regexp_match(text, text, text?) -> text[]", |a| {
         let (text, matcher) = (a.text(0)?, single(a, 2, "regexp_match")?);
         matcher
@@ -60,26 +82,29 @@ pub(super) fn define(library: &mut Library) {
         Ok(singly(split(a, "regexp_split_to_table")?))
     });
     library.function("regexp_count(text, text, int4?, text?) -> int4", |a| {
-        let matcher = single(a, 3, "regexp_count")?;
-        Ok(start(a)?
-            .map_or(Ok(Vec::new()), |start| {
-                matcher.find_all(a.text(0)?, start, usize::MAX)
-            })?
-            .len() as i64)
+        Ok(matches_from(a, &*single(a, 3, "regexp_count")?, 2, usize::MAX)?.len() as i64)
     });
     library.function(
-        "regexp_substr(text, text, int4?, int4?, text?) -> text",
+        "regexp_substr(text, text, int4?, int4?, text?, int4?) -> text",
         |a| {
-            let (text, matcher, count) = (
+            let (text, found) = (
                 a.text(0)?,
-                single(a, 4, "regexp_substr")?,
-                positive(a, 3, "n")? as usize,
+                nth_match(a, &*single(a, 4, "regexp_substr")?, 2)?,
             );
-            let all =
-                start(a)?.map_or(Ok(Vec::new()), |start| matcher.find_all(text, start, count))?;
-            Ok(all
-                .get(count - 1)
-                .map(|groups| Value::from(&text[groups.whole.clone()])))
+            Ok(part(a, found, 5)?.map(|part| Value::from(&text[part])))
+        },
+    );
+    library.function(
+        "regexp_instr(text, text, int4?, int4?, int4?, text?, int4?) -> int4",
+        |a| {
+            let (text, found) = (
+                a.text(0)?,
+                nth_match(a, &*single(a, 5, "regexp_instr")?, 2)?,
+            );
+            let wants_end = within(a, 4, "endoption", 0..=1)? == 1;
+            let offset =
+                part(a, found, 6)?.map(|part| if wants_end { part.end } else { part.start });
+            Ok(offset.map_or(0, |offset| strings::length(&text[..offset]) + 1))
         },
     );
 }
@@ -99,19 +124,54 @@ fn single(a: &Arguments<'_>, flags_index: usize, function: &str) -> Answer<Rc<Ma
     Matcher::get(a.text(1)?, flags)
 }
 
-fn positive(a: &Arguments<'_>, index: usize, name: &str) -> Answer<i64> {
-    match a.optional(index, Arguments::integer)?.unwrap_or(1) {
-        number @ 1.. => Ok(number),
+/// An optional number, which by default is the least that is allowed.
+fn within(
+    a: &Arguments<'_>,
+    index: usize,
+    name: &str,
+    allowed: RangeInclusive<i64>,
+) -> Answer<i64> {
+    match a
+        .optional(index, Arguments::integer)?
+        .unwrap_or(*allowed.start())
+    {
+        number if allowed.contains(&number) => Ok(number),
         number => Err(SqlError::invalid_parameter(format!(
             "invalid value for parameter \"{name}\": {number}"
         ))),
     }
 }
 
-/// The offset of the character that the third argument numbers, unless that is past the end.
-fn start(a: &Arguments<'_>) -> Answer<Option<usize>> {
-    let (text, skipped) = (a.text(0)?, positive(a, 2, "start")? - 1);
-    Ok((skipped <= strings::length(text)).then(|| strings::split(text, skipped).0.len()))
+/// Up to `count` matches, from the character that the argument at `index` numbers.
+fn matches_from(
+    a: &Arguments<'_>,
+    matcher: &Matcher,
+    index: usize,
+    count: usize,
+) -> Answer<Vec<Groups>> {
+    let (text, skipped) = (a.text(0)?, within(a, index, "start", 1..=i64::MAX)? - 1);
+    if skipped > strings::length(text) {
+        return Ok(Vec::new());
+    }
+    matcher.find_all(text, strings::split(text, skipped).0.len(), count)
+}
+
+/// The argument at `index` says where to start, and the next one which match is wanted.
+fn nth_match(a: &Arguments<'_>, matcher: &Matcher, index: usize) -> Answer<Option<Groups>> {
+    let count = within(a, index + 1, "n", 1..=i64::MAX)? as usize;
+    Ok(matches_from(a, matcher, index, count)?
+        .into_iter()
+        .nth(count - 1))
+}
+
+/// The group that the argument at `index` numbers, where 0 is the whole.
+fn part(a: &Arguments<'_>, found: Option<Groups>, index: usize) -> Answer<Option<Range<usize>>> {
+    let number = within(a, index, "subexpr", 0..=i64::MAX)? as usize;
+    Ok(found.and_then(|Groups { whole, parts }| match number {
+        0 => Some(whole),
+        1 if parts.is_empty() => Some(whole),
+        _ => parts.into_iter().nth(number - 1)?,
+    }))
 }
 
 /// What each pair of parentheses matched or, if there are none, the whole.
@@ -136,9 +196,9 @@ fn substring(text: &str, pattern: &str) -> Answer {
         .into())
 }
 
-fn replace(a: &Arguments<'_>) -> Answer<String> {
-    let (text, flags, mut output, mut copied) = (a.text(0)?, flags(a, 3)?, String::new(), 0);
-    for groups in Matcher::get(a.text(1)?, flags)?.find_all(text, 0, flags.count())? {
+fn replace(a: &Arguments<'_>, matches: Vec<Groups>) -> Answer<String> {
+    let (text, mut output, mut copied) = (a.text(0)?, String::new(), 0);
+    for groups in matches {
         output += &text[copied..groups.whole.start];
         copied = groups.whole.end;
         let mut replacement = a.text(2)?.chars().peekable();

@@ -7,6 +7,7 @@ use std::fmt::Write;
 use std::iter::Peekable;
 use std::str::Chars;
 
+use super::flags::Flags;
 use crate::library::Answer;
 use crate::wire::is_space;
 use crate::{SqlError, SqlState};
@@ -17,53 +18,6 @@ const CLASSES: [&str; 14] = [
     "alnum", "alpha", "ascii", "blank", "cntrl", "digit", "graph", "lower", "print", "punct",
     "space", "upper", "word", "xdigit",
 ];
-
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(super) struct Flags {
-    pub is_global: bool,
-    ignores_case: bool,
-    /// `.` and `[^..]` do not match a newline.
-    stops_at_newline: bool,
-    /// `^` and `$` match at one.
-    anchors_at_newline: bool,
-    ignores_blanks: bool,
-    is_literal: bool,
-}
-
-impl Flags {
-    pub fn parse(letters: &str) -> Answer<Self> {
-        letters.chars().try_fold(Self::default(), Self::with)
-    }
-
-    fn with(mut self, letter: char) -> Answer<Self> {
-        match letter {
-            'g' => self.is_global = true,
-            'c' | 'i' => self.ignores_case = letter == 'i',
-            'm' | 'n' | 'p' | 's' | 'w' => {
-                self.stops_at_newline = matches!(letter, 'm' | 'n' | 'p');
-                self.anchors_at_newline = matches!(letter, 'm' | 'n' | 'w');
-            }
-            't' | 'x' => self.ignores_blanks = letter == 'x',
-            'q' => self.is_literal = true,
-            'b' | 'e' => {
-                return Err(SqlError::unsupported(format!(
-                    "the regular expression option \"{letter}\""
-                )));
-            }
-            _ => {
-                return Err(SqlError::invalid_parameter(format!(
-                    "invalid regular expression option: \"{letter}\""
-                )));
-            }
-        }
-        Ok(self)
-    }
-
-    /// How many matches are wanted.
-    pub fn count(self) -> usize {
-        if self.is_global { usize::MAX } else { 1 }
-    }
-}
 
 /// Which match a pattern prefers. Its first quantifier or alternation decides.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]

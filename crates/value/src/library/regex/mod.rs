@@ -38,10 +38,10 @@ pub(super) fn define(library: &mut Library) {
     library.function("substring(text, text, text) -> text", |a| {
         substring(a.text(0)?, &similar::to_regex(a.text(1)?, a.text(2)?)?)
     });
-    define_searches(library);
+    define_replacements(library);
 }
 
-fn define_searches(library: &mut Library) {
+fn define_replacements(library: &mut Library) {
     library.function("regexp_replace(text, text, text, text?) -> text", |a| {
         let flags = flags(a, 3)?;
         replace(
@@ -59,6 +59,10 @@ fn define_searches(library: &mut Library) {
             }
         },
     );
+    define_extractions(library);
+}
+
+fn define_extractions(library: &mut Library) {
     library.function("regexp_match(text, text, text?) -> text[]", |a| {
         let (text, matcher) = (a.text(0)?, single(a, 2, "regexp_match")?);
         matcher

@@ -73,7 +73,12 @@ impl Scope<'_> {
                 .finish_input(Expr::Constant(value), ty)?
                 .evaluate_alone(&[])?,
             scalar if scalar.is_reference() => {
-                system::Mirror::new(self.names.clone(), "").reference(ty, &value)?
+                let reference =
+                    system::Mirror::new(self.names.clone(), "").reference(ty, &value)?;
+                if let Value::Label(label) = &reference {
+                    self.mention(label.number as u32);
+                }
+                reference
             }
             _ => value,
         }))
@@ -125,6 +130,7 @@ impl Scope<'_> {
 
     pub fn cast(&mut self, expression: &Expression, name: &TypeName) -> Bound<Typed> {
         let (to, modifier) = named_type(&self.names, name)?;
+        self.mention(to.scalar().oid());
         let typed = match (expression, to, modifier) {
             (Expression::Array(elements), Type::Array(_), _) => self.array(elements, Some(to))?,
             (Expression::Literal(Literal::String(text)), Type::Interval, Some(fields)) => {

@@ -1,17 +1,16 @@
 //! A small schema against which the unit tests bind and plan statements.
 
-use std::rc::Rc;
-
 use base::TableId;
 use value::SqlError;
 
+use crate::definition::{Circumstances, Step, define};
 use crate::{BoundStatement, Inference};
 use schema::{Catalog, Database, Namespace, Oid, SearchPath};
 use syntax::ast::Statement;
 use syntax::parse;
 
-pub const BOOKS: TableId = TableId(10);
-pub const LOANS: TableId = TableId(11);
+pub const BOOKS: TableId = TableId(20_000 + Oid::STEP as u64);
+pub const LOANS: TableId = TableId(30_000 + Oid::STEP as u64);
 
 const SCHEMA: &str = "
     CREATE TABLE books (id bigint PRIMARY KEY, title text, pages int CHECK (pages > 0));
@@ -23,12 +22,17 @@ pub fn bound(text: &str) -> Result<BoundStatement, SqlError> {
         catalog: Catalog::new(Database::LEDGERLINE).into(),
         path: SearchPath::default(),
     };
-    for (statement, id) in parse(SCHEMA)?.iter().zip([BOOKS, LOANS]) {
-        let Statement::CreateTable(create) = statement else {
+    for (statement, first_free) in parse(SCHEMA)?.iter().zip([20_000, 30_000].map(Oid)) {
+        let Statement::Definition(definition) = statement else {
             unreachable!()
         };
-        let table = crate::table_to_create(create, Oid(id.0 as u32 * 10_000), id, &names)?;
-        Rc::make_mut(&mut names.catalog).put(table.into());
+        let circumstances = Circumstances {
+            names: &names,
+            user: "librarian",
+            first_free,
+            accept_setting: &|_, _| unreachable!(),
+        };
+        names.catalog = define(Step::Run(&definition.command), circumstances)?.catalog;
     }
     crate::bind(&parse(text)?[0], &names, &[], Inference::FirstUse)
 }

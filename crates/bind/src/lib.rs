@@ -8,7 +8,7 @@ mod call;
 mod coerce;
 mod comparison;
 mod composite;
-mod definition;
+pub mod definition;
 mod description;
 pub mod example;
 mod expression;
@@ -24,7 +24,6 @@ mod write;
 
 use value::{Expr, SqlError, SqlState, Type};
 
-pub use definition::{table_to_create, table_to_drop};
 pub use description::{Description, ResultColumn};
 pub use expression::number;
 pub use inputs::Inference;
@@ -140,8 +139,7 @@ fn work(statement: &Statement, scope: &mut Scope<'_>) -> Bound<(Work, Option<Vec
         | Statement::Prepare(_)
         | Statement::Execute(_)
         | Statement::SetConstraints(_)
-        | Statement::CreateTable(_)
-        | Statement::DropTable(_)
+        | Statement::Definition(_)
         | Statement::Vacuum(_)
         | Statement::Analyze(_) => Ok((Work::Utility, None)),
     }

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use value::{SqlError, SqlState};
 
 use crate::Bound;
-use schema::{Column, Namespace, Oid, Relation, Sequence, Table, View};
+use schema::{Namespace, Oid, Relation, Sequence, Table, View};
 use syntax::ast::{QualifiedName, Upkeep};
 
 const PG_CATALOG: &str = "pg_catalog";
@@ -117,13 +117,9 @@ pub fn table(name: &QualifiedName, names: &Namespace) -> Bound<Rc<Table>> {
     }
 }
 
-pub fn column_named(columns: &[Column], name: &str) -> Option<usize> {
-    columns.iter().position(|column| column.name == name)
-}
-
 /// A column that a statement names outside any expression.
 pub fn target_column(table: &Table, name: &str) -> Bound<usize> {
-    column_named(&table.columns, name).ok_or_else(|| {
+    table.position_of(name).ok_or_else(|| {
         let message = format!(
             "column \"{name}\" of relation \"{}\" does not exist",
             table.name

@@ -51,7 +51,7 @@ async fn converse(
         .await
 }
 
-/// Every user is trusted, and every name stands for the one database.
+/// Every user is trusted.
 async fn log_in(
     service: &Service,
     input: &mut Input,
@@ -78,7 +78,7 @@ async fn log_in(
                         .replies
                         .negotiate_version(VERSION_3_0, &login.protocol_options);
                 }
-                return Ok(login.open_session(service)?);
+                return Ok(login.open_session(service).await?);
             }
             version => {
                 let (major, minor) = (version >> 16, version & 0xffff);
@@ -119,7 +119,7 @@ impl<'a> Login<'a> {
         }
     }
 
-    fn open_session(&self, service: &Service) -> Result<Session, SqlError> {
+    async fn open_session(&self, service: &Service) -> Result<Session, SqlError> {
         if self.user.is_empty() {
             let message = "no user name specified in startup packet";
             return Err(SqlError::new(
@@ -132,7 +132,7 @@ impl<'a> Login<'a> {
         } else {
             self.database
         };
-        Session::new(service.engine.clone(), self.user, database, &self.variables)
+        Session::log_in(service.engine.clone(), self.user, database, &self.variables).await
     }
 }
 

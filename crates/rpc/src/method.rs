@@ -46,6 +46,7 @@ pub enum Method {
     Parcel,
     Inherit,
     Advance,
+    Holders,
 }
 
 impl Method {

@@ -50,6 +50,8 @@ pub enum IndexState {
     DeleteOnly,
     /// Writers keep it up, but older rows may lack entries, so nobody reads it.
     WriteOnly,
+    /// The same, now that no writer is left who does not keep it up.
+    Backfilling,
     /// Complete, but built from later rows than the transaction's snapshot shows. It is kept up and
     /// it enforces uniqueness, but a query must not use it. No index is stored in this state.
     AheadOfSnapshot,

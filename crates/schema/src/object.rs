@@ -129,3 +129,15 @@ impl From<Table> for Object {
         Self::Table(table.into())
     }
 }
+
+macro_rules! wrap {
+    ($($kind:ident),*) => {$(
+        impl From<$kind> for Object {
+            fn from(it: $kind) -> Self {
+                Self::$kind(it.into())
+            }
+        }
+    )*};
+}
+
+wrap!(Database, Setting, Schema, View, Sequence, Enum);

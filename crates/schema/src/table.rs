@@ -1,6 +1,6 @@
 //! What the catalog knows of one table.
 
-use base::{Key, TableId, TxnId};
+use base::{Key, TableId, Timestamp, TxnId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use value::{Check, Constraints, NotNull, Padding, SqlError, SqlState, Value, key, row};
@@ -59,6 +59,8 @@ pub enum Persistence {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Gate {
     pub keeper: TxnId,
+    /// Tells it from any other.
+    pub since: Timestamp,
     /// Until it is, those who had begun to write may go on and commit.
     pub is_closed: bool,
 }
@@ -129,6 +131,10 @@ impl Table {
     /// The primary one, then the others.
     pub fn all_indexes(&self) -> impl Iterator<Item = &Index> {
         self.primary_index.iter().chain(&self.indexes)
+    }
+
+    pub fn all_indexes_mut(&mut self) -> impl Iterator<Item = &mut Index> {
+        self.primary_index.iter_mut().chain(&mut self.indexes)
     }
 
     pub fn index(&self, oid: Oid) -> Option<&Index> {

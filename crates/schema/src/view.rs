@@ -20,7 +20,7 @@ pub struct View {
     pub sources: Vec<ViewSource>,
     /// The schemas in which to look for any other name, such as a type's.
     pub search_path: Vec<Oid>,
-    /// The types and sequences that it names.
+    /// The enums, and the relations outside FROM, that its text spells.
     pub mentions: Vec<Oid>,
     pub comment: Option<String>,
 }

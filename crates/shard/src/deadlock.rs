@@ -44,10 +44,17 @@ impl Wait {
     }
 }
 
-/// All of a shard's waits that are worth reporting.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Reporter {
+    Shard(ShardId),
+    /// A transaction that waits at its coordinator, for a table's writers.
+    Waiter(TxnId),
+}
+
+/// All of one reporter's waits that are worth reporting.
 #[derive(Serialize, Deserialize)]
 pub struct Waits {
-    pub shard: ShardId,
+    pub reporter: Reporter,
     pub waits: Vec<Wait>,
 }
 
@@ -75,7 +82,7 @@ pub fn serve_deadlock_detector(host: &Host, server: &Server) {
 
 #[derive(Default)]
 struct Detector {
-    reports: HashMap<ShardId, (Instant, Vec<Wait>)>,
+    reports: HashMap<Reporter, (Instant, Vec<Wait>)>,
     last_deadlock: Option<Instant>,
 }
 
@@ -89,9 +96,9 @@ impl Detector {
         Verdict { victims, is_alert }
     }
 
-    fn victims(&mut self, Waits { shard, waits }: Waits, now: Instant) -> Vec<Victim> {
+    fn victims(&mut self, Waits { reporter, waits }: Waits, now: Instant) -> Vec<Victim> {
         self.reports.retain(|_, (at, _)| now - *at < REPORT_LIFE);
-        self.reports.insert(shard, (now, waits.clone()));
+        self.reports.insert(reporter, (now, waits.clone()));
         let mut by_stuck = HashMap::<_, Vec<_>>::default();
         for wait in self.reports.values().flat_map(|(_, waits)| waits) {
             (wait.stuck()).for_each(|txn| by_stuck.entry(txn).or_default().push(wait));
@@ -132,7 +139,7 @@ mod tests {
     /// Reports that `waiter` waits for `holder` at a shard of its own; true if it must fail.
     fn fails(detector: &mut Detector, waiter: u32, holder: u32, now: Instant) -> bool {
         let txn = |start: u32| TxnId(Timestamp(start.into()));
-        let shard = ShardId(waiter);
+        let reporter = Reporter::Shard(ShardId(waiter));
         let (waiter, holder) = (txn(waiter), txn(holder));
         let waits = vec![Wait {
             waiter,
@@ -140,7 +147,7 @@ mod tests {
             companions: Arc::default(),
             holders: vec![holder],
         }];
-        !detector.victims(Waits { shard, waits }, now).is_empty()
+        !detector.victims(Waits { reporter, waits }, now).is_empty()
     }
 
     #[test]
@@ -162,7 +169,7 @@ mod tests {
             holders: vec![holder],
         });
         let report = Waits {
-            shard: ShardId(0),
+            reporter: Reporter::Shard(ShardId(0)),
             waits: waits.into(),
         };
         assert_eq!(

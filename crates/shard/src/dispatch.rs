@@ -29,6 +29,7 @@ impl Shards {
         self.serve(server, verbs::verify);
         self.serve(server, verbs::decide);
         self.serve(server, verbs::keep_alive);
+        self.serve(server, verbs::holders);
         self.serve(server, verbs::advance);
         self.heed_finishes(server);
         self.serve_heirs(server, split::receive);

@@ -23,7 +23,7 @@
 
 mod arrivals;
 mod bequest;
-mod deadlock;
+pub mod deadlock;
 mod decisions;
 mod dispatch;
 mod folder;

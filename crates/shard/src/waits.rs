@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use base::Phase;
 
-use crate::deadlock::{Victim, Wait, Waits};
+use crate::deadlock::{Reporter, Victim, Wait, Waits};
 use crate::leader::Leader;
 use crate::participant::Participant;
 use crate::protocol::Refusal;
@@ -70,8 +70,8 @@ impl Leader {
         if !self.has_reported_waits.replace(!waits.is_empty()) && waits.is_empty() {
             return;
         }
-        let shard = self.shard;
-        let waits = Waits { shard, waits };
+        let reporter = Reporter::Shard(self.shard);
+        let waits = Waits { reporter, waits };
         for link in self.node.oracle.links() {
             let (leader, verdict) = (self.clone(), link.call(&waits, DETECTOR_PATIENCE));
             self.spawn(async move {

@@ -9,7 +9,7 @@ use base::{Host, Timestamp};
 use txn::{Blind, Coordinator, Transaction};
 use value::{Array, SqlError, SqlState, Type, Value, wire};
 
-use crate::catalog::{Catalogs, Table, shared_epoch};
+use crate::catalog::{Admission, Catalogs, Table, shared_epoch};
 use crate::execute::{Executor, HeldRows, Reading, Run, Services};
 use crate::lift::lift;
 use crate::prepared::{StatementCache, script};
@@ -62,6 +62,7 @@ impl Engine {
         held_rows: HeldRows,
         settings: Settings,
     ) -> Self {
+        let catalogs = Catalogs::new(host, &coordinator, settings.max_batch_rows);
         Self {
             host: host.clone(),
             executor: Rc::new(Executor {
@@ -69,7 +70,7 @@ impl Engine {
                 held_rows,
                 coordinator,
                 placement,
-                catalogs: Catalogs::default(),
+                catalogs,
                 mirrors: system::Mirrors::default(),
                 settings,
                 last_row_key: Default::default(),
@@ -114,8 +115,16 @@ impl Engine {
     }
 
     /// The commit timestamp, or `None` if the transaction wrote nothing.
-    pub async fn commit(&self, txn: Transaction) -> Result<Option<Timestamp>, Failure> {
-        Ok(txn.commit().await?)
+    pub async fn commit(
+        &self,
+        caller: &Caller,
+        txn: Transaction,
+    ) -> Result<Option<Timestamp>, Failure> {
+        (self
+            .executor
+            .catalogs
+            .commit(caller.database_oid, caller.draft.take(), txn))
+        .await
     }
 
     /// Binds the statement to the schema that the transaction sees.
@@ -136,7 +145,7 @@ impl Engine {
         txn: &mut Transaction,
         sink: &mut impl RowSink,
     ) -> Result<CommandTag, Failure> {
-        let (plan, parameters) = self.plan_for(invocation, txn).await?;
+        let (plan, parameters) = self.admitted_plan_for(invocation, txn).await?;
         let invocation = Invocation {
             parameters: &parameters,
             ..invocation
@@ -150,7 +159,7 @@ impl Engine {
         invocation: Invocation<'_>,
         txn: &mut Transaction,
     ) -> Result<(Reading, Vec<ResultColumn>), Failure> {
-        let (plan, parameters) = self.plan_for(invocation, txn).await?;
+        let (plan, parameters) = self.admitted_plan_for(invocation, txn).await?;
         let ((Root::Query(query), Some(columns)) | (Root::Declare(query, columns), None)) =
             (&plan.root, &plan.description.columns)
         else {
@@ -160,6 +169,20 @@ impl Engine {
             .start_reading((&plan, query), &parameters, invocation.caller, txn)
             .await?;
         Ok((reading, columns.clone()))
+    }
+
+    /// Each wait ends with a lock that keeps its tables as they then are, so this soon settles.
+    async fn admitted_plan_for(
+        &self,
+        invocation: Invocation<'_>,
+        txn: &mut Transaction,
+    ) -> Result<(Rc<Plan>, Arc<[Value]>), Failure> {
+        loop {
+            let (plan, parameters) = self.plan_for(invocation, txn).await?;
+            if self.executor.admit(&plan, invocation.caller, txn).await? == Admission::Granted {
+                return Ok((plan, parameters));
+            }
+        }
     }
 
     /// The plan that suits the invocation, and the parameters as it takes them.
@@ -194,7 +217,10 @@ impl Engine {
         let Root::Write(write) = &plan.root else {
             return None;
         };
-        if !(write.is_blind() && plan.annex.common_tables.is_empty()) {
+        let is_gated = |table: &Rc<Table>| plan.annex.catalog.gate(table.oid).is_some();
+        if !(write.is_blind() && plan.annex.common_tables.is_empty())
+            || plan.written.iter().any(is_gated)
+        {
             return None;
         }
         let services = Services {
@@ -247,9 +273,12 @@ impl Engine {
         &'a self,
         prepared: &Prepared,
         caller: &'a Caller,
-        txn: &Transaction,
+        txn: &mut Transaction,
     ) -> Result<Loader<'a>, Failure> {
-        let plan = self.plan(prepared, caller, txn).await?;
+        let mut plan = self.plan(prepared, caller, txn).await?;
+        while self.executor.admit(&plan, caller, txn).await? == Admission::PlanAgain {
+            plan = self.plan(prepared, caller, txn).await?;
+        }
         let Root::Load(load) = &plan.root else {
             return Err(SqlError::internal("only COPY FROM loads rows").into());
         };

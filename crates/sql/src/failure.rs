@@ -5,7 +5,7 @@
 use std::rc::Rc;
 
 use schema::{Catalog, Index};
-use txn::TxnError;
+use txn::{Interruption, TxnError};
 use value::{SqlError, SqlState};
 
 use crate::catalog::Table;
@@ -153,13 +153,34 @@ impl Failure {
         }
     }
 
-    pub(crate) fn concurrent_definition(table: &str) -> Self {
-        let detail =
-            format!("Table \"{table}\" was created or dropped after this transaction began.");
-        Self {
-            error: conflict().with_detail(detail).with_table(table),
-            cause: Cause::Conflict,
+    /// `None` if the table is gone, or which it was is not known.
+    pub(crate) fn concurrent_definition(table: Option<&Rc<Table>>) -> Self {
+        let error = match table.map(|table| &table.name) {
+            Some(name) => conflict().with_table(name).with_detail(format!(
+                "The definition of table \"{name}\" was changed after this transaction began."
+            )),
+            None => conflict()
+                .with_detail("A table was dropped or changed after this transaction began."),
+        };
+        let cause = Cause::Conflict;
+        Self { error, cause }
+    }
+
+    /// The failure of a commit that was only in aid of another transaction, and can be repeated.
+    pub(crate) fn of_side_effect(error: TxnError) -> Self {
+        match error {
+            TxnError::OutcomeUnknown => TxnError::Interrupted(Interruption::LocksLost).into(),
+            error => error.into(),
         }
+    }
+
+    pub(crate) fn unfinished_build(index: &str) -> Self {
+        let message =
+            format!("part of the cluster is away, and index \"{index}\" is not built yet");
+        let error = SqlError::new(SqlState::STATEMENT_COMPLETION_UNKNOWN, message)
+            .with_hint("The build goes on when it can. Look for pg_index.indisvalid.");
+        let cause = Cause::OutcomeUnknown;
+        Self { error, cause }
     }
 }
 

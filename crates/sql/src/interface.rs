@@ -10,6 +10,7 @@ use syntax::ast::Access;
 use value::time::{self, Style};
 use value::{SqlError, SqlState, Value};
 
+use crate::catalog::Draft;
 use crate::execute::{Deferred, Sequences};
 use crate::variables::Variables;
 use crate::{Description, Prepared, ResultColumn};
@@ -48,6 +49,7 @@ pub struct Caller {
     pub(crate) has_changed_locks: Cell<bool>,
     pub(crate) sequences: RefCell<Sequences>,
     pub(crate) deferred: RefCell<Deferred>,
+    pub(crate) draft: RefCell<Draft>,
     /// When the block was opened, by this coordinator's wall clock: what `now()` gives.
     pub(crate) block_time: time::Timestamp,
     pub(crate) statement_time: time::Timestamp,

@@ -112,6 +112,10 @@ impl StatementCache {
         let [prepared] = &*self.get_or_parse(key, parse_shape).ok()? else {
             return None;
         };
+        // SELECT INTO is a definition, which can have no parameters.
+        if matches!(prepared.statement, Statement::Definition(_)) {
+            return None;
+        }
         Some(match lifted.literals.is_empty() {
             true => SimpleStatement::plain(prepared),
             false => SimpleStatement {

@@ -10,4 +10,4 @@ pub mod ast;
 mod parse;
 
 pub use parse::spelling::{Mention, Spelling, spelling};
-pub use parse::{MAX_NESTING, parse, parse_type_name};
+pub use parse::{MAX_NESTING, parse, parse_expression, parse_type_name};

@@ -53,11 +53,14 @@ where
 }
 
 /// Puts the same request to every shard that holds any of `slots`.
-pub async fn tell_all<V: Verb + Copy>(
+pub async fn tell_all<V: Verb + Clone>(
     router: &Router,
     slots: SlotRange,
     verb: V,
 ) -> Result<Vec<V::Answer>, Refusal> {
-    let tell = move |route| async move { router.call(&ToShard { route, verb }).await };
+    let tell = |route| {
+        let verb = verb.clone();
+        async move { router.call(&ToShard { route, verb }).await }
+    };
     across_splits(|| try_join_all(router.routes(slots).map(tell))).await
 }

@@ -19,6 +19,7 @@ mod error;
 mod footholds;
 mod holds;
 mod notes;
+mod outwait;
 mod reader;
 mod savepoints;
 mod scan;

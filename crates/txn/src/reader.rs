@@ -44,6 +44,13 @@ impl Reader {
         self
     }
 
+    /// Likewise, and it shows none of its transaction's writes.
+    #[must_use]
+    pub fn detached(mut self) -> Self {
+        self.written_tables.clear();
+        self.unnoted()
+    }
+
     /// The row at each key, if there is one.
     pub async fn get(&self, keys: &[Key]) -> Result<Vec<Option<Bytes>>, TxnError> {
         let mut rows = Vec::with_capacity(keys.len());

@@ -112,6 +112,13 @@ impl Transaction {
         Ok(())
     }
 
+    /// The same at any level, for one that has read nothing yet.
+    pub async fn move_snapshot(&mut self) -> Result<(), TxnError> {
+        let (fresh, notes) = (self.fresh_snapshot().await?, self.snapshot.notes.take());
+        self.snapshot = Snapshot { notes, ..fresh };
+        Ok(())
+    }
+
     /// The same at any level, until [`end_peek`](Self::end_peek). Peeks may nest. What is read
     /// meanwhile is not checked at the commit, so whatever depends on it needs a lock.
     pub async fn peek(&mut self) -> Result<(), TxnError> {

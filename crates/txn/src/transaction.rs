@@ -1,6 +1,5 @@
 //! A running transaction: its snapshot, and how far it has got at each shard.
 
-use std::mem;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -85,16 +84,8 @@ impl Transaction {
         }
     }
 
-    /// Whether a table that its imported snapshot shows was dropped before it began, so that what
-    /// it wrote there would be lost. Only the first write to a table needs to ask.
-    pub async fn began_after_drop_of(&mut self, table: TableId) -> Result<bool, TxnError> {
-        if self.written_tables.contains(&table) {
-            return Ok(false);
-        }
-        let imported = mem::replace(&mut self.snapshot, self.first_snapshot.clone());
-        let grave = self.get(&[shard::history::grave(table).0]).await;
-        self.snapshot = imported;
-        Ok(grave?[0].is_some())
+    pub fn id(&self) -> TxnId {
+        self.id
     }
 
     /// The epoch in which it began.

@@ -27,6 +27,7 @@ pub enum Views {
 pub struct ViewQuery {
     pub columns: Vec<ResultColumn>,
     pub sources: Vec<ViewSource>,
+    pub mentions: Vec<schema::Oid>,
 }
 
 pub fn view_query(query: &ast::Query, names: &Namespace) -> Bound<ViewQuery> {
@@ -34,14 +35,19 @@ pub fn view_query(query: &ast::Query, names: &Namespace) -> Bound<ViewQuery> {
     let mut scope = Scope::new(names, &mut inputs);
     scope.views = Views::Defining(Vec::new());
     let columns = scope.query_here(query)?.columns;
+    let mentions = scope.mentions.take().into_iter().collect();
     let Views::Defining(sources) = scope.views else {
         unreachable!("expanding a view puts this back")
     };
     if inputs.has_parameters() {
-        let message = "a view's query can have no parameters";
+        let message = "the query of a definition can have no parameters";
         return Err(SqlError::new(SqlState::UNDEFINED_PARAMETER, message));
     }
-    Ok(ViewQuery { columns, sources })
+    Ok(ViewQuery {
+        columns,
+        sources,
+        mentions,
+    })
 }
 
 impl Views {
@@ -124,6 +130,14 @@ fn is_spelled(source: &ViewSource, name: &QualifiedName) -> bool {
 }
 
 impl Scope<'_> {
+    /// Notes an object that the text of a new view spells, other than in FROM.
+    pub fn mention(&self, oid: u32) {
+        let oid = schema::Oid(oid);
+        if matches!(self.views, Views::Defining(_)) && self.names.catalog.object(oid).is_some() {
+            self.mentions.borrow_mut().insert(oid);
+        }
+    }
+
     /// The rows of a view, which FROM calls `called`.
     pub(super) fn expand_view(&mut self, view: &Rc<View>, called: &str) -> Bound<Query> {
         let Some(Statement::Select(query)) = syntax::parse(&view.query)?.pop() else {

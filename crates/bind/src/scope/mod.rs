@@ -8,6 +8,9 @@ mod level;
 mod lookup;
 
 use base::HashMap;
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+
 use schema::Namespace;
 use value::{Expr, Modifier, SqlError, SqlState, Type};
 
@@ -87,6 +90,7 @@ pub struct Scope<'a> {
     pub usages: Vec<Usage>,
     pub budget: Budget,
     pub views: Views,
+    pub mentions: RefCell<BTreeSet<schema::Oid>>,
     /// The fields of each kind of record. A record's modifier is an index into this.
     pub records: Vec<Vec<ResultColumn>>,
     /// The references met so far to recursive queries that are still being bound.
@@ -105,6 +109,7 @@ impl<'a> Scope<'a> {
             usages: Vec::new(),
             budget: Budget::default(),
             views: Views::default(),
+            mentions: RefCell::default(),
             records: Vec::new(),
             working_reads: Vec::new(),
         }

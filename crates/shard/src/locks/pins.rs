@@ -71,6 +71,11 @@ impl Locks {
         self.blankets.iter().find(bars).map(|(holder, _)| *holder)
     }
 
+    pub fn blanketed_by(&self, txn: TxnId) -> impl Iterator<Item = &KeySpan> {
+        let own = self.blankets.iter().filter(move |it| it.0 == txn);
+        own.flat_map(|(_, blanket)| &blanket.spans)
+    }
+
     pub fn blanket_pins(&mut self, participant: &Rc<Participant>) {
         base::rare!("shard: pins give way to a blanket");
         let txn = participant.txn;

@@ -376,6 +376,20 @@ impl Verb for Finish {
     const METHOD: Method = Method::Finish;
 }
 
+/// Asks which other transactions that began before some time hold locks in these tables.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Holders {
+    pub tables: Arc<[base::TableId]>,
+    pub asker: TxnId,
+    pub before: Timestamp,
+}
+
+impl Verb for Holders {
+    /// The oldest few.
+    type Answer = Vec<TxnId>;
+    const METHOD: Method = Method::Holders;
+}
+
 /// Says that these transactions' coordinator is still at work on them. It is answered, so that an
 /// idle coordinator learns of a new leader.
 #[derive(Serialize, Deserialize)]

@@ -72,6 +72,11 @@ impl Spills {
         self.committed.contains_key(&txn)
     }
 
+    /// Where an open one's rows lie.
+    pub fn spans_of(&self, txn: TxnId) -> &[KeySpan] {
+        self.open.get(&txn).map_or(&[], Vec::as_slice)
+    }
+
     /// Oldest first.
     pub fn open(&self) -> impl Iterator<Item = TxnId> {
         self.open.keys().copied()

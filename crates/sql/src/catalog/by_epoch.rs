@@ -3,7 +3,7 @@
 use txn::CatalogEpoch;
 
 /// More than one, so that a long transaction and the present do not keep evicting each other.
-const MAX_EPOCHS: usize = 3;
+const MAX_EPOCHS: usize = 8;
 
 pub struct ByEpoch<T> {
     entries: Vec<(CatalogEpoch, T)>,

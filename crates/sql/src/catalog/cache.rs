@@ -3,18 +3,26 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use base::HashMap;
-use schema::{Catalog, Oid};
+use base::{HashMap, Host};
+use schema::{Catalog, Database, Oid};
 use tokio::sync::OnceCell;
-use txn::Transaction;
+use txn::{CatalogEpoch, Coordinator, Transaction};
+use value::{SqlError, SqlState};
 
+use super::oids::Oids;
 use super::stored::Loaded;
-use super::{ByEpoch, shared_epoch};
+use super::{ByEpoch, snapshot_epoch};
 use crate::Failure;
 
-#[derive(Default)]
+/// What one thread of a coordinator knows of all the catalogs.
+#[derive(Clone)]
 pub struct Catalogs {
-    databases: RefCell<HashMap<Oid, Cached>>,
+    pub(super) host: Host,
+    pub(super) coordinator: Coordinator,
+    pub(super) oids: Rc<Oids>,
+    /// How many rows one step of an index's build takes on.
+    pub(super) batch_rows: usize,
+    databases: Rc<RefCell<HashMap<Oid, Cached>>>,
 }
 
 #[derive(Default)]
@@ -25,9 +33,25 @@ struct Cached {
 }
 
 impl Catalogs {
-    /// The catalog as `txn` sees it.
-    pub async fn get(&self, database: Oid, txn: &Transaction) -> Result<Rc<Catalog>, Failure> {
-        let Some(epoch) = shared_epoch(txn) else {
+    pub fn new(host: &Host, coordinator: &Coordinator, batch_rows: usize) -> Self {
+        let catalogs = Self {
+            host: host.clone(),
+            coordinator: coordinator.clone(),
+            oids: Rc::default(),
+            batch_rows,
+            databases: Rc::default(),
+        };
+        host.spawn(catalogs.clone().adopt_orphaned_builds());
+        catalogs
+    }
+
+    /// The catalog as of `txn`'s snapshot, without any changes of its own.
+    pub async fn committed(
+        &self,
+        database: Oid,
+        txn: &Transaction,
+    ) -> Result<Rc<Catalog>, Failure> {
+        let Some(epoch) = snapshot_epoch(txn) else {
             return Ok(self.load(database, txn).await?.catalog);
         };
         let place = {
@@ -38,19 +62,48 @@ impl Catalogs {
         let load = || async {
             let loaded = self.load(database, txn).await?;
             let catalog = loaded.catalog.clone();
+            let exists = |oid: Oid| oid == database || catalog.cluster().database(oid).is_some();
             let mut databases = self.databases.borrow_mut();
+            databases.retain(|oid, _| exists(*oid));
             databases.entry(database).or_default().last = Some(loaded);
-            databases
-                .retain(|oid, _| *oid == database || catalog.cluster().database(*oid).is_some());
             Ok(catalog)
         };
         place.get_or_try_init(load).await.cloned()
+    }
+
+    /// The catalog with every change that was acknowledged before this call.
+    pub async fn latest(&self, database: Oid) -> Result<(Rc<Catalog>, CatalogEpoch), Failure> {
+        let now = self.coordinator.begin().await?;
+        Ok((self.committed(database, &now).await?, now.catalog_epoch()))
+    }
+
+    /// The database that a new connection names, and the variables that are set for it.
+    pub async fn log_in(
+        &self,
+        user: &str,
+        database: &str,
+    ) -> Result<(Oid, Vec<(String, String)>), SqlError> {
+        // Any database's catalog has the cluster's in it, even once that database is dropped.
+        let (catalog, _) = self.latest(Database::LEDGERLINE).await.map_err(|failure| {
+            SqlError::new(SqlState::CANNOT_CONNECT_NOW, failure.error.message.clone())
+        })?;
+        let Some(found) = catalog.cluster().database_named(database) else {
+            let message = format!("database \"{database}\" does not exist");
+            return Err(SqlError::new(SqlState::INVALID_CATALOG_NAME, message));
+        };
+        let settings = catalog.cluster().settings_for(found.oid, user).into_iter();
+        Ok((
+            found.oid,
+            settings
+                .map(|it| (it.name.clone(), it.value.clone()))
+                .collect(),
+        ))
     }
 
     async fn load(&self, database: Oid, txn: &Transaction) -> Result<Loaded, Failure> {
         let last = (self.databases.borrow().get(&database)).and_then(|it| it.last.clone());
         let last = last.unwrap_or_else(|| Loaded::empty(database));
         // Boxed, so that its size is not paid by every statement's future.
-        Box::pin(last.as_seen_by(txn)).await
+        Box::pin(last.as_seen_by(&txn.reader().detached())).await
     }
 }

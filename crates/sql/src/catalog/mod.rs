@@ -1,22 +1,47 @@
 //! The catalog of each database: how it is stored, cached and changed.
 //!
 //! Definitions are ordinary rows, and so transactional. All transactions of one [`CatalogEpoch`] see
-//! the same ones, so they share a cache that is never invalidated, only outgrown.
+//! the same ones, so they share a cache that is never invalidated, only outgrown. A transaction's
+//! own changes lie over that, in its [`Draft`].
+//!
+//! Three rules keep definitions and rows in step:
+//! - Whoever changes a definition first locks all that the change depends on, and works it out from
+//!   the latest catalog (`author`).
+//! - A writer commits only if, at its commit timestamp, each of its tables still admits the version
+//!   that it planned for (`admission`). That is what makes a change safe.
+//! - A change waits for the writers that it would fail, and holds new ones back (`gate`). That is
+//!   only courtesy, until it has to read the table: then the closed gate fails whoever slipped by.
 
+mod admission;
+mod author;
+mod backfill;
+mod build;
 mod by_epoch;
 mod cache;
-pub mod stored;
+mod draft;
+mod gate;
+mod oids;
+mod rows;
+mod stored;
 
 use txn::{CatalogEpoch, Transaction};
 
+pub use admission::Admission;
+pub use author::{Author, Request, Settled};
 pub use by_epoch::ByEpoch;
 pub use cache::Catalogs;
+pub use draft::Draft;
+pub use rows::{TableRows, duplicate_in};
 pub use schema::Table;
 
-/// The epoch whose cached catalogs and plans `txn` may use and add to. A transaction that has
-/// changed the catalog sees one that is nobody else's, and has none. Nor is the epoch of an
-/// imported snapshot known.
+/// The epoch whose cached plans `txn` may use and add to. A transaction that has changed the
+/// catalog sees one that is nobody else's, and has none.
 pub fn shared_epoch(txn: &Transaction) -> Option<CatalogEpoch> {
+    snapshot_epoch(txn).filter(|_| !txn.has_changed_catalog())
+}
+
+/// That of an imported snapshot is not known.
+fn snapshot_epoch(txn: &Transaction) -> Option<CatalogEpoch> {
     let is_imported = txn.has_imported_snapshot() && !base::planted!("import-under-todays-schema");
-    (!txn.has_changed_catalog() && !is_imported).then(|| txn.catalog_epoch())
+    (!is_imported).then(|| txn.catalog_epoch())
 }

@@ -2,6 +2,7 @@
 
 mod context;
 mod cursor;
+mod define;
 mod evaluate;
 mod gather;
 mod kept;
@@ -25,7 +26,7 @@ pub use services::{Sequences, Services};
 pub use stream::Stream;
 pub use write::{Deferred, Loader};
 
-use crate::catalog::Catalogs;
+use crate::catalog::{Admission, Catalogs};
 use crate::{Caller, CommandTag, Failure, Invocation, RowSink, Settings};
 use plan::{Plan, Root};
 use schema::Namespace;
@@ -89,7 +90,30 @@ impl Executor {
 
     /// What names mean to `caller` in `txn`.
     pub async fn names(&self, caller: &Caller, txn: &Transaction) -> Result<Namespace, Failure> {
-        Ok(caller.names_in(self.catalogs.get(caller.database_oid, txn).await?))
+        let draft = caller.draft.borrow().clone();
+        Ok(caller.names_in(
+            self.catalogs
+                .visible(caller.database_oid, &draft, txn)
+                .await?,
+        ))
+    }
+
+    /// Sees to it that `txn` may write what `plan` writes, waiting for that if need be.
+    pub async fn admit(
+        &self,
+        plan: &Plan,
+        caller: &Caller,
+        txn: &mut Transaction,
+    ) -> Result<Admission, Failure> {
+        let (draft, tables) = (&caller.draft, &plan.written);
+        if matches!(plan.root, Root::Utility)
+            || draft
+                .borrow_mut()
+                .admit_at_once(&plan.annex.catalog, tables, txn)
+        {
+            return Ok(Admission::Granted);
+        }
+        Box::pin(self.catalogs.admit(caller.database_oid, tables, draft, txn)).await
     }
 
     fn hold(&self, share: &mut memory::Share, bytes: usize) -> Result<(), SqlError> {

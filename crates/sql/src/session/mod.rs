@@ -37,6 +37,7 @@ use cursors::Cursors;
 use guess::Guess;
 use savepoints::{Recovery, Savepoints};
 use statements::Statements;
+use syntax::ast::definition::{Command, Definition};
 use syntax::ast::{SessionStatement, Statement};
 
 /// Where a session stands in its transaction block.
@@ -79,26 +80,31 @@ struct State {
 pub struct Checkpoint(State, Variables);
 
 impl Session {
-    /// A session whose variables start from, and are reset to, `parameters`.
-    pub fn new(
+    /// A session whose variables start from, and are reset to, the settings of its database and its
+    /// role, and over those `parameters`.
+    pub async fn log_in(
         engine: Engine,
         user: &str,
         database: &str,
         parameters: &[(String, String)],
     ) -> Result<Self, SqlError> {
+        let (database_oid, mut settings) =
+            engine.executor().catalogs.log_in(user, database).await?;
+        settings.extend_from_slice(parameters);
         let caller = Caller {
             user: user.to_owned(),
             database: database.to_owned(),
-            database_oid: schema::Database::LEDGERLINE,
+            database_oid,
             connection_id: 0,
             last_commit: None,
             locks: Default::default(),
             has_changed_locks: Default::default(),
             sequences: Default::default(),
             deferred: Default::default(),
+            draft: Default::default(),
             block_time: engine.wall_time(),
             statement_time: engine.wall_time(),
-            variables: Variables::new(user, parameters)?,
+            variables: Variables::new(user, &settings)?,
         };
         let state = State {
             block: Block::Idle,
@@ -219,6 +225,7 @@ impl Session {
         self.course.rewind();
         self.state = state;
         self.caller.variables = variables;
+        self.caller.draft.take();
         self.caller.deferred.take();
     }
 
@@ -245,7 +252,14 @@ impl Session {
         parameters: &Arc<[Value]>,
         sink: &mut impl RowSink,
     ) -> Result<CommandTag, Failure> {
+        let is_alone = self.state.block == Block::Idle;
         self.start(prepared.statement())?;
+        if let Statement::Definition(definition) = prepared.statement()
+            && is_alone
+            && definition.commits_apart()
+        {
+            return Box::pin(self.define_apart(definition, sink)).await;
+        }
         if self.caller.locks.guard_commits() {
             self.course.turn_ordinary()?;
         }
@@ -270,6 +284,21 @@ impl Session {
             caller: &self.caller,
         };
         self.engine.execute(invocation, transaction, sink).await
+    }
+
+    /// Leaves the session between transactions, so that no rerun can take it in.
+    async fn define_apart(
+        &mut self,
+        definition: &Definition,
+        sink: &mut impl RowSink,
+    ) -> Result<CommandTag, Failure> {
+        self.guess.check(None)?;
+        (self.transaction, self.predecessor) = (None, None);
+        (self
+            .engine
+            .executor()
+            .define_apart(definition, &self.caller, sink))
+        .await
     }
 
     /// Starts a COPY FROM, and lends it the transaction into which it is to flush.
@@ -322,8 +351,17 @@ impl Session {
     /// Checks that a statement which touches data may run here.
     fn start(&mut self, statement: &Statement) -> Result<(), SqlError> {
         self.refuse_if_failed()?;
-        if let Statement::Vacuum(_) = statement {
-            self.refuse_inside_block("VACUUM")?;
+        match statement {
+            Statement::Vacuum(_) => self.refuse_inside_block("VACUUM")?,
+            Statement::Definition(it) if let Some(name) = it.stands_alone() => {
+                self.refuse_inside_block(name)?
+            }
+            Statement::Definition(it)
+                if matches!(it.command, Command::Lock(_)) && self.state.block == Block::Idle =>
+            {
+                self.refuse_outside_block(it.tag)?
+            }
+            _ => {}
         }
         let is_first = self.state.block == Block::Idle;
         self.open_implicit_block();
@@ -355,7 +393,7 @@ impl Session {
         let mut timestamp = self.course.commit(&self.engine, patience).await?;
         if let Some(transaction) = self.transaction.take() {
             self.cursors.close_all();
-            timestamp = self.engine.commit(transaction).await?;
+            timestamp = self.engine.commit(&self.caller, transaction).await?;
         }
         self.caller.last_commit = timestamp.or(self.caller.last_commit);
         self.caller.variables.commit();
@@ -379,6 +417,7 @@ impl Session {
         self.course = Course::Open;
         self.guess = Guess::Allowed;
         self.caller.variables.roll_back();
+        self.caller.draft.take();
         self.caller.deferred.take();
     }
 

@@ -13,6 +13,7 @@ use value::{SqlError, SqlState};
 
 use super::{Block, Session};
 use crate::Failure;
+use crate::catalog::Draft;
 use crate::execute::Deferred;
 use crate::variables::Variables;
 
@@ -36,6 +37,7 @@ struct Savepoint {
     number: SavepointNumber,
     variables: Variables,
     deferred: Deferred,
+    draft: Draft,
 }
 
 /// Where the transaction of a failed block is.
@@ -88,6 +90,7 @@ impl Session {
             number: savepoints.last_set,
             variables: self.caller.variables.clone(),
             deferred: self.caller.deferred.get_mut().clone(),
+            draft: self.caller.draft.get_mut().clone(),
         });
         (self.transaction.iter_mut()).for_each(Transaction::set_savepoint);
         Ok(())
@@ -163,10 +166,11 @@ impl Session {
         stack.truncate(depth + 1);
         self.caller.variables = stack[depth].variables.clone();
         self.caller.deferred = stack[depth].deferred.clone().into();
+        self.caller.draft.get_mut().go_back_to(&stack[depth].draft);
         self.is_snapshot_unused = false;
     }
 
-    fn refuse_outside_block(&self, name: &str) -> Result<(), SqlError> {
+    pub(super) fn refuse_outside_block(&self, name: &str) -> Result<(), SqlError> {
         match self.state.block {
             Block::Explicit | Block::Failed => Ok(()),
             Block::Idle | Block::Implicit => Err(SqlError::new(

@@ -4,10 +4,10 @@
 //! parser, so no later stage can overlook a clause.
 
 mod cursor;
+pub mod definition;
 mod expression;
 mod from;
 mod name;
-mod schema;
 mod select;
 mod session;
 mod window;
@@ -19,7 +19,6 @@ pub use expression::{
 };
 pub use from::{Alias, FromFunction, FromItem, Join, JoinCondition, JoinKind, Location};
 pub use name::{QualifiedName, TableReference};
-pub use schema::{ColumnDefinition, Constraint, ConstraintKind, CreateTable, DropTable, Upkeep};
 pub use select::{
     CommonTable, Distinct, GroupItem, Limit, LockStrength, LockWait, Locking, Materialization,
     OrderBy, Output, Query, QueryBody, Select, SetOperation, SetOperator, Subquery, SubqueryUse,
@@ -50,8 +49,7 @@ pub enum Statement {
     SetConstraints(SetConstraints),
     CopyIn(CopyIn),
     CopyOut(CopyOut),
-    CreateTable(CreateTable),
-    DropTable(DropTable),
+    Definition(Box<definition::Definition>),
     Vacuum(Vec<Upkeep>),
     Analyze(Vec<Upkeep>),
 }
@@ -66,8 +64,7 @@ impl Statement {
             Self::Update(_) => Some("UPDATE"),
             Self::Delete(_) => Some("DELETE"),
             Self::CopyIn(_) => Some("COPY FROM"),
-            Self::CreateTable(_) => Some("CREATE TABLE"),
-            Self::DropTable(_) => Some("DROP TABLE"),
+            Self::Definition(definition) => definition.writes(),
             Self::Session(_)
             | Self::Cursor(_)
             | Self::Declare(_)
@@ -96,4 +93,11 @@ pub struct CopyIn {
 pub struct CopyOut {
     pub query: Box<Query>,
     pub options: Vec<CopyOption>,
+}
+
+/// A table that VACUUM or ANALYZE names.
+#[derive(Debug)]
+pub struct Upkeep {
+    pub table: QualifiedName,
+    pub columns: Vec<String>,
 }

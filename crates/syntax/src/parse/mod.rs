@@ -12,14 +12,15 @@ mod call;
 mod composite;
 mod copy;
 mod cursor;
+mod definition;
 mod expression;
 mod from;
 mod nesting;
 mod node;
-mod schema;
 mod select;
 mod session;
 pub mod spelling;
+mod upkeep;
 mod window;
 mod write;
 
@@ -73,6 +74,18 @@ pub fn parse_type_name(text: &str) -> Parsed<TypeName> {
     Err(syntax_error(format!("invalid type name \"{text}\"")))
 }
 
+/// One expression, from text that Ledgerline itself has written.
+pub fn parse_expression(text: &str) -> Parsed<crate::ast::Expression> {
+    let options = pg_query::ParserOptions::DEFAULT;
+    let tree = pg_query::parse(&format!("SELECT WHERE {text}"), options).map_err(grammar_error)?;
+    match node::required(node::present(tree.protobuf.stmts.into_iter().next())?.stmt)? {
+        NodeEnum::SelectStmt(select) => {
+            expression::expression(node::required(select.where_clause)?)
+        }
+        other => Err(node::unsupported(&other)),
+    }
+}
+
 fn check_length(text: &str) -> Parsed<()> {
     let too_many = |scanned: pg::ScanResult| scanned.tokens.len() > MAX_TOKENS;
     if text.len() <= MAX_TOKENS || !pg_query::scan(text).is_ok_and(too_many) {
@@ -105,7 +118,10 @@ fn grammar_error(error: pg_query::Error) -> SqlError {
 
 fn statement(node: NodeEnum, text: &str) -> Parsed<Statement> {
     Ok(match node {
-        NodeEnum::SelectStmt(select) => Statement::Select(Box::new(select::query(*select)?)),
+        NodeEnum::SelectStmt(mut select) => match select.into_clause.take() {
+            None => Statement::Select(Box::new(select::query(*select)?)),
+            Some(into) => Statement::Definition(Box::new(definition::select_into(*select, *into)?)),
+        },
         NodeEnum::InsertStmt(insert) => Statement::Insert(Box::new(write::insert(*insert)?)),
         NodeEnum::UpdateStmt(update) => Statement::Update(Box::new(write::update(*update)?)),
         NodeEnum::DeleteStmt(delete) => Statement::Delete(Box::new(write::delete(*delete)?)),
@@ -116,9 +132,7 @@ fn statement(node: NodeEnum, text: &str) -> Parsed<Statement> {
         NodeEnum::DeclareCursorStmt(declare) => Statement::Declare(cursor::declare(*declare)?),
         NodeEnum::FetchStmt(fetch) => Statement::Cursor(cursor::fetch(fetch)?),
         NodeEnum::ClosePortalStmt(close) => Statement::Cursor(cursor::close(close)),
-        NodeEnum::CreateStmt(create) => Statement::CreateTable(schema::create_table(create)?),
-        NodeEnum::DropStmt(drop) => Statement::DropTable(schema::drop_table(drop)?),
-        NodeEnum::VacuumStmt(vacuum) => schema::vacuum(vacuum)?,
+        NodeEnum::VacuumStmt(vacuum) => upkeep::vacuum(vacuum)?,
         NodeEnum::TransactionStmt(control) => Statement::Session(session::transaction(control)?),
         NodeEnum::VariableSetStmt(set) => Statement::Session(session::set(set)?),
         NodeEnum::VariableShowStmt(show) => Statement::Session(session::show(show)),
@@ -126,7 +140,7 @@ fn statement(node: NodeEnum, text: &str) -> Parsed<Statement> {
         NodeEnum::ExecuteStmt(execute) => Statement::Execute(session::execute(execute)?),
         NodeEnum::DeallocateStmt(deallocate) => Statement::Session(session::deallocate(deallocate)),
         NodeEnum::DiscardStmt(discard) => Statement::Session(session::discard(discard)?),
-        other => return Err(node::unsupported(&other)),
+        other => Statement::Definition(Box::new(definition::definition(other, text)?)),
     })
 }
 
@@ -227,8 +241,11 @@ mod tests {
     #[test]
     fn a_refusal_names_what_is_missing() {
         let refusals = [
-            ("ALTER TABLE t ADD n int", "ALTER TABLE is not supported"),
-            ("DROP INDEX i", "DROP INDEX is not supported"),
+            (
+                "ALTER TABLE t ENABLE ROW LEVEL SECURITY",
+                "ALTER TABLE .. ENABLE ROW SECURITY is not supported",
+            ),
+            ("DROP EXTENSION e", "DROP EXTENSION is not supported"),
         ];
         for (text, message) in refusals {
             assert_eq!(refusal(text).message, message);

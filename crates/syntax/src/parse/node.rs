@@ -106,7 +106,7 @@ pub fn table(relation: Option<pg::RangeVar>) -> Parsed<TableReference> {
     refuse([
         (!catalogname.is_empty(), "a name qualified by its database"),
         (relpersistence == "t", "a temporary table"),
-        (relpersistence == "u", "an unlogged table"),
+        (relpersistence == "u", "UNLOGGED here"),
         (
             column_aliases.is_some_and(|names| !names.is_empty()),
             "a list of column aliases",
@@ -128,16 +128,10 @@ pub fn unsupported(node: &NodeEnum) -> SqlError {
     let feature = match node {
         NodeEnum::AStar(_) => "* inside an expression",
         NodeEnum::CollateClause(_) => "COLLATE",
-        NodeEnum::CreateSeqStmt(_) => "CREATE SEQUENCE",
         NodeEnum::CreateTrigStmt(_) => "CREATE TRIGGER",
-        NodeEnum::CreatedbStmt(_) => "CREATE DATABASE",
         NodeEnum::CurrentOfExpr(_) => "WHERE CURRENT OF",
-        NodeEnum::IndexStmt(_) => "CREATE INDEX",
         NodeEnum::MultiAssignRef(_) => "assignment to a list of columns",
         NodeEnum::RangeTableSample(_) => "TABLESAMPLE",
-        NodeEnum::RenameStmt(_) => "ALTER ... RENAME",
-        NodeEnum::TableLikeClause(_) => "CREATE TABLE (LIKE ...)",
-        NodeEnum::ViewStmt(_) => "CREATE VIEW",
         other => return SqlError::unsupported(name_in_grammar(other)),
     };
     SqlError::unsupported(feature)
@@ -147,8 +141,13 @@ pub fn unsupported(node: &NodeEnum) -> SqlError {
 fn name_in_grammar(node: &NodeEnum) -> String {
     let printed = format!("{node:?}");
     let variant = printed.split('(').next().unwrap_or_default();
+    in_words(variant.trim_end_matches("Stmt"))
+}
+
+/// Turns `AlterTable` into `ALTER TABLE`.
+pub fn in_words(camel_case: &str) -> String {
     let mut name = String::new();
-    for letter in variant.trim_end_matches("Stmt").chars() {
+    for letter in camel_case.chars() {
         if letter.is_ascii_uppercase() && !name.is_empty() {
             name.push(' ');
         }

@@ -63,6 +63,16 @@ impl Stored {
 }
 
 impl Mirror {
+    /// An expression over `table`, of type `ty`, as SQL.
+    pub fn spell(&self, table: &schema::Table, expression: &Expr, ty: Type) -> String {
+        self.printer(table, Layout::Exact).whole(expression, ty)
+    }
+
+    /// Likewise, less the casts that storing it in a column of that type implies.
+    pub fn spell_stored(&self, table: &schema::Table, expression: &Expr, ty: Type) -> String {
+        self.printer(table, Layout::Exact).assigned(expression, ty)
+    }
+
     pub(crate) fn stored_expression(&self, stored: &Stored, layout: Layout) -> Option<String> {
         let index = |oid| match self.catalog().relation(oid)? {
             Relation::Index(table, index) => Some((self.printer(table, layout), index)),

@@ -24,6 +24,7 @@ pub enum Service {
     Snapshot,
     SnapshotName,
     LastCommit,
+    CheckIndex,
 
     /// A `regclass` or its like, or an array of them, from an OID or from a name.
     Reference(Type),
@@ -82,6 +83,7 @@ impl Service {
 
             Self::Advisory(_) | Self::UnlockAll | Self::Sleep => Volatility::Volatile,
 
+            Self::CheckIndex => Volatility::Volatile,
             Self::Random | Self::RandomUuid => Volatility::Volatile,
         }
     }

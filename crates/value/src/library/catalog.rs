@@ -8,6 +8,10 @@ use crate::{Inquiry, Service, Type, Value};
 const UTF8: i64 = 6;
 
 pub(super) fn define(library: &mut Library) {
+    library.service(
+        "ledgerline.check_index(regclass) -> int8",
+        Service::CheckIndex,
+    );
     inquiries(library);
     privileges(library);
     session(library);

@@ -104,6 +104,7 @@ impl Context<'_> {
             Service::SnapshotName => for_all(self.run.reader.snapshot().to_string().into()),
             Service::TransactionId => for_all(bigint(self.run.reader.txn().0)),
             Service::SequenceRow => self.sequence_rows(&calls).await,
+            Service::CheckIndex => self.check_indexes(&calls).await,
             Service::OracleTime => {
                 let now = || self.executor.coordinator.now();
                 for_all(bigint(

@@ -40,6 +40,15 @@ impl Deferred {
         self.0.as_ref().is_some_and(|state| !state.lots.is_empty())
     }
 
+    /// Whether a write to `table` has yet to be checked.
+    pub fn awaits(&self, table: Oid) -> bool {
+        let lots = self.0.iter().flat_map(|state| &state.lots);
+        lots.flat_map(|lot| &lot.links).any(|link| match link.end {
+            plan::End::Child => link.reference.child.oid == table,
+            plan::End::Parent => link.reference.parent.oid == table,
+        })
+    }
+
     fn puts_off(&self, reference: &Reference) -> bool {
         let said = |state: &Rc<State>| state.named.get(&reference.oid).copied().or(state.all);
         match (reference.key.deferral, self.0.as_ref().and_then(said)) {

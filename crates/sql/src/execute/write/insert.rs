@@ -1,9 +1,6 @@
 //! INSERT: from the rows that are given to those that are stored.
 
-use std::rc::Rc;
-
-use plan::{Batch, Given, Insert, Node, Target};
-use schema::Table;
+use plan::{Given, Insert, Node};
 use value::Expr;
 
 use super::Writer;
@@ -62,20 +59,5 @@ impl<S: RowSink> Writer<'_, '_, S> {
             }
         }
         Ok(())
-    }
-}
-
-impl Context<'_> {
-    /// Fills a table that nobody else can see yet, and its indexes. Each row has a value for every
-    /// stored column. Foreign keys are not looked into.
-    pub async fn insert_rows(&self, table: &Rc<Table>, rows: Vec<Row>) -> Result<(), Failure> {
-        let (target, mut batch) = (Target::unrelated(table), Batch::default());
-        for values in rows {
-            target.insert(target.admit(values)?, &[], &mut batch)?;
-            if batch.is_full(self.batch_rows()) {
-                self.send(table, std::mem::take(&mut batch)).await?;
-            }
-        }
-        self.send(table, batch).await.map(drop)
     }
 }

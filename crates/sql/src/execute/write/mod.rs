@@ -83,9 +83,6 @@ impl Context<'_> {
     ) -> Result<Vec<Written>, Failure> {
         let mut txn = self.txn().await;
         // Boxed, so that an ordinary write stays a small future.
-        if txn.has_imported_snapshot() && Box::pin(txn.began_after_drop_of(table.id)).await? {
-            return Err(Failure::concurrent_definition(&table.name));
-        }
         let written = txn.write(changes).await;
         written.map_err(|error| self.failure_in(table, error))
     }

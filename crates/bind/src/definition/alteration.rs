@@ -1,0 +1,207 @@
+//! What it takes to get from one catalog to the next, worked out from their difference.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use base::TableId;
+use schema::{Catalog, IndexState, Object, Oid, Persistence, Relation, Table, Version};
+
+use super::dependency::dependencies;
+use super::editor::Editor;
+use super::work::Work;
+
+pub struct Alteration {
+    /// As it is to be.
+    pub catalog: Rc<Catalog>,
+    /// The objects that are made, changed or dropped.
+    pub changed: Vec<Oid>,
+    /// While these are held, no other alteration can make this one wrong.
+    pub claims: BTreeMap<Claim, Hold>,
+    /// The tables whose writers must be held back, from before the work until the commit.
+    pub gated: Vec<Oid>,
+    /// In the order in which to do it.
+    pub work: Vec<Work>,
+    /// Storage that nothing will refer to.
+    pub discarded: Vec<TableId>,
+    /// The first that it has not used.
+    pub next_free: Oid,
+    pub notices: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Claim {
+    Object(Oid),
+    /// A name that is being taken, within a schema or a database, or else within the cluster.
+    Name(Option<Oid>, String),
+}
+
+/// Weakest first. They conflict as PostgreSQL's four row locks do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Hold {
+    /// It must not be replaced.
+    Rely,
+    /// It must not be amended either, nor its writers shut out.
+    Write,
+    /// It changes, but in no way that matters to what relies on it.
+    Amend,
+    /// The same, and it has no other writers meanwhile.
+    ShutOut,
+    Replace,
+}
+
+impl Editor<'_> {
+    pub fn finish(mut self) -> Alteration {
+        let work = self.settle_rows();
+        let before = self.before();
+        let is_changed = |oid: &Oid| before.object(*oid) != self.catalog().object(*oid);
+        let mut changed: BTreeSet<Oid> = self.touched.iter().copied().filter(is_changed).collect();
+        let fenced = self.tables_to_fence(&changed);
+        for &oid in &fenced {
+            changed.insert(oid);
+            if self.catalog().table(oid).is_some() {
+                self.change_table(oid, |_, table| {
+                    table.version = Version(table.version.0 + 1);
+                    table.oldest_writer = table.version;
+                });
+            }
+        }
+        let claims = self.claims(&changed, &fenced);
+        let shut = self.held.iter().filter(|(_, hold)| **hold >= Hold::ShutOut);
+        let gated = fenced.iter().chain(shut.map(|(oid, _)| oid));
+        // Nothing waits for the writers of a database that is dropped: their commits fail.
+        let is_left = self
+            .catalog()
+            .cluster()
+            .database(before.database())
+            .is_some();
+        let gated = gated.filter(|oid| is_left && before.table(**oid).is_some());
+        Alteration {
+            gated: BTreeSet::from_iter(gated.copied()).into_iter().collect(),
+            discarded: discarded(before, self.catalog(), &changed),
+            changed: changed.into_iter().collect(),
+            catalog: self.names.catalog,
+            claims,
+            work,
+            next_free: self.next_free,
+            notices: self.notices,
+        }
+    }
+
+    /// Those for which a plan made under the old catalog would write the wrong things.
+    fn tables_to_fence(&self, changed: &BTreeSet<Oid>) -> BTreeSet<Oid> {
+        let (before, mut fenced) = (self.before(), BTreeSet::new());
+        for &oid in changed {
+            let (old, new) = (before.table(oid), self.catalog().table(oid));
+            if old.is_some_and(|old| new.is_none_or(|new| matters_to_writers(old, new))) {
+                fenced.insert(oid);
+            }
+            // A parent's writers must learn of a new child.
+            let keys = new.into_iter().flat_map(|new| new.foreign_keys());
+            let added = keys.filter(|(it, _)| before.constraint(it.oid).is_none());
+            if !base::planted!("tell-no-parent-of-a-new-child") {
+                fenced.extend(added.map(|(_, key)| key.parent));
+            }
+        }
+        fenced.retain(|oid| before.table(*oid).is_some());
+        fenced
+    }
+
+    fn claims(&self, changed: &BTreeSet<Oid>, fenced: &BTreeSet<Oid>) -> BTreeMap<Claim, Hold> {
+        let (before, mut claims) = (self.before(), BTreeMap::new());
+        let mut claim = |claim, hold: Hold| {
+            let exists = |oid| before.object(oid).is_some();
+            if !matches!(claim, Claim::Object(oid) if !exists(oid)) {
+                let held = claims.entry(claim).or_insert(hold);
+                *held = hold.max(*held);
+            }
+        };
+        (self.held.iter()).for_each(|(oid, hold)| claim(Claim::Object(*oid), *hold));
+        for &oid in changed {
+            let is_amended = before.table(oid).is_some() && !fenced.contains(&oid);
+            let hold = if is_amended {
+                Hold::Amend
+            } else {
+                Hold::Replace
+            };
+            claim(Claim::Object(oid), hold);
+            let Some(new) = self.catalog().object(oid) else {
+                continue;
+            };
+            for dependency in dependencies(self.catalog(), &new) {
+                claim(Claim::Object(dependency.on.object), Hold::Rely);
+            }
+            let old_names = before.object(oid).map(|old| names_of(before, &old));
+            for name in names_of(before, &new) {
+                if old_names.as_ref().is_none_or(|old| !old.contains(&name)) {
+                    claim(name, Hold::Replace);
+                }
+            }
+        }
+        claims
+    }
+}
+
+fn names_of(catalog: &Catalog, object: &Object) -> Vec<Claim> {
+    let within = |scope| vec![Claim::Name(scope, object.name().to_owned())];
+    match object {
+        Object::Database(_) => within(None),
+        Object::Setting(it) => {
+            let name = format!("{:?} {:?} {}", it.database, it.role, it.name);
+            vec![Claim::Name(None, name)]
+        }
+        Object::Schema(_) => within(Some(catalog.database())),
+        Object::Enum(it) => within(Some(it.schema)),
+        _ => (Relation::all_in(object).into_iter())
+            .map(|it| Claim::Name(Some(it.schema()), it.name().to_owned()))
+            .collect(),
+    }
+}
+
+fn discarded(before: &Catalog, after: &Catalog, changed: &BTreeSet<Oid>) -> Vec<TableId> {
+    let storage = |catalog: &Catalog| -> BTreeSet<TableId> {
+        let objects = changed.iter().filter_map(|oid| catalog.object(*oid));
+        objects.flat_map(|object| object.storage()).collect()
+    };
+    let (old, new) = (storage(before), storage(after));
+    old.difference(&new).copied().collect()
+}
+
+fn matters_to_writers(old: &Table, new: &Table) -> bool {
+    let (mut old, mut new) = (essence(old), essence(new));
+    // An index that is being built brings the table's writers round by itself.
+    let is_new = |oid| old.index(oid).is_none();
+    (new.indexes).retain(|it| !(it.state == IndexState::DeleteOnly && is_new(it.oid)));
+    // To keep up an index that has gone does no harm. To look in it at a fresh timestamp would, as
+    // the checks of unique and foreign keys do.
+    let has_parents = old.foreign_keys().next().is_some();
+    old.indexes.retain(|it| {
+        let is_consulted = it.is_complete() && (it.is_unique() || has_parents);
+        is_consulted || new.index(it.oid).is_some()
+    });
+    for index in &mut new.indexes {
+        let same = old.index(index.oid).filter(|it| it.id == index.id);
+        index.state = same.map_or(index.state, |it| it.state);
+    }
+    old != new
+}
+
+/// A table less all that only describes it.
+fn essence(table: &Table) -> Table {
+    let mut table = Table {
+        owner: String::new(),
+        version: Version::default(),
+        oldest_writer: Version::default(),
+        persistence: Persistence::Permanent,
+        options: Vec::new(),
+        comment: None,
+        ..table.clone()
+    };
+    table.columns.iter_mut().for_each(|it| it.comment = None);
+    for constraint in &mut table.constraints {
+        (constraint.comment, constraint.is_validated) = (None, true);
+    }
+    for index in table.all_indexes_mut() {
+        (index.comment, index.options) = (None, Vec::new());
+    }
+    table
+}

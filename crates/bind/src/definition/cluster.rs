@@ -1,0 +1,94 @@
+//! Databases, their settings, and their schemas.
+
+use schema::{Database, Oid, Schema, Setting};
+use syntax::ast::QualifiedName;
+use syntax::ast::definition::{Configure, CreateSchema, Kind, Role};
+use value::SqlState;
+
+use super::editor::Editor;
+use super::refuse;
+use crate::Bound;
+
+impl Editor<'_> {
+    pub fn create_database(&mut self, name: &str, owner: Option<&Role>) -> Bound<()> {
+        self.check_database_name(name)?;
+        let database = Database {
+            oid: self.new_oid(),
+            name: name.to_owned(),
+            owner: self.role(owner.unwrap_or(&Role::Current)),
+            comment: None,
+        };
+        self.put(database);
+        Ok(())
+    }
+
+    pub fn check_database_name(&self, name: &str) -> Bound<()> {
+        let is_template = matches!(name, "template0" | "template1");
+        if is_template || self.catalog().cluster().database_named(name).is_some() {
+            let message = format!("database \"{name}\" already exists");
+            return refuse(SqlState::DUPLICATE_DATABASE, message);
+        }
+        Ok(())
+    }
+
+    /// The catalog must be that database's own.
+    pub fn drop_database(&mut self, database: Oid) -> Bound<()> {
+        let before = self.before();
+        if database != before.database() {
+            let message = "the database was replaced while it was being dropped";
+            return refuse(SqlState::OBJECT_IN_USE, message);
+        }
+        let settings = before.cluster().settings();
+        let settings = settings.filter(|it| it.database == Some(database));
+        let objects = before.objects().map(|it| it.oid());
+        for oid in objects.chain(settings.map(|it| it.oid)).chain([database]) {
+            self.remove(oid);
+        }
+        Ok(())
+    }
+
+    pub fn configure(&mut self, configure: &Configure) -> Bound<()> {
+        let named = |name: &String| {
+            let (schema, name) = (None, name.clone());
+            self.find(Kind::Database, &QualifiedName { schema, name })
+        };
+        let database = configure.database.as_ref().map(named).transpose()?;
+        let role = configure.role.as_ref().map(|role| self.role(role));
+        let variable = configure.variable.as_deref();
+        for old in self.before().cluster().settings() {
+            if (old.database, &old.role) == (database, &role)
+                && variable.is_none_or(|name| name.eq_ignore_ascii_case(&old.name))
+            {
+                self.remove(old.oid);
+            }
+        }
+        if let (Some(name), Some(values)) = (variable, &configure.values) {
+            let (name, value) = (self.given.accept_setting)(name, values)?;
+            let oid = self.new_oid();
+            self.put(Setting {
+                oid,
+                database,
+                role,
+                name,
+                value,
+            });
+        }
+        Ok(())
+    }
+
+    pub fn create_schema(&mut self, create: &CreateSchema) -> Bound<()> {
+        let owner = self.role(&create.owner);
+        let name = create.name.clone().unwrap_or_else(|| owner.clone());
+        let checked = self.check_schema_name(&name);
+        if self.excuse(create.if_not_exists, checked)?.is_some() {
+            let oid = self.new_oid();
+            self.put(Schema {
+                oid,
+                name,
+                owner,
+                comment: None,
+            });
+        }
+        Ok(())
+    }
+}

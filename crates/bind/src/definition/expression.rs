@@ -1,0 +1,160 @@
+//! The expressions that definitions keep, and how they are bound.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use schema::{Column, Oid, Table};
+use syntax::ast::{Expression, Query, TypeName};
+use system::Mirror;
+use value::identifier::quote;
+use value::{Expr, Modifier, Operation, SqlError, SqlState, Type, Volatility};
+
+use super::editor::Editor;
+use super::refuse;
+use crate::inputs::{Inference, Inputs};
+use crate::scope::{Clause, Scope};
+use crate::{Bound, ViewQuery, view_query};
+
+impl Editor<'_> {
+    pub fn type_named(&self, name: &TypeName) -> Bound<(Type, Option<Modifier>)> {
+        crate::type_name::named_type(&self.names, name)
+    }
+
+    pub fn query(&self, query: &Query) -> Bound<ViewQuery> {
+        view_query(query, &self.names)
+    }
+
+    pub fn default(&self, value: &Expression, column: &Column) -> Bound<Expr> {
+        self.stored("DEFAULT expressions", None, |it| it.assigned(value, column))
+    }
+
+    /// The default of a serial column.
+    pub fn next_value(&self, sequence: Oid, column: &Column) -> Bound<Expr> {
+        let sequence = self.sequence(sequence);
+        let schema = self.catalog().schema(sequence.schema);
+        let schema = quote(&schema.expect("references are whole").name);
+        let name = quote_literal(&format!("{schema}.{}", quote(&sequence.name)));
+        self.default(
+            &syntax::parse_expression(&format!("nextval({name})"))?,
+            column,
+        )
+    }
+
+    pub fn generated(&self, value: &Expression, table: &Table, at: usize) -> Bound<Expr> {
+        let place = "column generation expressions";
+        let value = self.stored(place, Some(table), |it| {
+            it.assigned(value, &table.columns[at])
+        })?;
+        immutable(value, "generation expression")
+    }
+
+    /// What `USING` makes of a row of `table`, for `column`.
+    pub fn transformed(&self, value: &Expression, table: &Table, column: &Column) -> Bound<Expr> {
+        self.stored("transform expressions", Some(table), |it| {
+            it.assigned(value, column)
+        })
+    }
+
+    pub fn check(&self, condition: &Expression, table: &Table) -> Bound<Expr> {
+        let check = self.stored("check constraints", Some(table), |it| {
+            it.condition("CHECK", condition)
+        })?;
+        if !check.is_pure() {
+            let feature = "a CHECK that depends on the time, the session or the catalog";
+            let hint = "A row that meets a CHECK must always meet it. Give times their zone.";
+            return Err(SqlError::unsupported(feature).with_hint(hint));
+        }
+        Ok(check)
+    }
+
+    pub fn index_key(&self, value: &Expression, table: &Table) -> Bound<(Expr, Type)> {
+        let (value, ty) = self.stored("index expressions", Some(table), |scope| {
+            let value = scope.bind(value)?;
+            scope.settle(value)
+        })?;
+        Ok((immutable(value, "index expression")?, ty))
+    }
+
+    pub fn predicate(&self, condition: &Expression, table: &Table) -> Bound<Expr> {
+        let predicate = self.stored("index predicates", Some(table), |it| {
+            it.condition("WHERE", condition)
+        })?;
+        immutable(predicate, "index predicate")
+    }
+
+    /// The value of a column of an enum or of its arrays, with `label` spelled as it now is.
+    pub fn relabelled(&self, table: &Table, at: usize, label: &str) -> Bound<Expr> {
+        let column = &table.columns[at];
+        let (name, label) = (quote(&column.name), quote_literal(label));
+        let text = match column.ty {
+            Type::Array(_) => format!("array_replace({name}, {label}, {label})"),
+            _ => format!("CASE {name} WHEN {label} THEN {label} ELSE {name} END"),
+        };
+        self.transformed(&syntax::parse_expression(&text)?, table, column)
+    }
+
+    /// An expression over `table`, of type `ty`, as it might have been written.
+    pub fn respell(&self, expr: &Expr, table: &Table, ty: Type) -> Bound<Expression> {
+        syntax::parse_expression(&self.mirror().spell(table, expr, ty))
+    }
+
+    /// Likewise, without the casts that storing it in a column implied.
+    pub fn respell_stored(&self, expr: &Expr, table: &Table, ty: Type) -> Bound<Expression> {
+        syntax::parse_expression(&self.mirror().spell_stored(table, expr, ty))
+    }
+
+    fn mirror(&self) -> Mirror {
+        Mirror::new(self.names.clone(), self.given.user)
+    }
+
+    fn stored<T>(
+        &self,
+        place: &'static str,
+        table: Option<&Table>,
+        bind: impl FnOnce(&mut Scope<'_>) -> Bound<T>,
+    ) -> Bound<T> {
+        let mut inputs = Inputs::new(&[], Inference::FirstUse);
+        let mut scope = Scope::new(&self.names, &mut inputs);
+        scope.enter(Clause::Stored(place));
+        if let Some(table) = table {
+            scope.add_table(&Rc::new(table.clone()), None);
+        }
+        bind(&mut scope)
+    }
+}
+
+pub fn quote_literal(text: &str) -> String {
+    format!("'{}'", text.replace('\'', "''"))
+}
+
+fn immutable(expr: Expr, what: &str) -> Bound<Expr> {
+    if !expr.is_pure() {
+        let message = format!("functions in {what} must be marked IMMUTABLE");
+        return refuse(SqlState::INVALID_OBJECT_DEFINITION, message);
+    }
+    Ok(expr)
+}
+
+pub fn is_volatile(expr: &Expr) -> bool {
+    expr.contains(
+        &|it| matches!(it, Operation::Service(it) if it.volatility() == Volatility::Volatile),
+    )
+}
+
+pub fn columns_read(expr: &Expr) -> BTreeSet<usize> {
+    match expr {
+        Expr::Column(column) => BTreeSet::from([*column]),
+        _ => expr.operands().iter().flat_map(columns_read).collect(),
+    }
+}
+
+pub fn renumbered(expr: &Expr, place: &impl Fn(usize) -> usize) -> Expr {
+    match expr {
+        Expr::Column(column) => Expr::Column(place(*column)),
+        Expr::Apply(operation, operands) => Expr::Apply(
+            *operation,
+            operands.iter().map(|it| renumbered(it, place)).collect(),
+        ),
+        other => other.clone(),
+    }
+}

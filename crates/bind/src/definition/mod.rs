@@ -1,0 +1,106 @@
+//! What a definition does to a catalog, as a pure function.
+//!
+//! Each statement edits a copy of the catalog, and says nothing of locks or rows. Those follow from
+//! the difference between the two catalogs: see [`Alteration`].
+
+mod alter;
+mod alter_column;
+mod alteration;
+mod cluster;
+mod column;
+mod comment;
+mod constraint;
+mod dependency;
+mod drop;
+mod editor;
+mod enumeration;
+mod expression;
+mod foreign_key;
+mod index;
+mod naming;
+mod options;
+mod retype;
+mod sequence;
+mod storage;
+mod table;
+mod view;
+mod work;
+
+use schema::{IndexState, Namespace, Oid};
+use syntax::ast::definition::Command;
+use value::{SqlError, SqlState};
+
+pub use alteration::{Alteration, Claim, Hold};
+pub use work::Work;
+
+use crate::Bound;
+use crate::type_name::name_enums;
+use editor::Editor;
+
+/// A variable's name and value as they are kept, given its name and the items that it is set to.
+pub type AcceptSetting<'a> = &'a dyn Fn(&str, &[String]) -> Bound<(String, String)>;
+
+/// All that a definition's effect depends on.
+#[derive(Clone, Copy)]
+pub struct Circumstances<'a> {
+    pub names: &'a Namespace,
+    pub user: &'a str,
+    /// It may use this one and any that follow.
+    pub first_free: Oid,
+    pub accept_setting: AcceptSetting<'a>,
+}
+
+/// One step by which the catalog changes.
+#[derive(Clone, Copy)]
+pub enum Step<'a> {
+    Run(&'a Command),
+    /// Likewise, but an index is only declared, for later steps to build beside the table's writers.
+    Begin(&'a Command),
+    /// Moves such an index on from this state, unless another has.
+    Advance(Oid, IndexState),
+    /// Removes such an index, unless it is complete.
+    Abandon(Oid),
+}
+
+pub fn define(step: Step<'_>, circumstances: Circumstances<'_>) -> Bound<Alteration> {
+    let mut editor = Editor::new(circumstances);
+    let outcome = match step {
+        Step::Begin(Command::CreateIndex(it)) => editor.create_index(it, IndexState::DeleteOnly),
+        Step::Run(command) | Step::Begin(command) => editor.run(command),
+        Step::Advance(index, from) => {
+            editor.advance_index(index, from);
+            Ok(())
+        }
+        Step::Abandon(index) => {
+            editor.abandon_index(index);
+            Ok(())
+        }
+    };
+    outcome.map_err(|error| name_enums(&editor.names, error))?;
+    Ok(editor.finish())
+}
+
+impl Editor<'_> {
+    fn run(&mut self, command: &Command) -> Bound<()> {
+        match command {
+            Command::CreateDatabase(name, owner) => self.create_database(name, owner.as_ref()),
+            Command::Configure(it) => self.configure(it),
+            Command::CreateSchema(it) => self.create_schema(it),
+            Command::CreateTable(it) => self.create_table(it),
+            Command::CreateIndex(it) => self.create_index(it, IndexState::Ready),
+            Command::CreateSequence(it) => self.create_sequence(it),
+            Command::CreateView(it) => self.create_view(it),
+            Command::CreateEnum(name, labels) => self.create_enum(name, labels),
+            Command::Alter(it) => self.alter(it),
+            Command::Drop(it) => self.drop(it),
+            Command::Comment(it) => self.comment(it),
+            Command::Truncate(it) => self.truncate(it),
+            Command::Reindex(kind, name) => self.reindex(*kind, name),
+            Command::Lock(it) => self.lock(it),
+        }
+    }
+}
+
+fn refuse<T>(state: SqlState, message: impl Into<String>) -> Bound<T> {
+    Err(SqlError::new(state, message))
+}

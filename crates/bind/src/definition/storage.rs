@@ -1,0 +1,102 @@
+//! TRUNCATE, REINDEX and LOCK, which leave definitions as they are.
+
+use schema::{IndexState, Oid, Relation, Sequence, Table};
+use syntax::ast::QualifiedName;
+use syntax::ast::definition::{Behavior, Kind, LockTables, TableLock, Truncate};
+use value::{SqlError, SqlState};
+
+use super::Hold;
+use super::editor::{Editor, wrong_kind};
+use crate::Bound;
+
+impl Editor<'_> {
+    /// Moves a table and its indexes to places where nothing is stored yet.
+    pub fn renew_storage(&mut self, table: &mut Table) {
+        table.id = self.new_storage();
+        table.columns.iter_mut().for_each(|it| it.missing = None);
+        (table.primary_index.iter_mut()).for_each(|index| index.id = table.id);
+        for index in &mut table.indexes {
+            (index.id, index.state) = (self.new_storage(), IndexState::Ready);
+        }
+    }
+
+    pub fn truncate(&mut self, truncate: &Truncate) -> Bound<()> {
+        let tables = truncate.tables.iter().map(|it| self.find(Kind::Table, it));
+        let mut tables: Vec<Oid> = tables.collect::<Bound<_>>()?;
+        let catalog = self.before();
+        let mut next = 0;
+        while let Some(&parent) = tables.get(next) {
+            next += 1;
+            for (child, ..) in catalog.referrers(parent) {
+                if tables.contains(&child.oid) {
+                    continue;
+                }
+                if truncate.behavior == Behavior::Restrict {
+                    return Err(still_referenced(&self.table(parent).name, &child.name));
+                }
+                let notice = format!("truncate cascades to table \"{}\"", child.name);
+                self.notices.push(notice);
+                tables.push(child.oid);
+            }
+        }
+        for &table in &tables {
+            self.change_table(table, Self::renew_storage);
+        }
+        for sequence in catalog.sequences().filter(|_| truncate.restarts_identity) {
+            if (sequence.owned_by).is_some_and(|owner| tables.contains(&owner.table)) {
+                let mut sequence = Sequence::clone(sequence);
+                (sequence.id, sequence.first) = (self.new_storage(), sequence.start);
+                self.put(sequence);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn reindex(&mut self, kind: Kind, name: &QualifiedName) -> Bound<()> {
+        let oid = self.find(kind, name)?;
+        let table = match self.catalog().relation(oid) {
+            Some(Relation::Index(table, _)) => table.oid,
+            _ => oid,
+        };
+        self.change_table(table, |editor, table| {
+            let indexes = table.indexes.iter_mut();
+            for index in indexes.filter(|it| kind == Kind::Table || it.oid == oid) {
+                (index.id, index.state) = (editor.new_storage(), IndexState::Ready);
+            }
+        });
+        Ok(())
+    }
+
+    pub fn lock(&mut self, lock: &LockTables) -> Bound<()> {
+        let hold = match lock.mode {
+            TableLock::AccessShare | TableLock::RowShare => Hold::Rely,
+            TableLock::RowExclusive => Hold::Write,
+            TableLock::ShareUpdateExclusive => Hold::Amend,
+            TableLock::Share | TableLock::ShareRowExclusive | TableLock::Exclusive => Hold::ShutOut,
+            TableLock::AccessExclusive => Hold::Replace,
+        };
+        let mut ahead = Vec::new();
+        for name in &lock.tables {
+            match self.relation(name)? {
+                it @ (Relation::Table(_) | Relation::View(_)) => ahead.push(it.oid()),
+                _ => return Err(wrong_kind(&name.name, Kind::Table)),
+            }
+        }
+        while let Some(oid) = ahead.pop() {
+            if self.held.insert(oid, hold).is_none()
+                && let Some(view) = self.catalog().view(oid)
+            {
+                ahead.extend(view.sources.iter().map(|source| source.relation));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn still_referenced(parent: &str, child: &str) -> SqlError {
+    let message = "cannot truncate a table referenced in a foreign key constraint";
+    let hint = format!("Truncate table \"{child}\" at the same time, or use TRUNCATE ... CASCADE.");
+    SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message)
+        .with_detail(format!("Table \"{child}\" references \"{parent}\"."))
+        .with_hint(hint)
+}

@@ -1,0 +1,117 @@
+//! CREATE VIEW.
+
+use schema::{Oid, Relation, View, ViewColumn};
+use syntax::ast::Statement;
+use syntax::ast::definition::{CreateView, Kind};
+use value::{SqlError, SqlState, Type};
+
+use super::editor::{Editor, wrong_kind};
+use super::refuse;
+use crate::relation::repeated_column;
+use crate::{Bound, ResultColumn};
+
+impl Editor<'_> {
+    pub fn create_view(&mut self, create: &CreateView) -> Bound<()> {
+        let Some(Statement::Select(query)) = syntax::parse(&create.query)?.pop() else {
+            return Err(SqlError::unsupported("SELECT INTO in a view"));
+        };
+        let query = self.query(&query)?;
+        let (schema, name) = (self.home_of(&create.name)?, &create.name.name);
+        let mut view = View {
+            oid: self.new_oid(),
+            schema,
+            name: name.clone(),
+            owner: self.given.user.to_owned(),
+            query: create.query.clone(),
+            columns: columns(&query.columns, &create.columns)?,
+            sources: query.sources,
+            search_path: self.names.schemas().map(|it| it.oid).collect(),
+            mentions: query.mentions,
+            comment: None,
+        };
+        match self.catalog().relation_in(schema, name) {
+            Some(Relation::View(old)) if create.or_replace => {
+                succeed(old, &mut view)?;
+                if self.reads(&view, view.oid) {
+                    let message =
+                        format!("infinite recursion detected in rules for relation \"{name}\"");
+                    return refuse(SqlState::INVALID_OBJECT_DEFINITION, message);
+                }
+            }
+            Some(_) if create.or_replace => return Err(wrong_kind(name, Kind::View)),
+            _ => {
+                self.check_relation_name(schema, name)?;
+                self.check_type_name(schema, name)?;
+            }
+        }
+        self.put(view);
+        Ok(())
+    }
+
+    /// Whether `view` reads `relation`, by way of however many other views.
+    fn reads(&self, view: &View, relation: Oid) -> bool {
+        let mut reached: Vec<_> = view.sources.iter().map(|it| it.relation).collect();
+        let mut next = 0;
+        while let Some(&oid) = reached.get(next) {
+            next += 1;
+            for source in self.catalog().view(oid).iter().flat_map(|it| &it.sources) {
+                if !reached.contains(&source.relation) {
+                    reached.push(source.relation);
+                }
+            }
+        }
+        reached.contains(&relation)
+    }
+}
+
+fn columns(given: &[ResultColumn], names: &[String]) -> Bound<Vec<ViewColumn>> {
+    if names.len() > given.len() {
+        let message = "CREATE VIEW specifies more column names than columns";
+        return refuse(SqlState::SYNTAX_ERROR, message);
+    }
+    let mut columns: Vec<ViewColumn> = Vec::new();
+    for (place, column) in given.iter().enumerate() {
+        let name = names.get(place).unwrap_or(&column.name);
+        if columns.iter().any(|it| it.name == *name) {
+            return Err(repeated_column(name));
+        }
+        if matches!(column.ty.scalar(), Type::Record | Type::Void) {
+            let message = format!("column \"{name}\" has pseudo-type {}", column.ty);
+            return refuse(SqlState::INVALID_TABLE_DEFINITION, message);
+        }
+        columns.push(ViewColumn {
+            name: name.clone(),
+            name_in_query: column.name.clone(),
+            ty: column.ty,
+            modifier: column.modifier,
+            comment: None,
+        });
+    }
+    Ok(columns)
+}
+
+/// Has `new` take the place of `old`, to whose columns it may only add.
+fn succeed(old: &View, new: &mut View) -> Bound<()> {
+    let invalid = |message| refuse(SqlState::INVALID_TABLE_DEFINITION, message);
+    if new.columns.len() < old.columns.len() {
+        return invalid("cannot drop columns from view".to_owned());
+    }
+    for (was, is) in old.columns.iter().zip(&mut new.columns) {
+        let name = &was.name;
+        if *name != is.name {
+            return invalid(format!(
+                "cannot change name of view column \"{name}\" to \"{}\"",
+                is.name
+            ));
+        }
+        if (was.ty, was.modifier) != (is.ty, is.modifier) {
+            let (from, to) = (was.ty.display(was.modifier), is.ty.display(is.modifier));
+            return invalid(format!(
+                "cannot change data type of view column \"{name}\" from {from} to {to}"
+            ));
+        }
+        is.comment.clone_from(&was.comment);
+    }
+    (new.oid, new.owner, new.comment) = (old.oid, old.owner.clone(), old.comment.clone());
+    Ok(())
+}

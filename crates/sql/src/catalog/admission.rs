@@ -1,0 +1,144 @@
+//! The writer's side of a change to a table: waiting at its gate, and the check at the commit.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use base::Timestamp;
+use bind::definition::{Claim, Hold};
+use schema::{Catalog, Gate, Oid, Table, Version};
+use txn::{IfHeld, Isolation, Transaction};
+
+use super::{Author, Catalogs, Draft};
+use crate::Failure;
+
+#[derive(PartialEq, Eq)]
+pub enum Admission {
+    Granted,
+    /// The transaction now sees a later catalog.
+    PlanAgain,
+}
+
+impl Draft {
+    /// Admits a statement that was planned under `catalog` and writes `tables`, unless it must wait.
+    pub fn admit_at_once(
+        &mut self,
+        catalog: &Catalog,
+        tables: &[Rc<Table>],
+        txn: &Transaction,
+    ) -> bool {
+        let is_free = |table: &Rc<Table>| !self.must_hold(catalog, table.oid, txn);
+        let is_admitted = tables.iter().all(is_free);
+        if is_admitted {
+            self.admit(tables);
+        }
+        is_admitted
+    }
+
+    fn admit(&mut self, tables: &[Rc<Table>]) {
+        self.has_read = true;
+        for table in tables {
+            if self.admitted.iter().all(|(oid, _)| *oid != table.oid) {
+                self.admitted.push((table.oid, table.version));
+            }
+        }
+    }
+
+    fn must_hold(&self, catalog: &Catalog, table: Oid, txn: &Transaction) -> bool {
+        // The keeper is waiting for whoever has begun to write any of its tables.
+        let is_awaited = |gate: Gate| {
+            let mut gates = self
+                .admitted
+                .iter()
+                .filter_map(|(oid, _)| catalog.gate(*oid));
+            !gate.is_closed && gates.any(|other| other.keeper == gate.keeper)
+        };
+        // A commit that changes the catalog is not checked, so it must keep its tables as they are.
+        let is_needed =
+            txn.has_changed_catalog() || catalog.gate(table).is_some_and(|it| !is_awaited(it));
+        is_needed && !self.holds(&Claim::Object(table), Hold::Write)
+    }
+
+    /// Fails unless all that it has written may be committed under `catalog`.
+    pub(super) fn check_admitted(&self, catalog: &Catalog) -> Result<(), Failure> {
+        let mut admitted = self.admitted.iter();
+        match admitted.find(|(oid, version)| !admits(catalog, *oid, *version)) {
+            None => Ok(()),
+            Some((oid, _)) => Err(Failure::concurrent_definition(catalog.table(*oid))),
+        }
+    }
+}
+
+fn admits(catalog: &Catalog, table: Oid, planned: Version) -> bool {
+    catalog
+        .table(table)
+        .is_some_and(|it| it.oldest_writer <= planned)
+}
+
+impl Catalogs {
+    /// Waits until no change to `tables` is under way.
+    pub async fn admit(
+        &self,
+        database: Oid,
+        tables: &[Rc<Table>],
+        draft: &RefCell<Draft>,
+        txn: &mut Transaction,
+    ) -> Result<Admission, Failure> {
+        base::rare!("sql: a writer waits for a table's definition");
+        let claims = tables.iter().map(|it| (Claim::Object(it.oid), Hold::Write));
+        let claims: BTreeMap<_, _> = claims.collect();
+        let mut author = Author::new(self, database, draft, txn);
+        let (latest, _) = self.latest(database).await?;
+        author.hold(&latest, &claims, IfHeld::Wait).await?;
+        let (latest, _) = self.latest(database).await?;
+        let gated = tables
+            .iter()
+            .filter_map(|it| Some((it.oid, latest.gate(it.oid)?)));
+        // No gate's keeper could have let us have that lock, unless it is gone.
+        for (table, gate) in gated.filter(|(_, gate)| gate.keeper != author.txn.id()) {
+            base::rare!("sql: a writer takes away an abandoned gate");
+            self.remove_gate(database, table, gate).await?;
+        }
+        let latest = draft.borrow().over(&latest);
+        let Some(changed) = tables
+            .iter()
+            .find(|it| !admits(&latest, it.oid, it.version))
+        else {
+            draft.borrow_mut().admit(tables);
+            return Ok(Admission::Granted);
+        };
+        let is_read_committed = author.txn.isolation() == Isolation::ReadCommitted;
+        if !is_read_committed && !author.may_move_snapshot() {
+            return Err(Failure::concurrent_definition(Some(changed)));
+        }
+        author.txn.move_snapshot().await?;
+        Ok(Admission::PlanAgain)
+    }
+
+    /// Commits, provided that at that moment its tables still take what it has written.
+    pub async fn commit(
+        &self,
+        database: Oid,
+        draft: Draft,
+        txn: Transaction,
+    ) -> Result<Option<Timestamp>, Failure> {
+        let check = async |at_commit: &Transaction| {
+            if draft.admitted.is_empty() || base::planted!("commit-under-any-schema") {
+                return Ok(());
+            }
+            let catalog = self.committed(database, at_commit).await?;
+            let is_shut = |oid: Oid| catalog.gate(oid).is_some_and(|gate| gate.is_closed);
+            if let Some((oid, _)) = draft.admitted.iter().find(|(oid, _)| is_shut(*oid))
+                && !base::planted!("commit-past-a-closed-gate")
+            {
+                base::rare!("sql: a writer finds a gate closed at its commit");
+                return Err(Failure::concurrent_definition(catalog.table(*oid)));
+            }
+            draft.check_admitted(&catalog)
+        };
+        draft.leftovers().for_each(|it| it.note_committing());
+        let committed = txn.commit_checked(check).await?;
+        draft.leftovers().for_each(|it| it.note_committed());
+        Ok(committed)
+    }
+}

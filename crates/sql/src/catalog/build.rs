@@ -1,0 +1,245 @@
+//! Builds an index beside its table's writers, in many small transactions.
+//!
+//! The index passes through each [`IndexState`] in turn, and before each step the builder waits for
+//! the writers that the step would fail. A row for each build says how far its backfill has got.
+//! Every step can be repeated, or taken by two at once, so a build whose coordinator has died is
+//! simply carried on by another. A lock keeps them from all doing so.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use base::{Key, KeySpan, TableId};
+use bind::definition::Step;
+use schema::{Catalog, Index, IndexState, Oid, Relation, SearchPath, Table};
+use txn::{Aim, Change, IfHeld, Lock, Mode, Written};
+use value::time::Zone;
+use value::{SqlError, SqlState, Value, key, row};
+
+use super::author::Settled;
+use super::backfill::BATCHES_AT_ONCE;
+use super::gate::{Kind, Leftover};
+use super::{Catalogs, Request, TableRows, stored};
+use crate::{Cause, Failure};
+
+/// Holds `(database, index, next key)` for each build, all in one slot.
+const BUILDS: TableId = TableId(4);
+const LOOK_FOR_ORPHANS_EVERY: Duration = Duration::from_secs(2);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// After this many failures in a row, a builder leaves the build to whoever can do better.
+const MAX_FAILURES: u32 = 50;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Build {
+    database: Oid,
+    index: Oid,
+}
+
+enum Progress {
+    Made,
+    Complete,
+    /// The index has been dropped.
+    Void,
+}
+
+/// Records the builds of those of `table`'s unfinished indexes that are new.
+pub fn declared(before: &Catalog, table: &Table) -> Vec<(Key, Change)> {
+    let record = |index: &Index| {
+        let (database, index) = (before.database(), index.oid);
+        Build { database, index }.record(&KeySpan::table(table.id).start)
+    };
+    let is_new = |it: &&Index| !it.is_complete() && before.relation(it.oid).is_none();
+    table.indexes.iter().filter(is_new).map(record).collect()
+}
+
+impl Build {
+    /// `kind` tells its row from its lock.
+    fn key(self, kind: &str) -> Key {
+        key::encode(BUILDS, &[kind.into(), i64::from(self.index.0).into()])
+    }
+
+    fn record(self, next: &[u8]) -> (Key, Change) {
+        let [database, index] = [self.database, self.index].map(|it| i64::from(it.0).into());
+        let row = row::encode(&[database, index, Value::Bytes(next.into())]);
+        (self.key("build"), Change::Put(Some(row)))
+    }
+}
+
+impl Catalogs {
+    /// Builds the index that `settled` has declared, if any. If this is dropped, so is the index.
+    pub async fn build(&self, Settled { before, alteration }: &Settled) -> Result<(), Failure> {
+        let tables = alteration
+            .changed
+            .iter()
+            .filter_map(|oid| alteration.catalog.table(*oid));
+        let mut indexes = tables.flat_map(|table| &table.indexes);
+        let Some(new) = indexes.find(|it| before.relation(it.oid).is_none()) else {
+            return Ok(());
+        };
+        let (database, index) = (before.database(), new.oid);
+        let unless_ended = Leftover::new(self, Kind::Index { database, index });
+        let ending = self
+            .see_through(Build { database, index }, IfHeld::Wait)
+            .await;
+        unless_ended.note_committed();
+        ending.map_err(|failure| match failure.cause {
+            Cause::Refused => failure,
+            _ => Failure::unfinished_build(&new.name),
+        })
+    }
+
+    pub(super) async fn adopt_orphaned_builds(self) {
+        let (mut known, mut suspects) = (None, Vec::new());
+        loop {
+            self.host.sleep(LOOK_FOR_ORPHANS_EVERY).await;
+            let Ok(now) = self.coordinator.begin().await else {
+                continue;
+            };
+            // A build begins with an epoch.
+            if suspects.is_empty() && known == Some(now.catalog_epoch()) {
+                continue;
+            }
+            let Ok(rows) = stored::scan(&now.reader(), BUILDS, "build".into(), 2).await else {
+                continue;
+            };
+            known = Some(now.catalog_epoch());
+            drop(now);
+            let build = |row: &Vec<Value>| {
+                let (database, index) = (stored::oid(&row[0]).ok()?, stored::oid(&row[1]).ok()?);
+                Some(Build { database, index })
+            };
+            // Whoever has only just declared one is given time to begin.
+            let earlier = std::mem::replace(&mut suspects, rows.iter().filter_map(build).collect());
+            for build in suspects.iter().filter(|it| earlier.contains(it)) {
+                let _tried_again_if_not = self.see_through(*build, IfHeld::Skip).await;
+            }
+        }
+    }
+
+    /// Ends a build, one way or the other, unless another is at it or the cluster is unwell.
+    async fn see_through(&self, build: Build, if_held: IfHeld) -> Result<(), Failure> {
+        let (mut lease, mut failures) = (None, 0);
+        loop {
+            let attempt = async {
+                if lease.is_none() {
+                    let (mut txn, mode, aim) =
+                        (self.coordinator.begin().await?, Mode::Update, Aim::Key);
+                    let lock = (build.key("lock"), Change::Lock(Lock { mode, aim, if_held }));
+                    if txn.write(vec![lock]).await? == [Written::Skipped] {
+                        return Ok(None);
+                    }
+                    lease = Some(txn);
+                }
+                self.take_step(build, &mut failures).await.map(Some)
+            };
+            match attempt.await {
+                Ok(Some(Progress::Made)) => failures = 0,
+                Ok(Some(Progress::Complete) | None) => return Ok(()),
+                Ok(Some(Progress::Void)) => {
+                    let message = "the index was dropped while it was being built";
+                    return Err(SqlError::new(SqlState::UNDEFINED_OBJECT, message).into());
+                }
+                Err(failure)
+                    if failure.cause == Cause::Refused
+                        && failure.error.state != SqlState::SNAPSHOT_TOO_OLD =>
+                {
+                    base::rare!("sql: an index that cannot be built is removed");
+                    return self
+                        .abandon(build.database, build.index)
+                        .await
+                        .and(Err(failure));
+                }
+                Err(failure) if failures >= MAX_FAILURES => return Err(failure),
+                Err(_) => {
+                    failures += 1;
+                    self.host.sleep(self.host.jitter(RETRY_PAUSE)).await;
+                }
+            }
+        }
+    }
+
+    async fn take_step(&self, build: Build, failures: &mut u32) -> Result<Progress, Failure> {
+        let (catalog, _) = self.latest(build.database).await?;
+        let (table, index) = match catalog.relation(build.index) {
+            Some(Relation::Index(table, index)) if !index.is_complete() => (table, index),
+            ended => {
+                self.note(build.key("build"), Change::Put(None)).await?;
+                return Ok(ended.map_or(Progress::Void, |_| Progress::Complete));
+            }
+        };
+        match index.state {
+            IndexState::Backfilling => {
+                self.backfill_the_rest(build, table, index, failures)
+                    .await?
+            }
+            _ => {
+                self.coordinator
+                    .begin()
+                    .await?
+                    .outwait_holders(&[table.id], IfHeld::Wait)
+                    .await?
+            }
+        }
+        self.step(build.database, Step::Advance(index.oid, index.state))
+            .await?;
+        Ok(Progress::Made)
+    }
+
+    async fn backfill_the_rest(
+        &self,
+        build: Build,
+        table: &Rc<Table>,
+        index: &Index,
+        failures: &mut u32,
+    ) -> Result<(), Failure> {
+        let reader = self.coordinator.begin().await?.reader();
+        let recorded = reader.get(&[build.key("build")]).await?.pop().flatten();
+        let start = match recorded
+            .map(|row| row::decode(&row))
+            .transpose()?
+            .as_deref()
+        {
+            Some([_, _, Value::Bytes(next)]) => next.to_vec(),
+            _ => return Ok(()),
+        };
+        let (mut rows, mut waiting) = (TableRows::from(&reader, table, start), Vec::new());
+        loop {
+            let page = rows.next().await?;
+            let is_last = page.is_none();
+            waiting.extend(page.into_iter().flatten());
+            if is_last || waiting.len() >= BATCHES_AT_ONCE * self.batch_rows {
+                self.backfill(table, index, &waiting).await?;
+                let Some(last) = waiting.drain(..).next_back().filter(|_| !is_last) else {
+                    return Ok(());
+                };
+                let (key, record) = build.record(table.key_of(&last).as_bytes());
+                self.note(key, record).await?;
+                *failures = 0;
+            }
+        }
+    }
+
+    pub(super) async fn abandon(&self, database: Oid, index: Oid) -> Result<(), Failure> {
+        self.step(database, Step::Abandon(index)).await
+    }
+
+    async fn step(&self, database: Oid, step: Step<'_>) -> Result<(), Failure> {
+        let request = Request {
+            step,
+            user: "",
+            path: SearchPath::default(),
+            zone: Zone::UTC,
+            accept_setting: &|_, _| Err(SqlError::internal("a build sets nothing")),
+            if_held: IfHeld::Wait,
+        };
+        self.alter_apart(database, &request, None).await.map(drop)
+    }
+
+    async fn note(&self, key: Key, change: Change) -> Result<(), Failure> {
+        let mut txn = self.coordinator.begin().await?;
+        txn.write(vec![(key, change)]).await?;
+        txn.commit()
+            .await
+            .map(drop)
+            .map_err(Failure::of_side_effect)
+    }
+}

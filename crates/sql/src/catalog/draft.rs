@@ -1,0 +1,133 @@
+//! What one transaction has to do with the catalog: its own changes, its locks, and the versions of
+//! the tables that it writes.
+
+use std::rc::Rc;
+
+use bind::definition::{Claim, Hold};
+use imbl::{OrdMap, Vector};
+use schema::{Catalog, IndexState, Object, Oid, Table, Version};
+use smallvec::SmallVec;
+use txn::{CatalogEpoch, Isolation, Transaction};
+
+use super::gate::Leftover;
+use super::{Catalogs, snapshot_epoch};
+use crate::Failure;
+
+/// Cheap to clone, as a savepoint must. Dropping it tidies up after a rollback.
+#[derive(Clone, Default)]
+pub struct Draft {
+    /// The tables that it may have written, each with the oldest version that it planned for.
+    pub(super) admitted: SmallVec<[(Oid, Version); 4]>,
+    /// Until it has, it can move to a later snapshot without anyone being the wiser.
+    pub(super) has_read: bool,
+    /// Most transactions have none.
+    pub(super) own: Option<Rc<Own>>,
+}
+
+#[derive(Clone, Default)]
+pub struct Own {
+    pub held: OrdMap<Claim, Hold>,
+    /// `None` for what it has dropped.
+    pub objects: OrdMap<Oid, Option<Object>>,
+    pub leftovers: Vector<Rc<Leftover>>,
+    /// What its statements see, and the epoch that that is based on.
+    pub view: Option<(CatalogEpoch, Rc<Catalog>)>,
+}
+
+impl Draft {
+    /// What has been read cannot be unread.
+    pub fn go_back_to(&mut self, saved: &Self) {
+        (self.admitted, self.own) = (saved.admitted.clone(), saved.own.clone());
+    }
+
+    pub(super) fn own_mut(&mut self) -> &mut Own {
+        Rc::make_mut(self.own.get_or_insert_default())
+    }
+
+    pub(super) fn holds(&self, claim: &Claim, hold: Hold) -> bool {
+        let held = self.own.as_ref().and_then(|own| own.held.get(claim));
+        held.is_some_and(|held| *held >= hold)
+    }
+
+    pub(super) fn leftovers(&self) -> impl Iterator<Item = &Rc<Leftover>> {
+        self.own.iter().flat_map(|own| &own.leftovers)
+    }
+
+    /// `committed`, with its own changes.
+    pub(super) fn over(&self, committed: &Rc<Catalog>) -> Rc<Catalog> {
+        let mut catalog = committed.clone();
+        for (oid, object) in self.own.iter().flat_map(|own| &own.objects) {
+            match object {
+                Some(object) => Rc::make_mut(&mut catalog).put(object.clone()),
+                None => Rc::make_mut(&mut catalog).remove(*oid),
+            }
+        }
+        catalog
+    }
+
+    fn view(&self) -> Option<&(CatalogEpoch, Rc<Catalog>)> {
+        self.own.as_ref()?.view.as_ref()
+    }
+}
+
+impl Catalogs {
+    /// The catalog that `txn`'s statements see.
+    pub async fn visible(
+        &self,
+        database: Oid,
+        draft: &Draft,
+        txn: &Transaction,
+    ) -> Result<Rc<Catalog>, Failure> {
+        if let Some((epoch, view)) = draft.view()
+            && Some(*epoch) >= snapshot_epoch(txn)
+        {
+            return Ok(view.clone());
+        }
+        let committed = self.committed(database, txn).await?;
+        super::stored::check_exists(&committed)?;
+        Ok(draft.over(&committed))
+    }
+
+    /// Has `txn`'s statements see the latest catalog from now on, with its own changes.
+    pub(super) async fn rebase(
+        &self,
+        database: Oid,
+        draft: &mut Draft,
+        txn: &Transaction,
+    ) -> Result<(), Failure> {
+        let (latest, epoch) = self.latest(database).await?;
+        let mut view = draft.over(&latest);
+        if txn.isolation() != Isolation::ReadCommitted {
+            let then = self.committed(database, txn).await?;
+            let own = draft.own_mut();
+            for old in then.tables() {
+                let is_own = own.objects.contains_key(&old.oid);
+                if let Some(table) = view
+                    .table(old.oid)
+                    .and_then(|it| fit_to_snapshot(it, old, is_own))
+                {
+                    Rc::make_mut(&mut view).put(table.into());
+                }
+            }
+        }
+        draft.own_mut().view = Some((epoch, view));
+        Ok(())
+    }
+}
+
+/// What to show of `table`, if not itself, to one who reads rows as of when it was `old`.
+fn fit_to_snapshot(table: &Rc<Table>, old: &Rc<Table>, is_own: bool) -> Option<Table> {
+    if table.id != old.id {
+        // Another's new storage is empty as of the snapshot. The old can be read, but not written.
+        return (!is_own).then(|| Table::clone(old));
+    }
+    let was_ready = |id| old.indexes.iter().any(|it| it.id == id && it.is_readable());
+    let is_ahead = |index: &schema::Index| index.is_readable() && !was_ready(index.id);
+    table.indexes.iter().any(is_ahead).then(|| {
+        let mut table = Table::clone(table);
+        for index in table.indexes.iter_mut().filter(|it| is_ahead(it)) {
+            index.state = IndexState::AheadOfSnapshot;
+        }
+        table
+    })
+}

@@ -1,0 +1,205 @@
+//! Gates, which hold a table's writers back while a transaction changes it.
+//!
+//! A gate is committed apart from its keeper, who by then has locked the table's definition. New
+//! writers see the gate and wait for that lock, so timeouts, deadlocks and dead coordinators are
+//! dealt with as for any other. The keeper waits for the old writers, closes the gate, and deletes it
+//! in its own transaction: so if it commits, the gate has been closed from then until that moment.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use base::TableId;
+use schema::{Catalog, Gate, Oid};
+use txn::{Aim, Change, IfHeld, Mode};
+
+use super::stored::{self, Entry};
+use super::{Author, Catalogs};
+use crate::Failure;
+
+/// Something that a transaction has caused to be stored, and that its rollback would leave behind.
+/// Dropping this removes it, if the coordinator lives.
+pub struct Leftover {
+    catalogs: Catalogs,
+    kind: Cell<Option<Kind>>,
+}
+
+#[derive(Clone, Copy)]
+pub enum Kind {
+    Gate {
+        database: Oid,
+        table: Oid,
+        gate: Gate,
+    },
+    /// That of a new sequence, which counts outside any transaction.
+    Counter(TableId),
+    /// An index that is being built for a statement that is still running.
+    Index { database: Oid, index: Oid },
+}
+
+impl Leftover {
+    pub fn new(catalogs: &Catalogs, kind: Kind) -> Self {
+        Self {
+            catalogs: catalogs.clone(),
+            kind: Some(kind).into(),
+        }
+    }
+
+    /// From now on it may be in use. Only a gate is still safe to remove.
+    pub fn note_committing(&self) {
+        if !matches!(self.kind.get(), Some(Kind::Gate { .. })) {
+            self.kind.set(None);
+        }
+    }
+
+    pub fn note_committed(&self) {
+        self.kind.set(None);
+    }
+
+    fn gated_table(&self) -> Option<Oid> {
+        match self.kind.get()? {
+            Kind::Gate { table, .. } => Some(table),
+            _ => None,
+        }
+    }
+}
+
+impl Drop for Leftover {
+    fn drop(&mut self) {
+        let Some(kind) = self.kind.get() else { return };
+        let catalogs = self.catalogs.clone();
+        self.catalogs.host.spawn(async move {
+            let _left_if_not = match kind {
+                Kind::Gate {
+                    database,
+                    table,
+                    gate,
+                } => catalogs.remove_gate(database, table, gate).await,
+                Kind::Counter(storage) => catalogs.commit_apart(vec![stored::grave(storage)]).await,
+                Kind::Index { database, index } => catalogs.abandon(database, index).await,
+            };
+        });
+    }
+}
+
+impl Author<'_> {
+    /// Returns once nobody else can commit a write to `tables`, whose definitions it has locked.
+    pub(super) async fn shut_out(
+        &mut self,
+        committed: &Catalog,
+        tables: &[Oid],
+        if_held: IfHeld,
+    ) -> Result<(), Failure> {
+        let is_shut = |table| {
+            self.draft
+                .borrow()
+                .leftovers()
+                .any(|it| it.gated_table() == Some(table))
+        };
+        let tables = tables.iter().filter(|oid| !is_shut(**oid));
+        let tables: Vec<_> = tables.filter_map(|oid| committed.table(*oid)).collect();
+        if tables.is_empty() {
+            return Ok(());
+        }
+        let (catalogs, database) = (self.catalogs, self.database);
+        let mut gate = Gate {
+            keeper: self.txn.id(),
+            since: catalogs.coordinator.now().await?,
+            is_closed: false,
+        };
+        let entries: Vec<_> = tables
+            .iter()
+            .map(|it| Entry::gate(database, it.oid))
+            .collect();
+        let leftover = |table| {
+            Rc::new(Leftover::new(
+                catalogs,
+                Kind::Gate {
+                    database,
+                    table,
+                    gate,
+                },
+            ))
+        };
+        let leftovers: Vec<_> = tables.iter().map(|it| leftover(it.oid)).collect();
+        let put = |gate: Gate| {
+            entries
+                .iter()
+                .map(|it| it.put(&gate))
+                .collect::<Result<_, _>>()
+        };
+
+        catalogs.commit_apart(put(gate)?).await?;
+        let storage: Vec<_> = tables.iter().map(|it| it.id).collect();
+        self.txn.outwait_holders(&storage, if_held).await?;
+        gate.is_closed = true;
+        catalogs.commit_apart(put(gate)?).await?;
+
+        let lock = |entry: &Entry| (entry.key(), Change::lock(Mode::Update, Aim::Key));
+        for (found, table) in (self.txn.write(entries.iter().map(lock).collect()).await?)
+            .iter()
+            .zip(tables)
+        {
+            if found
+                .row()
+                .map(|row| stored::decode(row))
+                .transpose()?
+                .flatten()
+                != Some(gate)
+            {
+                base::rare!("sql: a gate is taken away from its keeper");
+                return Err(Failure::concurrent_definition(Some(table)));
+            }
+        }
+        self.write(
+            entries
+                .iter()
+                .map(|it| (it.key(), Change::Put(None)))
+                .collect(),
+        )
+        .await?;
+        self.draft
+            .borrow_mut()
+            .own_mut()
+            .leftovers
+            .extend(leftovers);
+        Ok(())
+    }
+}
+
+impl Catalogs {
+    /// Unless another has taken its place. Its keeper cannot then commit.
+    pub(super) async fn remove_gate(
+        &self,
+        database: Oid,
+        table: Oid,
+        gate: Gate,
+    ) -> Result<(), Failure> {
+        let key = Entry::gate(database, table).key();
+        let mut txn = self.coordinator.begin().await?;
+        let found = txn
+            .write(vec![(key.clone(), Change::lock(Mode::Update, Aim::Key))])
+            .await?;
+        let found: Option<Gate> = found[0]
+            .row()
+            .map(|row| stored::decode(row))
+            .transpose()?
+            .flatten();
+        if found.is_some_and(|found| found.since == gate.since) {
+            txn.changes_catalog();
+            txn.write(vec![(key, Change::Put(None))]).await?;
+            txn.commit().await.map_err(Failure::of_side_effect)?;
+        }
+        Ok(())
+    }
+
+    /// Changes the catalog in a transaction of its own, in a way that does no harm if it is in vain.
+    async fn commit_apart(&self, changes: Vec<(base::Key, Change)>) -> Result<(), Failure> {
+        let mut txn = self.coordinator.begin().await?;
+        txn.changes_catalog();
+        txn.write(changes).await?;
+        txn.commit()
+            .await
+            .map(drop)
+            .map_err(Failure::of_side_effect)
+    }
+}

@@ -1,0 +1,133 @@
+//! Runs definitions: the catalog's part is left to an [`Author`], and the rows' part is done here.
+
+mod check_index;
+mod validate;
+mod work;
+
+use std::rc::Rc;
+
+use bind::definition::{AcceptSetting, Step};
+use schema::Table;
+use syntax::ast::definition::{Command, Definition, Kind};
+use txn::{IfHeld, Transaction};
+use value::{SqlError, SqlState};
+
+use super::Executor;
+use crate::catalog::{Author, Request, Settled};
+use crate::{Caller, CommandTag, Failure, RowSink, variables};
+
+impl Executor {
+    pub(super) async fn define(
+        &self,
+        definition: &Definition,
+        caller: &Caller,
+        txn: &mut Transaction,
+        sink: &mut impl RowSink,
+    ) -> Result<CommandTag, Failure> {
+        let mut author = Author::new(&self.catalogs, caller.database_oid, &caller.draft, txn);
+        let accept = |name: &str, items: &[String]| accept_setting(caller, name, items);
+        let request = request(Step::Run(&definition.command), caller, &accept);
+        let mut settled = author.settle(&request).await?;
+        refuse_if_checks_are_pending(definition, &settled, caller)?;
+        let alteration = &mut settled.alteration;
+        self.work_on_rows(alteration, caller, author.txn).await?;
+        alteration.notices.drain(..).for_each(|it| sink.notice(it));
+        author.store(&settled).await?;
+        if let Command::CreateTable(create) = &definition.command
+            && let Some(query) = &create.source
+            && let Some(table) = settled.new_table()
+        {
+            let names = caller.names_in(Rc::clone(&settled.before));
+            let count = self.fill(table, query, &names, caller, txn).await?;
+            return Ok(CommandTag::Select(count));
+        }
+        Ok(CommandTag::Plain(definition.tag))
+    }
+
+    /// Runs one that commits by itself, outside any transaction of the session's.
+    pub async fn define_apart(
+        &self,
+        definition: &Definition,
+        caller: &Caller,
+        sink: &mut impl RowSink,
+    ) -> Result<CommandTag, Failure> {
+        let mut database = caller.database_oid;
+        if let Command::Drop(drop) = &definition.command
+            && drop.kind == Kind::Database
+        {
+            let (catalog, _) = self.catalogs.latest(database).await?;
+            match catalog.cluster().database_named(&drop.names[0].name) {
+                Some(doomed) if doomed.oid == database => {
+                    let message = "cannot drop the currently open database";
+                    return Err(SqlError::new(SqlState::OBJECT_IN_USE, message).into());
+                }
+                Some(doomed) => database = doomed.oid,
+                None => {}
+            }
+        }
+        let accept = |name: &str, items: &[String]| accept_setting(caller, name, items);
+        let request = request(Step::Begin(&definition.command), caller, &accept);
+        let lock_timeout = caller.variables.timeouts().lock;
+        let mut settled = (self.catalogs.alter_apart(database, &request, lock_timeout)).await?;
+        self.catalogs.build(&settled).await?;
+        (settled.alteration.notices.drain(..)).for_each(|it| sink.notice(it));
+        Ok(CommandTag::Plain(definition.tag))
+    }
+}
+
+/// A deferred check could not find its rows again, or would hold them to a rule that has gone.
+fn refuse_if_checks_are_pending(
+    definition: &Definition,
+    Settled { before, alteration }: &Settled,
+    caller: &Caller,
+) -> Result<(), SqlError> {
+    for old in alteration
+        .changed
+        .iter()
+        .filter_map(|oid| before.table(*oid))
+    {
+        let is_kept = |new: &Rc<Table>| {
+            new.id == old.id && new.foreign_keys().count() >= old.foreign_keys().count()
+        };
+        if !alteration.catalog.table(old.oid).is_some_and(is_kept)
+            && caller.deferred.borrow().awaits(old.oid)
+        {
+            let (verb, name) = (definition.tag, &old.name);
+            let message = format!("cannot {verb} \"{name}\" because it has pending trigger events");
+            let hint = "Make the deferred checks first, with SET CONSTRAINTS ALL IMMEDIATE.";
+            return Err(SqlError::new(SqlState::OBJECT_IN_USE, message).with_hint(hint));
+        }
+    }
+    Ok(())
+}
+
+fn request<'a>(
+    step: Step<'a>,
+    caller: &'a Caller,
+    accept_setting: AcceptSetting<'a>,
+) -> Request<'a> {
+    let is_nowait = matches!(step, Step::Run(Command::Lock(lock)) if lock.is_nowait);
+    Request {
+        step,
+        user: &caller.user,
+        path: caller.variables.search_path().into(),
+        zone: caller.variables.style().zone.clone(),
+        accept_setting,
+        if_held: if is_nowait {
+            IfHeld::Fail
+        } else {
+            IfHeld::Wait
+        },
+    }
+}
+
+fn accept_setting(
+    caller: &Caller,
+    name: &str,
+    items: &[String],
+) -> Result<(String, String), SqlError> {
+    let setting = variables::accept(name, &variables::join(name, items), &caller.user)?;
+    // A setting that a login refuses would lock everybody out.
+    variables::Variables::new(&caller.user, std::slice::from_ref(&setting))?;
+    Ok(setting)
+}

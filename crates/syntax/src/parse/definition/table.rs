@@ -1,0 +1,170 @@
+//! CREATE TABLE in its three forms, TRUNCATE and LOCK.
+
+use pg_query::NodeEnum;
+use pg_query::protobuf as pg;
+
+use super::{
+    behavior, check_tablespace, column, constraint, kind, new_relation, relation, relations,
+    storage_options,
+};
+use crate::ast::definition::{
+    Command, CreateTable, Definition, Like, LikeParts, LockTables, TableElement, TableLock,
+    Truncate,
+};
+use crate::parse::{Parsed, node, refuse, select};
+
+pub fn create(statement: pg::CreateStmt) -> Parsed<Command> {
+    let on_commit = statement.oncommit();
+    let pg::CreateStmt {
+        relation,
+        table_elts,
+        inh_relations,
+        partbound,
+        partspec,
+        of_typename,
+        constraints,
+        nnconstraints,
+        options,
+        oncommit: _,
+        tablespacename,
+        access_method,
+        if_not_exists,
+    } = statement;
+    let is_partitioned = partbound.is_some() || partspec.is_some();
+    refuse([
+        (is_partitioned, "a partitioned table"),
+        (!inh_relations.is_empty(), "INHERITS"),
+        (of_typename.is_some(), "a typed table"),
+    ])?;
+    let (name, persistence) = new_relation(relation)?;
+    check_storage(on_commit, &tablespacename, &access_method)?;
+    let elements = [table_elts, constraints, nnconstraints].concat();
+    let elements = node::each(elements, |element| match element {
+        NodeEnum::ColumnDef(it) => column::definition(*it, &name.name).map(TableElement::Column),
+        NodeEnum::TableLikeClause(clause) => like(clause).map(TableElement::Like),
+        other => constraint::of_table(other).map(TableElement::Constraint),
+    })?;
+    Ok(Command::CreateTable(CreateTable {
+        name,
+        persistence,
+        if_not_exists,
+        elements,
+        options: storage_options(options)?,
+        source: None,
+    }))
+}
+
+fn check_storage(on_commit: pg::OnCommitAction, tablespace: &str, method: &str) -> Parsed<()> {
+    check_tablespace(tablespace)?;
+    refuse([
+        (on_commit != pg::OnCommitAction::OncommitNoop, "ON COMMIT"),
+        (!["", "heap"].contains(&method), "a table access method"),
+    ])
+}
+
+fn like(clause: pg::TableLikeClause) -> Parsed<Like> {
+    let pg::TableLikeClause {
+        relation: table,
+        options,
+        relation_oid: _,
+    } = clause;
+    // The other bits are for compression, statistics and storage, of which no table has any.
+    let has = |bit: u32| options & (1 << bit) != 0;
+    Ok(Like {
+        table: relation(table)?,
+        including: LikeParts {
+            comments: has(0),
+            checks: has(2),
+            defaults: has(3),
+            generated: has(4),
+            identity: has(5),
+            indexes: has(6),
+        },
+    })
+}
+
+pub fn create_as(statement: pg::CreateTableAsStmt) -> Parsed<Command> {
+    kind("CREATE", statement.objtype())?;
+    let pg::CreateTableAsStmt {
+        query,
+        into,
+        objtype: _,
+        is_select_into: _,
+        if_not_exists,
+    } = statement;
+    let table = match node::required(query)? {
+        NodeEnum::SelectStmt(query) => from_query(*query, *node::present(into)?)?,
+        other => return Err(node::unsupported(&other)),
+    };
+    Ok(Command::CreateTable(CreateTable {
+        if_not_exists,
+        ..table
+    }))
+}
+
+/// `SELECT .. INTO table`, with that clause taken out of the query.
+pub fn select_into(query: pg::SelectStmt, into: pg::IntoClause) -> Parsed<Definition> {
+    Ok(Command::CreateTable(from_query(query, into)?).into())
+}
+
+fn from_query(query: pg::SelectStmt, into: pg::IntoClause) -> Parsed<CreateTable> {
+    let on_commit = into.on_commit();
+    let pg::IntoClause {
+        rel,
+        col_names,
+        access_method,
+        options,
+        on_commit: _,
+        table_space_name,
+        view_query: _,
+        skip_data,
+    } = into;
+    let (name, persistence) = new_relation(rel)?;
+    check_storage(on_commit, &table_space_name, &access_method)?;
+    let query = Box::new(select::query(query)?);
+    let columns = TableElement::ColumnsOf(query.clone(), node::each(col_names, node::word)?);
+    Ok(CreateTable {
+        name,
+        persistence,
+        if_not_exists: false,
+        elements: vec![columns],
+        options: storage_options(options)?,
+        source: (!skip_data).then_some(query),
+    })
+}
+
+pub fn truncate(statement: pg::TruncateStmt) -> Parsed<Command> {
+    let pg::TruncateStmt {
+        relations: tables,
+        restart_seqs,
+        behavior: how,
+    } = statement;
+    Ok(Command::Truncate(Truncate {
+        tables: relations(tables)?,
+        restarts_identity: restart_seqs,
+        behavior: behavior(how),
+    }))
+}
+
+pub fn lock(statement: pg::LockStmt) -> Parsed<Command> {
+    let pg::LockStmt {
+        relations: tables,
+        mode,
+        nowait,
+    } = statement;
+    let mode = match mode {
+        1 => TableLock::AccessShare,
+        2 => TableLock::RowShare,
+        3 => TableLock::RowExclusive,
+        4 => TableLock::ShareUpdateExclusive,
+        5 => TableLock::Share,
+        6 => TableLock::ShareRowExclusive,
+        7 => TableLock::Exclusive,
+        _ => TableLock::AccessExclusive,
+    };
+    Ok(Command::Lock(LockTables {
+        tables: relations(tables)?,
+        mode,
+        is_nowait: nowait,
+    }))
+}

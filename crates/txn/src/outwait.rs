@@ -1,0 +1,75 @@
+//! Waits for the transactions that hold locks in some tables, without taking any.
+//!
+//! It is a wait like any other to the deadlock detectors and to the lock timeout. It promises
+//! nothing: a leader may be out of date, and a transaction may take its first lock afterwards.
+
+use std::time::Duration;
+
+use base::{Key, SlotRange, TableId, TxnId};
+use futures_util::future::join_all;
+use shard::deadlock::{Reporter, Wait, Waits};
+use shard::protocol::{Holders, IfHeld};
+
+use crate::deal::tell_all;
+use crate::{Transaction, TxnError};
+
+const FIRST_PAUSE: Duration = Duration::from_millis(2);
+const LONGEST_PAUSE: Duration = Duration::from_millis(40);
+const DETECTOR_PATIENCE: Duration = Duration::from_millis(200);
+
+impl Transaction {
+    /// Returns once no other that has already begun is found to hold any, twice running: the pause
+    /// between lets a first write that is on its way arrive.
+    pub async fn outwait_holders(
+        &self,
+        tables: &[TableId],
+        if_held: IfHeld,
+    ) -> Result<(), TxnError> {
+        let (host, router) = (&self.shared.host, &self.shared.router);
+        let request = Holders {
+            tables: tables.into(),
+            asker: self.id,
+            before: self.shared.oracle.now().await?.timestamp,
+        };
+        // An error names what was waited for by a key, which here has only its table.
+        let key = Key::new(tables[0], &[], SlotRange::ALL.first);
+        let (began, mut pause, mut were_none) = (host.now(), FIRST_PAUSE, false);
+        loop {
+            let holders = tell_all(router, SlotRange::ALL, request.clone())
+                .await?
+                .concat();
+            if std::mem::replace(&mut were_none, holders.is_empty()) && were_none {
+                return Ok(());
+            }
+            if were_none {
+                pause = FIRST_PAUSE;
+            } else if if_held != IfHeld::Wait && pause == LONGEST_PAUSE {
+                return Err(TxnError::Held(key));
+            } else if self.lock_timeout.is_some_and(|it| host.now() - began >= it) {
+                return Err(TxnError::LockTimeout(key));
+            } else if pause == LONGEST_PAUSE && self.closes_deadlock(holders).await {
+                base::rare!("txn: a wait for a table's writers is a deadlock");
+                return Err(TxnError::Deadlock);
+            }
+            host.sleep(pause).await;
+            pause = LONGEST_PAUSE.min(pause * 2);
+        }
+    }
+
+    async fn closes_deadlock(&self, holders: Vec<TxnId>) -> bool {
+        let wait = Wait {
+            waiter: self.id,
+            seniority: self.seniority,
+            companions: self.company.companions().unwrap_or_default(),
+            holders,
+        };
+        let (reporter, waits) = (Reporter::Waiter(self.id), vec![wait]);
+        let (report, links) = (Waits { reporter, waits }, self.shared.oracle.links());
+        let verdicts = join_all(
+            links
+                .iter()
+                .map(|link| link.call(&report, DETECTOR_PATIENCE)),
+        );
+        (verdicts.await.iter().flatten()).any(|verdict| !verdict.victims.is_empty())
+    }
+}

@@ -32,6 +32,13 @@ impl SlotRange {
         last: Slot(u32::MAX),
     };
 
+    pub fn only(slot: Slot) -> Self {
+        Self {
+            first: slot,
+            last: slot,
+        }
+    }
+
     pub fn contains(self, slot: Slot) -> bool {
         (self.first..=self.last).contains(&slot)
     }

@@ -26,7 +26,7 @@ mod scan;
 mod sequence;
 mod session_locks;
 mod snapshot;
-
+mod traffic;
 mod transaction;
 
 pub use blind::{Blind, BlindError};
@@ -41,4 +41,5 @@ pub use session_locks::SessionLocks;
 pub use shard::history::grave;
 pub use shard::protocol::{Aim, Change, Footing, IfHeld, Lock, Mode, Written};
 pub use snapshot::Isolation;
+pub use traffic::Traffic;
 pub use transaction::Transaction;

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use base::{Key, SlotRange, TableId, Timestamp, TxnId};
+use base::{Key, ShardId, Slot, SlotRange, TableId, Timestamp, TxnId};
 use bytes::Bytes;
 use futures_util::future::try_join_all;
 use shard::protocol::{Caller, Found, Read, Refusal, Route, ToShard};
@@ -13,10 +13,14 @@ use crate::deal::{across_splits, deal, in_order};
 use crate::doubts::{Verdicts, rereading};
 use crate::footholds::Footholds;
 use crate::snapshot::Snapshot;
+use crate::traffic::Meter;
 use crate::{OwnWrites, Pages, Scan, TxnError};
 
 /// The most keys in one read, so that the reply stays well within a frame.
 const MAX_READ_KEYS: usize = 1024;
+/// What a gradual scan allows for each row of its first page, and for that page at least.
+const ROW_BYTES: usize = 256;
+const LEAST_PAGE_BYTES: usize = 2048;
 
 /// It shows what its transaction had written when it was made, and perhaps what that writes later.
 #[derive(Clone)]
@@ -24,6 +28,7 @@ pub struct Reader {
     pub(crate) shared: Rc<Shared>,
     pub(crate) txn: TxnId,
     pub(crate) snapshot: Snapshot,
+    pub(crate) meter: Meter,
     pub(crate) progress: Footholds,
     pub(crate) written_tables: SmallVec<[TableId; 4]>,
 }
@@ -89,6 +94,7 @@ impl Reader {
             let caller = self.caller(route.slots, own_writes(first));
             let alike = (rest.iter()).take_while(|key| own_writes(key) == own_writes(first));
             let keys = alike.cloned().collect();
+            let _trip = self.meter.leave_for([route.shard]);
             let verb = Read { caller, keys };
             found.extend(self.shared.router.call(&ToShard { route, verb }).await?);
         }
@@ -104,7 +110,22 @@ impl Reader {
     }
 
     pub fn scan(&self, scan: Scan) -> Pages {
-        Pages::new(self, scan)
+        Pages::new(self, scan, usize::MAX)
+    }
+
+    /// For a reader that may want only about `rows`. Pages start small and grow, and until they are
+    /// large none is read ahead.
+    pub fn scan_gradually(&self, scan: Scan, rows: usize) -> Pages {
+        Pages::new(self, scan, (rows * ROW_BYTES).max(LEAST_PAGE_BYTES))
+    }
+
+    /// The shards that hold this slot, or all of them.
+    pub fn shards(&self, slot: Option<Slot>) -> Vec<ShardId> {
+        let routes = self
+            .shared
+            .router
+            .routes(slot.map_or(SlotRange::ALL, SlotRange::only));
+        routes.map(|route| route.shard).collect()
     }
 
     pub(crate) fn caller(&self, slots: SlotRange, own_writes: OwnWrites) -> Caller {

@@ -21,6 +21,7 @@ use crate::footholds::Footholds;
 use crate::savepoints::{Activity, Savepoints};
 use crate::session_locks::Company;
 use crate::snapshot::Snapshot;
+use crate::traffic::{Meter, Traffic};
 use crate::{Isolation, OwnWrites, Pages, Reader, Scan, TxnError};
 
 /// Dropping a transaction, even in the middle of a call, rolls it back. After an error it can only be
@@ -44,6 +45,7 @@ pub struct Transaction {
     pub(crate) has_pins: bool,
     pub(crate) footing: Footing,
     pub(crate) progress: Footholds,
+    meter: Meter,
     /// Where its decision will be logged: with the first row that it changed.
     pub(crate) home: Option<Slot>,
     pub(crate) reach: Reach,
@@ -76,6 +78,7 @@ impl Transaction {
             has_pins: false,
             footing,
             progress: Footholds::default(),
+            meter: Meter::default(),
             home: None,
             reach: Reach::Rows,
             written_tables: SmallVec::new(),
@@ -91,6 +94,15 @@ impl Transaction {
     /// The epoch in which it began.
     pub fn first_epoch(&self) -> CatalogEpoch {
         self.first_snapshot.catalog
+    }
+
+    /// Counts its requests from now on, and those of the readers that it makes.
+    pub fn start_counting(&mut self) {
+        self.meter = Meter::running();
+    }
+
+    pub fn stop_counting(&mut self) -> Traffic {
+        std::mem::take(&mut self.meter).reading()
     }
 
     /// Notes that it will not be run again, whatever it meets.
@@ -121,6 +133,7 @@ impl Transaction {
             shared: self.shared.clone(),
             txn: self.id,
             snapshot: self.snapshot.clone(),
+            meter: self.meter.clone(),
             progress: self.progress.clone(),
             written_tables: self.written_tables.clone(),
         }
@@ -200,6 +213,9 @@ impl Transaction {
         loop {
             let writes: Vec<_> = shares.into_iter().map(|it| self.to_write(it)).collect();
             let routes = writes.iter().map(|write| write.route);
+            let _trip = self
+                .meter
+                .leave_for(routes.clone().map(|route| route.shard));
             match try_join_all(writes.iter().map(|write| router.call(write))).await {
                 Err(Refusal::Ceded(_)) => {}
                 answers => {

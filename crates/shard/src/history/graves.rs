@@ -88,6 +88,7 @@ fn every_grave(snapshot: Timestamp) -> Scan {
         },
         direction: base::Direction::Ascending,
         span: KeySpan::table(GRAVES),
+        page_bytes: usize::MAX,
         selection: Selection {
             padding: value::Padding::default(),
             filter,

@@ -205,6 +205,8 @@ pub struct Scan {
     pub direction: Direction,
     pub selection: Arc<Selection>,
     pub parameters: Arc<[Value]>,
+    /// The page ends once it holds this much, if the shard would allow more.
+    pub page_bytes: usize,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -32,7 +32,8 @@ pub async fn scan(leader: Rc<Leader>, mut request: Scan) -> Result<Page, Refusal
         (request.span, _) = request.span.cut_before(cut, request.direction);
     }
     let (frozen, group) = (leader.node.store.freeze(), leader.group());
-    let (sight, settings) = (leader.sight(request.caller), leader.node.settings.clone());
+    let (sight, mut settings) = (leader.sight(request.caller), leader.node.settings.clone());
+    settings.page_bytes = settings.page_bytes.min(request.page_bytes);
     let snapshot = sight.snapshot;
     let (slots, oldest_spiller) = (leader.slots, leader.spills.borrow().open().next());
     let page = leader.node.host.offload(move || {

@@ -17,7 +17,12 @@ use super::size_bytes;
 use crate::coordinator::Shared;
 use crate::doubts::{Verdicts, rereading};
 use crate::snapshot::Snapshot;
+use crate::traffic::Meter;
 use crate::{Reader, TxnError};
+
+/// Each page of a gradual scan is this many times the one before.
+pub const PAGE_GROWTH: usize = 8;
+const LARGE_PAGE_BYTES: usize = 512 << 10;
 
 pub type Request = ToShard<protocol::Scan>;
 /// Those of the latest page that had doubts. A large writer's rows fill many pages in a row.
@@ -27,6 +32,7 @@ type LatestVerdicts = Rc<RefCell<Rc<Verdicts>>>;
 pub struct Fetches {
     shared: Rc<Shared>,
     snapshot: Snapshot,
+    meter: Meter,
     slots: SlotRange,
     pending: FuturesUnordered<LocalFuture<'static, Result<(usize, Fetched), TxnError>>>,
     last_page_bytes: usize,
@@ -44,6 +50,7 @@ impl Fetches {
         Self {
             shared: reader.shared.clone(),
             snapshot: reader.snapshot.clone(),
+            meter: reader.meter.clone(),
             slots,
             pending: FuturesUnordered::new(),
             last_page_bytes: 0,
@@ -69,12 +76,14 @@ impl Fetches {
                 request,
             )
         });
+        let trip = self.meter.leave_for([route.shard]);
         self.shared.host.spawn(async move {
             let dropped = async {
                 sender.closed().await;
                 None
             };
             if let Some(fetched) = or(dropped, async { Some(fetch.await) }).await {
+                drop(trip);
                 let _unwanted = sender.send(fetched);
             }
         });
@@ -90,6 +99,17 @@ impl Fetches {
             self.last_page_bytes = rows.len() * size_bytes(&rows[..rows.len().min(1)]);
         }
         Ok(next)
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.pending.is_empty()
+    }
+
+    /// Asks for the next page of an unsorted scan, which has but one lane.
+    pub fn go_on(&mut self, rest: &Request) {
+        for request in self.onward(rest) {
+            self.start(0, request);
+        }
     }
 
     pub fn expected_bytes(&self) -> usize {
@@ -112,6 +132,11 @@ impl Fetches {
             last: slots.last.min(self.slots.last),
         }
     }
+}
+
+/// Whether its reader has yet to show that it wants many rows.
+pub fn is_small(request: &Request) -> bool {
+    request.verb.page_bytes < LARGE_PAGE_BYTES
 }
 
 async fn fetch(
@@ -158,6 +183,7 @@ async fn fetch(
     let mut rest = None;
     if let PageEnd::FullBefore(key) = end {
         (_, request.verb.span) = scan.span.cut_before(&key, scan.direction);
+        request.verb.page_bytes = request.verb.page_bytes.saturating_mul(PAGE_GROWTH);
         rest = Some(request);
     }
     Ok(Fetched { selected, rest })

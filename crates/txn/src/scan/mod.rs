@@ -11,7 +11,7 @@ use base::{Direction, KeySpan, Slot, SlotRange};
 use shard::protocol::{self, ToShard};
 use value::{Selected, Selection, Value, row};
 
-use self::fetch::Fetches;
+use self::fetch::{Fetches, Request, is_small};
 use self::sorted::Merge;
 use crate::{Reader, TxnError};
 
@@ -50,15 +50,13 @@ pub struct Pages {
     /// Present if the rows are to be sorted.
     merge: Option<Merge>,
     ready: Vec<Selected>,
+    /// What is left at shards whose pages are still small, until more is asked for.
+    put_off: Vec<Request>,
 }
 
 impl Pages {
-    pub(crate) fn new(reader: &Reader, scan: Scan) -> Self {
-        let only = |slot| SlotRange {
-            first: slot,
-            last: slot,
-        };
-        let slots = scan.slot.map_or(SlotRange::ALL, only);
+    pub(crate) fn new(reader: &Reader, scan: Scan, page_bytes: usize) -> Self {
+        let slots = scan.slot.map_or(SlotRange::ALL, SlotRange::only);
         let mut fetches = Fetches::new(reader, slots);
         let mut merge = (scan.order == Order::Sorted).then(|| Merge::new(&scan.selection));
         for route in reader.shared.router.routes(slots) {
@@ -68,15 +66,16 @@ impl Pages {
                 span: scan.span.clone(),
                 selection: scan.selection.clone(),
                 parameters: scan.parameters.clone(),
+                page_bytes,
             };
             let lane = merge.as_mut().map_or(0, Merge::add_lane);
             fetches.start(lane, ToShard { route, verb });
         }
-        let ready = Vec::new();
         Self {
             fetches,
             merge,
-            ready,
+            ready: Vec::new(),
+            put_off: Vec::new(),
         }
     }
 
@@ -84,13 +83,18 @@ impl Pages {
         if let Some(merge) = &mut self.merge {
             return Ok(merge.next(&mut self.fetches).await?.map(Selected::Rows));
         }
-        while self.ready.is_empty()
-            && let Some((lane, fetched)) = self.fetches.next().await?
-        {
+        while self.ready.is_empty() {
+            if self.fetches.is_idle() {
+                (self.put_off.drain(..)).for_each(|rest| self.fetches.go_on(&rest));
+            }
+            let Some((_, fetched)) = self.fetches.next().await? else {
+                break;
+            };
             self.ready = fetched.selected;
-            let onward = fetched.rest.map(|rest| self.fetches.onward(&rest));
-            for request in onward.unwrap_or_default() {
-                self.fetches.start(lane, request);
+            match fetched.rest {
+                Some(rest) if is_small(&rest) => self.put_off.push(rest),
+                Some(rest) => self.fetches.go_on(&rest),
+                None => {}
             }
         }
         Ok(self.ready.pop())

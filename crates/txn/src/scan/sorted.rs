@@ -5,7 +5,7 @@
 
 use value::{Output, Selected, Selection, SortKey, SqlError, Value, compare_rows};
 
-use super::fetch::{Fetched, Fetches, Request};
+use super::fetch::{Fetched, Fetches, PAGE_GROWTH, Request, is_small};
 use super::size_bytes;
 use crate::TxnError;
 
@@ -59,7 +59,8 @@ impl Merge {
     pub async fn next(&mut self, fetches: &mut Fetches) -> Result<Option<Vec<Row>>, TxnError> {
         loop {
             let rows = self.take_least();
-            (0..self.lanes.len()).for_each(|lane| self.read_on(lane, fetches));
+            let is_starved = rows.is_empty();
+            (0..self.lanes.len()).for_each(|lane| self.read_on(lane, is_starved, fetches));
             if !rows.is_empty() {
                 return Ok(Some(rows));
             }
@@ -70,11 +71,15 @@ impl Merge {
         }
     }
 
-    fn read_on(&mut self, number: usize, fetches: &mut Fetches) {
+    fn read_on(&mut self, number: usize, is_starved: bool, fetches: &mut Fetches) {
         let lane = &mut self.lanes[number];
         let (Rest::NotAskedFor(rest), ..AHEAD_BYTES) = (&lane.rest, lane.waiting_bytes) else {
             return;
         };
+        let is_running_out = lane.waiting_bytes < rest.verb.page_bytes / PAGE_GROWTH / 2;
+        if is_small(rest) && !(is_starved && is_running_out) {
+            return;
+        }
         let requests = fetches.onward(rest);
         lane.rest = Rest::OnItsWay;
         for (place, request) in requests.into_iter().enumerate() {

@@ -220,6 +220,7 @@ impl<'a> Puppet<'a> {
         let (keys, aggregates) = (vec![BALANCE], Vec::new());
         let (filter, output) = (None, Output::Groups { keys, aggregates });
         Scan {
+            page_bytes: usize::MAX,
             caller: self.caller(account),
             direction: base::Direction::Ascending,
             span: KeySpan::table(self.bank.key(account).table()),

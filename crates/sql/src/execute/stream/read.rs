@@ -125,7 +125,7 @@ impl Reading {
                 };
                 while (later.as_slice().first()).is_some_and(|it| has_room(it, under_way.len())) {
                     let span = later.next().expect("it was just seen");
-                    under_way.push_back(scan(cx, read, span, parameters));
+                    under_way.push_back(scan(cx, read, span, parameters, wanted));
                 }
                 let Some(pages) = under_way.front_mut() else {
                     return Ok(None);
@@ -145,9 +145,10 @@ fn scan(
     read: &Read,
     Span { keys, slot }: Span,
     parameters: &Parameters,
+    wanted: usize,
 ) -> Pages {
     let reader = &cx.run.reader;
-    reader.scan(Scan {
+    let scan = Scan {
         span: keys,
         slot,
         selection: read.selection.clone(),
@@ -155,7 +156,13 @@ fn scan(
         order: read.direction.map_or(Order::Any, |_| Order::Sorted),
         direction: read.direction.unwrap_or(Direction::Ascending),
         own_writes: reader.own_writes_to(read.access.storage),
-    })
+    };
+    match read.selection.output {
+        Output::Rows { limit: None, .. } if wanted < cx.batch_rows() => {
+            reader.scan_gradually(scan, wanted)
+        }
+        _ => reader.scan(scan),
+    }
 }
 
 pub struct Fetching {

@@ -39,13 +39,15 @@ use algebra::{Nested, Relation};
 use inputs::Inputs;
 use schema::Namespace;
 use scope::{Clause, Scope};
-use syntax::ast::{Execute, Statement};
+use syntax::ast::{Execute, ExplainFormat, Statement};
 
 type Bound<T> = Result<T, SqlError>;
 
 pub struct BoundStatement {
     pub description: Description,
     pub work: Work,
+    /// Whether what it gives is an account of that work.
+    pub is_explained: bool,
     pub nested: Nested,
     /// How many parameters it has in all: the client's, and then the slots.
     pub slots: usize,
@@ -86,6 +88,7 @@ pub fn bind(
             columns,
         },
         work,
+        is_explained: matches!(statement, Statement::Explain(_)),
         nested,
         slots,
     })
@@ -130,6 +133,14 @@ fn work(statement: &Statement, scope: &mut Scope<'_>) -> Bound<(Work, Option<Vec
         Statement::CopyOut(copy) => scope.query_here(&copy.query).map(query),
         Statement::Declare(declare) => (scope.query(&declare.query))
             .map(|query| (Work::Declare(query.relation, query.columns), None)),
+        Statement::Explain(explain) => {
+            let ty = match explain.format {
+                ExplainFormat::Text => Type::Text,
+                ExplainFormat::Json => Type::Json,
+            };
+            let columns = vec![ResultColumn::new("QUERY PLAN", ty)];
+            Ok((work(&explain.subject, scope)?.0, Some(columns)))
+        }
         Statement::Insert(insert) => scope.insert(insert).map(write),
         Statement::Update(update) => scope.update(update).map(write),
         Statement::Delete(delete) => scope.delete(delete).map(write),

@@ -14,6 +14,7 @@ mod access;
 mod build;
 mod expr;
 mod node;
+mod outline;
 mod planner;
 mod tag;
 mod tree;
@@ -27,6 +28,7 @@ use schema::{Catalog, Table};
 
 pub use access::{Access, Reach, Span};
 pub use node::*;
+pub use outline::{Outline, Outliner};
 pub use planner::{Annex, CommonBody, CommonTable, Planner, Subquery};
 pub use tag::CommandTag;
 pub use write::*;
@@ -46,6 +48,7 @@ pub enum Root {
     Declare(Node, Vec<ResultColumn>),
     Write(Write),
     Load(Rc<Load>),
+    Explain(Box<Root>),
     /// Run straight from its statement.
     Utility,
 }
@@ -64,7 +67,10 @@ pub fn plan(mut statement: BoundStatement, catalog: &Rc<Catalog>) -> Planned<Pla
     Ok(Plan {
         description: Rc::new(statement.description),
         written: written_by(&root, &annex),
-        root,
+        root: match statement.is_explained {
+            true => Root::Explain(root.into()),
+            false => root,
+        },
         annex: Rc::new(annex),
     })
 }
@@ -73,7 +79,7 @@ fn written_by(root: &Root, annex: &Annex) -> Vec<Rc<Table>> {
     let mut tables = match root {
         Root::Write(write) => write.reach(&annex.catalog),
         Root::Load(load) => load.target.with_parents(),
-        Root::Query(_) | Root::Declare(..) | Root::Utility => Vec::new(),
+        Root::Query(_) | Root::Declare(..) | Root::Explain(_) | Root::Utility => Vec::new(),
     };
     for table in &annex.common_tables {
         if let CommonBody::Write(write) = &table.body {

@@ -275,15 +275,23 @@ impl Annex {
         }
     }
 
-    /// The subqueries and common tables that a node itself runs, of those planned so far.
-    pub fn nested_in<'a>(&'a self, operator: &Operator) -> Vec<&'a Node> {
-        let (mut nested, mut unseen) = (Vec::new(), operator.exprs());
-        while let Some(expr) = unseen.pop() {
+    /// Those that these expressions call, of the subqueries planned so far.
+    pub(crate) fn subqueries_in(&self, mut exprs: Vec<&Expr>) -> Vec<&Subquery> {
+        let mut subqueries = Vec::new();
+        while let Some(expr) = exprs.pop() {
             if let Expr::Apply(Operation::Subquery(index), _) = expr {
-                nested.extend(self.subqueries.get(*index).map(|it| &it.node));
+                subqueries.extend(self.subqueries.get(*index));
             }
-            unseen.extend(expr.operands());
+            exprs.extend(expr.operands());
         }
+        subqueries.reverse();
+        subqueries
+    }
+
+    /// The subqueries and the common table that a node itself runs.
+    fn nested_in(&self, operator: &Operator) -> Vec<&Node> {
+        let subqueries = self.subqueries_in(operator.exprs()).into_iter();
+        let mut nested: Vec<_> = subqueries.map(|it| &it.node).collect();
         if let Operator::CommonRows(rows) = operator
             && let Some(CommonBody::Query(node)) =
                 self.common_tables.get(rows.index).map(|it| &it.body)

@@ -109,3 +109,16 @@ pub trait RowSink {
 
     fn notice(&mut self, message: String);
 }
+
+/// Drops whatever it is given.
+pub(crate) struct Nowhere;
+
+impl RowSink for Nowhere {
+    fn columns(&mut self, _: &[ResultColumn]) {}
+
+    async fn rows(&mut self, _: Vec<Vec<Value>>) -> Result<(), SqlError> {
+        Ok(())
+    }
+
+    fn notice(&mut self, _: String) {}
+}

@@ -9,6 +9,7 @@ use tokio::sync::{Mutex, OnceCell};
 use value::Value;
 
 use super::Row;
+use super::explain::Activities;
 use super::stream::Spool;
 use super::subquery::Answer;
 
@@ -27,6 +28,8 @@ pub struct Kept {
     rounds: RefCell<Vec<Weak<Vec<Row>>>>,
     /// What all of a cursor's streams have read ahead, which stays in memory between fetches.
     pub ahead_bytes: Option<Rc<Cell<usize>>>,
+    /// Present for EXPLAIN ANALYZE.
+    pub activities: Option<Box<Activities>>,
 }
 
 impl Kept {

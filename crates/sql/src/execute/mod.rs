@@ -4,6 +4,7 @@ mod context;
 mod cursor;
 mod define;
 mod evaluate;
+mod explain;
 mod gather;
 mod kept;
 mod memory;
@@ -57,34 +58,20 @@ impl Executor {
         if let Some(columns) = &plan.description.columns {
             sink.columns(columns);
         }
-        match &plan.root {
-            Root::Write(write) => {
-                let run = Run::new(&plan.annex, parameters, txn);
-                let cx = Context::new(self, caller, &run, txn);
-                let tag = cx.write(write, parameters, sink).await?;
-                cx.finish().await?;
-                run.send_notices(sink);
-                Ok(tag)
+        // What is rare is boxed, so that its size is not paid by every other statement's future.
+        match (&plan.root, statement) {
+            (Root::Utility, _) => Box::pin(self.utility(statement, caller, txn, sink)).await,
+            (Root::Explain(subject), Statement::Explain(options)) => {
+                Box::pin(self.explain((plan, subject), options, invocation, txn, sink)).await
             }
-            Root::Query(query) => {
+            (root, _) => {
                 let run = Run::new(&plan.annex, parameters, txn);
                 let cx = Context::new(self, caller, &run, txn);
-                let (mut stream, mut count) = (Stream::open(query, parameters), 0);
-                while let Some(rows) = stream.next(&cx).await? {
-                    count += rows.len() as u64;
-                    sink.rows(rows).await?;
-                }
-                cx.finish().await?;
-                run.send_notices(sink);
-                Ok(match statement {
-                    Statement::CopyOut(_) => CommandTag::Copy(count),
-                    _ => CommandTag::Select(count),
+                Ok(match (cx.run_to_end(root, sink).await?, statement) {
+                    (CommandTag::Select(count), Statement::CopyOut(_)) => CommandTag::Copy(count),
+                    (tag, _) => tag,
                 })
             }
-            Root::Declare(..) => Err(SqlError::internal("a cursor is opened, not run").into()),
-            Root::Load(_) => Err(SqlError::internal("COPY FROM is fed, not run").into()),
-            // Boxed, so that its size is not paid by every other statement's future.
-            Root::Utility => Box::pin(self.utility(statement, caller, txn, sink)).await,
         }
     }
 
@@ -118,5 +105,31 @@ impl Executor {
 
     fn hold(&self, share: &mut memory::Share, bytes: usize) -> Result<(), SqlError> {
         self.held_rows.resize(share, bytes, &self.settings)
+    }
+}
+
+impl Context<'_> {
+    /// Runs a query or a write to its end.
+    async fn run_to_end(
+        &self,
+        root: &Root,
+        sink: &mut impl RowSink,
+    ) -> Result<CommandTag, Failure> {
+        let parameters = &self.run.parameters;
+        let tag = match root {
+            Root::Write(write) => self.write(write, parameters, sink).await?,
+            Root::Query(query) => {
+                let (mut stream, mut count) = (Stream::open(query, parameters), 0);
+                while let Some(rows) = stream.next(self).await? {
+                    count += rows.len() as u64;
+                    sink.rows(rows).await?;
+                }
+                CommandTag::Select(count)
+            }
+            _ => return Err(SqlError::internal("that is neither a query nor a write").into()),
+        };
+        self.finish().await?;
+        self.run.send_notices(sink);
+        Ok(tag)
     }
 }

@@ -9,6 +9,7 @@ use value::{SqlError, SqlState, Value};
 
 use super::{Block, Session};
 use crate::execute::Reading;
+use crate::interface::Nowhere;
 use crate::{Failure, Invocation, Origin, Prepared, ResultColumn, RowSink};
 use syntax::ast::{Motion, Statement};
 
@@ -145,16 +146,4 @@ impl Session {
         }
         Ok(())
     }
-}
-
-struct Nowhere;
-
-impl RowSink for Nowhere {
-    fn columns(&mut self, _: &[ResultColumn]) {}
-
-    async fn rows(&mut self, _: Vec<Vec<Value>>) -> Result<(), SqlError> {
-        Ok(())
-    }
-
-    fn notice(&mut self, _: String) {}
 }

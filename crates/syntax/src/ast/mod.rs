@@ -42,6 +42,7 @@ pub enum Statement {
     Declare(Declare),
     Prepare(Prepare),
     Execute(Execute),
+    Explain(Box<Explain>),
     Select(Box<Query>),
     Insert(Box<Insert>),
     Update(Box<Update>),
@@ -60,6 +61,7 @@ impl Statement {
         match self {
             Self::Select(query) if query.with.writes() => Some("SELECT"),
             Self::CopyOut(copy) if copy.query.with.writes() => Some("SELECT"),
+            Self::Explain(explain) => explain.subject.writes().filter(|_| explain.analyze),
             Self::Insert(_) => Some("INSERT"),
             Self::Update(_) => Some("UPDATE"),
             Self::Delete(_) => Some("DELETE"),
@@ -77,6 +79,21 @@ impl Statement {
             | Self::Analyze(_) => None,
         }
     }
+}
+
+#[derive(Debug)]
+pub struct Explain {
+    /// A query or a write.
+    pub subject: Statement,
+    pub analyze: bool,
+    pub is_timed: bool,
+    pub format: ExplainFormat,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ExplainFormat {
+    Text,
+    Json,
 }
 
 /// `COPY table FROM STDIN`.

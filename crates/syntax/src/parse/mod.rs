@@ -13,6 +13,7 @@ mod composite;
 mod copy;
 mod cursor;
 mod definition;
+mod explain;
 mod expression;
 mod from;
 mod nesting;
@@ -128,6 +129,7 @@ fn statement(node: NodeEnum, text: &str) -> Parsed<Statement> {
         NodeEnum::ConstraintsSetStmt(set) => {
             Statement::SetConstraints(write::set_constraints(set)?)
         }
+        NodeEnum::ExplainStmt(it) => Statement::Explain(Box::new(explain::explain(*it, text)?)),
         NodeEnum::CopyStmt(copy) => copy::copy(*copy)?,
         NodeEnum::DeclareCursorStmt(declare) => Statement::Declare(cursor::declare(*declare)?),
         NodeEnum::FetchStmt(fetch) => Statement::Cursor(cursor::fetch(fetch)?),

@@ -36,6 +36,10 @@ impl Printer<'_> {
         self.argument(expression, Some(ty))
     }
 
+    pub fn plain(&self, expression: &Expr) -> String {
+        self.argument(expression, None)
+    }
+
     /// What is stored in a column of type `ty`, less the casts that storing it implies.
     pub fn assigned(&self, expression: &Expr, ty: Type) -> String {
         let is_implied = |from| coercion(from, ty).is_some_and(|it| it <= Coercion::Assignment);

@@ -73,6 +73,11 @@ impl Mirror {
         self.printer(table, Layout::Exact).assigned(expression, ty)
     }
 
+    /// Any expression over the table's row, for people to read.
+    pub fn show(&self, table: &schema::Table, expression: &Expr) -> String {
+        self.printer(table, Layout::Pretty).plain(expression)
+    }
+
     pub(crate) fn stored_expression(&self, stored: &Stored, layout: Layout) -> Option<String> {
         let index = |oid| match self.catalog().relation(oid)? {
             Relation::Index(table, index) => Some((self.printer(table, layout), index)),

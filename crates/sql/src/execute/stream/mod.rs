@@ -90,6 +90,7 @@ impl Stream {
             true => std::mem::take(&mut self.surplus).into(),
             false => self.surplus.drain(..wanted).collect(),
         };
+        cx.note_activity(self.node.identity(), |activity| activity.rows += rows.len());
         if let (Some(total), State::Running(source)) = (&cx.run.kept.ahead_bytes, &self.state) {
             let row_bytes = self
                 .surplus
@@ -112,6 +113,7 @@ impl Stream {
 
     async fn pull(&mut self, cx: &Context<'_>, wanted: usize) -> Pulled {
         if let State::Unopened(parameters) = &self.state {
+            cx.note_activity(self.node.identity(), |activity| activity.loops += 1);
             self.state = State::Running(source(&self.node, parameters));
         }
         let State::Running(source) = &mut self.state else {

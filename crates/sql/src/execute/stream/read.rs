@@ -108,9 +108,11 @@ impl Reading {
 
     async fn page(&mut self, cx: &Context<'_>, wanted: usize) -> Result<Option<Selected>, Failure> {
         let (read, parameters) = (&*self.read, &self.parameters);
+        let node = Rc::as_ptr(&self.read).addr();
         match &mut self.feed {
             Feed::Keys(keys) if keys.len() > 0 => {
                 let some = &keys.as_slice()[..keys.len().min(wanted)];
+                cx.note_shards(node, some.iter().map(|key| Some(key.slot())));
                 let rows = match read.lock {
                     None => cx.get(some).await?,
                     Some(lock) => Box::pin(lock_rows(cx, &read.table, some, lock)).await?,
@@ -125,6 +127,7 @@ impl Reading {
                 };
                 while (later.as_slice().first()).is_some_and(|it| has_room(it, under_way.len())) {
                     let span = later.next().expect("it was just seen");
+                    cx.note_shards(node, [span.slot].into_iter());
                     under_way.push_back(scan(cx, read, span, parameters, wanted));
                 }
                 let Some(pages) = under_way.front_mut() else {
@@ -194,7 +197,12 @@ impl Source for Fetching {
             self.parameters = cx.bind(&fetch.hoisted, &self.parameters).await?;
         }
         let key = |values: &Row| key::encode(fetch.table.id, &values[..fetch.table.key.len()]);
-        let rows = cx.get(&keys.iter().map(key).collect::<Vec<_>>()).await?;
+        let keys: Vec<_> = keys.iter().map(key).collect();
+        cx.note_shards(
+            Rc::as_ptr(fetch).addr(),
+            keys.iter().map(|key| Some(key.slot())),
+        );
+        let rows = cx.get(&keys).await?;
         let selected = select(&fetch.selection, &rows, &self.parameters)?;
         Ok(Some(rows_of(selected)?))
     }

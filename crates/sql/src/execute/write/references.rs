@@ -9,10 +9,11 @@ use std::rc::Rc;
 use plan::{Annex, Batch, Departure, End, Link, Node};
 use schema::ReferentialAction;
 use txn::{Change, Written};
-use value::{SqlError, Value};
+use value::Value;
 
+use crate::Failure;
 use crate::execute::{Context, Parameters, Row, Run, Stream};
-use crate::{Failure, ResultColumn, RowSink};
+use crate::interface::Nowhere;
 
 /// The most parents whose children one statement looks for.
 const MAX_PARENTS: usize = 1 << 16;
@@ -78,7 +79,7 @@ impl Context<'_> {
         let run = self.run_inside(annex).await;
         let mut txn = self.txn().await;
         let inner = Context::new(self.executor, self.caller, &run, &mut txn);
-        inner.write(&write, &run.parameters, &mut NoRows).await?;
+        inner.write(&write, &run.parameters, &mut Nowhere).await?;
         let aftermath = run.aftermath.take();
         self.note_departures(aftermath.departures)?;
         Ok(self.doubt(aftermath.doubtful)?)
@@ -153,17 +154,4 @@ impl Context<'_> {
     async fn run_inside(&self, annex: Annex) -> Run {
         Run::new(&Rc::new(annex), &Parameters::default(), *self.txn().await)
     }
-}
-
-/// For a write that returns nothing.
-struct NoRows;
-
-impl RowSink for NoRows {
-    fn columns(&mut self, _: &[ResultColumn]) {}
-
-    async fn rows(&mut self, _: Vec<Row>) -> Result<(), SqlError> {
-        Ok(())
-    }
-
-    fn notice(&mut self, _: String) {}
 }

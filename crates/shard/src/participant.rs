@@ -48,6 +48,8 @@ pub struct Participant {
     pub silent_sweeps: Cell<u32>,
     /// Sweeps since it began to wait.
     pub waiting_sweeps: Cell<u32>,
+    /// Whether its wait may be refused for a crowd. One for an advisory lock is meant to be long.
+    pub minds_crowds: Cell<bool>,
     pub vigil: Cell<Vigil>,
     pub changed: Signal,
 }
@@ -141,6 +143,7 @@ impl Participant {
             notes_footprint: Footprint::default(),
             silent_sweeps: Cell::default(),
             waiting_sweeps: Cell::default(),
+            minds_crowds: Cell::default(),
             vigil: Cell::default(),
             changed: Signal::default(),
         }

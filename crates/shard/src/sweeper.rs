@@ -104,7 +104,10 @@ impl Leader {
             return;
         };
         let (passed, settings) = (SWEEP_EVERY * queue.watch(participant), &self.node.settings);
-        if queue.len() > settings.max_crowd && passed >= settings.crowd_patience {
+        if participant.minds_crowds.get()
+            && queue.len() > settings.max_crowd
+            && passed >= settings.crowd_patience
+        {
             base::rare!("shard: a waiter in a crowd is refused");
             let message = "more transactions want this row than can be served";
             let error = SqlError::new(SqlState::INSUFFICIENT_RESOURCES, message)

@@ -53,7 +53,7 @@ impl Connection<'_> {
 
     /// Waits to be let in, if the next statement to touch data will begin a transaction.
     pub(super) async fn take_turn(&mut self) -> Result<(), Error> {
-        if self.turn.is_none() && self.session.is_between_transactions() {
+        if self.turn.is_none() && self.session.holds_nothing() {
             let Service {
                 host, admission, ..
             } = self.service;

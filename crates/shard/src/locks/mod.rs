@@ -171,6 +171,9 @@ impl Locks {
     pub fn queue(&mut self, waiter: &Rc<Participant>, key: &Key, want: Want, temper: Temper) {
         self.lock(key).queue.join(waiter, want, temper);
         waiter.awaited.replace(Some((key.clone(), want.mode())));
+        if waiter.waiting_sweeps.get() >= DEFERRING_SWEEPS {
+            self.reconsider(key.clone());
+        }
     }
 
     /// Ends whatever wait `waiter` is in.
@@ -195,6 +198,10 @@ impl Locks {
 
     /// Leaves `participant` with no more of the row than `most`.
     pub fn lower(&mut self, participant: &Rc<Participant>, key: &Key, most: Held) {
+        if matches!(participant.stage(), Stage::Gone(_)) {
+            // Whatever is held in its name is another stay's.
+            return;
+        }
         let held = self.held(participant.txn, key);
         // What is given back was most likely taken last.
         let place = |keys: &[Key]| keys.iter().rposition(|it| it == key).expect("it is listed");

@@ -12,7 +12,7 @@ use value::{Action, Echo, Mutation, Reservation, Value};
 use super::write::{IfLocked, Writer};
 use crate::locks::{Held, Temper, Want};
 use crate::participant::{Participant, Stage};
-use crate::protocol::{Change, Footing, IfHeld, Mode, OnConflict, Refusal, Written};
+use crate::protocol::{Aim, Change, Footing, IfHeld, Mode, OnConflict, Refusal, Written};
 
 pub enum Claim {
     /// With what the transaction had of the row before.
@@ -31,8 +31,8 @@ impl Writer<'_> {
         let temper = self.temper(change);
         let taken = (locks.borrow_mut()).try_take(self.participant, key, want, temper);
         match taken.or_else(|| self.succeed(key, want)) {
-            Some(before) => Ok(Some(self.open_tally(key, change, before))),
-            None => self.try_add(key, change).transpose(),
+            Some(before) => Ok(Some(self.granted(key, change, want, before))),
+            None => self.try_add(key, change, want).transpose(),
         }
     }
 
@@ -47,6 +47,8 @@ impl Writer<'_> {
         let before = leader.locks.borrow().held(participant.txn, key);
         participant.waiting_sweeps.set(0);
         participant.turned_away.take();
+        let is_for_a_key = matches!(change, Change::Lock(lock) if lock.aim == Aim::Key);
+        participant.minds_crowds.set(!is_for_a_key);
         let giving_up = participant.while_writing(|| self.reason_to_stop(key, change));
         let waiting = or(async { giving_up.await? }, self.wait(key, change, before));
         let claim = match self.lock_timeout {
@@ -79,14 +81,14 @@ impl Writer<'_> {
             let turn = || {
                 let is_granted = participant.awaited.borrow().is_none();
                 let granted = is_granted.then_some(Ok(Claim::Granted(before)));
-                granted.or_else(|| self.try_add(key, change))
+                granted.or_else(|| self.try_add(key, change, want))
             };
             match participant.changed.wait_for(turn).await? {
                 Claim::Granted(_) if self.keeper(key, want.mode()).is_some() => {
                     base::rare!("shard: a row is spilled or blanketed while it is waited for");
                     locks.borrow_mut().lower(participant, key, before);
                 }
-                Claim::Granted(_) => return Ok(self.open_tally(key, change, before)),
+                Claim::Granted(_) => return Ok(self.granted(key, change, want, before)),
                 settled => return Ok(settled),
             }
         }
@@ -151,8 +153,8 @@ impl Writer<'_> {
     }
 
     /// Turns the lock that has just been granted into a tally, if the change is an addition.
-    fn open_tally(&self, key: &Key, change: &Change, before: Held) -> Claim {
-        if let Some((mutation, parameters)) = self.as_addition(change)
+    fn granted(&self, key: &Key, change: &Change, want: Want, before: Held) -> Claim {
+        if let Some((mutation, parameters)) = addition(change, want)
             && let Some(tally) = self.leader.open_tally(key)
             && let Reservation::Granted(increment) = tally.judge(mutation, parameters)
         {
@@ -162,29 +164,24 @@ impl Writer<'_> {
         Claim::Granted(before)
     }
 
-    fn try_add(&self, key: &Key, change: &Change) -> Option<Result<Claim, Refusal>> {
-        let (addition, mut locks) = (self.as_addition(change)?, self.leader.locks.borrow_mut());
+    fn try_add(&self, key: &Key, change: &Change, want: Want) -> Option<Result<Claim, Refusal>> {
+        let (addition, mut locks) = (addition(change, want)?, self.leader.locks.borrow_mut());
         Some(match locks.try_add(self.participant, key, addition)? {
             Ok(()) => Ok(Claim::Settled(Written::Mutated)),
             Err(error) => Err(error.into()),
         })
     }
 
-    /// The change, if it only adds to its row and nobody needs to see the sum.
-    fn as_addition<'c>(&self, change: &'c Change) -> Option<(&'c Mutation, &'c [Value])> {
-        match (self.footing, change) {
-            (Footing::Blind, Change::Mutate(mutation, parameters))
-                if mutation.echo == Echo::Nothing && mutation.is_additive() =>
-            {
-                Some((mutation, parameters))
-            }
-            _ => None,
-        }
-    }
-
     fn want(&self, change: &Change) -> Want {
         match change {
-            _ if self.as_addition(change).is_some() => Want::Add,
+            // It only adds to its row, and nobody needs to see the sum.
+            Change::Mutate(mutation, _)
+                if self.footing == Footing::Blind
+                    && mutation.echo == Echo::Nothing
+                    && mutation.is_additive() =>
+            {
+                Want::Add
+            }
             Change::Lock(lock) => Want::Pin(lock.mode),
             Change::Mutate(mutation, _) if matches!(mutation.action, Action::Delete) => {
                 Want::Write(Mode::Update)
@@ -203,5 +200,12 @@ impl Writer<'_> {
             _ if may_lose && self.minds_newer_versions(change) => Temper::Wary,
             _ => Temper::Patient,
         }
+    }
+}
+
+fn addition(change: &Change, want: Want) -> Option<(&Mutation, &[Value])> {
+    match (change, want) {
+        (Change::Mutate(mutation, parameters), Want::Add) => Some((mutation, parameters)),
+        _ => None,
     }
 }

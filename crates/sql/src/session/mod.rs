@@ -173,9 +173,11 @@ impl Session {
         self.course.is_provisional() || self.guess.is_provisional()
     }
 
-    /// Whether the next statement to touch data will be the first of its transaction.
-    pub fn is_between_transactions(&self) -> bool {
-        !self.has_transaction() && !self.course.is_provisional()
+    /// Whether it is between transactions and has no advisory locks, so that nobody waits for it.
+    pub fn holds_nothing(&self) -> bool {
+        !self.has_transaction()
+            && !self.course.is_provisional()
+            && !self.caller.locks.guard_commits()
     }
 
     fn has_transaction(&self) -> bool {

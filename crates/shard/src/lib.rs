@@ -7,6 +7,7 @@
 //! Invariants:
 //! - A row has one uncommitted write, its lock holder's, or else any number of additions that
 //!   succeed in any order. Its versions are written in the order of their timestamps.
+//! - No two transactions hold a row in modes that conflict, unless they are of one session.
 //! - A version bears its commit timestamp, or else the start of a large transaction that `spill`
 //!   accounts for. What one transaction holds of a node's memory is bounded.
 //! - Nothing is answered at a snapshot above the leader's lease, and no prepare or commit is

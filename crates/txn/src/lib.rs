@@ -4,6 +4,7 @@
 //! - The commit timestamp is above the floor that each shard gave when it prepared.
 //! - Once a decision has been asked for, only the home's answer says how the transaction ended.
 //!   Without one the outcome is unknown, and nothing is rolled back.
+//! - Whatever a session commits while it has advisory locks was guarded by them without a break.
 //! - A read settles each prepared row that it meets with the writer's home, and waits for no
 //!   coordinator.
 //!

@@ -158,7 +158,7 @@ impl<'a> Connection<'a> {
             Request::Describe(target) => self.describe(&target)?,
             Request::Execute { portal, row_limit } => self.execute(portal, row_limit).await?,
             Request::Close(target) => self.close(&target),
-            Request::Sync => self.session.commit_implicit_block().await?,
+            Request::Sync => self.commit_implicit_block().await?,
             // The output is flushed at the end of every batch.
             Request::Flush => {}
             // The rest of a COPY that has failed.

@@ -22,7 +22,7 @@ impl Connection<'_> {
         self.progress.portals.close("");
         let statements = self.session.parse(text).await?;
         if statements.is_empty() {
-            self.session.commit_implicit_block().await?;
+            self.commit_implicit_block().await?;
             self.output.replies.bare(Bare::EmptyQuery);
         } else {
             self.progress.query = Some(Query {
@@ -55,7 +55,7 @@ impl Connection<'_> {
             self.progress.query = Some(Query { statements, next });
         } else {
             // First, so that the last statement is answered by its tag or an error, never both.
-            self.session.commit_implicit_block().await?;
+            self.commit_implicit_block().await?;
         }
         self.output.replies.command_complete(tag);
         Ok(())

@@ -7,7 +7,7 @@ use std::time::Duration;
 use base::Host;
 use futures_lite::future::or;
 use sql::ast::{CopyOption, Execute, Prepare, SessionStatement, Statement};
-use sql::{CommandTag, Failure, Origin, Prepared, Severity};
+use sql::{Block, CommandTag, Failure, Origin, Prepared, Severity};
 use value::{SqlError, SqlState, Value};
 
 use super::Connection;
@@ -63,12 +63,28 @@ impl Connection<'_> {
         Ok(())
     }
 
-    /// Nothing interrupts this, since it may be a COMMIT.
+    pub(super) async fn commit_implicit_block(&mut self) -> Result<(), Error> {
+        if self.session.block() == Block::Implicit && self.session.has_deferred_checks() {
+            Box::pin(self.check_deferred()).await?;
+        }
+        Ok(self.session.commit_implicit_block().await?)
+    }
+
+    /// As in PostgreSQL, this can be cancelled, but the statement's timeout no longer counts.
+    async fn check_deferred(&mut self) -> Result<(), Error> {
+        let stop = interruption(&self.service.host, &self.seat, None);
+        interruptible(self.session.check_deferred(), stop, self.input).await
+    }
+
+    /// Nothing interrupts this but in deferred checks, since it may be a COMMIT.
     async fn control(
         &mut self,
         statement: &SessionStatement,
         rows: &mut Rows<'_>,
     ) -> Result<CommandTag, Error> {
+        if matches!(statement, SessionStatement::Commit) && self.session.has_deferred_checks() {
+            Box::pin(self.check_deferred()).await?;
+        }
         let mut answer = Answer::new(self.output, self.session.least_severity(), rows);
         let completion = self.session.control(statement, &mut answer).await?;
         if let Some(warning) = completion.warning {

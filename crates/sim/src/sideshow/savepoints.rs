@@ -20,6 +20,7 @@ pub const SAVEPOINTS: Bill = Bill {
         "keep-a-spilled-row",
         "keep-a-write-over-ones-own",
         "rewind-as-the-next-write",
+        "trust-stamp-order",
     ],
     make: |_| Box::new(Nests::default()),
 };
@@ -163,6 +164,14 @@ async fn read_nest(stage: &mut Stage<'_>, nest: i64) -> Result<BTreeMap<i64, i64
     Ok(rows.into_iter().map(|row| (row[0], row[1])).collect())
 }
 
+async fn read_shared(stage: &mut Stage<'_>) -> Result<i64, Halt> {
+    let rows = read_nest(stage, 0).await?;
+    demand(rows.len() == SHARED_ROWS.len(), || {
+        format!("the shared rows are {rows:?}")
+    })?;
+    Ok(rows.values().sum())
+}
+
 #[async_trait(?Send)]
 impl Sideshow for Nests {
     async fn open(&self, stage: &mut Stage<'_>) -> Result<(), Halt> {
@@ -199,9 +208,15 @@ impl Sideshow for Nests {
         };
         run.execute(&format!("BEGIN ISOLATION LEVEL {level}"))
             .await?;
+        let at_first = read_shared(run.stage).await?;
         for _ in 0..random.within(1..=MAX_STEPS) {
             run.step().await?;
         }
+        let by_others = read_shared(run.stage).await? - at_first - run.work.shared;
+        demand(
+            by_others == 0 || by_others > 0 && level == "READ COMMITTED",
+            || format!("at {level} the shared rows changed by {by_others}"),
+        )?;
         may_be(&[&before, &run.work]);
         run.execute(&format!("INSERT INTO nested VALUES ({nest}); COMMIT"))
             .await?;
@@ -225,8 +240,7 @@ impl Sideshow for Nests {
             })?;
             shared += work.shared;
         }
-        let sum = format!("SELECT sum(value) FROM nests WHERE id < {NEST_ROWS}");
-        let sum = stage.client.integer(&sum).await?;
+        let sum = read_shared(stage).await?;
         stage.client.execute("COMMIT").await?;
         demand(sum == shared, || {
             format!("the shared rows hold {sum}, and not {shared}")

@@ -374,21 +374,35 @@ impl Session {
         (statement.writes()).map_or(Ok(()), |name| self.caller.refuse_if_read_only(name))
     }
 
+    pub fn has_deferred_checks(&self) -> bool {
+        self.state.block != Block::Failed && self.caller.deferred.borrow().has_checks()
+    }
+
+    /// The part of a commit that can wait for locks. Whoever wants to interrupt it runs it first.
+    /// If it fails or is dropped, so has the commit, and the block is at an end.
+    pub async fn check_deferred(&mut self) -> Result<(), Failure> {
+        let block = std::mem::replace(&mut self.state.block, Block::Idle);
+        self.state.savepoints.clear();
+        if let Some(transaction) = &mut self.transaction {
+            transaction.set_lock_timeout(self.caller.variables.timeouts().lock);
+            (self
+                .engine
+                .executor()
+                .check_deferred(&self.caller, transaction))
+            .await?;
+        }
+        self.state.block = block;
+        Ok(())
+    }
+
     /// Ends the block, even if the commit fails.
     async fn commit(&mut self) -> Result<(), Failure> {
         // A blind transaction commits only in its own epoch. If it does not, its course is lost.
         self.guess.check(self.course.catalog_epoch())?;
         self.state.block = Block::Idle;
         self.state.savepoints.clear();
-        if let Some(transaction) = &mut self.transaction
-            && self.caller.deferred.get_mut().has_checks()
-        {
-            Box::pin(
-                self.engine
-                    .executor()
-                    .check_deferred(&self.caller, transaction),
-            )
-            .await?;
+        if self.has_deferred_checks() {
+            Box::pin(self.check_deferred()).await?;
         }
         self.caller.deferred.take();
         let patience = self.blind_patience();

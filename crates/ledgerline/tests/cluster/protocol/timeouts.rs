@@ -35,6 +35,22 @@ fn each_kind_of_wait_is_ended_by_either_timeout_and_by_a_cancel() {
 }
 
 #[test]
+fn a_commit_that_waits_in_a_deferred_check_can_be_cancelled_and_then_ends_its_block() {
+    let server = Server::shared();
+    server.connect().run("DROP TABLE IF EXISTS wards");
+    let (mut holder, mut waiter) = (server.with_accounts("guardians"), server.connect());
+    holder.run("CREATE TABLE wards (guardian bigint REFERENCES guardians INITIALLY DEFERRED)");
+    holder.run("BEGIN; SELECT FROM guardians FOR UPDATE");
+    waiter.run("BEGIN; SAVEPOINT s; INSERT INTO wards VALUES (1)");
+    assert_eq!(
+        waiter.simple("COMMIT").cancel_until_answered(),
+        "ERROR 57014, idle"
+    );
+    holder.run("ROLLBACK");
+    assert_eq!(holder.query("DELETE FROM wards"), "DELETE 0, idle");
+}
+
+#[test]
 fn a_session_that_idles_in_a_transaction_is_ended_and_its_locks_are_freed() {
     let server = Server::shared();
     let mut idler = server.with_accounts("idled");

@@ -40,8 +40,9 @@ fn a_commit_that_waits_in_a_deferred_check_can_be_cancelled_and_then_ends_its_bl
     server.connect().run("DROP TABLE IF EXISTS wards");
     let (mut holder, mut waiter) = (server.with_accounts("guardians"), server.connect());
     holder.run("CREATE TABLE wards (guardian bigint REFERENCES guardians INITIALLY DEFERRED)");
+    waiter.run("BEGIN ISOLATION LEVEL READ COMMITTED; SAVEPOINT s; INSERT INTO wards VALUES (4)");
+    holder.run("INSERT INTO guardians VALUES (4)");
     holder.run("BEGIN; SELECT FROM guardians FOR UPDATE");
-    waiter.run("BEGIN; SAVEPOINT s; INSERT INTO wards VALUES (1)");
     assert_eq!(
         waiter.simple("COMMIT").cancel_until_answered(),
         "ERROR 57014, idle"

@@ -73,6 +73,8 @@ impl Locking {
 #[async_trait(?Send)]
 impl Source for Locking {
     async fn pull(&mut self, cx: &Context<'_>, wanted: usize) -> Pulled {
+        cx.caller
+            .refuse_if_read_only("SELECT FOR UPDATE or FOR SHARE")?;
         let Some(mut rows) = self.input.take(cx, wanted).await? else {
             return Ok(None);
         };

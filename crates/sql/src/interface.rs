@@ -45,8 +45,9 @@ pub struct Caller {
     pub last_commit: Option<Timestamp>,
     pub(crate) variables: Variables,
     pub(crate) locks: txn::SessionLocks,
-    /// Whether the open block has taken or released one of those, which no rollback undoes.
-    pub(crate) has_changed_locks: Cell<bool>,
+    /// Whether the open block has taken or released one of those, or set a sequence, which no
+    /// rollback undoes.
+    pub(crate) has_lasting_effect: Cell<bool>,
     pub(crate) sequences: RefCell<Sequences>,
     pub(crate) deferred: RefCell<Deferred>,
     pub(crate) draft: RefCell<Draft>,

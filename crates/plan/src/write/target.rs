@@ -184,7 +184,8 @@ impl Target {
         effects: &mut Effects,
     ) -> Result<(), SqlError> {
         let differs = |columns: &[usize]| columns.iter().any(|&it| old[it] != new[it]);
-        let mut placing = Placing::from_round(usize::from(differs(&self.table.key)));
+        let moves = differs(&self.table.key);
+        let mut placing = Placing::from_round(usize::from(moves));
         for index in &self.table.indexes {
             let (before, after) = (
                 self.entry_to_remove(index, old),
@@ -196,7 +197,9 @@ impl Target {
                 placing.add(after, &mut effects.arrivals);
             }
         }
-        for parent in self.parents.iter().filter(|it| differs(&it.key.columns)) {
+        // Whoever is deleting the parent of a row that moves would look for it at its old key.
+        let is_new_child = moves && !base::planted!("move-a-child-without-its-parent");
+        for parent in (self.parents.iter()).filter(|it| is_new_child || differs(&it.key.columns)) {
             if let Some(link) = parent.link_from(new)? {
                 effects.batch.add_link(link);
             }

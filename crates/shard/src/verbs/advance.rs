@@ -77,7 +77,11 @@ async fn overwrite(
     };
     leader.sequences.borrow_mut().insert(key.clone(), proposed);
     let command = Command::Overwrite(Box::new((key.clone(), write, committed)));
-    leader.log(&command).await?;
+    let logged = leader.log(&command);
+    if base::planted!("answer-a-draw-before-it-is-logged") {
+        return Ok(());
+    }
+    logged.await?;
     let mut sequences = leader.sequences.borrow_mut();
     let proposed = sequences.get_mut(key).expect("this proposal is counted");
     proposed.unapplied -= 1;

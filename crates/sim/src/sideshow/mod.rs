@@ -3,6 +3,7 @@
 //! The main workload is judged by an exact model, which knows only plain rows. A sideshow tries one
 //! further feature under the same faults, and is judged by what that feature promises.
 
+mod constraints;
 mod isolation;
 mod locks;
 mod savepoints;
@@ -21,6 +22,7 @@ const CHANCE: f64 = 0.4;
 
 /// Every sideshow.
 pub const BILLS: &[Bill] = &[
+    constraints::CONSTRAINTS,
     isolation::READ_COMMITTED,
     isolation::SERIALIZABLE,
     locks::ROW_LOCKS,

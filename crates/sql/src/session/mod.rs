@@ -98,7 +98,7 @@ impl Session {
             connection_id: 0,
             last_commit: None,
             locks: Default::default(),
-            has_changed_locks: Default::default(),
+            has_lasting_effect: Default::default(),
             sequences: Default::default(),
             deferred: Default::default(),
             draft: Default::default(),
@@ -192,7 +192,7 @@ impl Session {
             Cause::Deadlock => self.caller.locks.guard_commits(),
             _ => false,
         };
-        !is_hopeless && !self.caller.has_changed_locks.get()
+        !is_hopeless && !self.caller.has_lasting_effect.get()
     }
 
     /// Has the transaction run in the ordinary way, in which a wait can be cancelled.
@@ -325,7 +325,7 @@ impl Session {
         if self.state.block == Block::Idle {
             self.state.block = Block::Implicit;
             self.caller.variables.open_block();
-            self.caller.has_changed_locks.set(false);
+            self.caller.has_lasting_effect.set(false);
             self.caller.block_time = self.engine.wall_time();
         }
     }

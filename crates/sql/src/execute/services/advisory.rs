@@ -51,9 +51,9 @@ impl Context<'_> {
         Ok(void())
     }
 
-    fn note(&self, has_changed_locks: bool) -> bool {
-        (self.caller.has_changed_locks).update(|earlier| earlier || has_changed_locks);
-        has_changed_locks
+    fn note(&self, has_lasting_effect: bool) -> bool {
+        (self.caller.has_lasting_effect).update(|earlier| earlier || has_lasting_effect);
+        has_lasting_effect
     }
 }
 

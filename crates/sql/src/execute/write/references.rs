@@ -24,7 +24,8 @@ impl Context<'_> {
             let departures = mem::take(&mut self.run.aftermath.borrow_mut().departures);
             let is_passive = |it: &Departure| it.action() == ReferentialAction::NoAction;
             let (passive, active): (Vec<_>, Vec<_>) = departures.into_iter().partition(is_passive);
-            self.doubt(passive.into_iter().map(|departure| departure.link))?;
+            let passive = passive.into_iter().map(|departure| departure.link);
+            self.run.aftermath.borrow_mut().doubtful.extend(passive);
             if active.is_empty() {
                 break;
             }

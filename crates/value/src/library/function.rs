@@ -1,12 +1,13 @@
 //! A handle on one overload in the library.
 
 use std::fmt;
+use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use super::declaration::Declaration;
+use super::declaration::{Declaration, Parameter, Pattern};
 use super::{Answer, Arguments, Body, LIBRARY};
-use crate::{AggregateFunction, Operation, SqlError, Type, Value};
+use crate::{AggregateFunction, Array, Field, Operation, Record, SqlError, Type, Value};
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Function(u16);
@@ -89,6 +90,25 @@ impl Function {
             Body::Rows(body) => body(&self.arguments(returns, operands)?),
             _ => Err(SqlError::ill_typed()),
         }
+    }
+
+    /// As [`rows`](Self::rows), but several columns are made into one record.
+    pub fn values(self, returns: Type, operands: &[Value]) -> Answer<Rows> {
+        let (rows, columns) = (self.rows(returns, operands)?, &self.declaration().columns);
+        if columns.len() < 2 {
+            return Ok(rows);
+        }
+        let element = (operands.iter().find_map(Value::as_array)).map(Array::element_type);
+        let field = |column: &Parameter| Field {
+            name: column.name.clone().unwrap_or_default(),
+            ty: match column.pattern {
+                Pattern::Exactly(ty) => ty,
+                _ => element.unwrap_or(Type::Text),
+            },
+        };
+        let fields: Arc<[Field]> = columns.iter().map(field).collect();
+        let record = move |row: Answer<_>| Ok(vec![Record::new(fields.clone(), row?)?.into()]);
+        Ok(Box::new(rows.map(record)))
     }
 
     pub(crate) fn fold(self, so_far: &Value, next: &Value) -> Answer {

@@ -124,10 +124,11 @@ impl Expanding {
 
 impl Expansion {
     fn new(set: &ProjectSet, row: Row, mut values: &[Value]) -> Result<Self, SqlError> {
-        let start = |call| {
+        let start = |call: &SetCall| {
             let (function, arguments) = parts(call);
             let values = (values.split_off(..arguments.len())).expect("each has been evaluated");
             let elements: Rows = match function {
+                Some((function, ty)) if call.width == 1 => function.values(ty, values)?,
                 Some((function, ty)) => function.rows(ty, values)?,
                 None => Box::new(std::iter::once(Ok(values.to_vec()))),
             };

@@ -18,3 +18,4 @@ mod quillpay;
 mod rolling;
 mod splits;
 mod sql;
+mod tools;

@@ -3,7 +3,7 @@
 use schema::Table;
 use value::identifier::quote;
 use value::signature::{Coercion, coercion};
-use value::{Comparison, Expr, Function, Modifier, Operation, Pattern, Service, Test, Type};
+use value::{Comparison, Expr, Function, Modifier, Operation, Pattern, Service, Test, Type, Value};
 
 use super::parentheses::{Shape, Side};
 use super::typing::{declared_as, written};
@@ -131,13 +131,16 @@ impl Printer<'_> {
             (Greatest, _) => call("GREATEST", ty),
             (Least, _) => call("LEAST", ty),
             (Cast(ty) | Service(self::Service::Reference(ty)), [operand, ..]) => {
-                self.cast(self.print(operand, None), ty, None)
+                self.conversion(operand, ty)
             }
             (Function(function, ty), [text, ..]) if function.name() == "enum_in" => {
                 self.cast(self.print(text, None), ty, None)
             }
             (Fit(ty, modifier) | Cut(ty, modifier), [operand]) => self.fit(operand, ty, modifier),
-            (Array(ty), []) => self.cast(array(None), ty, None),
+            (Array(ty), []) => Printed(
+                format!("ARRAY[]::{}", self.mirror.type_name(ty, None)),
+                Shape::Cast,
+            ),
             (Array(ty), _) => array(ty.element()),
             (Matrix(ty), _) => array(Some(ty)),
             (Subscript | Slice, [array, rest @ ..]) => self.subscript(array, operation, rest),
@@ -279,6 +282,16 @@ impl Printer<'_> {
         Printed(text, Shape::Cast)
     }
 
+    fn conversion(&self, operand: &Expr, ty: Type) -> Printed {
+        let printed = self.print(operand, None);
+        let is_textual = [self.type_of(operand), Some(ty)].contains(&Some(Type::Text));
+        let shape = match is_textual && printed.1.is_open() {
+            true => Shape::Conversion,
+            false => Shape::Cast,
+        };
+        Printed(self.cast(printed, ty, None).0, shape)
+    }
+
     fn fit(&self, operand: &Expr, ty: Type, modifier: Modifier) -> Printed {
         let operand = match operand {
             Expr::Apply(Operation::Cast(to), operands) if *to == ty => &operands[0],
@@ -307,6 +320,17 @@ impl Printer<'_> {
         };
         match (operands, Type::from_catalog_name(name)) {
             ([operand], Some(ty)) => self.cast(self.print(operand, wanted(0)), ty, None),
+            ([zone, time], _) if name == "timezone" => {
+                let (time, zone) = (
+                    self.argument(time, wanted(1)),
+                    self.argument(zone, wanted(0)),
+                );
+                Printed(format!("({time} AT TIME ZONE {zone})"), Shape::Closed)
+            }
+            ([Expr::Constant(Value::Text(field)), time], _) if name == "extract" => {
+                let (field, time) = (quote(field), self.argument(time, wanted(1)));
+                Printed(format!("EXTRACT({field} FROM {time})"), Shape::Call)
+            }
             ([operand], _) if function.is_operator() => {
                 let operand = self.print(operand, wanted(0));
                 let operand = self.within(operand, Shape::Operator, Side::First);

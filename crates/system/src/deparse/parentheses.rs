@@ -7,6 +7,8 @@ pub enum Shape {
     Closed,
     Call,
     Cast,
+    /// A cast by way of text, of what is itself in parentheses.
+    Conversion,
     Product,
     Sum,
     /// Any other operator, or a test such as IS NULL.
@@ -36,7 +38,10 @@ impl Shape {
 
     /// Whether the exact layout always puts it in parentheses.
     pub fn is_open(self) -> bool {
-        !matches!(self, Self::Closed | Self::Call | Self::Cast)
+        !matches!(
+            self,
+            Self::Closed | Self::Call | Self::Cast | Self::Conversion
+        )
     }
 
     pub fn needs_parentheses(self, parent: Self, side: Side) -> bool {

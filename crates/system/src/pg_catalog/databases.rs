@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use schema::Oid;
+use value::identifier::quote;
 
 use super::{NO_OID, UTF8};
 use crate::Mirror;
@@ -17,7 +18,11 @@ pub const RELATIONS: &[Definition] = &[
         oid oid = oid,
         nspname name = name,
         nspowner oid = role::oid(owner),
-        nspacl _text,
+        // A dump would take a null here to mean that others have been shut out of `public`.
+        nspacl _text = (oid == Oid::PUBLIC_SCHEMA).then(|| {
+            let owner = quote(owner);
+            vec![format!("{owner}=UC/{owner}"), format!("=U/{owner}")]
+        }),
     },
     relation! {
         pg_database 1262, Catalog |mirror| for it in mirror.catalog().cluster().databases() =>

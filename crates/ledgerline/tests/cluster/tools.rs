@@ -1,0 +1,114 @@
+//! Runs psql, pg_dump and pg_restore as they are. The README in `tests/tools` explains the files.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use crate::fixture::TestCluster;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn psql_describes_a_schema_as_it_does_in_postgres() {
+    let cluster = TestCluster::start().await;
+    create_database(&cluster, "shop");
+    restore(&cluster, "shop", "shop.sql");
+
+    let mut psql = tool(&cluster, 1, "psql -X -e -q shop");
+    psql.stdin(File::open(file("describe.psql")).unwrap());
+    assert_same_lines(&output(&mut psql), &recorded("describe.out"));
+
+    let databases = output(&mut tool(&cluster, 1, r"psql -X -A -c \l+ shop"));
+    assert!(
+        databases.contains("\nshop|postgres|UTF8|C|C|"),
+        "{databases}"
+    );
+    let roles = output(&mut tool(&cluster, 1, r"psql -X -A -c \du+ shop"));
+    assert!(roles.contains("\npostgres|Superuser"), "{roles}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dump_from_postgres_is_restored_and_dumped_again_unchanged() {
+    let cluster = TestCluster::start().await;
+    create_database(&cluster, "shop");
+    restore(&cluster, "shop", "shop.dump");
+    assert_dumps_as_postgres_did(&cluster, "shop");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_archive_is_made_and_restored_by_several_connections_at_once() {
+    let cluster = TestCluster::start().await;
+    create_database(&cluster, "shop");
+    restore(&cluster, "shop", "shop.dump");
+
+    for format in ["custom", "directory"] {
+        let jobs = if format == "directory" { 3 } else { 1 };
+        let archive = cluster.dir().join(format);
+        let dump = format!("pg_dump shop --format {format} --jobs {jobs} --file");
+        output(tool(&cluster, 0, &dump).arg(&archive));
+        create_database(&cluster, format);
+        let restore = format!("pg_restore --exit-on-error --jobs 3 --dbname {format}");
+        output(tool(&cluster, 1, &restore).arg(&archive));
+        assert_dumps_as_postgres_did(&cluster, format);
+    }
+}
+
+fn create_database(cluster: &TestCluster, name: &str) {
+    output(tool(cluster, 0, "createdb").arg(name));
+}
+
+fn restore(cluster: &TestCluster, database: &str, script: &str) {
+    let mut psql = tool(cluster, 0, "psql -X -v ON_ERROR_STOP=1 -f");
+    output(psql.arg(file(script)).arg(database));
+}
+
+fn assert_dumps_as_postgres_did(cluster: &TestCluster, database: &str) {
+    let dump = output(tool(cluster, 1, "pg_dump").arg(database));
+    assert_same_lines(&essence(&dump), &essence(&recorded("shop.dump")));
+}
+
+/// A dump without what varies with pg_dump's version, and with each table's rows in order.
+fn essence(dump: &str) -> String {
+    let noise = ["--", "SET ", "\\restrict", "\\unrestrict"];
+    let is_noise = |line: &str| line.is_empty() || noise.iter().any(|it| line.starts_with(it));
+    let mut lines: Vec<_> = dump.lines().filter(|line| !is_noise(line)).collect();
+    for rows in lines.split_mut(|line| !line.contains('\t')) {
+        rows.sort_unstable();
+    }
+    lines.join("\n")
+}
+
+fn assert_same_lines(actual: &str, expected: &str) {
+    for (number, (line, wanted)) in (1..).zip(actual.lines().zip(expected.lines())) {
+        assert_eq!(line, wanted, "at line {number} of:\n{actual}");
+    }
+    assert_eq!(actual.lines().count(), expected.lines().count());
+}
+
+fn tool(cluster: &TestCluster, coordinator: usize, words: &str) -> Command {
+    let mut words = words.split(' ');
+    let mut command = Command::new(words.next().unwrap());
+    command.args(words).stdin(Stdio::null());
+    command.env("PGPORT", cluster.sql_port(coordinator).to_string());
+    command.envs([
+        ("PGHOST", "127.0.0.1"),
+        ("PGUSER", "postgres"),
+        ("LC_ALL", "C.UTF-8"),
+    ]);
+    command
+}
+
+fn output(command: &mut Command) -> String {
+    let output = (command.output()).expect("PostgreSQL's client programs are installed");
+    let complaints = String::from_utf8_lossy(&output.stderr);
+    let is_clean = output.status.success() && !complaints.contains("ERROR");
+    assert!(is_clean, "{command:?}: {complaints}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
+fn file(name: &str) -> PathBuf {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    root.join("tests/tools").join(name)
+}
+
+fn recorded(name: &str) -> String {
+    fs::read_to_string(file(name)).unwrap()
+}

@@ -70,7 +70,10 @@ impl Scope<'_> {
                 let deciding = strict.into_iter().chain(whole.pop()).collect();
                 let equal = tests("=", &pairs)?;
                 self.inputs.count_expressions(equal.len().pow(2))?;
-                Ok(first_difference(deciding, &equal))
+                // This adds nothing to the meaning, but bounds a scan of a key.
+                let bound = self.compare(&format!("{}=", &operator[..1]), &pairs[0])?;
+                let conditions = vec![bound, first_difference(deciding, &equal)];
+                Ok(Expr::Apply(Operation::And, conditions))
             }
             _ => Err(SqlError::unsupported(format!(
                 "comparing rows by {operator}"

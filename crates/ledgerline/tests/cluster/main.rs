@@ -19,3 +19,4 @@ mod rolling;
 mod splits;
 mod sql;
 mod tools;
+mod twins;

@@ -1,9 +1,11 @@
 //! Which query an aggregate belongs to: the nearest one whose columns it reads.
 
 use syntax::ast::{Call, Expression};
-use value::{SqlError, SqlState, Type};
+use value::{Expr, SqlError, SqlState, Type};
 
 use super::Deferred;
+use super::rewrite::contains;
+use super::sets::{holds_set, misplaced_set};
 use crate::Bound;
 use crate::scope::{Clause, Scope, Typed};
 
@@ -34,12 +36,14 @@ impl Scope<'_> {
     fn over_groups(&mut self, bind: &dyn Fn(&mut Self) -> Bound<(Deferred, Type)>) -> Bound<Typed> {
         let levels = self.levels.iter();
         let before: Vec<_> = (levels.map(|it| (it.references, it.captures.len()))).collect();
-        let (call, ty) = self.within(Clause::AggregateArgument, bind)?;
+        let was_inside = std::mem::replace(&mut self.level_mut().in_aggregate, true);
+        let (mut call, ty) = bind(self)?;
+        self.level_mut().in_aggregate = was_inside;
         let here = self.levels.len() - 1;
         let was_read = |&depth: &usize| self.levels[depth].references > before[depth].0;
         let owner = (0..=here).rfind(was_read).unwrap_or(here);
         if owner == here {
-            self.admit_aggregate()?;
+            self.admit_aggregate(&mut call)?;
             return Ok(Typed::new(self.defer(call)?, ty));
         }
         for (level, (_, captures)) in self.levels.iter_mut().zip(before).skip(owner + 1) {
@@ -49,10 +53,17 @@ impl Scope<'_> {
         Ok(Typed::new(self.carry(owner, outer.expr), ty))
     }
 
-    fn admit_aggregate(&self) -> Bound<()> {
+    fn admit_aggregate(&self, call: &mut Deferred) -> Bound<()> {
+        if call.exprs_mut().iter().any(|it| holds_set(it)) {
+            return Err(misplaced_set("the arguments of aggregate functions"));
+        }
+        let is_deferred = |part: &Expr| Deferred::index(part).is_some();
         let message = match self.clause() {
+            _ if call.exprs_mut().iter().any(|it| contains(it, &is_deferred)) => {
+                "aggregate function calls cannot contain aggregate or window function calls"
+                    .to_owned()
+            }
             Clause::Results | Clause::Having | Clause::Window => return Ok(()),
-            Clause::AggregateArgument => "aggregate function calls cannot be nested".to_owned(),
             other => format!("aggregate functions are not allowed in {}", other.name()),
         };
         Err(SqlError::new(SqlState::GROUPING_ERROR, message))

@@ -7,6 +7,7 @@ use value::{Aggregate, Expr};
 
 use super::budget::too_complex;
 use super::order::Ordering;
+use super::rewrite::contains;
 use crate::Bound;
 use crate::algebra::{WindowCall, aggregate_exprs};
 use crate::expression::identical;
@@ -58,6 +59,11 @@ impl Deferred {
 }
 
 impl Scope<'_> {
+    pub(super) fn holds_window(&self, expr: &Expr) -> bool {
+        let is_window = |index: usize| matches!(self.level().deferred[index], Deferred::Window(_));
+        contains(expr, &|part| Deferred::index(part).is_some_and(is_window))
+    }
+
     /// The column that stands for `call` in this level.
     pub(super) fn defer(&mut self, mut call: Deferred) -> Bound<Expr> {
         let calls = &mut self.level_mut().deferred;

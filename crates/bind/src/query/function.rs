@@ -3,7 +3,6 @@
 use syntax::ast::{Alias, Call, CallArguments, Expression, FromFunction};
 use value::{Expr, Operation, SqlError, Type};
 
-use super::output::default_name;
 use super::sets::{holds_set, misplaced_set, returns_set};
 use crate::algebra::{ProjectSet, Relation, SetCall};
 use crate::scope::{Clause, Item, Scope, Typed, syntax_error};
@@ -24,9 +23,11 @@ impl Scope<'_> {
         let sole_alias = alias.filter(|_| written.len() == 1);
         let (mut calls, mut columns, mut is_scalar) = (Vec::new(), Vec::new(), false);
         for call in &written {
-            let name = sole_alias.map_or(default_name(call), |alias| &alias.name);
             let value = self.bind(call)?;
-            let (call, own) = self.function_columns(name, value)?;
+            let name = sole_alias
+                .map_or(self.default_name(call), |alias| &alias.name)
+                .to_owned();
+            let (call, own) = self.function_columns(&name, value)?;
             is_scalar = written.len() == 1 && !ordinality && own.len() == 1;
             calls.push(SetCall {
                 call,
@@ -39,7 +40,7 @@ impl Scope<'_> {
         }
         let item = Item {
             is_scalar,
-            ..Item::new(Some(default_name(&written[0])), columns, first)
+            ..Item::new(Some(self.default_name(&written[0])), columns, first)
         };
         let relation = Relation::ProjectSet(Box::new(ProjectSet {
             input: Relation::unit(),

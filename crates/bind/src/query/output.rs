@@ -1,14 +1,13 @@
 //! The select list, or RETURNING: the columns of a result and their names.
 
-use syntax::ast::{Expression, Output, Query, QueryBody, SubqueryUse};
-use value::{Expr, Operation, SqlError, SqlState};
+use syntax::ast::{Expression, Output, SubqueryUse};
+use value::{Expr, SqlError, SqlState};
 
 use crate::scope::{Scope, Typed};
 use crate::{Bound, ResultColumn};
 
 /// PostgreSQL's limit, which keeps a row's column count within the protocol's sixteen bits.
 const MAX_OUTPUTS: usize = 1664;
-const NAMELESS: &str = "?column?";
 
 #[derive(Default)]
 pub struct Outputs {
@@ -75,16 +74,7 @@ impl Scope<'_> {
             }
             _ => (self.bind(value)?, None),
         };
-        let name = match (alias, &value.expr) {
-            (Some(alias), _) => alias,
-            // Only binding shows what a subquery's `*` is called.
-            (None, Expr::Apply(Operation::Subquery(index), _)) if own_name(written).is_none() => {
-                self.subquery_names
-                    .get(index)
-                    .map_or(NAMELESS, String::as_str)
-            }
-            (None, _) => default_name(written),
-        };
+        let name = alias.unwrap_or_else(|| self.default_name(written));
         let column = ResultColumn {
             origin,
             ..ResultColumn::of(name, &value)
@@ -100,54 +90,51 @@ impl Scope<'_> {
         }
         Ok(())
     }
-}
 
-pub fn default_name(expression: &Expression) -> &str {
-    own_name(expression).unwrap_or_else(|| match expression {
-        Expression::Cast(_, to) => &to.name,
-        Expression::Case(_) => "case",
-        Expression::Collate(value, _) | Expression::Subscript(value, _) => default_name(value),
-        _ => NAMELESS,
-    })
-}
-
-/// A name that survives being cast, or being the ELSE of a CASE.
-fn own_name(expression: &Expression) -> Option<&str> {
-    match expression {
-        Expression::Column(column) => Some(&column.name),
-        Expression::WholeRow(table) => Some(&table.name),
-        Expression::Call(call) => Some(&call.function.name),
-        Expression::Grouping(_) => Some("grouping"),
-        Expression::Coalesce(_) => Some("coalesce"),
-        Expression::NullIf(_) => Some("nullif"),
-        Expression::Greatest(_) => Some("greatest"),
-        Expression::Least(_) => Some("least"),
-        Expression::Array(_) => Some("array"),
-        Expression::Row(_) => Some("row"),
-        Expression::Field(_, name) => name.as_deref(),
-        Expression::Cast(value, _)
-        | Expression::Collate(value, _)
-        | Expression::Subscript(value, _) => own_name(value),
-        Expression::Case(case) => own_name(case.otherwise.as_ref()?),
-        Expression::Subquery(subquery) => match subquery.usage {
-            SubqueryUse::Scalar => first_name(&subquery.query),
-            SubqueryUse::Exists => Some("exists"),
-            SubqueryUse::Array => Some("array"),
-            SubqueryUse::Any(..) | SubqueryUse::All(..) => None,
-        },
-        _ => None,
+    /// Of an expression that has been bound.
+    pub(super) fn default_name<'n>(&'n self, expression: &'n Expression) -> &'n str {
+        self.own_name(expression)
+            .unwrap_or_else(|| match expression {
+                Expression::Cast(_, to) => &to.name,
+                Expression::Case(_) => "case",
+                Expression::Collate(value, _) | Expression::Subscript(value, _) => {
+                    self.default_name(value)
+                }
+                Expression::Collate(value, _) | Expression::Subscript(value, _) => {
+                    self.default_name(value)
+                }
+                _ => "?column?",
+            })
     }
-}
 
-fn first_name(query: &Query) -> Option<&str> {
-    match &query.body {
-        QueryBody::Values(_) => Some("column1"),
-        QueryBody::SetOperation(operation) => first_name(&operation.left),
-        QueryBody::Select(select) => match select.outputs.first()? {
-            Output::Star(..) => None,
-            Output::Expression { expression, alias } => {
-                Some(alias.as_deref().unwrap_or_else(|| default_name(expression)))
-            }
-        },
+    /// A name that survives being cast, or being the ELSE of a CASE.
+    fn own_name<'n>(&'n self, expression: &'n Expression) -> Option<&'n str> {
+        match expression {
+            Expression::Column(column) => Some(&column.name),
+            Expression::WholeRow(table) => Some(&table.name),
+            Expression::Call(call) => Some(&call.function.name),
+            Expression::Grouping(_) => Some("grouping"),
+            Expression::Coalesce(_) => Some("coalesce"),
+            Expression::NullIf(_) => Some("nullif"),
+            Expression::Greatest(_) => Some("greatest"),
+            Expression::Least(_) => Some("least"),
+            Expression::Array(_) => Some("array"),
+            Expression::Row(_) => Some("row"),
+            Expression::Field(_, name) => name.as_deref(),
+            Expression::Cast(value, _)
+            | Expression::Collate(value, _)
+            | Expression::Subscript(value, _) => self.own_name(value),
+            Expression::Case(case) => self.own_name(case.otherwise.as_ref()?),
+            Expression::Subquery(subquery) => match subquery.usage {
+                SubqueryUse::Scalar => self
+                    .subquery_names
+                    .get(&std::ptr::from_ref(&**subquery))
+                    .map(String::as_str),
+                SubqueryUse::Exists => Some("exists"),
+                SubqueryUse::Array => Some("array"),
+                SubqueryUse::Any(..) | SubqueryUse::All(..) => None,
+            },
+            _ => None,
+        }
     }
 }

@@ -28,9 +28,6 @@ impl Scope<'_> {
 
         let mut calls = self.level().deferred.iter();
         let has_aggregates = calls.any(|call| !matches!(call, Deferred::Window(_)));
-        if has_aggregates {
-            self.forbid_aggregated_recursion(reads)?;
-        }
         let is_grouped = groups.is_some() || having.is_some() || has_aggregates;
         let mut relation = from.filter(filter);
         finish.lock = self.lock(&relation, is_grouped, &select.distinct, &outputs)?;
@@ -38,6 +35,9 @@ impl Scope<'_> {
             let groups = groups.unwrap_or_else(Groups::whole);
             let readers = outputs.exprs.iter_mut().chain(&mut unused).collect();
             relation = self.group(relation, groups, having, readers)?;
+        }
+        if has_aggregates {
+            self.forbid_aggregated_recursion(reads)?;
         }
         self.complete(relation, outputs, finish)
     }

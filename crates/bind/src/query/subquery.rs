@@ -14,15 +14,21 @@ type Correlated = (Query, Vec<Capture>);
 
 impl Scope<'_> {
     pub fn subquery(&mut self, written: &ast::Subquery) -> Bound<Typed> {
-        let clause = self.clause();
-        let may_repeat = !matches!(clause, Clause::Plain(_) | Clause::AggregateArgument);
+        let may_repeat = !(matches!(self.clause(), Clause::Plain(_)) || self.level().in_aggregate);
         let mut known = self.level().subqueries.iter();
-        if may_repeat && let Some((_, value)) = known.find(|(known, _)| known == written) {
-            return Ok(value.clone());
+        if may_repeat
+            && let Some((_, value, name)) = known.find(|known| known.0 == *written).cloned()
+        {
+            self.subquery_names.insert(written, name);
+            return Ok(value);
         }
         let value = self.new_subquery(written)?;
         if may_repeat && !self.has_effects(&value.expr) {
-            let known = (written.clone(), value.clone());
+            let name = self
+                .subquery_names
+                .get(&std::ptr::from_ref(written))
+                .cloned();
+            let known = (written.clone(), value.clone(), name.unwrap_or_default());
             self.level_mut().subqueries.push(known);
         }
         Ok(value)
@@ -48,13 +54,13 @@ impl Scope<'_> {
         self.forbid_recursion(reads, "a subquery").map(|()| bound)
     }
 
-    fn new_subquery(&mut self, ast::Subquery { usage, query }: &ast::Subquery) -> Bound<Typed> {
+    fn new_subquery(&mut self, written: &ast::Subquery) -> Bound<Typed> {
+        let ast::Subquery { usage, query } = written;
         let (query, captures) = self.correlated(query)?;
         let not = |test| Expr::Apply(Operation::Not, vec![test]);
         let test = match (usage, &query.columns[..]) {
             (SubqueryUse::Scalar, [column]) => {
-                let index = self.nested.subqueries.len();
-                self.subquery_names.insert(index, column.name.clone());
+                self.subquery_names.insert(written, column.name.clone());
                 let value =
                     self.call_subquery(SubqueryKind::Scalar, query.relation, captures, Vec::new())?;
                 return Ok(column.typed(value));

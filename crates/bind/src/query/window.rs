@@ -7,6 +7,7 @@ use super::Deferred;
 use super::deferred::Windowed;
 use super::order::{Ordering, check_ordered};
 use super::rewrite::{columns_of, place, replace};
+use super::sets::{holds_set, misplaced_set};
 use crate::Bound;
 use crate::algebra::{Frame, Relation, Window, WindowCall, WindowFunction};
 use crate::scope::{Clause, Scope, Typed};
@@ -35,19 +36,12 @@ pub fn windowing_error(message: impl Into<String>) -> SqlError {
 
 impl Scope<'_> {
     pub fn window_call(&mut self, call: &Call, over: &Over) -> Bound<Typed> {
-        let (function, ty) = self.within(Clause::Window, |scope| scope.window_function(call))?;
-        match self.clause() {
-            Clause::Results => {}
-            Clause::AggregateArgument => {
-                let message = "aggregate function calls cannot contain window function calls";
-                return Err(SqlError::new(SqlState::GROUPING_ERROR, message));
-            }
-            other => {
-                let place = other.name();
-                return Err(windowing_error(format!(
-                    "window functions are not allowed in {place}"
-                )));
-            }
+        let (function, ty) = self.window_function(call)?;
+        if self.clause() != Clause::Results {
+            let place = self.clause().name();
+            return Err(windowing_error(format!(
+                "window functions are not allowed in {place}"
+            )));
         }
         let named = self.level().windows.clone();
         let window = match over {
@@ -55,11 +49,17 @@ impl Scope<'_> {
             Over::Window(window) => inherit(window, &named)?,
         };
         let (partition, order, frame) = self.window(&window)?;
-        let call = Deferred::Window(Box::new(Windowed {
+        let mut call = Deferred::Window(Box::new(Windowed {
             partition,
             order,
             call: WindowCall { function, frame },
         }));
+        if call.exprs_mut().iter().any(|it| holds_set(it)) {
+            return Err(misplaced_set("the arguments of window functions"));
+        }
+        if call.exprs_mut().iter().any(|it| self.holds_window(it)) {
+            return Err(windowing_error("window function calls cannot be nested"));
+        }
         Ok(Typed::new(self.defer(call)?, ty))
     }
 

@@ -30,6 +30,8 @@ pub struct Level {
     boundary: Boundary,
     pub captures: Vec<Capture>,
     pub clause: Clause,
+    /// Whether the arguments of an aggregate are being bound.
+    pub in_aggregate: bool,
     /// What FROM has named so far.
     pub items: Vec<Item>,
     /// How many of the first items cannot be named just now.
@@ -47,7 +49,7 @@ pub struct Level {
     /// The calls that later operators compute.
     pub deferred: Vec<Deferred>,
     /// Those met in the results, so that GROUP BY and ORDER BY can tell when they repeat one.
-    pub subqueries: Vec<(ast::Subquery, Typed)>,
+    pub subqueries: Vec<(ast::Subquery, Typed, String)>,
 }
 
 /// A table whose stored columns are in the row of FROM.
@@ -65,6 +67,7 @@ impl Level {
             boundary,
             captures: Vec::new(),
             clause: Clause::Plain("WHERE"),
+            in_aggregate: false,
             items: Vec::new(),
             hidden: 0,
             width: 0,

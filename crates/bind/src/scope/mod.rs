@@ -12,6 +12,7 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 
 use schema::Namespace;
+use syntax::ast::Subquery;
 use value::{Expr, Modifier, SqlError, SqlState, Type};
 
 pub use item::{Item, ItemColumn};
@@ -55,9 +56,8 @@ pub enum Clause {
     /// The select list, ORDER BY or DISTINCT ON, which may hold any kind of call.
     Results,
     Having,
-    /// The definition of a window, or the arguments of a function over one.
+    /// The definition of a window.
     Window,
-    AggregateArgument,
     /// It may hold set-returning functions, but neither aggregates nor window functions.
     Sets(&'static str),
     /// Any other part of a query or a write.
@@ -71,8 +71,7 @@ impl Clause {
         match self {
             Self::Results => "the select list",
             Self::Having => "HAVING",
-            Self::Window => "window definitions and the arguments of window functions",
-            Self::AggregateArgument => "the arguments of aggregate functions",
+            Self::Window => "window definitions",
             Self::Sets(name) | Self::Plain(name) | Self::Stored(name) => name,
         }
     }
@@ -84,8 +83,9 @@ pub struct Scope<'a> {
     /// The outermost first. There is always one.
     pub levels: Vec<Level>,
     pub nested: Nested,
-    /// What each scalar subquery calls its column, by its index in `nested`.
-    pub subquery_names: HashMap<usize, String>,
+    /// What each scalar subquery calls its column, which may be known only once a `*` in it has
+    /// been bound. The key says where it is written, and is never followed.
+    pub subquery_names: HashMap<*const Subquery, String>,
     /// One for each of `nested`'s common tables.
     pub usages: Vec<Usage>,
     pub budget: Budget,

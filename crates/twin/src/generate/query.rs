@@ -23,7 +23,7 @@ impl Generator {
                     true => self.select(place, &mut kinds),
                     false => self.set_operation(place, &kinds),
                 };
-                let (ending, is_ordered) = self.ending(kinds.len(), 45);
+                let (ending, is_ordered) = self.ending(&body, kinds.len(), 45);
                 (body.text + &ending, is_ordered)
             }
         };
@@ -34,7 +34,8 @@ impl Generator {
     /// One whose columns are of `kinds`, and named for them.
     pub(super) fn query(&mut self, place: &Place, kinds: &[Kind]) -> Query {
         let mut query = self.unordered(place, kinds);
-        query.text += &self.ending(kinds.len(), 20).0;
+        let (ending, _) = self.ending(&query, kinds.len(), 20);
+        query.text += &ending;
         query
     }
 
@@ -57,14 +58,15 @@ impl Generator {
         [Kind::Integer].into_iter().chain(others).collect()
     }
 
-    fn ending(&mut self, width: usize, percent: u8) -> (String, bool) {
+    fn ending(&mut self, body: &Query, width: usize, percent: u8) -> (String, bool) {
         if self.slips(5) {
             return (format!(" ORDER BY {}", width + 1), false);
         }
         if !self.chance(percent) {
             return (String::new(), false);
         }
-        if self.chance(12) {
+        // PostgreSQL 15 can fail on WITH TIES where it finds an extreme by an index.
+        if self.chance(12) && !body.text.contains("min(") && !body.text.contains("max(") {
             let (direction, count) = (self.direction(), self.rng.u8(..5));
             return (
                 format!(" ORDER BY 1{direction} FETCH FIRST {count} ROWS WITH TIES"),

@@ -100,9 +100,6 @@ impl Scope<'_> {
                 Expression::Collate(value, _) | Expression::Subscript(value, _) => {
                     self.default_name(value)
                 }
-                Expression::Collate(value, _) | Expression::Subscript(value, _) => {
-                    self.default_name(value)
-                }
                 _ => "?column?",
             })
     }

@@ -142,7 +142,7 @@ impl Generator {
                 ("avg", Integer),
                 ("avg", Numeric),
             ],
-            Double => vec![("sum", Double)],
+            Double | Kind::Real | Kind::Interval => vec![("sum", kind)],
             Boolean => vec![("bool_and", Boolean), ("bool_or", Boolean)],
             _ => Vec::new(),
         };

@@ -18,6 +18,8 @@ pub enum Kind {
     Date,
     Timestamp,
     Instant,
+    Interval,
+    Real,
     Uuid,
     Bytes,
     Array,
@@ -53,7 +55,7 @@ const fn facts(
     }
 }
 
-const FACTS: [Facts; 16] = [
+const FACTS: [Facts; 18] = [
     facts(
         Integer,
         'i',
@@ -137,6 +139,14 @@ const FACTS: [Facts; 16] = [
         "(#z - interval '1 day');#m::timestamptz",
     ),
     facts(
+        Interval,
+        'p',
+        "interval",
+        "0|1 hour|90 minutes|-2 hours|00:00:01.5",
+        "(#p + #p);(- #p);(#p * 2)",
+    ),
+    facts(Real, 'r', "real", "0|1|1.5|2|-0.5", "(#r + #r);#s::real"),
+    facts(
         Uuid,
         'u',
         "uuid",
@@ -201,7 +211,7 @@ impl Kind {
     /// The kinds that it can be compared with.
     pub fn kin(self) -> &'static [Self] {
         let families: [&[Self]; 3] = [
-            &[Integer, SmallInt, BigInt, Numeric, Double],
+            &[Integer, SmallInt, BigInt, Numeric, Double, Real],
             &[Text, Varchar, Char],
             &[Date, Timestamp, Instant],
         ];
@@ -215,7 +225,7 @@ impl Kind {
             Integer => &[SmallInt],
             BigInt => &[SmallInt, Integer],
             Numeric => &[Integer, BigInt],
-            Double => &[Integer],
+            Double => &[Integer, Real],
             Timestamp => &[Date],
             Instant => &[Date, Timestamp],
             _ => &[],

@@ -12,6 +12,7 @@ mod query;
 mod select;
 mod window;
 mod world;
+mod write;
 
 use std::fmt;
 
@@ -149,7 +150,10 @@ impl Generator {
             _ => Risk::None,
         };
         let place = Place::top(self.pick(&[0, 0, 1, 1, 1, 2, 2, 3]));
-        let (text, is_ordered) = self.statement(&place);
+        let (text, is_ordered) = match self.allowed == Risk::None && self.chance(4) {
+            true => (self.write(&place), false),
+            false => self.statement(&place),
+        };
         // A comment keeps Ledgerline from turning the literals into parameters.
         let preamble = self.pick(&["", "/**/ "]);
         Question {

@@ -129,8 +129,20 @@ impl Generator {
             _ => String::new(),
         };
         let limit = self.limit();
+        // Which outer joins PostgreSQL can lock depends on how it has simplified them.
+        let is_plain = !["LEFT", "RIGHT", "FULL", "SELECT", "w"]
+            .iter()
+            .any(|it| from.text.contains(it));
+        let locking = match is_plain && self.chance(20) {
+            true => self.pick(&[
+                " FOR UPDATE",
+                " FOR SHARE NOWAIT",
+                " FOR NO KEY UPDATE SKIP LOCKED",
+            ]),
+            false => "",
+        };
         (
-            format!("SELECT{distinct} {outputs}{clauses} ORDER BY {keys}{limit}"),
+            format!("SELECT{distinct} {outputs}{clauses} ORDER BY {keys}{limit}{locking}"),
             true,
         )
     }

@@ -88,13 +88,13 @@ impl Generator {
             ] => &["0", "1", "3"],
             [
                 Term {
-                    kind: Kind::Numeric | Kind::Double,
+                    kind: Kind::Numeric | Kind::Double | Kind::Real,
                     ..
                 },
             ] => &["1", "0.5"],
             [
                 Term {
-                    kind: Kind::Date | Kind::Timestamp | Kind::Instant,
+                    kind: Kind::Date | Kind::Timestamp | Kind::Instant | Kind::Interval,
                     ..
                 },
             ] => &["'1 day'", "interval '13 hours'"],

@@ -3,6 +3,7 @@
 use super::kind::Kind;
 use super::{Generator, Place, Round, Source, Term, texts};
 
+pub const TABLES: usize = 4;
 /// The largest is more than one page of a scan, and more than one batch of an executor.
 const SIZES: [usize; 20] = [
     0, 1, 5, 8, 8, 10, 10, 12, 12, 12, 16, 16, 20, 20, 24, 30, 40, 100, 1500, 1500,
@@ -22,7 +23,7 @@ impl Generator {
             recovery: Vec::new(),
             teardown: vec![format!("DROP SCHEMA twin_{seed} CASCADE")],
         };
-        for number in 0..4 {
+        for number in 0..TABLES {
             // There is always a small table, for where there is no room for another.
             let rows = if number == 0 { 8 } else { self.pick(&SIZES) };
             let table = self.table(format!("r{number}"), rows, &mut round.setup);
@@ -90,6 +91,14 @@ impl Generator {
             ));
         }
         self.index(name, columns, setup);
+        if key_width > 0 && self.chance(40) {
+            let mut keys = texts(&[&columns[..key_width], &[self.pick(columns)]].concat());
+            self.rng.shuffle(&mut keys);
+            setup.push(format!(
+                "CREATE UNIQUE INDEX ON {name} ({})",
+                keys.join(", ")
+            ));
+        }
         table
     }
 

@@ -12,7 +12,7 @@ use crate::scope::Scope;
 /// Queries, items of FROM and windows in one statement, with its views expanded.
 const MAX_PARTS: usize = 2_000;
 /// Operators on any path, through subqueries and WITH queries too.
-const MAX_HEIGHT: usize = 200;
+const MAX_HEIGHT: usize = 600;
 /// Views within views, and WITH RECURSIVE queries that name later ones. Each is a text of its own.
 const MAX_TEXTS: usize = 24;
 

@@ -5,6 +5,7 @@ use value::{Expr, SqlError, SqlState};
 
 use super::groups::{Groups, Sets, check_count, product};
 use super::order::{check_ordered, output_named};
+use super::output::check_width;
 use super::rewrite::{contains, place};
 use super::{Deferred, Outputs};
 use crate::Bound;
@@ -38,6 +39,9 @@ impl Scope<'_> {
         for item in &select.group_by {
             let choices = self.sets_of(item, &mut keys, outputs)?;
             sets = product(&sets, &choices)?;
+            if sets.len() > 1 {
+                self.inputs.count_expressions(sets.len() * keys.len())?;
+            }
         }
         if select.distinct_groupings {
             sets.sort();
@@ -54,8 +58,12 @@ impl Scope<'_> {
     ) -> Bound<Sets> {
         let parts = match item {
             GroupItem::Keys(written) => {
-                let set = (written.iter()).map(|it| Ok(place(keys, self.group_key(it, outputs)?)));
-                return Ok(vec![set.collect::<Bound<_>>()?]);
+                let mut set = Vec::new();
+                for key in written {
+                    set.push(place(keys, self.group_key(key, outputs)?));
+                    check_width(keys.len())?;
+                }
+                return Ok(vec![set]);
             }
             GroupItem::Rollup(parts) | GroupItem::Cube(parts) | GroupItem::Sets(parts) => parts,
         };
@@ -66,8 +74,11 @@ impl Scope<'_> {
         }
         match item {
             GroupItem::Rollup(_) => {
-                let prefixes = (0..=sets.len()).rev().map(|count| sets[..count].concat());
-                Ok(prefixes.collect())
+                let mut prefixes = vec![Vec::new()];
+                for set in sets {
+                    prefixes.extend(product(&prefixes[prefixes.len() - 1..], &[set])?);
+                }
+                Ok(prefixes)
             }
             GroupItem::Cube(_) => sets.into_iter().try_fold(vec![Vec::new()], |cube, set| {
                 product(&cube, &[set, Vec::new()])

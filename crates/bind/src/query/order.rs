@@ -6,6 +6,7 @@ use value::{Direction, Expr, Nulls, Operation, SortKey, SqlError, SqlState, Type
 use super::Outputs;
 use super::inline::is_volatile;
 use super::lock::Locks;
+use super::output::check_width;
 use super::rewrite::{columns_of, contains, place};
 use super::sets::{expand_sets, holds_set};
 use crate::Bound;
@@ -65,6 +66,7 @@ impl Scope<'_> {
             }
         };
         self.settle_output(outputs, position)?;
+        check_width(outputs.exprs.len())?;
         check_ordered(ty)?;
         // Outputs that are identical count as one.
         let expr = outputs.exprs[position].clone();

@@ -5,6 +5,7 @@
 use value::signature::Signature;
 use value::{Expr, Operation, Service, SqlError, SqlState};
 
+use super::output::check_width;
 use super::rewrite::{contains, place, replace};
 use crate::algebra::{ProjectSet, Relation, SetCall};
 use crate::scope::{Clause, Scope, Typed};
@@ -16,6 +17,10 @@ pub fn returns_set(expr: &Expr) -> bool {
 
 pub fn holds_set(expr: &Expr) -> bool {
     contains(expr, &returns_set)
+}
+
+fn count_sets(expr: &Expr) -> usize {
+    usize::from(returns_set(expr)) + expr.operands().iter().map(count_sets).sum::<usize>()
 }
 
 pub fn misplaced_set(place: &str) -> SqlError {
@@ -58,6 +63,7 @@ pub fn expand_sets(mut input: Relation, exprs: &mut [Expr]) -> Bound<Relation> {
     if exprs.iter().any(|expr| contains(expr, &in_choice)) {
         return Err(misplaced_set("CASE or COALESCE"));
     }
+    check_width(exprs.iter().map(count_sets).sum())?;
     while exprs.iter().any(holds_set) {
         let (first, mut calls) = (input.width(), Vec::new());
         for expr in exprs.iter_mut() {

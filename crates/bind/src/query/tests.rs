@@ -124,8 +124,8 @@ fn no_list_makes_a_tree_without_bound() {
             list(50_000, &|n| format!(", sum({n})"))
         ),
         format!(
-            "WITH w0 AS (SELECT){} TABLE w499",
-            list(500, &|n| format!(", w{n} AS (TABLE w{})", n - 1))
+            "WITH w0 AS (SELECT){} TABLE w799",
+            list(800, &|n| format!(", w{n} AS (TABLE w{})", n - 1))
         ),
         format!(
             "WITH RECURSIVE {} w500 AS (SELECT) TABLE w1",
@@ -142,5 +142,19 @@ fn no_list_makes_a_tree_without_bound() {
     for text in texts {
         let state = bound(&text).err().map(|error| error.state);
         assert_eq!(state, Some(SqlState::STATEMENT_TOO_COMPLEX), "{text:.60}");
+    }
+}
+
+#[test]
+fn keys_count_against_the_width_of_a_row() {
+    let keys: String = (1..5_000).map(|n| format!(", id + {n}")).collect();
+    let texts = [
+        format!("SELECT FROM books ORDER BY id{keys}"),
+        format!("SELECT FROM books GROUP BY ROLLUP (id{keys})"),
+        format!("SELECT rank() OVER (PARTITION BY id{keys}) FROM books"),
+    ];
+    for text in texts {
+        let state = bound(&text).err().map(|error| error.state);
+        assert_eq!(state, Some(SqlState::TOO_MANY_COLUMNS), "{text:.60}");
     }
 }

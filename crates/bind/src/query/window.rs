@@ -6,6 +6,7 @@ use value::{Expr, SortKey, SqlError, SqlState, Type, Value, signature};
 use super::Deferred;
 use super::deferred::Windowed;
 use super::order::{Ordering, check_ordered};
+use super::output::check_width;
 use super::rewrite::{columns_of, place, replace};
 use super::sets::{holds_set, misplaced_set};
 use crate::Bound;
@@ -84,6 +85,7 @@ impl Scope<'_> {
     }
 
     fn window(&mut self, window: &ast::Window) -> Bound<(Vec<Expr>, Vec<Ordering>, Frame)> {
+        check_width(window.partition_by.len() + window.order_by.len())?;
         let mut order = Vec::new();
         for by in &window.order_by {
             let (value, ty) = self.window_key(&by.expression)?;

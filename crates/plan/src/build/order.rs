@@ -190,6 +190,7 @@ impl Search<'_> {
         let mut next: Vec<_> = next
             .map(|it| (it, self.graph.conditions(joined, it)))
             .collect();
+        planner.effort += next.len();
         let is_linked = |(member, conditions): &(usize, Conditions)| {
             !conditions.linking.is_empty() || !self.graph.members[*member].bindings.is_empty()
         };
@@ -201,7 +202,6 @@ impl Search<'_> {
         }
         let mut steps = Vec::new();
         for (member, conditions) in next {
-            planner.effort += 1;
             let ways = self.steps(planner, joined, (member, conditions), (so_far, is_sorted));
             steps.extend(ways.into_iter().map(|step| (member, step)));
         }

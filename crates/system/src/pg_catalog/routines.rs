@@ -15,36 +15,34 @@ const INTERNAL_LANGUAGE: Oid = Oid(12);
 
 pub const RELATIONS: &[Definition] = &[
     relation! {
-        pg_proc 1255, Catalog |_| for (oid, it) in all().filter(|(_, it)| !it.is_operator()) =>
+        pg_proc 1255, Catalog |_| for (oid, name, it) in routines() =>
         oid oid = oid,
-        proname name = it.name(),
+        proname name = name,
         pronamespace oid = PG_CATALOG,
         proowner oid = FOUNDER_OID,
         prolang oid = INTERNAL_LANGUAGE,
         procost float4 = 1.0,
         prorows float4 = 0.0,
-        provariadic oid = argument_types(it).pop().filter(|_| it.declaration().is_variadic)
+        provariadic oid = (it.filter(|it| it.declaration().is_variadic))
+            .and_then(|it| argument_types(it).pop())
             .unwrap_or(0),
         prosupport regproc = none(),
-        prokind char = if operation(it).is_some() { 'f' } else { 'a' },
+        prokind char = if it.is_some_and(|it| operation(it).is_none()) { 'a' } else { 'f' },
         prosecdef bool = false,
         proleakproof bool = false,
-        proisstrict bool = operation(it).is_some_and(Operation::is_strict),
-        proretset bool = it.returns_set(),
-        provolatile char = match operation(it) {
-            Some(Operation::Service(it)) if it.volatility() == Volatility::Volatile => 'v',
-            Some(Operation::Service(_)) => 's',
-            _ => if it.declaration().with_zone { 's' } else { 'i' },
-        },
-        proparallel char = if let Some(Operation::Service(_)) = operation(it) { 'r' } else { 's' },
-        pronargs int2 = it.declaration().parameters.len(),
-        pronargdefaults int2 =
-            it.declaration().parameters.iter().flat_map(|it| &it.default).count(),
-        prorettype oid = it.declaration().returns.oid(),
-        proargtypes oidvector = argument_types(it),
+        proisstrict bool = it.and_then(operation).is_some_and(Operation::is_strict),
+        proretset bool = it.is_some_and(Function::returns_set),
+        provolatile char = it.map_or('s', volatility),
+        proparallel char = if it.map(volatility) == Some('i') { 's' } else { 'r' },
+        pronargs int2 = it.map_or(0, |it| argument_types(it).len()),
+        pronargdefaults int2 = it.map_or(0, |it| {
+            it.declaration().parameters.iter().flat_map(|it| &it.default).count()
+        }),
+        prorettype oid = it.map_or(Type::Void.oid(), |it| it.declaration().returns.oid()),
+        proargtypes oidvector = it.map(argument_types).unwrap_or_default(),
         proallargtypes _oid, proargmodes _char, proargnames _text, proargdefaults text,
         protrftypes _oid,
-        prosrc text = it.name(),
+        prosrc text = name,
         probin text, prosqlbody text, proconfig _text, proacl _text,
     },
     relation! {
@@ -91,6 +89,23 @@ static FORMATS: LazyLock<Vec<String>> = LazyLock::new(|| {
 
 fn all() -> impl Iterator<Item = (Oid, Function)> {
     (FIRST_UNSUNG_OID..).map(Oid).zip(Function::all())
+}
+
+/// The formats are listed because drivers join `pg_type` to them. They cannot be called.
+fn routines() -> impl Iterator<Item = (Oid, &'static str, Option<Function>)> {
+    let formats = (FORMATS.iter().zip(1..)).map(|(name, oid)| (Oid(oid), name.as_str(), None));
+    let functions = all().filter(|(_, it)| !it.is_operator());
+    formats.chain(functions.map(|(oid, it)| (oid, it.name(), Some(it))))
+}
+
+fn volatility(function: Function) -> char {
+    let declaration = function.declaration();
+    match operation(function) {
+        Some(Operation::Service(it)) if it.volatility() == Volatility::Volatile => 'v',
+        Some(Operation::Service(_)) => 's',
+        _ if declaration.with_zone || declaration.with_now => 's',
+        _ => 'i',
+    }
 }
 
 pub fn function(oid: Oid) -> Option<Function> {

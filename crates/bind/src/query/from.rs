@@ -197,7 +197,7 @@ impl Scope<'_> {
         relation
     }
 
-    pub(super) fn add_item(&mut self, item: Item, relation: &Relation) {
+    pub fn add_item(&mut self, item: Item, relation: &Relation) {
         let level = self.level_mut();
         level.items.push(item);
         level.width += relation.width();

@@ -39,6 +39,8 @@ pub use inline::Usage;
 pub use order::check_ordered;
 pub use output::Outputs;
 pub use recursion::WorkingRead;
+pub use rewrite::{contains, replace};
+pub use sets::expand_sets;
 pub use view::{ViewQuery, Views, view_query};
 pub use window::is_window_function;
 pub use with::WithEntry;

@@ -139,7 +139,7 @@ impl Scope<'_> {
     }
 
     /// The rows of a view, which FROM calls `called`.
-    pub(super) fn expand_view(&mut self, view: &Rc<View>, called: &str) -> Bound<Query> {
+    pub fn expand_view(&mut self, view: &Rc<View>, called: &str) -> Bound<Query> {
         let Some(Statement::Select(query)) = syntax::parse(&view.query)?.pop() else {
             return Err(SqlError::internal("a view's text is no query"));
         };

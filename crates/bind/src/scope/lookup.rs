@@ -18,7 +18,8 @@ impl Scope<'_> {
         if let Some(table) = table {
             let (depth, item) = self.item(table)?;
             let column = only_column([item], name)?;
-            let column = column.ok_or_else(|| undefined(&format!("{}.{name}", table.name)))?;
+            let column =
+                column.ok_or_else(|| undefined(name, &format!("{}.{name}", table.name)))?;
             return Ok(self.read(depth, column));
         }
         for depth in (0..self.levels.len()).rev() {
@@ -39,7 +40,7 @@ impl Scope<'_> {
             let message = "cannot use column reference in DEFAULT expression";
             return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message));
         }
-        Err(undefined(&format!("\"{name}\"")))
+        Err(undefined(name, &format!("\"{name}\"")))
     }
 
     /// The column that the level at `depth` has by this name alone.
@@ -138,7 +139,11 @@ fn only_column<'i>(
     }
 }
 
-fn undefined(column: &str) -> SqlError {
-    let message = format!("column {column} does not exist");
+fn undefined(name: &str, shown: &str) -> SqlError {
+    if ["ctid", "xmin", "xmax", "cmin", "cmax"].contains(&name) {
+        return SqlError::unsupported(format!("the system column {name}"))
+            .with_hint("Name a row by its primary key, and keep its version in a column.");
+    }
+    let message = format!("column {shown} does not exist");
     SqlError::new(SqlState::UNDEFINED_COLUMN, message)
 }

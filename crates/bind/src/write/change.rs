@@ -1,60 +1,63 @@
 //! UPDATE and DELETE, and the SET clause that ON CONFLICT shares.
 
-use std::rc::Rc;
-
 use schema::{Column, Identity, Source, Table};
-use syntax::ast::{self, Expression, FromItem, TableReference};
-use value::{Assignment, Expr, Operation, Type};
+use syntax::ast::{self, Expression, FromItem};
+use value::{Assignment, Expr, Operation, SqlError, SqlState, Type};
 
 use super::insert::generated_always;
+use super::subject::Subject;
 use super::{Choice, Described, WriteKind};
 use crate::Bound;
+use crate::algebra::Relation;
 use crate::coerce::fit;
-use crate::relation::{table, target_column};
+use crate::query::contains;
 use crate::scope::{Clause, Scope, syntax_error};
 
 impl Scope<'_> {
     pub fn update(&mut self, update: &ast::Update) -> Bound<Described> {
         self.with(&update.with, |scope| {
-            let (table, choice) = scope.choose(&update.table, &update.from, &update.filter)?;
-            let assignments = scope.assignments(&update.assignments, &table)?;
-            let kind = WriteKind::Update(choice, assignments);
-            scope.returning(table, kind, &update.returning)
+            let subject = scope.subject(&update.table.name, "update")?;
+            let own_rows = scope.add_subject(&subject, update.table.alias.as_deref());
+            let choice = scope.choose(&subject, own_rows, &update.from, &update.filter)?;
+            let kind = WriteKind::Update(choice, scope.assignments(&update.assignments, &subject)?);
+            scope.returning(subject.table, kind, &update.returning)
         })
     }
 
     pub fn delete(&mut self, delete: &ast::Delete) -> Bound<Described> {
         self.with(&delete.with, |scope| {
-            let (table, choice) = scope.choose(&delete.table, &delete.using, &delete.filter)?;
-            scope.returning(table, WriteKind::Delete(choice), &delete.returning)
+            let subject = scope.subject(&delete.table.name, "delete from")?;
+            let own_rows = scope.add_subject(&subject, delete.table.alias.as_deref());
+            let choice = scope.choose(&subject, own_rows, &delete.using, &delete.filter)?;
+            scope.returning(subject.table, WriteKind::Delete(choice), &delete.returning)
         })
     }
 
     fn choose(
         &mut self,
-        target: &TableReference,
+        subject: &Subject,
+        own_rows: Relation,
         others: &[FromItem],
         filter: &Option<Expression>,
-    ) -> Bound<(Rc<Table>, Choice)> {
-        let table = table(&target.name, &self.names)?;
-        let own_rows = self.add_table(&table, target.alias.as_deref());
-        // Not even LATERAL may name the target: its row can change after the join is made.
-        let rows = self.hiding(1, |scope| scope.join_from(own_rows, others))?;
-        let filter = self.filter(filter.as_ref())?;
-        Ok((table, Choice { rows, filter }))
+    ) -> Bound<Choice> {
+        let rows = self.join_from(own_rows, others)?;
+        check_not_lateral(&rows, &subject.table)?;
+        let filter = subject.restrict(self.filter(filter.as_ref())?);
+        Ok(Choice { rows, filter })
     }
 
     pub(super) fn assignments(
         &mut self,
         written: &[ast::Assignment],
-        table: &Table,
+        subject: &Subject,
     ) -> Bound<Vec<Assignment>> {
+        let table = &*subject.table;
         self.enter(Clause::Plain("UPDATE"));
         let mut assignments = Vec::new();
         for item in written {
             match item {
                 ast::Assignment::Column(name, value) => {
-                    let position = unassigned(table, name, &assignments)?;
+                    let position = unassigned(subject, name, &assignments)?;
                     let column = &table.columns[position];
                     if *value != Expression::Default {
                         check_updatable(column)?;
@@ -63,14 +66,14 @@ impl Scope<'_> {
                 }
                 ast::Assignment::Element(name, subscripts, part) => {
                     // Assignments to elements of one column build on one another.
-                    let position = target_column(table, name)?;
+                    let position = subject.column(name)?;
                     let builds = |it: &Assignment| {
                         it.column == position
                             && matches!(it.value, Expr::Apply(Operation::Store(_), _))
                     };
                     let whole = match assignments.iter().position(builds) {
                         Some(earlier) => assignments.remove(earlier).value,
-                        None => Expr::Column(unassigned(table, name, &assignments)?),
+                        None => Expr::Column(unassigned(subject, name, &assignments)?),
                     };
                     let column = &table.columns[position];
                     check_updatable(column)?;
@@ -87,7 +90,7 @@ impl Scope<'_> {
                         return Err(syntax_error(message));
                     }
                     for (name, value) in names.iter().zip(values) {
-                        let position = unassigned(table, name, &assignments)?;
+                        let position = unassigned(subject, name, &assignments)?;
                         let column = &table.columns[position];
                         check_updatable(column)?;
                         assignments.push(assignment(table, position, self.assign(value, column)?));
@@ -114,8 +117,23 @@ pub fn stored_in(column: &Column, value: Expr, from: Type) -> Expr {
     fit(value.cast(from, column.ty), column.ty, column.modifier)
 }
 
-fn unassigned(table: &Table, name: &str, earlier: &[Assignment]) -> Bound<usize> {
-    let column = target_column(table, name)?;
+/// The row to be changed may have a newer version by the time that it is locked, and nothing that
+/// was joined to it is worked out again.
+fn check_not_lateral(mut rows: &Relation, table: &Table) -> Bound<()> {
+    let is_own = |part: &Expr| matches!(part, Expr::Column(it) if *it < table.columns.len());
+    while let Relation::Join(join) = rows {
+        if (join.bindings.iter()).any(|(_, value)| contains(value, &is_own)) {
+            let name = &table.name;
+            let message = format!("invalid reference to FROM-clause entry for table \"{name}\"");
+            return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
+        }
+        rows = &join.left;
+    }
+    Ok(())
+}
+
+fn unassigned(subject: &Subject, name: &str, earlier: &[Assignment]) -> Bound<usize> {
+    let column = subject.column(name)?;
     if earlier.iter().any(|it| it.column == column) {
         let message = format!("multiple assignments to same column \"{name}\"");
         return Err(syntax_error(message));

@@ -1,11 +1,10 @@
 //! ON CONFLICT: which unique indexes it means, and what it does to the row in the way.
 
-use std::rc::Rc;
-
 use schema::{Index, Oid, Table};
 use syntax::ast::{self, Arbiter, Expression};
 use value::{Expr, Operation, SqlError, SqlState};
 
+use super::subject::Subject;
 use crate::Bound;
 use crate::scope::{Clause, Scope};
 
@@ -29,8 +28,9 @@ impl Scope<'_> {
     pub(super) fn on_conflict(
         &mut self,
         clause: &ast::OnConflict,
-        table: &Rc<Table>,
+        subject: &Subject,
     ) -> Bound<OnConflict> {
+        let table = &subject.table;
         let unique = (table.all_indexes()).filter(|it| it.is_unique() && it.is_complete());
         let arbiters = match &clause.arbiter {
             Arbiter::All => unique.map(|index| index.oid).collect(),
@@ -40,7 +40,7 @@ impl Scope<'_> {
         let resolution = clause.resolution.as_ref();
         Ok(OnConflict {
             arbiters,
-            resolution: (resolution.map(|it| self.resolution(it, table))).transpose()?,
+            resolution: (resolution.map(|it| self.resolution(it, subject))).transpose()?,
         })
     }
 
@@ -73,10 +73,10 @@ impl Scope<'_> {
         Ok(arbiters)
     }
 
-    fn resolution(&mut self, written: &ast::Resolution, table: &Rc<Table>) -> Bound<Resolution> {
+    fn resolution(&mut self, written: &ast::Resolution, subject: &Subject) -> Bound<Resolution> {
         let (items, width) = (self.level().items.len(), self.level().width);
-        self.add_table(table, Some("excluded"));
-        let assignments = self.assignments(&written.assignments, table)?;
+        self.add_subject(subject, Some("excluded"));
+        let assignments = self.assignments(&written.assignments, subject)?;
         let filter = self.filter(written.filter.as_ref())?;
         // RETURNING cannot name it.
         self.level_mut().items.truncate(items);

@@ -8,7 +8,7 @@ use value::{Expr, Operation, Service, SqlError, SqlState};
 
 use super::{Described, OnConflict, WriteKind};
 use crate::algebra::Relation;
-use crate::relation::{repeated_column, table, target_column};
+use crate::query::expand_sets;
 use crate::scope::{Clause, Scope, Typed, syntax_error};
 use crate::{Bound, ResultColumn};
 
@@ -36,20 +36,20 @@ type Given = (Relation, Vec<(usize, Expr)>);
 impl Scope<'_> {
     pub fn insert(&mut self, insert: &ast::Insert) -> Bound<Described> {
         self.with(&insert.with, |scope| {
-            let table = table(&insert.table.name, &scope.names)?;
-            let targets = targets(&table, &insert.columns)?;
+            let subject = scope.subject(&insert.table.name, "insert into")?;
+            let (table, targets) = (subject.table.clone(), subject.columns(&insert.columns)?);
             let (given, filled) = match &insert.source {
                 InsertSource::Values(rows) => scope.listed(insert, rows, &table, &targets)?,
                 InsertSource::Query(query) => scope.queried(insert, query, &table, &targets)?,
             };
-            scope.add_table(&table, insert.table.alias.as_deref());
+            scope.add_subject(&subject, insert.table.alias.as_deref());
             let on_conflict = insert.on_conflict.as_ref();
             let completion = complete(&table, filled);
             let insertion = Insertion {
                 given,
                 draws_keys: draws_keys(&table, &completion),
                 completion,
-                on_conflict: (on_conflict.map(|it| scope.on_conflict(it, &table))).transpose()?,
+                on_conflict: (on_conflict.map(|it| scope.on_conflict(it, &subject))).transpose()?,
             };
             scope.returning(
                 table,
@@ -79,7 +79,10 @@ impl Scope<'_> {
                 kept.push(place);
             }
         }
-        self.enter(Clause::Plain("VALUES"));
+        self.enter(match rows.len() {
+            1 => Clause::Sets("VALUES"),
+            _ => Clause::Plain("VALUES"),
+        });
         let mut given = Vec::with_capacity(rows.len());
         for row in rows {
             let mut values = Vec::with_capacity(kept.len());
@@ -91,6 +94,11 @@ impl Scope<'_> {
         }
         let filled = kept.iter().map(|&place| targets[place]);
         let filled = filled.zip((0..).map(Expr::Column)).collect();
+        if let [row] = &mut given[..]
+            && let sets @ Relation::ProjectSet(_) = expand_sets(Relation::unit(), row)?
+        {
+            return Ok((sets.project(given.remove(0)), filled));
+        }
         Ok((Relation::Values(given), filled))
     }
 
@@ -116,9 +124,14 @@ impl Scope<'_> {
     }
 
     pub fn load(&mut self, copy: &ast::CopyIn) -> Bound<Load> {
-        let table = table(&copy.table, &self.names)?;
+        let subject = self.subject(&copy.table, "copy to")?;
+        if subject.is_view() {
+            let message = format!("cannot copy to view \"{}\"", copy.table.name);
+            return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message));
+        }
+        let table = subject.table.clone();
         let (mut sent, mut filled) = (Vec::new(), Vec::new());
-        for target in targets(&table, &copy.columns)? {
+        for target in subject.columns(&copy.columns)? {
             let column = &table.columns[target];
             if let Source::Generated(_) = column.source {
                 if copy.columns.is_empty() {
@@ -143,22 +156,6 @@ impl Scope<'_> {
             completion,
         })
     }
-}
-
-/// The columns that are named, or all of them if none is.
-fn targets(table: &Table, names: &[String]) -> Bound<Vec<usize>> {
-    if names.is_empty() {
-        return Ok(table.visible_columns().map(|(it, _)| it).collect());
-    }
-    let mut targets = Vec::new();
-    for name in names {
-        let column = target_column(table, name)?;
-        if targets.contains(&column) {
-            return Err(repeated_column(name));
-        }
-        targets.push(column);
-    }
-    Ok(targets)
 }
 
 fn check_width(insert: &ast::Insert, width: usize, targets: &[usize]) -> Bound<()> {

@@ -4,6 +4,7 @@ mod change;
 mod conflict;
 mod constraints;
 mod insert;
+mod subject;
 
 use std::rc::Rc;
 

@@ -135,7 +135,8 @@ fn check_applies(name: &str, layout: Layout, direction: Direction) -> Result<(),
         "quote" | "escape" => is_csv,
         "force_quote" => is_csv && direction == Direction::Out,
         "force_not_null" | "force_null" => is_csv && direction == Direction::In,
-        "freeze" => false,
+        // It spares PostgreSQL a later vacuum, and no row here ever needs one.
+        "freeze" => direction == Direction::In,
         _ => {
             let message = format!("option \"{name}\" not recognized");
             return Err(SqlError::new(SqlState::SYNTAX_ERROR, message));

@@ -49,6 +49,36 @@ fn a_whole_transfer_is_one_message_to_each_shard_and_one_decision() {
 }
 
 #[test]
+fn indexes_defaults_and_foreign_keys_leave_a_transfer_blind_and_beside_other_additions() {
+    const SCHEMA: &str = "CREATE TABLE transfers (id uuid PRIMARY KEY DEFAULT gen_random_uuid(), \
+        token bigint UNIQUE, payer bigint REFERENCES accounts, payee bigint REFERENCES accounts, \
+        at timestamptz DEFAULT now()); CREATE INDEX ON transfers (payee, at)";
+    let transfer = |token, payee| {
+        format!(
+            "BEGIN; INSERT INTO transfers (token, payer, payee) VALUES ({token}, alice, {payee}); \
+             UPDATE accounts SET balance = balance - 10 WHERE id = alice; \
+             UPDATE accounts SET balance = balance + 10 WHERE id = bob; COMMIT"
+        )
+    };
+    tell(async |bank| {
+        let mut teller = bank.teller().await;
+        teller.run(SCHEMA).await.unwrap();
+        teller.run(&transfer(1, "bob")).await.unwrap();
+        bank.settled().await;
+        let (_rival, sent) = (bank.prepared_addition(1).await.unwrap(), count_sent(bank));
+        bank.promptly(teller.run(&transfer(2, "bob")))
+            .await
+            .unwrap();
+        let methods = [Method::Decide, Method::Write, Method::Prepare];
+        assert_eq!(methods.map(sent), [1, 0, 0]);
+        assert_eq!(state(teller.run(&transfer(2, "bob")).await), "23505");
+        teller.run("ROLLBACK").await.unwrap();
+        assert_eq!(state(teller.run(&transfer(3, "0")).await), "23503");
+        assert_eq!(bank.balances().await, [80, 120]);
+    });
+}
+
+#[test]
 fn errors_appear_as_if_the_statements_had_run_in_order() {
     const OVERDRAFT: i64 = -101;
     const OVERFLOW: i64 = i64::MAX;

@@ -2,12 +2,12 @@
 
 use pg_query::NodeEnum;
 use pg_query::protobuf as pg;
-use value::SqlError;
 
 use super::{Parsed, node, refuse, select};
 use crate::ast::{
-    ColumnName, CopyIn, CopyOption, CopyOptionValue, CopyOut, Expression, FromItem, Location,
-    Output, Query, QueryBody, Select, Statement, TableReference,
+    ColumnName, CommonTable, CopyIn, CopyOption, CopyOptionValue, CopyOut, Expression, FromItem,
+    Location, Materialization, Output, QualifiedName, Query, QueryBody, Select, Statement,
+    TableReference, WithBody,
 };
 
 pub fn copy(statement: pg::CopyStmt) -> Parsed<Statement> {
@@ -39,13 +39,29 @@ pub fn copy(statement: pg::CopyStmt) -> Parsed<Statement> {
     let query = Box::new(match query.map(|query| node::open(*query)).transpose()? {
         None => select_columns(node::table(relation)?, columns),
         Some(NodeEnum::SelectStmt(select)) => select::query(*select)?,
-        Some(_) => {
-            return Err(SqlError::unsupported(
-                "COPY of a statement other than SELECT",
-            ));
-        }
+        Some(write) => select_returned(select::with_body(write)?),
     });
     Ok(Statement::CopyOut(CopyOut { query, options }))
+}
+
+/// `WITH written AS (..) SELECT * FROM written`.
+fn select_returned(body: WithBody) -> Query {
+    let name = "written".to_owned();
+    let table = TableReference {
+        name: QualifiedName {
+            schema: None,
+            name: name.clone(),
+        },
+        alias: None,
+    };
+    let mut query = select_columns(table, Vec::new());
+    query.with.tables.push(CommonTable {
+        name,
+        columns: Vec::new(),
+        materialization: Materialization::Unsaid,
+        body,
+    });
+    query
 }
 
 fn select_columns(table: TableReference, columns: Vec<String>) -> Query {

@@ -259,13 +259,17 @@ fn common_table(node: NodeEnum) -> Parsed<CommonTable> {
         name: ctename,
         columns: node::each(aliascolnames, node::word)?,
         materialization,
-        body: match node::required(ctequery)? {
-            NodeEnum::SelectStmt(it) => WithBody::Query(Box::new(query(*it)?)),
-            NodeEnum::InsertStmt(it) => WithBody::Insert(Box::new(insert(*it)?)),
-            NodeEnum::UpdateStmt(it) => WithBody::Update(Box::new(update(*it)?)),
-            NodeEnum::DeleteStmt(it) => WithBody::Delete(Box::new(delete(*it)?)),
-            other => return Err(node::unsupported(&other)),
-        },
+        body: with_body(node::required(ctequery)?)?,
+    })
+}
+
+pub fn with_body(node: NodeEnum) -> Parsed<WithBody> {
+    Ok(match node {
+        NodeEnum::SelectStmt(it) => WithBody::Query(Box::new(query(*it)?)),
+        NodeEnum::InsertStmt(it) => WithBody::Insert(Box::new(insert(*it)?)),
+        NodeEnum::UpdateStmt(it) => WithBody::Update(Box::new(update(*it)?)),
+        NodeEnum::DeleteStmt(it) => WithBody::Delete(Box::new(delete(*it)?)),
+        other => return Err(node::unsupported(&other)),
     })
 }
 

@@ -4,7 +4,7 @@ use plan::{Given, Insert, Node};
 use value::Expr;
 
 use super::Writer;
-use crate::execute::{Context, Row, Stream};
+use crate::execute::{Row, Stream};
 use crate::{Failure, RowSink};
 
 impl<S: RowSink> Writer<'_, '_, S> {

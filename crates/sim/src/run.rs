@@ -1,6 +1,5 @@
 //! One run: load, faults, healing, a demand for progress, and the verdict.
 
-use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -86,7 +85,7 @@ pub struct Trial<'a> {
     clients: Rc<Clients>,
     troupe: Option<Rc<Troupe>>,
     /// A table's id is a timestamp taken as it is created, so it lies between two of the client's.
-    table_ids: Vec<(Table, Range<TableId>)>,
+    table_ids: Vec<(Table, TableId)>,
 }
 
 impl<'a> Trial<'a> {
@@ -100,11 +99,10 @@ impl<'a> Trial<'a> {
         let mut client = cluster.connect(0).await.expect(HEALTHY);
         let mut table_ids = Vec::new();
         for table in Table::LASTING {
-            let now = "SELECT ledgerline.now()";
-            let before = client.integer(now).await.expect(HEALTHY);
             client.execute(&table.definition()).await.expect(HEALTHY);
-            let after = client.integer(now).await.expect(HEALTHY);
-            table_ids.push((table, TableId(before as u64)..TableId(after as u64)));
+            let storage = format!("SELECT relfilenode FROM pg_class WHERE relname = '{table}'");
+            let id = client.integer(&storage).await.expect(HEALTHY);
+            table_ids.push((table, TableId(id as u64)));
         }
         let clients = Clients::new(&cluster, load, sim.random().fork());
         let trial = Self {
@@ -304,7 +302,7 @@ impl<'a> Trial<'a> {
     /// `None` for a row of the catalog or of a scratch table.
     fn decode(&self, (key, version): (Key, shard::Version)) -> Option<Version> {
         let mut tables = self.table_ids.iter();
-        let (table, _) = tables.find(|(_, ids)| ids.contains(&key.table()))?;
+        let (table, _) = tables.find(|(_, id)| *id == key.table())?;
         let integers = |values: Result<Vec<Value>, _>| -> Vec<i64> {
             let integer = |value| match value {
                 Value::Integer(integer) => integer,

@@ -56,6 +56,17 @@ impl<'a> Class<'a> {
         }
     }
 
+    /// Where its rows are, which changes when they are discarded or rewritten.
+    pub fn storage(self) -> Option<Oid> {
+        let id = match self {
+            Self::Made(Table(table)) => table.id,
+            Self::Made(Index(_, index)) => index.id,
+            Self::Made(Sequence(sequence)) => sequence.id,
+            Self::Made(View(_)) | Self::BuiltIn(_) => return None,
+        };
+        id.0.try_into().ok().map(Oid)
+    }
+
     /// Its `relkind`.
     pub fn kind(self) -> char {
         match self {

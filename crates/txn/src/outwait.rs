@@ -15,6 +15,8 @@ use crate::{Transaction, TxnError};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(2);
 const LONGEST_PAUSE: Duration = Duration::from_millis(40);
+/// A commit that takes longer is stuck, most likely with its coordinator, and is not waited for.
+const COMMIT_PATIENCE: Duration = Duration::from_secs(1);
 const DETECTOR_PATIENCE: Duration = Duration::from_millis(200);
 
 impl Transaction {
@@ -34,11 +36,17 @@ impl Transaction {
         // An error names what was waited for by a key, which here has only its table.
         let key = Key::new(tables[0], &[], SlotRange::ALL.first);
         let (began, mut pause, mut were_none) = (host.now(), FIRST_PAUSE, false);
+        let mut last_writing = began;
         loop {
-            let holders = tell_all(router, SlotRange::ALL, request.clone())
-                .await?
-                .concat();
-            if std::mem::replace(&mut were_none, holders.is_empty()) && were_none {
+            let answers = tell_all(router, SlotRange::ALL, request.clone()).await?;
+            let holders: Vec<_> = answers.iter().flat_map(|it| it.0.clone()).collect();
+            if !holders.is_empty() {
+                last_writing = host.now();
+            }
+            let awaits_commit =
+                answers.iter().any(|it| it.1) && host.now() - last_writing < COMMIT_PATIENCE;
+            let are_none = holders.is_empty() && !awaits_commit;
+            if std::mem::replace(&mut were_none, are_none) && were_none {
                 return Ok(());
             }
             if were_none {

@@ -387,8 +387,8 @@ pub struct Holders {
 }
 
 impl Verb for Holders {
-    /// The oldest few.
-    type Answer = Vec<TxnId>;
+    /// The oldest few that are still writing, and whether any other is committing.
+    type Answer = (Vec<TxnId>, bool);
     const METHOD: Method = Method::Holders;
 }
 

@@ -11,7 +11,7 @@ use crate::protocol::{Holders, Refusal};
 /// Enough that a deadlock through any of them is soon found: as they end, others are named.
 const MAX_NAMED: usize = 64;
 
-pub async fn holders(leader: Rc<Leader>, request: Holders) -> Result<Vec<TxnId>, Refusal> {
+pub async fn holders(leader: Rc<Leader>, request: Holders) -> Result<(Vec<TxnId>, bool), Refusal> {
     let (locks, spills) = (leader.locks.borrow(), leader.spills.borrow());
     let is_within = |key: &Key| request.tables.contains(&key.table());
     let overlaps = |span: &KeySpan| {
@@ -34,8 +34,11 @@ pub async fn holders(leader: Rc<Leader>, request: Holders) -> Result<Vec<TxnId>,
     let participants = locks.participants();
     let older =
         participants.filter(|it| it.txn != request.asker && it.txn.start() < request.before);
-    let mut holders: Vec<_> = older.filter(holds).map(|it| it.txn).collect();
+    let (writing, ending): (Vec<_>, Vec<_>) = older
+        .filter(holds)
+        .partition(|it| it.check_writing().is_ok());
+    let mut holders: Vec<_> = writing.iter().map(|it| it.txn).collect();
     holders.sort();
     holders.truncate(MAX_NAMED);
-    Ok(holders)
+    Ok((holders, !ending.is_empty()))
 }

@@ -79,7 +79,7 @@ fn check_under(
     committed.sort_by_key(|fate| fate.commit);
     let mut model = Model::default();
     for fate in &committed {
-        replay_commit(&mut model, fate, &timeline)?;
+        replay_commit(&mut model, fate)?;
     }
     let commits: Vec<_> = committed.iter().filter_map(|fate| fate.commit).collect();
     for fate in others {
@@ -89,22 +89,27 @@ fn check_under(
 }
 
 /// One that told no snapshot only writes, and must act as if it ran just before its commit.
-fn replay_commit(model: &mut Model, fate: &Fate<'_>, timeline: &Timeline) -> Result<(), Violation> {
+fn replay_commit(model: &mut Model, fate: &Fate<'_>) -> Result<(), Violation> {
     let commit = fate.commit.expect("only commits are replayed");
-    let unseen_drop = || concurrent_drop(model, fate, timeline);
-    let just_before = |moment: Timestamp| Timestamp(moment.0 - 1);
-    let snapshot = fate.snapshot;
-    let snapshot = snapshot.unwrap_or_else(|| just_before(unseen_drop().unwrap_or(commit)));
+    let just_before = Timestamp(commit.0 - 1);
+    let snapshot = fate.snapshot.unwrap_or(just_before);
     if snapshot >= commit {
         return Err(fate.violation("it committed below its snapshot"));
     }
-    let mut twin = replay(model, fate, snapshot)?;
+    let mut twin = replay(model, fate, snapshot, just_before)?;
     for statement in &fate.record.plan.statements[fate.record.answers.len()..] {
         let failed = |state| fate.violation(format!("it should have failed with {state}"));
         twin.run(statement).map_err(failed)?;
     }
+    if let Some(key) = twin
+        .writes
+        .keys()
+        .find(|key| twin.is_orphaned(**key, commit))
+    {
+        return Err(fate.violation(format!("it wrote {key:?}, whose table had been dropped")));
+    }
     let writes = twin.writes;
-    for &key in writes.keys() {
+    for &key in writes.keys().filter(|key| matches!(key, Key::Row { .. })) {
         if let Some((rival, _)) = model.versions_after(key, snapshot).first() {
             let what = format!("it overwrote {key:?}, committed at {rival} and unseen");
             return Err(fate.violation(what));
@@ -112,17 +117,6 @@ fn replay_commit(model: &mut Model, fate: &Fate<'_>, timeline: &Timeline) -> Res
     }
     model.commit(commit, writes);
     Ok(())
-}
-
-/// When the table that it writes was dropped, if that was after it began. Run with a snapshot, it
-/// need not have noticed.
-fn concurrent_drop(model: &Model, fate: &Fate<'_>, timeline: &Timeline) -> Option<Timestamp> {
-    let Statement::Insert(table @ Table::Scratch(_), _) = fate.record.plan.statements[0] else {
-        return None;
-    };
-    let began = timeline.newest_known_at(fate.record.began);
-    let (dropped, definition) = model.versions_after(Key::Definition(table), began).last()?;
-    definition.is_none().then_some(*dropped)
 }
 
 /// Checks a transaction that left nothing. If it told no snapshot, any that real time allows will do.
@@ -134,8 +128,8 @@ fn explain(
 ) -> Result<(), Violation> {
     let record = fate.record;
     let latest = timeline.oldest_asked_after(record.ended);
-    let explain_at = |snapshot| {
-        let mut twin = replay(model, fate, snapshot)?;
+    let explain_with = |snapshot, defines_at| {
+        let mut twin = replay(model, fate, snapshot, defines_at)?;
         let state = record.failure.as_ref().and_then(|failure| failure.state());
         let Some(state) = state.filter(|state| !TRANSIENT.contains(state)) else {
             return Ok(());
@@ -146,6 +140,17 @@ fn explain(
         });
         let unjustified = || fate.violation(format!("nothing at {snapshot} justifies its error"));
         justified.then_some(()).ok_or_else(unjustified)
+    };
+    let defines = |it: &Statement| matches!(it, Statement::Create(_) | Statement::Drop(_));
+    let defines = record.plan.statements.iter().any(defines);
+    let explain_at = |snapshot| {
+        explain_with(snapshot, snapshot).or_else(|violation| {
+            let mut later = commits
+                .iter()
+                .filter(|&&at| defines && snapshot < at && at < latest);
+            let explained = later.any(|&at| explain_with(snapshot, at).is_ok());
+            explained.then_some(()).ok_or(violation)
+        })
     };
     if let Some(snapshot) = fate.snapshot {
         return explain_at(snapshot);
@@ -163,11 +168,13 @@ fn replay<'a>(
     model: &'a Model,
     fate: &Fate<'_>,
     snapshot: Timestamp,
+    defines_at: Timestamp,
 ) -> Result<Twin<'a>, Violation> {
     let mut twin = Twin {
         model,
         id: fate.record.plan.id,
         snapshot,
+        defines_at,
         writes: Writes::new(),
         cursor: Vec::new(),
     };

@@ -61,6 +61,8 @@ pub struct Twin<'a> {
     pub model: &'a Model,
     pub id: i64,
     pub snapshot: Timestamp,
+    /// When it locks a definition. It changes the one that is then the newest, whatever its snapshot.
+    pub defines_at: Timestamp,
     pub writes: Writes,
     /// The rows that its cursor has yet to give.
     pub cursor: Vec<Row>,
@@ -95,12 +97,13 @@ impl Twin<'_> {
             Statement::Set(table, filter, value) => self.update(*table, filter, |_| *value)?,
             Statement::Delete(table, filter) => self.change(*table, filter, |_| Ok(None))?,
             Statement::Create(table) => {
-                self.locate(*table).err().ok_or(DUPLICATE_TABLE)?;
+                self.newest_definition(*table)
+                    .map_or(Ok(()), |_| Err(DUPLICATE_TABLE))?;
                 (self.writes).insert(Key::Definition(*table), Some(vec![self.id]));
                 Answer::Changed(0)
             }
             Statement::Drop(table) => {
-                self.locate(*table)?;
+                self.newest_definition(*table).ok_or(NO_SUCH_TABLE)?;
                 self.writes.insert(Key::Definition(*table), None);
                 Answer::Changed(0)
             }
@@ -120,9 +123,6 @@ impl Twin<'_> {
                 let clashes = rows.iter().any(|row| appeared(table.at(row[0])));
                 clashes.then_some(DUPLICATE_KEY)
             }
-            Statement::Create(table) => {
-                appeared(Key::Definition(*table)).then_some(DUPLICATE_TABLE)
-            }
             _ => None,
         }
     }
@@ -132,6 +132,28 @@ impl Twin<'_> {
             Some(own) => own.as_ref(),
             None => self.model.read(key, self.snapshot),
         }
+    }
+
+    fn newest_definition(&self, table: Table) -> Option<&Row> {
+        let key = Key::Definition(table);
+        match self.writes.get(&key) {
+            Some(own) => own.as_ref(),
+            None => self.model.read(key, self.defines_at),
+        }
+    }
+
+    /// Whether `key` is in a table that is no longer there at `commit`.
+    pub fn is_orphaned(&self, key: Key, commit: Timestamp) -> bool {
+        let Key::Row {
+            table: table @ Table::Scratch(_),
+            creator,
+            ..
+        } = key
+        else {
+            return false;
+        };
+        let standing = self.model.read(Key::Definition(table), commit);
+        creator != self.id && standing.is_none_or(|definition| definition[0] != creator)
     }
 
     /// Some key in `table`, as this transaction knows that table.

@@ -54,8 +54,10 @@ impl Draft {
             !gate.is_closed && gates.any(|other| other.keeper == gate.keeper)
         };
         // A commit that changes the catalog is not checked, so it must keep its tables as they are.
-        let is_needed =
-            txn.has_changed_catalog() || catalog.gate(table).is_some_and(|it| !is_awaited(it));
+        // One that has imported its snapshot may be long out of date, and should hear so at once.
+        let is_needed = txn.has_imported_snapshot()
+            || txn.has_changed_catalog()
+            || catalog.gate(table).is_some_and(|it| !is_awaited(it));
         is_needed && !self.holds(&Claim::Object(table), Hold::Write)
     }
 

@@ -28,7 +28,7 @@ pub const RELATIONS: &[Definition] = &[
             _ if class.kind() == 'r' => indexes::HEAP.0,
             _ => NO_OID,
         },
-        relfilenode oid = NO_OID,
+        relfilenode oid = class.storage().unwrap_or(NO_OID),
         reltablespace oid = NO_OID,
         // These three say that nothing has been counted.
         relpages int4 = 0,

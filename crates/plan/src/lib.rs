@@ -55,7 +55,8 @@ pub enum Root {
 
 pub fn plan(mut statement: BoundStatement, catalog: &Rc<Catalog>) -> Planned<Plan> {
     let uses = Uses::of(&mut statement.work, &mut statement.nested);
-    let mut planner = Planner::new(catalog, statement.nested, statement.slots, uses)?;
+    let slots = statement.description.parameters.len()..statement.slots;
+    let mut planner = Planner::new(catalog, statement.nested, slots, uses)?;
     let root = match statement.work {
         Work::Select(query) => Root::Query(planner.query(&query)?),
         Work::Declare(query, columns) => Root::Declare(planner.query(&query)?, columns),
@@ -94,12 +95,12 @@ fn written_by(root: &Root, annex: &Annex) -> Vec<Rc<Table>> {
 
 /// The plan of a query that has no parameters and no subqueries.
 pub fn lone_query(query: &Relation, catalog: &Rc<Catalog>) -> Planned<(Node, Annex)> {
-    let mut planner = Planner::new(catalog, Nested::default(), 0, Uses::default())?;
+    let mut planner = Planner::new(catalog, Nested::default(), 0..0, Uses::default())?;
     Ok((planner.query(query)?, planner.finish()?))
 }
 
 /// Likewise, of a write.
 pub fn lone_write(write: bind::Write, catalog: &Rc<Catalog>) -> Planned<(Write, Annex)> {
-    let mut planner = Planner::new(catalog, Nested::default(), 0, Uses::default())?;
+    let mut planner = Planner::new(catalog, Nested::default(), 0..0, Uses::default())?;
     Ok((planner.write(write)?, planner.finish()?))
 }

@@ -48,6 +48,7 @@ operators!(
     Read,
     Fetch,
     Choice,
+    Probe,
     System,
     Values,
     CommonRows,
@@ -106,6 +107,16 @@ pub struct Choice {
     pub condition: Expr,
     pub then: Node,
     pub otherwise: Node,
+}
+
+/// The rows of `whole`, which is the same on every run, whose key has these values.
+pub struct Probe {
+    pub whole: Node,
+    pub key: Vec<Expr>,
+    /// These read no columns.
+    pub values: Vec<Expr>,
+    /// Gives those of them that are needed, without reading the others.
+    pub direct: Node,
 }
 
 /// Some columns of those rows of a system relation that have these values in these columns.
@@ -194,6 +205,8 @@ pub struct LookupJoin {
     /// These read the left row.
     pub bindings: Vec<Binding>,
     pub pairing: Pairing,
+    /// The same join, to turn to if there prove to be many left rows and few right ones.
+    pub instead: Option<Rc<HashJoin>>,
 }
 
 /// Groups its input at the coordinator.
@@ -288,6 +301,7 @@ impl Operator {
             | Self::WorkingRows(_) => Vec::new(),
             Self::Fetch(it) => vec![&it.input],
             Self::Choice(it) => vec![&it.then, &it.otherwise],
+            Self::Probe(it) => vec![&it.direct, &it.whole],
             Self::Filter(it) => vec![&it.input],
             Self::Project(it) => vec![&it.input],
             Self::ProjectSet(it) => vec![&it.input],
@@ -314,6 +328,7 @@ impl Operator {
             Self::Read(it) => values(&it.hoisted).chain(&it.guard).collect(),
             Self::Fetch(it) => values(&it.hoisted).collect(),
             Self::Choice(it) => vec![&it.condition],
+            Self::Probe(it) => it.key.iter().chain(&it.values).collect(),
             Self::System(it) => it.key.iter().collect(),
             Self::Values(it) => it.rows.iter().flatten().collect(),
             Self::CommonRows(it) => it.arguments.iter().collect(),

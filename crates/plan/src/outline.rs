@@ -91,7 +91,7 @@ impl<'a> Outliner<'a> {
             inputs.extend(self.common_table(rows.index));
         }
         let mut outline = self.operator(&node.operator).over(inputs);
-        if let Operator::Choice(_) = node.operator {
+        if let Operator::Choice(_) | Operator::Probe(_) = node.operator {
             outline.round_trips = outline.inputs[0].round_trips;
         }
         outline.identity = Some(node.identity());
@@ -149,10 +149,14 @@ impl<'a> Outliner<'a> {
                 return Outline::of(join("Nested Loop", it.pairing.kind), 0);
             }
             Operator::HashJoin(it) => return Outline::of(join("Hash", it.pairing.kind), 0),
+            Operator::LookupJoin(it) if it.instead.is_some() => {
+                return Outline::of(join("Lookup or Hash", it.pairing.kind), 0);
+            }
             Operator::LookupJoin(it) => return Outline::of(join("Lookup", it.pairing.kind), 0),
             Operator::Sort(it) if limit_of(&it.selection).is_some() => "Top-N Sort",
             Operator::Sort(_) => "Sort",
             Operator::Choice(_) => "Choose by Parameters",
+            Operator::Probe(_) => "Hash If Repeated",
             Operator::Values(_) => "Values",
             Operator::WorkingRows(_) => "Working Table Scan",
             Operator::Filter(_) => "Filter",

@@ -1,5 +1,6 @@
 //! What is shared while one statement is planned: its slots, subqueries and common tables.
 
+use std::ops::Range;
 use std::rc::Rc;
 
 use base::{HashMap, TableId};
@@ -52,6 +53,9 @@ pub struct Planner {
     pub(crate) uses: Uses,
     subqueries: Rc<[algebra::Subquery]>,
     common_estimates: Vec<Estimate>,
+    /// How many parameters are the same throughout the statement, as the slots after them are not.
+    pub(crate) clients_parameters: usize,
+    /// The first that the binder has not allotted.
     first_slot: usize,
     /// What each slot that the planner has allotted is for.
     slots: Vec<Option<Expr>>,
@@ -63,11 +67,11 @@ pub struct Planner {
 }
 
 impl Planner {
-    /// Plans what is `nested` in a statement whose parameters and slots end before `first_slot`.
+    /// Plans what is `nested` in a statement to which the binder has allotted these `slots`.
     pub fn new(
         catalog: &Rc<Catalog>,
         mut nested: Nested,
-        first_slot: usize,
+        slots: Range<usize>,
         uses: Uses,
     ) -> Planned<Self> {
         contain_effects(&mut nested);
@@ -76,7 +80,8 @@ impl Planner {
             uses,
             subqueries: nested.subqueries.into(),
             common_estimates: Vec::new(),
-            first_slot,
+            clients_parameters: slots.start,
+            first_slot: slots.end,
             slots: Vec::new(),
             working_slots: HashMap::default(),
             columns: 0,

@@ -2,36 +2,18 @@
 
 use value::Expr;
 
-use super::{Built, Demand, Estimate};
+use super::step::{Lookup, Method, Step, Whole};
+use super::{Built, Demand};
 use crate::expr::{Id, Ids, all_of, columns_of, equal_sides, place, place_of, reads_only};
 use crate::tree::Shaped;
-use crate::{Binding, HashJoin, JoinKind, LookupJoin, Pairing, Planner};
-
-/// The joining of one more member to the rows so far.
-pub(super) struct Step {
-    pub kind: JoinKind,
-    pub right: Built,
-    pub method: Method,
-    /// Conditions for the joined rows.
-    pub after: Vec<Expr>,
-    pub estimate: Estimate,
-}
-
-pub(super) enum Method {
-    Lookup(Vec<Binding>),
-    Hash {
-        conditions: Vec<Expr>,
-        /// Whether it is the rows so far that are held, being the fewer.
-        is_turned: bool,
-    },
-}
+use crate::{Binding, HashJoin, JoinKind, LookupJoin, Operator, Pairing, Planner};
 
 impl Step {
     /// What is read to find partners.
     fn exprs(&self) -> Vec<&Expr> {
         match &self.method {
-            Method::Lookup(bindings) => bindings.iter().map(|(_, it)| it).collect(),
-            Method::Hash { conditions, .. } => conditions.iter().collect(),
+            Method::Lookup(lookup, _) => lookup.bindings.iter().map(|(_, it)| it).collect(),
+            Method::Hash(whole) | Method::TurnedHash(whole) => whole.conditions.iter().collect(),
         }
     }
 }
@@ -46,20 +28,18 @@ impl Planner {
             wanted.extend(columns_of(step.exprs()));
         }
         for (step, kept) in steps.into_iter().zip(kept.iter().rev()) {
-            built = match step.method {
-                Method::Lookup(bindings) => {
-                    self.lookup_join(step.kind, [built, step.right], &bindings, kept)
+            built = match (step.method, step.kind) {
+                (Method::Lookup(lookup, whole), kind) => {
+                    self.lookup_join(kind, built, (lookup, whole), kept)
                 }
-                Method::Hash {
-                    conditions,
-                    is_turned,
-                } => {
-                    let (kind, sides) = match (is_turned, step.kind) {
-                        (false, kind) => (kind, [built, step.right]),
-                        (true, JoinKind::Left) => (JoinKind::Right, [step.right, built]),
-                        (true, kind) => (kind, [step.right, built]),
-                    };
-                    self.hash_join(kind, sides, &conditions, kept)
+                (Method::Hash(it), kind) => {
+                    self.hash_join(kind, [built, it.rows], &it.conditions, kept)
+                }
+                (Method::TurnedHash(it), JoinKind::Left) => {
+                    self.hash_join(JoinKind::Right, [it.rows, built], &it.conditions, kept)
+                }
+                (Method::TurnedHash(it), kind) => {
+                    self.hash_join(kind, [it.rows, built], &it.conditions, kept)
                 }
             };
             built = self.filter(built, &step.after);
@@ -87,10 +67,17 @@ impl Planner {
     fn lookup_join(
         &mut self,
         kind: JoinKind,
-        sides: [Built; 2],
-        bindings: &[Binding],
+        left: Built,
+        (Lookup { rows, bindings }, whole): (Lookup, Option<Whole>),
         kept: &Ids,
     ) -> Built {
+        let hashed =
+            |it: Whole| self.hash_join(kind, [left.clone(), it.rows], &it.conditions, kept);
+        let instead = whole.map(hashed).and_then(|it| match it.node.operator {
+            Operator::HashJoin(join) => Some(join),
+            _ => None,
+        });
+        let sides = [left, rows];
         let (pairing, layout) = pairing(kind, &sides, kept);
         let [left, right] = sides;
         let placed = |(slot, value): &Binding| (*slot, place(value, &left.layout));
@@ -99,6 +86,7 @@ impl Planner {
             left: left.node,
             right: right.node,
             pairing,
+            instead,
         };
         self.built(join, layout, left.estimate)
     }

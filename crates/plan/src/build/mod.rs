@@ -11,10 +11,12 @@ mod index;
 mod join;
 mod lock;
 mod order;
+mod probe;
 mod rows;
 mod scan;
 mod sets;
 mod shape;
+mod step;
 
 use value::Expr;
 
@@ -123,7 +125,7 @@ impl Planner {
     pub(crate) fn build(&mut self, tree: &Tree, demand: Demand) -> Built {
         self.effort += 1;
         match tree {
-            Tree::Scan(scan) => self.scan(scan, demand),
+            Tree::Scan(scan) => self.scan_or_probe(scan, demand),
             Tree::System { relation, first } => self.system(*relation, *first, demand),
             Tree::Values { rows, first } => self.values(rows, *first, demand),
             Tree::Common {

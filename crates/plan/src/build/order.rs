@@ -1,27 +1,25 @@
-//! The order in which a region's members are joined, and how each is.
+//! The order in which a region's members are joined.
 //!
 //! Each member is tried as the first. The others follow greedily: always one that a condition links
-//! to those before it, if there is one, and of those the cheapest. A member is either looked up for
-//! each row so far, or read once and hashed.
+//! to those before it, if there is one, and of those the cheapest.
 
 use value::{Comparison, Expr};
 
-use super::estimate::HOLD_COST;
 use super::graph::{Conditions, Graph};
-use super::join::{Method, Step};
+use super::step::Step;
 use super::{Built, Demand, Estimate, Need, cheapest};
-use crate::expr::{Ids, columns_of, compare, equal_sides, reads_only, rewrite};
+use crate::expr::{Ids, columns_of, compare, equal_sides, reads_only};
 use crate::tree::{Member, Region, Shaped, Tree};
 use crate::{JoinKind, Planner};
 
 /// Once a statement's planning has weighed this many alternatives, it takes the first that it finds.
-const MAX_EFFORT: usize = 50_000;
+pub(super) const MAX_EFFORT: usize = 50_000;
 
 /// The search for one region's order.
-struct Search<'a> {
-    graph: Graph,
+pub(super) struct Search<'a> {
+    pub graph: Graph,
     /// What is demanded of the region, but for its conditions.
-    demand: &'a Demand,
+    pub demand: &'a Demand,
     /// The columns that are read once their member's own conditions have been met.
     columns: Ids,
     built: Vec<Vec<(Demand, Built)>>,
@@ -202,7 +200,7 @@ impl Search<'_> {
         }
         let mut steps = Vec::new();
         for (member, conditions) in next {
-            let ways = self.steps(planner, joined, (member, conditions), (so_far, is_sorted));
+            let ways = self.steps(planner, joined, (member, &conditions), (so_far, is_sorted));
             steps.extend(ways.into_iter().map(|step| (member, step)));
         }
         let weight = |step: &Step| step.estimate.price(need) + step.estimate.limited(need).rows;
@@ -212,132 +210,7 @@ impl Search<'_> {
         best.expect("each member may follow those that were written before it")
     }
 
-    /// The ways to join a member to the rows so far.
-    fn steps(
-        &mut self,
-        planner: &mut Planner,
-        joined: &[usize],
-        (member, conditions): (usize, Conditions),
-        (so_far, is_sorted): (Estimate, bool),
-    ) -> Vec<Step> {
-        let Member { kind, bindings, .. } = &self.graph.members[member];
-        let (kind, is_lateral) = (*kind, !bindings.is_empty());
-        let is_volatile = conditions.linking.iter().any(|it| planner.is_volatile(it));
-        let may_look_up = is_lateral
-            || !conditions.linking.is_empty() && !is_volatile && planner.effort <= MAX_EFFORT;
-        let lookup = may_look_up.then(|| self.lookup(planner, joined, member, &conditions));
-        let whole = (!is_lateral).then(|| {
-            let demand = self.demand_of(member, conditions.own.clone());
-            self.member(planner, member, demand)
-        });
-        let partners = match (&lookup, &whole) {
-            (Some((right, _)), _) => right.estimate.rows,
-            (None, whole) => {
-                (whole.as_ref()).map_or(1.0, |it| it.estimate.filtered(&conditions.linking).rows)
-            }
-        };
-        let step = |right, method, estimate: Estimate| Step {
-            kind,
-            right,
-            method,
-            after: conditions.after.clone(),
-            estimate: Estimate {
-                rows: so_far.rows * if kind.gives_pairs() { partners } else { 1.0 },
-                ..estimate
-            }
-            .filtered(&conditions.after),
-        };
-        let mut steps = Vec::new();
-        if let Some((right, bindings)) = lookup.filter(|(it, _)| is_lateral || !it.node.has_effects)
-        {
-            let each = 1.0 + right.estimate.price(&kind.need()) + partners.min(kind.need().rows());
-            steps.push(step(
-                right,
-                Method::Lookup(bindings),
-                so_far.looking_up(each),
-            ));
-        }
-        if let Some(right) = whole {
-            let is_hashed = conditions
-                .linking
-                .iter()
-                .any(|it| equal_sides(it).is_some());
-            let tried = if is_hashed {
-                partners
-            } else {
-                right.estimate.rows
-            };
-            let is_turned = kind.gives_pairs() && !is_sorted && so_far.rows < right.estimate.rows;
-            let (held, streamed) = match is_turned {
-                true => (so_far, right.estimate),
-                false => (right.estimate, so_far),
-            };
-            let startup = held.costing(HOLD_COST).cost;
-            let estimate = Estimate {
-                rows: 0.0,
-                startup: startup + streamed.startup,
-                cost: startup + streamed.costing(1.0).cost + so_far.rows * tried,
-            };
-            let conditions = conditions.linking.clone();
-            steps.push(step(
-                right,
-                Method::Hash {
-                    conditions,
-                    is_turned,
-                },
-                estimate,
-            ));
-        }
-        steps
-    }
-
-    /// The member's rows that go with one of the rows so far, and the slots that tell it which.
-    fn lookup(
-        &mut self,
-        planner: &mut Planner,
-        joined: &[usize],
-        member: usize,
-        conditions: &Conditions,
-    ) -> (Built, Vec<crate::Binding>) {
-        let Member { kind, bindings, .. } = &self.graph.members[member];
-        let (kind, mut bindings) = (*kind, bindings.clone());
-        let mut through_slots = |part: &Expr| match part {
-            Expr::Column(id) if self.graph.owner(*id) != member => {
-                Some(planner.bind(part, &mut bindings))
-            }
-            _ => None,
-        };
-        let linking: Vec<_> = (conditions
-            .linking
-            .iter()
-            .map(|it| rewrite(it, &mut through_slots)))
-        .collect();
-        let all = conditions.own.iter().cloned().chain(linking);
-        let (volatile, plain): (Vec<_>, Vec<_>) = all.partition(|it| planner.is_volatile(it));
-        let mut demand = self.demand_of(member, plain);
-        // The first few rows of all are among the first few of each lookup.
-        let leads_order = kind == JoinKind::Inner
-            && self.demand.need.count().is_some()
-            && self
-                .graph
-                .members_of(self.demand.order.iter().map(|it| &it.by))
-                == [member]
-            && self
-                .graph
-                .loses_no_rows_after(&[joined, &[member]].concat());
-        if leads_order {
-            (demand.order, demand.need) = (self.demand.order.clone(), self.demand.need.clone());
-        } else if volatile.is_empty() {
-            demand.need = kind.need();
-        }
-        let mut built = self.member(planner, member, demand);
-        if leads_order {
-            built = planner.cut(built, &self.demand.need);
-        }
-        (planner.filter(built, &volatile), bindings)
-    }
-
-    fn demand_of(&self, member: usize, conditions: Vec<Expr>) -> Demand {
+    pub fn demand_of(&self, member: usize, conditions: Vec<Expr>) -> Demand {
         let columns = self
             .columns
             .iter()
@@ -348,22 +221,12 @@ impl Search<'_> {
         }
     }
 
-    fn member(&mut self, planner: &mut Planner, member: usize, demand: Demand) -> Built {
+    pub fn member(&mut self, planner: &mut Planner, member: usize, demand: Demand) -> Built {
         if let Some((_, built)) = self.built[member].iter().find(|(it, _)| *it == demand) {
             return built.clone();
         }
         let built = planner.build(&self.graph.members[member].shaped.tree, demand.clone());
         self.built[member].push((demand, built.clone()));
         built
-    }
-}
-
-impl JoinKind {
-    /// How many of its partners a left row needs.
-    fn need(self) -> Need {
-        match self.gives_pairs() {
-            true => Need::All,
-            false => Need::AtMost(Expr::Constant(1.into())),
-        }
     }
 }

@@ -115,7 +115,7 @@ impl Planner {
             input: input.node,
             selection: unfiltered(output),
         };
-        self.built(sort, input.layout, input.estimate.gathered())
+        self.built(sort, input.layout, input.estimate.costing(1.0).gathered())
     }
 }
 

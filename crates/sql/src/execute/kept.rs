@@ -10,7 +10,7 @@ use value::Value;
 
 use super::Row;
 use super::explain::Activities;
-use super::stream::Spool;
+use super::stream::{Probed, Spool};
 use super::subquery::Answer;
 
 type Shared<K, V> = RefCell<HashMap<K, Rc<V>>>;
@@ -21,6 +21,8 @@ pub struct Kept {
     answers: Shared<usize, OnceCell<Rc<Answer>>>,
     /// By common table and arguments.
     spools: Shared<(usize, Bytes), Mutex<Spool>>,
+    /// By the identity of the node.
+    probed: Shared<usize, Probed>,
     described: Shared<u32, OnceCell<Rc<system::Rows>>>,
     /// What `ledgerline.now()` gives.
     pub oracle_time: OnceCell<base::Timestamp>,
@@ -40,6 +42,15 @@ impl Kept {
     pub fn spool(&self, common_table: usize, arguments: &[Value]) -> Rc<Mutex<Spool>> {
         let key = (common_table, value::row::encode(arguments));
         self.spools.borrow_mut().entry(key).or_default().clone()
+    }
+
+    pub fn probed(&self, probe: &Rc<plan::Probe>) -> Rc<Probed> {
+        let identity = Rc::as_ptr(probe).addr();
+        self.probed
+            .borrow_mut()
+            .entry(identity)
+            .or_default()
+            .clone()
     }
 
     pub fn described(&self, relation: system::Relation) -> Rc<OnceCell<Rc<system::Rows>>> {

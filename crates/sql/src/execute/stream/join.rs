@@ -1,24 +1,20 @@
-//! Joins. Both kinds give their rows in the order of the left side.
+//! Hash joins, and what all joins share. Each gives its rows in the order of the left side.
 
 use std::collections::VecDeque;
 use std::rc::Rc;
 
 use async_trait::async_trait;
 use base::HashMap;
-use plan::{HashJoin, JoinKind, LookupJoin, Pairing};
-use value::{Columns, Expr, SqlError, Value, row};
+use plan::{HashJoin, JoinKind, Pairing};
+use value::{Columns, Expr, SqlError, Value};
 
 use super::{Pulled, Source, Stream};
 use crate::Failure;
-use crate::execute::evaluate::with_slots;
-use crate::execute::gather::Repeats;
-use crate::execute::memory::{Hoard, Share};
+use crate::execute::memory::Hoard;
 use crate::execute::{Context, Parameters, Row};
 
-/// How many left rows are looked up at first, before it is known how much each one finds.
-const FIRST_LOOKUPS: usize = 128;
-/// Later batches are sized so as to find about this much.
-const FOUND_BYTES: usize = 4 << 20;
+/// The most that is hashed only to save time.
+const MAX_OPTIONAL_BYTES: usize = 64 << 20;
 
 /// One row followed by another.
 pub struct Pair<'a>(pub &'a [Value], pub &'a [Value]);
@@ -33,7 +29,7 @@ impl Columns for Pair<'_> {
 }
 
 /// The row that a join gives for these two. A side that is empty is all nulls.
-fn joined(pairing: &Pairing, left: &[Value], right: &[Value]) -> Row {
+pub fn joined(pairing: &Pairing, left: &[Value], right: &[Value]) -> Row {
     let value = |&column: &usize| match column.checked_sub(pairing.left_width) {
         None => left.get(column),
         Some(column) => right.get(column),
@@ -45,7 +41,7 @@ fn joined(pairing: &Pairing, left: &[Value], right: &[Value]) -> Row {
 }
 
 /// Whether a left row goes out by itself, once all its partners are known.
-fn goes_alone(kind: JoinKind, has_partner: bool) -> bool {
+pub fn goes_alone(kind: JoinKind, has_partner: bool) -> bool {
     match kind {
         JoinKind::Inner | JoinKind::Right => false,
         JoinKind::Left | JoinKind::Full | JoinKind::Anti => !has_partner,
@@ -68,7 +64,7 @@ pub struct Hashing {
 }
 
 #[derive(Default)]
-struct Hashed {
+pub struct Hashed {
     rows: Vec<Row>,
     is_matched: Vec<bool>,
     buckets: Vec<Vec<usize>>,
@@ -84,13 +80,32 @@ impl Hashed {
     ) -> Result<Self, Failure> {
         let (mut hashed, mut input) = (Self::default(), Stream::open(&join.right, parameters));
         while let Some(rows) = input.next(cx).await? {
-            let keys = cx.evaluate(&join.right_key, &rows, parameters).await?;
-            for (row, key) in rows.into_iter().zip(keys) {
-                hashed.add(row, key);
-            }
+            hashed.extend(cx, &join.right_key, rows, parameters).await?;
             hashed.hoard.check(cx)?;
         }
         Ok(hashed)
+    }
+
+    pub async fn extend(
+        &mut self,
+        cx: &Context<'_>,
+        key: &[Expr],
+        rows: Vec<Row>,
+        parameters: &Parameters,
+    ) -> Result<(), Failure> {
+        let keys = cx.evaluate(key, &rows, parameters).await?;
+        (rows.into_iter().zip(keys)).for_each(|(row, key)| self.add(row, key));
+        Ok(())
+    }
+
+    /// Whether it is worth holding, by one who has another way.
+    pub fn is_affordable(&mut self, cx: &Context<'_>) -> bool {
+        self.hoard.bytes() <= MAX_OPTIONAL_BYTES && self.hoard.check(cx).is_ok()
+    }
+
+    pub fn having(&self, key: &[Value]) -> impl Iterator<Item = &Row> {
+        let places = self.bucket_of.get(key).map(|&bucket| &self.buckets[bucket]);
+        places.into_iter().flatten().map(|&place| &self.rows[place])
     }
 
     fn add(&mut self, row: Row, key: Row) {
@@ -119,6 +134,20 @@ impl Hashing {
             tried: 0,
             has_partner: false,
             swept: 0,
+        }
+    }
+
+    /// One that takes over the rest of the left rows from another join.
+    pub fn taking_over(
+        join: &Rc<HashJoin>,
+        parameters: &Parameters,
+        left: Stream,
+        right: Hashed,
+    ) -> Self {
+        Self {
+            left,
+            right: Some(right),
+            ..Self::new(join, parameters)
         }
     }
 
@@ -227,98 +256,6 @@ impl Source for Hashing {
             }
         }
         self.waiting.drain(..ended);
-        Ok(Some(rows))
-    }
-}
-
-type Partners = Rc<(Vec<Row>, Hoard)>;
-
-pub struct LookingUp {
-    join: Rc<LookupJoin>,
-    parameters: Parameters,
-    left: Stream,
-    arguments: Vec<Expr>,
-    most_lookups: usize,
-    waiting: VecDeque<(Row, Partners)>,
-    /// How many of its partners the first of those has gone out with.
-    given: usize,
-    share: Share,
-}
-
-impl LookingUp {
-    pub fn new(join: &Rc<LookupJoin>, parameters: &Parameters) -> Self {
-        Self {
-            join: join.clone(),
-            parameters: parameters.clone(),
-            left: Stream::open(&join.left, parameters),
-            arguments: (join.bindings.iter().map(|(_, it)| it.clone())).collect(),
-            most_lookups: FIRST_LOOKUPS,
-            waiting: VecDeque::new(),
-            given: 0,
-            share: Share::default(),
-        }
-    }
-
-    async fn look_up(&mut self, cx: &Context<'_>, rows: Vec<Row>) -> Result<(), Failure> {
-        let (join, parameters) = (&self.join, &self.parameters);
-        let calls = cx.evaluate(&self.arguments, &rows, parameters).await?;
-        let find = |arguments| async {
-            let slots = join.bindings.iter().map(|(slot, _)| *slot);
-            let mut right = Stream::open(&join.right, &with_slots(parameters, slots, arguments));
-            Ok(Rc::new(match join.pairing.kind.gives_pairs() {
-                true => right.collect(cx).await?,
-                false => (
-                    right.take(cx, 1).await?.unwrap_or_default(),
-                    Hoard::default(),
-                ),
-            }))
-        };
-        let found = (cx.look_up_each(calls, Repeats::of(&join.right), find)).await?;
-        // A large find has counted itself. Small ones add up.
-        let uncounted = found
-            .iter()
-            .map(|it| it.1.uncounted_bytes() / Rc::strong_count(it));
-        let left_bytes = rows.iter().map(|it| row::held_bytes(it));
-        cx.hold(&mut self.share, uncounted.chain(left_bytes).sum())?;
-        let found_bytes: usize = found
-            .iter()
-            .map(|it| it.1.bytes() / Rc::strong_count(it))
-            .sum();
-        let affordable = FOUND_BYTES / (found_bytes / found.len()).max(1);
-        self.most_lookups = affordable
-            .clamp(1, 8 * self.most_lookups)
-            .min(cx.batch_rows());
-        self.waiting.extend(rows.into_iter().zip(found));
-        Ok(())
-    }
-}
-
-#[async_trait(?Send)]
-impl Source for LookingUp {
-    async fn pull(&mut self, cx: &Context<'_>, wanted: usize) -> Pulled {
-        if self.waiting.is_empty() {
-            let Some(rows) = self.left.take(cx, wanted.min(self.most_lookups)).await? else {
-                return Ok(None);
-            };
-            self.look_up(cx, rows).await?;
-        }
-        let (pairing, mut rows) = (&self.join.pairing, Vec::new());
-        while let Some((left, partners)) = self.waiting.front() {
-            let (partners, room) = (&partners.0, cx.batch_rows().saturating_sub(rows.len()));
-            if pairing.kind.gives_pairs() {
-                let rest = &partners[self.given..];
-                rows.extend(rest.iter().take(room).map(|it| joined(pairing, left, it)));
-                if rest.len() > room {
-                    self.given += room;
-                    break;
-                }
-            }
-            if goes_alone(pairing.kind, !partners.is_empty()) {
-                rows.push(joined(pairing, left, &[]));
-            }
-            self.waiting.pop_front();
-            self.given = 0;
-        }
         Ok(Some(rows))
     }
 }

@@ -2,14 +2,16 @@
 //!
 //! Nothing is read before it is asked for, and a reader says how many rows it wants. A node with
 //! effects makes no more than that, so a LIMIT above it locks no row too many. Any other is asked
-//! for twice as many each time, so a reader of one row at a time does not cost a round trip a row.
+//! for more each time, so a reader of one row at a time does not cost a round trip a row.
 
 mod common;
 mod frame;
 mod gathered;
 mod join;
 mod lock;
+mod lookup;
 mod passing;
+mod probe;
 mod read;
 mod sets;
 mod sources;
@@ -22,10 +24,14 @@ use plan::{Node, Operator};
 
 pub use common::Spool;
 pub use join::Pair;
+pub use probe::Probed;
 
 use super::memory::{Gauge, Hoard};
 use super::{Context, Parameters, Row};
 use crate::Failure;
+
+/// How much more a node without effects is asked for than it was the time before.
+const GROWTH: usize = 8;
 
 /// Some rows, or `None` at the end.
 pub type Pulled = Result<Option<Vec<Row>>, Failure>;
@@ -121,7 +127,7 @@ impl Stream {
         };
         self.last_asked = match self.node.has_effects {
             true => wanted,
-            false => wanted.max(2 * self.last_asked).min(cx.batch_rows()),
+            false => wanted.max(GROWTH * self.last_asked).min(cx.batch_rows()),
         };
         source.pull(cx, self.last_asked).await
     }
@@ -132,6 +138,7 @@ fn source(node: &Node, parameters: &Parameters) -> Box<dyn Source> {
         Operator::Read(it) => Box::new(read::Reading::new(it, parameters)),
         Operator::Fetch(it) => Box::new(read::Fetching::new(it, parameters)),
         Operator::Choice(it) => Box::new(passing::Choosing::new(it, parameters)),
+        Operator::Probe(it) => Box::new(probe::Probing::new(it, parameters)),
         Operator::System(it) => Box::new(sources::Describing::new(it, parameters)),
         Operator::Values(it) => Box::new(sources::Listing::new(it, parameters)),
         Operator::ProjectSet(it) => Box::new(sources::Expanding::new(it, parameters)),
@@ -142,7 +149,7 @@ fn source(node: &Node, parameters: &Parameters) -> Box<dyn Source> {
         Operator::Project(it) => Box::new(passing::Projecting::new(it, parameters)),
         Operator::Limit(it) => Box::new(passing::Limiting::new(it, parameters)),
         Operator::HashJoin(it) => Box::new(join::Hashing::new(it, parameters)),
-        Operator::LookupJoin(it) => Box::new(join::LookingUp::new(it, parameters)),
+        Operator::LookupJoin(it) => Box::new(lookup::LookingUp::new(it, parameters)),
         Operator::Aggregate(it) => Box::new(gathered::Grouping::new(it, parameters)),
         Operator::Sort(it) => Box::new(gathered::Sorting::new(it, parameters)),
         Operator::Window(it) => Box::new(window::Windowing::new(it, parameters)),

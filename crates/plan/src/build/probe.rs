@@ -30,11 +30,24 @@ impl Planner {
             return direct;
         }
         let (columns, conditions) = (demand.columns_read(), steady);
-        let whole = self.scan(scan, Demand { conditions, ..Demand::of_columns(columns.clone()) });
-        if direct.estimate.cost < UNKEYED_SHARE * whole.estimate.cost || whole.estimate.rows <= 1.0 {
+        let whole = self.scan(
+            scan,
+            Demand {
+                conditions,
+                ..Demand::of_columns(columns.clone())
+            },
+        );
+        if direct.estimate.cost < UNKEYED_SHARE * whole.estimate.cost || whole.estimate.rows <= 1.0
+        {
             return direct;
         }
-        let direct = self.scan(scan, Demand { columns, ..demand.clone() });
+        let direct = self.scan(
+            scan,
+            Demand {
+                columns,
+                ..demand.clone()
+            },
+        );
         let probe = Probe {
             key: key.iter().map(|(it, _)| place(it, &whole.layout)).collect(),
             values: key.iter().map(|&(_, it)| it.clone()).collect(),
@@ -42,7 +55,13 @@ impl Planner {
             direct: self.arrange(direct.clone(), &whole.layout).node,
         };
         let built = self.built(probe, whole.layout, direct.estimate);
-        self.meet(built, Demand { conditions: rest, ..demand })
+        self.meet(
+            built,
+            Demand {
+                conditions: rest,
+                ..demand
+            },
+        )
     }
 
     fn reads_slots(&self, expr: &Expr) -> bool {

@@ -1,0 +1,4 @@
+# The wallet in JavaScript.
+take_example
+npm ci
+on_both survives node wallet.js

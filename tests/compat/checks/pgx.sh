@@ -1,0 +1,4 @@
+# The wallet in Go.
+take_example
+go build
+on_both survives ./wallet

@@ -1,0 +1,69 @@
+# The words that checks are written in.
+
+# Runs a command in a new database on one server. PGPORT is its first port, and PORTS are all of them.
+on() (
+  export SERVER=$1 PGDATABASE=${CHECK//-/_}
+  case $SERVER in
+    postgres) PORTS=("$POSTGRES_PORT" "$POSTGRES_PORT") ;;
+    ledgerline) read -ra PORTS <<<"$LEDGERLINE_PORTS" ;;
+  esac
+  export PGPORT=${PORTS[0]}
+  createdb
+  "${@:2}"
+)
+
+# What fails on PostgreSQL is a fault of the check.
+on_both() {
+  on postgres "$@"
+  on ledgerline "$@"
+}
+
+# The command must also print the same on both.
+alike_on_both() {
+  on postgres "$@" >postgres.out
+  on ledgerline "$@" >ledgerline.out
+  [[ -s postgres.out ]]
+  diff -u postgres.out ledgerline.out
+}
+
+# Runs a command through both coordinators at once.
+at_each_port() {
+  local port copies=() copy
+  for port in "${PORTS[@]}"; do
+    PGPORT=$port "$@" &
+    copies+=($!)
+  done
+  for copy in "${copies[@]}"; do wait "$copy"; done
+}
+
+sql() { psql --no-psqlrc --quiet --no-align --tuples-only --set ON_ERROR_STOP=1 "$@"; }
+holds() { [[ $(sql -c "SELECT $1") == t ]]; }
+
+# Copies the example of the check's name here, so that what is built from it stays out of the tree.
+take_example() {
+  find . -mindepth 1 -maxdepth 1 ! -name venv -exec rm -rf {} +
+  cp -r "$ROOT/examples/$CHECK/." .
+}
+
+enter_python() {
+  [[ -x venv/bin/pip ]] || python3 -m venv venv
+  venv/bin/pip install --quiet --disable-pip-version-check --requirement requirements.txt
+  PATH=$PWD/venv/bin:$PATH
+}
+
+# Runs a wallet program, giving it a URL for each port, and takes connections from it in mid-flight.
+survives() {
+  local port urls=()
+  for port in "${PORTS[@]}"; do urls+=("postgresql://$PGHOST:$port/$PGDATABASE?user=$PGUSER"); done
+  sql -f "$ROOT/examples/wallet.sql"
+  "$@" "${urls[@]}" &
+  local wallet=$!
+  while kill -0 $wallet && holds 'count(*) < 50 FROM transfers'; do sleep 0.05; done
+  case $SERVER in
+    postgres) sql -c "SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+                      WHERE datname = '$PGDATABASE' AND pid <> pg_backend_pid()" ;;
+    ledgerline) ledgerline local restart --dir "$CLUSTER" coordinator-2 ;;
+  esac
+  wait $wallet
+  holds 'count(*) >= 50 AND NOT EXISTS (SELECT FROM discrepancies) FROM transfers'
+}

@@ -45,8 +45,8 @@ pub struct Caller {
     pub last_commit: Option<Timestamp>,
     pub(crate) variables: Variables,
     pub(crate) locks: txn::SessionLocks,
-    /// Whether the open block has taken or released one of those, or set a sequence, which no
-    /// rollback undoes.
+    /// Whether the open block has taken or released one of those, set a sequence or moved a held
+    /// cursor, which no rollback undoes.
     pub(crate) has_lasting_effect: Cell<bool>,
     pub(crate) sequences: RefCell<Sequences>,
     pub(crate) deferred: RefCell<Deferred>,

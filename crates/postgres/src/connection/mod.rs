@@ -188,10 +188,10 @@ impl<'a> Connection<'a> {
         self.progress.owes_ready = false;
     }
 
-    /// A portal lasts no longer than its transaction.
+    /// A portal lasts no longer than its transaction, unless it is a cursor WITH HOLD.
     fn close_portals_if_idle(&mut self) {
         if self.session.block() == Block::Idle {
-            self.progress.portals.close_all();
+            self.progress.portals.close_all_but_held();
         }
     }
 }

@@ -37,6 +37,10 @@ pub enum Stage {
 }
 
 impl Portal {
+    fn is_held(&self) -> bool {
+        matches!(&self.stage, Stage::Open(cursor) if cursor.has_outlasted_transaction())
+    }
+
     fn size_bytes(&self) -> usize {
         match &self.stage {
             Stage::Ready(_, parameters) => parameters.iter().map(Value::size_bytes).sum(),
@@ -151,8 +155,13 @@ impl Portals {
 
     pub fn close_all(&mut self) {
         self.unnamed = None;
-        if !self.named.is_empty() {
-            self.named = Rc::default();
+        self.named = Rc::default();
+    }
+
+    pub fn close_all_but_held(&mut self) {
+        self.unnamed = None;
+        if !self.named.values().all(Portal::is_held) {
+            Rc::make_mut(&mut self.named).retain(|_, portal| portal.is_held());
         }
     }
 }

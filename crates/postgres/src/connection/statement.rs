@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use base::Host;
 use futures_lite::future::or;
-use sql::ast::{CopyOption, Execute, Prepare, SessionStatement, Statement};
+use sql::ast::{CopyOption, Discard, Execute, Prepare, SessionStatement, Statement};
 use sql::{Block, CommandTag, Failure, Origin, Prepared, Severity};
 use value::{SqlError, SqlState, Value};
 
@@ -92,6 +92,9 @@ impl Connection<'_> {
         }
         if let Some(savepoint) = completion.rolled_back_to {
             self.progress.portals.close_since(savepoint);
+        }
+        if matches!(statement, SessionStatement::Discard(Discard::All)) {
+            self.progress.portals.close_all();
         }
         self.close_portals_if_idle();
         Ok(completion.tag)

@@ -32,6 +32,22 @@ struct Rows {
     share: Share,
 }
 
+/// All the rows of a query, which need no transaction any more.
+pub struct Held {
+    rows: VecDeque<Row>,
+    _share: Share,
+}
+
+impl Held {
+    /// Sends `sink` the next `wanted` rows, or as many as there are, and counts them.
+    pub async fn fetch(&mut self, wanted: u64, sink: &mut impl RowSink) -> Result<u64, Failure> {
+        let count = wanted.min(self.rows.len() as u64);
+        sink.rows(self.rows.drain(..count as usize).collect())
+            .await?;
+        Ok(count)
+    }
+}
+
 impl Reading {
     pub fn would_see_writes_to(&self, table: &Table) -> bool {
         let mut stores = table.all_indexes().map(|index| index.id).chain([table.id]);
@@ -85,6 +101,19 @@ impl Executor {
         cx.hold(&mut rows.share, rows.ahead_bytes + rows.streams_bytes.get())?;
         run.send_notices(sink);
         Ok(sent)
+    }
+
+    pub async fn hold(
+        &self,
+        mut reading: Reading,
+        caller: &Caller,
+        txn: &mut Transaction,
+    ) -> Result<Held, Failure> {
+        self.read_to_end(&mut reading, caller, txn).await?;
+        Ok(Held {
+            rows: reading.rows.ahead,
+            _share: reading.rows.share,
+        })
     }
 
     pub async fn read_to_end(

@@ -21,7 +21,7 @@ use txn::{Coordinator, Transaction};
 use value::SqlError;
 
 pub use context::{Context, Parameters, Row, Run};
-pub use cursor::Reading;
+pub use cursor::{Held, Reading};
 pub use memory::HeldRows;
 pub use services::{Sequences, Services};
 pub use stream::Stream;

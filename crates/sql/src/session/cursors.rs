@@ -1,5 +1,5 @@
 //! Queries that a client reads a few rows at a time, as a cursor or a portal. They go forward only,
-//! and end with their transaction.
+//! and end with their transaction, but for one WITH HOLD, which is read whole when it is declared.
 
 use std::cell::Cell;
 use std::rc::{Rc, Weak};
@@ -7,8 +7,9 @@ use std::sync::Arc;
 
 use value::{SqlError, SqlState, Value};
 
+use super::course::not_blind;
 use super::{Block, Session};
-use crate::execute::Reading;
+use crate::execute::{Held, Reading};
 use crate::interface::Nowhere;
 use crate::{Failure, Invocation, Origin, Prepared, ResultColumn, RowSink};
 use syntax::ast::{Motion, Statement};
@@ -16,11 +17,17 @@ use syntax::ast::{Motion, Statement};
 /// Dropping it closes it.
 pub struct Cursor {
     pub columns: Vec<ResultColumn>,
-    /// Absent while it is being read, and once its transaction has ended.
-    reading: Cell<Option<Reading>>,
+    /// Absent while it is being read, and once it has ended with its transaction.
+    rows: Cell<Option<Rows>>,
+    has_outlasted_transaction: Cell<bool>,
     /// The row that it is on, counted from 1, or would be if it had not run off the end.
     position: Cell<u64>,
     is_on_a_row: Cell<bool>,
+}
+
+enum Rows {
+    Streaming(Box<Reading>),
+    Held(Held),
 }
 
 /// Those of the present transaction.
@@ -30,15 +37,36 @@ pub struct Cursors(Vec<Weak<Cursor>>);
 impl Cursors {
     pub fn close_all(&mut self) {
         for cursor in self.0.drain(..).filter_map(|cursor| cursor.upgrade()) {
-            cursor.reading.take();
+            cursor.rows.take();
+        }
+    }
+
+    /// Closes those that need the transaction, which is about to commit.
+    pub fn stop_streaming(&self) {
+        for cursor in self.0.iter().filter_map(Weak::upgrade) {
+            let held = cursor.rows.take().filter(|it| matches!(it, Rows::Held(_)));
+            cursor.rows.set(held);
+        }
+    }
+
+    /// Lets the others go on, now that it has committed.
+    pub fn keep_held(&mut self) {
+        for cursor in self.0.drain(..).filter_map(|cursor| cursor.upgrade()) {
+            let held = cursor.rows.take();
+            cursor.has_outlasted_transaction.set(held.is_some());
+            cursor.rows.set(held);
         }
     }
 }
 
 impl Cursor {
-    fn take_reading(&self) -> Result<Reading, SqlError> {
+    pub fn has_outlasted_transaction(&self) -> bool {
+        self.has_outlasted_transaction.get()
+    }
+
+    fn take_rows(&self) -> Result<Rows, SqlError> {
         let ended = || SqlError::new(SqlState::INVALID_CURSOR_NAME, "the cursor has been closed");
-        self.reading.take().ok_or_else(ended)
+        self.rows.take().ok_or_else(ended)
     }
 
     /// How many rows to pass over, and how many to take after those.
@@ -64,7 +92,8 @@ impl Session {
         parameters: &Arc<[Value]>,
     ) -> Result<Rc<Cursor>, Failure> {
         let statement = prepared.statement();
-        if matches!(statement, Statement::Declare(_)) && self.state.block == Block::Idle {
+        let is_held = matches!(statement, Statement::Declare(declare) if declare.is_held);
+        if matches!(statement, Statement::Declare(_)) && !is_held && self.state.block == Block::Idle {
             let message = "DECLARE CURSOR can only be used in transaction blocks";
             return Err(SqlError::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, message).into());
         }
@@ -79,9 +108,15 @@ impl Session {
             caller: &self.caller,
         };
         let (reading, columns) = self.engine.open(invocation, transaction).await?;
+        let executor = self.engine.executor();
+        let rows = match is_held {
+            true => Rows::Held(executor.hold(reading, &self.caller, transaction).await?),
+            false => Rows::Streaming(Box::new(reading)),
+        };
         let cursor = Rc::new(Cursor {
             columns,
-            reading: Some(reading).into(),
+            rows: Some(rows).into(),
+            has_outlasted_transaction: Cell::default(),
             position: Cell::default(),
             is_on_a_row: Cell::default(),
         });
@@ -98,16 +133,20 @@ impl Session {
         sink: &mut impl RowSink,
     ) -> Result<u64, Failure> {
         let (to_pass, to_take) = cursor.plan(motion)?;
-        let mut reading = cursor.take_reading()?;
-        let txn = (self.transaction.as_mut()).expect("its cursors end with a transaction");
-        let executor = self.engine.executor();
+        if cursor.has_outlasted_transaction() {
+            // No rewinding of the present transaction would put its rows back.
+            if self.is_provisional() {
+                return Err(not_blind());
+            }
+            if self.has_transaction() {
+                self.caller.has_lasting_effect.set(true);
+            }
+        }
+        let mut rows = cursor.take_rows()?;
         sink.columns(&cursor.columns);
-        let passed =
-            (executor.fetch(&mut reading, to_pass, (&self.caller, txn), &mut Nowhere)).await?;
-        let taken = executor
-            .fetch(&mut reading, to_take, (&self.caller, txn), sink)
-            .await?;
-        cursor.reading.set(Some(reading));
+        let passed = self.read(&mut rows, to_pass, &mut Nowhere).await?;
+        let taken = self.read(&mut rows, to_take, sink).await?;
+        cursor.rows.set(Some(rows));
         if to_take > 0 {
             cursor.position.update(|row| row + passed + taken);
             cursor.is_on_a_row.set(taken == to_take);
@@ -123,6 +162,21 @@ impl Session {
         }
     }
 
+    async fn read(
+        &mut self,
+        rows: &mut Rows,
+        wanted: u64,
+        sink: &mut impl RowSink,
+    ) -> Result<u64, Failure> {
+        match rows {
+            Rows::Held(held) => held.fetch(wanted, sink).await,
+            Rows::Streaming(reading) => {
+                let txn = (self.transaction.as_mut()).expect("a stream ends with its transaction");
+                (self.engine.executor().fetch(reading, wanted, (&self.caller, txn), sink)).await
+            }
+        }
+    }
+
     pub(super) fn has_cursors(&self) -> bool {
         !self.cursors.0.is_empty()
     }
@@ -135,14 +189,15 @@ impl Session {
         let executor = self.engine.executor();
         let tables = self.engine.written_by(prepared, &self.caller, txn).await?;
         for cursor in self.cursors.0.iter().filter_map(Weak::upgrade) {
-            let mut reading = cursor.take_reading()?;
-            if tables.iter().any(|it| reading.would_see_writes_to(it))
+            let mut rows = cursor.take_rows()?;
+            if let Rows::Streaming(reading) = &mut rows
+                && tables.iter().any(|it| reading.would_see_writes_to(it))
                 && !base::planted!("show-a-cursor-later-writes")
             {
                 base::rare!("sql: a cursor is read to its end before its table is written");
-                (executor.read_to_end(&mut reading, &self.caller, txn)).await?;
+                (executor.read_to_end(reading, &self.caller, txn)).await?;
             }
-            cursor.reading.set(Some(reading));
+            cursor.rows.set(Some(rows));
         }
         Ok(())
     }

@@ -408,8 +408,9 @@ impl Session {
         let patience = self.blind_patience();
         let mut timestamp = self.course.commit(&self.engine, patience).await?;
         if let Some(transaction) = self.transaction.take() {
-            self.cursors.close_all();
+            self.cursors.stop_streaming();
             timestamp = self.engine.commit(&self.caller, transaction).await?;
+            self.cursors.keep_held();
         }
         self.caller.last_commit = timestamp.or(self.caller.last_commit);
         self.caller.variables.commit();

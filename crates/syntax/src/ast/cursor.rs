@@ -10,6 +10,8 @@ use super::Query;
 pub struct Declare {
     pub name: String,
     pub query: Box<Query>,
+    /// WITH HOLD: it outlasts its transaction, if that commits.
+    pub is_held: bool,
 }
 
 /// Cursors share their names with portals, so these are for the connection to run.

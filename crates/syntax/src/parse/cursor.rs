@@ -11,7 +11,7 @@ use crate::ast::{CursorStatement, Declare, Motion};
 
 /// The grammar's bits for the options that we lack, and what to do instead. Every cursor is
 /// insensitive and does not scroll, so the other options ask for nothing.
-const MISSING_OPTIONS: [(i32, &str, &str); 3] = [
+const MISSING_OPTIONS: [(i32, &str, &str); 2] = [
     (
         0x01,
         "a BINARY cursor",
@@ -22,12 +22,8 @@ const MISSING_OPTIONS: [(i32, &str, &str); 3] = [
         "a SCROLL cursor",
         "Cursors move only forward. Leave out SCROLL.",
     ),
-    (
-        0x20,
-        "a cursor WITH HOLD",
-        "Keep the transaction open while the cursor is read.",
-    ),
 ];
+const HOLD: i32 = 0x20;
 
 pub fn declare(statement: pg::DeclareCursorStmt) -> Parsed<Declare> {
     let pg::DeclareCursorStmt {
@@ -42,6 +38,7 @@ pub fn declare(statement: pg::DeclareCursorStmt) -> Parsed<Declare> {
         NodeEnum::SelectStmt(select) => Ok(Declare {
             name: portalname,
             query: Box::new(select::query(*select)?),
+            is_held: options & HOLD != 0,
         }),
         other => Err(node::unsupported(&other)),
     }

@@ -16,8 +16,9 @@ def upgrade():
     op.create_table(
         "accounts",
         sa.Column("id", sa.BigInteger, sa.Identity(), primary_key=True),
-        sa.Column("owner_id", sa.ForeignKey("customers.id", ondelete="CASCADE"), nullable=False),
+        sa.Column("owner_id", sa.Integer, nullable=False),
         sa.Column("balance", sa.Integer, nullable=False),
+        sa.ForeignKeyConstraint(["owner_id"], ["customers.id"], ondelete="CASCADE"),
     )
     founders = [{"email": "ada@example.com", "name": "Ada"}, {"email": "bo@example.com", "name": None}]
     op.bulk_insert(customers, founders)

@@ -169,7 +169,6 @@ fn a_cursor_goes_only_forward_and_only_within_its_transaction() {
     for request in [
         "DECLARE d SCROLL CURSOR FOR SELECT 1",
         "DECLARE d BINARY CURSOR FOR SELECT 1",
-        "DECLARE d CURSOR WITH HOLD FOR SELECT 1",
         "FETCH PRIOR FROM c",
         "FETCH LAST FROM c",
         "FETCH FIRST FROM c",

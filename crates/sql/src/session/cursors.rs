@@ -93,7 +93,8 @@ impl Session {
     ) -> Result<Rc<Cursor>, Failure> {
         let statement = prepared.statement();
         let is_held = matches!(statement, Statement::Declare(declare) if declare.is_held);
-        if matches!(statement, Statement::Declare(_)) && !is_held && self.state.block == Block::Idle {
+        if matches!(statement, Statement::Declare(_)) && !is_held && self.state.block == Block::Idle
+        {
             let message = "DECLARE CURSOR can only be used in transaction blocks";
             return Err(SqlError::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, message).into());
         }
@@ -172,7 +173,11 @@ impl Session {
             Rows::Held(held) => held.fetch(wanted, sink).await,
             Rows::Streaming(reading) => {
                 let txn = (self.transaction.as_mut()).expect("a stream ends with its transaction");
-                (self.engine.executor().fetch(reading, wanted, (&self.caller, txn), sink)).await
+                (self
+                    .engine
+                    .executor()
+                    .fetch(reading, wanted, (&self.caller, txn), sink))
+                .await
             }
         }
     }

@@ -1,7 +1,7 @@
 //! What passes between a session and the engine for one statement.
 
 use std::cell::{Cell, RefCell};
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::sync::Arc;
 
 use base::Timestamp;
@@ -50,6 +50,8 @@ pub struct Caller {
     pub(crate) has_lasting_effect: Cell<bool>,
     pub(crate) sequences: RefCell<Sequences>,
     pub(crate) deferred: RefCell<Deferred>,
+    /// The cursors that it has declared, of which those that are open live.
+    pub(crate) declared: Vec<Weak<system::OpenCursor>>,
     pub(crate) draft: RefCell<Draft>,
     /// When the block was opened, by this coordinator's wall clock: what `now()` gives.
     pub(crate) block_time: time::Timestamp,

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 
 use schema::Oid;
+use value::time::Timestamp;
 use value::{Array, Float, Label, Type, Value};
 
 pub trait Cell {
@@ -37,6 +38,12 @@ cells! {
 }
 
 /// The information schema is older than booleans.
+impl Cell for Timestamp {
+    fn value(self, _: Type) -> Value {
+        Value::TimestampTz(self)
+    }
+}
+
 impl Cell for bool {
     fn value(self, ty: Type) -> Value {
         match ty {

@@ -30,6 +30,6 @@ pub use deparse::show_key;
 pub use mirror::{Mirror, Mirrors};
 pub use relation::{Positions, Relation, Source};
 pub use rows::Rows;
-pub use session::Setting;
+pub use session::{OpenCursor, Setting};
 
 type Row = Vec<value::Value>;

@@ -1,5 +1,7 @@
 //! What a system relation is, and how to find one.
 
+use std::rc::Rc;
+
 use std::fmt;
 
 use base::HashMap;
@@ -8,7 +10,7 @@ use schema::Oid;
 use value::Type;
 use value::sequence::Position;
 
-use crate::{Mirror, Row, Setting, cluster, information_schema, pg_catalog};
+use crate::{Mirror, OpenCursor, Row, Setting, cluster, information_schema, pg_catalog};
 
 /// A table or view whose rows are computed.
 #[derive(Clone, Copy)]
@@ -24,6 +26,7 @@ pub enum Source {
     Catalog(fn(&Mirror) -> Vec<Row>),
     Sequences(fn((&Mirror, &Positions)) -> Vec<Row>),
     Settings(fn(&[Setting]) -> Vec<Row>),
+    Cursors(fn(&[Rc<OpenCursor>]) -> Vec<Row>),
     Cluster(fn(&ClusterStatus) -> Vec<Row>),
 }
 

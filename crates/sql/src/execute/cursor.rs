@@ -103,7 +103,7 @@ impl Executor {
         Ok(sent)
     }
 
-    pub async fn hold(
+    pub async fn read_whole(
         &self,
         mut reading: Reading,
         caller: &Caller,

@@ -5,6 +5,7 @@ use std::cell::Cell;
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
 
+use system::OpenCursor;
 use value::{SqlError, SqlState, Value};
 
 use super::course::not_blind;
@@ -12,7 +13,7 @@ use super::{Block, Session};
 use crate::execute::{Held, Reading};
 use crate::interface::Nowhere;
 use crate::{Failure, Invocation, Origin, Prepared, ResultColumn, RowSink};
-use syntax::ast::{Motion, Statement};
+use syntax::ast::{Declare, Motion, Statement};
 
 /// Dropping it closes it.
 pub struct Cursor {
@@ -23,6 +24,8 @@ pub struct Cursor {
     /// The row that it is on, counted from 1, or would be if it had not run off the end.
     position: Cell<u64>,
     is_on_a_row: Cell<bool>,
+    /// Keeps it in `pg_cursors`.
+    _listing: Option<Rc<OpenCursor>>,
 }
 
 enum Rows {
@@ -92,9 +95,12 @@ impl Session {
         parameters: &Arc<[Value]>,
     ) -> Result<Rc<Cursor>, Failure> {
         let statement = prepared.statement();
-        let is_held = matches!(statement, Statement::Declare(declare) if declare.is_held);
-        if matches!(statement, Statement::Declare(_)) && !is_held && self.state.block == Block::Idle
-        {
+        let declare = match statement {
+            Statement::Declare(declare) => Some(declare),
+            _ => None,
+        };
+        let is_held = declare.is_some_and(|declare| declare.is_held);
+        if declare.is_some() && !is_held && self.state.block == Block::Idle {
             let message = "DECLARE CURSOR can only be used in transaction blocks";
             return Err(SqlError::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, message).into());
         }
@@ -111,7 +117,11 @@ impl Session {
         let (reading, columns) = self.engine.open(invocation, transaction).await?;
         let executor = self.engine.executor();
         let rows = match is_held {
-            true => Rows::Held(executor.hold(reading, &self.caller, transaction).await?),
+            true => Rows::Held(
+                executor
+                    .read_whole(reading, &self.caller, transaction)
+                    .await?,
+            ),
             false => Rows::Streaming(Box::new(reading)),
         };
         let cursor = Rc::new(Cursor {
@@ -120,10 +130,22 @@ impl Session {
             has_outlasted_transaction: Cell::default(),
             position: Cell::default(),
             is_on_a_row: Cell::default(),
+            _listing: declare.map(|declare| self.list(declare)),
         });
         self.cursors.0.retain(|other| other.strong_count() > 0);
         self.cursors.0.push(Rc::downgrade(&cursor));
         Ok(cursor)
+    }
+
+    fn list(&mut self, declare: &Declare) -> Rc<OpenCursor> {
+        let listing = Rc::new(OpenCursor {
+            name: declare.name.clone(),
+            is_held: declare.is_held,
+            declared: self.caller.statement_time,
+        });
+        (self.caller.declared).retain(|other| other.strong_count() > 0);
+        self.caller.declared.push(Rc::downgrade(&listing));
+        listing
     }
 
     /// Moves the cursor, sends `sink` the rows that it takes, and counts them.

@@ -101,6 +101,7 @@ impl Session {
             has_lasting_effect: Default::default(),
             sequences: Default::default(),
             deferred: Default::default(),
+            declared: Vec::new(),
             draft: Default::default(),
             block_time: engine.wall_time(),
             statement_time: engine.wall_time(),

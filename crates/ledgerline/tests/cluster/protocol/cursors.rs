@@ -56,6 +56,34 @@ fn a_cursor_needs_a_block_and_a_name_of_its_own_and_ends_with_its_transaction() 
 }
 
 #[test]
+fn a_held_cursor_outlasts_a_transaction_that_commits_and_no_other() {
+    let server = Server::shared();
+    let mut client = server.with_accounts("held");
+    let declare =
+        |name| format!("DECLARE {name} CURSOR WITH HOLD FOR SELECT id FROM held ORDER BY id");
+    client.run(&declare("alone"));
+    client.run(&format!("BEGIN; {}; MOVE kept; COMMIT", declare("kept")));
+    client.run(&format!("BEGIN; {}; ROLLBACK", declare("undone")));
+    client.run(&format!(
+        "BEGIN; SAVEPOINT s; {}; ROLLBACK TO s; COMMIT",
+        declare("unsaved")
+    ));
+    client.query(&format!("{}; SELECT 1 / 0", declare("failed")));
+    client.run("DROP TABLE held");
+
+    let listed = "SELECT name, is_holdable FROM pg_cursors ORDER BY name";
+    assert_eq!(
+        client.query(listed),
+        "[name is_holdable], (alone t), (kept t), SELECT 2, idle"
+    );
+    assert_eq!(client.query("FETCH kept"), "[id], (2), FETCH 1, idle");
+    client.run("BEGIN; SAVEPOINT s; MOVE 2 IN alone; ROLLBACK TO s; ROLLBACK");
+    assert_eq!(client.query("FETCH ALL alone"), "[id], (3), FETCH 1, idle");
+    client.run("DISCARD ALL");
+    assert_eq!(client.query("FETCH kept"), "ERROR 34000, idle");
+}
+
+#[test]
 fn a_cursor_shows_the_writes_before_it_and_none_after() {
     let server = Server::shared();
     let mut client = server.with_accounts("insensitive");

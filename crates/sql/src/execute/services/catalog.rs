@@ -1,6 +1,6 @@
 //! The services that look at the catalog or at the session's variables, and the system relations.
 
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use schema::{Oid, Sequence};
@@ -61,6 +61,10 @@ impl Context<'_> {
             Source::Catalog(compute) => return Ok(mirror.rows(relation, compute)),
             Source::Sequences(compute) => compute((&mirror, &self.positions().await?)),
             Source::Settings(compute) => compute(&self.caller.variables.settings()),
+            Source::Cursors(compute) => {
+                let open = self.caller.declared.iter().filter_map(Weak::upgrade);
+                compute(&open.collect::<Vec<_>>())
+            }
             Source::Cluster(compute) => compute(&self.executor.placement.status().await?),
         };
         Ok(Rc::new(rows.into()))

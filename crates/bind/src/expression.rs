@@ -139,11 +139,13 @@ impl Scope<'_> {
 
     fn case(&mut self, case: &Case) -> Bound<Typed> {
         let (mut conditions, mut results) = (Vec::new(), Vec::new());
+        let mut volatile: Option<Typed> = None;
         for (when, then) in &case.arms {
             conditions.push(match &case.subject {
                 None => self.condition("CASE/WHEN", when)?,
                 Some(subject) => {
-                    let subject = self.bind(subject)?;
+                    let subject = volatile.take().map_or_else(|| self.bind(subject), Ok)?;
+                    volatile = self.has_effects(&subject.expr).then(|| subject.clone());
                     let (subject, ty) = self.settle(subject)?;
                     let pair = vec![Typed::new(subject, ty), self.bind(when)?];
                     self.apply_operator("=", pair)?.expr
@@ -158,16 +160,45 @@ impl Scope<'_> {
         let modifier = results[0].ty.and_then(|ty| common_modifier(&results, ty));
         let (mut results, ty) = self.unify("CASE", results)?;
         let otherwise = results.remove(0);
+        let subject = volatile
+            .map(|_| take_subject(&mut conditions))
+            .transpose()?;
+        let operation = if subject.is_some() {
+            Operation::Switch
+        } else {
+            Operation::Case
+        };
         let arms = conditions
             .into_iter()
             .zip(results)
             .flat_map(<[Expr; 2]>::from);
-        let expr = Expr::Apply(Operation::Case, arms.chain([otherwise]).collect());
+        let expr = Expr::Apply(
+            operation,
+            subject.into_iter().chain(arms).chain([otherwise]).collect(),
+        );
         Ok(Typed {
             modifier,
             ..Typed::new(expr, ty)
         })
     }
+}
+
+/// Turns `subject = a`, `subject = b` into `a`, `b`, and gives the subject.
+fn take_subject(tests: &mut [Expr]) -> Bound<Expr> {
+    let mut subjects = Vec::new();
+    for test in tests.iter_mut() {
+        if let Expr::Apply(Operation::Compare(_), sides) = test {
+            subjects.push(sides.remove(0));
+            *test = sides.remove(0);
+        }
+    }
+    if subjects.len() < tests.len() || subjects.iter().any(|it| *it != subjects[0]) {
+        return Err(
+            SqlError::unsupported("CASE of a volatile value against several types")
+                .with_hint("Cast each WHEN to the type of the value."),
+        );
+    }
+    Ok(subjects.swap_remove(0))
 }
 
 fn literal(literal: &Literal) -> Bound<Typed> {

@@ -168,7 +168,10 @@ impl Planner {
         // What might never have been evaluated is hoisted only if it cannot fail.
         let is_safe =
             |it: &Expr| matches!(it, Expr::Apply(Operation::Service(_), all) if all.is_empty());
-        let is_lazy = matches!(operation, Operation::Case | Operation::Coalesce);
+        let is_lazy = matches!(
+            operation,
+            Operation::Case | Operation::Switch | Operation::Coalesce
+        );
         for (place, operand) in operands.iter_mut().enumerate() {
             let may = if is_lazy && place > 0 { is_safe } else { may };
             self.hoist_if(operand, bindings, may);

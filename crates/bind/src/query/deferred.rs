@@ -66,8 +66,9 @@ impl Scope<'_> {
 
     /// The column that stands for `call` in this level.
     pub(super) fn defer(&mut self, mut call: Deferred) -> Bound<Expr> {
+        let is_volatile = call.exprs_mut().iter().any(|it| self.has_effects(it));
         let calls = &mut self.level_mut().deferred;
-        let known = calls.iter_mut().position(|it| it.is_identical(&mut call));
+        let known = (calls.iter_mut()).position(|it| !is_volatile && it.is_identical(&mut call));
         let index = known.unwrap_or_else(|| {
             calls.push(call);
             calls.len() - 1

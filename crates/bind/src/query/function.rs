@@ -5,7 +5,7 @@ use value::{Expr, Operation, SqlError, Type};
 
 use super::sets::{holds_set, misplaced_set, returns_set};
 use crate::algebra::{ProjectSet, Relation, SetCall};
-use crate::scope::{Clause, Item, Scope, Typed, syntax_error};
+use crate::scope::{Clause, Item, Scope, Typed};
 use crate::{Bound, ResultColumn};
 
 impl Scope<'_> {
@@ -60,8 +60,8 @@ impl Scope<'_> {
         }
         match self.fields(&value).filter(|fields| fields.len() > 1) {
             Some(fields) => Ok((value.expr, fields.into_iter().map(|it| it.1).collect())),
-            None if value.ty == Some(Type::Record) => Err(syntax_error(
-                "a column definition list is required for functions returning \"record\"",
+            None if value.ty == Some(Type::Record) => Err(SqlError::unsupported(
+                "a function in FROM that gives records of unnamed fields",
             )),
             None => {
                 let name = own_column(&value.expr).unwrap_or(name);

@@ -1,7 +1,7 @@
 //! GROUP BY: turning expressions over rows into expressions over groups.
 
 use syntax::ast::{self, ColumnName, Expression, GroupItem};
-use value::{Expr, SqlError, SqlState};
+use value::{Expr, SqlError, SqlState, Type};
 
 use super::groups::{Groups, Sets, check_count, product};
 use super::order::{check_ordered, output_named};
@@ -12,6 +12,25 @@ use crate::Bound;
 use crate::algebra::Relation;
 use crate::expression::identical;
 use crate::scope::{Clause, Scope};
+
+/// The different keys that a GROUP BY names.
+#[derive(Default)]
+struct Keys {
+    exprs: Vec<Expr>,
+    types: Vec<Type>,
+    /// Whether two became one, because a cast that changes no value leaves no trace.
+    is_conflated: bool,
+}
+
+impl Keys {
+    fn add(&mut self, (key, ty): (Expr, Type)) -> Bound<usize> {
+        check_ordered(ty)?;
+        let position = place(&mut self.exprs, key);
+        self.types.resize(self.exprs.len(), ty);
+        self.is_conflated |= self.types[position] != ty;
+        check_width(self.exprs.len()).map(|()| position)
+    }
+}
 
 /// What computes a deferred call.
 enum Place {
@@ -35,14 +54,21 @@ impl Scope<'_> {
         outputs: &mut Outputs,
     ) -> Bound<Option<Groups>> {
         self.enter(Clause::Sets("GROUP BY"));
-        let Groups { mut keys, mut sets } = Groups::whole();
+        let (mut keys, mut sets) = (Keys::default(), Groups::whole().sets);
         for item in &select.group_by {
             let choices = self.sets_of(item, &mut keys, outputs)?;
             sets = product(&sets, &choices)?;
             if sets.len() > 1 {
-                self.inputs.count_expressions(sets.len() * keys.len())?;
+                self.inputs
+                    .count_expressions(sets.len() * keys.exprs.len())?;
             }
         }
+        if sets.len() > 1 && keys.is_conflated {
+            return Err(SqlError::unsupported(
+                "grouping sets of one value under two types",
+            ));
+        }
+        let keys = keys.exprs;
         if select.distinct_groupings {
             sets.sort();
             sets.dedup();
@@ -50,18 +76,12 @@ impl Scope<'_> {
         Ok((!select.group_by.is_empty()).then_some(Groups { keys, sets }))
     }
 
-    fn sets_of(
-        &mut self,
-        item: &GroupItem,
-        keys: &mut Vec<Expr>,
-        outputs: &mut Outputs,
-    ) -> Bound<Sets> {
+    fn sets_of(&mut self, item: &GroupItem, keys: &mut Keys, outputs: &mut Outputs) -> Bound<Sets> {
         let parts = match item {
             GroupItem::Keys(written) => {
                 let mut set = Vec::new();
                 for key in written {
-                    set.push(place(keys, self.group_key(key, outputs)?));
-                    check_width(keys.len())?;
+                    set.push(keys.add(self.group_key(key, outputs)?)?);
                 }
                 return Ok(vec![set]);
             }
@@ -88,7 +108,7 @@ impl Scope<'_> {
     }
 
     /// Unlike ORDER BY, GROUP BY prefers a column of FROM to an output of the same name.
-    fn group_key(&mut self, key: &Expression, outputs: &mut Outputs) -> Bound<Expr> {
+    fn group_key(&mut self, key: &Expression, outputs: &mut Outputs) -> Bound<(Expr, Type)> {
         let in_from = match key {
             Expression::Column(ColumnName { table: None, name }) => {
                 self.unqualified(self.levels.len() - 1, name)?.is_some()
@@ -98,13 +118,15 @@ impl Scope<'_> {
         if !in_from && let Some(position) = output_named("GROUP BY", key, outputs)? {
             self.settle_output(outputs, position)?;
             self.forbid_deferred(&outputs.exprs[position])?;
-            check_ordered(outputs.columns[position].ty)?;
-            return Ok(outputs.exprs[position].clone());
+            return Ok((
+                outputs.exprs[position].clone(),
+                outputs.columns[position].ty,
+            ));
         }
         let typed = self.bind(key)?;
         let (expr, ty) = self.settle(typed)?;
         self.forbid_deferred(&expr)?;
-        check_ordered(ty).map(|()| expr)
+        Ok((expr, ty))
     }
 
     fn forbid_deferred(&self, key: &Expr) -> Bound<()> {

@@ -26,7 +26,7 @@ pub fn is_volatile(expr: &Expr) -> bool {
 
 impl Scope<'_> {
     /// Whether computing `expr` twice may differ from computing it once.
-    pub(super) fn has_effects(&self, expr: &Expr) -> bool {
+    pub fn has_effects(&self, expr: &Expr) -> bool {
         is_volatile(expr)
             || contains(expr, &|part| {
                 matches!(part, Expr::Apply(Operation::Subquery(index), _)

@@ -33,7 +33,7 @@ impl Scope<'_> {
             JoinCondition::Using { columns, .. } => self.using(join.kind, columns, &mut sides)?,
             JoinCondition::Natural => self.using(join.kind, &common_names(&sides), &mut sides)?,
         };
-        self.name_join(join, side, start, merged, sides)?;
+        self.name_join(join, start, merged, sides)?;
         left.join(join.kind, right, condition)
     }
 
@@ -57,7 +57,6 @@ impl Scope<'_> {
     fn name_join(
         &mut self,
         join: &ast::Join,
-        side: Side,
         start: usize,
         merged: Vec<ItemColumn>,
         [left, right]: Sides,
@@ -87,13 +86,6 @@ impl Scope<'_> {
         if let Some(alias) = &join.alias {
             self.forbid_named_lock(&alias.name, "a join")?;
             whole.rename(alias)?;
-            // Every row of the join has a row of some item in it.
-            let witnesses = self.level().items[start..]
-                .iter()
-                .filter_map(|it| it.witness.clone());
-            let witnesses: Vec<_> = witnesses.collect();
-            whole.witness =
-                (side == Side::Nullable).then(|| Expr::Apply(Operation::Coalesce, witnesses));
             self.level_mut().items.truncate(start);
         }
         self.level_mut().items.push(whole);

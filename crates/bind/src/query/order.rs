@@ -91,6 +91,13 @@ impl Scope<'_> {
                 Some(on)
             }
         };
+        if limit.with_ties && limit.count == Some(Expression::Literal(Literal::Null)) {
+            let message = "row count cannot be null in FETCH FIRST ... WITH TIES clause";
+            return Err(SqlError::new(
+                SqlState::INVALID_ROW_COUNT_IN_LIMIT_CLAUSE,
+                message,
+            ));
+        }
         Ok(Finish {
             order,
             distinct,

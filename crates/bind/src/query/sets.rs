@@ -58,7 +58,10 @@ impl Scope<'_> {
 /// Extends `input` with the values of the sets in `exprs`, and makes those read them.
 pub fn expand_sets(mut input: Relation, exprs: &mut [Expr]) -> Bound<Relation> {
     let in_choice = |part: &Expr| {
-        matches!(part, Expr::Apply(Operation::Case | Operation::Coalesce, _)) && holds_set(part)
+        matches!(
+            part,
+            Expr::Apply(Operation::Case | Operation::Switch | Operation::Coalesce, _)
+        ) && holds_set(part)
     };
     if exprs.iter().any(|expr| contains(expr, &in_choice)) {
         return Err(misplaced_set("CASE or COALESCE"));

@@ -125,7 +125,8 @@ impl Printer<'_> {
             (Any(test), [value, array]) => self.quantified(value, test, "ANY", array),
             (All(test), [value, array]) => self.quantified(value, test, "ALL", array),
             (Arithmetic(arithmetic, ty), _) => self.arithmetic(arithmetic.symbol(), ty, operands),
-            (Case, _) => self.case(operands, ty),
+            (Case, _) => self.case(None, operands, ty),
+            (Switch, [subject, arms @ ..]) => self.case(Some(subject), arms, ty),
             (Coalesce, _) => call("COALESCE", ty),
             (NullIf, _) => call("NULLIF", ty),
             (Greatest, _) => call("GREATEST", ty),
@@ -257,15 +258,18 @@ impl Printer<'_> {
         self.infix(symbol, Shape::of_operator(symbol), operands, wanted)
     }
 
-    fn case(&self, operands: &[Expr], ty: Option<Type>) -> Printed {
+    fn case(&self, subject: Option<&Expr>, operands: &[Expr], ty: Option<Type>) -> Printed {
         let mut text = "\nCASE".to_owned();
+        let tested = subject
+            .and_then(|it| self.type_of(it))
+            .unwrap_or(Type::Boolean);
+        if let Some(subject) = subject {
+            text += &format!(" {}", self.whole(subject, tested));
+        }
         for arm in operands.chunks(2) {
             let result = self.argument(&arm[arm.len() - 1], ty);
             text += &match arm {
-                [when, _] => format!(
-                    "\n    WHEN {} THEN {result}",
-                    self.whole(when, Type::Boolean)
-                ),
+                [when, _] => format!("\n    WHEN {} THEN {result}", self.whole(when, tested)),
                 _ => format!("\n    ELSE {result}"),
             };
         }

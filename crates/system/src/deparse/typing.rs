@@ -21,6 +21,10 @@ impl Printer<'_> {
                 let results = operands.iter().skip(1).step_by(2);
                 self.common_type(results.chain(operands.last()))
             }
+            Switch => {
+                let results = operands.iter().skip(2).step_by(2);
+                self.common_type(results.chain(operands.last()))
+            }
             Coalesce | Greatest | Least | NullIf => self.common_type(operands),
             Slice => self.type_of(operands.first()?),
             Subscript => self.type_of(operands.first()?)?.element(),

@@ -60,6 +60,7 @@ impl<R: Columns + ?Sized> Scope<'_, R> {
             (Operation::And, _) => settle(false, truths()),
             (Operation::Or, _) => settle(true, truths()),
             (Operation::Case, _) => self.case(operands),
+            (Operation::Switch, [subject, arms @ ..]) => self.switch(subject, arms),
             (Operation::Coalesce, _) => self.present(operands).next().unwrap_or(Ok(Value::Null)),
             (Operation::Greatest, _) => self.extreme(Ordering::Greater, operands),
             (Operation::Least, _) => self.extreme(Ordering::Less, operands),
@@ -120,6 +121,19 @@ impl<R: Columns + ?Sized> Scope<'_, R> {
         };
         for [when, then] in arms {
             if self.truth(when)? == Some(true) {
+                return self.value(then);
+            }
+        }
+        self.value(otherwise)
+    }
+
+    fn switch(&self, subject: &Expr, operands: &[Expr]) -> Result<Value, SqlError> {
+        let (arms, [otherwise]) = operands.as_chunks() else {
+            return Err(SqlError::ill_typed());
+        };
+        let subject = self.value(subject)?;
+        for [equal, then] in arms {
+            if Comparison::Equal.test(&subject, &self.value(equal)?)? == Some(true) {
                 return self.value(then);
             }
         }

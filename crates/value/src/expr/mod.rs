@@ -38,6 +38,8 @@ pub enum Operation {
     IsDistinctFrom,
     /// `[when, then, when, then, .., else]`
     Case,
+    /// `[subject, equal, then, equal, then, .., else]`, for a subject that must be computed once.
+    Switch,
     Coalesce,
     NullIf,
     Greatest,

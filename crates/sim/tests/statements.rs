@@ -93,8 +93,8 @@ fn statements_share_a_coordinators_memory_and_leave_room_for_small_ones() {
     let mut settings = Settings::default();
     settings.sql.max_all_held_bytes = 1_500_000;
     tell(settings, async |db, _| {
-        let declare =
-            |name| format!("DECLARE {name} CURSOR FOR SELECT repeat('x', 10000) FROM t ORDER BY n");
+        let sorted = "SELECT repeat('x', 10000) || id FROM t ORDER BY 1";
+        let declare = |name| format!("DECLARE {name} CURSOR FOR {sorted}; MOVE 1 IN {name}");
         fill(db).await;
         run(
             db,

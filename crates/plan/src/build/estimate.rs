@@ -6,6 +6,7 @@
 use value::{Comparison, Expr, Operation, Test, Value};
 
 use super::Need;
+use super::scan::Store;
 use crate::Access;
 use crate::access::{Bound, Candidates, Way};
 use crate::expr::comparison;
@@ -15,6 +16,12 @@ pub const SYSTEM_ROWS: f64 = 1000.0;
 /// Only a key can promise fewer. A plan made for one row may be ruinous for a hundred.
 const FEW_ROWS: f64 = 10.0;
 const PAGE_ROWS: f64 = 20.0;
+/// How many of a table's rows have some one value in a column.
+const EQUAL_SHARE: f64 = 0.001;
+/// How many values a key's column has, among the rows that agree in those before it.
+const VALUES_IN_A_COLUMN: f64 = 30.0;
+/// How many rows a span has, at least, if it must be searched for a value.
+const SEARCHED_ROWS: f64 = 1000.0;
 
 const SHARDS: f64 = 8.0;
 const SPAN_COST: f64 = 20.0;
@@ -77,6 +84,11 @@ impl Estimate {
         }
     }
 
+    /// Whether it costs less than a read with fewer conditions, as only a key can make it.
+    pub fn has_key_unlike(self, wider: Self) -> bool {
+        self.cost < 0.9 * wider.cost
+    }
+
     /// Of these rows followed by those.
     pub fn then(self, next: Self) -> Self {
         Self {
@@ -94,42 +106,53 @@ impl Estimate {
         }
     }
 
-    /// Of reading among so many `entries`. The rows are counted before any bounds are applied.
-    pub fn reading(access: &Access, entries: f64) -> Self {
+    /// Of reading a store, and applying `filter` to what the access reaches.
+    pub(super) fn reading(access: &Access, store: &Store, filter: &[Expr]) -> Self {
         let each = access.ways.iter().map(|way| {
             let count = |it: &Candidates| it.count().map_or(FEW_ROWS, |count| count as f64);
             let prefixes: f64 = way.fixed.iter().map(count).product();
-            let (rows, startup, scanned) = match access.is_whole(way) {
+            let (rows, startup, passed) = match access.is_whole(way) {
                 true => (1.0, KEY_COST, 0.0),
-                false => span(way, entries),
+                false => span(way, store, filter),
             };
             Self {
-                rows: (prefixes * rows).min(entries),
+                rows: (prefixes * rows).min(store.entries),
                 startup: prefixes * startup,
-                cost: prefixes * startup + (prefixes * scanned).min(entries),
+                cost: prefixes * startup + (prefixes * passed).min(store.entries),
             }
         });
-        each.reduce(Self::then).unwrap_or(Self::FEW)
+        each.reduce(Self::then)
+            .unwrap_or(Self::FEW)
+            .filtered(filter)
     }
 }
 
 /// The rows with one of the way's prefixes, the cost of asking for them, and how many are passed.
-fn span(way: &Way, entries: f64) -> (f64, f64, f64) {
+fn span(way: &Way, store: &Store, filter: &[Expr]) -> (f64, f64, f64) {
     let fixed = |(place, candidates): (usize, &Candidates)| match candidates {
         Candidates::Null => 0.1,
         Candidates::List(values) if values.iter().all(is_boolean) => 0.2,
-        _ if place == 0 => 0.001,
+        _ if place == 0 => EQUAL_SHARE,
         _ => 0.3,
     };
-    let rows = (way.fixed.iter().enumerate().map(fixed)).product::<f64>() * entries;
+    let share: f64 = way.fixed.iter().enumerate().map(fixed).product();
+    // A key has each of its columns for a reason, and so has a query each of its equalities.
+    let open_columns = store.declared.saturating_sub(way.fixed.len()) as i32;
+    let is_searched = filter.iter().any(|it| share_passing(it) <= EQUAL_SHARE);
+    let least = (FEW_ROWS * VALUES_IN_A_COLUMN.powi(open_columns - 1)).max(if is_searched {
+        SEARCHED_ROWS
+    } else {
+        0.0
+    });
+    let rows = (share * store.entries).max(least.min(store.entries / FEW_ROWS));
     let bounded = |bound: &Bound| match bound {
         Bound::Compare(..) => 0.1,
         Bound::Like(_) => 0.01,
         Bound::NotNull => 0.9,
     };
     let shards = if way.fixed.is_empty() { SHARDS } else { 1.0 };
-    let scanned = rows * way.bounds.iter().map(bounded).product::<f64>();
-    (rows.max(FEW_ROWS), shards * SPAN_COST, scanned)
+    let passed = rows * way.bounds.iter().map(bounded).product::<f64>();
+    (rows.max(FEW_ROWS), shards * SPAN_COST, passed)
 }
 
 fn is_boolean(expr: &Expr) -> bool {
@@ -140,7 +163,7 @@ fn share_passing(condition: &Expr) -> f64 {
     match (condition, comparison(condition)) {
         _ if !condition.reads_columns() => 1.0,
         (_, Some((_, Comparison::Equal, value))) if is_boolean(value) => 0.2,
-        (_, Some((_, Comparison::Equal, _))) => 0.001,
+        (_, Some((_, Comparison::Equal, _))) => EQUAL_SHARE,
         (_, Some((_, Comparison::NotEqual, _))) | (Expr::Apply(Operation::Not, _), _) => 0.9,
         (Expr::Apply(Operation::In | Operation::Any(Test::Compare(Comparison::Equal)), _), _) => {
             0.01

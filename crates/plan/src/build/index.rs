@@ -73,6 +73,7 @@ impl Planner {
                 key.len()
             },
             key,
+            declared: index.keys.len(),
             entries: TABLE_ROWS * index.predicate.as_ref().map_or(1.0, |_| PARTIAL_SHARE),
         }
     }

@@ -10,9 +10,6 @@ use crate::expr::{comparison, place};
 use crate::tree::Scan;
 use crate::{Planner, Probe};
 
-/// A scan that costs more than this share of one without its outer values has found no key for them.
-const UNKEYED_SHARE: f64 = 0.9;
-
 impl Planner {
     pub(super) fn scan_or_probe(&mut self, scan: &Scan, demand: Demand) -> Built {
         let direct = self.scan(scan, demand.clone());
@@ -37,8 +34,7 @@ impl Planner {
                 ..Demand::of_columns(columns.clone())
             },
         );
-        if direct.estimate.cost < UNKEYED_SHARE * whole.estimate.cost || whole.estimate.rows <= 1.0
-        {
+        if direct.estimate.has_key_unlike(whole.estimate) || whole.estimate.rows <= 1.0 {
             return direct;
         }
         let direct = self.scan(

@@ -34,6 +34,8 @@ pub(super) struct Store {
     pub key: Vec<KeyColumn>,
     /// How many of those make a key, if none of them is null.
     pub naming: usize,
+    /// How many of those it was declared with.
+    pub declared: usize,
     pub entries: f64,
 }
 
@@ -73,6 +75,7 @@ impl Planner {
             layout: (first..first + table.columns.len()).collect(),
             key: KeyColumn::of_table(table, first).collect(),
             naming: table.key.len(),
+            declared: table.key.len(),
             entries: TABLE_ROWS,
         };
         let (mut paths, mut conditional) = (
@@ -195,7 +198,7 @@ impl Planner {
             .filter(|_| direction.is_some() || limit.is_some()))
         .map(|it| it.at(place_among(place(&it.by, &store.layout), &mut columns)))
         .collect();
-        let mut estimate = Estimate::reading(&access, store.entries).filtered(&conditions);
+        let mut estimate = Estimate::reading(&access, store, &conditions);
         if overall.is_none() && !demand.order.is_empty() && limit.is_some() {
             estimate.rows = estimate.limited(&demand.need).rows;
         }

@@ -3,7 +3,7 @@
 //! Which is better depends on sizes that nobody knows. So where a key allows lookups, the join starts
 //! with those, and may turn to hashing as it runs.
 
-use value::Expr;
+use value::{Expr, Output};
 
 use super::estimate::HOLD_COST;
 use super::graph::Conditions;
@@ -12,11 +12,6 @@ use super::{Built, Estimate, Need};
 use crate::expr::{equal_sides, rewrite};
 use crate::tree::Member;
 use crate::{Binding, JoinKind, Operator, Planner};
-
-/// A member is not hashed from the start if it may have more rows than this, and a key leads to them.
-const MAX_TRUSTED_ROWS: f64 = 1000.0;
-/// A lookup that costs less than this share of reading the whole member has found a key.
-const KEYED_SHARE: f64 = 0.1;
 
 pub(super) struct Step {
     pub kind: JoinKind,
@@ -73,14 +68,11 @@ impl Search<'_> {
             .map_or(1.0, |it| it.rows);
         let may_turn = kind.gives_pairs() && !is_sorted;
         let ways = match (lookup, whole) {
-            (Some(lookup), Some(whole)) if lookup.is_safer_than(&whole, kind) => {
+            (Some(lookup), Some(whole)) if lookup.may_turn_to(&whole) => {
                 let mut estimate = so_far.looking_up(lookup.cost(kind));
-                let whole = Some(whole).filter(Whole::can_be_read_by_pages);
-                if let Some(whole) = &whole {
-                    let hashed = whole.estimate(so_far, partners);
-                    estimate.cost = estimate.cost.min(estimate.startup + hashed.cost);
-                }
-                vec![(estimate, Method::Lookup(lookup, whole))]
+                let hashed = whole.estimate(so_far, partners);
+                estimate.cost = estimate.cost.min(estimate.startup + hashed.cost);
+                vec![(estimate, Method::Lookup(lookup, Some(whole)))]
             }
             (lookup, whole) => {
                 let looked_up =
@@ -148,22 +140,21 @@ impl Lookup {
         1.0 + found.cost + found.rows
     }
 
-    fn is_safer_than(&self, whole: &Whole, kind: JoinKind) -> bool {
-        let all = whole.rows.estimate;
-        all.rows > MAX_TRUSTED_ROWS
-            && (self.cost(kind).max(self.rows.estimate.cost)) < KEYED_SHARE * all.cost
+    /// Whether it has a key that the whole lacks, and the whole can be read a page at a time.
+    fn may_turn_to(&self, whole: &Whole) -> bool {
+        let read = match &whole.rows.node.operator {
+            Operator::Fetch(fetch) => &fetch.input.operator,
+            other => other,
+        };
+        matches!(read, Operator::Read(it) if matches!(it.selection.output, Output::Rows { .. }))
+            && whole.has_key()
+            && self.rows.estimate.has_key_unlike(whole.rows.estimate)
     }
 }
 
 impl Whole {
     fn has_key(&self) -> bool {
         self.conditions.iter().any(|it| equal_sides(it).is_some())
-    }
-
-    fn can_be_read_by_pages(&self) -> bool {
-        self.has_key()
-            && matches!(&self.rows.node.operator, Operator::Read(read)
-                if matches!(read.selection.output, value::Output::Rows { .. }))
     }
 
     fn estimate(&self, so_far: Estimate, partners: f64) -> Estimate {

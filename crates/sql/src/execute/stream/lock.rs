@@ -11,7 +11,7 @@ use bytes::Bytes;
 use plan::{Lock, LockTarget};
 use schema::Table;
 use txn::{Change, IfHeld, Isolation, Written};
-use value::{Value, key};
+use value::{SqlError, Value, key};
 
 use super::{Pulled, Source, Stream};
 use crate::Failure;
@@ -73,8 +73,7 @@ impl Locking {
 #[async_trait(?Send)]
 impl Source for Locking {
     async fn pull(&mut self, cx: &Context<'_>, wanted: usize) -> Pulled {
-        cx.caller
-            .refuse_if_read_only("SELECT FOR UPDATE or FOR SHARE")?;
+        refuse_if_read_only(cx)?;
         let Some(mut rows) = self.input.take(cx, wanted).await? else {
             return Ok(None);
         };
@@ -97,8 +96,13 @@ pub async fn lock_rows(
     keys: &[Key],
     lock: txn::Lock,
 ) -> Result<Vec<Option<Bytes>>, Failure> {
+    refuse_if_read_only(cx)?;
     let written = lock_keys(cx, table, keys, lock).await?;
     Ok(written.iter().map(|it| it.row().cloned()).collect())
+}
+
+fn refuse_if_read_only(cx: &Context<'_>) -> Result<(), SqlError> {
+    (cx.caller).refuse_if_read_only("SELECT FOR UPDATE or FOR SHARE")
 }
 
 async fn lock_keys(

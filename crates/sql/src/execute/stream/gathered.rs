@@ -23,8 +23,8 @@ pub struct Finished {
 }
 
 impl Finished {
-    pub fn next(&mut self, cx: &Context<'_>) -> Option<Vec<Row>> {
-        (self.rows.len() > 0).then(|| self.rows.by_ref().take(cx.batch_rows()).collect())
+    pub fn next(&mut self, wanted: usize) -> Option<Vec<Row>> {
+        (self.rows.len() > 0).then(|| self.rows.by_ref().take(wanted).collect())
     }
 }
 
@@ -71,7 +71,7 @@ impl Sorting {
 
 #[async_trait(?Send)]
 impl Source for Sorting {
-    async fn pull(&mut self, cx: &Context<'_>, _: usize) -> Pulled {
+    async fn pull(&mut self, cx: &Context<'_>, wanted: usize) -> Pulled {
         if self.sorted.is_none() {
             let (selection, parameters) = (&self.sort.selection, &self.parameters);
             let mut input = Stream::open(&self.sort.input, parameters);
@@ -82,7 +82,7 @@ impl Source for Sorting {
             }
             self.sorted = Some(finish(cx, merger, share, selection, parameters).await?);
         }
-        Ok(self.sorted.as_mut().and_then(|rows| rows.next(cx)))
+        Ok(self.sorted.as_mut().and_then(|rows| rows.next(wanted)))
     }
 }
 
@@ -104,7 +104,7 @@ impl Grouping {
 
 #[async_trait(?Send)]
 impl Source for Grouping {
-    async fn pull(&mut self, cx: &Context<'_>, _: usize) -> Pulled {
+    async fn pull(&mut self, cx: &Context<'_>, wanted: usize) -> Pulled {
         if self.groups.is_none() {
             let (selection, parameters) = (&self.aggregate.selection, &self.parameters);
             let mut input = Stream::open(&self.aggregate.input, parameters);
@@ -117,6 +117,6 @@ impl Source for Grouping {
             }
             self.groups = Some(finish(cx, merger, share, selection, parameters).await?);
         }
-        Ok(self.groups.as_mut().and_then(|rows| rows.next(cx)))
+        Ok(self.groups.as_mut().and_then(|rows| rows.next(wanted)))
     }
 }

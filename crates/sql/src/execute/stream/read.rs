@@ -48,7 +48,7 @@ impl Source for Reading {
             }
         }
         if let Feed::Grouped(groups) = &mut self.feed {
-            return Ok(groups.next(cx));
+            return Ok(groups.next(wanted));
         }
         let Some(page) = self.page(cx, wanted).await? else {
             return Ok(None);

@@ -162,14 +162,13 @@ impl Scope<'_> {
         let mut tests = Vec::new();
         fixed.insert(0, needle.clone());
         match signature::common_type("IN", &types_of(&fixed)) {
-            Ok(common) if fixed.len() > 2 => {
-                let compared = signature::operator("=", &[Some(common); 2])?.parameters[0];
-                let operands = self
-                    .unify("IN", fixed)?
-                    .0
-                    .into_iter()
-                    .map(|it| it.cast(common, compared));
-                tests.push(Expr::Apply(Operation::In, operands.collect()));
+            Ok(common) if fixed.len() > 2 && common.element().is_none() => {
+                let compared = signature::operator("=", &[needle.ty, Some(common)])?.parameters[0];
+                let mut operands = vec![self.convert(needle.clone(), compared)?];
+                for candidate in fixed.drain(1..) {
+                    operands.push(self.convert(candidate, common)?.cast(common, compared));
+                }
+                tests.push(Expr::Apply(Operation::In, operands));
             }
             _ => others.extend(fixed.drain(1..)),
         }

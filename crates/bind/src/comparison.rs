@@ -131,7 +131,7 @@ impl Scope<'_> {
             Expression::Row(values) => self.row_values(values)?,
             _ => {
                 let whole = self.bind(value)?;
-                match self.fields(&whole) {
+                match self.fields(&whole)? {
                     Some(fields) => fields.into_iter().map(|(value, _)| value).collect(),
                     None if whole.ty == Some(Type::Record) => {
                         return Err(SqlError::unsupported(

@@ -243,7 +243,7 @@ impl Scope<'_> {
     /// `(record).*`
     pub fn all_fields(&mut self, record: &Expression) -> Bound<Vec<(Typed, ResultColumn)>> {
         let record = self.bind(record)?;
-        self.fields(&record).ok_or_else(|| match record.ty {
+        self.fields(&record)?.ok_or_else(|| match record.ty {
             Some(Type::Record) => {
                 SqlError::unsupported("taking apart a record whose fields are not known")
             }

@@ -31,14 +31,20 @@ impl Scope<'_> {
     }
 
     /// Each field of `value`, if it is a record whose fields are known.
-    pub fn fields(&self, value: &Typed) -> Option<Vec<(Typed, ResultColumn)>> {
-        let modifier = value.modifier.filter(|_| value.ty == Some(Type::Record))?;
-        let columns = self.records.get(usize::try_from(modifier.number()).ok()?)?;
+    pub fn fields(&mut self, value: &Typed) -> Bound<Option<Vec<(Typed, ResultColumn)>>> {
+        let modifier = value.modifier.filter(|_| value.ty == Some(Type::Record));
+        let Some(columns) =
+            modifier.and_then(|it| self.records.get(usize::try_from(it.number()).ok()?))
+        else {
+            return Ok(None);
+        };
+        self.inputs
+            .count_expressions(columns.len() * value.expr.node_count())?;
         let field = |(index, column): (usize, &ResultColumn)| {
             let expr = Expr::Apply(Operation::Field(index), vec![value.expr.clone()]);
             (column.typed(expr), column.clone())
         };
-        Some(columns.iter().enumerate().map(field).collect())
+        Ok(Some(columns.iter().enumerate().map(field).collect()))
     }
 
     /// `(a, b) operator (c, d)`, or just `a operator c`.
@@ -69,7 +75,8 @@ impl Scope<'_> {
                 let strict = tests(&operator[..1], &pairs)?;
                 let deciding = strict.into_iter().chain(whole.pop()).collect();
                 let equal = tests("=", &pairs)?;
-                self.inputs.count_expressions(equal.len().pow(2))?;
+                let nodes: usize = equal.iter().map(Expr::node_count).sum();
+                self.inputs.count_expressions(equal.len() * nodes)?;
                 // This adds nothing to the meaning, but bounds a scan of a key.
                 let bound = self.compare(&format!("{}=", &operator[..1]), &pairs[0])?;
                 let conditions = vec![bound, first_difference(deciding, &equal)];
@@ -82,6 +89,8 @@ impl Scope<'_> {
     }
 
     fn compare(&mut self, operator: &str, pair: &[Typed; 2]) -> Bound<Expr> {
+        self.inputs
+            .count_expressions(pair.iter().map(|it| it.expr.node_count()).sum())?;
         let test = self.apply_operator(operator, pair.to_vec())?;
         if test.ty != Some(Type::Boolean) {
             let message = "row comparison operator must yield type boolean";

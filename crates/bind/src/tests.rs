@@ -86,10 +86,13 @@ fn columns_are_named_as_postgres_names_them() {
 
 #[test]
 fn a_short_statement_cannot_expand_without_bound() {
-    let text = format!(
-        "SELECT {}true{}",
-        "(".repeat(40),
-        " BETWEEN true AND true)".repeat(40)
-    );
-    assert_eq!(refusal(&text), SqlState::STATEMENT_TOO_COMPLEX);
+    let repeaters = [
+        ("(", " BETWEEN true AND true)"),
+        ("((", ", 1, 1) <= (true, 1, 1))"),
+        ("((ROW(", ", 1)::record) IS NULL)"),
+    ];
+    for (open, close) in repeaters {
+        let text = format!("SELECT {}true{}", open.repeat(40), close.repeat(40));
+        assert_eq!(refusal(&text), SqlState::STATEMENT_TOO_COMPLEX, "{close}");
+    }
 }

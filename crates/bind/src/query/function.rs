@@ -58,7 +58,7 @@ impl Scope<'_> {
         if inner.iter().any(holds_set) {
             return Err(misplaced_set("the arguments of functions in FROM"));
         }
-        match self.fields(&value).filter(|fields| fields.len() > 1) {
+        match self.fields(&value)?.filter(|fields| fields.len() > 1) {
             Some(fields) => Ok((value.expr, fields.into_iter().map(|it| it.1).collect())),
             None if value.ty == Some(Type::Record) => Err(SqlError::unsupported(
                 "a function in FROM that gives records of unnamed fields",

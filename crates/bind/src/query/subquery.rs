@@ -40,7 +40,7 @@ impl Scope<'_> {
         let mut row = self.record(query.values(0).into_iter().zip(query.columns).collect());
         let relation = query.relation.project(vec![row.expr]);
         row.expr = self.call_subquery(SubqueryKind::Scalar, relation, captures, Vec::new())?;
-        let fields = self.fields(&row).into_iter().flatten();
+        let fields = self.fields(&row)?.into_iter().flatten();
         Ok(fields.map(|(value, _)| value).collect())
     }
 

@@ -94,6 +94,11 @@ fn a_short_query_cannot_build_huge_text_or_match_for_ever() {
     let (text, pattern) = ("a".repeat(1 << 20), format!("%{}b", "a".repeat(1 << 19)));
     let slow = call("~~", vec![constant(text), constant(pattern)]);
     assert_eq!(state(slow), SqlState::PROGRAM_LIMIT_EXCEEDED);
+    let rescans = call(
+        "regexp_count",
+        vec![constant("a".repeat(1 << 20)), constant("a|a.*b")],
+    );
+    assert_eq!(state(rescans), SqlState::PROGRAM_LIMIT_EXCEEDED);
 }
 
 #[test]

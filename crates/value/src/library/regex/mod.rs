@@ -66,7 +66,7 @@ fn define_extractions(library: &mut Library) {
     library.function("regexp_match(text, text, text?) -> text[]", |a| {
         let (text, matcher) = (a.text(0)?, single(a, 2, "regexp_match")?);
         matcher
-            .find(text, 0)?
+            .find(text)?
             .map(|groups| captured(text, &groups))
             .transpose()
     });
@@ -194,7 +194,7 @@ fn captured(text: &str, groups: &Groups) -> Answer<Array> {
 }
 
 fn substring(text: &str, pattern: &str) -> Answer {
-    let groups = Matcher::get(pattern, Flags::default())?.find(text, 0)?;
+    let groups = Matcher::get(pattern, Flags::default())?.find(text)?;
     Ok(groups
         .map(|groups| pieces(text, &groups).swap_remove(0))
         .into())

@@ -19,7 +19,7 @@ TYPES = INTEGERS + ["numeric", "text", "boolean"]
 
 KNOWN_DIFFERENCES = "|".join(
     [
-        "double precision|json|delete from scalar",  # Types that we lack.
+        "double precision|json|delete from scalar",  # Types that these questions leave to tests/sql.
         r"^length\tunknown.*\t.*\t",  # The overload for bytea, likewise.
         r"^right\t.*:-2147483648\t",  # PostgreSQL overflows, and keeps what it should drop.
         r"^smallint\ttext:[ +]*32768x",  # Wrong in two ways, and we name the other.

@@ -123,8 +123,12 @@ static MOOT: &[Variable] = &[
 ];
 
 /// Parts of the names of the settings by which PostgreSQL's planner, memory and logs are tuned.
-const TUNING: [&str; 9] = [
+const TUNING: [&str; 13] = [
     "enable_",
+    "max_",
+    "_size",
+    "wal_",
+    "tcp_",
     "_cost",
     "_mem",
     "_buffers",

@@ -21,11 +21,14 @@ pub struct Spelling {
 
 #[derive(Debug, PartialEq)]
 pub enum Mention {
-    Relation(QualifiedName),
-    /// A relation that is given an alias.
-    Aliased(QualifiedName),
+    /// A relation in FROM, with its ONLY and its alias, but not the aliases of its columns.
+    Relation(QualifiedName, Option<String>),
+    /// `TABLE name`
+    Table(QualifiedName),
+    /// The `schema.relation` before a column's name.
+    Qualifier(QualifiedName),
     Type(QualifiedName),
-    /// A quoted literal that is cast to `regclass`.
+    /// A quoted literal that is read as a `regclass`.
     Literal(String),
 }
 
@@ -83,6 +86,8 @@ impl Reader {
             match field.as_str() {
                 "with_clause" | "locking_clause" => continue,
                 "RangeVar" => self.note_relation(part),
+                "ColumnRef" => self.note_column(part),
+                "FuncCall" => self.note_call(part),
                 "TypeCast" => self.note_cast(part),
                 "sval" => self.spelling.words.extend(part.as_str().map(str::to_owned)),
                 "AStar" => self.spelling.is_sweeping = true,
@@ -113,46 +118,89 @@ impl Reader {
         else {
             return;
         };
-        let parts = 1 + usize::from(schema.is_some());
-        let name = QualifiedName { schema, name };
-        match relation["alias"] {
-            Json::Null => self.note(relation, parts, Mention::Relation(name)),
-            _ => self.note(relation, parts, Mention::Aliased(name)),
+        let Some(Range { start, mut end }) = self.name_at(relation, 1 + schema.iter().count())
+        else {
+            return;
+        };
+        let (name, alias) = (
+            QualifiedName { schema, name },
+            text(&relation["alias"]["aliasname"]),
+        );
+        let kind = |place: usize| self.tokens.get(place).map(ScanToken::token);
+        let before = |place: usize| kind(place.wrapping_sub(1));
+        let start = start - usize::from(before(start) == Some(Token::Only));
+        if before(start) == Some(Token::Table) {
+            return self.note(Some(start - 1..end), Mention::Table(name));
+        }
+        if alias.is_some() {
+            end += 1 + usize::from(kind(end) == Some(Token::As));
+        }
+        self.note(Some(start..end), Mention::Relation(name, alias));
+    }
+
+    fn note_column(&mut self, column: &Json) {
+        if !column["fields"][2].is_null()
+            && let [schema, name, ..] = &words(&column["fields"])[..]
+        {
+            let (schema, name) = (Some(schema.clone()), name.clone());
+            self.note(
+                self.name_at(column, 2),
+                Mention::Qualifier(QualifiedName { schema, name }),
+            );
+        }
+    }
+
+    fn note_call(&mut self, call: &Json) {
+        let name = words(&call["funcname"]).pop();
+        if matches!(name.as_deref(), Some("nextval" | "currval" | "setval")) {
+            self.note_literal(&call["args"][0]);
         }
     }
 
     fn note_cast(&mut self, cast: &Json) {
-        let names = cast["type_name"]["names"].as_array().into_iter().flatten();
-        let mut names: Vec<_> = names
-            .filter_map(|it| text(&it["node"]["String"]["sval"]))
-            .collect();
-        let (parts, constant) = (names.len(), &cast["arg"]["node"]["AConst"]);
-        match (names.pop(), text(&constant["val"]["Sval"]["sval"])) {
-            (Some(name), Some(literal)) if name == "regclass" => {
-                self.note(constant, 1, Mention::Literal(literal));
-            }
-            (Some(name), _) => {
-                let schema = names.pop();
-                self.note(
-                    &cast["type_name"],
-                    parts,
-                    Mention::Type(QualifiedName { schema, name }),
-                );
+        let mut names = words(&cast["type_name"]["names"]);
+        let tokens = self.name_at(&cast["type_name"], names.len());
+        match (names.pop(), names.pop()) {
+            (Some(name), _) if name == "regclass" => self.note_literal(&cast["arg"]),
+            (Some(name), schema) => {
+                self.note(tokens, Mention::Type(QualifiedName { schema, name }))
             }
             (None, _) => {}
         }
     }
 
-    /// `node` begins a name of so many parts, with dots between them.
-    fn note(&mut self, node: &Json, parts: usize, mention: Mention) {
-        let location = node["location"].as_i64().unwrap_or(-1);
-        if let Ok(first) = (self.tokens).binary_search_by_key(&location, |it| it.start.into())
-            && let Some(last) = self.tokens.get(first + 2 * (parts - 1))
-        {
-            let span = location as usize..last.end as usize;
+    fn note_literal(&mut self, argument: &Json) {
+        let constant = &argument["node"]["AConst"];
+        if let Some(literal) = text(&constant["val"]["Sval"]["sval"]) {
+            self.note(self.name_at(constant, 1), Mention::Literal(literal));
+        }
+    }
+
+    /// The tokens of a name that begins at `node`: so many parts, with dots between them.
+    fn name_at(&self, node: &Json, parts: usize) -> Option<Range<usize>> {
+        let location = node["location"].as_i64()?;
+        let first = (self.tokens).binary_search_by_key(&location, |it| it.start.into());
+        first
+            .ok()
+            .map(|first| first..first + (2 * parts).saturating_sub(1))
+    }
+
+    fn note(&mut self, tokens: Option<Range<usize>>, mention: Mention) {
+        let tokens = tokens
+            .and_then(|it| self.tokens.get(it))
+            .unwrap_or_default();
+        if let Some((first, last)) = tokens.first().zip(tokens.last()) {
+            let span = first.start as usize..last.end as usize;
             self.spelling.mentions.push((span, mention));
         }
     }
+}
+
+fn words(list: &Json) -> Vec<String> {
+    let items = list.as_array().into_iter().flatten();
+    items
+        .filter_map(|it| text(&it["node"]["String"]["sval"]))
+        .collect()
 }
 
 fn text(field: &Json) -> Option<String> {
@@ -171,7 +219,7 @@ mod tests {
         let query = "WITH t AS (SELECT 's'::regclass FROM t) SELECT a::mood FROM t, shop . t u";
         let mentions = spelling(query).unwrap().mentions.into_iter();
         let spans: Vec<_> = mentions.map(|(span, _)| &query[span]).collect();
-        assert_eq!(spans, ["'s'", "t", "mood", "shop . t"]);
+        assert_eq!(spans, ["'s'", "t", "mood", "shop . t u"]);
     }
 
     #[test]

@@ -30,22 +30,15 @@ impl Mirror {
 
     /// `None` if it can stay as it is.
     fn respell(&self, view: &View, spelling: &Spelling, mention: &Mention) -> Option<String> {
-        let source = |name: &QualifiedName| {
-            let mut sources = view.sources.iter();
-            let source = sources.find(|it| it.schema == name.schema && it.name == name.name)?;
-            let class = self.class(source.relation)?;
-            Some((class, self.as_then(class, source, spelling)))
-        };
+        let from = |name, alias| self.source_as_then(view, spelling, name, alias);
         match mention {
-            Mention::Relation(name) => match source(name)? {
-                (class, None) if class.name() == name.name => Some(self.class_name(class)),
-                (class, then) => {
-                    let from = then.unwrap_or_else(|| self.class_name(class));
-                    Some(format!("{from} {}", quote(&name.name)))
-                }
-            },
-            Mention::Aliased(name) => {
-                source(name).map(|(class, then)| then.unwrap_or_else(|| self.class_name(class)))
+            Mention::Relation(name, alias) => from(name, alias.as_deref()),
+            Mention::Table(name) => Some(format!("SELECT * FROM {}", from(name, None)?)),
+            Mention::Qualifier(QualifiedName { schema, name }) => {
+                let mut sources = view.sources.iter();
+                let has_namesake = sources
+                    .any(|it| it.name == *name && it.schema.is_some() && it.schema != *schema);
+                (!has_namesake).then(|| quote(name).into())
             }
             Mention::Type(name) => {
                 let ty = self
@@ -76,38 +69,66 @@ impl Mirror {
         Self::new(namespace, &self.user)
     }
 
-    /// A subquery with the columns that `class` had, unless the query could not tell the difference.
-    fn as_then(
+    /// An item of FROM that gives the query what `name` gave it when the view was made.
+    fn source_as_then(
         &self,
-        class: Class<'_>,
-        source: &ViewSource,
+        view: &View,
         spelling: &Spelling,
+        name: &QualifiedName,
+        alias: Option<&str>,
     ) -> Option<String> {
-        let attributes = class.attributes();
-        let now: Vec<Option<&str>> = match class.table() {
-            Some(table) => (table.columns.iter())
-                .map(|it| it.is_visible().then_some(&*it.name))
-                .collect(),
-            None => attributes.iter().map(|it| Some(&*it.name)).collect(),
-        };
-        let then = source.columns.iter().map(Option::as_deref);
-        let pairs = now.into_iter().zip(then.chain(std::iter::repeat(None)));
-        let is_noticed =
-            |name: &str| spelling.is_sweeping || spelling.words.iter().any(|it| it == name);
-        let mut changes = pairs.clone().filter(|(now, then)| now != then);
-        changes.find(|(now, then)| now.iter().chain(then).any(|name| is_noticed(name)))?;
-        let columns = pairs.filter_map(|(now, then)| {
-            let (now, then) = (now.map_or("NULL".into(), quote), quote(then?));
-            Some(if now == then {
-                now
+        let mut sources = view.sources.iter();
+        let source = sources.find(|it| it.schema == name.schema && it.name == name.name)?;
+        let class = self.class(source.relation)?;
+        let (relation, called) = (self.class_name(class), quote(alias.unwrap_or(&name.name)));
+        let columns = columns_now_and_then(class, source);
+        let is_noticed = |name: &String| spelling.is_sweeping || spelling.words.contains(name);
+        let mut changes = columns.iter().filter(|(now, then)| now != then);
+        if !changes.any(|(now, then)| now.iter().chain(then).any(is_noticed)) {
+            let is_aliased = alias.is_some() || class.name() != name.name;
+            return Some(if is_aliased {
+                format!("{relation} {called}")
             } else {
-                format!("{now} AS {then}").into()
-            })
+                relation
+            });
+        }
+        if spelling.is_sweeping {
+            let columns = columns.iter().filter_map(|(now, then)| {
+                let now = now.as_deref().map_or("NULL".into(), quote);
+                Some(format!("{now} AS {}", quote(then.as_ref()?)))
+            });
+            return Some(format!(
+                "(SELECT {} FROM {relation}) {called}",
+                list(columns)
+            ));
+        }
+        // Aliases leave it a table, so that grouping by its key still settles its other columns.
+        let present = columns.iter().filter(|(now, _)| now.is_some()).zip(1..);
+        let aliases = present.map(|((_, then), number)| match then {
+            Some(name) => quote(name).into(),
+            None => format!("\"unread {number}\""),
         });
-        Some(format!(
-            "(SELECT {} FROM {})",
-            list(columns),
-            self.class_name(class)
-        ))
+        Some(format!("{relation} {called}({})", list(aliases)))
     }
+}
+
+/// The name of the column at each position, if there is one, and what the view knows it by.
+fn columns_now_and_then(
+    class: Class<'_>,
+    source: &ViewSource,
+) -> Vec<(Option<String>, Option<String>)> {
+    let now: Vec<_> = match class.table() {
+        Some(table) => (table.columns.iter())
+            .map(|it| it.is_visible().then(|| it.name.clone()))
+            .collect(),
+        None => (class.attributes().into_iter())
+            .map(|it| Some(it.name.into()))
+            .collect(),
+    };
+    let then = source
+        .columns
+        .iter()
+        .cloned()
+        .chain(std::iter::repeat(None));
+    now.into_iter().zip(then).collect()
 }

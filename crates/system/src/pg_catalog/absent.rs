@@ -59,6 +59,9 @@ pub const RELATIONS: &[Definition] = &[
         hasindexes bool, ispopulated bool, definition text
     },
     relation! {
+        pg_parameter_acl 6243: oid oid, parname text, paracl _text
+    },
+    relation! {
         pg_partitioned_table 3350: partrelid oid, partstrat char, partnatts int2, partdefid oid,
         partattrs int2vector, partclass oidvector, partcollation oidvector, partexprs text
     },

@@ -2,7 +2,7 @@
 
 use super::{Answer, Library};
 use crate::identifier::{FOR_COLUMNS, FOR_FUNCTIONS, RESERVED};
-use crate::{Inquiry, Service, Type, Value};
+use crate::{Inquiry, Modifier, Service, Type, Value};
 
 /// PostgreSQL's number for the one encoding that there is.
 const UTF8: i64 = 6;
@@ -16,6 +16,14 @@ pub(super) fn define(library: &mut Library) {
     privileges(library);
     session(library);
     constants(library);
+    library.function("_pg_char_max_length(oid, int4) -> int4", |a| {
+        let is_string = matches!(
+            Type::from_oid(a.integer(0)? as u32),
+            Some(Type::Varchar | Type::Bpchar)
+        );
+        let modifier = Modifier::from_number(a.integer(1)? as i32).filter(|_| is_string);
+        Ok(modifier.map(|it| it.length() as i64))
+    });
     library.function("pg_size_pretty(T) -> text for int8 numeric", |a| {
         let bytes = crate::expr::cast(&a[0], Type::BigInt, &a.style()?)?;
         Ok(bytes.as_integer().map(pretty_size))

@@ -56,6 +56,7 @@ CREATE VIEW holdings AS SELECT c.name,
 CREATE VIEW great_holdings AS SELECT holdings.name
    FROM holdings
   WHERE holdings.total > 100::numeric;
+CREATE VIEW by_key AS SELECT customers.name FROM customers GROUP BY customers.id;
 
 INSERT INTO customers (email, name, tags, born, profile) VALUES
     ('ada@example.com', 'Ada', '{founder,"two words",NULL}', '1915-12-10', '{"b": [1, 2.50], "a": null}'),

@@ -1,8 +1,10 @@
 //! Everything in one database, found by [`Oid`] or by name.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use imbl::{OrdMap, OrdSet};
+use value::{Expr, Operation, Type, Value};
 
 use crate::{
     Cluster, Constraint, Enum, ForeignKey, Gate, Index, Object, Oid, Schema, Sequence, Table, View,
@@ -175,6 +177,30 @@ impl Catalog {
             let keys = child.foreign_keys().filter(move |it| it.1.parent == parent);
             keys.map(move |(constraint, key)| (child, constraint, key))
         })
+    }
+
+    /// The enum of which `label` is a value, unless that is a `regclass` or its like.
+    pub fn enum_of_label(&self, label: &value::Label) -> Option<&Rc<Enum>> {
+        // No rank could be an OID, and no two enums share one.
+        u32::try_from(label.number).err()?;
+        self.enums()
+            .find(|it| it.label_ranked(label.number).is_some())
+    }
+
+    /// The enums and the relations that `expr` names.
+    pub fn mentions(&self, expr: &Expr) -> BTreeSet<Oid> {
+        let enum_in = |ty: Type| Some(self.enumeration(Oid(ty.scalar().oid()))?.oid);
+        let own = match expr {
+            Expr::Constant(Value::Array(array)) => enum_in(array.ty()),
+            Expr::Constant(Value::Label(label)) => match u32::try_from(label.number) {
+                Ok(oid) => self.object(Oid(oid)).map(|it| it.oid()),
+                Err(_) => self.enum_of_label(label).map(|it| it.oid),
+            },
+            Expr::Apply(Operation::Cast(ty) | Operation::Array(ty), _) => enum_in(*ty),
+            _ => None,
+        };
+        let within = expr.operands().iter().flat_map(|it| self.mentions(it));
+        within.chain(own).collect()
     }
 
     pub fn gate(&self, table: Oid) -> Option<Gate> {

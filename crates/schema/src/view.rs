@@ -47,4 +47,6 @@ pub struct ViewSource {
     pub columns: Vec<Option<String>>,
     /// The positions that the query reads, which can be neither dropped nor given another type.
     pub read: Vec<usize>,
+    /// Whether the query groups by its primary key, and on the strength of that reads other columns.
+    pub relies_on_key: bool,
 }

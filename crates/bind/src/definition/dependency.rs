@@ -1,7 +1,7 @@
 //! What each part of an object cannot do without. Nothing is stored: it is read off the definitions.
 
 use schema::{Catalog, Object, Oid, Rule, Source, Table, View};
-use value::{Expr, Operation, Type, Value};
+use value::{Expr, Type};
 
 use super::expression::columns_read;
 
@@ -150,6 +150,16 @@ impl List<'_> {
     fn add_view(&mut self, view: &View) {
         let whole = Part::whole(view.oid);
         for source in &view.sources {
+            let table = self
+                .catalog
+                .table(source.relation)
+                .filter(|_| source.relies_on_key);
+            let key = table.and_then(|it| it.primary_index.as_ref());
+            self.add(
+                whole,
+                key.map(|it| Piece::Index(it.oid).of(source.relation)),
+                Tie::Blocks,
+            );
             let read = source
                 .read
                 .iter()
@@ -169,8 +179,7 @@ impl List<'_> {
     fn add_expression(&mut self, of: Part, expr: &Expr, tie: Tie) {
         let read = columns_read(expr).into_iter();
         self.add(of, read.map(|it| Piece::Column(it).of(of.object)), tie);
-        let mut mentioned = Vec::new();
-        mentions(self.catalog, expr, &mut mentioned);
+        let mentioned = self.catalog.mentions(expr);
         self.add(of, mentioned.into_iter().map(Part::whole), Tie::Blocks);
     }
 }
@@ -180,20 +189,4 @@ pub fn enum_in(ty: Type) -> Option<Oid> {
         Type::Enum(oid) => Some(Oid(oid)),
         _ => None,
     }
-}
-
-/// Adds the enums and the relations that `expr` names.
-pub fn mentions(catalog: &Catalog, expr: &Expr, found: &mut Vec<Oid>) {
-    match expr {
-        Expr::Constant(Value::Array(array)) => found.extend(enum_in(array.ty())),
-        Expr::Constant(Value::Label(label)) => found.extend(match u32::try_from(label.number) {
-            Ok(oid) => catalog.object(Oid(oid)).map(|it| it.oid()),
-            Err(_) => (catalog.enums())
-                .find(|it| it.label_ranked(label.number).is_some())
-                .map(|it| it.oid),
-        }),
-        Expr::Apply(Operation::Cast(ty) | Operation::Array(ty), _) => found.extend(enum_in(*ty)),
-        _ => {}
-    }
-    (expr.operands().iter()).for_each(|operand| mentions(catalog, operand, found));
 }

@@ -193,7 +193,8 @@ impl Scope<'_> {
     }
 
     /// Where every group has one row of a table, its columns are as good as keys.
-    fn add_dependents(&self, groups: &mut Groups, readers: &[&mut Expr]) {
+    fn add_dependents(&mut self, groups: &mut Groups, readers: &[&mut Expr]) {
+        let mut relied_on = Vec::new();
         for placed in &self.level().tables {
             let column = |position: usize| Expr::Column(placed.first_column + position);
             let in_every_set = |&position: &usize| {
@@ -210,8 +211,12 @@ impl Scope<'_> {
                 {
                     let key = place(&mut groups.keys, column);
                     groups.sets.iter_mut().for_each(|set| set.push(key));
+                    relied_on.push(table.oid);
                 }
             }
+        }
+        for table in relied_on {
+            self.views.note_reliance_on_key(table);
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use schema::{Namespace, SearchPath, View, ViewSource};
+use schema::{Namespace, Oid, SearchPath, View, ViewSource};
 use syntax::ast::{self, QualifiedName, Statement};
 use value::{Expr, SqlError, SqlState};
 
@@ -90,7 +90,16 @@ impl Views {
                 relation,
                 columns,
                 read: Vec::new(),
+                relies_on_key: false,
             });
+        }
+    }
+
+    pub fn note_reliance_on_key(&mut self, table: Oid) {
+        if let Self::Defining(sources) = self {
+            for source in sources.iter_mut().filter(|it| it.relation == table) {
+                source.relies_on_key = true;
+            }
         }
     }
 

@@ -1,19 +1,16 @@
 //! Constants, each with as much of its type as is needed to read it back.
 
-use std::collections::BTreeSet;
-
-use schema::Oid;
-use value::{Expr, Label, Type, Value};
+use value::{Type, Value};
 
 use crate::Mirror;
-use crate::class::Class;
 
 impl Mirror {
     pub(super) fn constant(&self, value: &Value, ty: Option<Type>) -> String {
         let ty = match (value, ty) {
             (_, Some(ty)) => ty,
             (Value::Null, None) => return "NULL".to_owned(),
-            (Value::Label(label), None) => self.type_of_label(label),
+            (Value::Label(label), None) => (self.catalog().enum_of_label(label))
+                .map_or(Type::RegClass, |it| Type::Enum(it.oid.0)),
             (_, None) => Type::Text,
         };
         let name = self.type_name(ty, None);
@@ -32,30 +29,5 @@ impl Mirror {
             Type::Numeric if starts_with_digit && text.contains('.') => text,
             _ => format!("'{}'::{name}", text.replace('\'', "''")),
         }
-    }
-
-    /// The enums and the relations that the constants in `expression` refer to.
-    pub(crate) fn mentions(&self, expression: &Expr) -> BTreeSet<Oid> {
-        let Expr::Constant(Value::Label(label)) = expression else {
-            let operands = expression.operands().iter();
-            return operands.flat_map(|it| self.mentions(it)).collect();
-        };
-        match self.type_of_label(label) {
-            Type::Enum(oid) => [Oid(oid)].into(),
-            _ => (self
-                .class(Oid(label.number as u32))
-                .map(Class::oid)
-                .into_iter())
-            .collect(),
-        }
-    }
-
-    fn type_of_label(&self, label: &Label) -> Type {
-        let mut enums = self.catalog().enums();
-        let holder = enums.find(|it| {
-            let ranked = it.label_ranked(label.number);
-            ranked.is_some_and(|ranked| *ranked.name == *label.name)
-        });
-        holder.map_or(Type::RegClass, |it| Type::Enum(it.oid.0))
     }
 }

@@ -205,7 +205,8 @@ impl Printer<'_> {
     /// The type as which values are compared, unless they are integers, which need not agree.
     fn compared_as<'e>(&self, operands: impl IntoIterator<Item = &'e Expr>) -> Option<Type> {
         match self.common_type(operands)? {
-            Type::Varchar => Some(Type::Text),
+            Type::Varchar | Type::Name | Type::Char => Some(Type::Text),
+            Type::Oid => Some(Type::BigInt),
             ty => Some(ty).filter(|ty| !ty.is_integer()),
         }
     }
@@ -237,7 +238,7 @@ impl Printer<'_> {
             Test::Function(function) => function.name(),
         };
         let ty = match self.type_of(array).and_then(Type::element) {
-            Some(Type::Varchar) => Some(Type::Text),
+            Some(Type::Varchar | Type::Name | Type::Char) => Some(Type::Text),
             element => element.filter(|ty| !ty.is_integer()),
         };
         let value = self.within(self.print(value, ty), Shape::Quantified, Side::First);

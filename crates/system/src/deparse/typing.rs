@@ -87,6 +87,7 @@ pub(super) fn declared_as(operation: Operation, operands: &[Expr]) -> Option<Fun
 pub(super) fn written(function: Function, operands: &[Expr]) -> &[Expr] {
     let declaration = function.declaration();
     let added = [
+        function.needs_labels(),
         declaration.with_types,
         declaration.with_now,
         declaration.with_zone,

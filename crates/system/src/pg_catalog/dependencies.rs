@@ -1,7 +1,7 @@
 //! What is said of objects of any kind: what each depends on, and its comment.
 
 use schema::Relation::Index;
-use schema::{Constraint, Oid, Sequence, Source, Table, View};
+use schema::{Constraint, Oid, Rule, Sequence, Source, Table, View};
 use value::{Expr, Type};
 
 use super::classes::{defaults, rule_oid};
@@ -120,7 +120,7 @@ impl<'a> Dependencies<'a> {
         let address = (PG_CONSTRAINT, constraint.oid, 0);
         let columns = constrained_columns(table, constraint);
         self.add_columns(address, table, &columns, GOES_TOO);
-        if let schema::Rule::Check(condition) = &constraint.rule {
+        if let Rule::Check(condition) = &constraint.rule {
             self.add_mentions(address, condition);
         }
         if let Some(key) = constraint.foreign_key()
@@ -148,7 +148,14 @@ impl<'a> Dependencies<'a> {
         self.found.push((address, (PG_CLASS, view.oid, 0), IS_PART));
         for source in &view.sources {
             match self.mirror.catalog().table(source.relation) {
-                Some(table) => self.add_columns(address, table, &source.read, NEEDS_CASCADE),
+                Some(table) => {
+                    self.add_columns(address, table, &source.read, NEEDS_CASCADE);
+                    // A dump adds keys last, and so must put off a view that needs one.
+                    let mut constraints = table.constraints.iter().filter(|_| source.relies_on_key);
+                    let key = constraints.find(|it| matches!(it.rule, Rule::PrimaryKey(_)));
+                    (self.found)
+                        .extend(key.map(|it| (address, (PG_CONSTRAINT, it.oid, 0), NEEDS_CASCADE)));
+                }
                 None => self.add_object(address, source.relation),
             }
         }
@@ -166,15 +173,18 @@ impl<'a> Dependencies<'a> {
     }
 
     fn add_mentions(&mut self, dependent: Address, expression: &Expr) {
-        for oid in self.mirror.mentions(expression) {
+        for oid in self.mirror.catalog().mentions(expression) {
             self.add_object(dependent, oid);
         }
     }
 
-    /// On a class or a type.
+    /// On a class, a type or a schema.
     fn add_object(&mut self, dependent: Address, oid: Oid) {
-        let is_class = self.mirror.class(oid).is_some();
-        let catalog = if is_class { PG_CLASS } else { PG_TYPE };
+        let catalog = match (self.mirror.class(oid), self.mirror.type_of(oid)) {
+            (Some(_), _) => PG_CLASS,
+            (_, Some(_)) => PG_TYPE,
+            _ => PG_NAMESPACE,
+        };
         (self.found).push((dependent, (catalog, oid, 0), NEEDS_CASCADE));
     }
 }

@@ -44,10 +44,10 @@ impl Expr {
 
 /// Whether every value of `from` is, as it stands, the same value of `to`.
 fn is_unchanged(from: Type, to: Type) -> bool {
-    use Type::{Array, BigInt, Char, Integer, Json, Name, Oid, SmallInt, Text, Varchar};
+    use Type::{Array, BigInt, Char, Integer, Name, Oid, SmallInt, Text, Varchar};
     match (from, to) {
         (SmallInt, Integer | BigInt) | (Integer | Oid, BigInt) => true,
-        (Text | Varchar | Name | Char | Json, Text | Varchar) => true,
+        (Text | Varchar | Name | Char, Text | Varchar) => true,
         (Array(_), Array(_)) => is_unchanged(from.scalar(), to.scalar()),
         _ => from == to,
     }

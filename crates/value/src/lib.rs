@@ -23,6 +23,7 @@ mod float;
 mod groups;
 pub mod identifier;
 mod increment;
+mod inet;
 pub mod json;
 pub mod key;
 mod library;
@@ -54,6 +55,7 @@ pub use expr::{
 pub use float::Float;
 pub use groups::Groups;
 pub use increment::{Bounds, Increment, Reservation};
+pub use inet::Inet;
 pub use library::declaration::Pattern;
 pub use library::{Function, Rows};
 pub use merger::Merger;

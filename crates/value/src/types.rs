@@ -30,6 +30,7 @@ pub enum Type {
     RegRole,
     Bytea,
     Uuid,
+    Inet,
     Date,
     Time,
     Timestamp,
@@ -60,6 +61,7 @@ pub enum Category {
     Boolean = b'B',
     DateTime = b'D',
     Enum = b'E',
+    Network = b'I',
     Number = b'N',
     Pseudo = b'P',
     String = b'S',
@@ -120,6 +122,7 @@ entries! {
     RegRole      4096 4097 "regrole"      "regrole"                     4  Number;
     Bytea        17   1001 "bytea"        "bytea"                       -1 Other;
     Uuid         2950 2951 "uuid"         "uuid"                        16 Other;
+    Inet         869  1041 "inet"         "inet"                        -1 Network;
     Date         1082 1182 "date"         "date"                        4  DateTime;
     Time         1083 1183 "time"         "time without time zone"      8  DateTime;
     Timestamp    1114 1115 "timestamp"    "timestamp without time zone" 8  DateTime;
@@ -192,8 +195,11 @@ impl Type {
 
     /// Whether it is the type that others of its category are converted to when in doubt.
     pub fn is_preferred(self) -> bool {
-        use Type::{Boolean, Double, Interval, Oid, Text, TimestampTz};
-        matches!(self, Boolean | Double | Oid | Text | TimestampTz | Interval)
+        use Type::{Boolean, Double, Inet, Interval, Oid, Text, TimestampTz};
+        matches!(
+            self,
+            Boolean | Double | Inet | Oid | Text | TimestampTz | Interval
+        )
     }
 
     /// The type of an array of these. An array of arrays is just one with more dimensions.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::json::Jsonb;
 use crate::time::{Date, Interval, Time, Timestamp};
-use crate::{Array, Float, Numeric, Record, SqlError, key};
+use crate::{Array, Float, Inet, Numeric, Record, SqlError, key};
 
 /// A value of any [`Type`](crate::Type). Cloning never copies text.
 ///
@@ -28,6 +28,7 @@ pub enum Value {
     Padded(Padded),
     Bytes(Arc<[u8]>),
     Uuid([u8; 16]),
+    Inet(Inet),
     Date(Date),
     Time(Time),
     Timestamp(Timestamp),

@@ -61,6 +61,7 @@ fn type_of_constant(value: &Value) -> Option<Type> {
         Value::Padded(_) => Type::Bpchar,
         Value::Bytes(_) => Type::Bytea,
         Value::Uuid(_) => Type::Uuid,
+        Value::Inet(_) => Type::Inet,
         Value::Date(_) => Type::Date,
         Value::Time(_) => Type::Time,
         Value::Timestamp(_) => Type::Timestamp,

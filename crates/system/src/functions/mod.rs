@@ -3,6 +3,8 @@
 mod privileges;
 mod references;
 
+use std::slice;
+
 use schema::{Oid, Relation};
 use value::{Inquiry, Modifier, Pattern, SqlError, SqlState, Type, Value};
 
@@ -36,6 +38,13 @@ impl Mirror {
                 let name = self.format_type(oid?, given.integer(1));
                 name.unwrap_or_else(|| if oid == Some(Oid(0)) { "-" } else { "???" }.to_owned())
                     .into()
+            }
+            Inquiry::TypeList => {
+                let name =
+                    |it: &Value| self.describe(Inquiry::FormatType, Given(slice::from_ref(it)));
+                let types = given.0.first()?.as_array()?.elements().iter();
+                let names = types.filter_map(name).map(|name| name.to_string());
+                Vec::from_iter(names).join(", ").into()
             }
             Inquiry::TypeOf => {
                 let ty = given.0.last()?.as_array()?.elements().first()?;

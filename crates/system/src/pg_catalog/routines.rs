@@ -159,7 +159,7 @@ fn format_name(ty: Type, way: &str) -> String {
     match ty {
         Array(_) => format!("array_{way}"),
         Enum(_) => format!("enum_{way}"),
-        Numeric | Uuid | Date | Time | Timestamp | TimestampTz | Interval | Json | Jsonb
+        Numeric | Uuid | Inet | Date | Time | Timestamp | TimestampTz | Interval | Json | Jsonb
         | Record | Void => format!("{}_{way}", ty.catalog_name()),
         _ => format!("{}{way}", ty.catalog_name()),
     }

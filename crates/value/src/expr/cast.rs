@@ -76,6 +76,9 @@ pub(crate) fn cast(value: &Value, to: Type, style: &Style) -> Result<Value, SqlE
         (Value::Boolean(truth), Type::Text | Type::Varchar | Type::Bpchar) => {
             wire::parse(to, &truth.to_string())?
         }
+        (Value::Inet(inet), Type::Text | Type::Varchar | Type::Bpchar) => {
+            wire::parse(to, &inet.in_full())?
+        }
         (Value::Boolean(truth), Type::Integer) => i64::from(*truth).into(),
         (Value::Integer(integer), _) if to.category() != Category::String => {
             from_integer(*integer, to)?

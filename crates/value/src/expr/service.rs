@@ -116,6 +116,7 @@ pub enum Sharing {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Inquiry {
     FormatType,
+    TypeList,
     TypeOf,
     Expression,
     IndexDefinition,

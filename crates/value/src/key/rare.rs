@@ -6,7 +6,7 @@
 use super::{Buffer, END, push_text, take_until};
 use crate::json::Jsonb;
 use crate::time::{Date, Interval, Time, Timestamp};
-use crate::{Array, Dimension, Field, Float, Label, Record, Type, Value};
+use crate::{Array, Dimension, Field, Float, Inet, Label, Record, Type, Value};
 
 const REAL: u8 = 0x41;
 const DOUBLE: u8 = 0x42;
@@ -21,6 +21,7 @@ const JSONB: u8 = 0x4a;
 const LABEL: u8 = 0x4b;
 const ARRAY: u8 = 0x4c;
 const RECORD: u8 = 0x4d;
+const INET: u8 = 0x4e;
 
 /// In a bytea, a 0 or a 1 is written as this and then itself plus one.
 const ESCAPE: u8 = 1;
@@ -43,6 +44,7 @@ pub(super) fn push(value: &Value, bytes: &mut Buffer) {
             bytes.extend([BYTES].into_iter().chain(escaped.flatten()).chain([END]));
         }
         Value::Uuid(raw) => tagged(UUID, raw, &[]),
+        Value::Inet(inet) => tagged(INET, &inet.key(), &[]),
         Value::Date(Date(days)) => tagged(DATE, &[], &[i64::from(*days).into()]),
         Value::Time(Time(micros)) => tagged(TIME, &[], &[(*micros).into()]),
         Value::Timestamp(Timestamp(micros)) => tagged(TIMESTAMP, &[], &[(*micros).into()]),
@@ -99,6 +101,7 @@ pub(super) fn take(tag: u8, bytes: &mut &[u8], levels: usize) -> Option<Value> {
             raw.into()
         }
         UUID => Value::Uuid(fixed(bytes)?),
+        INET => Value::Inet(Inet::from_key(fixed(bytes)?)?),
         DATE => Date(integer(bytes)?).into(),
         TIME => Time(integer(bytes)?).into(),
         TIMESTAMP => Value::Timestamp(Timestamp(integer(bytes)?)),

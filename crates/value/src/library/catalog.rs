@@ -56,6 +56,7 @@ fn inquiries(library: &mut Library) {
     use Inquiry::*;
     let inquiries = [
         ("format_type(oid, int4) -> text", FormatType),
+        ("oidvectortypes(oidvector) -> text", TypeList),
         ("pg_typeof(any) -> regtype with types", TypeOf),
         ("pg_get_expr(text, oid, bool?) -> text", Expression),
         ("pg_get_indexdef(oid) -> text", IndexDefinition),

@@ -21,6 +21,7 @@ mod function;
 mod like;
 mod locks;
 mod mathematics;
+mod networks;
 mod numbers;
 mod pictures;
 mod regex;
@@ -50,6 +51,7 @@ const FAMILIES: &[fn(&mut Library)] = &[
     like::define,
     locks::define,
     mathematics::define,
+    networks::define,
     numbers::define,
     pictures::define,
     regex::define,

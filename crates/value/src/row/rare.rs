@@ -10,7 +10,7 @@ use super::{Field, MAX_LEVELS, RowWriter};
 
 use crate::json::Jsonb;
 use crate::time::{Date, Interval, Time, Timestamp};
-use crate::{Array, Dimension, Float, Label, Padded, Record, Type, Value};
+use crate::{Array, Dimension, Float, Inet, Label, Padded, Record, Type, Value};
 
 const REAL: u8 = 14;
 const DOUBLE: u8 = 15;
@@ -26,6 +26,7 @@ const JSONB: u8 = 24;
 const LABEL: u8 = 25;
 const ARRAY: u8 = 26;
 const RECORD: u8 = 27;
+const INET: u8 = 28;
 
 pub(super) fn write(value: &Value, row: &mut RowWriter) {
     let mut field = |tag, payload: &[u8]| row.copy(Field { tag, payload });
@@ -35,6 +36,7 @@ pub(super) fn write(value: &Value, row: &mut RowWriter) {
         Value::Padded(Padded(text)) => field(PADDED, text.as_bytes()),
         Value::Bytes(bytes) => field(BYTES, bytes),
         Value::Uuid(bytes) => field(UUID, bytes),
+        Value::Inet(inet) => field(INET, &inet.to_bytes()),
         Value::Date(Date(days)) => field(DATE, &days.to_le_bytes()),
         Value::Time(Time(micros)) => field(TIME, &micros.to_le_bytes()),
         Value::Timestamp(Timestamp(micros)) => field(TIMESTAMP, &micros.to_le_bytes()),
@@ -66,6 +68,7 @@ pub(super) fn read(Field { tag, payload }: Field<'_>, levels: usize) -> Option<V
         PADDED => Value::Padded(Padded(str::from_utf8(payload).ok()?.into())),
         BYTES => payload.into(),
         UUID => Value::Uuid(payload.try_into().ok()?),
+        INET => Value::Inet(Inet::from_bytes(payload)?),
         DATE => Date(i32::from_le_bytes(payload.try_into().ok()?)).into(),
         TIME => Time(micros()?).into(),
         TIMESTAMP => Value::Timestamp(Timestamp(micros()?)),

@@ -2,28 +2,30 @@
 //! does not exist.
 
 const FUNCTIONS: &str = "
-    aclexplode acosd array_to_tsvector asind atan2d atand bit_count convert corr cosd cotd
-    covar_pop covar_samp current_query current_time daterange has_function_privilege
-    has_language_privilege has_tablespace_privilege host inet_client_addr inet_client_port
-    inet_server_addr inet_server_port int4range int8range is_normalized isempty
-    json_populate_record json_populate_recordset json_to_record json_to_recordset json_to_tsvector
-    jsonb_path_exists jsonb_path_exists_tz jsonb_path_match jsonb_path_match_tz jsonb_path_query
-    jsonb_path_query_array jsonb_path_query_first jsonb_path_query_tz jsonb_populate_record
-    jsonb_populate_recordset jsonb_set_lax jsonb_to_record jsonb_to_recordset jsonb_to_tsvector
-    lo_create lo_import lower_inc lower_inf normalize numrange parse_ident phraseto_tsquery
-    plainto_tsquery point query_to_xml range_agg range_merge regr_avgx regr_avgy regr_count
-    regr_intercept regr_r2 regr_slope regr_sxx regr_sxy regr_syy row_security_active set_bit
-    setseed setweight sind tand timeofday to_ascii to_tsquery to_tsvector ts_headline ts_rank
-    ts_rank_cd tsrange tstzrange txid_current_if_assigned txid_current_snapshot txid_status unistr
-    upper_inc upper_inf websearch_to_tsquery xmlagg xpath xpath_exists";
+    aclexplode acosd array_to_tsvector asind atan2d atand bit_count broadcast convert corr cosd
+    cotd covar_pop covar_samp current_query current_time daterange has_function_privilege
+    has_language_privilege has_tablespace_privilege hostmask inet_client_addr inet_client_port
+    inet_merge inet_same_family inet_server_addr inet_server_port int4range int8range
+    is_normalized isempty json_populate_record json_populate_recordset json_to_record
+    json_to_recordset json_to_tsvector jsonb_path_exists jsonb_path_exists_tz jsonb_path_match
+    jsonb_path_match_tz jsonb_path_query jsonb_path_query_array jsonb_path_query_first
+    jsonb_path_query_tz jsonb_populate_record jsonb_populate_recordset jsonb_set_lax
+    jsonb_to_record jsonb_to_recordset jsonb_to_tsvector lo_create lo_import lower_inc lower_inf
+    netmask network normalize numrange parse_ident phraseto_tsquery plainto_tsquery point
+    query_to_xml range_agg range_merge regr_avgx regr_avgy regr_count regr_intercept regr_r2
+    regr_slope regr_sxx regr_sxy regr_syy row_security_active set_bit set_masklen setseed
+    setweight sind tand timeofday to_ascii to_tsquery to_tsvector ts_headline ts_rank ts_rank_cd
+    tsrange tstzrange txid_current_if_assigned txid_current_snapshot txid_status unistr upper_inc
+    upper_inf websearch_to_tsquery xmlagg xpath xpath_exists";
 
 const OPERATORS: &str = "@@ @? <-> -|- &< &>";
 
 const TYPES: &str = "
-    aclitem bit box cid cidr circle daterange inet int4range int8range jsonpath line lseg macaddr
-    macaddr8 money numrange path pg_lsn pg_snapshot point polygon refcursor regcollation regconfig
-    regdictionary regoper regoperator regprocedure tid timetz tsquery tsrange tstzrange tsvector
-    txid_snapshot varbit xid xid8 xml";
+    aclitem bit box cid cidr circle datemultirange daterange int4multirange int4range
+    int8multirange int8range jsonpath line lseg macaddr macaddr8 money nummultirange numrange path
+    pg_lsn pg_snapshot point polygon refcursor regcollation regconfig regdictionary regoper
+    regoperator regprocedure tid timetz tsmultirange tsquery tsrange tstzmultirange tstzrange
+    tsvector txid_snapshot varbit xid xid8 xml";
 
 fn is_among(list: &str, name: &str) -> bool {
     list.split_whitespace().any(|listed| listed == name)

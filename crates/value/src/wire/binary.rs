@@ -5,7 +5,9 @@ use bytes::BufMut;
 use super::input::anonymous_input;
 use super::{byte_of_char, char_of_byte, parse, take, utf8};
 use crate::time::{Date, Interval, Time, Timestamp};
-use crate::{Array, Dimension, Float, Numeric, Padded, Record, SqlError, SqlState, Type, Value};
+use crate::{
+    Array, Dimension, Float, Inet, Numeric, Padded, Record, SqlError, SqlState, Type, Value,
+};
 
 const JSONB_VERSION: u8 = 1;
 
@@ -22,6 +24,10 @@ pub(super) fn read(ty: Type, mut bytes: &[u8]) -> Result<Value, SqlError> {
             return parse(ty, utf8(bytes)?);
         }
         Type::Bytea => return Ok(bytes.into()),
+        Type::Inet => {
+            let inet = Inet::from_bytes(bytes).map(Value::Inet);
+            return inet.ok_or_else(|| invalid("invalid external \"inet\" value"));
+        }
         Type::Jsonb => match take(rest)? {
             [JSONB_VERSION] => return parse(ty, utf8(bytes)?),
             [version] => {
@@ -151,6 +157,7 @@ pub(super) fn write(value: &Value, ty: Type, out: &mut impl BufMut) {
         Value::Double(Float(number)) => out.put_f64(*number),
         Value::Bytes(bytes) => out.put_slice(bytes),
         Value::Uuid(bytes) => out.put_slice(bytes),
+        Value::Inet(inet) => out.put_slice(&inet.to_bytes()),
         Value::Date(Date(days)) => out.put_i32(*days),
         Value::Time(Time(micros))
         | Value::Timestamp(Timestamp(micros))

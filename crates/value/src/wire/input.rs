@@ -2,7 +2,7 @@
 
 use super::{bytea, split_digits, trim};
 use crate::time::{self, Style};
-use crate::{Array, Padded, SqlError, SqlState, Type, Value, float, json};
+use crate::{Array, Inet, Padded, SqlError, SqlState, Type, Value, float, json};
 
 /// A longer name is cut short.
 const MAX_NAME_BYTES: usize = 63;
@@ -23,6 +23,7 @@ pub fn parse_in(ty: Type, text: &str, style: &Style) -> Result<Value, SqlError> 
         Type::Char => char_of_byte(byte_of_char(text)),
         Type::Bytea => bytea::parse(text)?.into(),
         Type::Uuid => Value::Uuid(parse_uuid(text).ok_or_else(|| ty.invalid_syntax(text))?),
+        Type::Inet => Value::Inet(Inet::parse(text).ok_or_else(|| ty.invalid_syntax(text))?),
         Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval => {
             time::parse(ty, text, style)?
         }

@@ -16,6 +16,7 @@ mod oracles;
 mod protocol;
 mod quillpay;
 mod rolling;
+mod scripts;
 mod splits;
 mod sql;
 mod tools;

@@ -51,6 +51,11 @@ enter_python() {
   PATH=$PWD/venv/bin:$PATH
 }
 
+crash() {
+  kill -KILL "$(grep -oP '"pid":\K\d+' "$CLUSTER/pids/$1")"
+  ledgerline local restart --dir "$CLUSTER" "$1"
+}
+
 # Runs a wallet program, giving it a URL for each port, and takes connections from it in mid-flight.
 survives() {
   local port urls=()
@@ -62,7 +67,7 @@ survives() {
   case $SERVER in
     postgres) sql -c "SELECT pg_terminate_backend(pid) FROM pg_stat_activity
                       WHERE datname = '$PGDATABASE' AND pid <> pg_backend_pid()" ;;
-    ledgerline) ledgerline local restart --dir "$CLUSTER" coordinator-2 ;;
+    ledgerline) crash coordinator-2 ;;
   esac
   wait $wallet
   holds 'count(*) >= 50 AND NOT EXISTS (SELECT FROM discrepancies) FROM transfers'

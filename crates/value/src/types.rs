@@ -26,6 +26,7 @@ pub enum Type {
     RegClass,
     RegType,
     RegProc,
+    RegProcedure,
     RegNamespace,
     RegRole,
     Bytea,
@@ -118,6 +119,7 @@ entries! {
     RegClass     2205 2210 "regclass"     "regclass"                    4  Number;
     RegType      2206 2211 "regtype"      "regtype"                     4  Number;
     RegProc      24   1008 "regproc"      "regproc"                     4  Number;
+    RegProcedure 2202 2207 "regprocedure" "regprocedure"                4  Number;
     RegNamespace 4089 4090 "regnamespace" "regnamespace"                4  Number;
     RegRole      4096 4097 "regrole"      "regrole"                     4  Number;
     Bytea        17   1001 "bytea"        "bytea"                       -1 Other;
@@ -238,8 +240,11 @@ impl Type {
 
     /// Whether it is an OID that is shown as the name of what it identifies.
     pub fn is_reference(self) -> bool {
-        use Type::{RegClass, RegNamespace, RegProc, RegRole, RegType};
-        matches!(self, RegClass | RegType | RegProc | RegNamespace | RegRole)
+        use Type::{RegClass, RegNamespace, RegProc, RegProcedure, RegRole, RegType};
+        matches!(
+            self,
+            RegClass | RegType | RegProc | RegProcedure | RegNamespace | RegRole
+        )
     }
 
     /// Whether [`wire`](crate::wire) leaves its input as text, for the catalog to look up.

@@ -1,2 +1,2 @@
 # go-tpc loads a warehouse, runs TPC-C for a moment, and passes its own consistency checks.
-on_both "$ROOT/bench/tpcc/run" -warehouses 1 -threads 4 -time 10s
+on ledgerline "$ROOT/bench/tpcc/run" -warehouses 1 -threads 4 -time 10s

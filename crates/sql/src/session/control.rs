@@ -119,6 +119,8 @@ impl Session {
                 Ok("DISCARD SEQUENCES")
             }
             Discard(self::Discard::Temp) => Ok("DISCARD TEMP"),
+            // Pools send it whenever they take a connection back. Nothing can have been listened to.
+            Unlisten => Ok("UNLISTEN"),
             Commit
             | Rollback
             | Savepoint(_)

@@ -30,6 +30,7 @@ pub enum SessionStatement {
     Deallocate(String),
     DeallocateAll,
     Discard(Discard),
+    Unlisten,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

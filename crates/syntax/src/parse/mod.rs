@@ -31,7 +31,7 @@ use value::{SqlError, SqlState};
 
 pub use self::nesting::MAX_NESTING;
 use self::nesting::too_deep;
-use crate::ast::{Statement, TypeName};
+use crate::ast::{SessionStatement, Statement, TypeName};
 
 /// While it is being parsed, a text takes some hundreds of bytes for each of its tokens.
 const MAX_TOKENS: usize = 2_000_000;
@@ -141,6 +141,7 @@ fn statement(node: NodeEnum, text: &str) -> Parsed<Statement> {
         NodeEnum::PrepareStmt(prepare) => Statement::Prepare(session::prepare(*prepare, text)?),
         NodeEnum::ExecuteStmt(execute) => Statement::Execute(session::execute(execute)?),
         NodeEnum::DeallocateStmt(deallocate) => Statement::Session(session::deallocate(deallocate)),
+        NodeEnum::UnlistenStmt(_) => Statement::Session(SessionStatement::Unlisten),
         NodeEnum::DiscardStmt(discard) => Statement::Session(session::discard(discard)?),
         other => Statement::Definition(Box::new(definition::definition(other, text)?)),
     })

@@ -31,6 +31,10 @@ impl Mirror {
             Type::RegType => self.format_type(oid, None),
             Type::RegNamespace => self.schema_name(oid).map(|name| quote(name).into()),
             Type::RegRole => self.roles().get(&oid).map(|name| quote(name).into()),
+            Type::RegProcedure => routines::name(oid).map(|name| {
+                let arguments = self.argument_names(oid).unwrap_or_default();
+                format!("{}({})", quote(name), arguments.join(","))
+            }),
             _ => routines::name(oid).map(|name| quote(name).into()),
         };
         let name = name.unwrap_or_else(|| number.to_string()).into();
@@ -54,6 +58,7 @@ impl Mirror {
                     .ok_or_else(|| absent(SqlState::UNDEFINED_OBJECT, "role", &name))?
                     .0)
             }
+            Type::RegProcedure => self.routine_written(text),
             _ => match routines::named(&self.name_written(text)?.1)[..] {
                 [only] => Ok(only),
                 [] => Err(absent(SqlState::UNDEFINED_FUNCTION, "function", text)),
@@ -71,6 +76,31 @@ impl Mirror {
             let name = Vec::from_iter(schema.into_iter().chain([name])).join(".");
             absent(SqlState::UNDEFINED_TABLE, "relation", &name)
         })
+    }
+
+    /// The routine that is written as `name(type, ...)`.
+    fn routine_written(&self, text: &str) -> Result<Oid, SqlError> {
+        let parts = (text.trim_end().strip_suffix(')')).and_then(|it| it.split_once('('));
+        let (name, arguments) = parts.ok_or_else(|| {
+            let message = "expected a function's name and its argument types in parentheses";
+            SqlError::new(SqlState::INVALID_TEXT_REPRESENTATION, message)
+        })?;
+        // Only pseudo-types cannot be looked up, and each of those has one spelling.
+        let spelling = |written: &str| match self.type_written(written) {
+            Ok(ty) => self.format_type(Oid(ty.oid()), None).unwrap_or_default(),
+            Err(_) => written.to_owned(),
+        };
+        let arguments = arguments.trim().split_terminator(',');
+        let wanted: Vec<_> = arguments.map(str::trim).map(spelling).collect();
+        let mut overloads = routines::named(&self.name_written(name)?.1).into_iter();
+        let found = overloads.find(|it| self.argument_names(*it).is_none_or(|it| it == wanted));
+        found.ok_or_else(|| absent(SqlState::UNDEFINED_FUNCTION, "function", text))
+    }
+
+    /// `None` for the routine of a type's format, which has only a name.
+    fn argument_names(&self, routine: Oid) -> Option<Vec<String>> {
+        let types = routines::argument_types(routines::function(routine)?).into_iter();
+        types.map(|ty| self.format_type(Oid(ty), None)).collect()
     }
 
     fn type_written(&self, text: &str) -> Result<Type, SqlError> {

@@ -132,7 +132,7 @@ fn operation(function: Function) -> Option<Operation> {
     function.operation(Type::Void)
 }
 
-fn argument_types(function: Function) -> Vec<u32> {
+pub fn argument_types(function: Function) -> Vec<u32> {
     let parameters = function.declaration().parameters.iter();
     parameters.map(|it| it.pattern.oid()).collect()
 }

@@ -24,7 +24,7 @@ const TYPES: &str = "
     aclitem bit box cid cidr circle datemultirange daterange int4multirange int4range
     int8multirange int8range jsonpath line lseg macaddr macaddr8 money nummultirange numrange path
     pg_lsn pg_snapshot point polygon refcursor regcollation regconfig regdictionary regoper
-    regoperator regprocedure tid timetz tsmultirange tsquery tsrange tstzmultirange tstzrange
+    regoperator tid timetz tsmultirange tsquery tsrange tstzmultirange tstzrange
     tsvector txid_snapshot varbit xid xid8 xml";
 
 fn is_among(list: &str, name: &str) -> bool {

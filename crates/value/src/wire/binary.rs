@@ -44,6 +44,7 @@ pub(super) fn read(ty: Type, mut bytes: &[u8]) -> Result<Value, SqlError> {
         | Type::RegClass
         | Type::RegType
         | Type::RegProc
+        | Type::RegProcedure
         | Type::RegNamespace
         | Type::RegRole => Value::Integer(int4(rest)?.cast_unsigned().into()),
         Type::Numeric => Value::Numeric(Numeric::read_binary(rest)?),

@@ -15,9 +15,12 @@ pub fn parse_in(ty: Type, text: &str, style: &Style) -> Result<Value, SqlError> 
         Type::Numeric => Value::Numeric(text.parse()?),
         Type::Real | Type::Double => float::parse(ty, text)?,
         Type::Text | Type::Varchar | Type::Enum(_) => text.into(),
-        Type::RegClass | Type::RegType | Type::RegProc | Type::RegNamespace | Type::RegRole => {
-            text.into()
-        }
+        Type::RegClass
+        | Type::RegType
+        | Type::RegProc
+        | Type::RegProcedure
+        | Type::RegNamespace
+        | Type::RegRole => text.into(),
         Type::Bpchar => Value::Padded(Padded(text.into())),
         Type::Name => text[..text.floor_char_boundary(MAX_NAME_BYTES)].into(),
         Type::Char => char_of_byte(byte_of_char(text)),

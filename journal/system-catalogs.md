@@ -1,7 +1,7 @@
 # Describing the database to tools that were written for another
 
-psql, pg_dump, JDBC and the ORMs learn a schema by querying `pg_catalog`. We logged what each sends to a
-real PostgreSQL 15 before writing anything. One pg_dump of three tables sends some seventy queries over
+psql, pg_dump, JDBC and the ORMs learn a schema by querying `pg_catalog`. We first logged what psql and
+pg_dump send to a real PostgreSQL 15. One pg_dump of three tables sends 84 statements over
 about fifty catalogs, most of them for features that we lack, with joins, correlated subqueries,
 `unnest` and a recursive CTE. So nothing short of the ordinary executor would do.
 
@@ -24,6 +24,7 @@ With 1,000 tables of ten columns, in a debug build on a busy machine, and counti
 | of the next | 62 |
 | all 10,936 rows of `information_schema.columns` | 250 |
 | every column's default, by a correlated subquery | 98 |
+| pg_dump, each table also having a sequence, two indexes and a foreign key | 2,661 |
 
 ## Printing expressions
 
@@ -40,4 +41,6 @@ whatever finds the same object now. A view that came from a dump therefore goes 
 
 - pg_dump and psql look for foreign keys only where `relhastriggers` is set, since PostgreSQL keeps them by triggers.
 - pg_dump dumps every schema that it does not know by name. So the schema `ledgerline` is not listed.
-- A dump creates tables without keys, loads them, and adds the keys last.
+- A dump adds keys last. A view that groups by a primary key could not be restored until we recorded that it does.
+- A null list of privileges on `public` made pg_dump revoke everyone's use of it.
+- Restoring our own dumps into PostgreSQL showed that `json::text`, which had no node, was printed as json.

@@ -118,14 +118,12 @@ impl Connection<'_> {
                 )
             }
         };
-        (self.progress.portals).advance(
-            name,
-            Stage::Ran {
-                statement,
-                rows,
-                tag,
-            },
-        );
+        let ran = Stage::Ran {
+            statement,
+            rows,
+            tag,
+        };
+        self.progress.portals.advance(name, ran);
         if is_suspended {
             self.output.replies.bare(Bare::PortalSuspended);
         } else {

@@ -6,12 +6,13 @@
 
 use std::rc::Rc;
 
-use base::{Slot, codec};
+use base::{Key, Slot, codec};
 
 use crate::leader::Leader;
 use crate::machine::{Changes, Command, Part, PartId};
 use crate::participant::{Participant, Stage};
 use crate::protocol::{Floor, Prepare, Refusal};
+use crate::versions::RowWrite;
 
 pub async fn prepare(leader: Rc<Leader>, request: Prepare) -> Result<Floor, Refusal> {
     let participant = match leader.resume(request.txn, request.progress) {
@@ -42,20 +43,10 @@ pub async fn log_changes(
 ) -> Result<(), Refusal> {
     check_preparing(participant)?;
     let (txn, mut numbers) = (participant.txn, participant.next_part()..);
-    let mut next_part = || {
-        let number = numbers.next().expect("parts are fewer than their numbers");
-        (
-            number,
-            codec::encode(&Command::Prepare(PartId { txn, number })),
-        )
-    };
     let mut last = None;
-    for addition in (participant.additions.borrow_mut().iter_mut()).filter(|it| it.part.is_none()) {
-        let (number, mut command) = next_part();
-        addition.part = Some(number);
-        let increment = leader.locks.borrow().increment(addition).clone();
-        let changes = Changes::<()>::Addition(addition.key.clone(), increment);
-        let pins = None;
+    let mut log_part = |changes: Changes<(&Key, &RowWrite)>, pins| {
+        let number = numbers.next().expect("parts are fewer than their numbers");
+        let mut command = codec::encode(&Command::Prepare(PartId { txn, number }));
         codec::encode_into(
             &Part {
                 home,
@@ -65,38 +56,23 @@ pub async fn log_changes(
             &mut command,
         );
         last = Some(leader.leadership.propose(command));
+        Some(number)
+    };
+    for addition in (participant.additions.borrow_mut().iter_mut()).filter(|it| it.part.is_none()) {
+        let increment = leader.locks.borrow().increment(addition).clone();
+        addition.part = log_part(Changes::Addition(addition.key.clone(), increment), None);
     }
-    let has_spilled = leader.has_spilled(txn);
-    let has_writes = has_spilled || !participant.keys.borrow().is_empty();
-    let pins = leader.locks.borrow().pins(participant);
-    let pins = (!pins.is_empty() && !base::planted!("prepare-without-pins")).then(|| pins.into());
-    if (has_writes || pins.is_some()) && participant.part.get().is_none() {
-        let (number, mut command) = next_part();
-        participant.part.set(Some(number));
-        if has_spilled {
+    if participant.part.get().is_none() {
+        let pins = leader.locks.borrow().pins(participant);
+        let has_pins = !pins.is_empty() && !base::planted!("prepare-without-pins");
+        let pins = has_pins.then(|| pins.into());
+        if leader.has_spilled(txn) {
             leader.spill(participant);
-            let changes = Changes::<()>::Spilled;
-            codec::encode_into(
-                &Part {
-                    home,
-                    changes,
-                    pins,
-                },
-                &mut command,
-            );
-        } else {
+            participant.part.set(log_part(Changes::Spilled, pins));
+        } else if has_pins || !participant.keys.borrow().is_empty() {
             let (locks, keys) = (leader.locks.borrow(), participant.keys.borrow());
-            let changes = Changes::Writes(locks.writes(txn, &keys));
-            codec::encode_into(
-                &Part {
-                    home,
-                    changes,
-                    pins,
-                },
-                &mut command,
-            );
+            (participant.part).set(log_part(Changes::Writes(locks.writes(txn, &keys)), pins));
         }
-        last = Some(leader.leadership.propose(command));
     }
     if let Some(logged) = last {
         logged.await?;

@@ -195,7 +195,7 @@ impl Sideshow for Nests {
         stage.client.execute(&fill).await?;
         let before = Work { rows, shared: 0 };
         let may_be = |works: &[&Work]| {
-            let works = works.iter().map(|work| Work::clone(work));
+            let works = works.iter().copied().cloned();
             self.outcomes.borrow_mut().insert(nest, works.collect());
         };
         may_be(&[&before]);

@@ -46,7 +46,7 @@ fn shortcut(bug: &str) -> Option<Fault> {
         "ignore-earlier-lease" | "read-past-lease" | "trust-unconfirmed-oracle-batch" => {
             Fault::Depose
         }
-        "admit-a-blind-write-twice" => Fault::BadNetwork,
+        "admit-a-blind-write-twice" | "reuse-a-stay" => Fault::BadNetwork,
         "vote-by-own-old-log" => Fault::LoseLastCopy,
         "import-under-todays-schema" => Fault::StepClock,
         "leave-a-commit-off-the-floor" => Fault::SlowDisk,

@@ -17,7 +17,7 @@ use crate::client::Reply;
 
 pub const READ_COMMITTED: Bill = Bill {
     name: "read-committed",
-    catches: &["keep-the-first-statements-snapshot"],
+    catches: &["keep-the-first-statements-snapshot", "reuse-a-stay"],
     make: |random| Lists::at(Level::ReadCommitted, random),
 };
 

@@ -245,7 +245,7 @@ impl<'a> Outliner<'a> {
             let bounds = way.bounds.iter().map(|bound| {
                 let column = show(&key[way.fixed.len()]);
                 match bound {
-                    Bound::Compare(how, it) => {
+                    Bound::Compare(how, it) | Bound::Moment(how, it, _) => {
                         format!("{column} {} {}", how.symbol(), (self.show)(table, it))
                     }
                     Bound::Like(it) => format!("{column} LIKE {}", (self.show)(table, it)),

@@ -211,6 +211,7 @@ fn whatever_holds_rows_counts_them_and_whatever_streams_need_not() {
             "WITH RECURSIVE many AS NOT MATERIALIZED (SELECT generate_series(1, 100000) AS n)";
         for sql in [
             " SELECT count(*) FROM many a FULL JOIN many b USING (n)",
+            " SELECT max(t) FROM (SELECT repeat('x', 1000000 + n) AS t FROM many) t",
             " SELECT count(*) FROM (SELECT DISTINCT n FROM many) t",
             " SELECT count(*) FROM (SELECT n FROM many GROUP BY n) t",
             " SELECT count(*) FROM (TABLE many EXCEPT ALL TABLE many) t",

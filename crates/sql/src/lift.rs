@@ -94,6 +94,14 @@ fn first_statement(text: &str) -> Option<Lifted<'_>> {
         }
         expects_value = match kind {
             Token::Space => expects_value,
+            // The key in `facts ->> 'ref'` stays, so that an index on that expression is recognised.
+            Token::Symbol
+                if ["->", "->>", "#>", "#>>"]
+                    .iter()
+                    .any(|it| lifted.shape.ends_with(it)) =>
+            {
+                false
+            }
             Token::Symbol => LEADING_SYMBOLS.contains(&token.as_bytes()[0]),
             Token::Word => {
                 stage = stage.after(token);

@@ -9,6 +9,8 @@ use crate::expr::{Id, comparison, conjuncts, disjuncts, not_null_subject};
 
 /// Lists on several columns multiply. Beyond this many combinations, the later ones only filter.
 const MAX_COMBINATIONS: usize = 4096;
+/// Of a list of conditions, only so many ORs are taken arm by arm.
+pub(crate) const MAX_SPLITS: usize = 8;
 /// An OR within this many others only filters.
 const MAX_NESTED_ALTERNATIVES: usize = 4;
 
@@ -49,7 +51,9 @@ impl Choice {
         depth: usize,
     ) -> Self {
         let mut best = Self::single(key, conditions);
-        for place in first_new..conditions.len() {
+        let is_or =
+            |place: &usize| matches!(conditions[*place], Some(Expr::Apply(Operation::Or, _)));
+        for place in (first_new..conditions.len()).filter(is_or).take(MAX_SPLITS) {
             if depth > 0
                 && best.rank().0 < key.len()
                 && let Some(split) = Self::split(key, conditions, place, (depth - 1, best.rank()))
@@ -186,7 +190,17 @@ impl KeyColumn {
             return (self.is(subject) && !self.is_not_null).then_some(Bound::NotNull);
         }
         match comparison(condition)? {
-            (_, Comparison::Equal | Comparison::NotEqual, _) => None,
+            (_, Comparison::NotEqual, _) => None,
+            (
+                Expr::Apply(Operation::Cast(Type::Timestamp | Type::TimestampTz), cast),
+                how,
+                value,
+            ) if matches!(self.ty, Type::Date | Type::Timestamp) => {
+                let zone = cast.get(1).cloned();
+                (self.is(&cast[0]) && !zone.iter().any(Expr::reads_columns))
+                    .then(|| Bound::Moment(how, value.clone(), zone))
+            }
+            (_, Comparison::Equal, _) => None,
             (subject, how, value) => self.is(subject).then(|| Bound::Compare(how, value.clone())),
         }
     }

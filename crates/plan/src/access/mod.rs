@@ -11,7 +11,7 @@ use base::TableId;
 use schema::Table;
 use value::{Comparison, Expr, Type};
 
-pub(crate) use choose::KeyColumn;
+pub(crate) use choose::{KeyColumn, MAX_SPLITS};
 pub use reach::{Reach, Span};
 
 use crate::expr::{all_of, conjuncts};
@@ -43,6 +43,8 @@ pub(crate) enum Candidates {
 #[derive(Clone)]
 pub(crate) enum Bound {
     Compare(Comparison, Expr),
+    /// A date or a timestamp that is compared as a finer moment, perhaps one in this time zone.
+    Moment(Comparison, Expr, Option<Expr>),
     /// Whatever precedes the first wildcard of this pattern.
     Like(Expr),
     NotNull,

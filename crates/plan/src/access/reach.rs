@@ -4,6 +4,7 @@ use std::ops::Bound::{self as End, Excluded, Included, Unbounded};
 
 use base::{Key, KeySpan, Slot};
 use smallvec::SmallVec;
+use value::time::Timestamp;
 use value::{Comparison, Expr, Operation, SqlError, Type, Value, key};
 
 use super::{Access, Bound, Candidates, Way};
@@ -137,6 +138,19 @@ impl Bound {
         let (how, value) = match self {
             Self::NotNull => return Ok([Unbounded, Unbounded]),
             Self::Like(pattern) => return Ok(like_ends(pattern.evaluate_alone(parameters)?)),
+            Self::Moment(how, moment, zone) => {
+                let zone = zone
+                    .as_ref()
+                    .map(|it| it.evaluate_alone(parameters))
+                    .transpose()?;
+                let ends = local_times(&moment.evaluate_alone(parameters)?, zone, ty);
+                let [lower, upper] = ends.map_or([Unbounded, Unbounded], |it| it.map(Included));
+                return Ok(match how {
+                    Comparison::Less | Comparison::LessOrEqual => [Unbounded, upper],
+                    Comparison::Greater | Comparison::GreaterOrEqual => [lower, Unbounded],
+                    Comparison::Equal | Comparison::NotEqual => [lower, upper],
+                });
+            }
             Self::Compare(how, value) => (*how, value.evaluate_alone(parameters)?),
         };
         let end = match (how, value) {
@@ -152,6 +166,30 @@ impl Bound {
             _ => [end, Unbounded],
         })
     }
+}
+
+/// The earliest and the latest value of type `ty` that could stand for a moment. They differ where
+/// the zone's clocks change about then.
+fn local_times(moment: &Value, zone: Option<Value>, ty: Type) -> Option<[Value; 2]> {
+    const TWO_DAYS_MICROS: i64 = 2 * 24 * 3600 * 1_000_000;
+    let (&Value::TimestampTz(Timestamp(moment)), Some(zone)) = (moment, zone) else {
+        return cast(moment, ty).map(|local| [local.clone(), local]);
+    };
+    let local = |distance: i64| {
+        let near = Value::TimestampTz(Timestamp(moment.checked_add(distance)?));
+        let operands = vec![Expr::Constant(near), Expr::Constant(zone.clone())];
+        match Expr::Apply(Operation::Cast(Type::Timestamp), operands).evaluate_alone(&[]) {
+            Ok(Value::Timestamp(Timestamp(local))) => local.checked_sub(distance),
+            _ => None,
+        }
+    };
+    let mut all = [local(-TWO_DAYS_MICROS)?, local(0)?, local(TWO_DAYS_MICROS)?];
+    all.sort_unstable();
+    let stored = |local| match Value::Timestamp(Timestamp(local)) {
+        local if ty == Type::Timestamp => Some(local),
+        local => cast(&local, ty),
+    };
+    Some([stored(all[0])?, stored(all[2])?])
 }
 
 fn like_ends(pattern: Value) -> [End<Value>; 2] {

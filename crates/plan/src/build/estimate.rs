@@ -146,7 +146,7 @@ fn span(way: &Way, store: &Store, filter: &[Expr]) -> (f64, f64, f64) {
     });
     let rows = (share * store.entries).max(least.min(store.entries / FEW_ROWS));
     let bounded = |bound: &Bound| match bound {
-        Bound::Compare(..) => 0.1,
+        Bound::Compare(..) | Bound::Moment(..) => 0.1,
         Bound::Like(_) => 0.01,
         Bound::NotNull => 0.9,
     };

@@ -8,7 +8,7 @@ use value::{Direction, Expr, Limit, Output, Padding, Selection};
 use super::estimate::{KEY_COST, TABLE_ROWS};
 use super::shape::place_among;
 use super::{Built, Demand, Estimate, cheapest};
-use crate::access::KeyColumn;
+use crate::access::{KeyColumn, MAX_SPLITS};
 use crate::expr::{Id, all_of, conjuncts, disjuncts, fill_slots, fixed_column, place};
 use crate::tree::{Ordered, Scan};
 use crate::{Access, Binding, Choice, Fetch, Planner, Read};
@@ -94,7 +94,9 @@ impl Planner {
         }
         if !table.indexes.is_empty() {
             let ors = task.demand.conditions.iter().map(disjuncts);
-            let ors = ors.filter(|arms| (2..=MAX_ARMS).contains(&arms.len()));
+            let ors = ors
+                .filter(|arms| (2..=MAX_ARMS).contains(&arms.len()))
+                .take(MAX_SPLITS);
             paths.extend(
                 ors.map(|arms| self.by_arms(task, &arms))
                     .collect::<Vec<_>>(),

@@ -12,6 +12,7 @@ use base::HashSet;
 use plan::Binding;
 use value::{Columns, Expr, Operation, Service, SqlError, Value, Volatility};
 
+use super::memory::Hoard;
 use super::{Context, Parameters, Row};
 use crate::Failure;
 
@@ -70,9 +71,13 @@ impl Context<'_> {
         parameters: &[Value],
     ) -> Result<Vec<Row>, Failure> {
         if exprs.iter().all(Expr::is_pure) {
-            let evaluate = |row| exprs.iter().map(move |it| it.evaluate(row, parameters));
-            let values = rows.iter().map(|row| evaluate(row).collect());
-            return Ok(values.collect::<Result<_, _>>()?);
+            let (mut all, mut hoard) = (Vec::with_capacity(rows.len()), Hoard::default());
+            for row in rows {
+                let values = exprs.iter().map(|it| it.evaluate(row, parameters));
+                all.push(values.collect::<Result<Row, _>>()?);
+                hoard.keep(self, &all[all.len() - 1..])?;
+            }
+            return Ok(all);
         }
         let together = match calls_are_independent(exprs) {
             true => rows.len().max(1),
@@ -151,10 +156,12 @@ impl Context<'_> {
         let mut progress: Vec<_> = rows.iter().map(|_| Progress::default()).collect();
         loop {
             // For each thing that is called, the rows that wait for it and their operands.
+            let mut hoard = Hoard::default();
             let mut waiting: Vec<(Operation, Vec<usize>, Vec<Row>)> = Vec::new();
             for (place, (row, progress)) in rows.iter().zip(&mut progress).enumerate() {
-                let Some((operation, operands)) = self.advance(exprs, row, parameters, progress)?
-                else {
+                let call = self.advance(exprs, row, parameters, progress)?;
+                hoard.keep(self, std::slice::from_ref(&progress.values))?;
+                let Some((operation, operands)) = call else {
                     continue;
                 };
                 match waiting.iter_mut().find(|(other, ..)| *other == operation) {

@@ -12,17 +12,13 @@ use plan::{HashJoin, LookupJoin};
 use value::{Expr, row};
 
 use super::join::{Hashed, Hashing, goes_alone, joined};
-use super::{Pulled, Source, Stream};
+use super::{Pace, Pulled, Source, Stream};
 use crate::Failure;
 use crate::execute::evaluate::with_slots;
 use crate::execute::gather::Repeats;
 use crate::execute::memory::{Hoard, Share};
 use crate::execute::{Context, Parameters, Row};
 
-/// How many left rows are looked up at first, before it is known how much each one finds.
-const FIRST_LOOKUPS: usize = 128;
-/// Later batches are sized so as to find about this much.
-const FOUND_BYTES: usize = 4 << 20;
 /// For so many lookups, and rows that they find, a page of the right side is read at each shard.
 const WORK_FOR_A_PAGE: usize = 4096;
 
@@ -33,7 +29,7 @@ pub struct LookingUp {
     parameters: Parameters,
     left: Stream,
     arguments: Vec<Expr>,
-    most_lookups: usize,
+    pace: Pace,
     waiting: VecDeque<(Row, Partners)>,
     /// How many of its partners the first of those has gone out with.
     given: usize,
@@ -96,7 +92,7 @@ impl LookingUp {
             parameters: parameters.clone(),
             left: Stream::open(&join.left, parameters),
             arguments: (join.bindings.iter().map(|(_, it)| it.clone())).collect(),
-            most_lookups: FIRST_LOOKUPS,
+            pace: Pace::new(),
             waiting: VecDeque::new(),
             given: 0,
             share: Share::default(),
@@ -144,8 +140,7 @@ impl LookingUp {
             &mut self.share,
             left_bytes + total(|it| it.1.uncounted_bytes()),
         )?;
-        let affordable = FOUND_BYTES / (total(|it| it.1.bytes()) / found.len()).max(1);
-        self.most_lookups = affordable.clamp(1, (8 * self.most_lookups).min(cx.batch_rows()));
+        self.pace.note(found.len(), total(|it| it.1.bytes()));
         if let Some(turning) = &mut self.turning {
             turning.work += total(|it| 1 + it.0.len());
         }
@@ -180,7 +175,7 @@ impl Source for LookingUp {
             if let Some(hashed) = &mut self.hashed {
                 return hashed.pull(cx, wanted).await;
             }
-            let Some(rows) = self.left.take(cx, wanted.min(self.most_lookups)).await? else {
+            let Some(rows) = self.left.take(cx, self.pace.limit(wanted)).await? else {
                 return Ok(None);
             };
             self.look_up(cx, rows).await?;

@@ -133,6 +133,28 @@ impl Stream {
     }
 }
 
+/// Keeps to a few megabytes the batches of an operator whose rows may be far wider than its input's.
+struct Pace(usize);
+
+impl Pace {
+    const FIRST_ROWS: usize = 256;
+    const BYTES: usize = 4 << 20;
+
+    fn new() -> Self {
+        Self(Self::FIRST_ROWS)
+    }
+
+    fn limit(&self, wanted: usize) -> usize {
+        wanted.min(self.0)
+    }
+
+    /// Notes that so many rows came to so many bytes.
+    fn note(&mut self, rows: usize, bytes: usize) {
+        let affordable = Self::BYTES / (bytes / rows).max(1);
+        self.0 = affordable.clamp(1, self.0.saturating_mul(GROWTH));
+    }
+}
+
 fn source(node: &Node, parameters: &Parameters) -> Box<dyn Source> {
     match &node.operator {
         Operator::Read(it) => Box::new(read::Reading::new(it, parameters)),

@@ -4,9 +4,9 @@ use std::rc::Rc;
 
 use async_trait::async_trait;
 use plan::{Choice, Filter, Limit, Project};
-use value::{Expr, SqlError, SqlState, Value};
+use value::{Expr, SqlError, SqlState, Value, row};
 
-use super::{Pulled, Source, Stream, pick};
+use super::{Pace, Pulled, Source, Stream, pick};
 use crate::Failure;
 use crate::execute::{Context, Parameters, Row};
 
@@ -70,6 +70,7 @@ impl Source for Filtering {
 
 pub struct Projecting {
     project: Rc<Project>,
+    pace: Pace,
     input: Stream,
     parameters: Parameters,
 }
@@ -78,6 +79,7 @@ impl Projecting {
     pub fn new(project: &Rc<Project>, parameters: &Parameters) -> Self {
         Self {
             project: project.clone(),
+            pace: Pace::new(),
             input: Stream::open(&project.input, parameters),
             parameters: parameters.clone(),
         }
@@ -87,11 +89,12 @@ impl Projecting {
 #[async_trait(?Send)]
 impl Source for Projecting {
     async fn pull(&mut self, cx: &Context<'_>, wanted: usize) -> Pulled {
-        let Some(rows) = self.input.take(cx, wanted).await? else {
+        let Some(rows) = self.input.take(cx, self.pace.limit(wanted)).await? else {
             return Ok(None);
         };
-        let outputs = cx.evaluate(&self.project.outputs, &rows, &self.parameters);
-        outputs.await.map(Some)
+        let rows = (cx.evaluate(&self.project.outputs, &rows, &self.parameters)).await?;
+        (self.pace).note(rows.len(), rows.iter().map(|it| row::held_bytes(it)).sum());
+        Ok(Some(rows))
     }
 }
 

@@ -14,7 +14,7 @@ use value::{Direction, Merger, Output, Selected, Selection, Selector, SqlError, 
 
 use super::gathered::{Finished, finish};
 use super::lock::lock_rows;
-use super::{Pulled, Source, Stream};
+use super::{Pace, Pulled, Source, Stream};
 use crate::Failure;
 use crate::execute::memory::Share;
 use crate::execute::{Context, Parameters, Row};
@@ -26,6 +26,7 @@ pub struct Reading {
     read: Rc<Read>,
     parameters: Parameters,
     feed: Feed,
+    pace: Pace,
 }
 
 enum Feed {
@@ -72,6 +73,7 @@ impl Reading {
             read: read.clone(),
             parameters: parameters.clone(),
             feed: Feed::Unopened,
+            pace: Pace::new(),
         }
     }
 
@@ -111,12 +113,13 @@ impl Reading {
         let node = Rc::as_ptr(&self.read).addr();
         match &mut self.feed {
             Feed::Keys(keys) if keys.len() > 0 => {
-                let some = &keys.as_slice()[..keys.len().min(wanted)];
+                let some = &keys.as_slice()[..keys.len().min(self.pace.limit(wanted))];
                 cx.note_shards(node, some.iter().map(|key| Some(key.slot())));
                 let rows = match read.lock {
                     None => cx.get(some).await?,
                     Some(lock) => Box::pin(lock_rows(cx, &read.table, some, lock)).await?,
                 };
+                self.pace.note(rows.len(), stored_bytes(&rows));
                 keys.nth(some.len() - 1);
                 Ok(Some(select(&read.selection, &rows, parameters)?))
             }
@@ -172,6 +175,7 @@ pub struct Fetching {
     fetch: Rc<Fetch>,
     keys: Stream,
     parameters: Parameters,
+    pace: Pace,
     is_bound: bool,
 }
 
@@ -181,6 +185,7 @@ impl Fetching {
             fetch: fetch.clone(),
             keys: Stream::open(&fetch.input, parameters),
             parameters: parameters.clone(),
+            pace: Pace::new(),
             is_bound: false,
         }
     }
@@ -189,7 +194,7 @@ impl Fetching {
 #[async_trait(?Send)]
 impl Source for Fetching {
     async fn pull(&mut self, cx: &Context<'_>, wanted: usize) -> Pulled {
-        let Some(keys) = self.keys.take(cx, wanted).await? else {
+        let Some(keys) = self.keys.take(cx, self.pace.limit(wanted)).await? else {
             return Ok(None);
         };
         let fetch = &self.fetch;
@@ -203,9 +208,14 @@ impl Source for Fetching {
             keys.iter().map(|key| Some(key.slot())),
         );
         let rows = cx.get(&keys).await?;
+        self.pace.note(rows.len(), stored_bytes(&rows));
         let selected = select(&fetch.selection, &rows, &self.parameters)?;
         Ok(Some(rows_of(selected)?))
     }
+}
+
+fn stored_bytes(rows: &[Option<Bytes>]) -> usize {
+    rows.iter().flatten().map(Bytes::len).sum()
 }
 
 fn select(

@@ -136,6 +136,11 @@ impl Graph {
         condition.is_pure() && self.members_of([condition]).iter().all(|&it| it == member)
     }
 
+    /// How much work it is to find one member's conditions, where a small graph's is 1.
+    pub fn weight(&self) -> usize {
+        1 + (self.members.len() + self.conditions.len() + self.classes.len()) / 32
+    }
+
     pub fn may_start(&self, member: usize) -> bool {
         self.members[member].kind == JoinKind::Inner && self.members[member].bindings.is_empty()
     }
@@ -175,7 +180,9 @@ impl Graph {
         }
         for class in &self.classes {
             let of = |member: &usize| class.iter().find(|id| self.owners[id] == *member);
-            if let (Some(&own), Some(&other)) = (of(&member), joined.iter().find_map(of)) {
+            if let Some(&own) = of(&member)
+                && let Some(&other) = joined.iter().find_map(of)
+            {
                 (found.linking).push(compare(
                     Expr::Column(own),
                     Comparison::Equal,

@@ -5,7 +5,7 @@
 
 use value::{Comparison, Expr};
 
-use super::graph::{Conditions, Graph};
+use super::graph::Graph;
 use super::step::Step;
 use super::{Built, Demand, Estimate, Need, cheapest};
 use crate::expr::{Ids, columns_of, compare, equal_sides, reads_only};
@@ -185,21 +185,20 @@ impl Search<'_> {
         (need, is_sorted): (&Need, bool),
     ) -> (usize, Step) {
         let next = (0..self.graph.members.len()).filter(|&it| self.graph.may_follow(joined, it));
-        let mut next: Vec<_> = next
-            .map(|it| (it, self.graph.conditions(joined, it)))
-            .collect();
-        planner.effort += next.len();
-        let is_linked = |(member, conditions): &(usize, Conditions)| {
-            !conditions.linking.is_empty() || !self.graph.members[*member].bindings.is_empty()
-        };
-        if next.iter().any(is_linked) {
-            next.retain(is_linked);
-        }
-        if planner.effort > MAX_EFFORT {
-            next.truncate(1);
+        let (mut linked, mut unlinked) = (Vec::new(), Vec::new());
+        for member in next {
+            planner.effort += self.graph.weight();
+            let conditions = self.graph.conditions(joined, member);
+            match conditions.linking.is_empty() && self.graph.members[member].bindings.is_empty() {
+                true => unlinked.push((member, conditions)),
+                false => linked.push((member, conditions)),
+            }
+            if planner.effort > MAX_EFFORT && !linked.is_empty() {
+                break;
+            }
         }
         let mut steps = Vec::new();
-        for (member, conditions) in next {
+        for (member, conditions) in if linked.is_empty() { unlinked } else { linked } {
             let ways = self.steps(planner, joined, (member, &conditions), (so_far, is_sorted));
             steps.extend(ways.into_iter().map(|step| (member, step)));
         }

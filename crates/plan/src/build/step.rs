@@ -52,7 +52,7 @@ impl Search<'_> {
     ) -> Vec<Step> {
         let Member { kind, bindings, .. } = &self.graph.members[member];
         let (kind, is_lateral, linking) = (*kind, !bindings.is_empty(), &conditions.linking);
-        let may_look_up = is_lateral || !linking.is_empty() && planner.effort <= MAX_EFFORT;
+        let may_look_up = is_lateral || !linking.is_empty() && planner.effort <= 2 * MAX_EFFORT;
         let lookup = may_look_up.then(|| self.lookup(planner, joined, member, conditions));
         let lookup = lookup.filter(|it| is_lateral || !it.rows.node.has_effects);
         let whole = (!is_lateral).then(|| Whole {

@@ -31,7 +31,7 @@ pub use query::{ViewQuery, view_query};
 pub use relation::upkeep;
 pub use type_name::named_type;
 pub use write::{
-    Choice, Insertion, Load, OnConflict, Resolution, Write, WriteKind, assignment,
+    Choice, Deed, Insertion, Load, Merging, OnConflict, Resolution, Write, WriteKind, assignment,
     constraints_to_set, stored_in,
 };
 
@@ -143,6 +143,7 @@ fn work(statement: &Statement, scope: &mut Scope<'_>) -> Bound<(Work, Option<Vec
         }
         Statement::Insert(insert) => scope.insert(insert).map(write),
         Statement::Update(update) => scope.update(update).map(write),
+        Statement::Merge(merge) => scope.merge_into(merge).map(write),
         Statement::Delete(delete) => scope.delete(delete).map(write),
         Statement::CopyIn(copy) => scope.load(copy).map(|load| (Work::Load(load), None)),
         Statement::Session(_)

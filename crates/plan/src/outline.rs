@@ -285,6 +285,7 @@ impl<'a> Outliner<'a> {
                 }
                 Keys::Found(node) => (outline, Some(node)),
             },
+            Method::Merge(rows, _) => (outline, Some(rows)),
             Method::Rewrite(rewrite) => (outline, Some(&rewrite.rows)),
         };
         outline.over(input.map(|node| self.node(node)))

@@ -209,6 +209,24 @@ fn an_update_that_waited_is_worked_out_again_and_its_entries_too() {
 }
 
 #[test]
+fn a_merge_that_waited_chooses_again() {
+    let opening = "UPDATE owners SET visits = 5 WHERE id = 1; DELETE FROM owners WHERE id = 2";
+    after(opening, async |mut race| {
+        let merge = "MERGE INTO owners USING (VALUES (1), (2)) AS v (n) ON id = n \
+                     WHEN MATCHED AND visits = 0 THEN DELETE \
+                     WHEN MATCHED THEN UPDATE SET visits = visits + 1 \
+                     WHEN NOT MATCHED THEN INSERT VALUES (n, NULL, 9)";
+        assert_eq!(
+            race.behind(merge, "COMMIT").await,
+            race.by_level("MERGE 2", "40001")
+        );
+        run(&mut race.second, "COMMIT").await;
+        let visits = run(&mut race.second, "SELECT visits FROM owners ORDER BY id").await;
+        assert_eq!(visits, race.by_level("6 9", "5"));
+    });
+}
+
+#[test]
 fn a_parent_waits_for_a_new_child_and_then_finds_it() {
     after("INSERT INTO pets VALUES (1, 1)", async |mut race| {
         let delete = "DELETE FROM owners WHERE id = 1";

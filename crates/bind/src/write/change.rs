@@ -119,7 +119,7 @@ pub fn stored_in(column: &Column, value: Expr, from: Type) -> Expr {
 
 /// The row to be changed may have a newer version by the time that it is locked, and nothing that
 /// was joined to it is worked out again.
-fn check_not_lateral(mut rows: &Relation, table: &Table) -> Bound<()> {
+pub(super) fn check_not_lateral(mut rows: &Relation, table: &Table) -> Bound<()> {
     let is_own = |part: &Expr| matches!(part, Expr::Column(it) if *it < table.columns.len());
     while let Relation::Join(join) = rows {
         if (join.bindings.iter()).any(|(_, value)| contains(value, &is_own)) {

@@ -71,7 +71,7 @@ impl Scope<'_> {
         if rows.iter().any(|row| row.len() != width) {
             return Err(syntax_error("VALUES lists must all be the same length"));
         }
-        check_width(insert, width, targets)?;
+        check_width(&insert.columns, width, targets)?;
         let mut kept = Vec::new();
         for (place, &target) in targets[..width].iter().enumerate() {
             let is_given = rows.iter().any(|row| row[place] != Expression::Default);
@@ -111,7 +111,7 @@ impl Scope<'_> {
     ) -> Bound<Given> {
         let types: Vec<_> = targets.iter().map(|&it| table.columns[it].ty).collect();
         let query = self.insert_source(query, &types)?;
-        check_width(insert, query.columns.len(), targets)?;
+        check_width(&insert.columns, query.columns.len(), targets)?;
         let mut filled = Vec::new();
         for (value, &target) in query.values(0).into_iter().zip(targets) {
             let column = &table.columns[target];
@@ -158,12 +158,12 @@ impl Scope<'_> {
     }
 }
 
-fn check_width(insert: &ast::Insert, width: usize, targets: &[usize]) -> Bound<()> {
+pub(super) fn check_width(named: &[String], width: usize, targets: &[usize]) -> Bound<()> {
     if width > targets.len() {
         Err(syntax_error(
             "INSERT has more expressions than target columns",
         ))
-    } else if width < insert.columns.len() {
+    } else if width < named.len() {
         Err(syntax_error(
             "INSERT has more target columns than expressions",
         ))
@@ -173,7 +173,7 @@ fn check_width(insert: &ast::Insert, width: usize, targets: &[usize]) -> Bound<(
 }
 
 /// Whether a value that is given for `column` is used, or else set aside.
-fn takes_value(column: &Column, overriding: Option<Overriding>) -> Bound<bool> {
+pub(super) fn takes_value(column: &Column, overriding: Option<Overriding>) -> Bound<bool> {
     let name = &column.name;
     let refusal = || {
         let message = format!("cannot insert a non-DEFAULT value into column \"{name}\"");
@@ -199,7 +199,7 @@ pub(super) fn generated_always(column: &Column, message: String) -> SqlError {
 }
 
 /// Gives each column that is not `filled` its default.
-fn complete(table: &Table, filled: Vec<(usize, Expr)>) -> Vec<Expr> {
+pub(super) fn complete(table: &Table, filled: Vec<(usize, Expr)>) -> Vec<Expr> {
     let mut completion: Vec<_> = table.columns.iter().map(Column::default).collect();
     for (column, value) in filled {
         completion[column] = value;

@@ -1,9 +1,10 @@
-//! INSERT, UPDATE, DELETE and COPY FROM.
+//! INSERT, UPDATE, DELETE, MERGE and COPY FROM.
 
 mod change;
 mod conflict;
 mod constraints;
 mod insert;
+mod merge;
 mod subject;
 
 use std::rc::Rc;
@@ -16,6 +17,7 @@ pub use change::{assignment, stored_in};
 pub use conflict::{OnConflict, Resolution};
 pub use constraints::constraints_to_set;
 pub use insert::{Insertion, Load};
+pub use merge::{Deed, Merging};
 
 use crate::algebra::Relation;
 use crate::scope::{Clause, Scope};
@@ -34,6 +36,8 @@ pub enum WriteKind {
     /// The assignments read the choice's row.
     Update(Choice, Vec<Assignment>),
     Delete(Choice),
+    /// The table joined to the source, and what to do about each of those rows.
+    Merge(Relation, Merging),
 }
 
 /// Which rows to change.
@@ -52,6 +56,7 @@ impl Write {
         match &mut self.kind {
             WriteKind::Insert(insertion) => &mut insertion.given,
             WriteKind::Update(choice, _) | WriteKind::Delete(choice) => &mut choice.rows,
+            WriteKind::Merge(rows, _) => rows,
         }
     }
 }

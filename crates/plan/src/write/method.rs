@@ -34,6 +34,10 @@ impl Planner {
                 self.change(changing(choice, Some(assignments)), overlap)?,
                 CommandTag::Update,
             ),
+            WriteKind::Merge(rows, merging) => (
+                Method::Merge(self.query(&rows)?, merging),
+                CommandTag::Merge,
+            ),
             WriteKind::Delete(choice) => (
                 self.change(changing(choice, None), overlap)?,
                 CommandTag::Delete,

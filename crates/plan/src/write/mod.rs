@@ -16,7 +16,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use base::Key;
-use bind::ResultColumn;
+use bind::{Merging, ResultColumn};
 use schema::{Catalog, Table};
 use txn::Change;
 use value::{Echo, Expr, Mutation, Value};
@@ -44,6 +44,7 @@ pub enum Method {
     Insert(Insert),
     Mutate(Mutate),
     Rewrite(Rewrite),
+    Merge(Node, Merging),
 }
 
 pub struct Insert {
@@ -111,7 +112,7 @@ impl Write {
             Method::Mutate(it) => {
                 matches!(it.keys, Keys::Named(_)) && it.mutation.echo == Echo::Nothing
             }
-            Method::Rewrite(_) => false,
+            Method::Rewrite(_) | Method::Merge(..) => false,
         };
         needs_no_reading && self.returning.is_none()
     }

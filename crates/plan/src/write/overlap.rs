@@ -8,7 +8,7 @@ use schema::Oid;
 /// What else its statement does with the table of a write.
 #[derive(Clone, Copy, Default)]
 pub struct Overlap {
-    /// Other than to choose the rows of a write. Such a read must not see what is written.
+    /// Other than to choose the rows of an UPDATE or a DELETE. Such a read must not see what is written.
     pub is_read: bool,
     /// By another write, which must not change the same rows.
     pub is_written: bool,
@@ -21,7 +21,7 @@ pub struct Uses(HashMap<Oid, Count>);
 #[derive(Default)]
 struct Count {
     scans: usize,
-    /// How many of those choose the rows of a write.
+    /// How many of those choose the rows of an UPDATE or a DELETE.
     choices: usize,
     writes: usize,
 }
@@ -56,7 +56,10 @@ impl Uses {
     fn add_write(&mut self, write: &mut bind::Write) {
         let count = self.0.entry(write.table.oid).or_default();
         count.writes += 1;
-        count.choices += usize::from(!matches!(write.kind, WriteKind::Insert(_)));
+        count.choices += usize::from(matches!(
+            write.kind,
+            WriteKind::Update(..) | WriteKind::Delete(_)
+        ));
         self.add_query(write.source_mut());
     }
 

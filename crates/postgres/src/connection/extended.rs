@@ -198,6 +198,7 @@ fn recount(tag: CommandTag, rows: u64) -> CommandTag {
         CommandTag::Insert(_) => CommandTag::Insert(rows),
         CommandTag::Update(_) => CommandTag::Update(rows),
         CommandTag::Delete(_) => CommandTag::Delete(rows),
+        CommandTag::Merge(_) => CommandTag::Merge(rows),
         CommandTag::Fetch(_) => CommandTag::Fetch(rows),
         CommandTag::Copy(_) | CommandTag::Move(_) | CommandTag::Plain(_) => tag,
     }

@@ -45,7 +45,7 @@ const SCHEMA: [&str; 8] = [
 ];
 
 /// Each may break a constraint. Its parameters are drawn from the few values.
-const CHANGES: [&str; 19] = [
+const CHANGES: [&str; 20] = [
     "INSERT INTO owners VALUES ($1, $2)",
     "INSERT INTO owners VALUES ($1, $2), ($2, NULL) ON CONFLICT DO NOTHING",
     "INSERT INTO owners VALUES ($1) ON CONFLICT (id) DO UPDATE SET handle = $2",
@@ -62,6 +62,9 @@ const CHANGES: [&str; 19] = [
     "UPDATE pets SET tag = $2, sitter = handle FROM owners WHERE owners.id = owner AND tag = $1",
     "UPDATE pets SET id = gen_random_uuid() WHERE tag IN ($1, $2)",
     "DELETE FROM pets WHERE tag = $1 AND owner <> $2",
+    "MERGE INTO owners USING (SELECT $1 + 0 AS n) AS v ON id = n \
+     WHEN MATCHED AND handle = $2 THEN DELETE WHEN MATCHED THEN UPDATE SET handle = $2 \
+     WHEN NOT MATCHED THEN INSERT VALUES (n, $2)",
     "INSERT INTO bills SELECT $1 WHERE $1 = $2 + 0",
     "DELETE FROM bills WHERE owner IN ($1, $2)",
     "WITH gone AS (DELETE FROM bills WHERE owner = $1 RETURNING owner) \

@@ -30,8 +30,8 @@ pub use session::{
 };
 pub use window::{Frame, FrameEdge, FrameExclusion, FrameUnit, Over, Window};
 pub use write::{
-    Arbiter, Assignment, Delete, Insert, InsertSource, OnConflict, Overriding, Resolution,
-    SetConstraints, Timing, Update,
+    Arbiter, Assignment, Delete, Insert, InsertSource, Merge, MergeAction, MergeClause, OnConflict,
+    Overriding, Resolution, SetConstraints, Timing, Update,
 };
 
 #[derive(Debug)]
@@ -47,6 +47,7 @@ pub enum Statement {
     Insert(Box<Insert>),
     Update(Box<Update>),
     Delete(Box<Delete>),
+    Merge(Box<Merge>),
     SetConstraints(SetConstraints),
     CopyIn(CopyIn),
     CopyOut(CopyOut),
@@ -65,6 +66,7 @@ impl Statement {
             Self::Insert(_) => Some("INSERT"),
             Self::Update(_) => Some("UPDATE"),
             Self::Delete(_) => Some("DELETE"),
+            Self::Merge(_) => Some("MERGE"),
             Self::CopyIn(_) => Some("COPY FROM"),
             Self::Definition(definition) => definition.writes(),
             Self::Session(_)

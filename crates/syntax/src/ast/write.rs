@@ -1,4 +1,4 @@
-//! INSERT, UPDATE, DELETE and SET CONSTRAINTS as they were written.
+//! INSERT, UPDATE, DELETE, MERGE and SET CONSTRAINTS as they were written.
 
 use super::{Expression, FromItem, Output, QualifiedName, Query, Subscript, TableReference, With};
 
@@ -77,6 +77,34 @@ pub struct Delete {
     pub using: Vec<FromItem>,
     pub filter: Option<Expression>,
     pub returning: Vec<Output>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Merge {
+    pub with: With,
+    pub table: TableReference,
+    pub source: FromItem,
+    pub condition: Expression,
+    pub clauses: Vec<MergeClause>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct MergeClause {
+    pub is_matched: bool,
+    pub condition: Option<Expression>,
+    /// `None` for DO NOTHING.
+    pub action: Option<MergeAction>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum MergeAction {
+    Insert {
+        columns: Vec<String>,
+        overriding: Option<Overriding>,
+        values: Vec<Expression>,
+    },
+    Update(Vec<Assignment>),
+    Delete,
 }
 
 /// SET CONSTRAINTS.

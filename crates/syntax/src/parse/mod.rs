@@ -16,6 +16,7 @@ mod definition;
 mod explain;
 mod expression;
 mod from;
+mod merge;
 mod nesting;
 mod node;
 mod select;
@@ -125,6 +126,7 @@ fn statement(node: NodeEnum, text: &str) -> Parsed<Statement> {
         },
         NodeEnum::InsertStmt(insert) => Statement::Insert(Box::new(write::insert(*insert)?)),
         NodeEnum::UpdateStmt(update) => Statement::Update(Box::new(write::update(*update)?)),
+        NodeEnum::MergeStmt(merge) => Statement::Merge(Box::new(merge::merge(*merge)?)),
         NodeEnum::DeleteStmt(delete) => Statement::Delete(Box::new(write::delete(*delete)?)),
         NodeEnum::ConstraintsSetStmt(set) => {
             Statement::SetConstraints(write::set_constraints(set)?)

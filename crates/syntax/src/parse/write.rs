@@ -33,12 +33,20 @@ fn returning(clause: Option<pg::ReturningClause>) -> Parsed<Vec<Output>> {
     node::each(exprs, output)
 }
 
-pub fn insert(statement: pg::InsertStmt) -> Parsed<Insert> {
-    let overriding = match statement.r#override() {
+pub fn overriding(kind: pg::OverridingKind) -> Option<Overriding> {
+    match kind {
         pg::OverridingKind::OverridingSystemValue => Some(Overriding::SystemValue),
         pg::OverridingKind::OverridingUserValue => Some(Overriding::UserValue),
         pg::OverridingKind::OverridingNotSet | pg::OverridingKind::Undefined => None,
-    };
+    }
+}
+
+pub fn column_names(columns: Vec<pg::Node>) -> Parsed<Vec<String>> {
+    node::each(columns, |column| Ok(target(column)?.0))
+}
+
+pub fn insert(statement: pg::InsertStmt) -> Parsed<Insert> {
+    let overriding = overriding(statement.r#override());
     let pg::InsertStmt {
         relation,
         cols,
@@ -56,7 +64,7 @@ pub fn insert(statement: pg::InsertStmt) -> Parsed<Insert> {
     Ok(Insert {
         with: with(with_clause)?,
         table: node::table(relation)?,
-        columns: node::each(cols, |column| Ok(target(column)?.0))?,
+        columns: column_names(cols)?,
         overriding,
         source,
         on_conflict: on_conflict_clause.map(|it| on_conflict(*it)).transpose()?,
@@ -170,7 +178,7 @@ pub fn update(statement: pg::UpdateStmt) -> Parsed<Update> {
 }
 
 /// The grammar gives `(a, b) = source` as one item for each column, each with the whole source.
-fn assignments(items: Vec<pg::Node>) -> Parsed<Vec<Assignment>> {
+pub fn assignments(items: Vec<pg::Node>) -> Parsed<Vec<Assignment>> {
     let (mut assignments, mut columns) = (Vec::new(), Vec::new());
     for item in items {
         let (column, value) = match node::open(item)? {

@@ -15,7 +15,7 @@ impl Services<'_> {
         let count = match &write.method {
             Method::Insert(insert) => self.gather_rows(write, insert, parameters, &mut batch),
             Method::Mutate(mutate) => self.gather_keys(mutate, parameters, &mut batch),
-            Method::Rewrite(_) => None,
+            Method::Rewrite(_) | Method::Merge(..) => None,
         }?;
         (count > 0).then(|| (batch, (write.tag)(count as u64)))
     }

@@ -1,4 +1,4 @@
-//! Runs INSERT, UPDATE, DELETE and COPY FROM.
+//! Runs INSERT, UPDATE, DELETE, MERGE and COPY FROM.
 //!
 //! A statement must not see its own writes. Its reads show none in a table that its transaction had
 //! not written before, which covers most. Otherwise, if it reads what it writes, its changes are
@@ -10,6 +10,7 @@ mod change;
 mod deferred;
 mod insert;
 mod load;
+mod merge;
 mod references;
 mod upsert;
 
@@ -50,6 +51,7 @@ impl Context<'_> {
             Method::Mutate(mutate) => writer.mutate(mutate).await?,
             // Boxed, so that a write to named keys stays a small future.
             Method::Rewrite(rewrite) => Box::pin(writer.rewrite(rewrite)).await?,
+            Method::Merge(rows, merging) => Box::pin(writer.merge(rows, merging)).await?,
         }
         if !writer.effects.arrivals.is_empty() {
             self.retain(writer.effects.arrivals.size_bytes())?;

@@ -273,6 +273,56 @@ fn a_child_and_an_update_that_keeps_the_parents_keys_do_not_wait_for_each_other(
 }
 
 #[test]
+fn copy_draws_defaults_and_looks_for_parents_at_its_end() {
+    let sim = Sim::new(0);
+    sim.run(async {
+        let mut client = cluster(&sim).await.connect(0).await.unwrap();
+        let table = "CREATE TABLE staff (id serial PRIMARY KEY, name text UNIQUE, \
+                     boss int REFERENCES staff, pay int GENERATED ALWAYS AS (id * 2) STORED)";
+        client.execute(table).await.unwrap();
+        let mut copy = async |rows: &str| {
+            let sql = "COPY staff (name, boss) FROM STDIN (FORMAT csv, FREEZE)";
+            outcome(client.copy_in(sql, rows).await.last())
+        };
+        let rows = String::from_iter((1..=5000).map(|number| format!("n{number},5000\n")));
+        assert_eq!(copy(&rows).await, "COPY 5000");
+        assert_eq!(copy("new,1\nn7,1\n").await, "23505");
+        assert_eq!(copy("new,1\nnewer,0\n").await, "23503");
+        let last = "SELECT id, pay FROM staff WHERE name IN ('n5000', 'new')";
+        assert_eq!(run(&mut client, last).await, "5000 10000");
+    });
+}
+
+#[test]
+fn wide_rows_with_entries_change_in_batches_that_fit_a_reply() {
+    let sim = Sim::new(0);
+    sim.run(async {
+        let layout = Layout {
+            shards: 1,
+            ..Layout::default()
+        };
+        let mut client = Cluster::start(&sim, &layout)
+            .await
+            .connect(0)
+            .await
+            .unwrap();
+        let table = "CREATE TABLE pages (id int PRIMARY KEY, tag int UNIQUE, body text)";
+        client.execute(table).await.unwrap();
+        let series = "FROM generate_series(1, 400) AS n";
+        for sql in [
+            &format!("INSERT INTO pages SELECT n, n, repeat('x', 100000) {series}"),
+            &format!(
+                "INSERT INTO pages SELECT n {series} ON CONFLICT (id) DO UPDATE SET tag = NULL"
+            ),
+            &format!("UPDATE pages SET tag = n {series} WHERE id = n"),
+            "DELETE FROM pages",
+        ] {
+            assert_eq!(client.execute(sql).await.unwrap().count(), 400, "{sql}");
+        }
+    });
+}
+
+#[test]
 fn many_clients_draw_every_number_once_in_about_the_time_of_one() {
     let sim = Sim::new(0);
     sim.run(async {

@@ -2,9 +2,10 @@
 
 use std::mem;
 
+use bytes::Bytes;
 use plan::{Batch, Keys, Mutate, Node, Rewrite};
 use txn::Written;
-use value::{SqlError, Value, key};
+use value::{Echo, SqlError, Value, key};
 
 use super::Writer;
 use crate::execute::{Parameters, Row, Stream};
@@ -21,7 +22,7 @@ impl<S: RowSink> Writer<'_, '_, S> {
             Keys::Named(access) => {
                 for key in access.keys(&parameters)? {
                     mutate.add(key, &parameters, &mut batch);
-                    if batch.is_full(self.cx.batch_rows()) {
+                    if self.is_enough(mutate, &batch) {
                         Box::pin(self.apply(mutate, &parameters, mem::take(&mut batch))).await?;
                     }
                 }
@@ -48,12 +49,19 @@ impl<S: RowSink> Writer<'_, '_, S> {
                     parameters,
                     &mut batch,
                 );
-                if batch.is_full(self.cx.batch_rows()) {
+                if self.is_enough(mutate, &batch) {
                     (self.apply(mutate, parameters, mem::take(&mut batch))).await?;
                 }
             }
         }
         Ok(batch)
+    }
+
+    fn is_enough(&self, mutate: &Mutate, batch: &Batch) -> bool {
+        batch.is_full(match mutate.mutation.echo {
+            Echo::Nothing => self.cx.batch_rows(),
+            Echo::Row | Echo::Before => self.cx.batch_rows().min(self.pace.rows),
+        })
     }
 
     async fn apply(
@@ -62,7 +70,9 @@ impl<S: RowSink> Writer<'_, '_, S> {
         parameters: &[Value],
         batch: Batch,
     ) -> Result<(), Failure> {
-        for written in self.cx.send(self.table(), batch).await? {
+        let answers = self.cx.send(self.table(), batch).await?;
+        (self.pace).observe(answers.iter().filter_map(Written::row).map(Bytes::len));
+        for written in answers {
             self.follow(mutate, parameters, written)?;
             if self.is_full() {
                 Box::pin(self.flush()).await?;
@@ -101,7 +111,7 @@ impl<S: RowSink> Writer<'_, '_, S> {
     pub(super) async fn rewrite(&mut self, rewrite: &Rewrite) -> Result<(), Failure> {
         let may_repeat = rewrite.may_repeat || self.write.overlap.is_written;
         let mut found = Stream::open(&rewrite.rows, self.parameters);
-        while let Some(rows) = found.next(self.cx).await? {
+        while let Some(rows) = self.next_to_lock(&mut found).await? {
             for mut row in rows {
                 if may_repeat && !self.cx.touch(&self.table().key_of(&row))? {
                     continue;

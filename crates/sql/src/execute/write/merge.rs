@@ -19,7 +19,7 @@ type Chosen = Vec<(usize, Row)>;
 impl<S: RowSink> Writer<'_, '_, S> {
     pub(super) async fn merge(&mut self, rows: &Node, merging: &Merging) -> Result<(), Failure> {
         let mut found = Stream::open(rows, self.parameters);
-        while let Some(rows) = found.next(self.cx).await? {
+        while let Some(rows) = self.next_to_lock(&mut found).await? {
             let chosen = self.choose(merging, rows).await?;
             let (mut chosen, changed) = self.lock_matched(merging, chosen).await?;
             chosen.extend(self.choose_again(merging, changed).await?);

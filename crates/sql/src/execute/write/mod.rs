@@ -11,6 +11,7 @@ mod deferred;
 mod insert;
 mod load;
 mod merge;
+mod pace;
 mod references;
 mod upsert;
 
@@ -20,12 +21,14 @@ use std::rc::Rc;
 use plan::{Batch, Effects, Method, Write};
 use schema::Table;
 use txn::{OwnWrites, TxnError, Written};
+use value::row;
 
 pub use aftermath::Aftermath;
 pub use deferred::Deferred;
 pub use load::Loader;
 
-use super::{Context, Parameters, Row};
+use self::pace::Pace;
+use super::{Context, Parameters, Row, Stream};
 use crate::{CommandTag, Failure, RowSink};
 
 impl Context<'_> {
@@ -44,6 +47,7 @@ impl Context<'_> {
             effects: Effects::default(),
             arrivals: Vec::new(),
             to_return: Vec::new(),
+            pace: Pace::default(),
             count: 0,
         };
         match &write.method {
@@ -105,6 +109,7 @@ struct Writer<'a, 'c, S> {
     arrivals: Vec<Batch>,
     /// What RETURNING will read, once the changes to these rows have been sent.
     to_return: Vec<Row>,
+    pace: Pace,
     count: u64,
 }
 
@@ -119,6 +124,13 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
 
     fn holds_back(&self) -> bool {
         self.write.overlap.is_read && self.sees_own_writes()
+    }
+
+    /// The next rows of a stream that locks them, or for which they will be locked.
+    async fn next_to_lock(&mut self, stream: &mut Stream) -> Result<Option<Vec<Row>>, Failure> {
+        let rows = stream.take(self.cx, self.pace.rows).await?;
+        (self.pace).observe(rows.iter().flatten().map(|it| row::held_bytes(it)));
+        Ok(rows)
     }
 
     /// Counts a row whose changes are among the effects.

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use plan::{Batch, NewRow, Upsert};
 use schema::Index;
 use txn::{Aim, Change, Mode, TxnError, Written};
-use value::{SqlError, SqlState};
+use value::{SqlError, SqlState, row};
 
 use super::Writer;
 use crate::execute::Row;
@@ -54,7 +54,7 @@ impl<S: RowSink> Writer<'_, '_, S> {
                 claimed: Vec::new(),
                 obstacle: None,
             });
-            if bytes >= MAX_PROPOSED_BYTES {
+            if bytes >= MAX_PROPOSED_BYTES || proposals.len() >= self.pace.rows {
                 self.propose(upsert, mem::take(&mut proposals)).await?;
                 bytes = 0;
             }
@@ -96,6 +96,10 @@ impl<S: RowSink> Writer<'_, '_, S> {
         for arbiter in &upsert.arbiters {
             self.claim(upsert, arbiter.as_ref(), &mut proposals).await?;
         }
+        let found = proposals
+            .iter()
+            .filter_map(|it| it.obstacle.as_ref()?.found.as_ref());
+        self.pace.observe(found.map(Bytes::len));
         let given_back = self.give_back(&mut proposals).await?;
         let (mut again, mut obstructed) = (Vec::new(), Vec::new());
         for proposal in proposals {
@@ -110,6 +114,7 @@ impl<S: RowSink> Writer<'_, '_, S> {
         }
         if let Some(resolution) = &upsert.resolution {
             let met = self.lock_obstacles(obstructed, &mut again).await?;
+            (self.pace).observe(met.iter().map(|(_, pair)| row::held_bytes(pair)));
             self.resolve(resolution, met, outcomes).await?;
         }
         // Arrivals too, since the next proposals must meet them.

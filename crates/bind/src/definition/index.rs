@@ -1,6 +1,6 @@
 //! CREATE INDEX, and the steps by which an index is built beside its table's writers.
 
-use schema::{Index, IndexKey, IndexMethod, IndexState, Oid, Relation, Table, Version};
+use schema::{Index, IndexKey, IndexMethod, IndexState, Oid, Relation, Table};
 use syntax::ast::definition::{CreateIndex, Kind};
 use value::{Direction, Expr, Nulls, Operation, SqlError, SqlState, Type};
 
@@ -64,7 +64,11 @@ impl Editor<'_> {
         let parts: Vec<_> = parts.iter().map(String::as_str).collect();
         index.name = name.map_or_else(|| self.relation_name(&table, &parts, "idx"), str::to_owned);
         self.check_relation_name(table.schema, &index.name)?;
-        self.change_table(oid, |_, table| table.indexes.push(index));
+        self.change_table(oid, |_, table| {
+            // The next step of a build must be able to tell who knows of it.
+            table.version.0 += u64::from(index.state == IndexState::DeleteOnly);
+            table.indexes.push(index);
+        });
         Ok(())
     }
 
@@ -98,7 +102,7 @@ impl Editor<'_> {
                 table.oldest_writer = table.version;
             }
             if from == IndexState::DeleteOnly {
-                table.version = Version(table.version.0 + 1);
+                table.version.0 += 1;
             }
         });
     }

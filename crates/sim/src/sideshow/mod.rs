@@ -4,6 +4,7 @@
 //! further feature under the same faults, and is judged by what that feature promises.
 
 mod constraints;
+mod definitions;
 mod isolation;
 mod locks;
 mod savepoints;
@@ -28,6 +29,9 @@ pub const BILLS: &[Bill] = &[
     locks::ROW_LOCKS,
     locks::ADVISORY_LOCKS,
     savepoints::SAVEPOINTS,
+    definitions::INDEX_BUILDS,
+    definitions::NEW_RULES,
+    definitions::REWRITES,
 ];
 
 /// How a sideshow is named and made.

@@ -54,6 +54,16 @@ id! {
     TxnId(Timestamp)
 }
 
+/// Ledgerline's own. Those that hold a user's rows are numbered from 16384.
+impl TableId {
+    pub const DEFINITIONS: Self = Self(1);
+    pub const GRAVES: Self = Self(2);
+    pub const OID_COUNTER: Self = Self(3);
+    pub const INDEX_BUILDS: Self = Self(4);
+    pub const ADVISORY_LOCKS: Self = Self(5);
+    pub const GATES: Self = Self(6);
+}
+
 impl GroupId {
     /// Not a Raft group: the corner of the log where a node keeps its own identity.
     pub const NODE: Self = Self(0);

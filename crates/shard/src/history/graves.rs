@@ -15,8 +15,6 @@ use value::{Expr, Output, Selected, Selection, Value, row};
 use crate::Router;
 use crate::protocol::{Caller, PageEnd, Scan};
 
-/// The catalog is table 1, and other ids are timestamps.
-const GRAVES: TableId = TableId(2);
 const SLOT: Slot = Slot(0);
 
 /// For each dropped table, a snapshot that no longer has it.
@@ -24,7 +22,7 @@ pub type Dropped = Arc<HashMap<TableId, Timestamp>>;
 
 /// The key and the row that say that `table` is dropped.
 pub fn grave(table: TableId) -> (Key, Bytes) {
-    let key = Key::new(GRAVES, &table.0.to_be_bytes(), SLOT);
+    let key = Key::new(TableId::GRAVES, &table.0.to_be_bytes(), SLOT);
     (key, row::encode(&[table.0.cast_signed().into()]))
 }
 
@@ -87,7 +85,7 @@ fn every_grave(snapshot: Timestamp) -> Scan {
             progress,
         },
         direction: base::Direction::Ascending,
-        span: KeySpan::table(GRAVES),
+        span: KeySpan::table(TableId::GRAVES),
         page_bytes: usize::MAX,
         selection: Selection {
             padding: value::Padding::default(),

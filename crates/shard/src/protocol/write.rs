@@ -90,7 +90,8 @@ pub enum Change {
     Mutate(Arc<Mutation>, Arc<[Value]>),
     /// Writes or deletes, whatever is there and however new.
     Put(Option<Bytes>),
-    /// Deletes the newest version, if that is just this row.
+    /// Deletes the newest version, if that is just this row. If not, it still keeps the key locked,
+    /// so that an index's backfill cannot put the row there meanwhile.
     Remove(Bytes),
     Lock(Lock),
 }

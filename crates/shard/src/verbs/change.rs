@@ -140,7 +140,10 @@ impl Writer<'_> {
             }
             (Change::Put(new), _) => (Mark::Row(new), Written::Mutated),
             (Change::Remove(old), row) if row == Some(&old) => (Mark::Row(None), Written::Mutated),
-            (Change::Remove(_), _) => (Mark::Nothing, Written::Unmatched),
+            (Change::Remove(_), _) if base::planted!("remove-what-is-absent-unlocked") => {
+                (Mark::Nothing, Written::Unmatched)
+            }
+            (Change::Remove(_), _) => (Mark::Pin(Mode::Update), Written::Unmatched),
             (Change::Lock(Lock { mode, aim, .. }), row)
                 if aim == Aim::Key || row.is_some() && mode == Mode::KeyShare =>
             {

@@ -17,6 +17,7 @@ pub const INDEX_BUILDS: Bill = Bill {
     catches: &[
         "backfill-from-an-old-snapshot",
         "build-beside-older-writers",
+        "remove-what-is-absent-unlocked",
     ],
     make: |_| Box::new(Builds),
 };

@@ -9,6 +9,7 @@ use bind::definition::{Claim, Hold};
 use schema::{Catalog, Gate, Oid, Table, Version};
 use txn::{IfHeld, Isolation, Transaction};
 
+use super::stored::Entry;
 use super::{Author, Catalogs, Draft};
 use crate::Failure;
 
@@ -99,7 +100,7 @@ impl Catalogs {
         // No gate's keeper could have let us have that lock, unless it is gone.
         for (table, gate) in gated.filter(|(_, gate)| gate.keeper != author.txn.id()) {
             base::rare!("sql: a writer takes away an abandoned gate");
-            self.remove_gate(database, table, gate).await?;
+            self.remove_gate(Entry::gate(database, table), gate).await?;
         }
         let latest = draft.borrow().over(&latest);
         let Some(changed) = tables

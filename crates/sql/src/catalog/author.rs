@@ -227,7 +227,7 @@ impl<'a> Author<'a> {
         Ok(())
     }
 
-    pub(super) async fn write(&mut self, changes: Vec<(Key, Change)>) -> Result<(), Failure> {
+    async fn write(&mut self, changes: Vec<(Key, Change)>) -> Result<(), Failure> {
         self.txn.changes_catalog();
         for batch in changes.chunks(MAX_BATCH) {
             self.txn.write(batch.to_vec()).await?;

@@ -21,8 +21,6 @@ use super::gate::{Kind, Leftover};
 use super::{Catalogs, Request, TableRows, stored};
 use crate::{Cause, Failure};
 
-/// Holds `(database, index, next key)` for each build, all in one slot.
-const BUILDS: TableId = TableId(4);
 const LOOK_FOR_ORPHANS_EVERY: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// After this many failures in a row, a builder leaves the build to whoever can do better.
@@ -54,9 +52,13 @@ pub fn declared(before: &Catalog, table: &Table) -> Vec<(Key, Change)> {
 impl Build {
     /// `kind` tells its row from its lock.
     fn key(self, kind: &str) -> Key {
-        key::encode(BUILDS, &[kind.into(), i64::from(self.index.0).into()])
+        key::encode(
+            TableId::INDEX_BUILDS,
+            &[kind.into(), i64::from(self.index.0).into()],
+        )
     }
 
+    /// Its row is `(database, index, next key)`. All are in one slot.
     fn record(self, next: &[u8]) -> (Key, Change) {
         let [database, index] = [self.database, self.index].map(|it| i64::from(it.0).into());
         let row = row::encode(&[database, index, Value::Bytes(next.into())]);
@@ -98,7 +100,9 @@ impl Catalogs {
             if suspects.is_empty() && known == Some(now.catalog_epoch()) {
                 continue;
             }
-            let Ok(rows) = stored::scan(&now.reader(), BUILDS, "build".into(), 2).await else {
+            let Ok(rows) =
+                stored::scan(&now.reader(), TableId::INDEX_BUILDS, "build".into(), 2).await
+            else {
                 continue;
             };
             known = Some(now.catalog_epoch());

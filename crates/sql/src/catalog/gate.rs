@@ -10,7 +10,7 @@ use std::rc::Rc;
 
 use base::TableId;
 use schema::{Catalog, Gate, Oid};
-use txn::{Aim, Change, IfHeld, Mode};
+use txn::{Change, IfHeld};
 
 use super::stored::{self, Entry};
 use super::{Author, Catalogs};
@@ -25,15 +25,14 @@ pub struct Leftover {
 
 #[derive(Clone, Copy)]
 pub enum Kind {
-    Gate {
-        database: Oid,
-        table: Oid,
-        gate: Gate,
-    },
+    Gate(Entry, Gate),
     /// That of a new sequence, which counts outside any transaction.
     Counter(TableId),
     /// An index that is being built for a statement that is still running.
-    Index { database: Oid, index: Oid },
+    Index {
+        database: Oid,
+        index: Oid,
+    },
 }
 
 impl Leftover {
@@ -46,7 +45,7 @@ impl Leftover {
 
     /// From now on it may be in use. Only a gate is still safe to remove.
     pub fn note_committing(&self) {
-        if !matches!(self.kind.get(), Some(Kind::Gate { .. })) {
+        if !matches!(self.kind.get(), Some(Kind::Gate(..))) {
             self.kind.set(None);
         }
     }
@@ -55,11 +54,8 @@ impl Leftover {
         self.kind.set(None);
     }
 
-    fn gated_table(&self) -> Option<Oid> {
-        match self.kind.get()? {
-            Kind::Gate { table, .. } => Some(table),
-            _ => None,
-        }
+    fn is_gate(&self, wanted: Entry) -> bool {
+        matches!(self.kind.get(), Some(Kind::Gate(entry, _)) if entry == wanted)
     }
 }
 
@@ -69,11 +65,7 @@ impl Drop for Leftover {
         let catalogs = self.catalogs.clone();
         self.catalogs.host.spawn(async move {
             let _left_if_not = match kind {
-                Kind::Gate {
-                    database,
-                    table,
-                    gate,
-                } => catalogs.remove_gate(database, table, gate).await,
+                Kind::Gate(entry, gate) => catalogs.remove_gate(entry, gate).await,
                 Kind::Counter(storage) => catalogs.commit_apart(vec![stored::grave(storage)]).await,
                 Kind::Index { database, index } => catalogs.abandon(database, index).await,
             };
@@ -93,7 +85,7 @@ impl Author<'_> {
             self.draft
                 .borrow()
                 .leftovers()
-                .any(|it| it.gated_table() == Some(table))
+                .any(|it| it.is_gate(Entry::gate(self.database, table)))
         };
         let tables = tables.iter().filter(|oid| !is_shut(**oid));
         let tables: Vec<_> = tables.filter_map(|oid| committed.table(*oid)).collect();
@@ -101,62 +93,40 @@ impl Author<'_> {
             return Ok(());
         }
         let (catalogs, database) = (self.catalogs, self.database);
-        let mut gate = Gate {
+        let open = Gate {
             keeper: self.txn.id(),
             since: catalogs.coordinator.now().await?,
             is_closed: false,
+        };
+        let closed = Gate {
+            is_closed: true,
+            ..open
         };
         let entries: Vec<_> = tables
             .iter()
             .map(|it| Entry::gate(database, it.oid))
             .collect();
-        let leftover = |table| {
-            Rc::new(Leftover::new(
-                catalogs,
-                Kind::Gate {
-                    database,
-                    table,
-                    gate,
-                },
-            ))
-        };
-        let leftovers: Vec<_> = tables.iter().map(|it| leftover(it.oid)).collect();
-        let put = |gate: Gate| {
+        let leftover = |entry: &Entry| Rc::new(Leftover::new(catalogs, Kind::Gate(*entry, open)));
+        let leftovers: Vec<_> = entries.iter().map(leftover).collect();
+        let put = |gate| {
             entries
                 .iter()
                 .map(|it| it.put(&gate))
                 .collect::<Result<_, _>>()
         };
 
-        catalogs.commit_apart(put(gate)?).await?;
+        catalogs.commit_apart(put(open)?).await?;
         let storage: Vec<_> = tables.iter().map(|it| it.id).collect();
         self.txn.outwait_holders(&storage, if_held).await?;
-        gate.is_closed = true;
-        catalogs.commit_apart(put(gate)?).await?;
+        catalogs.commit_apart(put(closed)?).await?;
 
-        let lock = |entry: &Entry| (entry.key(), Change::lock(Mode::Update, Aim::Key));
-        for (found, table) in (self.txn.write(entries.iter().map(lock).collect()).await?)
-            .iter()
-            .zip(tables)
-        {
-            if found
-                .row()
-                .map(|row| stored::decode(row))
-                .transpose()?
-                .flatten()
-                != Some(gate)
-            {
-                base::rare!("sql: a gate is taken away from its keeper");
-                return Err(Failure::concurrent_definition(Some(table)));
-            }
+        self.txn.changes_catalog();
+        let removals = entries.iter().map(|it| it.remove(&closed));
+        let removed = self.txn.write(removals.collect::<Result<_, _>>()?).await?;
+        if let Some(missing) = removed.iter().position(|it| !it.has_changed_row()) {
+            base::rare!("sql: a gate is taken away from its keeper");
+            return Err(Failure::concurrent_definition(Some(tables[missing])));
         }
-        self.write(
-            entries
-                .iter()
-                .map(|it| (it.key(), Change::Put(None)))
-                .collect(),
-        )
-        .await?;
         self.draft
             .borrow_mut()
             .own_mut()
@@ -167,29 +137,10 @@ impl Author<'_> {
 }
 
 impl Catalogs {
-    /// Unless another has taken its place. Its keeper cannot then commit.
-    pub(super) async fn remove_gate(
-        &self,
-        database: Oid,
-        table: Oid,
-        gate: Gate,
-    ) -> Result<(), Failure> {
-        let key = Entry::gate(database, table).key();
-        let mut txn = self.coordinator.begin().await?;
-        let found = txn
-            .write(vec![(key.clone(), Change::lock(Mode::Update, Aim::Key))])
-            .await?;
-        let found: Option<Gate> = found[0]
-            .row()
-            .map(|row| stored::decode(row))
-            .transpose()?
-            .flatten();
-        if found.is_some_and(|found| found.since == gate.since) {
-            txn.changes_catalog();
-            txn.write(vec![(key, Change::Put(None))]).await?;
-            txn.commit().await.map_err(Failure::of_side_effect)?;
-        }
-        Ok(())
+    /// Open or closed, unless another has taken its place. Its keeper cannot then commit.
+    pub(super) async fn remove_gate(&self, entry: Entry, gate: Gate) -> Result<(), Failure> {
+        let remove = |is_closed| entry.remove(&Gate { is_closed, ..gate });
+        self.commit_apart(vec![remove(false)?, remove(true)?]).await
     }
 
     /// Changes the catalog in a transaction of its own, in a way that does no harm if it is in vain.

@@ -11,7 +11,6 @@ use value::{SqlError, SqlState, Value, key};
 
 use crate::Failure;
 
-const COUNTER: TableId = TableId(3);
 /// Those that a coordinator has not used when it stops are never used.
 const BLOCK: u32 = 256 * Oid::STEP;
 
@@ -42,7 +41,7 @@ impl Oids {
     ) -> Result<(), Failure> {
         let size = BLOCK.max(wanted.end.0 - wanted.start.0);
         let counter = Counter {
-            key: key::encode(COUNTER, [&Value::from("oid")]),
+            key: key::encode(TableId::OID_COUNTER, [&Value::from("oid")]),
             progression: Progression {
                 origin: Position::Before(Oid::FIRST_FREE.0.into()),
                 increment: 1,

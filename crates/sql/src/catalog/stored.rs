@@ -1,7 +1,7 @@
 //! The rows that a catalog is made of.
 //!
-//! Each is `(kind, oid, revision, definition)`, under the key `(database, kind, oid)`, so one shard
-//! holds a whole database's. What all databases share is stored as database 0. A definition is
+//! Each is `(oid, revision, definition)`, under the key `(database, oid)`, so one shard holds a
+//! whole database's. What all databases share is stored as database 0. A definition is
 //! JSON, whose named fields let a later version add to it. What is built in has no row until it is
 //! changed, and a null definition once it is dropped.
 
@@ -12,7 +12,8 @@ use std::sync::Arc;
 
 use base::{Key, TableId};
 use bind::definition::Claim;
-use futures_util::future::try_join;
+use bytes::Bytes;
+use futures_util::future::try_join3;
 use schema::{Catalog, Object, Oid};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -24,61 +25,71 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Failure;
 
-const DEFINITIONS: TableId = TableId(1);
-const DEFINITION_COLUMN: usize = 3;
+const DEFINITION_COLUMN: usize = 2;
 const CLUSTER: Oid = Oid(0);
 const MAX_DEFINITION_BYTES: usize = 1 << 20;
 
 /// Names one row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Entry {
+    /// Gates are committed while their tables' definitions are locked, and so are kept apart from
+    /// those: many locks in one table may give way to one over a range of it.
+    table: TableId,
     database: Oid,
-    kind: Kind,
     oid: Oid,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Kind {
-    Object,
-    /// Apart from its table, so that it can be committed while the table's change is not.
-    Gate,
 }
 
 impl Entry {
     pub fn of(database: Oid, object: &Object) -> Self {
-        let database = match object {
-            Object::Database(_) | Object::Setting(_) => CLUSTER,
-            _ => database,
-        };
-        Self {
-            database,
-            kind: Kind::Object,
-            oid: object.oid(),
+        match object {
+            Object::Database(_) | Object::Setting(_) => Self::object(CLUSTER, object.oid()),
+            _ => Self::object(database, object.oid()),
         }
     }
 
-    pub fn gate(database: Oid, table: Oid) -> Self {
+    fn object(database: Oid, oid: Oid) -> Self {
+        let table = TableId::DEFINITIONS;
         Self {
+            table,
             database,
-            kind: Kind::Gate,
-            oid: table,
+            oid,
         }
     }
 
-    pub fn key(self) -> Key {
-        let values = [integer(self.database), self.kind(), integer(self.oid)];
-        key::encode(DEFINITIONS, &values)
+    pub fn gate(database: Oid, oid: Oid) -> Self {
+        let table = TableId::GATES;
+        Self {
+            table,
+            database,
+            oid,
+        }
     }
 
-    pub fn put(self, definition: &impl Serialize) -> Result<(Key, Change), SqlError> {
+    fn key(self) -> Key {
+        key::encode(self.table, &[integer(self.database), integer(self.oid)])
+    }
+
+    fn row(self, definition: &impl Serialize) -> Result<Bytes, SqlError> {
         let text = serde_json::to_string(definition).map_err(damaged)?;
         if text.len() > MAX_DEFINITION_BYTES {
             let message = format!("a definition may take at most {MAX_DEFINITION_BYTES} bytes");
             return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
         }
         let revision = xxh3_64(text.as_bytes()).cast_signed();
-        let values = [self.kind(), integer(self.oid), revision.into(), text.into()];
-        Ok((self.key(), Change::Put(Some(row::encode(&values)))))
+        Ok(row::encode(&[
+            integer(self.oid),
+            revision.into(),
+            text.into(),
+        ]))
+    }
+
+    pub fn put(self, definition: &impl Serialize) -> Result<(Key, Change), SqlError> {
+        Ok((self.key(), Change::Put(Some(self.row(definition)?))))
+    }
+
+    /// Deletes it, if it is just this.
+    pub fn remove(self, definition: &impl Serialize) -> Result<(Key, Change), SqlError> {
+        Ok((self.key(), Change::Remove(self.row(definition)?)))
     }
 
     /// `None` drops the object.
@@ -88,27 +99,16 @@ impl Entry {
             _ => self.put(&object),
         }
     }
-
-    fn kind(self) -> Value {
-        (self.kind == Kind::Gate).into()
-    }
 }
 
 /// What is locked for a claim. A name's key has no row.
 pub fn key_of(catalog: &Catalog, claim: &Claim) -> Key {
     let database = catalog.database();
     match claim {
-        Claim::Object(oid) => {
-            let (kind, oid) = (Kind::Object, *oid);
-            let gone = Entry {
-                database,
-                kind,
-                oid,
-            };
-            (catalog.object(oid))
-                .map_or(gone, |it| Entry::of(database, &it))
-                .key()
-        }
+        Claim::Object(oid) => match catalog.object(*oid) {
+            Some(object) => Entry::of(database, &object).key(),
+            None => Entry::object(database, *oid).key(),
+        },
         Claim::Name(within, name) => {
             let database = within.map_or(CLUSTER, |_| database);
             let values = [
@@ -116,7 +116,7 @@ pub fn key_of(catalog: &Catalog, claim: &Claim) -> Key {
                 name.as_str().into(),
                 within.map(integer).into(),
             ];
-            key::encode(DEFINITIONS, &values)
+            key::encode(TableId::DEFINITIONS, &values)
         }
     }
 }
@@ -160,15 +160,22 @@ impl Loaded {
     /// The same database's catalog at another moment, earlier or later.
     pub async fn as_seen_by(self, reader: &Reader) -> Result<Self, Failure> {
         let database = self.catalog.database();
-        let (mut revisions, own) = try_join(list(CLUSTER, reader), list(database, reader)).await?;
-        revisions.extend(own);
-        let mut catalog = Catalog::clone(&self.catalog);
+        let listed = try_join3(
+            list(TableId::DEFINITIONS, CLUSTER, reader),
+            list(TableId::DEFINITIONS, database, reader),
+            list(TableId::GATES, database, reader),
+        );
+        let revisions: BTreeMap<_, _> = <[_; 3]>::from(listed.await?)
+            .into_iter()
+            .flatten()
+            .collect();
+        let (mut catalog, built_in) = (Catalog::clone(&self.catalog), Catalog::new(database));
         let gone = self.revisions.keys();
         for entry in gone.filter(|entry| !revisions.contains_key(entry)) {
-            match (entry.kind, Catalog::new(database).object(entry.oid)) {
-                (Kind::Gate, _) => catalog.set_gate(entry.oid, None),
-                (Kind::Object, Some(built_in)) => catalog.put(built_in),
-                (Kind::Object, None) => catalog.remove(entry.oid),
+            match built_in.object(entry.oid) {
+                _ if entry.table == TableId::GATES => catalog.set_gate(entry.oid, None),
+                Some(built_in) => catalog.put(built_in),
+                None => catalog.remove(entry.oid),
             }
         }
         let changed = revisions.iter();
@@ -177,9 +184,9 @@ impl Loaded {
         let keys: Vec<Key> = changed.iter().map(|entry| entry.key()).collect();
         for (entry, row) in changed.into_iter().zip(reader.get(&keys).await?) {
             let row = row.ok_or_else(|| damaged("it is listed, but not there"))?;
-            match entry.kind {
-                Kind::Gate => catalog.set_gate(entry.oid, decode(&row)?),
-                Kind::Object => match decode(&row)? {
+            match entry.table {
+                TableId::GATES => catalog.set_gate(entry.oid, decode(&row)?),
+                _ => match decode(&row)? {
                     Some(Object::Table(table)) => catalog.put(Rc::unwrap_or_clone(table).into()),
                     Some(object) => catalog.put(object),
                     None => catalog.remove(entry.oid),
@@ -194,26 +201,27 @@ impl Loaded {
 }
 
 /// The revision of each of a database's rows.
-async fn list(database: Oid, reader: &Reader) -> Result<BTreeMap<Entry, i64>, Failure> {
-    let mut revisions = BTreeMap::new();
-    for row in scan(reader, DEFINITIONS, integer(database), DEFINITION_COLUMN).await? {
-        let [Value::Boolean(is_gate), number, Value::Integer(revision)] = &row[..] else {
-            return Err(damaged("its row is malformed").into());
-        };
-        let (kind, oid) = (
-            if *is_gate { Kind::Gate } else { Kind::Object },
-            oid(number)?,
-        );
-        revisions.insert(
-            Entry {
-                database,
-                kind,
-                oid,
-            },
-            *revision,
-        );
-    }
-    Ok(revisions)
+async fn list(
+    table: TableId,
+    database: Oid,
+    reader: &Reader,
+) -> Result<Vec<(Entry, i64)>, Failure> {
+    let rows = scan(reader, table, integer(database), DEFINITION_COLUMN).await?;
+    let revision = |row: Vec<Value>| match &row[..] {
+        [number, Value::Integer(revision)] => {
+            let oid = oid(number)?;
+            Ok((
+                Entry {
+                    table,
+                    database,
+                    oid,
+                },
+                *revision,
+            ))
+        }
+        _ => Err(damaged("its row is malformed").into()),
+    };
+    rows.into_iter().map(revision).collect()
 }
 
 /// The leading `width` columns of the rows whose keys begin with `first`.
@@ -248,7 +256,7 @@ pub async fn scan(
     Ok(all)
 }
 
-pub fn decode<T: DeserializeOwned>(row: &[u8]) -> Result<Option<T>, SqlError> {
+fn decode<T: DeserializeOwned>(row: &[u8]) -> Result<Option<T>, SqlError> {
     serde_json::from_str(&row.column(DEFINITION_COLUMN)?.to_string()).map_err(damaged)
 }
 

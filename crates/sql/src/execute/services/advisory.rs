@@ -7,8 +7,6 @@ use value::{Advice, Advisory, Sharing, Value, key};
 use crate::Failure;
 use crate::execute::Context;
 
-const ADVISORY_LOCKS: TableId = TableId(5);
-
 impl Context<'_> {
     pub(super) async fn advise(&self, call: Advisory, name: &[Value]) -> Result<Value, Failure> {
         if name.contains(&Value::Null) {
@@ -16,7 +14,10 @@ impl Context<'_> {
         }
         let database = Value::Integer(self.caller.database_oid.0.into());
         let parts = Value::Integer(name.len() as i64);
-        let key = key::encode(ADVISORY_LOCKS, name.iter().chain([&database, &parts]));
+        let key = key::encode(
+            TableId::ADVISORY_LOCKS,
+            name.iter().chain([&database, &parts]),
+        );
         let (mode, kind) = match call.sharing {
             Sharing::Shared => (Mode::Share, "ShareLock"),
             Sharing::Exclusive => (Mode::Update, "ExclusiveLock"),

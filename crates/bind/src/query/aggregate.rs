@@ -37,8 +37,9 @@ impl Scope<'_> {
         let levels = self.levels.iter();
         let before: Vec<_> = (levels.map(|it| (it.references, it.captures.len()))).collect();
         let was_inside = std::mem::replace(&mut self.level_mut().in_aggregate, true);
-        let (mut call, ty) = bind(self)?;
+        let bound = bind(self);
         self.level_mut().in_aggregate = was_inside;
+        let (mut call, ty) = bound?;
         let here = self.levels.len() - 1;
         let was_read = |&depth: &usize| self.levels[depth].references > before[depth].0;
         let owner = (0..=here).rfind(was_read).unwrap_or(here);

@@ -46,10 +46,16 @@ impl Scope<'_> {
         }
         let named = self.level().windows.clone();
         let window = match over {
-            Over::Named(name) => find_window(name, &named)?,
-            Over::Window(window) => inherit(window, &named)?,
+            Over::Named(name) => Ok(find_window(name, &named)?),
+            Over::Window(window) => inherit(window, &named),
         };
-        let (partition, order, frame) = self.window(&window)?;
+        let (partition, order, frame) = match window.and_then(|window| self.window(&window)) {
+            Ok(parts) => parts,
+            Err(error) => {
+                self.level_mut().window_error.get_or_insert(error);
+                (Vec::new(), Vec::new(), self.frame(None, &mut [])?)
+            }
+        };
         let mut call = Deferred::Window(Box::new(Windowed {
             partition,
             order,
@@ -81,7 +87,7 @@ impl Scope<'_> {
                     .chain(order.into_iter().map(|it| it.value)),
             );
         }
-        Ok(exprs)
+        self.level_mut().window_error.take().map_or(Ok(exprs), Err)
     }
 
     fn window(&mut self, window: &ast::Window) -> Bound<(Vec<Expr>, Vec<Ordering>, Frame)> {

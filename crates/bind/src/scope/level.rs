@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use schema::Table;
 use syntax::ast;
-use value::Expr;
+use value::{Expr, SqlError};
 
 use super::{Clause, Item, Typed};
 use crate::inputs::Inputs;
@@ -46,6 +46,8 @@ pub struct Level {
     pub defining: Option<usize>,
     pub locking: Vec<ast::Locking>,
     pub windows: Rc<[(String, ast::Window)]>,
+    /// The first mistake in an OVER. PostgreSQL reports it only if no other clause has one.
+    pub window_error: Option<SqlError>,
     /// The calls that later operators compute.
     pub deferred: Vec<Deferred>,
     /// Those met in the results, so that GROUP BY and ORDER BY can tell when they repeat one.
@@ -77,6 +79,7 @@ impl Level {
             defining: None,
             locking: Vec::new(),
             windows: Rc::default(),
+            window_error: None,
             deferred: Vec::new(),
             subqueries: Vec::new(),
         }

@@ -250,6 +250,8 @@ impl Generator {
         let value = self.pick(&kind.facts().values.split('|').collect::<Vec<_>>());
         match kind {
             Integer | SmallInt | BigInt | Numeric | Boolean => value.to_owned(),
+            // A slip must not make a numeric of these, which Ledgerline is known to lack.
+            Double if value.starts_with(['N', 'I']) => format!("'{value}'::float8"),
             _ => format!("'{value}'"),
         }
     }

@@ -20,6 +20,8 @@ const VERBS: [&str; 4] = ["select", "insert", "update", "delete"];
 const OPENERS: [&str; 3] = ["where", "set", "values"];
 /// It ends here, where a number may be the position of a column.
 const CLOSERS: [&str; 2] = ["group", "order"];
+/// With these, an output whose literal was lifted could be taken for a function of another key.
+const SPOILERS: [&str; 3] = ["cube", "rollup", "sets"];
 /// Only what follows one of these is lifted, which leaves out the likes of `E'a'` and `U&'a'`.
 const LEADING_SYMBOLS: &[u8] = b"(,=<>+-*/%|";
 const LEADING_WORDS: [&str; 8] = [
@@ -103,6 +105,7 @@ fn first_statement(text: &str) -> Option<Lifted<'_>> {
                 false
             }
             Token::Symbol => LEADING_SYMBOLS.contains(&token.as_bytes()[0]),
+            Token::Word if stage == Stage::Tail && is_among(token, &SPOILERS) => return None,
             Token::Word => {
                 stage = stage.after(token);
                 is_among(token, &LEADING_WORDS)

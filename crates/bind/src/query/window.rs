@@ -118,7 +118,10 @@ impl Scope<'_> {
     }
 
     fn window_function(&mut self, call: &Call) -> Bound<(WindowFunction, Type)> {
-        let name = call.function.name.as_str();
+        let name: &str = &match call.function.schema.as_deref() {
+            None | Some("pg_catalog") => call.function.name.clone(),
+            Some(_) => call.function.to_string(),
+        };
         if signature::is_aggregate(name) {
             let (aggregate, ty) = self.aggregate_call(call)?;
             if matches!(call.arguments, CallArguments::Distinct(_)) || !aggregate.order.is_empty() {

@@ -181,7 +181,9 @@ fn a_page_whose_rows_must_be_looked_up_in_history_has_fewer_of_them() {
 fn a_prepare_that_arrives_below_the_cutoff_is_refused() {
     tell_with(Settings::default(), &[], async |bank| {
         let writer = bank.begin_blind().await;
-        bank.pay_bob().await;
+        // Not blind, or the memory of its arrival would refuse the writer before the cutoff could.
+        let mut payer = bank.reader().await;
+        payer.transfer(&[(Alice, -10), (Bob, 10)]).await.unwrap();
         bank.sim
             .sleep(Settings::default().history.retention / 3)
             .await;

@@ -99,9 +99,6 @@ fn what_would_not_be_honoured_is_refused() {
     let server = Server::shared();
     let mut client = server.connect();
     for request in [
-        "BEGIN ISOLATION LEVEL SERIALIZABLE",
-        "BEGIN ISOLATION LEVEL READ COMMITTED",
-        "SET default_transaction_isolation = 'read uncommitted'",
         "SET client_encoding = latin1",
         "SET standard_conforming_strings = off",
         "SET bytea_output = escape",

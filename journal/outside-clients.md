@@ -17,7 +17,7 @@ These were run once by hand, and are not kept.
 | suite | result | what failed |
 |---|---|---|
 | SQLAlchemy's dialect suite, less reflection of temporary tables and materialized views, and its set-up's use of extensions and `pg_stat_activity` | 1,897 passed, 8 did not | `timetz`; a temporary table; one test counts on the order of insertion |
-| about 40 of Django's test applications | most pass whole; `model_fields` cannot make its tables | collations, extensions, deferrable unique constraints, EXPLAIN as XML or YAML; about ten tests count on an order that they did not ask for |
+| about 40 of Django's test applications | most pass whole; `model_fields` cannot make its tables | collations, extensions, deferrable unique constraints, EXPLAIN as XML or YAML; about ten tests seem to count on an order that they did not ask for |
 | psycopg's, without its slow and asynchronous tests, before `inet` | 2,387 passed, 1,012 did not | mostly ranges, composite types, other `DateStyle`s and encodings |
 | pgx's, before `inet` | 184 tests failed | mostly temporary tables and types that we lack; a few expect an error or a row at a different moment |
 

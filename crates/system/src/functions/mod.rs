@@ -3,8 +3,6 @@
 mod privileges;
 mod references;
 
-use std::slice;
-
 use schema::{Oid, Relation};
 use value::{Inquiry, Modifier, Pattern, SqlError, SqlState, Type, Value};
 
@@ -39,13 +37,7 @@ impl Mirror {
                 name.unwrap_or_else(|| if oid == Some(Oid(0)) { "-" } else { "???" }.to_owned())
                     .into()
             }
-            Inquiry::TypeList => {
-                let name =
-                    |it: &Value| self.describe(Inquiry::FormatType, Given(slice::from_ref(it)));
-                let types = given.0.first()?.as_array()?.elements().iter();
-                let names = types.filter_map(name).map(|name| name.to_string());
-                Vec::from_iter(names).join(", ").into()
-            }
+            Inquiry::TypeList => self.type_list(given.0.first()?)?.into(),
             Inquiry::TypeOf => {
                 let ty = given.0.last()?.as_array()?.elements().first()?;
                 self.label(Type::RegType, ty.as_integer()?).into()
@@ -93,6 +85,13 @@ impl Mirror {
             Inquiry::DefaultPrivileges => self.default_privileges(given.text(0)?, given.oid(1)?)?,
             _ => return None,
         })
+    }
+
+    fn type_list(&self, oids: &Value) -> Option<String> {
+        let oids = Given(oids.as_array()?.elements());
+        let name = |place| self.format_type(oids.oid(place)?, None);
+        let names = (0..oids.0.len()).map(|place| name(place).unwrap_or_else(|| "???".to_owned()));
+        Some(Vec::from_iter(names).join(", "))
     }
 
     /// An index's definition, or else its column with this number.

@@ -24,10 +24,7 @@ pub(super) fn read(ty: Type, mut bytes: &[u8]) -> Result<Value, SqlError> {
             return parse(ty, utf8(bytes)?);
         }
         Type::Bytea => return Ok(bytes.into()),
-        Type::Inet => {
-            let inet = Inet::from_bytes(bytes).map(Value::Inet);
-            return inet.ok_or_else(|| invalid("invalid external \"inet\" value"));
-        }
+        Type::Inet => return inet(bytes),
         Type::Jsonb => match take(rest)? {
             [JSONB_VERSION] => return parse(ty, utf8(bytes)?),
             [version] => {
@@ -90,6 +87,11 @@ fn timestamp(bytes: &mut &[u8]) -> Result<Timestamp, SqlError> {
         endless @ (Timestamp::INFINITY | Timestamp::MINUS_INFINITY) => Ok(endless),
         Timestamp(micros) => Timestamp::new(micros.into()),
     }
+}
+
+fn inet(bytes: &[u8]) -> Result<Value, SqlError> {
+    let inet = Inet::from_bytes(bytes).map(Value::Inet);
+    inet.ok_or_else(|| invalid("invalid external \"inet\" value"))
 }
 
 fn invalid(message: &str) -> SqlError {

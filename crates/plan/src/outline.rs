@@ -211,6 +211,10 @@ impl<'a> Outliner<'a> {
             .map(|it| (self.show)(table, &of_row(it)));
         Outline {
             index: index.map(|it| it.name.clone()),
+            round_trips: match read.lock.map(|lock| lock.if_held) {
+                Some(txn::IfHeld::Wait) => most_shards(&read.access).unwrap_or(1),
+                _ => 1,
+            },
             ..Outline::of(
                 format!("{kind}{}", if is_backward { " Backward" } else { "" }),
                 1,
@@ -313,12 +317,18 @@ fn join(method: &str, kind: JoinKind) -> String {
 }
 
 fn shards(access: &Access) -> String {
-    let firsts = access.ways.iter().map(|way| way.fixed.first());
-    match firsts.collect::<Option<Vec<_>>>() {
-        None => "all".to_owned(),
-        Some(_) if access.has_one_value(0) => at_most(1),
-        Some(firsts) => (firsts.into_iter().map(Candidates::count).sum::<Option<_>>())
-            .map_or_else(|| "one for each element".to_owned(), at_most),
+    match most_shards(access) {
+        _ if access.ways.iter().any(|way| way.fixed.is_empty()) => "all".to_owned(),
+        None => "one for each element".to_owned(),
+        Some(count) => at_most(count),
+    }
+}
+
+/// How many values the key's first column may have, if that is known.
+fn most_shards(access: &Access) -> Option<usize> {
+    match access.has_one_value(0) {
+        true => Some(1),
+        false => (access.ways.iter().map(|way| way.fixed.first()?.count())).sum(),
     }
 }
 

@@ -77,6 +77,19 @@ fn what_a_key_leads_to_takes_one_request() {
 }
 
 #[test]
+fn a_plan_can_be_had_as_json() {
+    tell(Settings::default(), async |_, _, mut db| {
+        let sql = "EXPLAIN (ANALYZE, FORMAT JSON) SELECT * FROM accounts WHERE email = 'a7'";
+        let plan = run(&mut db, sql).await;
+        let index = format!(
+            "SELECT '{plan}'::json #>> '{{0, Plan, Plans, 0, Index Name}}'",
+            plan = plan.replace('\'', "''")
+        );
+        assert_eq!(run(&mut db, &index).await, "accounts_email_key");
+    });
+}
+
+#[test]
 fn lookups_go_together() {
     tell(Settings::default(), async |_, _, mut db| {
         for sql in [

@@ -115,7 +115,8 @@ impl<'a> Context<'a> {
 
     /// Makes `share` as large as `bytes`, or fails with 53200.
     pub fn hold(&self, share: &mut Share, bytes: usize) -> Result<(), SqlError> {
-        self.executor.hold(share, bytes)
+        let (executor, statement) = (self.executor, &self.run.kept.held_bytes);
+        (executor.held_rows).resize(share, bytes, statement, &executor.settings)
     }
 
     /// Counts work on some rows. Now and then it yields, so that the statement can be cancelled.

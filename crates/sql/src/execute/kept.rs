@@ -30,6 +30,8 @@ pub struct Kept {
     rounds: RefCell<Vec<Weak<Vec<Row>>>>,
     /// What all of a cursor's streams have read ahead, which stays in memory between fetches.
     pub ahead_bytes: Option<Rc<Cell<usize>>>,
+    /// What all of its operators hold, once any holds enough to count.
+    pub held_bytes: std::cell::OnceCell<Rc<Cell<usize>>>,
     /// Present for EXPLAIN ANALYZE.
     pub activities: Option<Box<Activities>>,
 }

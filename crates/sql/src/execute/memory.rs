@@ -1,6 +1,6 @@
 //! Bounds the rows that statements hold: each statement's, and those of a whole coordinator.
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -17,11 +17,12 @@ const SMALL_BYTES: usize = 64 << 10;
 #[derive(Clone, Default)]
 pub struct HeldRows(Arc<AtomicUsize>);
 
-/// One sort's, grouping's or cursor's share of that, which it gives back when dropped.
+/// One operator's share of that, which it gives back when dropped.
 #[derive(Default)]
 pub struct Share {
     bytes: usize,
     of: Option<HeldRows>,
+    in_statement: Gauge,
 }
 
 impl HeldRows {
@@ -30,6 +31,7 @@ impl HeldRows {
         &self,
         share: &mut Share,
         bytes: usize,
+        statement: &OnceCell<Rc<Cell<usize>>>,
         settings: &Settings,
     ) -> Result<(), SqlError> {
         if bytes <= SMALL_BYTES.min(settings.max_held_bytes) {
@@ -39,11 +41,15 @@ impl HeldRows {
         let growth = bytes.wrapping_sub(share.bytes);
         let has_grown = bytes > share.bytes;
         share.bytes = bytes;
+        let statement = statement.get_or_init(Rc::default);
+        share.in_statement = Gauge::new(statement, bytes);
         share.of.get_or_insert_with(|| self.clone());
         let total = (self.0.fetch_add(growth, Ordering::Relaxed)).wrapping_add(growth);
         let (one, all) = (settings.max_held_bytes, settings.max_all_held_bytes);
-        let detail = if bytes > one {
-            format!("A statement may hold {one} bytes of rows to sort, group, move or fetch later.")
+        let detail = if has_grown && statement.get() > one {
+            format!(
+                "A statement may hold {one} bytes of rows to sort, group, join, move or fetch later."
+            )
         } else if has_grown && total > all {
             format!("This coordinator's statements may together hold {all} bytes of rows.")
         } else {

@@ -102,10 +102,6 @@ impl Executor {
         }
         Box::pin(self.catalogs.admit(caller.database_oid, tables, draft, txn)).await
     }
-
-    fn hold(&self, share: &mut memory::Share, bytes: usize) -> Result<(), SqlError> {
-        self.held_rows.resize(share, bytes, &self.settings)
-    }
 }
 
 impl Context<'_> {

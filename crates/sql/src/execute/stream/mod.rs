@@ -42,6 +42,11 @@ trait Source {
     /// It may give no rows, or more than are wanted. It is not called again once it has ended.
     async fn pull(&mut self, cx: &Context<'_>, wanted: usize) -> Pulled;
 
+    /// Whether it knows that it has no more, which saves asking it.
+    fn has_ended(&self) -> bool {
+        false
+    }
+
     /// About how much it has read ahead from the shards.
     fn ahead_bytes(&self) -> usize {
         0
@@ -122,8 +127,9 @@ impl Stream {
             cx.note_activity(self.node.identity(), |activity| activity.loops += 1);
             self.state = State::Running(source(&self.node, parameters));
         }
-        let State::Running(source) = &mut self.state else {
-            return Ok(None);
+        let source = match &mut self.state {
+            State::Running(source) if !source.has_ended() => source,
+            _ => return Ok(None),
         };
         self.last_asked = match self.node.has_effects {
             true => wanted,

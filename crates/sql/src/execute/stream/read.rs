@@ -59,6 +59,10 @@ impl Source for Reading {
         Ok(Some(rows))
     }
 
+    fn has_ended(&self) -> bool {
+        matches!(&self.feed, Feed::Keys(keys) if keys.len() == 0)
+    }
+
     fn ahead_bytes(&self) -> usize {
         match &self.feed {
             Feed::Spans { under_way, .. } => under_way.iter().map(Pages::ahead_bytes).sum(),

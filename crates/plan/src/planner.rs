@@ -45,7 +45,7 @@ pub struct CommonTable {
 
 pub enum CommonBody {
     Query(Node),
-    Write(Write),
+    Write(Box<Write>),
 }
 
 pub struct Planner {
@@ -123,7 +123,9 @@ impl Planner {
                 let built = self.whole(&shaped);
                 (CommonBody::Query(built.node), built.estimate)
             }
-            CommonTableBody::Write(it) => (CommonBody::Write(self.write(*it)?), Estimate::FEW),
+            CommonTableBody::Write(it) => {
+                (CommonBody::Write(self.write(*it)?.into()), Estimate::FEW)
+            }
         };
         self.common_estimates.push(estimate);
         let (name, slots) = (table.name, table.slots);

@@ -170,15 +170,11 @@ impl Planner {
     pub(super) fn read(&mut self, task: &Task<'_>, store: &Store, mut demand: Demand) -> Built {
         let mut conditions = std::mem::take(&mut demand.conditions);
         let access = Access::over(store.id, &store.key[..store.naming], &mut conditions);
-        let is_one_row =
-            access.names_whole_keys() && (0..store.naming).all(|it| access.has_one_value(it));
-        if is_one_row {
+        if access.names_whole_keys() && (0..store.naming).all(|it| access.has_one_value(it)) {
             demand.order.clear();
         }
         let overall = store.direction(&demand.order, |it| access.has_one_value(it));
-        let in_each_span = (demand.need.count().is_some() && !access.names_whole_keys())
-            .then(|| store.direction(&demand.order, |it| access.has_one_value_in_each_span(it)));
-        let direction = overall.or(in_each_span.flatten());
+        let direction = overall.or_else(|| store.direction_in_each_span(&access, &demand));
         let limit = demand
             .need
             .count()
@@ -240,6 +236,13 @@ impl Scan {
 }
 
 impl Store {
+    /// Spans that are each in order can each stop at a limit, though their rows must then be sorted.
+    fn direction_in_each_span(&self, access: &Access, demand: &Demand) -> Option<Direction> {
+        let helps = demand.need.count().is_some() && !access.names_whole_keys();
+        let is_fixed = |position| access.has_one_value_in_each_span(position);
+        self.direction(&demand.order, is_fixed).filter(|_| helps)
+    }
+
     /// The way to read it that gives rows in this order, if the columns that are `fixed` are so.
     fn direction(&self, order: &[Ordered], is_fixed: impl Fn(usize) -> bool) -> Option<Direction> {
         let direction = order.first()?.direction;

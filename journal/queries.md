@@ -44,3 +44,24 @@ divide by zero, and where only one side fails the query is counted as not judged
 The generator was first run with PostgreSQL on both sides, one of them with hash joins, hash
 aggregation and sequential scans switched off: 30,800 queries, no difference. More than half of those
 returned no rows, so tables were made larger and conditions looser.
+
+To see that it can fail, six bugs were planted in turn, and each got about 5,500 queries:
+
+| bug | queries that differed |
+|---|---|
+| an OR makes a left join an inner one if either arm rejects nulls | 51 |
+| NOT IN becomes an anti join | 18 |
+| a limit sinks through a filter | 34 |
+| `x <= column` is read as `column > x` | 14 |
+| a RANGE offset ignores DESC | 27 |
+| the empty grouping set has no row when the input has none | 45 |
+
+Against Ledgerline it found no wrong rows. It found columns with the wrong names, and several cases
+where a query had two faults and we reported the other one. It also found a bug in PostgreSQL 15: a
+`min`, `max` or `bool_and` under `FETCH FIRST ... WITH TIES` can fail with 21000. That is no longer
+generated, nor is a numeric NaN, which we refuse.
+
+Queries written by hand found two wrong answers that it had missed. `CASE random() WHEN ...` drew
+once for each arm; the generator has nothing volatile. And with `GROUPING SETS (a + 1, a)` in a
+subquery, lifting the literal out of the output `a + 1` made it a function of the wrong key; the
+generator's sets have only plain columns. Both are now in `tests/sql`.

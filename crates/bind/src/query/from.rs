@@ -49,7 +49,7 @@ impl Scope<'_> {
             let earlier = self.level().items.len();
             let next = self.piece(item, Side::Preserved)?;
             self.check_names(0, earlier)?;
-            whole = whole.join(JoinKind::Inner, next, None)?;
+            whole = whole.join(JoinKind::Inner, next, None);
         }
         Ok(whole.relation)
     }

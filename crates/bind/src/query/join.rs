@@ -17,7 +17,11 @@ impl Scope<'_> {
         let start = self.level().items.len();
         let left = self.join_side(join, &join.left, side, JoinKind::Right)?;
         let middle = self.level().items.len();
+        let keeps_right = matches!(join.kind, JoinKind::Right | JoinKind::Full);
+        let barred = if keeps_right { start..middle } else { 0..0 };
+        self.level_mut().barred.push(barred);
         let right = self.join_side(join, &join.right, side, JoinKind::Left)?;
+        self.level_mut().barred.pop();
         self.check_names(start, middle)?;
 
         // The last item of each side has all of that side's columns.
@@ -34,7 +38,13 @@ impl Scope<'_> {
             JoinCondition::Natural => self.using(join.kind, &common_names(&sides), &mut sides)?,
         };
         self.name_join(join, start, merged, sides)?;
-        left.join(join.kind, right, condition)
+        let is_left = |part: &Expr| matches!(part, Expr::Column(it) if *it >= left.first);
+        if keeps_right && right.lateral.iter().any(|it| contains(&it.value, &is_left)) {
+            return Err(SqlError::unsupported(
+                "reading the left side of a right or full join from its right",
+            ));
+        }
+        Ok(left.join(join.kind, right, condition))
     }
 
     /// Binds a side that is nullable in a full join, and in one of the kind `nulled_by`.
@@ -145,15 +155,11 @@ impl Scope<'_> {
 
 impl Piece {
     /// The condition reads the level's row.
-    pub fn join(self, kind: JoinKind, right: Self, mut condition: Option<Expr>) -> Bound<Self> {
+    pub fn join(self, kind: JoinKind, right: Self, mut condition: Option<Expr>) -> Self {
         let first = self.first;
         let is_ours = |part: &Expr| matches!(part, Expr::Column(position) if *position >= first);
         let (ours, mut lateral): (Vec<_>, Vec<_>) =
             (right.lateral.into_iter()).partition(|capture| contains(&capture.value, &is_ours));
-        if !ours.is_empty() && matches!(kind, JoinKind::Right | JoinKind::Full) {
-            let message = "the combining JOIN type must be INNER or LEFT for a LATERAL reference";
-            return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
-        }
         lateral.extend(self.lateral);
         let binding = |Capture { slot, mut value }| {
             shift_left(&mut value, first);
@@ -167,11 +173,11 @@ impl Piece {
             condition,
             bindings: ours.into_iter().map(binding).collect(),
         }));
-        Ok(Self {
+        Self {
             relation,
             first,
             lateral,
-        })
+        }
     }
 }
 

@@ -1,5 +1,6 @@
 //! One query's part of a scope, and how outer values get into it.
 
+use std::ops::Range;
 use std::rc::Rc;
 
 use schema::Table;
@@ -36,6 +37,9 @@ pub struct Level {
     pub items: Vec<Item>,
     /// How many of the first items cannot be named just now.
     pub hidden: usize,
+    /// The items on the left of each right or full join whose right side is being bound. They can
+    /// be seen, but it is an error to read them.
+    pub barred: Vec<Range<usize>>,
     /// How many columns the row of FROM has so far.
     pub width: usize,
     pub tables: Vec<PlacedTable>,
@@ -72,6 +76,7 @@ impl Level {
             in_aggregate: false,
             items: Vec::new(),
             hidden: 0,
+            barred: Vec::new(),
             width: 0,
             tables: Vec::new(),
             references: 0,

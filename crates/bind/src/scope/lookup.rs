@@ -20,11 +20,11 @@ impl Scope<'_> {
             let column = only_column([item], name)?;
             let column =
                 column.ok_or_else(|| undefined(name, &format!("{}.{name}", table.name)))?;
-            return Ok(self.read(depth, column));
+            return self.read(depth, column);
         }
         for depth in (0..self.levels.len()).rev() {
             if let Some(column) = self.unqualified(depth, name)? {
-                return Ok(self.read(depth, column));
+                return self.read(depth, column);
             }
         }
         let table = QualifiedName {
@@ -67,7 +67,7 @@ impl Scope<'_> {
         };
         self.inputs.count_expressions(columns.len())?;
         let read = columns.into_iter().map(|column| self.read(depth, column));
-        Ok(read.collect())
+        read.collect()
     }
 
     pub fn whole_row(&mut self, table: &QualifiedName) -> Bound<Typed> {
@@ -85,11 +85,20 @@ impl Scope<'_> {
         Ok(row)
     }
 
-    fn read(&mut self, depth: usize, column: ItemColumn) -> Found {
+    fn read(&mut self, depth: usize, column: ItemColumn) -> Bound<Found> {
+        let level = &self.levels[depth];
+        let barred = level.barred.iter().flat_map(|it| &level.items[it.clone()]);
+        if barred
+            .flat_map(|item| &item.columns)
+            .any(|it| it.value == column.value)
+        {
+            let message = "the combining JOIN type must be INNER or LEFT for a LATERAL reference";
+            return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
+        }
         self.levels[depth].references += 1;
         self.views.note_read(&column);
         let value = self.carry(depth, column.value);
-        (column.description.typed(value), column.description)
+        Ok((column.description.typed(value), column.description))
     }
 
     fn find_item(&self, qualifier: &QualifiedName) -> Bound<Option<(usize, &Item)>> {

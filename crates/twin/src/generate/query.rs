@@ -66,7 +66,10 @@ impl Generator {
             return (String::new(), false);
         }
         // PostgreSQL 15 can fail on WITH TIES where it finds an extreme by an index.
-        if self.chance(12) && !body.text.contains("min(") && !body.text.contains("max(") {
+        let has_extreme = ["min(", "max(", "bool_"]
+            .iter()
+            .any(|it| body.text.contains(it));
+        if self.chance(12) && !has_extreme {
             let (direction, count) = (self.direction(), self.rng.u8(..5));
             return (
                 format!(" ORDER BY 1{direction} FETCH FIRST {count} ROWS WITH TIES"),

@@ -52,6 +52,8 @@ The row is then locked, and tried again if it has left the key meanwhile.
 
 A request that arrives twice only wastes numbers. But a late copy of `setval` would take the sequence back, so it bears a timestamp.
 
+At first a transaction drew by the definition in its snapshot, and so went on with the old counter after a `RESTART`. Now it asks for the newest catalog beside each draw.
+
 ## Evidence
 
 `sim/tests/constraints.rs` tells the races at each level. The sideshow `constraints` runs them under random faults, and each of seven planted bugs was caught

@@ -273,6 +273,17 @@ fn a_child_and_an_update_that_keeps_the_parents_keys_do_not_wait_for_each_other(
 }
 
 #[test]
+fn a_restart_of_a_sequence_reaches_transactions_with_older_snapshots() {
+    let restart = "ALTER SEQUENCE numbers RESTART 2; COMMIT; SELECT nextval('numbers')";
+    after(restart, async |mut race| {
+        let draw = "SELECT nextval('numbers')";
+        assert_eq!(run(&mut race.second, draw).await, "3");
+        run(&mut race.second, "SELECT setval('numbers', 7)").await;
+        assert_eq!(run(&mut race.first, draw).await, "8");
+    });
+}
+
+#[test]
 fn copy_draws_defaults_and_looks_for_parents_at_its_end() {
     let sim = Sim::new(0);
     sim.run(async {

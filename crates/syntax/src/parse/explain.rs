@@ -9,8 +9,11 @@ use crate::ast::{Explain, ExplainFormat, Statement};
 
 pub fn explain(pg::ExplainStmt { query, options }: pg::ExplainStmt, text: &str) -> Parsed<Explain> {
     let subject = statement(node::required(query)?, text)?;
-    use Statement::{Delete, Insert, Select, Update};
-    if !matches!(subject, Select(_) | Insert(_) | Update(_) | Delete(_)) {
+    use Statement::{Delete, Insert, Merge, Select, Update};
+    if !matches!(
+        subject,
+        Select(_) | Insert(_) | Update(_) | Delete(_) | Merge(_)
+    ) {
         return Err(SqlError::unsupported("EXPLAIN of this statement")
             .with_hint("Explain the query that is inside it."));
     }

@@ -127,8 +127,8 @@ impl Context<'_> {
                 let answer = |call: &Row| sleep_seconds(&call[0]).map(|_| advisory::void());
                 Ok(calls.iter().map(|call| answer(call).into()).collect())
             }
-            Service::NextValue => self.services().next_values(&calls).await,
-            Service::SetValue => self.services().set_values(&calls).await,
+            Service::NextValue => self.next_values(&calls).await,
+            Service::SetValue => self.set_values(&calls).await,
 
             _ => Err(unanswered().into()),
         }

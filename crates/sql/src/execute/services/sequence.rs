@@ -3,14 +3,15 @@
 use std::rc::Rc;
 
 use base::HashMap;
-use schema::{Oid, Sequence};
+use futures_lite::future::zip;
+use schema::{Catalog, Oid, Sequence};
 use txn::Counter;
 use value::sequence::{Position, Run};
 use value::{Label, SqlError, SqlState, Value, key};
 
 use super::Services;
 use crate::Failure;
-use crate::execute::{Executor, Row};
+use crate::execute::{Context, Executor, Row};
 
 /// What a session remembers of them. No rollback touches this.
 #[derive(Default)]
@@ -21,9 +22,50 @@ pub struct Sequences {
     cached: HashMap<Oid, (Rc<Sequence>, Run)>,
 }
 
+impl Context<'_> {
+    /// A sequence is outside any snapshot, and so is its definition: one that has been restarted
+    /// must not go on from where it was. That is rare, so the check goes beside the draw.
+    pub(super) async fn next_values(&self, calls: &[Row]) -> Result<Vec<Value>, Failure> {
+        let known = self.services();
+        let (values, catalog) = zip(known.next_values(calls), self.newest_catalog()).await;
+        let catalog = &catalog?;
+        let newest = Services { catalog, ..known };
+        let is_unchanged = |call: &Row| known.sequence(call) == newest.sequence(call);
+        match Rc::ptr_eq(catalog, &self.run.catalog) || calls.iter().all(is_unchanged) {
+            true => values,
+            false => newest.next_values(calls).await,
+        }
+    }
+
+    pub(super) async fn set_values(&self, calls: &[Row]) -> Result<Vec<Value>, Failure> {
+        let catalog = &self.newest_catalog().await?;
+        let newest = Services {
+            catalog,
+            ..self.services()
+        };
+        let mut values = Vec::with_capacity(calls.len());
+        for operands in calls {
+            values.push(newest.set_value(operands).await?);
+        }
+        Ok(values)
+    }
+
+    async fn newest_catalog(&self) -> Result<Rc<Catalog>, Failure> {
+        if self.txn().await.has_changed_catalog() {
+            return Ok(self.run.catalog.clone());
+        }
+        Ok(self
+            .executor
+            .catalogs
+            .latest(self.caller.database_oid)
+            .await?
+            .0)
+    }
+}
+
 impl Services<'_> {
     /// Calls in a row for one sequence share a request.
-    pub(super) async fn next_values(&self, calls: &[Row]) -> Result<Vec<Value>, Failure> {
+    async fn next_values(&self, calls: &[Row]) -> Result<Vec<Value>, Failure> {
         let mut values = Vec::with_capacity(calls.len());
         for alike in calls.chunk_by(|a, b| a == b) {
             match self.sequence(&alike[0])? {
@@ -61,14 +103,6 @@ impl Services<'_> {
             let drawn = (self.executor.coordinator.draw(counter(sequence), wanted)).await?;
             run = Some(drawn.ok_or_else(|| exhausted(sequence))?);
         }
-    }
-
-    pub(super) async fn set_values(&self, calls: &[Row]) -> Result<Vec<Value>, Failure> {
-        let mut values = Vec::with_capacity(calls.len());
-        for operands in calls {
-            values.push(self.set_value(operands).await?);
-        }
-        Ok(values)
     }
 
     async fn set_value(&self, operands: &[Value]) -> Result<Value, Failure> {

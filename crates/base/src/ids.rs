@@ -62,6 +62,7 @@ impl TableId {
     pub const INDEX_BUILDS: Self = Self(4);
     pub const ADVISORY_LOCKS: Self = Self(5);
     pub const GATES: Self = Self(6);
+    pub const CATALOG_NEWS: Self = Self(7);
 }
 
 impl GroupId {

@@ -138,7 +138,7 @@ impl Relation {
     }
 
     /// PostgreSQL numbers its tables by hand, and its views from here up.
-    pub(crate) fn is_view(self) -> bool {
+    pub fn is_view(self) -> bool {
         self.oid() >= 12000
     }
 }

@@ -175,6 +175,9 @@ impl<'a> Editor<'a> {
 
     pub fn relation(&self, name: &QualifiedName) -> Bound<Relation<'_>> {
         if let Some(schema) = &name.schema {
+            if system::Relation::named(schema, &name.name).is_some_and(|it| it.is_view()) {
+                return Err(wrong_kind(&name.name, Kind::Table));
+            }
             self.schema_named(schema)?;
         }
         let found = self.names.relation(name.schema.as_deref(), &name.name);

@@ -78,7 +78,7 @@ impl Cluster {
         }
     }
 
-    fn has_grave(&self, table: TableId) -> bool {
+    pub fn has_grave(&self, table: TableId) -> bool {
         let (key, _) = shard::history::grave(table);
         let group = self.map().shard_for(key.slot()).id.into();
         let store = self.holders(group)[0].drive().inspect();

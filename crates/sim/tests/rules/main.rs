@@ -10,6 +10,7 @@ mod advisory;
 mod blind;
 mod crowds;
 mod decisions;
+mod definitions;
 mod drivers;
 mod flat;
 mod floors;

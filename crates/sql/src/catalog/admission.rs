@@ -9,6 +9,7 @@ use bind::definition::{Claim, Hold};
 use schema::{Catalog, Gate, Oid, Table, Version};
 use txn::{IfHeld, Isolation, Transaction};
 
+use super::news::announce;
 use super::stored::Entry;
 use super::{Author, Catalogs, Draft};
 use crate::Failure;
@@ -123,7 +124,7 @@ impl Catalogs {
         &self,
         database: Oid,
         draft: Draft,
-        txn: Transaction,
+        mut txn: Transaction,
     ) -> Result<Option<Timestamp>, Failure> {
         let check = async |at_commit: &Transaction| {
             if draft.admitted.is_empty() || base::planted!("commit-under-any-schema") {
@@ -139,6 +140,10 @@ impl Catalogs {
             }
             draft.check_admitted(&catalog)
         };
+        if let Some(own) = &draft.own {
+            // Boxed, so that a plain commit stays a small future.
+            Box::pin(announce(&mut txn, own.entries.iter().copied())).await?;
+        }
         draft.leftovers().for_each(|it| it.note_committing());
         let committed = txn.commit_checked(check).await?;
         draft.leftovers().for_each(|it| it.note_committed());

@@ -201,7 +201,9 @@ impl<'a> Author<'a> {
         for &oid in &alteration.changed {
             let (old, new) = (before.object(oid), after.object(oid));
             let object = new.as_ref().or(old.as_ref()).expect("it has changed");
-            changes.push(Entry::of(database, object).change_to(new.as_ref())?);
+            let entry = Entry::of(database, object);
+            changes.push(entry.change_to(new.as_ref())?);
+            draft.own_mut().entries.insert(entry);
             match &new {
                 Some(Object::Table(table)) => changes.extend(build::declared(before, table)),
                 Some(Object::Sequence(it))

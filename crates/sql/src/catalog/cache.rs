@@ -9,8 +9,8 @@ use tokio::sync::OnceCell;
 use txn::{CatalogEpoch, Coordinator, Transaction};
 use value::{SqlError, SqlState};
 
+use super::load::Loaded;
 use super::oids::Oids;
-use super::stored::Loaded;
 use super::{ByEpoch, snapshot_epoch};
 use crate::Failure;
 

@@ -4,12 +4,13 @@
 use std::rc::Rc;
 
 use bind::definition::{Claim, Hold};
-use imbl::{OrdMap, Vector};
+use imbl::{OrdMap, OrdSet, Vector};
 use schema::{Catalog, IndexState, Object, Oid, Table, Version};
 use smallvec::SmallVec;
 use txn::{CatalogEpoch, Isolation, Transaction};
 
 use super::gate::Leftover;
+use super::stored::Entry;
 use super::{Catalogs, snapshot_epoch};
 use crate::Failure;
 
@@ -29,6 +30,8 @@ pub struct Own {
     pub held: OrdMap<Claim, Hold>,
     /// `None` for what it has dropped.
     pub objects: OrdMap<Oid, Option<Object>>,
+    /// Every row of the catalog that it has written.
+    pub entries: OrdSet<Entry>,
     pub leftovers: Vector<Rc<Leftover>>,
     /// What its statements see, and the epoch that that is based on.
     pub view: Option<(CatalogEpoch, Rc<Catalog>)>,

@@ -8,10 +8,11 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use base::TableId;
+use base::{Key, TableId};
 use schema::{Catalog, Gate, Oid};
-use txn::{Change, IfHeld};
+use txn::{Change, IfHeld, Written};
 
+use super::news::announce;
 use super::stored::{self, Entry};
 use super::{Author, Catalogs};
 use crate::Failure;
@@ -66,7 +67,11 @@ impl Drop for Leftover {
         self.catalogs.host.spawn(async move {
             let _left_if_not = match kind {
                 Kind::Gate(entry, gate) => catalogs.remove_gate(entry, gate).await,
-                Kind::Counter(storage) => catalogs.commit_apart(vec![stored::grave(storage)]).await,
+                Kind::Counter(storage) => {
+                    catalogs
+                        .commit_apart(vec![stored::grave(storage)], &[])
+                        .await
+                }
                 Kind::Index { database, index } => catalogs.abandon(database, index).await,
             };
         });
@@ -115,10 +120,10 @@ impl Author<'_> {
                 .collect::<Result<_, _>>()
         };
 
-        catalogs.commit_apart(put(open)?).await?;
+        catalogs.commit_apart(put(open)?, &entries).await?;
         let storage: Vec<_> = tables.iter().map(|it| it.id).collect();
         self.txn.outwait_holders(&storage, if_held).await?;
-        catalogs.commit_apart(put(closed)?).await?;
+        catalogs.commit_apart(put(closed)?, &entries).await?;
 
         self.txn.changes_catalog();
         let removals = entries.iter().map(|it| it.remove(&closed));
@@ -127,11 +132,9 @@ impl Author<'_> {
             base::rare!("sql: a gate is taken away from its keeper");
             return Err(Failure::concurrent_definition(Some(tables[missing])));
         }
-        self.draft
-            .borrow_mut()
-            .own_mut()
-            .leftovers
-            .extend(leftovers);
+        let mut draft = self.draft.borrow_mut();
+        draft.own_mut().leftovers.extend(leftovers);
+        draft.own_mut().entries.extend(entries);
         Ok(())
     }
 }
@@ -140,14 +143,27 @@ impl Catalogs {
     /// Open or closed, unless another has taken its place. Its keeper cannot then commit.
     pub(super) async fn remove_gate(&self, entry: Entry, gate: Gate) -> Result<(), Failure> {
         let remove = |is_closed| entry.remove(&Gate { is_closed, ..gate });
-        self.commit_apart(vec![remove(false)?, remove(true)?]).await
+        self.commit_apart(vec![remove(false)?, remove(true)?], &[entry])
+            .await
     }
 
     /// Changes the catalog in a transaction of its own, in a way that does no harm if it is in vain.
-    async fn commit_apart(&self, changes: Vec<(base::Key, Change)>) -> Result<(), Failure> {
+    async fn commit_apart(
+        &self,
+        changes: Vec<(Key, Change)>,
+        entries: &[Entry],
+    ) -> Result<(), Failure> {
         let mut txn = self.coordinator.begin().await?;
         txn.changes_catalog();
-        txn.write(changes).await?;
+        if !txn
+            .write(changes)
+            .await?
+            .iter()
+            .any(Written::has_changed_row)
+        {
+            return Ok(());
+        }
+        announce(&mut txn, entries.iter().copied()).await?;
         txn.commit()
             .await
             .map(drop)

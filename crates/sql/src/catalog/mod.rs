@@ -20,6 +20,8 @@ mod by_epoch;
 mod cache;
 mod draft;
 mod gate;
+mod load;
+mod news;
 mod oids;
 mod rows;
 mod stored;

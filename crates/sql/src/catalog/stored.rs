@@ -5,18 +5,15 @@
 //! JSON, whose named fields let a later version add to it. What is built in has no row until it is
 //! changed, and a null definition once it is dropped.
 
-use std::collections::BTreeMap;
 use std::ops::Bound::Unbounded;
-use std::rc::Rc;
 use std::sync::Arc;
 
 use base::{Key, TableId};
 use bind::definition::Claim;
 use bytes::Bytes;
-use futures_util::future::try_join3;
 use schema::{Catalog, Object, Oid};
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use txn::{Change, Order, OwnWrites, Reader, Scan};
 use value::{
     Columns, Expr, Output, Padding, Selected, Selection, SqlError, SqlState, Value, key, row,
@@ -25,18 +22,19 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Failure;
 
+const REVISION_COLUMN: usize = 1;
 const DEFINITION_COLUMN: usize = 2;
-const CLUSTER: Oid = Oid(0);
+pub const CLUSTER: Oid = Oid(0);
 const MAX_DEFINITION_BYTES: usize = 1 << 20;
 
 /// Names one row.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Entry {
     /// Gates are committed while their tables' definitions are locked, and so are kept apart from
     /// those: many locks in one table may give way to one over a range of it.
-    table: TableId,
-    database: Oid,
-    oid: Oid,
+    pub table: TableId,
+    pub database: Oid,
+    pub oid: Oid,
 }
 
 impl Entry {
@@ -65,7 +63,7 @@ impl Entry {
         }
     }
 
-    fn key(self) -> Key {
+    pub fn key(self) -> Key {
         key::encode(self.table, &[integer(self.database), integer(self.oid)])
     }
 
@@ -142,66 +140,8 @@ pub fn check_exists(catalog: &Catalog) -> Result<(), SqlError> {
         .ok_or_else(gone)
 }
 
-/// A catalog, and the revision of each row that it was made from.
-#[derive(Clone)]
-pub struct Loaded {
-    pub catalog: Rc<Catalog>,
-    revisions: Rc<BTreeMap<Entry, i64>>,
-}
-
-impl Loaded {
-    pub fn empty(database: Oid) -> Self {
-        Self {
-            catalog: Catalog::new(database).into(),
-            revisions: Rc::default(),
-        }
-    }
-
-    /// The same database's catalog at another moment, earlier or later.
-    pub async fn as_seen_by(self, reader: &Reader) -> Result<Self, Failure> {
-        let database = self.catalog.database();
-        let listed = try_join3(
-            list(TableId::DEFINITIONS, CLUSTER, reader),
-            list(TableId::DEFINITIONS, database, reader),
-            list(TableId::GATES, database, reader),
-        );
-        let revisions: BTreeMap<_, _> = <[_; 3]>::from(listed.await?)
-            .into_iter()
-            .flatten()
-            .collect();
-        let (mut catalog, built_in) = (Catalog::clone(&self.catalog), Catalog::new(database));
-        let gone = self.revisions.keys();
-        for entry in gone.filter(|entry| !revisions.contains_key(entry)) {
-            match built_in.object(entry.oid) {
-                _ if entry.table == TableId::GATES => catalog.set_gate(entry.oid, None),
-                Some(built_in) => catalog.put(built_in),
-                None => catalog.remove(entry.oid),
-            }
-        }
-        let changed = revisions.iter();
-        let changed = changed.filter(|(entry, new)| self.revisions.get(entry) != Some(new));
-        let changed: Vec<Entry> = changed.map(|(entry, _)| *entry).collect();
-        let keys: Vec<Key> = changed.iter().map(|entry| entry.key()).collect();
-        for (entry, row) in changed.into_iter().zip(reader.get(&keys).await?) {
-            let row = row.ok_or_else(|| damaged("it is listed, but not there"))?;
-            match entry.table {
-                TableId::GATES => catalog.set_gate(entry.oid, decode(&row)?),
-                _ => match decode(&row)? {
-                    Some(Object::Table(table)) => catalog.put(Rc::unwrap_or_clone(table).into()),
-                    Some(object) => catalog.put(object),
-                    None => catalog.remove(entry.oid),
-                },
-            }
-        }
-        Ok(Self {
-            catalog: catalog.into(),
-            revisions: revisions.into(),
-        })
-    }
-}
-
 /// The revision of each of a database's rows.
-async fn list(
+pub async fn list(
     table: TableId,
     database: Oid,
     reader: &Reader,
@@ -256,7 +196,14 @@ pub async fn scan(
     Ok(all)
 }
 
-fn decode<T: DeserializeOwned>(row: &[u8]) -> Result<Option<T>, SqlError> {
+pub fn revision(row: &[u8]) -> Result<i64, SqlError> {
+    match row.column(REVISION_COLUMN)? {
+        Value::Integer(revision) => Ok(revision),
+        _ => Err(damaged("its row is malformed")),
+    }
+}
+
+pub fn decode<T: DeserializeOwned>(row: &[u8]) -> Result<Option<T>, SqlError> {
     serde_json::from_str(&row.column(DEFINITION_COLUMN)?.to_string()).map_err(damaged)
 }
 
@@ -267,10 +214,10 @@ pub fn oid(value: &Value) -> Result<Oid, SqlError> {
     }
 }
 
-fn integer(oid: Oid) -> Value {
+pub fn integer(oid: Oid) -> Value {
     i64::from(oid.0).into()
 }
 
-fn damaged(reason: impl std::fmt::Display) -> SqlError {
+pub fn damaged(reason: impl std::fmt::Display) -> SqlError {
     SqlError::internal(format!("a definition in the catalog is damaged: {reason}"))
 }

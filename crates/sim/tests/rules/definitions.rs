@@ -1,0 +1,240 @@
+//! Definitions and writers: who waits for whom, who fails, and what a dead coordinator leaves.
+
+use futures_lite::future::{or, zip};
+use node::Settings;
+
+use crate::stage::*;
+
+const DEBIT: &str = "UPDATE accounts SET balance = balance - 10 WHERE id = alice";
+const AT_MOST_100: &str = "ALTER TABLE accounts ADD CHECK (balance <= 100)";
+const MANY: &str = "INSERT INTO accounts SELECT n, n FROM generate_series(1001, 1400) n";
+
+async fn count(teller: &mut Teller, sql: &str) -> i64 {
+    teller.run(sql).await.unwrap().integers()[0][0]
+}
+
+#[test]
+fn a_change_waits_for_an_open_writer_and_then_sees_what_it_wrote() {
+    tell(async |bank| {
+        let (mut writer, mut owner) = (bank.holder(DEBIT).await, bank.teller().await);
+        let change = bank.stalled(SECOND, owner.run(AT_MOST_100)).await;
+        writer.add(Bob, 10).await.unwrap();
+        writer.run("COMMIT").await.unwrap();
+        assert_eq!(state(change.await), "23514");
+        bank.promptly(bank.balances()).await;
+    });
+}
+
+#[test]
+fn a_new_writer_waits_for_a_change_and_then_works_under_it() {
+    tell(async |bank| {
+        let (mut owner, mut writer) = (bank.teller().await, bank.holder("SELECT 1").await);
+        let rewrite = "BEGIN; ALTER TABLE accounts ALTER balance TYPE int USING balance * 2";
+        owner.run(rewrite).await.unwrap();
+        let debit = bank.stalled(SECOND, writer.run(DEBIT)).await;
+        assert_eq!(bank.balances().await, [100, 100], "readers do not wait");
+        owner.run("COMMIT").await.unwrap();
+        assert_eq!(debit.await.unwrap().count(), 1);
+        writer.run("COMMIT").await.unwrap();
+        assert_eq!(bank.balances().await, [190, 200]);
+    });
+}
+
+#[test]
+fn a_writer_that_planned_before_a_change_cannot_commit_after_it() {
+    tell_catching(&["commit-under-any-schema"], async |bank| {
+        let mut writer = bank.reader().await;
+        bank.teller().await.run(AT_MOST_100).await.unwrap();
+        writer.add(Bob, 10).await.unwrap();
+        assert_eq!(state(writer.run("COMMIT").await), "40001");
+    });
+}
+
+#[test]
+fn nor_can_it_commit_once_the_change_has_read_the_table() {
+    tell_catching(&["commit-past-a-closed-gate"], async |bank| {
+        let (mut writer, mut owner) = (bank.reader().await, bank.teller().await);
+        owner.run(&format!("BEGIN; {AT_MOST_100}")).await.unwrap();
+        writer.add(Bob, 10).await.unwrap();
+        assert_eq!(state(writer.run("COMMIT").await), "40001");
+        owner.run("COMMIT").await.unwrap();
+    });
+}
+
+#[test]
+fn changes_to_one_table_neither_fail_nor_hold_up_the_writers_of_another() {
+    tell(async |bank| {
+        let (mut writer, mut owner) = (bank.reader().await, bank.teller().await);
+        writer.add(Alice, -10).await.unwrap();
+        owner.run("CREATE TABLE other (id int)").await.unwrap();
+        owner.run("CREATE INDEX ON other (id)").await.unwrap();
+        owner.run("BEGIN; TRUNCATE other").await.unwrap();
+        bank.promptly(writer.add(Bob, 10)).await.unwrap();
+        bank.promptly(writer.run("COMMIT")).await.unwrap();
+        bank.promptly(writer.run("CREATE TABLE third (id int)"))
+            .await
+            .unwrap();
+    });
+}
+
+#[test]
+fn two_who_create_one_table_take_turns() {
+    tell(async |bank| {
+        let (mut first, mut second) = (bank.teller().await, bank.reader().await);
+        let create = "CREATE TABLE IF NOT EXISTS once (id int)";
+        first.run(&format!("BEGIN; {create}")).await.unwrap();
+        let again = bank.stalled(SECOND, second.run(create)).await;
+        first.run("COMMIT").await.unwrap();
+        again.await.unwrap();
+        assert_eq!(
+            state(second.run("CREATE TABLE once (id int)").await),
+            "42P07"
+        );
+    });
+}
+
+#[test]
+fn a_wait_for_writers_can_time_out_or_be_a_deadlock() {
+    tell(async |bank| {
+        let mut owner = bank.teller().await;
+        owner.run("CREATE TABLE other (id int)").await.unwrap();
+        let mut writer = bank.holder(DEBIT).await;
+        let impatient = "SET lock_timeout = 100; TRUNCATE accounts";
+        assert_eq!(state(owner.run(impatient).await), "55P03");
+
+        owner.run("BEGIN; TRUNCATE other").await.unwrap();
+        let both = zip(
+            writer.run("INSERT INTO other VALUES (1)"),
+            owner.run("TRUNCATE accounts"),
+        );
+        let (inserted, truncated) = bank.within(200 * MILLISECOND, both).await;
+        assert_eq!(
+            (inserted.unwrap().count(), &*state(truncated)),
+            (1, "40P01")
+        );
+    });
+}
+
+#[test]
+fn the_gate_of_a_dead_coordinator_is_taken_away_by_the_next_writer() {
+    tell(async |bank| {
+        let (mut owner, mut writer) = (bank.teller().await, bank.holder("SELECT 1").await);
+        owner.run("BEGIN; TRUNCATE accounts").await.unwrap();
+        bank.cluster.coordinators[0].crash();
+        bank.within(5 * SECOND, writer.run(DEBIT)).await.unwrap();
+        writer.run("COMMIT").await.unwrap();
+        assert_eq!(bank.balances().await, [90, 100]);
+    });
+}
+
+fn in_small_steps() -> Settings {
+    let mut settings = Settings::default();
+    settings.sql.max_batch_rows = 4;
+    settings.shard.page_rows = 16;
+    settings
+}
+
+#[test]
+fn transfers_go_on_while_an_index_is_built_on_what_they_change() {
+    tell_with(in_small_steps(), &[], async |bank| {
+        let (mut owner, mut teller) = (bank.teller().await, bank.holder("COMMIT").await);
+        owner.run(MANY).await.unwrap();
+        let mut transfers = 0;
+        let transferring = async {
+            loop {
+                let transfer = teller.transfer(&[(Alice, -1), (Bob, 1)]);
+                bank.within(60 * MILLISECOND, transfer).await.unwrap();
+                transfers += 1;
+            }
+        };
+        let build = owner.run("CREATE INDEX by_balance ON accounts (balance)");
+        or(build, transferring).await.unwrap();
+        assert!(transfers >= 10, "only {transfers}");
+        assert_eq!(
+            count(&mut owner, "SELECT ledgerline.check_index('by_balance')").await,
+            403
+        );
+    });
+}
+
+#[test]
+fn a_build_outlives_its_coordinator_at_whatever_point_that_dies() {
+    for pause in [12, 25, 50, 100, 200] {
+        tell_with(in_small_steps(), &[], async |bank| {
+            let (mut owner, mut watcher) = (bank.teller().await, bank.holder("COMMIT").await);
+            owner.run(MANY).await.unwrap();
+            let build = owner.run("CREATE INDEX by_balance ON accounts (balance)");
+            let _never_answered = bank.stalled(pause * MILLISECOND, build).await;
+            bank.cluster.coordinators[0].crash();
+            let unfinished = "SELECT count(*) FROM pg_index WHERE NOT indisvalid";
+            assert_eq!(count(&mut watcher, unfinished).await, 1, "after {pause}");
+            watcher.run(DEBIT).await.unwrap();
+            bank.sim.sleep(10 * SECOND).await;
+            assert_eq!(
+                count(&mut watcher, "SELECT ledgerline.check_index('by_balance')").await,
+                403
+            );
+        });
+    }
+}
+
+#[test]
+fn an_index_that_fails_or_is_cancelled_leaves_nothing_behind() {
+    tell_with(in_small_steps(), &[], async |bank| {
+        let mut owner = bank.teller().await;
+        owner.run(MANY).await.unwrap();
+        let twins = "CREATE UNIQUE INDEX ON accounts (balance) WHERE id > 1000";
+        owner
+            .run("UPDATE accounts SET balance = 1001 WHERE id = 1400")
+            .await
+            .unwrap();
+        assert_eq!(state(owner.run(twins).await), "23505");
+        owner.run("SET statement_timeout = 100").await.unwrap();
+        assert_eq!(
+            state(owner.run("CREATE INDEX ON accounts (balance)").await),
+            "57014"
+        );
+        bank.sim.sleep(SECOND).await;
+        assert_eq!(count(&mut owner, "SELECT count(*) FROM pg_index").await, 1);
+        let stored = bank.cluster.versions().into_iter().map(|it| it.0.table());
+        for table in stored.filter(|it| *it > bank.key(Alice).table()) {
+            assert!(
+                bank.cluster.has_grave(table),
+                "{table} will never be reclaimed"
+            );
+        }
+    });
+}
+
+#[test]
+fn a_connection_starts_with_the_settings_of_its_database_and_over_those_its_role() {
+    tell(async |bank| {
+        let (mut owner, level) = (bank.teller().await, "default_transaction_isolation");
+        let shown = async || {
+            let mut client = bank.teller().await.client;
+            let reply = client.execute(&format!("SHOW {level}")).await.unwrap();
+            reply.rows[0][0].clone().unwrap()
+        };
+        for (change, expected) in [
+            (
+                format!("ALTER DATABASE postgres SET {level} = serializable"),
+                "repeatable read",
+            ),
+            (
+                format!("ALTER ROLE ledgerline SET {level} = serializable"),
+                "serializable",
+            ),
+            (
+                format!("ALTER DATABASE ledgerline SET {level} = 'read committed'"),
+                "serializable",
+            ),
+            (
+                "ALTER ROLE CURRENT_USER RESET ALL".to_owned(),
+                "read committed",
+            ),
+        ] {
+            owner.run(&change).await.unwrap();
+            assert_eq!(shown().await, expected, "after {change}");
+        }
+    });
+}

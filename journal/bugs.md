@@ -120,7 +120,7 @@ those of its latest page with doubts. With only that changed, the same 32 pages 
 
 Found by reading. An importer sees the tables of its snapshot, so its `INSERT` went to one that had been dropped, and
 perhaps created anew, minutes before, and was acknowledged. That is no race. Its first write to each table now
-looks for the table's grave, as of its own start.
+looks at the latest catalog.
 
 ## A DROP TABLE failed as a duplicate key
 

@@ -30,9 +30,7 @@ that replaces a commit timestamp, which is why `Decide` carries a `Reach`.
 
 The count is logged before it is used, so a failover starts no needless epoch and never reuses one.
 
-## Left for later
+## Writers
 
-A transaction that writes to a table while another drops it may commit after the drop. Its rows are
-unreachable, since a table's id is never reused, so the result is that of the write coming first.
-Index builds will need more, and have it at hand: a commit timestamp also carries the epoch, so a
-writer can be checked against the schema at its exact commit time.
+A commit timestamp also carries the epoch, so a writer is checked against the schema at its exact commit
+time. See [definitions](definitions.md).

@@ -159,14 +159,18 @@ fn transfers_go_on_while_an_index_is_built_on_what_they_change() {
 
 #[test]
 fn a_build_outlives_its_coordinator_at_whatever_point_that_dies() {
-    for pause in [12, 25, 50, 100, 200] {
+    for pause in [0, 10, 25, 50, 100, 200] {
         tell_with(in_small_steps(), &[], async |bank| {
             let (mut owner, mut watcher) = (bank.teller().await, bank.holder("COMMIT").await);
             owner.run(MANY).await.unwrap();
             let build = owner.run("CREATE INDEX by_balance ON accounts (balance)");
-            let _never_answered = bank.stalled(pause * MILLISECOND, build).await;
-            bank.cluster.coordinators[0].crash();
             let unfinished = "SELECT count(*) FROM pg_index WHERE NOT indisvalid";
+            let crash = async {
+                while count(&mut watcher, unfinished).await == 0 {}
+                bank.sim.sleep(pause * MILLISECOND).await;
+                bank.cluster.coordinators[0].crash();
+            };
+            or(async { panic!("it ended: {:?}", build.await) }, crash).await;
             assert_eq!(count(&mut watcher, unfinished).await, 1, "after {pause}");
             watcher.run(DEBIT).await.unwrap();
             bank.sim.sleep(10 * SECOND).await;

@@ -18,7 +18,7 @@ pub struct Loaded {
     /// Of each row that it was made from.
     revisions: OrdMap<Entry, i64>,
     /// The counts of the cluster's [`News`] and of its own.
-    counts: [u64; 2],
+    counts: [i64; 2],
 }
 
 impl Loaded {
@@ -35,8 +35,8 @@ impl Loaded {
         let database = self.catalog.database();
         let rows = reader.get(&[CLUSTER, database].map(News::key)).await?;
         let (shared, own) = (
-            News::decode(rows[0].as_ref())?,
-            News::decode(rows[1].as_ref())?,
+            News::decode(CLUSTER, rows[0].as_ref())?,
+            News::decode(database, rows[1].as_ref())?,
         );
         let mut changed = match shared.since(self.counts[0]).zip(own.since(self.counts[1])) {
             Some((shared, own)) => shared.chain(own).collect(),

@@ -8,20 +8,18 @@ use std::collections::{BTreeMap, VecDeque};
 use base::{Key, TableId};
 use bytes::Bytes;
 use schema::Oid;
-use serde::{Deserialize, Serialize};
 use txn::{Aim, Change, Mode, Transaction};
-use value::{Columns, SqlError, key, row};
+use value::{SqlError, Value, key, row};
 
-use super::stored::{Entry, damaged, integer};
+use super::stored::{Entry, damaged, integer, oid};
 use crate::Failure;
 
 /// Whoever has missed more than this lists the whole catalog instead.
 const MAX_ENTRIES: usize = 64;
 
-#[derive(Default, Serialize, Deserialize)]
 pub struct News {
     /// How many entries there have ever been.
-    pub count: u64,
+    pub count: i64,
     /// The latest last.
     recent: VecDeque<Entry>,
 }
@@ -31,15 +29,35 @@ impl News {
         key::encode(TableId::CATALOG_NEWS, [&integer(database)])
     }
 
-    pub fn decode(row: Option<&Bytes>) -> Result<Self, SqlError> {
-        match row {
-            Some(row) => serde_json::from_str(&row.column(0)?.to_string()).map_err(damaged),
-            None => Ok(Self::default()),
-        }
+    /// Its row is the count, then the `Oid` of each entry: negated, if it is a gate.
+    pub fn decode(database: Oid, row: Option<&Bytes>) -> Result<Self, SqlError> {
+        let values = row.map_or(Ok(vec![0.into()]), |row| row::decode(row))?;
+        let entry = |value: &Value| match *value {
+            Value::Integer(gate @ ..0) => {
+                Ok(Entry::gate(database, oid(&gate.saturating_neg().into())?))
+            }
+            _ => oid(value).map(|oid| Entry::object(database, oid)),
+        };
+        let [Value::Integer(count), entries @ ..] = &values[..] else {
+            return Err(damaged("its news has no count"));
+        };
+        let (count, recent) = (*count, entries.iter().map(entry).collect::<Result<_, _>>()?);
+        Ok(Self { count, recent })
+    }
+
+    fn encode(&self) -> Bytes {
+        let number = |entry: &Entry| match entry.table {
+            TableId::GATES => -i64::from(entry.oid.0),
+            _ => entry.oid.0.into(),
+        };
+        let numbers = [self.count]
+            .into_iter()
+            .chain(self.recent.iter().map(number));
+        row::encode(&Vec::from_iter(numbers.map(Value::from)))
     }
 
     /// What has changed since the count was `known`, if that is in the past and still remembered.
-    pub fn since(&self, known: u64) -> Option<impl Iterator<Item = Entry>> {
+    pub fn since(&self, known: i64) -> Option<impl Iterator<Item = Entry>> {
         let missed = usize::try_from(self.count.checked_sub(known)?).ok()?;
         (missed <= self.recent.len()).then(|| self.recent.iter().rev().take(missed).copied())
     }
@@ -59,13 +77,13 @@ pub async fn announce(
         let found = txn
             .write(vec![(key.clone(), Change::lock(Mode::Update, Aim::Key))])
             .await?;
-        let mut news = News::decode(found[0].row())?;
-        news.count += entries.len() as u64;
+        let mut news = News::decode(database, found[0].row())?;
+        news.count += entries.len() as i64;
         news.recent.extend(entries);
         news.recent
             .drain(..news.recent.len().saturating_sub(MAX_ENTRIES));
-        let row = row::encode(&[serde_json::to_string(&news).map_err(damaged)?.into()]);
-        txn.write(vec![(key, Change::Put(Some(row)))]).await?;
+        txn.write(vec![(key, Change::Put(Some(news.encode())))])
+            .await?;
     }
     Ok(())
 }

@@ -12,8 +12,8 @@ use base::{Key, TableId};
 use bind::definition::Claim;
 use bytes::Bytes;
 use schema::{Catalog, Object, Oid};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use txn::{Change, Order, OwnWrites, Reader, Scan};
 use value::{
     Columns, Expr, Output, Padding, Selected, Selection, SqlError, SqlState, Value, key, row,
@@ -28,7 +28,7 @@ pub const CLUSTER: Oid = Oid(0);
 const MAX_DEFINITION_BYTES: usize = 1 << 20;
 
 /// Names one row.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Entry {
     /// Gates are committed while their tables' definitions are locked, and so are kept apart from
     /// those: many locks in one table may give way to one over a range of it.
@@ -45,7 +45,7 @@ impl Entry {
         }
     }
 
-    fn object(database: Oid, oid: Oid) -> Self {
+    pub fn object(database: Oid, oid: Oid) -> Self {
         let table = TableId::DEFINITIONS;
         Self {
             table,

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use base::Key;
 use bind::definition::{AcceptSetting, Alteration, Circumstances, Claim, Hold, Step, define};
-use schema::{Catalog, Namespace, Object, Oid, SearchPath, Table};
+use schema::{Catalog, Namespace, Object, Oid, Relation, SearchPath, Table};
 use txn::{Aim, Change, IfHeld, Isolation, Lock, Mode, Transaction};
 use value::time::Zone;
 
@@ -166,7 +166,7 @@ impl<'a> Author<'a> {
     }
 
     /// Moves the snapshot past the writers that have been waited for, if nobody can tell. If it must
-    /// stay, the tables that are being changed must at least be where it looks for them.
+    /// stay, the tables that are being changed must not have been rewritten or replaced since.
     async fn catch_up(
         &mut self,
         committed: &Catalog,
@@ -180,7 +180,14 @@ impl<'a> Author<'a> {
             .changed
             .iter()
             .filter_map(|oid| committed.table(*oid));
-        match tables.find(|it| then.table(it.oid).is_some_and(|old| old.id != it.id)) {
+        let is_elsewhere = |table: &&Rc<Table>| {
+            let namesake = match then.relation_in(table.schema, &table.name) {
+                Some(Relation::Table(namesake)) => Some(namesake),
+                _ => None,
+            };
+            (then.table(table.oid).or(namesake)).is_some_and(|old| old.id != table.id)
+        };
+        match tables.find(is_elsewhere) {
             Some(rewritten) => Err(Failure::concurrent_definition(Some(rewritten))),
             None => Ok(()),
         }

@@ -24,24 +24,9 @@ impl Editor<'_> {
     }
 
     fn change_column(&mut self, table: &mut Table, at: usize, action: &ColumnAction) -> Bound<()> {
-        use ColumnAction::{
-            AddIdentity, DropExpression, DropIdentity, DropNotNull, Rename, SetDefault,
-            SetIdentity, SetNotNull, SetType,
-        };
-        let subject = format!(
-            "column \"{}\" of relation \"{}\"",
-            table.columns[at].name, table.name
-        );
-        let complain =
-            |state, complaint| Err(SqlError::new(state, format!("{subject} {complaint}")));
-        let unready = |complaint| complain(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, complaint);
-        let is_in_key = (table.primary_index.iter())
-            .any(|it| it.keys.iter().any(|key| key.column() == Some(at)));
-        let column = &mut table.columns[at];
-        if let AddIdentity(..) = action {
-            check_identity_type(column.ty)?;
-        }
-        match (action, column.source.clone()) {
+        use ColumnAction::{DropNotNull, Rename, SetDefault, SetNotNull, SetType};
+        let key = table.primary_index.as_ref().and_then(|it| it.columns());
+        match (action, &table.columns[at].source) {
             (Rename(name), _) => {
                 check_column_name(table, name)?;
                 table.columns[at].name.clone_from(name);
@@ -57,46 +42,73 @@ impl Editor<'_> {
                 self.set_type(table, at, type_name, collation.as_deref(), using.as_ref())?;
             }
             (SetDefault(_) | DropNotNull, Source::Identity(..)) => {
-                return complain(SqlState::SYNTAX_ERROR, "is an identity column");
+                return complain(table, at, SqlState::SYNTAX_ERROR, "is an identity column");
             }
             (SetDefault(_), Source::Generated(_)) => {
-                return complain(SqlState::SYNTAX_ERROR, "is a generated column");
+                return complain(table, at, SqlState::SYNTAX_ERROR, "is a generated column");
             }
             (SetDefault(Some(value)), _) => {
-                self.set_source(table, at, &ColumnSource::Default(value.clone()))?
+                self.set_source(table, at, &ColumnSource::Default(value.clone()))?;
             }
-            (SetNotNull, _) => column.is_not_null = true,
-            (DropNotNull, _) if is_in_key => {
-                return complain(SqlState::INVALID_TABLE_DEFINITION, "is in a primary key");
+            (SetDefault(None), _) => table.columns[at].source = Source::Null,
+            (SetNotNull, _) => table.columns[at].is_not_null = true,
+            (DropNotNull, _) if key.is_some_and(|key| key.contains(&at)) => {
+                let state = SqlState::INVALID_TABLE_DEFINITION;
+                return complain(table, at, state, "is in a primary key");
             }
-            (DropNotNull, _) => column.is_not_null = false,
-            (AddIdentity(..), _) if !column.is_not_null => {
-                return unready("must be declared NOT NULL before identity can be added");
-            }
-            (AddIdentity(when, options), Source::Null) => {
-                self.set_source(table, at, &ColumnSource::Identity(*when, options.clone()))?;
-            }
-            (AddIdentity(..), Source::Identity(..)) => {
-                return unready("is already an identity column");
-            }
-            (AddIdentity(..), _) => return unready("already has a default value"),
-            (SetIdentity(when, options), Source::Identity(old, sequence)) => {
-                column.source = Source::Identity(when.unwrap_or(old), sequence);
-                self.configure_sequence(self.sequence(sequence), options)?;
-            }
-            (SetDefault(None), _)
-            | (DropIdentity { .. }, Source::Identity(..))
-            | (DropExpression { .. }, Source::Generated(_)) => column.source = Source::Null,
-            (DropIdentity { if_exists: true } | DropExpression { if_exists: true }, _) => {
-                self.notices.push(format!(
-                    "{subject} has nothing of the kind to drop, skipping"
-                ));
-            }
-            (SetIdentity(..) | DropIdentity { .. }, _) => {
-                return unready("is not an identity column");
-            }
-            (DropExpression { .. }, _) => return unready("is not a stored generated column"),
+            (DropNotNull, _) => table.columns[at].is_not_null = false,
+            _ => self.change_generation(table, at, action)?,
         }
         Ok(())
     }
+
+    /// The actions on identities and on generated columns.
+    fn change_generation(
+        &mut self,
+        table: &mut Table,
+        at: usize,
+        action: &ColumnAction,
+    ) -> Bound<()> {
+        use ColumnAction::{AddIdentity, DropExpression, DropIdentity, SetIdentity};
+        let column = &mut table.columns[at];
+        if let AddIdentity(..) = action {
+            check_identity_type(column.ty)?;
+        }
+        let complaint = match (action, column.source.clone()) {
+            (AddIdentity(..), _) if !column.is_not_null => {
+                "must be declared NOT NULL before identity can be added"
+            }
+            (AddIdentity(when, options), Source::Null) => {
+                let source = ColumnSource::Identity(*when, options.clone());
+                return self.set_source(table, at, &source);
+            }
+            (AddIdentity(..), Source::Identity(..)) => "is already an identity column",
+            (AddIdentity(..), _) => "already has a default value",
+            (SetIdentity(when, options), Source::Identity(old, sequence)) => {
+                column.source = Source::Identity(when.unwrap_or(old), sequence);
+                return self.configure_sequence(self.sequence(sequence), options);
+            }
+            (DropIdentity { .. }, Source::Identity(..))
+            | (DropExpression { .. }, Source::Generated(_)) => {
+                column.source = Source::Null;
+                return Ok(());
+            }
+            (DropExpression { .. }, _) => "is not a stored generated column",
+            _ => "is not an identity column",
+        };
+        let state = SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE;
+        match (action, complain(table, at, state, complaint)) {
+            (DropIdentity { if_exists: true } | DropExpression { if_exists: true }, Err(error)) => {
+                self.notices.push(format!("{}, skipping", error.message));
+                Ok(())
+            }
+            (_, refusal) => refusal,
+        }
+    }
+}
+
+fn complain(table: &Table, at: usize, state: SqlState, complaint: &str) -> Bound<()> {
+    let (column, table) = (&table.columns[at].name, &table.name);
+    let message = format!("column \"{column}\" of relation \"{table}\" {complaint}");
+    Err(SqlError::new(state, message))
 }

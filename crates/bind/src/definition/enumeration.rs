@@ -95,7 +95,7 @@ impl Editor<'_> {
         self.check_no_view_spells(oid, from)?;
         enumeration.labels[at].name = to.to_owned();
         let (number, name) = (enumeration.labels[at].rank, to.into());
-        let label = Value::Label(value::Label { number, name }.into());
+        let label = Value::Label(value::Label { number, name });
         self.put(enumeration);
         for table in self.before().tables() {
             let mut renamed = Table::clone(table);

@@ -104,6 +104,6 @@ impl Catalogs {
         let last = (self.databases.borrow().get(&database)).and_then(|it| it.last.clone());
         let last = last.unwrap_or_else(|| Loaded::empty(database));
         // Boxed, so that its size is not paid by every statement's future.
-        Box::pin(last.as_seen_by(&txn.reader().detached())).await
+        Box::pin(last.move_to(&txn.reader().detached())).await
     }
 }

@@ -31,7 +31,7 @@ impl Loaded {
     }
 
     /// The same database's catalog at another moment, earlier or later.
-    pub async fn as_seen_by(mut self, reader: &Reader) -> Result<Self, Failure> {
+    pub async fn move_to(mut self, reader: &Reader) -> Result<Self, Failure> {
         let database = self.catalog.database();
         let rows = reader.get(&[CLUSTER, database].map(News::key)).await?;
         let (shared, own) = (

@@ -137,7 +137,7 @@ fn defer(statement: pg::AtAlterConstraint) -> Parsed<Action> {
         (alter_enforceability, "ENFORCED"),
         (alter_inheritability, "INHERIT"),
     ])?;
-    let deferral = constraint::deferral(deferrable, initdeferred);
+    let deferral = constraint::deferral((deferrable, initdeferred));
     Ok(Action::DeferConstraint(conname, deferral))
 }
 

@@ -44,8 +44,10 @@ pub fn clause(node: NodeEnum) -> Parsed<Clause> {
             let options = sequence::options(it.options)?;
             return Ok(Clause::Source(ColumnSource::Identity(when, options)));
         }
-        Type::ConstrAttrDeferrable => return Ok(Clause::Deferral(Some(deferral(true, false)))),
-        Type::ConstrAttrDeferred => return Ok(Clause::Deferral(Some(deferral(true, true)))),
+        Type::ConstrAttrDeferrable => {
+            return Ok(Clause::Deferral(Some(Deferral::InitiallyImmediate)));
+        }
+        Type::ConstrAttrDeferred => return Ok(Clause::Deferral(Some(Deferral::InitiallyDeferred))),
         Type::ConstrAttrNotDeferrable | Type::ConstrAttrImmediate => {
             return Ok(Clause::Deferral(None));
         }
@@ -73,8 +75,9 @@ pub fn identity(letter: i32) -> Identity {
     }
 }
 
-pub fn deferral(is_deferrable: bool, is_deferred: bool) -> Deferral {
-    match (is_deferrable, is_deferred) {
+/// From the grammar's two: whether it is deferrable, and whether initially deferred.
+pub fn deferral(flags: (bool, bool)) -> Deferral {
+    match flags {
         (_, true) => Deferral::InitiallyDeferred,
         (true, false) => Deferral::InitiallyImmediate,
         (false, false) => Deferral::NotDeferrable,
@@ -125,7 +128,7 @@ fn foreign_key(it: pg::Constraint) -> Parsed<ForeignKey> {
         on_update: action(&it.fk_upd_action),
         on_delete: action(&it.fk_del_action),
         set_on_delete: node::each(it.fk_del_set_cols, node::word)?,
-        deferral: deferral(it.deferrable, it.initdeferred),
+        deferral: deferral((it.deferrable, it.initdeferred)),
     })
 }
 

@@ -6,7 +6,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{HashMap, Host, Timestamp};
+use base::{HashMap, Host, Signal, Timestamp};
 use shard::history::{Hold, Terms};
 
 /// The pause between holds, until a reckoner has said how often it wants to hear.
@@ -18,6 +18,7 @@ pub struct Holds {
     /// How often each is held.
     snapshots: RefCell<HashMap<Timestamp, usize>>,
     terms: Cell<Option<Terms>>,
+    heard: Signal,
 }
 
 /// Keeps a snapshot readable until it is dropped.
@@ -50,8 +51,13 @@ impl Holds {
                 }
             }
             told = oldest;
-            let pause = terms.map_or(FIRST_PAUSE, |terms| terms.repeat_after);
-            host.sleep(pause).await;
+            if terms.is_none() {
+                let heard = self.heard.wait_until(|| self.terms.get().is_some());
+                let _either_way = host.timeout(FIRST_PAUSE, heard).await;
+            }
+            if let Some(terms) = self.terms.get() {
+                host.sleep(terms.repeat_after).await;
+            }
         }
     }
 
@@ -65,6 +71,7 @@ impl Holds {
     async fn heed<E>(self: Rc<Self>, answer: impl Future<Output = Result<Terms, E>>) {
         if let Ok(terms) = answer.await {
             self.terms.set(Some(terms));
+            self.heard.notify();
         }
     }
 }

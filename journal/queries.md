@@ -57,9 +57,13 @@ To see that it can fail, six bugs were planted in turn, and each got about 5,500
 | the empty grouping set has no row when the input has none | 45 |
 
 Against Ledgerline it found no wrong rows. It found columns with the wrong names, and several cases
-where a query had two faults and we reported the other one. It also found a bug in PostgreSQL 15: a
-`min`, `max` or `bool_and` under `FETCH FIRST ... WITH TIES` can fail with 21000. That is no longer
-generated, nor is a numeric NaN, which we refuse.
+where a query had two faults and we reported the other one. It also found two bugs in PostgreSQL 15:
+a `min`, `max` or `bool_and` under `FETCH FIRST ... WITH TIES` can fail with 21000, and grouping sets
+over two columns of a view that are the same expression do not blank them separately. Neither is
+generated any more, nor is a numeric NaN, which we refuse.
+
+The last long run judged 105,487 queries, of which 2 differed. One met the second of those bugs. The
+other had two right answers, `min` of `'a'` and `'a  '` as a char, and the generator was corrected.
 
 Queries written by hand found two wrong answers that it had missed. `CASE random() WHEN ...` drew
 once for each arm; the generator has nothing volatile. And with `GROUPING SETS (a + 1, a)` in a

@@ -11,6 +11,8 @@ pub struct From {
     /// If it is one table with a primary key.
     pub key: Vec<Term>,
     pub rows: usize,
+    /// Whether all of its items are tables.
+    pub is_stored: bool,
 }
 
 impl Generator {
@@ -189,6 +191,7 @@ impl From {
             key,
             columns,
             rows: source.rows,
+            is_stored: source.name.starts_with('r'),
         }
     }
 
@@ -198,6 +201,7 @@ impl From {
             columns: [self.columns, right.columns].concat(),
             identity: [self.identity, right.identity].concat(),
             key: Vec::new(),
+            is_stored: self.is_stored && right.is_stored,
             rows: self.rows.max(1) * right.rows.max(1),
         }
     }

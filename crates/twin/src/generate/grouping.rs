@@ -19,11 +19,12 @@ impl Generator {
         let mut place = rows.clone();
         let (clause, keys, is_plain) = match self.rng.u8(..100) {
             0..18 => (String::new(), Vec::new(), true),
-            18..30 => {
+            // In grouping sets, PostgreSQL 15 confuses two columns of a query that are the same.
+            18..34 if from.is_stored => {
                 let keys = self.some(&rows.own, 3);
                 (self.grouping_sets(&keys), keys, false)
             }
-            30..40 if !from.key.is_empty() => (texts(&from.key).join(", "), rows.own.clone(), true),
+            34..44 if !from.key.is_empty() => (texts(&from.key).join(", "), rows.own.clone(), true),
             _ => {
                 let mut keys = self.some(&rows.own, 2);
                 if self.chance(25) {

@@ -145,13 +145,16 @@ impl Generator {
 
     fn values(&mut self, place: &Place, kinds: &[Kind]) -> Query {
         let rows = self.rng.usize(1..5);
+        // A bare char would lack its padding, yet be equal to one that has it.
+        let is_plain = |kind| kind != Kind::Char;
         let row = |number| {
-            let values = kinds
-                .iter()
-                .map(|&kind| match number > 0 && self.chance(40) {
-                    true => self.bare(kind),
-                    false => self.value(place, kind),
-                });
+            let values =
+                kinds.iter().map(
+                    |&kind| match number > 0 && is_plain(kind) && self.chance(40) {
+                        true => self.bare(kind),
+                        false => self.value(place, kind),
+                    },
+                );
             format!("({})", values.collect::<Vec<_>>().join(", "))
         };
         let list = (0..rows).map(row).collect::<Vec<_>>().join(", ");

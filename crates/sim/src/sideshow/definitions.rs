@@ -135,7 +135,7 @@ impl Sideshow for Builds {
             stage
                 .attempt(&[&format!("DROP INDEX IF EXISTS {name}")], &[])
                 .await?;
-            let (create, excuses) = (format!("CREATE {definition}"), ["23505", "42704", "42P07"]);
+            let (create, excuses) = (format!("CREATE {definition}"), ["23505", "42P07"]);
             return match stage.random.chance(0.8) {
                 true => stage.attempt(&[&create], &excuses).await.map(drop),
                 false => stage.define(&create, &excuses).await,

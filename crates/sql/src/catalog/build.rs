@@ -35,7 +35,7 @@ struct Build {
 enum Progress {
     Made,
     Complete,
-    /// The index has been dropped.
+    /// The index is gone.
     Void,
 }
 
@@ -139,8 +139,10 @@ impl Catalogs {
                 Ok(Some(Progress::Made)) => failures = 0,
                 Ok(Some(Progress::Complete) | None) => return Ok(()),
                 Ok(Some(Progress::Void)) => {
-                    let message = "the index was dropped while it was being built";
-                    return Err(SqlError::new(SqlState::UNDEFINED_OBJECT, message).into());
+                    let message = "the index was removed while it was being built";
+                    let error = SqlError::new(SqlState::SERIALIZATION_FAILURE, message);
+                    let detail = "It was dropped, or another coordinator found it impossible.";
+                    return Err(error.with_detail(detail).into());
                 }
                 Err(failure)
                     if failure.cause == Cause::Refused

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Accumulator, Aggregate, Columns, SqlError, Value};
+use crate::{Accumulator, Aggregate, Columns, Held, SqlError, Value};
 
 /// Ordered by key, so that an answer does not depend on which shard replied first.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -33,10 +33,12 @@ impl Groups {
         parameters: &[Value],
     ) -> Result<(), SqlError> {
         self.update(key, aggregates, |partials| {
+            let mut held = Held::default();
             for (partial, aggregate) in partials.iter_mut().zip(aggregates) {
                 partial.feed(aggregate, row, parameters)?;
+                held.add(partial.size_bytes())?;
             }
-            Ok(())
+            Ok(held.bytes())
         })
     }
 
@@ -47,24 +49,25 @@ impl Groups {
             }
             self.update(&key, aggregates, |partials| {
                 let mut pairs = partials.iter_mut().zip(more);
-                pairs.try_for_each(|(partial, more)| partial.merge(more))
+                pairs.try_for_each(|(partial, more)| partial.merge(more))?;
+                Ok(size_bytes(partials))
             })?;
         }
         Ok(())
     }
 
+    /// `change` gives the size of the partials as it leaves them.
     fn update(
         &mut self,
         key: &[Value],
         aggregates: &[Aggregate],
-        change: impl FnOnce(&mut [Accumulator]) -> Result<(), SqlError>,
+        change: impl FnOnce(&mut [Accumulator]) -> Result<usize, SqlError>,
     ) -> Result<(), SqlError> {
         loop {
             if let Some(partials) = self.partials.get_mut(key) {
                 self.size_bytes -= size_bytes(partials);
-                let outcome = change(partials);
-                self.size_bytes += size_bytes(partials);
-                return outcome;
+                self.size_bytes += change(partials)?;
+                return Ok(());
             }
             self.open(key, aggregates);
         }

@@ -17,6 +17,7 @@
 mod aggregate;
 mod composite;
 mod constraints;
+mod effort;
 mod error;
 mod expr;
 mod float;
@@ -47,6 +48,7 @@ pub use aggregate::{Accumulator, Aggregate, AggregateFunction, Duplicates, Sprea
 pub use base::Direction;
 pub use composite::{Array, Dimension, Field, Record};
 pub use constraints::{Check, Constraints, NotNull};
+pub use effort::{Effort, Held};
 pub use error::{Report, SqlError, SqlState};
 pub use expr::{
     Advice, Advisory, Arithmetic, Columns, Comparison, Expr, Inquiry, Operation, Service, Sharing,

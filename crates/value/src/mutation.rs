@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::row::{self, RowWriter};
-use crate::{Constraints, Expr, Modifier, Padding, SqlError, Type, Value};
+use crate::{Constraints, Expr, Held, Modifier, Padding, SqlError, Type, Value};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mutation {
@@ -61,13 +61,15 @@ impl Mutation {
             return Ok(None);
         };
         let row = &*self.padding.fill(row)?;
-        let mut new_row = RowWriter::default();
+        let (mut new_row, mut held) = (RowWriter::default(), Held::default());
         let mut unused_assignments = assignments.len();
         for (column, field) in row::fields(row).enumerate() {
             let field = field?;
             match assignments.iter().find(|it| it.column == column) {
                 Some(assignment) => {
-                    new_row.push(&assignment.value.evaluate(row, parameters)?);
+                    let value = assignment.value.evaluate(row, parameters)?;
+                    held.add(value.size_bytes())?;
+                    new_row.push(&value);
                     unused_assignments -= 1;
                 }
                 None => new_row.copy(field),

@@ -116,9 +116,8 @@ impl<'a> Selector<'a> {
         let (Output::Rows { columns: exprs, .. } | Output::Groups { keys: exprs, .. }) =
             &self.selection.output;
         self.scratch.clear();
-        self.scratch.reserve_exact(exprs.len());
-        for expr in exprs {
-            self.scratch.push(expr.evaluate(row, self.parameters)?);
+        if !exprs.is_empty() {
+            Expr::evaluate_each(exprs, row, self.parameters, &mut self.scratch)?;
         }
         match &mut self.kept {
             Kept::Rows(rows) => {

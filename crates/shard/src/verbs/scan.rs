@@ -11,7 +11,7 @@ use std::vec;
 use base::{Direction, Key, SlotRange, Timestamp};
 use bytes::Bytes;
 use storage::{DiskError, Space, Stretch};
-use value::{Selector, SqlError};
+use value::{Effort, Selector, SqlError};
 
 use crate::Settings;
 use crate::leader::Leader;
@@ -23,6 +23,9 @@ use crate::versions::{self, Versions};
 /// Finding an earlier version costs as much as passing this many rows, and counts so towards a page.
 /// Otherwise a page at an old snapshot could outlast its caller's patience, every time.
 const ROWS_IN_A_LOOKUP: usize = 64;
+
+/// A page of costly expressions ends after so much [`Effort`], since nothing can cancel a page.
+const TURNS_IN_A_PAGE: usize = 16;
 
 pub async fn scan(leader: Rc<Leader>, mut request: Scan) -> Result<Page, Refusal> {
     leader.admit(request.caller).await?;
@@ -48,6 +51,7 @@ pub async fn scan(leader: Rc<Leader>, mut request: Scan) -> Result<Page, Refusal
             doubts: Vec::new(),
             doubt_bytes: 0,
             rows: 0,
+            effort: Effort::from_now(),
             settings,
         };
         walk.page(&request, cut)
@@ -86,6 +90,7 @@ struct Walk<'a> {
     doubts: Vec<Doubt>,
     doubt_bytes: usize,
     rows: usize,
+    effort: Effort,
     settings: Settings,
 }
 
@@ -186,6 +191,7 @@ impl Walk<'_> {
     /// Counts the row at `key`, unless the page ends before it. A page has at least one row.
     fn make_room(&mut self, key: &[u8]) -> Result<(), Stop> {
         let is_full = self.rows >= self.settings.page_rows
+            || self.effort.turns() >= TURNS_IN_A_PAGE
             || self.selector.size_bytes() + self.doubt_bytes >= self.settings.page_bytes;
         if self.selector.is_satisfied() || is_full && self.rows > 0 {
             return Err(Stop::Page(self.end_before(key.to_vec())));

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use base::{Key, Phase, TxnId};
 use futures_lite::future::or;
+use value::Effort;
 
 use crate::leader::Leader;
 use crate::participant::{Course, Participant, Stage};
@@ -17,7 +18,7 @@ use crate::protocol::{
     Caller, Change, Footing, OnConflict, Progress, Refusal, Savepoint, Write, Written, check_reply,
 };
 
-/// A large request lets the node's other work go on after this many rows.
+/// A large request lets the node's other work go on after this many rows, or fewer costly ones.
 pub(super) const ROWS_IN_A_TURN: usize = 256;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -199,15 +200,16 @@ impl Writer<'_> {
             participant.last_write.borrow_mut().rows.clear();
         }
         let done = participant.last_write.borrow().rows.len();
-        let mut echoed_bytes = 0;
+        let (mut echoed_bytes, mut effort) = (0, Effort::from_now());
         for (place, (key, change)) in changes.into_iter().enumerate().skip(done) {
             let outcome = self.change(&key, change, || preview.take(place)).await?;
             echoed_bytes += outcome.row().map_or(0, |row| row.len());
             check_reply(echoed_bytes)?;
             (participant.last_write.borrow_mut().rows).push((key.slot(), outcome));
             leader.make_room(participant, self.footing).await?;
-            if (place + 1) % ROWS_IN_A_TURN == 0 {
+            if (place + 1) % ROWS_IN_A_TURN == 0 || effort.turns() > 0 {
                 leader.node.host.end_of_turn(Phase::Send).await;
+                effort = Effort::from_now();
                 participant.check_writing()?;
             }
         }

@@ -9,7 +9,7 @@ use plan::Annex;
 use schema::Catalog;
 use tokio::sync::{Mutex, MutexGuard};
 use txn::{Reader, Transaction};
-use value::{SqlError, Value};
+use value::{Effort, Selected, Selector, SqlError, Value};
 
 use super::Executor;
 use super::gather::Gatherer;
@@ -36,6 +36,7 @@ pub struct Context<'a> {
     txn: Mutex<&'a mut Transaction>,
     pub(super) gatherer: Gatherer,
     rows_since_breath: Cell<usize>,
+    effort_since_breath: Cell<Effort>,
 }
 
 /// What a statement keeps from its start to its end.
@@ -84,6 +85,7 @@ impl<'a> Context<'a> {
             txn: Mutex::new(txn),
             gatherer: Gatherer::default(),
             rows_since_breath: Cell::new(0),
+            effort_since_breath: Effort::from_now().into(),
         }
     }
 
@@ -122,9 +124,37 @@ impl<'a> Context<'a> {
     /// Counts work on some rows. Now and then it yields, so that the statement can be cancelled.
     pub async fn breathe(&self, rows: usize) {
         self.rows_since_breath.update(|count| count + rows);
-        if self.rows_since_breath.get() >= ROWS_BETWEEN_BREATHS {
+        if self.rows_since_breath.get() >= ROWS_BETWEEN_BREATHS || self.has_worked_hard() {
             self.rows_since_breath.set(0);
             self.executor.host.end_of_turn(Phase::Send).await;
+            self.effort_since_breath.set(Effort::from_now());
         }
+    }
+
+    /// Yields between two rows that are counted elsewhere, if their expressions have been costly.
+    pub async fn pause(&self) {
+        self.breathe(0).await;
+    }
+
+    fn has_worked_hard(&self) -> bool {
+        self.effort_since_breath.get().turns() > 0
+    }
+
+    /// What `selector` makes of `rows`, each given to it by `feed`.
+    pub async fn select<'s, R>(
+        &self,
+        mut selector: Selector<'s>,
+        rows: impl IntoIterator<Item = R>,
+        feed: impl Fn(&mut Selector<'s>, R) -> Result<(), SqlError>,
+    ) -> Result<Selected, SqlError> {
+        let mut share = Share::default();
+        for row in rows {
+            feed(&mut selector, row)?;
+            if self.has_worked_hard() {
+                self.hold(&mut share, selector.size_bytes())?;
+                self.pause().await;
+            }
+        }
+        Ok(selector.finish())
     }
 }

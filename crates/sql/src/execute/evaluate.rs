@@ -10,7 +10,7 @@ use std::mem;
 
 use base::HashSet;
 use plan::Binding;
-use value::{Columns, Expr, Operation, Service, SqlError, Value, Volatility};
+use value::{Columns, Expr, Held, Operation, Service, SqlError, Value, Volatility};
 
 use super::memory::Hoard;
 use super::{Context, Parameters, Row};
@@ -20,7 +20,15 @@ use crate::Failure;
 #[derive(Default)]
 struct Progress {
     values: Row,
+    held: Held,
     calls: RefCell<Calls>,
+}
+
+impl Progress {
+    fn hoard_in(&mut self, hoard: &mut Hoard) {
+        hoard.add(&self.values);
+        hoard.add(&self.calls.get_mut().answers);
+    }
 }
 
 /// Those of the expression that a row is at.
@@ -73,9 +81,11 @@ impl Context<'_> {
         if exprs.iter().all(Expr::is_pure) {
             let (mut all, mut hoard) = (Vec::with_capacity(rows.len()), Hoard::default());
             for row in rows {
-                let values = exprs.iter().map(|it| it.evaluate(row, parameters));
-                all.push(values.collect::<Result<Row, _>>()?);
+                let mut values = Row::new();
+                Expr::evaluate_each(exprs, row, parameters, &mut values)?;
+                all.push(values);
                 hoard.keep(self, &all[all.len() - 1..])?;
+                self.pause().await;
             }
             return Ok(all);
         }
@@ -83,9 +93,11 @@ impl Context<'_> {
             true => rows.len().max(1),
             false => 1,
         };
-        let mut values = Vec::with_capacity(rows.len());
+        let (mut values, mut hoard) = (Vec::with_capacity(rows.len()), Hoard::default());
         for rows in rows.chunks(together) {
-            values.extend(Box::pin(self.evaluate_together(exprs, rows, parameters)).await?);
+            let more = Box::pin(self.evaluate_together(exprs, rows, parameters)).await?;
+            hoard.keep(self, &more)?;
+            values.extend(more);
         }
         Ok(values)
     }
@@ -108,8 +120,12 @@ impl Context<'_> {
         parameters: &[Value],
     ) -> Result<Vec<bool>, Failure> {
         if condition.is_pure() {
-            let truths = rows.iter().map(|row| condition.holds(row, parameters));
-            return Ok(truths.collect::<Result<_, _>>()?);
+            let mut truths = Vec::with_capacity(rows.len());
+            for row in rows {
+                truths.push(condition.holds(row, parameters)?);
+                self.pause().await;
+            }
+            return Ok(truths);
         }
         let truths = (self.evaluate(std::slice::from_ref(condition), rows, parameters)).await?;
         let is_true = |truth: &Row| truth[0] == Value::Boolean(true);
@@ -160,7 +176,10 @@ impl Context<'_> {
             let mut waiting: Vec<(Operation, Vec<usize>, Vec<Row>)> = Vec::new();
             for (place, (row, progress)) in rows.iter().zip(&mut progress).enumerate() {
                 let call = self.advance(exprs, row, parameters, progress)?;
-                hoard.keep(self, std::slice::from_ref(&progress.values))?;
+                call.iter().for_each(|(_, operands)| hoard.add(operands));
+                progress.hoard_in(&mut hoard);
+                hoard.check(self)?;
+                self.pause().await;
                 let Some((operation, operands)) = call else {
                     continue;
                 };
@@ -195,7 +214,11 @@ impl Context<'_> {
         exprs: &[Expr],
         row: &R,
         parameters: &[Value],
-        Progress { values, calls }: &mut Progress,
+        Progress {
+            values,
+            held,
+            calls,
+        }: &mut Progress,
     ) -> Result<Option<(Operation, Row)>, SqlError> {
         values.reserve_exact(exprs.len() - values.len());
         for expr in &exprs[values.len()..] {
@@ -207,7 +230,9 @@ impl Context<'_> {
                 return Ok(mem::take(&mut calls.suspended));
             }
             calls.answers.clear();
-            values.push(value?);
+            let value = value?;
+            held.add(value.size_bytes())?;
+            values.push(value);
         }
         Ok(None)
     }

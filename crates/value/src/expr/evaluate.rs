@@ -6,15 +6,11 @@ use std::mem::discriminant;
 use smallvec::SmallVec;
 
 use super::{cast, style, subscript};
+use crate::effort::{Held, spend};
 use crate::json::Jsonb;
 use crate::signature::Coercion;
 use crate::time::Style;
-use crate::{
-    Array, Columns, Comparison, Expr, Operation, Record, SqlError, SqlState, Test, Type, Value,
-};
-
-/// The most that the operands of one operation may hold together.
-const MAX_OPERAND_BYTES: usize = 512 << 20;
+use crate::{Array, Columns, Comparison, Expr, Operation, Record, SqlError, Test, Type, Value};
 
 impl Expr {
     #[inline]
@@ -23,14 +19,30 @@ impl Expr {
         row: &R,
         parameters: &[Value],
     ) -> Result<Value, SqlError> {
-        match self {
-            Self::Column(index) => row.column(*index),
-            Self::Parameter(index) => parameters.column(*index),
-            Self::Constant(value) => Ok(value.clone()),
-            Self::Apply(operation, operands) => {
-                Scope { row, parameters }.apply(*operation, operands)
-            }
+        let held = Held::default();
+        Scope {
+            row,
+            parameters,
+            held,
         }
+        .value(self)
+    }
+
+    /// Adds the value of each of `exprs` to `values`.
+    pub fn evaluate_each<R: Columns + ?Sized>(
+        exprs: &[Self],
+        row: &R,
+        parameters: &[Value],
+        values: &mut Vec<Value>,
+    ) -> Result<(), SqlError> {
+        let mut held = Held::default();
+        values.reserve_exact(exprs.len());
+        for expr in exprs {
+            let value = expr.evaluate(row, parameters)?;
+            held.add(value.size_bytes())?;
+            values.push(value);
+        }
+        Ok(())
     }
 
     /// Evaluates an expression that reads no column.
@@ -51,10 +63,13 @@ impl Expr {
 struct Scope<'a, R: ?Sized> {
     row: &'a R,
     parameters: &'a [Value],
+    /// The operands that the operations further out have so far.
+    held: Held,
 }
 
 impl<R: Columns + ?Sized> Scope<'_, R> {
     fn apply(&self, operation: Operation, operands: &[Expr]) -> Result<Value, SqlError> {
+        spend(operands.len() * size_of::<Value>());
         let truths = || operands.iter().map(|operand| self.truth(operand));
         match (operation, operands) {
             (Operation::And, _) => settle(false, truths()),
@@ -83,26 +98,28 @@ impl<R: Columns + ?Sized> Scope<'_, R> {
     #[inline(never)]
     fn apply_eagerly(&self, operation: Operation, operands: &[Expr]) -> Result<Value, SqlError> {
         let mut values = SmallVec::<[_; 3]>::new();
-        let mut size_bytes = 0;
+        let mut inner = Scope { ..*self };
         for operand in operands {
-            let value = self.value(operand)?;
-            size_bytes += value.size_bytes();
-            if size_bytes > MAX_OPERAND_BYTES {
-                return Err(SqlError::new(
-                    SqlState::OUT_OF_MEMORY,
-                    "an expression's operands are too large",
-                ));
-            }
+            let value = inner.value(operand)?;
+            inner.held.add(value.size_bytes())?;
             values.push(value);
         }
-        match operation {
-            Operation::Service(_) | Operation::Subquery(_) => self.row.ask(operation, &values),
-            _ => compute(operation, &values),
-        }
+        let result = match operation {
+            Operation::Service(_) | Operation::Subquery(_) => self.row.ask(operation, &values)?,
+            _ => compute(operation, &values)?,
+        };
+        spend(inner.held.bytes() - self.held.bytes() + result.size_bytes());
+        Ok(result)
     }
 
+    #[inline]
     fn value(&self, expr: &Expr) -> Result<Value, SqlError> {
-        expr.evaluate(self.row, self.parameters)
+        match expr {
+            Expr::Column(index) => self.row.column(*index),
+            Expr::Parameter(index) => self.parameters.column(*index),
+            Expr::Constant(value) => Ok(value.clone()),
+            Expr::Apply(operation, operands) => self.apply(*operation, operands),
+        }
     }
 
     fn truth(&self, expr: &Expr) -> Result<Option<bool>, SqlError> {

@@ -144,6 +144,7 @@ impl Context<'_> {
             for index in &table.indexes {
                 changes.extend(entry(table, index, &row.values)?);
             }
+            self.pause().await;
         }
         self.insert_all(table, changes).await
     }
@@ -151,11 +152,12 @@ impl Context<'_> {
     async fn build(&self, reader: &Reader, table: &Table, index: &Index) -> Result<(), Failure> {
         let mut rows = TableRows::any(reader, table, None);
         while let Some(rows) = rows.next().await? {
-            let entries = rows
-                .iter()
-                .filter_map(|row| entry(table, index, row).transpose());
-            self.insert_all(table, entries.collect::<Result<_, _>>()?)
-                .await?;
+            let mut entries = Vec::new();
+            for row in &rows {
+                entries.extend(entry(table, index, row)?);
+                self.pause().await;
+            }
+            self.insert_all(table, entries).await?;
         }
         Ok(())
     }

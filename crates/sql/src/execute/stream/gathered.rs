@@ -110,9 +110,8 @@ impl Source for Grouping {
             let mut input = Stream::open(&self.aggregate.input, parameters);
             let (mut merger, mut share) = (Merger::new(selection, parameters), Share::default());
             while let Some(rows) = input.next(cx).await? {
-                let mut selector = Selector::new(selection, parameters);
-                (rows.iter()).try_for_each(|row| selector.feed_whole(row))?;
-                merger.absorb(selector.finish())?;
+                let selector = Selector::new(selection, parameters);
+                merger.absorb(cx.select(selector, &rows, Selector::feed_whole).await?)?;
                 cx.hold(&mut share, merger.size_bytes())?;
             }
             self.groups = Some(finish(cx, merger, share, selection, parameters).await?);

@@ -125,7 +125,7 @@ impl Reading {
                 };
                 self.pace.note(rows.len(), stored_bytes(&rows));
                 keys.nth(some.len() - 1);
-                Ok(Some(select(&read.selection, &rows, parameters)?))
+                Ok(Some(select(cx, &read.selection, &rows, parameters).await?))
             }
             Feed::Spans { under_way, later } => loop {
                 let has_room = |next: &Span, under_way: usize| match next.slot {
@@ -213,7 +213,7 @@ impl Source for Fetching {
         );
         let rows = cx.get(&keys).await?;
         self.pace.note(rows.len(), stored_bytes(&rows));
-        let selected = select(&fetch.selection, &rows, &self.parameters)?;
+        let selected = select(cx, &fetch.selection, &rows, &self.parameters).await?;
         Ok(Some(rows_of(selected)?))
     }
 }
@@ -222,14 +222,14 @@ fn stored_bytes(rows: &[Option<Bytes>]) -> usize {
     rows.iter().flatten().map(Bytes::len).sum()
 }
 
-fn select(
+async fn select(
+    cx: &Context<'_>,
     selection: &Arc<Selection>,
     rows: &[Option<Bytes>],
     parameters: &[Value],
 ) -> Result<Selected, SqlError> {
-    let mut selector = Selector::new(selection, parameters);
-    (rows.iter().flatten()).try_for_each(|row| selector.feed(row))?;
-    Ok(selector.finish())
+    let selector = Selector::new(selection, parameters);
+    (cx.select(selector, rows.iter().flatten(), |it, row| it.feed(row))).await
 }
 
 fn rows_of(selected: Selected) -> Result<Vec<Row>, SqlError> {

@@ -6,9 +6,9 @@ use std::rc::Rc;
 use async_trait::async_trait;
 use bind::algebra::SetCall;
 use plan::{ProjectSet, System, Values};
-use value::{Expr, Operation, Rows, SqlError, Value};
+use value::{Expr, Operation, Rows, SqlError, Value, row};
 
-use super::{Pulled, Source, Stream, pick};
+use super::{Pace, Pulled, Source, Stream, pick};
 use crate::execute::{Context, Parameters, Row};
 
 pub struct Listing {
@@ -30,9 +30,14 @@ impl Listing {
 #[async_trait(?Send)]
 impl Source for Listing {
     async fn pull(&mut self, cx: &Context<'_>, wanted: usize) -> Pulled {
-        let mut rows = Vec::new();
+        let (mut rows, mut bytes) = (Vec::new(), 0);
         for exprs in self.values.rows[self.given..].iter().take(wanted) {
-            rows.push(cx.evaluate_alone(exprs, &self.parameters).await?);
+            let values = cx.evaluate_alone(exprs, &self.parameters).await?;
+            bytes += row::held_bytes(&values);
+            rows.push(values);
+            if bytes >= Pace::BYTES {
+                break;
+            }
         }
         self.given += rows.len();
         Ok((!rows.is_empty()).then_some(rows))

@@ -11,7 +11,7 @@ use value::{Accumulator, Aggregate, Expr, SqlError, SqlState, Value};
 use super::frame::Partition;
 use super::{Pulled, Source, Stream};
 use crate::Failure;
-use crate::execute::memory::Hoard;
+use crate::execute::memory::{Hoard, Share};
 use crate::execute::{Context, Parameters, Row};
 
 pub struct Windowing {
@@ -68,11 +68,11 @@ impl Source for Windowing {
             for call in &window.calls {
                 let (mut running, mut values) = (None, Vec::with_capacity(rows.len()));
                 for place in 0..rows.len() {
-                    let (value, work) = partition.value(call, place, &mut running)?;
+                    let value = partition.value(cx, call, place, &mut running).await?;
                     self.given.add(std::slice::from_ref(&value));
                     self.given.check(cx)?;
                     values.push(value);
-                    cx.breathe(work).await;
+                    cx.breathe(1).await;
                 }
                 columns.push(values);
             }
@@ -92,17 +92,18 @@ struct Running {
 }
 
 impl Partition<'_> {
-    /// The call's value for the row at `place`, and how many rows that took.
-    fn value(
+    /// The call's value for the row at `place`.
+    async fn value(
         &self,
+        cx: &Context<'_>,
         call: &WindowCall,
         place: usize,
         running: &mut Option<Running>,
-    ) -> Result<(Value, usize), SqlError> {
+    ) -> Result<Value, SqlError> {
         use WindowFunction as Function;
         let (whole, size) = (|count: usize| Value::from(count as i64), self.rows.len());
         let frame = || self.frame(&call.frame, place);
-        let value = match &call.function {
+        Ok(match &call.function {
             Function::RowNumber => whole(place + 1),
             Function::Rank => whole(self.peers(place).start + 1),
             Function::DenseRank => whole(self.group(place) + 1),
@@ -123,9 +124,10 @@ impl Partition<'_> {
                 let mut frame = frame()?.into_iter().flatten();
                 self.at(value, number.and_then(|number| frame.nth(number - 1)))?
             }
-            Function::Aggregate(aggregate) => return self.aggregate(aggregate, frame()?, running),
-        };
-        Ok((value, 1))
+            Function::Aggregate(aggregate) => {
+                self.aggregate(cx, aggregate, frame()?, running).await?
+            }
+        })
     }
 
     fn at(&self, expr: &Expr, place: Option<usize>) -> Result<Value, SqlError> {
@@ -179,26 +181,28 @@ impl Partition<'_> {
         }
     }
 
-    fn aggregate(
+    async fn aggregate(
         &self,
+        cx: &Context<'_>,
         aggregate: &Aggregate,
         [first, second, third]: [Range<usize>; 3],
         running: &mut Option<Running>,
-    ) -> Result<(Value, usize), SqlError> {
+    ) -> Result<Value, SqlError> {
         let is_whole = second.is_empty() && third.is_empty();
         let continues =
             |last: &Running| last.over.start == first.start && last.over.end <= first.end;
         let (mut accumulator, start) = match running.take().filter(continues) {
             Some(last) if is_whole && last.over == first => {
-                return Ok((running.insert(last).value.clone(), 1));
+                return Ok(running.insert(last).value.clone());
             }
             Some(last) => (last.accumulator, last.over.end),
             None => (Accumulator::new(aggregate), first.start),
         };
-        let mut work = 1;
+        let mut share = Share::default();
         for place in (start..first.end).chain(second).chain(third) {
             accumulator.feed(aggregate, &self.rows[place], self.parameters)?;
-            work += 1;
+            cx.hold(&mut share, accumulator.size_bytes())?;
+            cx.breathe(1).await;
         }
         let value = accumulator.finish(aggregate)?;
         *running = is_whole.then(|| Running {
@@ -206,6 +210,6 @@ impl Partition<'_> {
             over: first,
             value: value.clone(),
         });
-        Ok((value, work))
+        Ok(value)
     }
 }

@@ -1,7 +1,7 @@
 //! Works out all of a write's changes without waiting for anything, if that can be done.
 
 use plan::{Batch, Given, Insert, Keys, Method, Mutate, Write};
-use value::{Expr, SqlError, Value};
+use value::{Effort, Expr, Held, SqlError, Value};
 
 use crate::CommandTag;
 use crate::execute::services::Services;
@@ -30,7 +30,12 @@ impl Services<'_> {
         let Given::Listed(listed) = &insert.given else {
             return None;
         };
+        let effort = Effort::from_now();
         for exprs in listed {
+            // Nothing here can yield, or be counted against the coordinator's memory.
+            if effort.turns() > 0 {
+                return None;
+            }
             let mut values = self.row_at_once(exprs, &[], parameters).ok()?;
             if let Some(completion) = &insert.completion {
                 values = self.row_at_once(completion, &values, parameters).ok()?;
@@ -63,7 +68,12 @@ impl Services<'_> {
         row: &[Value],
         parameters: &[Value],
     ) -> Result<Row, SqlError> {
-        let values = (exprs.iter()).map(|it| self.evaluate_at_once(it, row, parameters));
-        values.collect()
+        let (mut values, mut held) = (Row::with_capacity(exprs.len()), Held::default());
+        for expr in exprs {
+            let value = self.evaluate_at_once(expr, row, parameters)?;
+            held.add(value.size_bytes())?;
+            values.push(value);
+        }
+        Ok(values)
     }
 }

@@ -4,6 +4,7 @@ use plan::{Given, Insert, Node};
 use value::Expr;
 
 use super::Writer;
+use crate::execute::memory::Hoard;
 use crate::execute::{Row, Stream};
 use crate::{Failure, RowSink};
 
@@ -14,9 +15,11 @@ impl<S: RowSink> Writer<'_, '_, S> {
             Given::Found(query) => return Box::pin(self.insert_found(insert, query)).await,
         };
         for listed in listed.chunks(self.cx.batch_rows()) {
-            let mut rows = Vec::with_capacity(listed.len());
+            let (mut rows, mut hoard) = (Vec::with_capacity(listed.len()), Hoard::default());
             for exprs in listed {
                 rows.push(self.evaluate_listed(exprs).await?);
+                hoard.keep(self.cx, &rows[rows.len() - 1..])?;
+                self.cx.pause().await;
             }
             self.insert_given(insert, rows).await?;
         }
@@ -27,8 +30,9 @@ impl<S: RowSink> Writer<'_, '_, S> {
         if !exprs.iter().all(Expr::is_pure) {
             return Box::pin(self.cx.evaluate_alone(exprs, self.parameters)).await;
         }
-        let values = exprs.iter().map(|it| it.evaluate_alone(self.parameters));
-        Ok(values.collect::<Result<_, _>>()?)
+        let mut values = Row::new();
+        Expr::evaluate_each(exprs, &Row::new(), self.parameters, &mut values)?;
+        Ok(values)
     }
 
     async fn insert_found(&mut self, insert: &Insert, query: &Node) -> Result<(), Failure> {
@@ -54,6 +58,7 @@ impl<S: RowSink> Writer<'_, '_, S> {
             }
             let values = target.insert(row, &[], &mut self.effects.batch)?;
             self.count(values);
+            self.cx.pause().await;
             if self.is_full() {
                 Box::pin(self.flush()).await?;
             }

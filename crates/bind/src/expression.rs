@@ -145,6 +145,7 @@ impl Scope<'_> {
                 None => self.condition("CASE/WHEN", when)?,
                 Some(subject) => {
                     let subject = volatile.take().map_or_else(|| self.bind(subject), Ok)?;
+                    self.inputs.count_expressions(subject.expr.node_count())?;
                     volatile = self.has_effects(&subject.expr).then(|| subject.clone());
                     let (subject, ty) = self.settle(subject)?;
                     let pair = vec![Typed::new(subject, ty), self.bind(when)?];

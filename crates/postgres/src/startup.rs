@@ -43,7 +43,7 @@ async fn converse(
         .timeout(LOGIN_PATIENCE, log_in(service, input, output));
     let mut session = login.await.map_err(|_| Error::Closed)??;
     let seat = service.admit()?;
-    session.set_connection_id((seat.key.0 >> 32) as i32);
+    session.set_connection((seat.key.0 >> 32) as i32, service.settings.max_connections)?;
     output.replies.authentication_ok();
     output.replies.backend_key(seat.key.0);
     Connection::new(service, seat, session, input, output)

@@ -3,7 +3,7 @@
 use base::{Key, TableId, Timestamp, TxnId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use value::{Check, Constraints, NotNull, Padding, SqlError, SqlState, Value, key, row};
+use value::{Check, Constraints, Expr, NotNull, Padding, SqlError, SqlState, Value, key, row};
 
 use crate::{Column, Constraint, ForeignKey, Index, Oid, Rule};
 
@@ -163,9 +163,14 @@ impl Table {
     }
 
     /// The key and the encoding of a new row, if it meets the table's `NOT NULL`s and `CHECK`s.
-    pub fn admit(&self, values: &[Value]) -> Result<(Key, Bytes), SqlError> {
+    pub fn admit(
+        &self,
+        values: &[Value],
+        evaluate: impl Fn(&Expr, &[Value]) -> Result<Value, SqlError>,
+    ) -> Result<(Key, Bytes), SqlError> {
         let row = row::encode(values);
-        self.row_rules.validate(&row)?;
+        self.row_rules
+            .validate_by(&row, |check| evaluate(check, values))?;
         let key = self.key_of(values);
         let size = key.primary_key().len();
         if size > MAX_KEY_BYTES {

@@ -32,6 +32,20 @@ pub struct Check {
 impl Constraints {
     /// Reports the first rule that an encoded row breaks.
     pub fn validate(&self, row: &[u8]) -> Result<(), SqlError> {
+        self.validate_by(row, |condition| condition.evaluate(row, &[]))
+    }
+
+    /// Whether a shard can apply them, since no check asks the time or looks at the session.
+    pub fn are_pure(&self) -> bool {
+        self.checks.iter().all(|check| check.condition.is_pure())
+    }
+
+    /// As [`validate`](Self::validate), for one who can `evaluate` any check over the row.
+    pub fn validate_by(
+        &self,
+        row: &[u8],
+        evaluate: impl Fn(&Expr) -> Result<Value, SqlError>,
+    ) -> Result<(), SqlError> {
         let table = &self.table;
         if row.len() > row::MAX_BYTES {
             let message = format!(
@@ -53,7 +67,7 @@ impl Constraints {
             }
         }
         for Check { name, condition } in &self.checks {
-            if condition.evaluate(row, &[])?.truth()? == Some(false) {
+            if evaluate(condition)?.truth()? == Some(false) {
                 let message = format!(
                     "new row for relation \"{table}\" violates check constraint \"{name}\""
                 );

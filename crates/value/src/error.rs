@@ -162,10 +162,11 @@ impl SqlError {
         }))
     }
 
-    /// "`feature` is not supported".
+    /// "`feature` is not supported". A caller that knows a way round it gives a better hint.
     pub fn unsupported(feature: impl fmt::Display) -> Self {
         let message = format!("{feature} is not supported");
         Self::new(SqlState::FEATURE_NOT_SUPPORTED, message)
+            .with_hint("Ledgerline's docs/compatibility.md lists what works and what is missing.")
     }
 
     /// Something that only a bug or damaged bytes can cause.

@@ -7,7 +7,7 @@ use schema::{Column, Oid, Table};
 use syntax::ast::{Expression, Query, TypeName};
 use system::Mirror;
 use value::identifier::quote;
-use value::{Expr, Modifier, Operation, SqlError, SqlState, Type, Volatility};
+use value::{Expr, Modifier, Operation, Service, SqlError, SqlState, Type, Volatility};
 
 use super::editor::Editor;
 use super::refuse;
@@ -59,9 +59,9 @@ impl Editor<'_> {
         let check = self.stored("check constraints", Some(table), |it| {
             it.condition("CHECK", condition)
         })?;
-        if !check.is_pure() {
-            let feature = "a CHECK that depends on the time, the session or the catalog";
-            let hint = "A row that meets a CHECK must always meet it. Give times their zone.";
+        if check.contains(&|it| matches!(it, Operation::Service(it) if !is_fit_for_checks(it))) {
+            let feature = "a CHECK that has effects, is random or asks the cluster";
+            let hint = "A CHECK may read its row, the time, the session and the catalog.";
             return Err(SqlError::unsupported(feature).with_hint(hint));
         }
         Ok(check)
@@ -121,6 +121,23 @@ impl Editor<'_> {
         }
         bind(&mut scope)
     }
+}
+
+/// Whether it is answered at once, and changes nothing.
+fn is_fit_for_checks(service: Service) -> bool {
+    use Service::*;
+    matches!(
+        service,
+        TimeZone
+            | Now
+            | StatementTime
+            | ClockTime
+            | User
+            | Database
+            | Variable
+            | Reference(_)
+            | Catalog(_)
+    )
 }
 
 pub fn quote_literal(text: &str) -> String {

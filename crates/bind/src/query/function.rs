@@ -1,11 +1,12 @@
 //! Functions in FROM.
 
-use syntax::ast::{Alias, Call, CallArguments, Expression, FromFunction};
-use value::{Expr, Operation, SqlError, Type};
+use syntax::ast::{Alias, Call, CallArguments, Expression, FromFunction, TypeName};
+use value::{Expr, Function, Operation, SqlError, Type};
 
 use super::sets::{holds_set, misplaced_set, returns_set};
 use crate::algebra::{ProjectSet, Relation, SetCall};
-use crate::scope::{Clause, Item, Scope, Typed};
+use crate::scope::{Clause, Item, Scope, Typed, syntax_error};
+use crate::type_name::named_type;
 use crate::{Bound, ResultColumn};
 
 impl Scope<'_> {
@@ -18,11 +19,22 @@ impl Scope<'_> {
         first: usize,
     ) -> Bound<(Relation, Item)> {
         self.enter(Clause::Sets("functions in FROM"));
-        let written = functions.iter().map(one_array_each);
-        let written: Vec<Expression> = written.collect::<Bound<Vec<_>>>()?.concat();
+        let written: Vec<_> = functions.iter().flat_map(one_array_each).collect();
         let sole_alias = alias.filter(|_| written.len() == 1);
         let (mut calls, mut columns, mut is_scalar) = (Vec::new(), Vec::new(), false);
-        for call in &written {
+        let (mut outputs, mut width) = (Vec::new(), 0);
+        for FromFunction { call, definitions } in &written {
+            if !definitions.is_empty() {
+                let call = self.record_source(call)?;
+                for definition in definitions {
+                    let (output, column) = self.defined_column(width, definition)?;
+                    outputs.push(output);
+                    columns.push(column);
+                }
+                calls.push(SetCall { call, width: 1 });
+                width += 1;
+                continue;
+            }
             let value = self.bind(call)?;
             let name = sole_alias
                 .map_or(self.default_name(call), |alias| &alias.name)
@@ -33,21 +45,68 @@ impl Scope<'_> {
                 call,
                 width: own.len(),
             });
+            outputs.extend((width..width + own.len()).map(Expr::Column));
+            width += own.len();
             columns.extend(own);
         }
         if ordinality {
             columns.push(ResultColumn::new("ordinality", Type::BigInt));
+            outputs.push(Expr::Column(width));
         }
         let item = Item {
             is_scalar,
-            ..Item::new(Some(self.default_name(&written[0])), columns, first)
+            ..Item::new(Some(self.default_name(&written[0].call)), columns, first)
         };
         let relation = Relation::ProjectSet(Box::new(ProjectSet {
             input: Relation::unit(),
             calls,
             ordinality,
         }));
-        Ok((relation, item))
+        match written.iter().all(|it| it.definitions.is_empty()) {
+            true => Ok((relation, item)),
+            false => Ok((relation.project(outputs), item)),
+        }
+    }
+
+    /// What gives the objects of a call that has a column definition list.
+    fn record_source(&mut self, call: &Expression) -> Bound<Expr> {
+        if let Expression::Call(call) = call
+            && let Some(name) = Function::record_source(&call.function.name)
+        {
+            let mut source = call.clone();
+            source.function.name = name;
+            let value = self.call(&source)?;
+            return Ok(self.function_columns("", value)?.0);
+        }
+        match self.bind(call)? {
+            value if value.ty == Some(Type::Record) && self.fields(&value)?.is_none() => Err(
+                SqlError::unsupported("a column definition list for this function"),
+            ),
+            _ => Err(syntax_error(
+                "a column definition list is only allowed for functions returning \"record\"",
+            )),
+        }
+    }
+
+    /// One column of the records that are made of the objects in column `source`.
+    fn defined_column(
+        &mut self,
+        source: usize,
+        (name, ty): &(String, TypeName),
+    ) -> Bound<(Expr, ResultColumn)> {
+        let (ty, modifier) = named_type(&self.names, ty)?;
+        self.mention(ty.scalar().oid());
+        let input = Expr::Column(source).member_as_input(name, ty);
+        let mut expr = self.convert(Typed::new(input, Type::Text), ty)?;
+        if let Some(modifier) = modifier {
+            expr = Expr::Apply(Operation::Fit(ty, modifier), vec![expr]);
+        }
+        let value = Typed {
+            modifier,
+            ..Typed::new(expr, ty)
+        };
+        let column = ResultColumn::of(name, &value);
+        Ok((value.expr, column))
     }
 
     fn function_columns(&mut self, name: &str, value: Typed) -> Bound<(Expr, Vec<ResultColumn>)> {
@@ -81,23 +140,21 @@ fn own_column(call: &Expr) -> Option<&'static str> {
 }
 
 /// `unnest(a, b)` is short for `ROWS FROM (unnest(a), unnest(b))`.
-fn one_array_each(function: &FromFunction) -> Bound<Vec<Expression>> {
-    if !function.definitions.is_empty() {
-        return Err(SqlError::unsupported("a column definition list"));
-    }
+fn one_array_each(function: &FromFunction) -> Vec<FromFunction> {
     match &function.call {
         Expression::Call(call) if call.function.name == "unnest" => match &call.arguments {
             CallArguments::All(arrays) if arrays.len() > 1 => {
-                let unnest = |array: &Expression| {
-                    Box::new(Call {
+                let unnest = |array: &Expression| FromFunction {
+                    definitions: function.definitions.clone(),
+                    call: Expression::Call(Box::new(Call {
                         arguments: CallArguments::All(vec![array.clone()]),
                         ..(**call).clone()
-                    })
+                    })),
                 };
-                Ok(arrays.iter().map(unnest).map(Expression::Call).collect())
+                arrays.iter().map(unnest).collect()
             }
-            _ => Ok(vec![function.call.clone()]),
+            _ => vec![function.clone()],
         },
-        other => Ok(vec![other.clone()]),
+        _ => vec![function.clone()],
     }
 }

@@ -80,7 +80,9 @@ impl Planner {
         let (mut filter, mut assignments) =
             (changing.choice.filter.clone(), changing.assignments.clone());
         let is_structural = |it: &Assignment| target.is_structural(it.column);
-        if changing.is_joined() || assignments.iter().flatten().any(is_structural) {
+        let needs_session = assignments.is_some() && !table.row_rules.are_pure();
+        if changing.is_joined() || needs_session || assignments.iter().flatten().any(is_structural)
+        {
             return Ok(None);
         }
         let mut hoisted = Vec::new();

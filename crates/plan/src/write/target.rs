@@ -114,13 +114,17 @@ impl Target {
     }
 
     /// Works out a row's generated columns, and holds it to its `NOT NULL`s and `CHECK`s.
-    pub fn admit(&self, mut values: Vec<Value>) -> Result<NewRow, SqlError> {
+    pub fn admit(
+        &self,
+        mut values: Vec<Value>,
+        evaluate: impl Fn(&Expr, &[Value]) -> Result<Value, SqlError>,
+    ) -> Result<NewRow, SqlError> {
         for (position, column) in self.table.columns.iter().enumerate() {
             if let Source::Generated(expr) = &column.source {
                 values[position] = expr.evaluate(&values[..], &[])?;
             }
         }
-        let (key, encoded) = self.table.admit(&values)?;
+        let (key, encoded) = self.table.admit(&values, evaluate)?;
         Ok(NewRow {
             values,
             key,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use base::Host;
 use futures_lite::future::or;
-use sql::ast::{CopyOption, Discard, Execute, Prepare, SessionStatement, Statement};
+use sql::ast::{CopyOption, Discard, Execute, Prepare, Sequel, SessionStatement, Statement};
 use sql::{Block, CommandTag, Failure, Origin, Prepared, Severity};
 use value::{SqlError, SqlState, Value};
 
@@ -82,7 +82,7 @@ impl Connection<'_> {
         statement: &SessionStatement,
         rows: &mut Rows<'_>,
     ) -> Result<CommandTag, Error> {
-        if matches!(statement, SessionStatement::Commit) && self.session.has_deferred_checks() {
+        if matches!(statement, SessionStatement::Commit(_)) && self.session.has_deferred_checks() {
             Box::pin(self.check_deferred()).await?;
         }
         let mut answer = Answer::new(self.output, self.session.least_severity(), rows);
@@ -97,6 +97,11 @@ impl Connection<'_> {
             self.progress.portals.close_all();
         }
         self.close_portals_if_idle();
+        if let SessionStatement::Commit(Sequel::Chain) | SessionStatement::Rollback(Sequel::Chain) =
+            statement
+        {
+            self.session.chain()?;
+        }
         Ok(completion.tag)
     }
 

@@ -6,7 +6,7 @@ use super::course::not_blind;
 use super::{Block, SavepointNumber, Session};
 use crate::variables::{self, DEFAULT_ISOLATION, DEFAULT_READ_ONLY, ISOLATION, Moment, READ_ONLY};
 use crate::{CommandTag, Failure, ResultColumn, RowSink};
-use syntax::ast::{Discard, SessionStatement, SetScope, TransactionMode};
+use syntax::ast::{Discard, Sequel, SessionStatement, SetScope, TransactionMode};
 
 const THIS_BLOCK: [&str; 2] = [ISOLATION.name, READ_ONLY.name];
 const LATER_BLOCKS: [&str; 2] = [DEFAULT_ISOLATION.name, DEFAULT_READ_ONLY.name];
@@ -26,17 +26,22 @@ impl Session {
         statement: &SessionStatement,
         sink: &mut impl RowSink,
     ) -> Result<Completion, Failure> {
-        if !matches!(statement, SessionStatement::Commit) && self.is_provisional() {
+        if !matches!(statement, SessionStatement::Commit(_)) && self.is_provisional() {
             return Err(not_blind());
+        }
+        match statement {
+            SessionStatement::Commit(Sequel::Chain) => self.check_chain("COMMIT AND CHAIN")?,
+            SessionStatement::Rollback(Sequel::Chain) => self.check_chain("ROLLBACK AND CHAIN")?,
+            _ => {}
         }
         let warning = misplaced(statement, self.state.block);
         let mut rolled_back_to = None;
         let tag = match statement {
-            SessionStatement::Commit if self.state.block != Block::Failed => {
+            SessionStatement::Commit(_) if self.state.block != Block::Failed => {
                 self.commit().await?;
                 "COMMIT"
             }
-            SessionStatement::Commit | SessionStatement::Rollback => {
+            SessionStatement::Commit(_) | SessionStatement::Rollback(_) => {
                 let transaction = self.transaction.take();
                 self.roll_back();
                 if let Some(transaction) = transaction {
@@ -76,6 +81,24 @@ impl Session {
             warning,
             rolled_back_to,
         })
+    }
+
+    fn check_chain(&self, command: &str) -> Result<(), SqlError> {
+        match self.state.block {
+            Block::Failed => Ok(()),
+            _ => self.refuse_outside_block(command),
+        }
+    }
+
+    /// Opens a block with the modes of the one that has just ended.
+    pub fn chain(&mut self) -> Result<(), SqlError> {
+        let variables = &self.caller.variables;
+        let modes = [
+            TransactionMode::Isolation(variables.isolation()),
+            TransactionMode::Access(variables.access()),
+        ];
+        self.open_implicit_block();
+        self.begin(&modes)
     }
 
     /// Runs a statement that changes the session within its block, and returns its tag.
@@ -121,8 +144,8 @@ impl Session {
             Discard(self::Discard::Temp) => Ok("DISCARD TEMP"),
             // Pools send it whenever they take a connection back. Nothing can have been listened to.
             Unlisten => Ok("UNLISTEN"),
-            Commit
-            | Rollback
+            Commit(_)
+            | Rollback(_)
             | Savepoint(_)
             | Release(_)
             | RollbackTo(_)
@@ -219,7 +242,7 @@ fn misplaced(statement: &SessionStatement, block: Block) -> Option<SqlError> {
             SqlState::ACTIVE_SQL_TRANSACTION,
             "there is already a transaction in progress",
         ),
-        (Commit | Rollback, Block::Idle | Block::Implicit) => {
+        (Commit(_) | Rollback(_), Block::Idle | Block::Implicit) => {
             (outside, "there is no transaction in progress")
         }
         (SetTransaction(_) | SetTransactionSnapshot(_), Block::Idle) => (

@@ -126,8 +126,10 @@ impl Session {
         })
     }
 
-    pub fn set_connection_id(&mut self, id: i32) {
+    /// Tells a new session which connection it is, and of how many at most.
+    pub fn set_connection(&mut self, id: i32, max_connections: usize) -> Result<(), SqlError> {
         self.caller.connection_id = id;
+        self.caller.variables.state_max_connections(max_connections)
     }
 
     pub fn block(&self) -> Block {
@@ -241,7 +243,7 @@ impl Session {
     pub fn admit(&self, prepared: &Prepared) -> Result<(), SqlError> {
         use SessionStatement::{Commit, Rollback, RollbackTo};
         match prepared.statement() {
-            Statement::Session(Commit | Rollback | RollbackTo(_)) => Ok(()),
+            Statement::Session(Commit(_) | Rollback(_) | RollbackTo(_)) => Ok(()),
             _ => self.refuse_if_failed(),
         }
     }

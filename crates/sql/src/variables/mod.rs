@@ -151,6 +151,14 @@ impl Variables {
         })
     }
 
+    /// States how many clients this coordinator takes. Nothing may have been set yet.
+    pub fn state_max_connections(&mut self, count: usize) -> Result<(), SqlError> {
+        Rc::make_mut(&mut self.initial).set(table::MAX_CONNECTIONS.name, &count.to_string())?;
+        self.reset_all();
+        self.commit();
+        Ok(())
+    }
+
     fn get(&self, variable: &Variable) -> Ref<'_, str> {
         Ref::map(self.current.borrow(), |values| values.get(variable))
     }
@@ -179,18 +187,14 @@ impl Variables {
     /// Every variable but the application's own, by name.
     pub fn settings(&self) -> Vec<Setting> {
         let setting = |variable: &Variable| {
-            let in_units = |text: &str| match (variable.rule, rule::span(text)) {
-                (Rule::Span, Some(span)) => span.as_millis().to_string(),
-                _ => text.to_owned(),
-            };
             let shown = self.shown(variable);
             Setting {
                 name: variable.name,
                 kind: variable.rule.kind(),
-                unit: matches!(variable.rule, Rule::Span).then_some("ms"),
+                unit: variable.rule.unit(),
                 is_settable: !matches!(variable.rule, Rule::Fact),
-                current: in_units(&shown),
-                initial: in_units(self.initial.get(variable)),
+                current: variable.rule.in_unit(&shown),
+                initial: variable.rule.in_unit(self.initial.get(variable)),
                 default: variable.default,
                 shown,
             }

@@ -28,6 +28,13 @@ pub enum Rule {
     DateStyle,
     Zone,
     Span,
+    /// An amount of memory.
+    Size,
+    Count,
+    /// A number that is not negative.
+    Weight,
+    /// How long a commit waits. Each one waits as long as any of these asks.
+    Durability,
 }
 
 impl Rule {
@@ -35,10 +42,31 @@ impl Rule {
     pub fn kind(self) -> &'static str {
         match self {
             Self::Boolean | Self::Fixed => "bool",
-            Self::OneOf(_) | Self::Isolation => "enum",
-            Self::Span => "integer",
+            Self::OneOf(_) | Self::Isolation | Self::Durability => "enum",
+            Self::Span | Self::Size | Self::Count => "integer",
+            Self::Weight => "real",
             _ => "string",
         }
+    }
+
+    /// The units in which it may be given, the largest first, and each in terms of the last.
+    fn units(self) -> Units {
+        match self {
+            Self::Span => MILLISECONDS_IN,
+            Self::Size => KILOBYTES_IN,
+            _ => &[],
+        }
+    }
+
+    /// The unit in which `pg_settings` gives a value.
+    pub fn unit(self) -> Option<&'static str> {
+        self.units().last().map(|(name, _)| *name)
+    }
+
+    /// An accepted value, in that unit.
+    pub fn in_unit(self, text: &str) -> String {
+        let amount = self.unit().and_then(|_| amount(text, self.units()));
+        amount.map_or_else(|| text.to_owned(), |amount| amount.to_string())
     }
 }
 
@@ -84,7 +112,14 @@ impl Variable {
             Rule::Encoding => encoding(&lower).ok_or_else(unsupported)?,
             Rule::DateStyle => date_style(&lower).ok_or_else(unsupported)?,
             Rule::Zone => &Zone::canonical_name(text).ok_or_else(invalid)?,
-            Rule::Span => &span(&lower).map(span_text).ok_or_else(invalid)?,
+            Rule::Span | Rule::Size | Rule::Count => {
+                let units = self.rule.units();
+                &amount_text(amount(text, units).ok_or_else(invalid)?, units)
+            }
+            Rule::Weight => &weight(text).ok_or_else(invalid)?.to_string(),
+            Rule::Durability => {
+                among(&["local", "remote_write", "remote_apply"]).map_or_else(boolean, Ok)?
+            }
         };
         Ok(accepted.to_owned())
     }
@@ -126,31 +161,48 @@ fn date_style(style: &str) -> Option<&'static str> {
     style.split(',').all(is_honoured).then_some("ISO, MDY")
 }
 
-const MILLISECONDS_IN: [(&str, u32); 5] = [
+type Units = &'static [(&'static str, u32)];
+
+const MILLISECONDS_IN: Units = &[
     ("d", 86_400_000),
     ("h", 3_600_000),
     ("min", 60_000),
     ("s", 1_000),
     ("ms", 1),
 ];
+const KILOBYTES_IN: Units = &[("TB", 1 << 30), ("GB", 1 << 20), ("MB", 1 << 10), ("kB", 1)];
 
-/// Reads a whole number of some unit of time, which is milliseconds if none is given.
+/// The meaning of an accepted value of a variable that is a span of time.
 pub fn span(text: &str) -> Option<Duration> {
+    amount(text, MILLISECONDS_IN).map(|milliseconds| Duration::from_millis(milliseconds.into()))
+}
+
+fn weight(text: &str) -> Option<f64> {
+    let number: f64 = text.trim().parse().ok()?;
+    (number.is_finite() && number.is_sign_positive()).then_some(number)
+}
+
+/// Reads a number of one of `units`, and rounds it to the least, which need not be written.
+fn amount(text: &str, units: Units) -> Option<u32> {
     let number = text.trim_end_matches(|c: char| !c.is_ascii_digit());
     let scale = match text[number.len()..].trim() {
         "" => 1,
-        unit => MILLISECONDS_IN.iter().find(|(name, _)| *name == unit)?.1,
+        unit => {
+            (units
+                .iter()
+                .find(|(name, _)| name.eq_ignore_ascii_case(unit)))?
+            .1
+        }
     };
-    let milliseconds = number.trim().parse::<u32>().ok()?.checked_mul(scale)?;
-    Some(Duration::from_millis(milliseconds.into()))
+    let amount = (weight(number)? * f64::from(scale)).round_ties_even();
+    (amount <= f64::from(i32::MAX)).then_some(amount as u32)
 }
 
-/// Prints a span in the largest unit that divides it.
-fn span_text(span: Duration) -> String {
-    let milliseconds = span.as_millis() as u32;
-    let fits = |scale: u32| milliseconds >= scale && milliseconds.is_multiple_of(scale);
-    match MILLISECONDS_IN.iter().find(|(_, scale)| fits(*scale)) {
-        Some((unit, scale)) => format!("{}{unit}", milliseconds / scale),
-        None => "0".to_owned(),
+/// Prints an amount in the largest unit that divides it.
+fn amount_text(amount: u32, units: Units) -> String {
+    let fits = |scale: u32| amount >= scale && amount.is_multiple_of(scale);
+    match units.iter().find(|(_, scale)| fits(*scale)) {
+        Some((unit, scale)) => format!("{}{unit}", amount / scale),
+        None => amount.to_string(),
     }
 }

@@ -19,6 +19,7 @@ const fn variable(name: &'static str, default: &'static str, rule: Rule) -> Vari
 }
 
 pub const SERVER_VERSION: Variable = variable("server_version", "", Rule::Fact);
+pub const MAX_CONNECTIONS: Variable = variable("max_connections", "", Rule::Fact);
 pub const USER: Variable = variable("session_authorization", "", Rule::User);
 pub const SEARCH_PATH: Variable = variable("search_path", "\"$user\", public", Rule::Names);
 pub const STATEMENT_TIMEOUT: Variable = variable("statement_timeout", "0", Rule::Span);
@@ -47,7 +48,7 @@ pub const INTERVAL_STYLE: Variable = variable(
 pub const LEAST_SEVERITY: Variable = variable("client_min_messages", "notice", SEVERITIES);
 
 const SEVERITIES: Rule = Rule::OneOf(&[
-    "debug5", "debug4", "debug3", "debug2", "debug1", "log", "notice", "warning", "error",
+    "debug5", "debug4", "debug3", "debug2", "debug1", "log", "info", "notice", "warning", "error",
 ]);
 const LOCALES: Rule = Rule::Only(&["C", "POSIX"]);
 
@@ -80,7 +81,6 @@ static UNREPORTED: &[Variable] = &[
     variable("extra_float_digits", "1", Rule::Only(&["1", "2", "3"])),
     IDLE_IN_TRANSACTION_TIMEOUT,
     IDLE_SESSION_TIMEOUT,
-    variable("jit", "off", Rule::Fixed),
     variable("lc_collate", "C", Rule::Fact),
     variable("lc_ctype", "C", Rule::Fact),
     variable("lc_messages", "C", LOCALES),
@@ -88,6 +88,7 @@ static UNREPORTED: &[Variable] = &[
     variable("lc_numeric", "C", LOCALES),
     variable("lc_time", "C", LOCALES),
     LOCK_TIMEOUT,
+    MAX_CONNECTIONS,
     variable("max_identifier_length", "63", Rule::Fact),
     variable("max_index_keys", "32", Rule::Fact),
     variable("max_prepared_transactions", "0", Rule::Fact),
@@ -102,7 +103,7 @@ static UNREPORTED: &[Variable] = &[
     ),
     variable("ssl", "off", Rule::Fact),
     STATEMENT_TIMEOUT,
-    variable("synchronous_commit", "on", Rule::Fixed),
+    variable("synchronous_commit", "on", Rule::Durability),
     ISOLATION,
     READ_ONLY,
     variable("transform_null_equals", "off", Rule::Fixed),
@@ -111,6 +112,7 @@ static UNREPORTED: &[Variable] = &[
 /// These govern only what Ledgerline does not have, so every value is honoured. Dumps set them.
 static MOOT: &[Variable] = &[
     variable("check_function_bodies", "on", Rule::Boolean),
+    variable("default_transaction_deferrable", "off", Rule::Boolean),
     variable("escape_string_warning", "on", Rule::Boolean),
     variable("row_security", "on", Rule::Boolean),
     variable("synchronize_seqscans", "on", Rule::Boolean),
@@ -122,8 +124,64 @@ static MOOT: &[Variable] = &[
     ),
 ];
 
-/// Parts of the names of the settings by which PostgreSQL's planner, memory and logs are tuned.
-const TUNING: [&str; 13] = [
+/// Advice to PostgreSQL's planner and executor. No answer depends on it, so it is kept and not used.
+static ADVICE: &[Variable] = &[
+    variable("cursor_tuple_fraction", "0.1", Rule::Weight),
+    variable("default_statistics_target", "100", Rule::Count),
+    variable("effective_cache_size", "4GB", Rule::Size),
+    variable("enable_async_append", "on", Rule::Boolean),
+    variable("enable_bitmapscan", "on", Rule::Boolean),
+    variable("enable_gathermerge", "on", Rule::Boolean),
+    variable("enable_hashagg", "on", Rule::Boolean),
+    variable("enable_hashjoin", "on", Rule::Boolean),
+    variable("enable_incremental_sort", "on", Rule::Boolean),
+    variable("enable_indexonlyscan", "on", Rule::Boolean),
+    variable("enable_indexscan", "on", Rule::Boolean),
+    variable("enable_material", "on", Rule::Boolean),
+    variable("enable_memoize", "on", Rule::Boolean),
+    variable("enable_mergejoin", "on", Rule::Boolean),
+    variable("enable_nestloop", "on", Rule::Boolean),
+    variable("enable_parallel_append", "on", Rule::Boolean),
+    variable("enable_parallel_hash", "on", Rule::Boolean),
+    variable("enable_partition_pruning", "on", Rule::Boolean),
+    variable("enable_partitionwise_aggregate", "off", Rule::Boolean),
+    variable("enable_partitionwise_join", "off", Rule::Boolean),
+    variable("enable_seqscan", "on", Rule::Boolean),
+    variable("enable_sort", "on", Rule::Boolean),
+    variable("enable_tidscan", "on", Rule::Boolean),
+    variable("from_collapse_limit", "8", Rule::Count),
+    variable("geqo", "on", Rule::Boolean),
+    variable("jit", "off", Rule::Boolean),
+    variable("join_collapse_limit", "8", Rule::Count),
+    variable("maintenance_work_mem", "64MB", Rule::Size),
+    variable("max_parallel_maintenance_workers", "2", Rule::Count),
+    variable("max_parallel_workers_per_gather", "2", Rule::Count),
+    variable(
+        "plan_cache_mode",
+        "auto",
+        Rule::OneOf(&["auto", "force_generic_plan", "force_custom_plan"]),
+    ),
+    variable("random_page_cost", "4", Rule::Weight),
+    variable("seq_page_cost", "1", Rule::Weight),
+    variable("temp_buffers", "8MB", Rule::Size),
+    variable("work_mem", "4MB", Rule::Size),
+];
+
+/// Parts of the names of PostgreSQL's other settings, which are missing and not misspelled.
+const TUNING: &[&str] = &[
+    "_timeout",
+    "_directory",
+    "_file",
+    "vacuum",
+    "track_",
+    "jit_",
+    "geqo_",
+    "ssl_",
+    "_libraries",
+    "constraint_exclusion",
+    "password_encryption",
+    "text_search",
+    "transaction_deferrable",
     "enable_",
     "max_",
     "_size",
@@ -132,15 +190,13 @@ const TUNING: [&str; 13] = [
     "_cost",
     "_mem",
     "_buffers",
-    "_collapse_limit",
     "parallel",
-    "plan_cache",
     "log_",
     "statistics",
 ];
 
 pub fn all() -> impl Iterator<Item = &'static Variable> {
-    REPORTED.iter().chain(UNREPORTED).chain(MOOT)
+    REPORTED.iter().chain(UNREPORTED).chain(MOOT).chain(ADVICE)
 }
 
 pub fn find(name: &str) -> Option<&'static Variable> {

@@ -25,7 +25,7 @@ pub use select::{
     With, WithBody,
 };
 pub use session::{
-    Access, CopyOption, CopyOptionValue, Discard, Execute, IsolationLevel, Prepare,
+    Access, CopyOption, CopyOptionValue, Discard, Execute, IsolationLevel, Prepare, Sequel,
     SessionStatement, SetScope, TransactionMode,
 };
 pub use window::{Frame, FrameEdge, FrameExclusion, FrameUnit, Over, Window};

@@ -7,8 +7,8 @@ pub enum SessionStatement {
     Begin(Vec<TransactionMode>),
     /// The same as `Begin`, but for its command tag.
     StartTransaction(Vec<TransactionMode>),
-    Commit,
-    Rollback,
+    Commit(Sequel),
+    Rollback(Sequel),
     Savepoint(String),
     Release(String),
     RollbackTo(String),
@@ -31,6 +31,14 @@ pub enum SessionStatement {
     DeallocateAll,
     Discard(Discard),
     Unlisten,
+}
+
+/// What follows the end of a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sequel {
+    Nothing,
+    /// `AND CHAIN`: another block, with the same modes.
+    Chain,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

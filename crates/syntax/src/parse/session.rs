@@ -4,9 +4,10 @@ use pg_query::NodeEnum;
 use pg_query::protobuf as pg;
 use value::SqlError;
 
-use super::{Parsed, expression, node, refuse, spelling};
+use super::{Parsed, expression, node, spelling};
 use crate::ast::{
-    Access, Discard, Execute, IsolationLevel, Prepare, SessionStatement, SetScope, TransactionMode,
+    Access, Discard, Execute, IsolationLevel, Prepare, Sequel, SessionStatement, SetScope,
+    TransactionMode,
 };
 
 pub fn transaction(statement: pg::TransactionStmt) -> Parsed<SessionStatement> {
@@ -20,12 +21,16 @@ pub fn transaction(statement: pg::TransactionStmt) -> Parsed<SessionStatement> {
         chain,
         location: _,
     } = statement;
-    refuse([(chain, "AND CHAIN")])?;
+    let sequel = if chain {
+        Sequel::Chain
+    } else {
+        Sequel::Nothing
+    };
     match kind {
         Kind::TransStmtBegin => node::each(options, mode).map(SessionStatement::Begin),
         Kind::TransStmtStart => node::each(options, mode).map(SessionStatement::StartTransaction),
-        Kind::TransStmtCommit => Ok(SessionStatement::Commit),
-        Kind::TransStmtRollback => Ok(SessionStatement::Rollback),
+        Kind::TransStmtCommit => Ok(SessionStatement::Commit(sequel)),
+        Kind::TransStmtRollback => Ok(SessionStatement::Rollback(sequel)),
         Kind::TransStmtSavepoint => Ok(SessionStatement::Savepoint(savepoint_name)),
         Kind::TransStmtRelease => Ok(SessionStatement::Release(savepoint_name)),
         Kind::TransStmtRollbackTo => Ok(SessionStatement::RollbackTo(savepoint_name)),

@@ -120,7 +120,7 @@ impl<'a> Document<'a> {
         Err(self.cannot(action))
     }
 
-    pub(super) fn cannot(self, action: &str) -> SqlError {
+    pub fn cannot(self, action: &str) -> SqlError {
         let what = match self.kind() {
             "array" => "an array",
             "object" => "an object",

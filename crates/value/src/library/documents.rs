@@ -257,7 +257,7 @@ fn object(a: &Arguments<'_>) -> Answer {
 }
 
 impl<'a> Arguments<'a> {
-    fn document(&self, index: usize) -> Answer<Document<'a>> {
+    pub(super) fn document(&self, index: usize) -> Answer<Document<'a>> {
         self.read(index, Document::of)
     }
 

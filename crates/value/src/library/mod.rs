@@ -24,6 +24,7 @@ mod mathematics;
 mod networks;
 mod numbers;
 mod pictures;
+mod records;
 mod regex;
 mod sequences;
 mod sets;
@@ -54,6 +55,7 @@ const FAMILIES: &[fn(&mut Library)] = &[
     networks::define,
     numbers::define,
     pictures::define,
+    records::define,
     regex::define,
     sequences::define,
     sets::define,

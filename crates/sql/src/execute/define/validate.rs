@@ -77,8 +77,14 @@ impl Context<'_> {
     }
 
     async fn has_row(&self, table: &Table, filter: Expr) -> Result<bool, Failure> {
-        let mut rows = TableRows::any(&self.run.reader, table, Some(filter));
-        Ok(rows.next().await?.is_some())
+        let shipped = filter.is_pure().then(|| filter.clone());
+        let mut rows = TableRows::any(&self.run.reader, table, shipped);
+        while let Some(rows) = rows.next().await? {
+            if self.test(&filter, &rows, &[]).await?.contains(&true) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Both tables are read at one snapshot, and every later write is checked by its writer.

@@ -139,7 +139,7 @@ impl Context<'_> {
     async fn store_rows(&self, table: &Rc<Table>, rows: Vec<Row>) -> Result<(), Failure> {
         let (target, mut changes) = (Target::unrelated(table), Vec::new());
         for values in rows {
-            let row = target.admit(values)?;
+            let row = self.services().admit(&target, values)?;
             changes.push((row.key, Change::Insert(row.encoded)));
             for index in &table.indexes {
                 changes.extend(entry(table, index, &row.values)?);

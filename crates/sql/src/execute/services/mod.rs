@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use base::{Host, Timestamp};
-use plan::Binding;
+use plan::{Binding, NewRow, Target};
 use schema::Catalog;
 use value::{Columns, Expr, Operation, Service, SqlError, Value, time};
 
@@ -76,6 +76,11 @@ impl Services<'_> {
     ) -> Result<Value, SqlError> {
         let services = *self;
         expr.evaluate(&Served { services, row }, parameters)
+    }
+
+    /// See [`Target::admit`].
+    pub fn admit(&self, target: &Target, values: Row) -> Result<NewRow, SqlError> {
+        target.admit(values, |check, row| self.evaluate_at_once(check, row, &[]))
     }
 
     /// As [`Context::bind`], but it fails where that would wait.

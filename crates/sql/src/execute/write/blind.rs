@@ -40,7 +40,7 @@ impl Services<'_> {
             if let Some(completion) = &insert.completion {
                 values = self.row_at_once(completion, &values, parameters).ok()?;
             }
-            let row = write.target.admit(values).ok()?;
+            let row = self.admit(&write.target, values).ok()?;
             write.target.insert(row, &[], batch).ok()?;
         }
         Some(listed.len())

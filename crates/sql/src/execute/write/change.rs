@@ -149,6 +149,7 @@ impl<S: RowSink> Writer<'_, '_, S> {
         for (&column, value) in assigned.iter().zip(values) {
             new[column] = value;
         }
-        target.update(old, target.admit(new)?, &mut self.effects)
+        let new = self.cx.services().admit(target, new)?;
+        target.update(old, new, &mut self.effects)
     }
 }

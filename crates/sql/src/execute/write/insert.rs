@@ -52,7 +52,7 @@ impl<S: RowSink> Writer<'_, '_, S> {
         }
         let target = &self.write.target;
         for values in rows {
-            let row = target.admit(values)?;
+            let row = self.cx.services().admit(target, values)?;
             if self.write.overlap.is_written {
                 self.cx.touch(&row.key)?;
             }

@@ -66,11 +66,7 @@ impl<'a> Loader<'a> {
     /// Fills in the row's defaults, checks its constraints, and holds it for [`Loader::flush`].
     pub fn push(&mut self, sent: Row, line: u64) -> Result<(), SqlError> {
         let shared = &*self.shared;
-        let services = Services {
-            executor: shared.executor,
-            caller: shared.caller,
-            catalog: &shared.run.catalog,
-        };
+        let services = shared.services();
         self.count += 1;
         if self.waiting.0.is_empty()
             && let Ok(values) = services.row_at_once(&shared.load.completion, &sent, &[])
@@ -121,13 +117,22 @@ impl<'a> Loader<'a> {
 }
 
 impl Shared<'_> {
+    fn services(&self) -> Services<'_> {
+        Services {
+            executor: self.executor,
+            caller: self.caller,
+            catalog: &self.run.catalog,
+        }
+    }
+
     fn context<'c>(&'c self, txn: &'c mut Transaction) -> Context<'c> {
         Context::new(self.executor, self.caller, &self.run, txn)
     }
 
     fn add(&self, values: Row, line: u64, batch: &mut Batch) -> Result<(), SqlError> {
         let target = &self.load.target;
-        let added = (target.admit(values)).and_then(|row| target.insert(row, &[], batch));
+        let added =
+            (self.services().admit(target, values)).and_then(|row| target.insert(row, &[], batch));
         let place = || format!("COPY {}, line {line}", target.table.name);
         added.map(drop).map_err(|error| error.with_context(place()))
     }

@@ -104,7 +104,8 @@ impl<S: RowSink> Writer<'_, '_, S> {
         let (target, old) = (&self.write.target, &row[..self.table().columns.len()]);
         if let Deed::Insert(_) = deed {
             let batch = &mut self.effects.batch;
-            return target.insert(target.admit(values)?, &[], batch).map(drop);
+            let row = self.cx.services().admit(target, values)?;
+            return target.insert(row, &[], batch).map(drop);
         }
         self.refuse_if_touched(old)?;
         self.cx.touch(&self.table().key_of(old))?;

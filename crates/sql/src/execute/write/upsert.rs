@@ -46,7 +46,7 @@ impl<S: RowSink> Writer<'_, '_, S> {
     pub(super) async fn upsert(&mut self, upsert: &Upsert, rows: Vec<Row>) -> Result<(), Failure> {
         let (mut proposals, mut bytes) = (Vec::new(), 0);
         for (place, values) in rows.into_iter().enumerate() {
-            let row = self.write.target.admit(values)?;
+            let row = self.cx.services().admit(&self.write.target, values)?;
             bytes += row.encoded.len();
             proposals.push(Proposal {
                 place,

@@ -45,13 +45,29 @@ pub fn definition(node: NodeEnum, text: &str) -> Parsed<Definition> {
         NodeEnum::CommentStmt(it) => object::comment(*it)?,
         NodeEnum::TruncateStmt(it) => table::truncate(it)?,
         NodeEnum::LockStmt(it) => table::lock(it)?,
-        NodeEnum::CreateRoleStmt(_) | NodeEnum::AlterRoleStmt(_) | NodeEnum::GrantStmt(_) => {
-            let hint = "There are no roles or privileges yet: any user name may do anything.";
-            return Err(node::unsupported(&node).with_hint(hint));
-        }
-        other => return Err(node::unsupported(&other)),
+        other => return Err(refusal(&other)),
     };
     Ok(command.into())
+}
+
+/// Says what to do in place of the statements that migrations often have.
+fn refusal(statement: &NodeEnum) -> SqlError {
+    use NodeEnum::*;
+    let hint = match statement {
+        CreateRoleStmt(_) | AlterRoleStmt(_) | GrantStmt(_) | AlterDefaultPrivilegesStmt(_) => {
+            "There are no roles or privileges yet: any user name may do anything."
+        }
+        CreateExtensionStmt(_) => {
+            "There are no extensions. gen_random_uuid() and sha256() need none."
+        }
+        CreateFunctionStmt(_) | CreateTrigStmt(_) | DoStmt(_) | CallStmt(_) => {
+            "There are no stored procedures or triggers. Send the statements from the application."
+        }
+        CreateDomainStmt(_) => "Use the base type, with a CHECK on each column.",
+        ListenStmt(_) | NotifyStmt(_) => "Poll a table with FOR UPDATE SKIP LOCKED.",
+        _ => return node::unsupported(statement),
+    };
+    node::unsupported(statement).with_hint(hint)
 }
 
 impl From<Command> for Definition {

@@ -105,9 +105,12 @@ impl From<placement::Unavailable> for Failure {
 }
 
 impl Failure {
-    /// The failure of a write to one of `tables` or of their indexes, naming the key at fault.
+    /// The failure of a read or a write of one of `tables` or of their indexes, naming the key at fault.
     pub(crate) fn naming_key(catalog: &Rc<Catalog>, tables: &[Rc<Table>], error: TxnError) -> Self {
-        let (TxnError::Conflict(key) | TxnError::Duplicate(key) | TxnError::Held(key)) = &error
+        let (TxnError::Conflict(key)
+        | TxnError::Duplicate(key)
+        | TxnError::Held(key)
+        | TxnError::StaleRead(key)) = &error
         else {
             return error.into();
         };
@@ -145,8 +148,12 @@ impl Failure {
                 let what = named.map_or("A row".to_owned(), |(_, key)| format!("Key {key}"));
                 let detail =
                     format!("{what} of table \"{name}\" was changed after this transaction began.");
+                let error = match error {
+                    TxnError::StaleRead(_) => Self::from(error).error,
+                    _ => conflict(),
+                };
                 Self {
-                    error: conflict().with_detail(detail).with_table(name),
+                    error: error.with_detail(detail).with_table(name),
                     cause: Cause::Conflict,
                 }
             }

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use base::Timestamp;
 use bind::definition::{Claim, Hold};
 use schema::{Catalog, Gate, Oid, Table, Version};
-use txn::{IfHeld, Isolation, Transaction};
+use txn::{IfHeld, Isolation, Transaction, TxnError};
 
 use super::news::announce;
 use super::stored::Entry;
@@ -19,6 +19,18 @@ pub enum Admission {
     Granted,
     /// The transaction now sees a later catalog.
     PlanAgain,
+}
+
+/// Why a checked commit failed.
+enum Refusal {
+    Txn(TxnError),
+    Check(Failure),
+}
+
+impl From<TxnError> for Refusal {
+    fn from(error: TxnError) -> Self {
+        Self::Txn(error)
+    }
 }
 
 impl Draft {
@@ -145,8 +157,24 @@ impl Catalogs {
             Box::pin(announce(&mut txn, own.entries.iter().copied())).await?;
         }
         draft.leftovers().for_each(|it| it.note_committing());
-        let committed = txn.commit_checked(check).await?;
+        let check = async |at_commit: &Transaction| check(at_commit).await.map_err(Refusal::Check);
+        let committed = match txn.commit_checked(check).await {
+            Ok(committed) => committed,
+            Err(Refusal::Check(failure)) => return Err(failure),
+            Err(Refusal::Txn(error)) => return Err(Box::pin(self.explain(database, error)).await),
+        };
         draft.leftovers().for_each(|it| it.note_committed());
         Ok(committed)
+    }
+
+    /// Names the row, if a serializable transaction has failed for having read one.
+    async fn explain(&self, database: Oid, error: TxnError) -> Failure {
+        if let TxnError::StaleRead(_) = error
+            && let Ok((catalog, _)) = self.latest(database).await
+        {
+            let tables = Vec::from_iter(catalog.tables().cloned());
+            return Failure::naming_key(&catalog, &tables, error);
+        }
+        error.into()
     }
 }

@@ -9,7 +9,7 @@ use tokio_postgres::{Client, NoTls};
 
 use super::server::Server;
 
-async fn connect(server: &Server) -> Client {
+pub async fn connect(server: &Server) -> Client {
     let url = format!("postgresql://postgres@{}", server.address);
     let (client, connection) = tokio_postgres::connect(&url, NoTls).await.unwrap();
     tokio::spawn(connection);

@@ -75,3 +75,26 @@ fn each_idle_timeout_counts_only_its_own_kind_of_idleness() {
     outside.run("SELECT 1");
     inside.run("SELECT 1");
 }
+
+#[test]
+fn a_timeout_is_heeded_however_much_each_row_costs() {
+    let server = Server::shared();
+    let mut client = server.with_accounts("costly");
+    client.run("INSERT INTO costly SELECT g, 0 FROM generate_series(4, 20000) g");
+    client.run("SET statement_timeout = 100");
+    let cost = "length(md5(repeat('x', 10000000) || id))";
+    let series = "generate_series(1, 100000) id";
+    for statement in [
+        format!("SELECT 1 FROM {series} WHERE {cost} = 0"),
+        format!("SELECT sum({cost}) FROM {series}"),
+        format!("SELECT sum({cost}) OVER () FROM {series}"),
+        format!("SELECT sum({cost}) FROM costly"),
+        format!("UPDATE costly SET balance = {cost}"),
+        format!("CREATE INDEX ON costly ({cost})"),
+    ] {
+        let answer = client.query(&statement);
+        assert!(answer.ends_with("ERROR 57014, idle"), "{answer}");
+    }
+    client.run("RESET statement_timeout");
+    client.run("DROP TABLE costly");
+}

@@ -177,3 +177,36 @@ fn a_cursor_goes_only_forward_and_only_within_its_transaction() {
         client.run("ROLLBACK");
     }
 }
+
+#[test]
+fn a_row_that_would_exhaust_a_node_fails_alone() {
+    let server = Server::shared();
+    let mut client = server.with_accounts("swollen");
+    let large = |place| format!("repeat('x', 10000000 + {place} + id::int)");
+    let columns: Vec<_> = (0..400).map(large).collect();
+    let maxima: Vec<_> = columns.iter().map(|it| format!("max({it})")).collect();
+    let nested = format!("{}{}", columns[..100].join(" || ("), ")".repeat(99));
+    for list in [columns.join(", "), maxima.join(", "), nested] {
+        for source in ["swollen", "generate_series(1, 3) id"] {
+            let answer = client.query(&format!("SELECT {list} FROM {source}"));
+            assert!(answer.ends_with("ERROR 53200, idle"), "{answer}");
+        }
+    }
+    assert_eq!(client.balances("swollen"), "100 100 100");
+}
+
+#[tokio::test]
+async fn a_serializable_failure_names_the_row_that_was_read() {
+    let server = Server::shared();
+    let mut rival = server.with_accounts("skewed");
+    let client = super::driver::connect(&server).await;
+    let skew = "BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT sum(balance) FROM skewed";
+    let skew = format!("{skew}; {}", credit("skewed", 1));
+    client.batch_execute(&skew).await.unwrap();
+    rival.run(&credit("skewed", 2));
+    let error = client.batch_execute("COMMIT").await.unwrap_err();
+    let error = error.as_db_error().unwrap();
+    assert_eq!(error.code().code(), "40001");
+    assert_eq!(error.table(), Some("skewed"));
+    assert!(error.detail().unwrap().starts_with("Key (id)=(2) "));
+}

@@ -37,6 +37,7 @@ pub struct Context<'a> {
     pub(super) gatherer: Gatherer,
     rows_since_breath: Cell<usize>,
     effort_since_breath: Cell<Effort>,
+    breaths: Cell<usize>,
 }
 
 /// What a statement keeps from its start to its end.
@@ -86,6 +87,7 @@ impl<'a> Context<'a> {
             gatherer: Gatherer::default(),
             rows_since_breath: Cell::new(0),
             effort_since_breath: Effort::from_now().into(),
+            breaths: Cell::new(0),
         }
     }
 
@@ -124,10 +126,15 @@ impl<'a> Context<'a> {
     /// Counts work on some rows. Now and then it yields, so that the statement can be cancelled.
     pub async fn breathe(&self, rows: usize) {
         self.rows_since_breath.update(|count| count + rows);
-        if self.rows_since_breath.get() >= ROWS_BETWEEN_BREATHS || self.has_worked_hard() {
+        while self.rows_since_breath.get() >= ROWS_BETWEEN_BREATHS || self.has_worked_hard() {
             self.rows_since_breath.set(0);
+            let breaths = self.breaths.get();
             self.executor.host.end_of_turn(Phase::Send).await;
-            self.effort_since_breath.set(Effort::from_now());
+            // Lookups wake together. The first starts a new turn, and the rest share what is left of it.
+            if self.breaths.get() == breaths {
+                self.breaths.set(breaths + 1);
+                self.effort_since_breath.set(Effort::from_now());
+            }
         }
     }
 

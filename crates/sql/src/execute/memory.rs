@@ -13,6 +13,10 @@ use crate::Settings;
 /// So little is not counted, and so is never refused for the sake of others.
 const SMALL_BYTES: usize = 64 << 10;
 
+/// What a row costs a hash table beyond its values: such a table is half empty when it has just
+/// grown, and is held twice while it grows.
+const HASH_ENTRY_BYTES: usize = 96;
+
 /// How much the statements of all of a coordinator's threads are holding.
 #[derive(Clone, Default)]
 pub struct HeldRows(Arc<AtomicUsize>);
@@ -78,8 +82,20 @@ pub struct Hoard {
 
 impl Hoard {
     /// Counts a row. It is only [`Hoard::check`] that can fail.
-    pub fn add(&mut self, values: &[Value]) {
-        self.bytes += row::held_bytes(values);
+    pub fn add(&mut self, row: &Row) {
+        let spare = row.capacity() - row.len();
+        self.bytes += row::held_bytes(row) + spare * size_of::<Value>();
+    }
+
+    /// Counts a row that is a key in a hash table.
+    pub fn add_key(&mut self, key: &Row) {
+        self.add(key);
+        self.bytes += HASH_ENTRY_BYTES;
+    }
+
+    /// Counts a value, and a place for it in a list and in a row.
+    pub fn add_value(&mut self, value: &Value) {
+        self.bytes += size_of::<Value>() + value.size_bytes();
     }
 
     pub fn check(&mut self, cx: &Context<'_>) -> Result<(), SqlError> {

@@ -3,6 +3,7 @@
 //! A correlated one is run for each distinct list of arguments in a batch. Any other is run once,
 //! when it is first needed, and its answer is kept.
 
+use std::cell::RefCell;
 use std::rc::Rc;
 
 use base::HashSet;
@@ -63,7 +64,16 @@ impl Context<'_> {
             let kept = self.run.kept.answer(index);
             vec![kept.get_or_try_init(|| answer(Row::new())).await?.clone(); calls.len()]
         } else {
-            (self.look_up_each(calls, Repeats::of(&subquery.node), answer)).await?
+            let hoard = RefCell::new(Hoard::default());
+            let counted = |arguments| async {
+                let answer = answer(arguments).await?;
+                if let Answer::Value(value) = &*answer {
+                    hoard.borrow_mut().add_value(value);
+                    hoard.borrow_mut().check(self)?;
+                }
+                Ok(answer)
+            };
+            (self.look_up_each(calls, Repeats::of(&subquery.node), counted)).await?
         };
         let mut values = Vec::with_capacity(answers.len());
         for (answer, subject) in answers.iter().zip(&subjects) {
@@ -142,7 +152,7 @@ impl Members {
                     false => &mut members.whole,
                 };
                 if !set.contains(&row) {
-                    members.hoard.add(&row);
+                    members.hoard.add_key(&row);
                     set.insert(row);
                 }
             }

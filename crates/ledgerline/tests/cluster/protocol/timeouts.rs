@@ -89,6 +89,7 @@ fn a_timeout_is_heeded_however_much_each_row_costs() {
         format!("SELECT sum({cost}) FROM {series}"),
         format!("SELECT sum({cost}) OVER () FROM {series}"),
         format!("SELECT sum({cost}) FROM costly"),
+        format!("SELECT sum((SELECT {cost})) FROM costly"),
         format!("UPDATE costly SET balance = {cost}"),
         format!("CREATE INDEX ON costly ({cost})"),
     ] {

@@ -192,6 +192,11 @@ fn a_row_that_would_exhaust_a_node_fails_alone() {
             assert!(answer.ends_with("ERROR 53200, idle"), "{answer}");
         }
     }
+    let answers = "(SELECT repeat('x', 1000000) || id)";
+    let answer = client.query(&format!(
+        "SELECT 1 FROM generate_series(1, 9999) id WHERE {answers} = ''"
+    ));
+    assert!(answer.ends_with("ERROR 53200, idle"), "{answer}");
     assert_eq!(client.balances("swollen"), "100 100 100");
 }
 

@@ -111,8 +111,8 @@ impl Hashed {
     fn add(&mut self, row: Row, key: Row) {
         if !key.iter().any(Value::is_null) {
             let bucket = self.bucket_of.entry(key).or_insert_with_key(|key| {
-                self.hoard.add(key);
-                self.buckets.push(Vec::new());
+                self.hoard.add_key(key);
+                self.buckets.push(Vec::with_capacity(1));
                 self.buckets.len() - 1
             });
             self.buckets[*bucket].push(self.rows.len());

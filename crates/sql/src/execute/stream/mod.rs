@@ -123,6 +123,7 @@ impl Stream {
     }
 
     async fn pull(&mut self, cx: &Context<'_>, wanted: usize) -> Pulled {
+        cx.pause().await;
         if let State::Unopened(parameters) = &self.state {
             cx.note_activity(self.node.identity(), |activity| activity.loops += 1);
             self.state = State::Running(source(&self.node, parameters));

@@ -32,7 +32,7 @@ impl Seen {
             let key = key(row);
             let is_new = !self.rows.contains(&key);
             if is_new {
-                self.hoard.add(&key);
+                self.hoard.add_key(&key);
                 self.rows.insert(key);
             }
             is_new
@@ -124,7 +124,7 @@ impl Source for Tallying {
         while let Some(rows) = self.right.next(cx).await? {
             for row in rows {
                 if !self.counts.contains_key(&row) {
-                    self.hoard.add(&row);
+                    self.hoard.add_key(&row);
                 }
                 *self.counts.entry(row).or_default() += 1;
             }

@@ -149,7 +149,10 @@ impl Expansion {
     }
 
     fn next(&mut self, set: &ProjectSet) -> Result<Option<Row>, SqlError> {
-        let (mut row, mut has_any) = (self.row.clone(), false);
+        let added =
+            set.calls.iter().map(|call| call.width).sum::<usize>() + usize::from(set.ordinality);
+        let (mut row, mut has_any) = (Row::with_capacity(self.row.len() + added), false);
+        row.extend_from_slice(&self.row);
         for (elements, call) in self.calls.iter_mut().zip(&set.calls) {
             let element = elements.next().transpose()?;
             has_any |= element.is_some();

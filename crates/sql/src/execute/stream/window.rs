@@ -69,13 +69,14 @@ impl Source for Windowing {
                 let (mut running, mut values) = (None, Vec::with_capacity(rows.len()));
                 for place in 0..rows.len() {
                     let value = partition.value(cx, call, place, &mut running).await?;
-                    self.given.add(std::slice::from_ref(&value));
+                    self.given.add_value(&value);
                     self.given.check(cx)?;
                     values.push(value);
                     cx.breathe(1).await;
                 }
                 columns.push(values);
             }
+            (rows.iter_mut()).for_each(|row| row.reserve_exact(columns.len()));
             for values in columns {
                 (rows.iter_mut().zip(values)).for_each(|(row, value)| row.push(value));
             }

@@ -108,6 +108,8 @@ fn grammar_error(error: pg_query::Error) -> SqlError {
             ];
             if signs_of_depth.iter().any(|sign| message.starts_with(sign)) {
                 too_deep()
+            } else if let Some(feature) = message.strip_suffix(" not yet implemented") {
+                SqlError::unsupported(feature)
             } else if message.starts_with("frame ") {
                 SqlError::new(SqlState::WINDOWING_ERROR, message)
             } else {

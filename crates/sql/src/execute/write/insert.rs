@@ -1,12 +1,16 @@
 //! INSERT: from the rows that are given to those that are stored.
 
+use std::mem;
+
 use plan::{Given, Insert, Node};
-use value::Expr;
+use value::{Expr, row};
 
 use super::Writer;
-use crate::execute::memory::Hoard;
 use crate::execute::{Row, Stream};
 use crate::{Failure, RowSink};
+
+/// Listed rows are sent on once they take this much.
+const MAX_LISTED_BYTES: usize = 4 << 20;
 
 impl<S: RowSink> Writer<'_, '_, S> {
     pub(super) async fn insert(&mut self, insert: &Insert) -> Result<(), Failure> {
@@ -14,14 +18,21 @@ impl<S: RowSink> Writer<'_, '_, S> {
             Given::Listed(listed) => listed,
             Given::Found(query) => return Box::pin(self.insert_found(insert, query)).await,
         };
-        for listed in listed.chunks(self.cx.batch_rows()) {
-            let (mut rows, mut hoard) = (Vec::with_capacity(listed.len()), Hoard::default());
-            for exprs in listed {
-                rows.push(self.evaluate_listed(exprs).await?);
-                hoard.keep(self.cx, &rows[rows.len() - 1..])?;
-                self.cx.pause().await;
+        let (mut rows, mut bytes) = (
+            Vec::with_capacity(listed.len().min(self.cx.batch_rows())),
+            0,
+        );
+        for (place, exprs) in listed.iter().enumerate() {
+            let values = self.evaluate_listed(exprs).await?;
+            bytes += row::held_bytes(&values);
+            rows.push(values);
+            if place + 1 == listed.len()
+                || rows.len() >= self.cx.batch_rows()
+                || bytes >= MAX_LISTED_BYTES
+            {
+                self.insert_given(insert, mem::take(&mut rows)).await?;
+                bytes = 0;
             }
-            self.insert_given(insert, rows).await?;
         }
         Ok(())
     }

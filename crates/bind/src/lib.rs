@@ -1,7 +1,13 @@
 //! Gives a statement its meaning: looks up names, agrees types and spells out casts.
 //!
-//! The rules and the errors are PostgreSQL's. Binding is synchronous, with the whole catalog at hand.
-//! What comes out says what to compute, and nothing of how.
+//! A query or a write becomes the [`algebra`], which says what to compute and nothing of how. A
+//! [`definition`] becomes an edited copy of the catalog.
+//!
+//! Invariants:
+//! - The rules and the errors are PostgreSQL's.
+//! - Binding is synchronous, with the whole catalog at hand.
+//!
+//! This crate knows nothing of shards or transactions, and does no I/O.
 
 pub mod algebra;
 mod call;

@@ -9,6 +9,8 @@
 //! - Whatever is sent to a shard is pure. What is volatile is evaluated only for the rows that it
 //!   was written for, and never twice.
 //! - Planning is synchronous and bounded, and so is all that follows from a plan and its parameters.
+//!
+//! This crate does no I/O, and knows nothing of sessions or of which node holds a row.
 
 mod access;
 mod build;

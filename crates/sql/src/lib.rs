@@ -1,10 +1,13 @@
 //! SQL: from a statement's text to the reads and writes of a transaction.
 //!
-//! A statement passes through four stages, each of which needs only the one before:
-//! `syntax` makes an [`ast`], `bind` gives it meaning with the help of the `catalog`, `plan` decides
-//! which keys it touches and what the shards will do, and `execute` carries that out. The
-//! [`Engine`] runs the stages and remembers what they made, so that a statement seen before starts
-//! at the last. So does one that differs from it only in the literals that `lift` takes out.
+//! A statement passes through four stages, of which the first three are crates of their own:
+//! [`syntax`] makes an [`ast`], [`bind`] gives it meaning, [`plan`] decides which keys it touches
+//! and what the shards will do, and `execute` carries that out. The [`Engine`] runs the stages and
+//! remembers what they made, so that a statement seen before starts at the last. So does one that
+//! differs from it only in the literals that `lift` takes out.
+//!
+//! A [`Session`] holds one connection's transaction and variables. `catalog` keeps each database's
+//! definitions as rows, and changes them beside running writers.
 //!
 //! Invariants:
 //! - Answers, column names, types and SQLSTATEs are PostgreSQL 15's. What is missing is refused

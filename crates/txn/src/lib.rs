@@ -1,4 +1,7 @@
-//! The coordinator's half of a transaction: snapshot isolation, by two-phase commit over shards.
+//! The coordinator's half of a transaction: reads at a snapshot, and two-phase commit over shards.
+//!
+//! That is REPEATABLE READ. READ COMMITTED takes a snapshot for each statement, and SERIALIZABLE
+//! keeps `notes` of what it read, which are checked at its commit.
 //!
 //! Invariants:
 //! - The commit timestamp is above the floor that each shard gave when it prepared.

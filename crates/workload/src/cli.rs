@@ -80,11 +80,11 @@ pub struct Database {
     #[arg(long, env = "PGPORT", value_delimiter = ',', default_value = "5432")]
     port: Vec<u16>,
     /// The user to log in as
-    #[arg(long, env = "PGUSER", default_value = "postgres")]
+    #[arg(long, env = "PGUSER", default_value = "ledgerline")]
     user: String,
-    /// The database that holds the tables
-    #[arg(long, env = "PGDATABASE", default_value = "postgres")]
-    database: String,
+    /// The database that holds the tables [default: the user's name]
+    #[arg(long, env = "PGDATABASE")]
+    database: Option<String>,
 }
 
 #[derive(Debug, clap::Args)]
@@ -197,8 +197,8 @@ impl Database {
         };
         let coordinators = (0..hosts.max(ports)).map(address).collect();
         let login = Login {
+            database: self.database.unwrap_or_else(|| self.user.clone()),
             user: self.user,
-            database: self.database,
             password: std::env::var("PGPASSWORD").ok(),
         };
         Ok(Target::new(coordinators, login))

@@ -34,9 +34,10 @@ impl Demo {
     }
 
     #[track_caller]
-    fn expect_line(&mut self, text: &str) {
-        let found = self.output.any(|line| line.unwrap().contains(text));
-        assert!(found, "the demo ended without saying {text:?}");
+    fn expect_line(&mut self, text: &str) -> String {
+        let mut lines = self.output.by_ref().map(Result::unwrap);
+        let found = lines.find(|line| line.contains(text));
+        found.unwrap_or_else(|| panic!("the demo ended without saying {text:?}"))
     }
 
     fn signal(&self, signal: &str) {
@@ -77,6 +78,10 @@ async fn ctrl_c_while_the_cluster_starts_leaves_nothing_behind() {
 #[tokio::test]
 async fn termination_once_the_accounts_are_loaded_leaves_nothing_behind() {
     let mut demo = Demo::start(&[]).await;
+    let psql = demo.expect_line("psql -h") + " -X -c 'SELECT * FROM accounts LIMIT 1'";
+    let mut joining = Command::new("sh");
+    joining.args(["-c", &psql]).env_remove("PGDATABASE");
+    assert!(joining.output().unwrap().status.success(), "{psql}");
     demo.expect_line("sending transfers");
     demo.signal("TERM");
     demo.expect_clean_end();

@@ -18,8 +18,8 @@ pub struct Login {
 impl Default for Login {
     fn default() -> Self {
         Self {
-            user: "postgres".to_owned(),
-            database: "postgres".to_owned(),
+            user: "ledgerline".to_owned(),
+            database: "ledgerline".to_owned(),
             password: None,
         }
     }

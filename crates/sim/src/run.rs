@@ -205,10 +205,11 @@ impl<'a> Trial<'a> {
 
     /// Whether the clients, and one more such as the auditor, exceed a bound on crowds or on turns.
     fn may_overload(&self) -> bool {
-        let clients =
-            self.clients.load.clients + self.troupe.as_ref().map_or(0, |_| Troupe::CLIENTS);
+        let clients = self.clients.load.clients;
+        // A sideshow's clients take turns too, but queue for rows of their own.
+        let all = clients + self.troupe.as_ref().map_or(0, |_| Troupe::CLIENTS);
         let mut settings = self.cluster.members().map(Member::settings);
-        settings.any(|it| it.shard.max_crowd.min(it.postgres.max_running) <= clients)
+        settings.any(|it| it.shard.max_crowd <= clients || it.postgres.max_running <= all)
     }
 
     async fn endure(&self, Scenario { faults, span, .. }: &Scenario) -> Result<Summary, Violation> {

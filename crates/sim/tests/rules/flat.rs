@@ -1,5 +1,7 @@
 //! What a read costs does not grow with history. Cost is counted in reads of the store, not in time.
 
+use std::ops::RangeInclusive;
+
 use crate::stage::{Alice, Bank, Bob, Teller, tell};
 
 const MANY_TRANSFERS: usize = 1000;
@@ -15,21 +17,22 @@ async fn transfer_to_and_fro(bank: &Bank<'_>, transfers: usize) {
     bank.settled().await;
 }
 
-/// The cost of reading both balances, by key and by scan.
-async fn cost(bank: &Bank<'_>, reader: &mut Teller) -> u64 {
+/// The least and the most that it costs to read both balances, by key and by scan. Those differ
+/// if rows are prepared: two pages of a scan may or may not come in time to share one question.
+async fn cost(bank: &Bank<'_>, reader: &mut Teller) -> RangeInclusive<u64> {
     let nodes = &bank.cluster.data_nodes;
     let reads = || nodes.iter().map(|it| it.drive().store_reads()).sum::<u64>();
     // The first time, the coordinator may have to read the catalog too.
     reader.balances().await;
-    // The leaders' own rounds read the store now and then, which can only add to a count.
-    let mut least = u64::MAX;
-    for _ in 0..5 {
+    let mut counts = [0; 40];
+    for count in &mut counts {
         let before = reads();
         reader.balances().await;
-        least = least.min(reads() - before);
+        *count = reads() - before;
     }
-    assert!(least > 0);
-    least
+    counts.sort_unstable();
+    assert!(counts[0] > 0);
+    counts[0]..=counts[39]
 }
 
 #[test]

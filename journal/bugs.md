@@ -135,3 +135,30 @@ the queue, was wrong: every waiter had a live coordinator behind it. The clients
 back, all through an outage. A blind commit is never interrupted, and when it ran out of patience it was tried three
 more times without a look at the socket. So each client had up to seven transfers waiting for the cluster's return.
 A connection now looks before it tries again.
+
+## LOCK TABLE let a writer ignore a new index, or write to a table that had been truncated
+
+Found by reading, as were the next four; `crates/sim/tests/interleavings.rs` has their stories. A commit that changes the catalog is not
+checked at its timestamp, since it has locked the definitions of its tables. But a lock keeps a definition as it is now, and
+`BEGIN; SELECT 1; LOCK t` went on planning for the one in its snapshot. It committed a duplicate under a unique index made in between.
+Such a commit now first checks its plans against the definitions that it holds.
+
+## SERIALIZABLE missed writes to a table whose storage had been replaced
+
+Reads are noted by storage. After `DROP INDEX`, `REINDEX`, `TRUNCATE` or a rewrite nobody writes there any more, so all seemed
+unchanged, and a write skew committed. If the epoch has moved, the grave of each thing that was read now counts as read too.
+
+## A foreign key's action lost an update at REPEATABLE READ
+
+Children are found at a fresh timestamp, and were also written on that footing. `SET NULL` thus made a newer version the transaction's
+own, and its next `UPDATE` overwrote a change that it had never seen, with no conflict. Writes in a peek now work on the newest version
+but conflict with any that the transaction's snapshot does not show. That is also what PostgreSQL does.
+
+## A statement saw its own entries in a unique index
+
+Changes are held back if reads would show them, which was judged by whether the table had been written. But a child's lock on its
+parent's entry makes the index count as written, and not the table. The indexes are now asked too.
+
+## A rerun's currval was a number that its first run had drawn
+
+The client never saw that number, and no row had it. What a session remembers of sequences is now part of its checkpoint.

@@ -234,16 +234,17 @@ fn a_parent_waits_for_a_new_child_and_then_finds_it() {
     });
 }
 
-/// Above READ COMMITTED PostgreSQL gives 40001 here, since it deletes only what it can see.
 #[test]
-fn a_cascade_reaches_a_child_that_is_newer_than_its_snapshot() {
+fn a_cascade_reaches_a_child_that_is_newer_than_its_snapshot_or_else_fails() {
     after(
         "INSERT INTO pets VALUES (1, NULL, 'ann')",
         async |mut race| {
             let delete = "DELETE FROM owners WHERE id = 1";
-            assert_eq!(race.behind(delete, "COMMIT").await, "DELETE 1");
-            assert_eq!(run(&mut race.second, "COMMIT").await, "COMMIT");
-            assert_eq!(run(&mut race.first, "SELECT count(*) FROM pets").await, "0");
+            let ending = race.behind(delete, "COMMIT").await;
+            assert_eq!(ending, race.by_level("DELETE 1", "40001"));
+            run(&mut race.second, "COMMIT").await;
+            let pets = run(&mut race.first, "SELECT count(*) FROM pets").await;
+            assert_eq!(pets, race.by_level("0", "1"));
         },
     );
 }

@@ -48,7 +48,7 @@ pub struct Caller {
     /// Whether the open block has taken or released one of those, set a sequence or moved a held
     /// cursor, which no rollback undoes.
     pub(crate) has_lasting_effect: Cell<bool>,
-    pub(crate) sequences: RefCell<Sequences>,
+    pub(crate) sequences: RefCell<Rc<Sequences>>,
     pub(crate) deferred: RefCell<Deferred>,
     /// The cursors that it has declared, of which those that are open live.
     pub(crate) declared: Vec<Weak<system::OpenCursor>>,

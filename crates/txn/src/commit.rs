@@ -14,6 +14,7 @@ use oracle::{Stamp, Unavailable};
 use shard::protocol::{Decide, Floor, Footing, Outcome, Premises, Prepare, Reach, Reads, Refusal};
 
 use crate::deal::tell_all;
+use crate::notes::note_graves;
 use crate::{Interruption, Transaction, TxnError};
 
 /// How often a commit goes after a newer epoch, when readers push it out of the one that it checked.
@@ -72,7 +73,8 @@ impl Transaction {
         check: impl AsyncFn(&Transaction) -> Result<(), E>,
     ) -> Result<Timestamp, E> {
         let mut stamp = self.commit_stamp(floor, early).await?;
-        let reads = self.take_reads();
+        let mut reads = self.take_reads();
+        self.watch_graves(stamp, &mut reads);
         if !self.needs_no_check(stamp, &reads) {
             // Boxed, so that a plain commit stays a small future.
             Box::pin(self.check_premises(stamp, &reads, &check)).await?;
@@ -92,6 +94,7 @@ impl Transaction {
                     return Err(TxnError::Overtaken.into());
                 }
                 stamp = self.commit_stamp(floor, self.shared.oracle.now()).await?;
+                self.watch_graves(stamp, &mut reads);
                 self.check_premises(stamp, &reads, &check).await?;
                 Ok(self.propose(home, stamp, &reads).await)
             };
@@ -146,6 +149,16 @@ impl Transaction {
         self.end_all_peeks();
         let notes = self.snapshot.notes.as_ref()?.take();
         notes.into_reads(self.snapshot()).map(Arc::new)
+    }
+
+    /// Nobody writes to storage that has been dropped or replaced, so its rows would seem unchanged.
+    /// Only a new epoch can bring that about.
+    fn watch_graves(&self, stamp: Stamp, reads: &mut Option<Arc<Reads>>) {
+        if let Some(reads) = reads
+            && (self.reach == Reach::Catalog || self.may_have_old_plans(stamp))
+        {
+            note_graves(Arc::make_mut(reads));
+        }
     }
 
     fn needs_no_check(&self, stamp: Stamp, reads: &Option<Arc<Reads>>) -> bool {

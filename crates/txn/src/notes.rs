@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use base::{Key, KeySpan, SlotRange, TableId, Timestamp};
+use shard::history::grave;
 use shard::protocol::Reads;
 
 /// Past this, the table with the most notes is noted whole. The notes travel with the decision.
@@ -36,9 +37,7 @@ impl Notes {
     }
 
     pub fn add_span(&mut self, slots: SlotRange, span: KeySpan) {
-        let id = TableId(u64::from_be_bytes(
-            *span.start.first_chunk().expect("a span is of one table"),
-        ));
+        let id = table_of(&span);
         let table = self.tables.entry(id).or_default();
         if table.is_whole || span.is_empty() {
             return;
@@ -84,6 +83,19 @@ impl Notes {
             spans,
         })
     }
+}
+
+/// Adds the grave of each table that was read.
+pub fn note_graves(reads: &mut Reads) {
+    reads.keys.retain(|key| key.table() != TableId::GRAVES);
+    let scanned = reads.spans.iter().map(|(_, span)| table_of(span));
+    let tables: BTreeSet<_> = reads.keys.iter().map(Key::table).chain(scanned).collect();
+    (reads.keys).extend(tables.into_iter().map(|table| grave(table).0));
+}
+
+fn table_of(span: &KeySpan) -> TableId {
+    let id = span.start.first_chunk().expect("a span is of one table");
+    TableId(u64::from_be_bytes(*id))
 }
 
 #[cfg(test)]

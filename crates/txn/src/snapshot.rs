@@ -120,7 +120,8 @@ impl Transaction {
     }
 
     /// The same at any level, until [`end_peek`](Self::end_peek). Peeks may nest. What is read
-    /// meanwhile is not checked at the commit, so whatever depends on it needs a lock.
+    /// meanwhile is not checked at the commit, so whatever depends on it needs a lock. Above READ
+    /// COMMITTED, to change a row that only the peek shows as it is now is still a conflict.
     pub async fn peek(&mut self) -> Result<(), TxnError> {
         let fresh = self.fresh_snapshot().await?;
         self.set_aside.push(mem::replace(&mut self.snapshot, fresh));

@@ -242,9 +242,13 @@ impl Transaction {
     }
 
     fn to_write(&self, (route, changes): (Route, Vec<(Key, Change)>)) -> ToShard<Write> {
+        let (mut caller, mut footing) = (self.caller(route.slots), self.footing);
+        if let (Footing::Snapshot, Some(own)) = (footing, self.set_aside.first()) {
+            (caller.snapshot, footing) = (own.timestamp, Footing::Peek);
+        }
         let verb = Write {
-            caller: self.caller(route.slots),
-            footing: self.footing,
+            caller,
+            footing,
             predecessor: self.predecessor.as_ref().map(|(txn, _)| *txn),
             seniority: self.seniority,
             on_conflict: self.on_conflict,

@@ -72,6 +72,9 @@ pub enum OnConflict {
 pub enum Footing {
     /// That of the transaction's snapshot. A newer one is a conflict.
     Snapshot,
+    /// The newest, which is a conflict if it is to be changed and the snapshot does not show it. For
+    /// rows that were found at a later timestamp, and must not be passed over.
+    Peek,
     /// The newest, once it has the lock, as at READ COMMITTED.
     Newest,
     /// The newest too. The transaction reads nothing but the rows that it locks, so it needs no

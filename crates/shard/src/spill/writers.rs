@@ -42,7 +42,7 @@ impl Leader {
                 footprint.is_small().then_some(()).ok_or(Refusal::Busy)
             }
             Footing::Blind | Footing::Standing => Ok(()),
-            Footing::Snapshot | Footing::Newest => {
+            Footing::Snapshot | Footing::Peek | Footing::Newest => {
                 self.bound_notes(participant);
                 self.spill_if_large(participant).await
             }

@@ -177,9 +177,10 @@ impl Writer<'_> {
             Some(latest) => self.row_in_snapshot(target.key, latest),
             None => target.row.cloned(),
         };
+        let is_lost = unseen.is_some() || self.footing == Footing::Peek && target.unseen.is_some();
         match seen {
             Some(row) if !matches(change, &row)? => Ok(None),
-            Some(_) if unseen.is_some() && !base::planted!("ignore-write-conflict") => {
+            Some(_) if is_lost && !base::planted!("ignore-write-conflict") => {
                 Err(Refusal::Conflict(target.key.clone()))
             }
             seen => Ok(seen),
@@ -255,7 +256,7 @@ impl Writer<'_> {
     }
 
     fn is_unseen(&self, version: &Version) -> bool {
-        self.footing == Footing::Snapshot
+        matches!(self.footing, Footing::Snapshot | Footing::Peek)
             && version.committed != self.caller.txn.start()
             && self.leader.spills.borrow().commit_of(version.committed) > self.caller.snapshot
     }

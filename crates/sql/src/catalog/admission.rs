@@ -152,6 +152,11 @@ impl Catalogs {
             }
             draft.check_admitted(&catalog)
         };
+        if txn.has_changed_catalog() && !draft.admitted.is_empty() {
+            // Its locks keep its tables as they are now, which need not be as its snapshot has them.
+            let (latest, _) = Box::pin(self.latest(database)).await?;
+            draft.check_admitted(&draft.over(&latest))?;
+        }
         if let Some(own) = &draft.own {
             // Boxed, so that a plain commit stays a small future.
             Box::pin(announce(&mut txn, own.entries.iter().copied())).await?;

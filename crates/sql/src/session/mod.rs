@@ -27,6 +27,7 @@ pub use cursors::Cursor;
 pub use savepoints::SavepointNumber;
 pub use statements::Described;
 
+use crate::execute::Sequences;
 use crate::variables::{Reported, Severity, Variables};
 use crate::{
     Caller, Cause, CommandTag, Engine, Failure, Invocation, Loader, Origin, Prepared, RowSink,
@@ -77,7 +78,7 @@ struct State {
 }
 
 /// A session as it was before a transaction took its snapshot.
-pub struct Checkpoint(State, Variables);
+pub struct Checkpoint(State, Variables, Rc<Sequences>);
 
 impl Session {
     /// A session whose variables start from, and are reset to, the settings of its database and its
@@ -167,7 +168,10 @@ impl Session {
     /// `None` once data has been touched: there is no going back to the middle of a transaction.
     pub fn checkpoint(&self) -> Option<Checkpoint> {
         let is_untouched = !self.has_transaction() && !self.is_provisional();
-        is_untouched.then(|| Checkpoint(self.state.clone(), self.caller.variables.clone()))
+        is_untouched.then(|| {
+            let sequences = self.caller.sequences.borrow().clone();
+            Checkpoint(self.state.clone(), self.caller.variables.clone(), sequences)
+        })
     }
 
     /// Whether statements have been answered, or described, on a bet. The client must see nothing
@@ -212,7 +216,7 @@ impl Session {
     }
 
     /// Undoes all since the checkpoint. Nothing may have committed since.
-    pub fn rewind(&mut self, Checkpoint(state, variables): Checkpoint, cause: Cause) {
+    pub fn rewind(&mut self, Checkpoint(state, variables, sequences): Checkpoint, cause: Cause) {
         self.cursors.close_all();
         self.recovery = None;
         let mut failed = self.transaction.take();
@@ -230,6 +234,7 @@ impl Session {
         self.course.rewind();
         self.state = state;
         self.caller.variables = variables;
+        self.caller.sequences.replace(sequences);
         self.caller.draft.take();
         self.caller.deferred.take();
     }

@@ -1,5 +1,6 @@
 //! `nextval`, `currval`, `lastval` and `setval`; and the keys of rows that have no other.
 
+use std::cell::RefMut;
 use std::rc::Rc;
 
 use base::HashMap;
@@ -13,8 +14,8 @@ use super::Services;
 use crate::Failure;
 use crate::execute::{Context, Executor, Row};
 
-/// What a session remembers of them. No rollback touches this.
-#[derive(Default)]
+/// What a session remembers of them. No rollback touches this, but a rerun starts from it as it was.
+#[derive(Clone, Default)]
 pub struct Sequences {
     current: HashMap<Oid, i64>,
     last: Option<Oid>,
@@ -83,20 +84,20 @@ impl Services<'_> {
         values: &mut Vec<Value>,
     ) -> Result<(), Failure> {
         self.caller.refuse_if_read_only("nextval()")?;
-        let (remembered, end) = (&self.caller.sequences, values.len() + count);
-        let cached = remembered.borrow_mut().cached.remove(&sequence.oid);
+        let end = values.len() + count;
+        let cached = self.remembered().cached.remove(&sequence.oid);
         let mut run = cached.and_then(|(then, run)| (then == *sequence).then_some(run));
         loop {
             for number in run.iter_mut().flatten().take(end - values.len()) {
                 values.push(number.into());
-                let mut remembered = remembered.borrow_mut();
+                let mut remembered = self.remembered();
                 remembered.current.insert(sequence.oid, number);
                 remembered.last = Some(sequence.oid);
             }
             let lacking = (end - values.len()) as u64;
             if lacking == 0 {
                 let rest = run.map(|run| (sequence.oid, (sequence.clone(), run)));
-                remembered.borrow_mut().cached.extend(rest);
+                self.remembered().cached.extend(rest);
                 return Ok(());
             }
             let wanted = lacking.next_multiple_of(sequence.cache.unsigned_abs());
@@ -128,7 +129,7 @@ impl Services<'_> {
             .coordinator
             .set_position(counter(sequence), position))
         .await?;
-        let mut remembered = self.caller.sequences.borrow_mut();
+        let mut remembered = self.remembered();
         remembered.cached.remove(&sequence.oid);
         if let Position::After(last) = position {
             remembered.current.insert(sequence.oid, last);
@@ -160,6 +161,10 @@ impl Services<'_> {
         let fresh = host.wall_clock().as_micros() << 64 | u128::from(host.random());
         last_row_key.update(|last| fresh.max(last + 1));
         Value::Uuid(last_row_key.get().to_be_bytes())
+    }
+
+    fn remembered(&self) -> RefMut<'_, Sequences> {
+        RefMut::map(self.caller.sequences.borrow_mut(), Rc::make_mut)
     }
 
     /// The one that the first operand names, unless any operand is null.

@@ -118,8 +118,11 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
         &self.write.target.table
     }
 
+    /// An index can count as written when its table does not, for a lock on one of its entries.
     fn sees_own_writes(&self) -> bool {
-        self.cx.run.reader.own_writes_to(self.table().id) == OwnWrites::Seen
+        let (table, reader) = (self.table(), &self.cx.run.reader);
+        let mut stores = table.indexes.iter().map(|it| it.id).chain([table.id]);
+        stores.any(|id| reader.own_writes_to(id) == OwnWrites::Seen)
     }
 
     fn holds_back(&self) -> bool {

@@ -1,0 +1,149 @@
+//! What one transaction sees and leaves when another commits in the middle of it.
+
+use std::time::Duration;
+
+use futures_lite::future::zip;
+use sim::{Client, Cluster, Layout};
+use simhost::Sim;
+
+/// Its SQLSTATE, or else its values, or else its tag.
+async fn run(client: &mut Client, sql: &str) -> String {
+    match client.execute(sql).await {
+        Err(failure) => failure.state().unwrap().to_owned(),
+        Ok(reply) if reply.rows.is_empty() => reply.tag,
+        Ok(reply) => Vec::from_iter(reply.rows.into_iter().flatten().flatten()).join(" "),
+    }
+}
+
+/// The two clients are on different coordinators.
+fn tell(schema: &str, story: impl AsyncFnOnce(&Sim, &mut Client, &mut Client)) {
+    let sim = Sim::new(0);
+    sim.run(async {
+        let layout = Layout {
+            coordinators: 2,
+            ..Layout::default()
+        };
+        let cluster = Cluster::start(&sim, &layout).await;
+        let mut one = cluster.connect(0).await.unwrap();
+        let mut other = cluster.connect(1).await.unwrap();
+        one.execute(schema).await.unwrap();
+        story(&sim, &mut one, &mut other).await;
+    });
+}
+
+#[test]
+fn locking_a_table_that_has_changed_since_the_snapshot_commits_no_write_of_the_old_kind() {
+    let changes = [
+        "CREATE UNIQUE INDEX ON t (v)",
+        "ALTER TABLE t ADD CHECK (v <> 1) NOT VALID",
+        "TRUNCATE t",
+    ];
+    let locks = [
+        "LOCK t",
+        "LOCK t IN ROW EXCLUSIVE MODE; CREATE TABLE u (id int)",
+    ];
+    let schema = "CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 1)";
+    for (change, lock) in changes
+        .into_iter()
+        .flat_map(|it| locks.map(|lock| (it, lock)))
+    {
+        tell(schema, async |_, writer, other| {
+            writer.execute("BEGIN; SELECT 1").await.unwrap();
+            other.execute(change).await.unwrap();
+            writer.execute(lock).await.unwrap();
+            let ending = run(writer, "INSERT INTO t VALUES (2, 1); COMMIT").await;
+            let is_refused = ["40001", "23505", "23514"].contains(&&*ending);
+            assert!(is_refused, "{change}; {lock}: {ending}");
+        });
+    }
+}
+
+#[test]
+fn a_serializable_writer_fails_if_what_it_read_has_been_replaced_whole() {
+    let schema = "CREATE TABLE a (id int PRIMARY KEY, v int); CREATE INDEX a_v ON a (v); \
+                  CREATE TABLE b (id int PRIMARY KEY)";
+    let changes = [
+        "DROP INDEX a_v",
+        "REINDEX TABLE a",
+        "TRUNCATE a",
+        "ALTER TABLE a ALTER v TYPE text",
+    ];
+    let begin = "BEGIN ISOLATION LEVEL SERIALIZABLE";
+    for change in changes {
+        for also in ["SELECT 1", "CREATE TABLE c (id int)"] {
+            tell(schema, async |_, first, second| {
+                let look = format!("{begin}; SELECT count(*) FROM a WHERE v = 2");
+                assert_eq!(run(first, &look).await, "0");
+                second.execute(change).await.unwrap();
+                let skew = format!("{begin}; SELECT FROM b; INSERT INTO a VALUES (2, '2'); COMMIT");
+                second.execute(&skew).await.unwrap();
+                let ending = format!("INSERT INTO b VALUES (1); {also}; COMMIT");
+                assert_eq!(run(first, &ending).await, "40001", "{change}; {also}");
+            });
+        }
+    }
+}
+
+#[test]
+fn a_serializable_writer_may_itself_replace_what_it_read_and_minds_no_other_table() {
+    let schema = "CREATE TABLE a (id int PRIMARY KEY); CREATE TABLE b (id int PRIMARY KEY)";
+    tell(schema, async |_, writer, other| {
+        let look = "BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT FROM a";
+        writer.execute(look).await.unwrap();
+        other.execute("DROP TABLE b").await.unwrap();
+        assert_eq!(run(writer, "TRUNCATE a; COMMIT").await, "COMMIT");
+    });
+}
+
+#[test]
+fn the_action_of_a_foreign_key_overwrites_no_change_that_the_snapshot_does_not_show() {
+    for action in ["SET NULL", "CASCADE"] {
+        let schema = format!(
+            "CREATE TABLE owners (id int PRIMARY KEY); CREATE TABLE pets (id int PRIMARY KEY, \
+             owner int REFERENCES owners ON DELETE {action} ON UPDATE {action}, meals int); \
+             INSERT INTO owners VALUES (1); INSERT INTO pets VALUES (1, 1, 0), (2, 1, 0)"
+        );
+        for change in ["DELETE FROM owners", "UPDATE owners SET id = 2"] {
+            tell(&schema, async |_, first, second| {
+                let look = "BEGIN; SELECT meals FROM pets WHERE id = 1";
+                assert_eq!(run(first, look).await, "0");
+                let feed = "UPDATE pets SET meals = meals + 1 WHERE id = 1";
+                second.execute(feed).await.unwrap();
+                let overwrite = format!("{change}; UPDATE pets SET meals = 1 WHERE id = 1; COMMIT");
+                assert_eq!(run(first, &overwrite).await, "40001", "{action}: {change}");
+            });
+        }
+    }
+}
+
+#[test]
+fn a_statement_does_not_see_its_own_entries_in_an_index_where_a_parent_was_locked() {
+    let schema = "CREATE TABLE owners (id int PRIMARY KEY, email text UNIQUE); \
+                  CREATE TABLE pets (contact text REFERENCES owners (email)); \
+                  INSERT INTO owners VALUES (1, 'ann')";
+    tell(schema, async |_, client, _| {
+        let child = "BEGIN; INSERT INTO pets VALUES ('ann')";
+        client.execute(child).await.unwrap();
+        let sql = "WITH new AS (INSERT INTO owners SELECT n, 'e' || n \
+                   FROM generate_series(2, 50) AS n RETURNING email) \
+                   SELECT count(*) FROM new WHERE email IN \
+                   (SELECT o.email FROM owners o WHERE o.email = new.email OFFSET 0)";
+        assert_eq!(run(client, sql).await, "0");
+    });
+}
+
+#[test]
+fn a_rerun_finds_the_sessions_last_number_as_it_was() {
+    let schema = "CREATE SEQUENCE s; CREATE TABLE t (id int PRIMARY KEY, v bigint); \
+                  INSERT INTO t VALUES (1, 0); SELECT nextval('s')";
+    tell(schema, async |sim, loser, winner| {
+        winner.execute("BEGIN; UPDATE t SET v = 7").await.unwrap();
+        let commit = async {
+            sim.sleep(Duration::from_millis(200)).await;
+            winner.execute("COMMIT").await.unwrap();
+        };
+        let link = "CREATE TABLE last AS SELECT currval('s'), lastval(); SELECT nextval('s'); \
+                    UPDATE t SET v = v + 1; SELECT * FROM last";
+        assert_eq!(zip(run(loser, link), commit).await.0, "1 1");
+    });
+}

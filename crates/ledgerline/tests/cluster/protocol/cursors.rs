@@ -102,6 +102,21 @@ fn a_cursor_shows_the_writes_before_it_and_none_after() {
 }
 
 #[test]
+fn a_cursor_does_not_show_the_writes_of_a_later_portal_that_is_read_in_parts() {
+    let server = Server::shared();
+    let mut client = server.with_accounts("parted");
+    client.run("BEGIN; UPDATE parted SET balance = 1");
+    client.run("DECLARE c CURSOR FOR SELECT balance FROM parted");
+    let write = "WITH changed AS (UPDATE parted SET balance = 2 RETURNING 0) TABLE changed";
+    client.parse("", write).bind("p", "", &[]);
+    client.execute("p", 1).sync().replies();
+    assert_eq!(
+        client.query("FETCH ALL c"),
+        "[balance], (1), (1), (1), FETCH 3, in block"
+    );
+}
+
+#[test]
 fn a_cursor_is_a_portal() {
     let server = Server::shared();
     let mut client = with_cursor(&server, "alike");

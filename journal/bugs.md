@@ -138,7 +138,7 @@ A connection now looks before it tries again.
 
 ## LOCK TABLE let a writer ignore a new index, or write to a table that had been truncated
 
-Found by reading, as were the next four; `crates/sim/tests/interleavings.rs` has their stories. A commit that changes the catalog is not
+Found by reading, as were the next six; `crates/sim/tests/interleavings.rs` has their stories. A commit that changes the catalog is not
 checked at its timestamp, since it has locked the definitions of its tables. But a lock keeps a definition as it is now, and
 `BEGIN; SELECT 1; LOCK t` went on planning for the one in its snapshot. It committed a duplicate under a unique index made in between.
 Such a commit now first checks its plans against the definitions that it holds.
@@ -162,3 +162,24 @@ parent's entry makes the index count as written, and not the table. The indexes 
 ## A rerun's currval was a number that its first run had drawn
 
 The client never saw that number, and no row had it. What a session remembers of sequences is now part of its checkpoint.
+
+## A cursor showed what a later portal wrote
+
+A `SELECT` whose `WITH` writes is opened like a cursor if its portal has a row limit, and that path did not shield the other cursors.
+
+## SERIALIZABLE forgot what a broken foreign key had told it
+
+Under a savepoint, 23503 says that a parent is missing or that a child exists. Neither was noted, so a transaction could act on it in a
+write skew. Both ends are now read again, in the snapshot, before the error is raised.
+
+## A transaction that had dropped a table was told that it exists
+
+Seed 1799085293249320, beside `serializable`, with nodes cut off. A transaction's own definitions are laid over the newest catalog,
+which is sound only while it has its locks. With those lost, another can drop the table and make its namesake, and the first's `CREATE TABLE`
+gives 42P07. The locks are now confirmed before names are bound in such a catalog, and their loss is 40001.
+
+## A coordinator's first definition could not see the first table
+
+Found by accident, in writing that story. A definition was first worked out with whatever OIDs came next in the coordinator's block, to
+see whether the block was long enough. With no block yet those were the very first, so the new table took the place of an old one in
+the trial, and `REFERENCES` to that one gave 42P01. The trial now uses OIDs that are never given out.

@@ -16,7 +16,7 @@ async fn run(client: &mut Client, sql: &str) -> String {
 }
 
 /// The two clients are on different coordinators.
-fn tell(schema: &str, story: impl AsyncFnOnce(&Sim, &mut Client, &mut Client)) {
+fn tell(schema: &str, story: impl AsyncFnOnce(&Cluster, &mut Client, &mut Client)) {
     let sim = Sim::new(0);
     sim.run(async {
         let layout = Layout {
@@ -27,7 +27,7 @@ fn tell(schema: &str, story: impl AsyncFnOnce(&Sim, &mut Client, &mut Client)) {
         let mut one = cluster.connect(0).await.unwrap();
         let mut other = cluster.connect(1).await.unwrap();
         one.execute(schema).await.unwrap();
-        story(&sim, &mut one, &mut other).await;
+        story(&cluster, &mut one, &mut other).await;
     });
 }
 
@@ -136,14 +136,81 @@ fn a_statement_does_not_see_its_own_entries_in_an_index_where_a_parent_was_locke
 fn a_rerun_finds_the_sessions_last_number_as_it_was() {
     let schema = "CREATE SEQUENCE s; CREATE TABLE t (id int PRIMARY KEY, v bigint); \
                   INSERT INTO t VALUES (1, 0); SELECT nextval('s')";
-    tell(schema, async |sim, loser, winner| {
+    tell(schema, async |cluster, loser, winner| {
         winner.execute("BEGIN; UPDATE t SET v = 7").await.unwrap();
         let commit = async {
-            sim.sleep(Duration::from_millis(200)).await;
+            cluster.host().sleep(Duration::from_millis(200)).await;
             winner.execute("COMMIT").await.unwrap();
         };
         let link = "CREATE TABLE last AS SELECT currval('s'), lastval(); SELECT nextval('s'); \
                     UPDATE t SET v = v + 1; SELECT * FROM last";
         assert_eq!(zip(run(loser, link), commit).await.0, "1 1");
     });
+}
+
+#[test]
+fn a_definition_that_has_lost_its_locks_goes_no_further() {
+    let races = [
+        (
+            "DROP TABLE t; CREATE TABLE t (n int)",
+            "CREATE TABLE t (m int)",
+        ),
+        (
+            "CREATE TABLE u (id int REFERENCES t)",
+            "ALTER TABLE u ADD m int",
+        ),
+        ("CREATE VIEW v AS TABLE t", "DROP VIEW v"),
+    ];
+    for (rival, next) in races {
+        tell(
+            "CREATE TABLE t (id int PRIMARY KEY)",
+            async |cluster, loser, other| {
+                let drop = "BEGIN ISOLATION LEVEL READ COMMITTED; DROP TABLE t";
+                loser.execute(drop).await.unwrap();
+                for node in cluster.data_nodes.iter() {
+                    node.crash();
+                    node.start();
+                }
+                other.execute(rival).await.unwrap();
+                assert_eq!(run(loser, next).await, "40001", "{rival}");
+            },
+        );
+    }
+}
+
+#[test]
+fn a_serializable_writer_has_read_what_a_foreign_key_told_it() {
+    let schema = "CREATE TABLE owners (id int PRIMARY KEY); CREATE TABLE log (n int); \
+                  CREATE TABLE pets (owner int REFERENCES owners); \
+                  INSERT INTO owners VALUES (1); INSERT INTO pets VALUES (1)";
+    let races = [
+        (
+            "INSERT INTO pets VALUES (2)",
+            "INSERT INTO owners VALUES (2)",
+        ),
+        ("DELETE FROM owners WHERE id = 1", "DELETE FROM pets"),
+    ];
+    let begin = "BEGIN ISOLATION LEVEL SERIALIZABLE";
+    for (attempt, remedy) in races {
+        tell(schema, async |_, first, second| {
+            let attempt = format!("{begin}; SAVEPOINT s; {attempt}");
+            assert_eq!(run(first, &attempt).await, "23503");
+            first.execute("ROLLBACK TO s").await.unwrap();
+            let skew = format!("{begin}; TABLE log; {remedy}; COMMIT");
+            second.execute(&skew).await.unwrap();
+            let ending = run(first, "INSERT INTO log VALUES (1); COMMIT").await;
+            assert_eq!(ending, "40001", "{attempt}");
+        });
+    }
+}
+
+#[test]
+fn a_coordinators_first_definition_takes_no_other_object_for_its_own() {
+    tell(
+        "CREATE TABLE t (id int PRIMARY KEY)",
+        async |_, _, other| {
+            let child = "CREATE TABLE u (id int REFERENCES t)";
+            assert_eq!(run(other, child).await, "CREATE TABLE");
+        },
+    );
 }

@@ -8,15 +8,15 @@ use bytes::Bytes;
 use futures_util::future::try_join_all;
 use oracle::{CatalogEpoch, Stamp};
 use shard::protocol::{
-    Aim, Caller, Change, Finish, Footing, OnConflict, Outcome, Reach, Refusal, Route, ToShard,
-    Write, Written,
+    Aim, Attest, Caller, Change, Finish, Footing, OnConflict, Outcome, Reach, Refusal, Route,
+    ToShard, Write, Written,
 };
 
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
 use crate::coordinator::Shared;
-use crate::deal::{deal, in_order};
+use crate::deal::{deal, in_order, tell_all};
 use crate::footholds::Footholds;
 use crate::savepoints::{Activity, Savepoints};
 use crate::session_locks::Company;
@@ -258,6 +258,14 @@ impl Transaction {
             changes,
         };
         ToShard { route, verb }
+    }
+
+    /// Fails unless it has held all of its locks without a break until after this call.
+    pub async fn confirm_locks(&self) -> Result<(), TxnError> {
+        let (router, txn) = (&self.shared.router, self.id);
+        let ask = |(slots, progress)| tell_all(router, slots, Attest { txn, progress });
+        try_join_all(self.progress.iter().map(ask)).await?;
+        Ok(())
     }
 
     /// Tells its shards that it has ended, as dropping it would. It is then good only for a rerun.

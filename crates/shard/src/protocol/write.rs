@@ -52,7 +52,7 @@ pub struct Rewind {
 }
 
 /// Fails unless the transaction has held its locks without a break until after this was sent.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Attest {
     pub txn: TxnId,
     pub progress: Progress,

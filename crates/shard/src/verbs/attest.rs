@@ -1,4 +1,4 @@
-//! Says whether a transaction that will never prepare still has its locks.
+//! Says whether a transaction that has not prepared still has its locks.
 //!
 //! A lease would not do: within it, a deposed leader knows nothing of what its successor grants.
 

@@ -12,6 +12,7 @@ use txn::{Aim, Change, IfHeld, Isolation, Lock, Mode, Transaction};
 use value::time::Zone;
 
 use super::gate::{Kind, Leftover};
+use super::oids::Oids;
 use super::stored::{self, Entry};
 use super::{Catalogs, Draft, build};
 use crate::Failure;
@@ -71,20 +72,23 @@ impl<'a> Author<'a> {
     pub async fn settle(&mut self, request: &Request<'_>) -> Result<Settled, Failure> {
         for _ in 0..MAX_ROUNDS {
             let (committed, _) = self.catalogs.latest(self.database).await?;
+            let draft = self.draft.borrow().clone();
             let names = Namespace {
-                catalog: self.draft.borrow().over(&committed),
+                catalog: draft.still_over(&committed, self.txn).await?,
                 path: request.path.clone(),
                 zone: request.zone.clone(),
             };
             stored::check_exists(&names.catalog)?;
-            let first_free = self.catalogs.oids.first_free();
-            let circumstances = Circumstances {
-                names: &names,
-                user: request.user,
-                first_free,
-                accept_setting: request.accept_setting,
+            let define_from = |first_free| {
+                let circumstances = Circumstances {
+                    names: &names,
+                    user: request.user,
+                    first_free,
+                    accept_setting: request.accept_setting,
+                };
+                define(request.step, circumstances)
             };
-            let mut alteration = define(request.step, circumstances)?;
+            let mut alteration = define_from(Oids::TRIAL)?;
             self.claim_written_tables(&mut alteration);
             if self
                 .hold(&names.catalog, &alteration.claims, request.if_held)
@@ -92,10 +96,9 @@ impl<'a> Author<'a> {
             {
                 continue;
             }
-            let used = first_free..alteration.next_free;
-            if !self.catalogs.oids.take(&used) {
-                (self.catalogs.oids.refill(&used, &self.catalogs.coordinator)).await?;
-                continue;
+            if let count @ 1.. = alteration.next_free.0 - Oids::TRIAL.0 {
+                let catalogs = self.catalogs;
+                alteration = define_from(catalogs.oids.take(count, &catalogs.coordinator).await?)?;
             }
             if !alteration.changed.is_empty() || !alteration.gated.is_empty() {
                 self.draft.borrow().check_admitted(&names.catalog)?;

@@ -68,6 +68,18 @@ impl Draft {
         catalog
     }
 
+    /// The same, to bind names in. Its changes fit the others' only while `txn` has its locks.
+    pub(super) async fn still_over(
+        &self,
+        committed: &Rc<Catalog>,
+        txn: &Transaction,
+    ) -> Result<Rc<Catalog>, Failure> {
+        if self.own.as_ref().is_some_and(|own| !own.objects.is_empty()) {
+            Box::pin(txn.confirm_locks()).await?;
+        }
+        Ok(self.over(committed))
+    }
+
     fn view(&self) -> Option<&(CatalogEpoch, Rc<Catalog>)> {
         self.own.as_ref()?.view.as_ref()
     }
@@ -88,7 +100,7 @@ impl Catalogs {
         }
         let committed = self.committed(database, txn).await?;
         super::stored::check_exists(&committed)?;
-        Ok(draft.over(&committed))
+        draft.still_over(&committed, txn).await
     }
 
     /// Has `txn`'s statements see the latest catalog from now on, with its own changes.
@@ -99,7 +111,7 @@ impl Catalogs {
         txn: &Transaction,
     ) -> Result<(), Failure> {
         let (latest, epoch) = self.latest(database).await?;
-        let mut view = draft.over(&latest);
+        let mut view = draft.still_over(&latest, txn).await?;
         if txn.isolation() != Isolation::ReadCommitted {
             let then = self.committed(database, txn).await?;
             let own = draft.own_mut();

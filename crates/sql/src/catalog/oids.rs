@@ -1,7 +1,6 @@
 //! Hands out the numbers that name new objects and their storage, from blocks of one counter.
 
 use std::cell::Cell;
-use std::ops::Range;
 
 use base::TableId;
 use schema::Oid;
@@ -19,27 +18,20 @@ const BLOCK: u32 = 256 * Oid::STEP;
 pub struct Oids(Cell<(u32, u32)>);
 
 impl Oids {
-    pub fn first_free(&self) -> Oid {
-        Oid(self.0.get().0.max(Oid::FIRST_FREE.0))
-    }
+    /// No object has any from here on, so a definition can be tried with them to see how many it needs.
+    pub const TRIAL: Oid = Oid(0xF000_0000);
 
-    /// Takes a range that starts at the first free one, if the block goes that far.
-    pub fn take(&self, wanted: &Range<Oid>) -> bool {
-        let end = self.0.get().1;
-        let fits = wanted.end.0 <= end;
-        if fits {
-            self.0.set((wanted.end.0, end));
+    /// The first of `count` in a row that nobody else is given.
+    pub async fn take(&self, count: u32, coordinator: &Coordinator) -> Result<Oid, Failure> {
+        let (mut first, mut end) = self.0.get();
+        if end - first < count {
+            (first, end) = Self::draw_block(BLOCK.max(count), coordinator).await?;
         }
-        fits || wanted.is_empty()
+        self.0.set((first + count, end));
+        Ok(Oid(first))
     }
 
-    /// Moves on to a block that would hold as many as `wanted`.
-    pub async fn refill(
-        &self,
-        wanted: &Range<Oid>,
-        coordinator: &Coordinator,
-    ) -> Result<(), Failure> {
-        let size = BLOCK.max(wanted.end.0 - wanted.start.0);
+    async fn draw_block(size: u32, coordinator: &Coordinator) -> Result<(u32, u32), Failure> {
         let counter = Counter {
             key: key::encode(TableId::OID_COUNTER, [&Value::from("oid")]),
             progression: Progression {
@@ -58,7 +50,6 @@ impl Oids {
         let block = first.and_then(|first| Some((first, first.checked_add(size)?)));
         let exhausted =
             || SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "all OIDs have been used");
-        self.0.set(block.ok_or_else(exhausted)?);
-        Ok(())
+        Ok((block.filter(|(_, end)| *end <= Self::TRIAL.0)).ok_or_else(exhausted)?)
     }
 }

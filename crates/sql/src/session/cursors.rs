@@ -106,6 +106,9 @@ impl Session {
         }
         self.start(statement)?;
         self.course.turn_ordinary()?;
+        if self.has_cursors() {
+            Box::pin(self.shield_cursors(prepared)).await?;
+        }
         self.take_snapshot().await?;
         let transaction = self.transaction.as_mut().expect("it has a snapshot");
         let invocation = Invocation {

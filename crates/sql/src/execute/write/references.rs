@@ -5,10 +5,11 @@
 
 use std::mem;
 use std::rc::Rc;
+use std::slice::from_ref;
 
 use plan::{Annex, Batch, Departure, End, Link, Node};
 use schema::ReferentialAction;
-use txn::{Change, Written};
+use txn::{Change, Isolation, Written};
 use value::Value;
 
 use crate::Failure;
@@ -128,8 +129,25 @@ impl Context<'_> {
     }
 
     async fn refuse_children(&self, links: &[Link]) -> Result<(), Failure> {
-        let broken = self.with_child(links).await?;
-        broken.map_or(Ok(()), |link| Err(link.violation().into()))
+        let Some(broken) = self.with_child(links).await? else {
+            return Ok(());
+        };
+        self.note_as_read(broken).await?;
+        Err(broken.violation().into())
+    }
+
+    /// A serializable transaction that outlives a violation may act on it, so both of its ends are
+    /// read again where reads are noted.
+    async fn note_as_read(&self, broken: &Link) -> Result<(), Failure> {
+        let mut txn = self.txn().await;
+        if txn.isolation() != Isolation::Serializable || txn.savepoints() == 0 {
+            return Ok(());
+        }
+        txn.end_all_peeks();
+        let reader = txn.reader();
+        drop(txn);
+        reader.get(from_ref(&broken.parent_key)).await?;
+        self.with_child(from_ref(broken)).await.map(drop)
     }
 
     /// One of `links`, which are of one foreign key, that a child refers to.

@@ -183,3 +183,10 @@ gives 42P07. The locks are now confirmed before names are bound in such a catalo
 Found by accident, in writing that story. A definition was first worked out with whatever OIDs came next in the coordinator's block, to
 see whether the block was long enough. With no block yet those were the very first, so the new table took the place of an old one in
 the trial, and `REFERENCES` to that one gave 42P01. The trial now uses OIDs that are never given out.
+
+## A story blamed a frozen coordinator for a live client's pause
+
+`a_coordinator_is_frozen_at_each_point_of_a_commit_and_wakes_to_carry_on` failed when a change to definitions shifted its timing: the
+writer took 2.13 s, where 2 are allowed. The frozen coordinator's rows were free after 1.25 s, as usual. The hot row then went to a client
+of the healthy coordinator that pauses 400 ms after each statement, and it kept the row for 0.85 s. No promise bounds that. The limit, the
+seed and the transactions stand, but those that begin after the fault now pause for 3 ms at most.

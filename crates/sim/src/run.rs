@@ -157,6 +157,11 @@ impl<'a> Trial<'a> {
         .await;
     }
 
+    /// The load goes on, but its new transactions sit idle on their locks for no longer at a time.
+    pub fn limit_thinking(&self, longest: Duration) {
+        self.clients.longest_thought.set(Some(longest));
+    }
+
     /// Awaits `work` while the load starts no new bursts. Its transactions in flight go on.
     pub async fn undisturbed<T>(&self, work: impl Future<Output = T>) -> T {
         let rest = |is_resting| {

@@ -61,6 +61,8 @@ pub struct Clients {
     running: Cell<usize>,
     /// While this is set, only the auditor starts new bursts.
     pub resting: Cell<bool>,
+    /// A bound on how long the transactions that begin from now on sit idle after each statement.
+    pub longest_thought: Cell<Option<Duration>>,
     stopping: Cell<bool>,
     changed: Signal,
 }
@@ -92,6 +94,7 @@ impl Clients {
             commits: Cell::default(),
             running: Cell::default(),
             resting: Cell::default(),
+            longest_thought: Cell::default(),
             stopping: Cell::default(),
             changed: Signal::default(),
         })
@@ -176,7 +179,10 @@ impl Clients {
             }
             for _ in 0..self.random.within(1..=self.load.burst_length) {
                 let plan = self.load.mix.plan(self.next_id(), &self.random);
-                let plan = self.perhaps_in_the_past(plan);
+                let mut plan = self.perhaps_in_the_past(plan);
+                if let Some(longest) = self.longest_thought.get() {
+                    plan.thinking = plan.thinking.min(longest);
+                }
                 let coordinator = self.random.below(self.cluster.coordinators.len());
                 let interruption = self.draw_interruption();
                 self.run(&mut line, coordinator, plan, interruption).await;

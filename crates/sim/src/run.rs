@@ -158,8 +158,8 @@ impl<'a> Trial<'a> {
     }
 
     /// The load goes on, but its new transactions sit idle on their locks for no longer at a time.
-    pub fn limit_thinking(&self, longest: Duration) {
-        self.clients.longest_thought.set(Some(longest));
+    pub fn limit_thinking(&self, longest: Option<Duration>) {
+        self.clients.longest_thought.set(longest);
     }
 
     /// Awaits `work` while the load starts no new bursts. Its transactions in flight go on.

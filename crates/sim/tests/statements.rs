@@ -102,7 +102,8 @@ fn statements_share_a_coordinators_memory_and_leave_room_for_small_ones() {
         )
         .await;
         assert_eq!(run(db, "SELECT id FROM t ORDER BY n").await.len(), 100);
-        assert_eq!(state(db.execute(&declare("c")).await), "53200");
+        run(db, &format!("DECLARE c CURSOR FOR {sorted}")).await;
+        assert_eq!(state(db.execute("MOVE 1 IN c").await), "53200");
         run(db, &format!("ROLLBACK; BEGIN; {}", declare("d"))).await;
     });
 }

@@ -72,7 +72,7 @@ async fn catch_at(sim: &Sim, cluster: &Cluster, victim: &Member, point: Point, f
 /// Reads every row again and again, until a writer of every row has committed.
 async fn others_go_on(sim: &Sim, trial: &Trial<'_>, writer: Writer) {
     // Nothing bounds the wait for a live client that idles with a row, so none may begin to.
-    trial.limit_thinking(3 * MILLISECOND);
+    trial.limit_thinking(Some(3 * MILLISECOND));
     let reader = async {
         loop {
             let read = sim
@@ -92,6 +92,7 @@ async fn others_go_on(sim: &Sim, trial: &Trial<'_>, writer: Writer) {
     let host = sim.host();
     let writer = host.timeout(2 * SECOND, write);
     or(writer, reader).await.expect("a writer stayed blocked");
+    trial.limit_thinking(None);
     trial.check_audits_never_stalled().unwrap();
 }
 

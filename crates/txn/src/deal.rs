@@ -62,5 +62,16 @@ pub async fn tell_all<V: Verb + Clone>(
         let verb = verb.clone();
         async move { router.call(&ToShard { route, verb }).await }
     };
-    across_splits(|| try_join_all(router.routes(slots).map(tell))).await
+    let route = router.route(slots.first);
+    if slots.last <= route.slots.last {
+        match tell(route).await {
+            Err(Refusal::Ceded(_)) => {}
+            answer => return answer.map(|answer| vec![answer]),
+        }
+    }
+    // Boxed, since only a split leads here.
+    Box::pin(across_splits(|| {
+        try_join_all(router.routes(slots).map(tell))
+    }))
+    .await
 }

@@ -51,6 +51,8 @@ struct Values {
     style: Rc<Style>,
     style_name: Arc<str>,
     timeouts: Timeouts,
+    /// Those with which a block begins. `None` until any variable is set.
+    modes: Option<(Access, IsolationLevel)>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -84,6 +86,10 @@ impl Values {
             idle_session: timeout(&table::IDLE_SESSION_TIMEOUT),
             idle_in_transaction: timeout(&table::IDLE_IN_TRANSACTION_TIMEOUT),
         };
+        self.modes = Some((
+            rule::access(self.get(&DEFAULT_READ_ONLY)),
+            rule::isolation(self.get(&DEFAULT_ISOLATION)),
+        ));
         if name == table::SEARCH_PATH.name {
             let user = self.get(&table::USER);
             let names = rule::names(text).into_iter().flatten();
@@ -224,7 +230,7 @@ impl Variables {
     }
 
     fn default_access(&self) -> Access {
-        rule::access(&self.get(&DEFAULT_READ_ONLY))
+        (self.current.borrow().modes).map_or(Access::ReadWrite, |(access, _)| access)
     }
 
     pub fn isolation(&self) -> IsolationLevel {
@@ -232,7 +238,7 @@ impl Variables {
     }
 
     fn default_isolation(&self) -> IsolationLevel {
-        rule::isolation(&self.get(&DEFAULT_ISOLATION))
+        (self.current.borrow().modes).map_or(IsolationLevel::RepeatableRead, |(_, level)| level)
     }
 
     pub fn timeouts(&self) -> Timeouts {

@@ -190,3 +190,8 @@ the trial, and `REFERENCES` to that one gave 42P01. The trial now uses OIDs that
 writer took 2.13 s, where 2 are allowed. The frozen coordinator's rows were free after 1.25 s, as usual. The hot row then went to a client
 of the healthy coordinator that pauses 400 ms after each statement, and it kept the row for 0.85 s. No promise bounds that. The limit, the
 seed and the transactions stand, but those that begin after the fault now pause for 3 ms at most.
+
+## A serializable transaction learned of a newer row from an error
+
+Found by reading. One that writes nothing is serial at its snapshot, and so was never checked. But an `INSERT` that fails under a
+savepoint tells of the newest row. Such a transaction now has its reads checked at its commit, like a writer.

@@ -214,3 +214,17 @@ fn a_coordinators_first_definition_takes_no_other_object_for_its_own() {
         },
     );
 }
+
+#[test]
+fn a_serializable_transaction_that_only_met_a_duplicate_outside_its_snapshot_fails() {
+    tell(
+        "CREATE TABLE t (id int PRIMARY KEY)",
+        async |_, first, second| {
+            let look = "BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE t; SAVEPOINT s";
+            first.execute(look).await.unwrap();
+            second.execute("INSERT INTO t VALUES (1)").await.unwrap();
+            assert_eq!(run(first, "INSERT INTO t VALUES (1)").await, "23505");
+            assert_eq!(run(first, "ROLLBACK TO s; COMMIT").await, "40001");
+        },
+    );
+}

@@ -37,6 +37,9 @@ impl Transaction {
     ) -> Result<Option<Timestamp>, E> {
         self.check_settled()?;
         let Some(home) = self.home else {
+            if (self.snapshot.notes.as_ref()).is_some_and(|it| it.borrow().has_seen_a_failure) {
+                Box::pin(self.verify_now()).await?;
+            }
             if self.has_pins && !base::planted!("commit-lost-locks") {
                 // Nothing need be logged, but its client must not think that it held them all along.
                 Box::pin(self.let_go()).await?;
@@ -143,6 +146,13 @@ impl Transaction {
             self.reach.commit_stamp(&self.shared.oracle).await
         };
         Ok(self.shared.while_holding_locks(stamp).await?)
+    }
+
+    /// For one that has written nothing, but is not serial at its snapshot unless nothing has changed.
+    async fn verify_now(&mut self) -> Result<(), TxnError> {
+        let (mut reads, now) = (self.take_reads(), self.shared.oracle.now().await?);
+        self.watch_graves(now, &mut reads);
+        self.check_premises(now, &reads, &async |_| Ok(())).await
     }
 
     fn take_reads(&mut self) -> Option<Arc<Reads>> {

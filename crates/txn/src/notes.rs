@@ -16,6 +16,8 @@ const SPAN_BYTES: usize = 256;
 
 #[derive(Default)]
 pub struct Notes {
+    /// A write failed, which may have told it of a row that is newer than its snapshot.
+    pub has_seen_a_failure: bool,
     tables: BTreeMap<TableId, TableNotes>,
     bytes: usize,
 }

@@ -195,6 +195,9 @@ impl Transaction {
     /// A row that a change looked at and did not keep locked has been read like any other. So
     /// has one whose change may yet be undone.
     fn note_unlocked(&self, read: &[Option<Key>], written: Option<&[Written]>) {
+        if let (Some(notes), None) = (&self.snapshot.notes, written) {
+            notes.borrow_mut().has_seen_a_failure = true;
+        }
         let written = written.filter(|_| self.savepoints() == 0);
         let is_kept = |place: usize| written.is_some_and(|it| it[place].has_changed_row());
         let unlocked = read

@@ -195,3 +195,9 @@ seed and the transactions stand, but those that begin after the fault now pause 
 
 Found by reading. One that writes nothing is serial at its snapshot, and so was never checked. But an `INSERT` that fails under a
 savepoint tells of the newest row. Such a transaction now has its reads checked at its commit, like a writer.
+
+## A sequence gave a number twice around a restart
+
+A transaction restarted a sequence and drew from the new counter, while others went on drawing from the old one until it committed.
+Only tables had gates. A restarted sequence now has one too, at which `nextval` and `setval` wait. It is put up after a truncated table's
+writers have been waited for, since they may have to draw. A transaction that has itself changed a definition still does not wait.

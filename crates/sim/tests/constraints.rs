@@ -285,6 +285,35 @@ fn a_restart_of_a_sequence_reaches_transactions_with_older_snapshots() {
 }
 
 #[test]
+fn a_draw_waits_for_an_uncommitted_restart() {
+    let restart = "ALTER SEQUENCE numbers RESTART 2; SELECT nextval('numbers')";
+    let draw = "SELECT nextval('numbers')";
+    for (sql, ending, given, next) in [
+        (draw, "COMMIT", "3", "4"),
+        (draw, "ROLLBACK", "1", "2"),
+        ("COMMIT; SELECT nextval('numbers')", "COMMIT", "3", "4"),
+        ("SELECT setval('numbers', 7)", "COMMIT", "7", "8"),
+    ] {
+        after(restart, async |mut race| {
+            assert_eq!(race.behind(sql, ending).await, given);
+            race.second.execute("COMMIT").await.unwrap();
+            assert_eq!(run(&mut race.first, draw).await, next);
+        });
+    }
+}
+
+#[test]
+fn a_writer_that_a_truncation_waits_for_may_still_draw() {
+    let opening = "ALTER SEQUENCE numbers OWNED BY pets.id; COMMIT;
+        BEGIN; INSERT INTO pets VALUES (nextval('numbers'))";
+    after(opening, async |mut race| {
+        let truncate = "COMMIT; TRUNCATE pets RESTART IDENTITY; SELECT nextval('numbers')";
+        let ending = "INSERT INTO pets VALUES (nextval('numbers')); COMMIT";
+        assert_eq!(race.behind(truncate, ending).await, "1");
+    });
+}
+
+#[test]
 fn copy_draws_defaults_and_looks_for_parents_at_its_end() {
     let sim = Sim::new(0);
     sim.run(async {

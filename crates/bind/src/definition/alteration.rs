@@ -19,6 +19,8 @@ pub struct Alteration {
     pub claims: BTreeMap<Claim, Hold>,
     /// The tables whose writers must be held back, from before the work until the commit.
     pub gated: Vec<Oid>,
+    /// The sequences that get new storage, from which nobody else may draw until the commit.
+    pub restarted: Vec<Oid>,
     /// In the order in which to do it.
     pub work: Vec<Work>,
     /// Storage that nothing will refer to.
@@ -75,7 +77,12 @@ impl Editor<'_> {
             .database(before.database())
             .is_some();
         let gated = gated.filter(|oid| is_left && before.table(**oid).is_some());
+        let is_restarted = |oid: &Oid| {
+            let both = before.sequence(*oid).zip(self.catalog().sequence(*oid));
+            both.is_some_and(|(old, new)| old.id != new.id)
+        };
         Alteration {
+            restarted: changed.iter().copied().filter(is_restarted).collect(),
             gated: BTreeSet::from_iter(gated.copied()).into_iter().collect(),
             discarded: discarded(before, self.catalog(), &changed),
             changed: changed.into_iter().collect(),

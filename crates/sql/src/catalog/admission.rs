@@ -91,6 +91,31 @@ fn admits(catalog: &Catalog, table: Oid, planned: Version) -> bool {
         .is_some_and(|it| it.oldest_writer <= planned)
 }
 
+impl Author<'_> {
+    /// Waits for whoever is changing `relations`, and keeps them as the returned catalog has them.
+    pub async fn pass_gates(&mut self, relations: &[Oid]) -> Result<Rc<Catalog>, Failure> {
+        let (catalogs, database) = (self.catalogs, self.database);
+        let claims = relations
+            .iter()
+            .map(|oid| (Claim::Object(*oid), Hold::Write));
+        let claims: BTreeMap<_, _> = claims.collect();
+        let (latest, _) = catalogs.latest(database).await?;
+        self.hold(&latest, &claims, IfHeld::Wait).await?;
+        let (latest, _) = catalogs.latest(database).await?;
+        let gated = relations
+            .iter()
+            .filter_map(|oid| Some((*oid, latest.gate(*oid)?)));
+        // No gate's keeper could have let us have that lock, unless it is gone.
+        for (oid, gate) in gated.filter(|(_, gate)| gate.keeper != self.txn.id()) {
+            base::rare!("sql: a writer takes away an abandoned gate");
+            catalogs
+                .remove_gate(Entry::gate(database, oid), gate)
+                .await?;
+        }
+        Ok(latest)
+    }
+}
+
 impl Catalogs {
     /// Waits until no change to `tables` is under way.
     pub async fn admit(
@@ -101,20 +126,9 @@ impl Catalogs {
         txn: &mut Transaction,
     ) -> Result<Admission, Failure> {
         base::rare!("sql: a writer waits for a table's definition");
-        let claims = tables.iter().map(|it| (Claim::Object(it.oid), Hold::Write));
-        let claims: BTreeMap<_, _> = claims.collect();
         let mut author = Author::new(self, database, draft, txn);
-        let (latest, _) = self.latest(database).await?;
-        author.hold(&latest, &claims, IfHeld::Wait).await?;
-        let (latest, _) = self.latest(database).await?;
-        let gated = tables
-            .iter()
-            .filter_map(|it| Some((it.oid, latest.gate(it.oid)?)));
-        // No gate's keeper could have let us have that lock, unless it is gone.
-        for (table, gate) in gated.filter(|(_, gate)| gate.keeper != author.txn.id()) {
-            base::rare!("sql: a writer takes away an abandoned gate");
-            self.remove_gate(Entry::gate(database, table), gate).await?;
-        }
+        let oids = Vec::from_iter(tables.iter().map(|it| it.oid));
+        let latest = author.pass_gates(&oids).await?;
         let latest = draft.borrow().over(&latest);
         let Some(changed) = tables
             .iter()

@@ -105,6 +105,9 @@ impl<'a> Author<'a> {
             }
             self.shut_out(&committed, &alteration.gated, request.if_held)
                 .await?;
+            // Only now, for the writers that were waited for may have had to draw.
+            self.shut_out(&committed, &alteration.restarted, request.if_held)
+                .await?;
             self.catch_up(&committed, &alteration).await?;
             let before = names.catalog;
             return Ok(Settled { before, alteration });

@@ -4,6 +4,8 @@
 //! writers see the gate and wait for that lock, so timeouts, deadlocks and dead coordinators are
 //! dealt with as for any other. The keeper waits for the old writers, closes the gate, and deletes it
 //! in its own transaction: so if it commits, the gate has been closed from then until that moment.
+//!
+//! A sequence that is being restarted has one too, which is closed from the start.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -79,11 +81,12 @@ impl Drop for Leftover {
 }
 
 impl Author<'_> {
-    /// Returns once nobody else can commit a write to `tables`, whose definitions it has locked.
+    /// Returns once nobody else can commit a write to `relations`, or begin to draw from them. It
+    /// has locked their definitions.
     pub(super) async fn shut_out(
         &mut self,
         committed: &Catalog,
-        tables: &[Oid],
+        relations: &[Oid],
         if_held: IfHeld,
     ) -> Result<(), Failure> {
         let is_shut = |table| {
@@ -92,9 +95,9 @@ impl Author<'_> {
                 .leftovers()
                 .any(|it| it.is_gate(Entry::gate(self.database, table)))
         };
-        let tables = tables.iter().filter(|oid| !is_shut(**oid));
-        let tables: Vec<_> = tables.filter_map(|oid| committed.table(*oid)).collect();
-        if tables.is_empty() {
+        let is_due = |oid: &Oid| !is_shut(*oid) && committed.relation(*oid).is_some();
+        let relations: Vec<_> = relations.iter().copied().filter(is_due).collect();
+        if relations.is_empty() {
             return Ok(());
         }
         let (catalogs, database) = (self.catalogs, self.database);
@@ -107,9 +110,9 @@ impl Author<'_> {
             is_closed: true,
             ..open
         };
-        let entries: Vec<_> = tables
+        let entries: Vec<_> = relations
             .iter()
-            .map(|it| Entry::gate(database, it.oid))
+            .map(|oid| Entry::gate(database, *oid))
             .collect();
         let leftover = |entry: &Entry| Rc::new(Leftover::new(catalogs, Kind::Gate(*entry, open)));
         let leftovers: Vec<_> = entries.iter().map(leftover).collect();
@@ -120,9 +123,12 @@ impl Author<'_> {
                 .collect::<Result<_, _>>()
         };
 
-        catalogs.commit_apart(put(open)?, &entries).await?;
-        let storage: Vec<_> = tables.iter().map(|it| it.id).collect();
-        self.txn.outwait_holders(&storage, if_held).await?;
+        let tables = relations.iter().filter_map(|oid| committed.table(*oid));
+        let storage: Vec<_> = tables.map(|it| it.id).collect();
+        if !storage.is_empty() {
+            catalogs.commit_apart(put(open)?, &entries).await?;
+            self.txn.outwait_holders(&storage, if_held).await?;
+        }
         catalogs.commit_apart(put(closed)?, &entries).await?;
 
         self.txn.changes_catalog();
@@ -130,7 +136,8 @@ impl Author<'_> {
         let removed = self.txn.write(removals.collect::<Result<_, _>>()?).await?;
         if let Some(missing) = removed.iter().position(|it| !it.has_changed_row()) {
             base::rare!("sql: a gate is taken away from its keeper");
-            return Err(Failure::concurrent_definition(Some(tables[missing])));
+            let table = committed.table(relations[missing]);
+            return Err(Failure::concurrent_definition(table));
         }
         let mut draft = self.draft.borrow_mut();
         draft.own_mut().leftovers.extend(leftovers);

@@ -1,6 +1,7 @@
 //! `nextval`, `currval`, `lastval` and `setval`; and the keys of rows that have no other.
 
 use std::cell::RefMut;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use base::HashMap;
@@ -12,6 +13,7 @@ use value::{Label, SqlError, SqlState, Value, key};
 
 use super::Services;
 use crate::Failure;
+use crate::catalog::Author;
 use crate::execute::{Context, Executor, Row};
 
 /// What a session remembers of them. No rollback touches this, but a rerun starts from it as it was.
@@ -28,7 +30,7 @@ impl Context<'_> {
     /// must not go on from where it was. That is rare, so the check goes beside the draw.
     pub(super) async fn next_values(&self, calls: &[Row]) -> Result<Vec<Value>, Failure> {
         let known = self.services();
-        let (values, catalog) = zip(known.next_values(calls), self.newest_catalog()).await;
+        let (values, catalog) = zip(known.next_values(calls), self.newest_catalog(calls)).await;
         let catalog = &catalog?;
         let newest = Services { catalog, ..known };
         let is_unchanged = |call: &Row| known.sequence(call) == newest.sequence(call);
@@ -39,7 +41,7 @@ impl Context<'_> {
     }
 
     pub(super) async fn set_values(&self, calls: &[Row]) -> Result<Vec<Value>, Failure> {
-        let catalog = &self.newest_catalog().await?;
+        let catalog = &self.newest_catalog(calls).await?;
         let newest = Services {
             catalog,
             ..self.services()
@@ -51,16 +53,32 @@ impl Context<'_> {
         Ok(values)
     }
 
-    async fn newest_catalog(&self) -> Result<Rc<Catalog>, Failure> {
+    /// Waits for any other transaction that has restarted a sequence that `calls` name.
+    async fn newest_catalog(&self, calls: &[Row]) -> Result<Rc<Catalog>, Failure> {
         if self.txn().await.has_changed_catalog() {
             return Ok(self.run.catalog.clone());
         }
-        Ok(self
-            .executor
-            .catalogs
-            .latest(self.caller.database_oid)
-            .await?
-            .0)
+        let (catalogs, database) = (&self.executor.catalogs, self.caller.database_oid);
+        let mut passed = Vec::new();
+        let (mut catalog, _) = catalogs.latest(database).await?;
+        loop {
+            let newest = Services {
+                catalog: &catalog,
+                ..self.services()
+            };
+            let named = calls
+                .iter()
+                .filter_map(|it| Some(newest.sequence(it).ok()??.oid));
+            let is_shut = |oid: &Oid| catalog.gate(*oid).is_some() && !passed.contains(oid);
+            let shut = Vec::from_iter(BTreeSet::from_iter(named.filter(is_shut)));
+            if shut.is_empty() {
+                return Ok(catalog);
+            }
+            let mut txn = self.txn().await;
+            let mut author = Author::new(catalogs, database, &self.caller.draft, &mut txn);
+            catalog = Box::pin(author.pass_gates(&shut)).await?;
+            passed.extend(shut);
+        }
     }
 }
 

@@ -218,6 +218,8 @@ impl Driver {
 
     fn begin_flush(&mut self, groups: &mut Groups) {
         self.writes.unflushed_bytes = 0;
+        // Otherwise a node whose lull has ended would flush each trickle before a tick could see it.
+        self.lull = (0, 0);
         self.flush_at_bytes = draw_flush_bytes(&self.context);
         self.writes.snapshot_awaits_flush = false;
         groups.values_mut().for_each(Group::flush_began);

@@ -126,3 +126,19 @@ fn a_leader_that_reads_damage_halts_rather_than_send_it() {
         cluster.settle().await;
     });
 }
+
+#[test]
+fn a_node_that_has_been_quiet_flushes_early_once_and_not_all_through_the_next_load() {
+    let settings = Settings {
+        flush_every_bytes: 128 << 10,
+        ..Settings::default()
+    };
+    tell(&settings, async |cluster| {
+        cluster.sim.sleep(A_LONG_TIME).await;
+        let drive = cluster.machines[A].drive();
+        let before = drive.flushes();
+        // These come to many times what a quiet node flushes, and to less than a busy one does.
+        cluster.commit(500).await;
+        assert_eq!(drive.flushes() - before, 1);
+    });
+}

@@ -67,6 +67,7 @@ struct Device {
     operations: RefCell<BTreeMap<Slot, Box<dyn FnOnce()>>>,
     operations_begun: Cell<u64>,
     store_reads: Arc<AtomicU64>,
+    flushes: Cell<u64>,
     sieves: RefCell<BTreeMap<GroupId, Arc<dyn Sieve>>>,
     newly_sieved: RefCell<Vec<GroupId>>,
     sifted: Sifted,
@@ -103,6 +104,7 @@ impl Drive {
             operations: RefCell::default(),
             operations_begun: Cell::default(),
             store_reads: Arc::default(),
+            flushes: Cell::default(),
             sieves: RefCell::default(),
             newly_sieved: RefCell::default(),
             sifted: Sifted::default(),
@@ -162,6 +164,11 @@ impl Drive {
     /// How many lookups and seeks the store has served, plus the entries that scans have visited.
     pub fn store_reads(&self) -> u64 {
         self.0.store_reads.load(Ordering::Relaxed)
+    }
+
+    /// How many flushes the store has begun.
+    pub fn flushes(&self) -> u64 {
+        self.0.flushes.get()
     }
 
     /// The store as it is now, whatever faults the drive has.

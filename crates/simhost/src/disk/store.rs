@@ -215,6 +215,7 @@ impl Store for Handle {
     }
 
     fn flush(&self) -> LocalFuture<'static, Result<(), DiskError>> {
+        self.device.flushes.update(|count| count + 1);
         let contents = self.device.store.borrow().contents();
         let due = self.device.world.now() + self.latency() * FLUSH_LATENCY_IN_SYNCS;
         self.complete_at(due, move |handle| {

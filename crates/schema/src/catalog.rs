@@ -140,8 +140,9 @@ impl Catalog {
     pub fn object(&self, oid: Oid) -> Option<Object> {
         let database = || self.cluster.database(oid).cloned().map(Object::Database);
         let setting = || Some(Object::Setting(self.cluster.settings.get(&oid)?.clone()));
+        let role = || self.cluster.role(oid).cloned().map(Object::Role);
         let own = self.objects.get(&oid).cloned();
-        own.or_else(database).or_else(setting)
+        own.or_else(database).or_else(role).or_else(setting)
     }
 
     pub fn relation(&self, oid: Oid) -> Option<Relation<'_>> {
@@ -233,6 +234,7 @@ impl Catalog {
         self.holders.extend(parts(&object).map(|part| (part, oid)));
         match &object {
             Object::Database(it) => return drop(self.cluster.databases.insert(oid, it.clone())),
+            Object::Role(it) => return drop(self.cluster.roles.insert(oid, it.clone())),
             Object::Setting(it) => return drop(self.cluster.settings.insert(oid, it.clone())),
             Object::Schema(schema) => drop(self.schemas.insert(schema.name.clone(), oid)),
             Object::Enum(it) => drop(self.enums.insert((it.schema, it.name.clone()), oid)),
@@ -247,6 +249,7 @@ impl Catalog {
 
     pub fn remove(&mut self, oid: Oid) {
         self.cluster.databases.remove(&oid);
+        self.cluster.roles.remove(&oid);
         self.cluster.settings.remove(&oid);
         let Some(object) = self.objects.remove(&oid) else {
             return;

@@ -1,11 +1,11 @@
-//! What all databases share: the list of them, and the settings that a connection starts with.
+//! What all databases share: the list of them, the roles, and the settings that a connection starts with.
 
 use std::rc::Rc;
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use crate::Oid;
+use crate::{Oid, Role};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Database {
@@ -30,6 +30,7 @@ pub struct Setting {
 #[derive(Clone, Debug)]
 pub struct Cluster {
     pub(crate) databases: OrdMap<Oid, Rc<Database>>,
+    pub(crate) roles: OrdMap<Oid, Rc<Role>>,
     pub(crate) settings: OrdMap<Oid, Rc<Setting>>,
 }
 
@@ -56,6 +57,7 @@ impl Default for Cluster {
         });
         Self {
             databases: databases.collect(),
+            roles: (Role::built_in().into_iter().map(|it| (it.oid, Rc::new(it)))).collect(),
             settings: OrdMap::new(),
         }
     }
@@ -72,6 +74,18 @@ impl Cluster {
 
     pub fn database_named(&self, name: &str) -> Option<&Rc<Database>> {
         self.databases().find(|database| database.name == name)
+    }
+
+    pub fn roles(&self) -> impl Iterator<Item = &Rc<Role>> {
+        self.roles.values()
+    }
+
+    pub fn role(&self, oid: Oid) -> Option<&Rc<Role>> {
+        self.roles.get(&oid)
+    }
+
+    pub fn role_named(&self, name: &str) -> Option<&Rc<Role>> {
+        self.roles().find(|role| role.name == name)
     }
 
     pub fn settings(&self) -> impl Iterator<Item = &Rc<Setting>> {

@@ -20,8 +20,10 @@ mod enumeration;
 mod index;
 mod namespace;
 mod object;
+mod role;
 mod sequence;
 mod table;
+mod verifier;
 mod view;
 
 pub use catalog::{Catalog, Relation};
@@ -33,8 +35,10 @@ pub use enumeration::{Enum, Label};
 pub use index::{Index, IndexKey, IndexMethod, IndexState, Uniqueness};
 pub use namespace::{Namespace, SearchPath};
 pub use object::{Object, Oid, Schema};
+pub use role::{Membership, Role};
 pub use sequence::{Owner, Sequence};
 pub use table::{Gate, Persistence, Table, Version};
+pub use verifier::Verifier;
 pub use view::{View, ViewColumn, ViewSource};
 
 /// The version of PostgreSQL whose behaviour Ledgerline follows.

@@ -7,7 +7,7 @@ use base::TableId;
 use serde::{Deserialize, Serialize};
 use value::Type;
 
-use crate::{Database, Enum, Sequence, Setting, Table, View};
+use crate::{Database, Enum, Role, Sequence, Setting, Table, View};
 
 /// Names an object for life. No two in a cluster share one, but for each database's `public`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -66,6 +66,7 @@ impl Schema {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Object {
     Database(Rc<Database>),
+    Role(Rc<Role>),
     Setting(Rc<Setting>),
     Schema(Rc<Schema>),
     Table(Rc<Table>),
@@ -78,6 +79,7 @@ impl Object {
     pub fn oid(&self) -> Oid {
         match self {
             Self::Database(database) => database.oid,
+            Self::Role(role) => role.oid,
             Self::Setting(setting) => setting.oid,
             Self::Schema(schema) => schema.oid,
             Self::Table(table) => table.oid,
@@ -90,6 +92,7 @@ impl Object {
     pub fn name(&self) -> &str {
         match self {
             Self::Database(database) => &database.name,
+            Self::Role(role) => &role.name,
             Self::Setting(setting) => &setting.name,
             Self::Schema(schema) => &schema.name,
             Self::Table(table) => &table.name,
@@ -102,7 +105,7 @@ impl Object {
     /// The schema that it is in, if any.
     pub fn schema(&self) -> Option<Oid> {
         match self {
-            Self::Database(_) | Self::Setting(_) | Self::Schema(_) => None,
+            Self::Database(_) | Self::Role(_) | Self::Setting(_) | Self::Schema(_) => None,
             Self::Table(table) => Some(table.schema),
             Self::View(view) => Some(view.schema),
             Self::Sequence(sequence) => Some(sequence.schema),
@@ -140,4 +143,4 @@ macro_rules! wrap {
     )*};
 }
 
-wrap!(Database, Setting, Schema, View, Sequence, Enum);
+wrap!(Database, Role, Setting, Schema, View, Sequence, Enum);

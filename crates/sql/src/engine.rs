@@ -110,6 +110,12 @@ impl Engine {
         Ok(script.iter().map(SimpleStatement::plain).collect())
     }
 
+    /// The role called `name`, with every change that was acknowledged before this call.
+    pub async fn role_named(&self, name: &str) -> Result<Option<Rc<schema::Role>>, SqlError> {
+        let catalog = self.executor.catalogs.for_login().await?;
+        Ok(catalog.cluster().role_named(name).cloned())
+    }
+
     pub async fn begin(&self) -> Result<Transaction, Failure> {
         Ok(self.executor.coordinator.begin().await?)
     }

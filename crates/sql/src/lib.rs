@@ -36,6 +36,7 @@ pub use interface::{Caller, Invocation, Origin, Outlook, RowSink};
 pub use plan::CommandTag;
 pub use prepared::{Prepared, SimpleStatement};
 pub use schema::POSTGRES_VERSION;
+pub use schema::{Role, Verifier};
 pub use session::{Block, Checkpoint, Completion, Cursor, Described, SavepointNumber, Session};
 pub use syntax::ast;
 pub use variables::{Reported, Severity};

@@ -30,7 +30,7 @@ pub fn all(catalog: &Catalog, user: &str) -> BTreeMap<Oid, String> {
         Object::View(view) => Some(&view.owner),
         Object::Sequence(sequence) => Some(&sequence.owner),
         Object::Enum(enumeration) => Some(&enumeration.owner),
-        Object::Database(_) | Object::Setting(_) => None,
+        Object::Database(_) | Object::Role(_) | Object::Setting(_) => None,
     });
     let cluster = catalog.cluster();
     let names = owners

@@ -174,6 +174,7 @@ impl Editor<'_> {
         };
         match &mut object {
             Object::Database(it) => Rc::make_mut(it).name.clone_from(&name),
+            Object::Role(it) => Rc::make_mut(it).name.clone_from(&name),
             Object::Schema(it) => Rc::make_mut(it).name.clone_from(&name),
             Object::Setting(_) => unreachable!("a setting has no name to be found by"),
             Object::View(it) => {
@@ -254,7 +255,7 @@ impl Editor<'_> {
                 Object::View(it) => &mut Rc::make_mut(it).owner,
                 Object::Sequence(it) => &mut Rc::make_mut(it).owner,
                 Object::Enum(it) => &mut Rc::make_mut(it).owner,
-                Object::Setting(_) => unreachable!("a setting has no name to be found by"),
+                Object::Role(_) | Object::Setting(_) => unreachable!("it has no owner"),
             } = owner.to_owned();
             self.put(object);
         }

@@ -152,6 +152,7 @@ fn names_of(catalog: &Catalog, object: &Object) -> Vec<Claim> {
     let within = |scope| vec![Claim::Name(scope, object.name().to_owned())];
     match object {
         Object::Database(_) => within(None),
+        Object::Role(it) => vec![Claim::Name(None, format!("role {}", it.name))],
         Object::Setting(it) => {
             let name = format!("{:?} {:?} {}", it.database, it.role, it.name);
             vec![Claim::Name(None, name)]

@@ -52,6 +52,7 @@ impl Editor<'_> {
         } else if let Some(mut object) = self.catalog().object(oid) {
             *match &mut object {
                 Object::Database(it) => &mut Rc::make_mut(it).comment,
+                Object::Role(it) => &mut Rc::make_mut(it).comment,
                 Object::Schema(it) => &mut Rc::make_mut(it).comment,
                 Object::Table(it) => &mut Rc::make_mut(it).comment,
                 Object::View(it) => &mut Rc::make_mut(it).comment,

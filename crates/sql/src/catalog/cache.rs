@@ -77,16 +77,25 @@ impl Catalogs {
         Ok((self.committed(database, &now).await?, now.catalog_epoch()))
     }
 
+    /// A catalog with the latest roles and databases. Any database's has those, even once that
+    /// database is dropped.
+    pub async fn for_login(&self) -> Result<Rc<Catalog>, SqlError> {
+        match self.latest(Database::LEDGERLINE).await {
+            Ok((catalog, _)) => Ok(catalog),
+            Err(Failure { error, .. }) => Err(SqlError::new(
+                SqlState::CANNOT_CONNECT_NOW,
+                error.message.clone(),
+            )),
+        }
+    }
+
     /// The database that a new connection names, and the variables that are set for it.
     pub async fn log_in(
         &self,
         user: &str,
         database: &str,
     ) -> Result<(Oid, Vec<(String, String)>), SqlError> {
-        // Any database's catalog has the cluster's in it, even once that database is dropped.
-        let (catalog, _) = self.latest(Database::LEDGERLINE).await.map_err(|failure| {
-            SqlError::new(SqlState::CANNOT_CONNECT_NOW, failure.error.message.clone())
-        })?;
+        let catalog = self.for_login().await?;
         let Some(found) = catalog.cluster().database_named(database) else {
             let message = format!("database \"{database}\" does not exist");
             return Err(SqlError::new(SqlState::INVALID_CATALOG_NAME, message));

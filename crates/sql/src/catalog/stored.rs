@@ -40,7 +40,9 @@ pub struct Entry {
 impl Entry {
     pub fn of(database: Oid, object: &Object) -> Self {
         match object {
-            Object::Database(_) | Object::Setting(_) => Self::object(CLUSTER, object.oid()),
+            Object::Database(_) | Object::Role(_) | Object::Setting(_) => {
+                Self::object(CLUSTER, object.oid())
+            }
             _ => Self::object(database, object.oid()),
         }
     }

@@ -63,6 +63,7 @@ impl TableId {
     pub const ADVISORY_LOCKS: Self = Self(5);
     pub const GATES: Self = Self(6);
     pub const CATALOG_NEWS: Self = Self(7);
+    pub const MOVE_MARKERS: Self = Self(8);
 }
 
 impl GroupId {

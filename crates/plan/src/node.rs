@@ -89,7 +89,7 @@ pub struct Read {
     /// How many columns to pass on. Any after those are only there to be sorted by.
     pub width: usize,
     /// If present, the access names whole keys, and they are read by being locked.
-    pub lock: Option<txn::Lock>,
+    pub lock: Option<RowLock>,
 }
 
 /// Runs a selection over the rows of a table whose keys the input gives, in that order.
@@ -276,7 +276,9 @@ pub struct Lock {
     pub targets: Vec<LockTarget>,
     /// Of the rows that it gives.
     pub width: usize,
-    /// Must hold for the row once it is filled in, if that may be from newer versions.
+    /// These are judged again, in order, for a row that is filled in from newer versions.
+    pub outer_joins: Vec<OuterJoin>,
+    /// Must then still hold for such a row.
     pub recheck: Option<Expr>,
     /// Whether the statement has said in what order to lock.
     pub is_ordered: bool,
@@ -284,11 +286,35 @@ pub struct Lock {
 
 pub struct LockTarget {
     pub table: Rc<Table>,
-    pub lock: txn::Lock,
+    pub lock: RowLock,
     /// Where the table's key is in the row.
     pub key: Vec<usize>,
     /// Places in the row, each with the table's column that goes there.
     pub fills: Vec<(usize, usize)>,
+    /// The places from which lateral items were computed. A newer value in one is a conflict.
+    pub lateral: Vec<usize>,
+}
+
+/// Unless `condition` holds, the places in `nullable` are null.
+pub struct OuterJoin {
+    pub condition: Expr,
+    pub nullable: Vec<usize>,
+}
+
+#[derive(Clone, Copy)]
+pub struct RowLock {
+    pub request: txn::Lock,
+    pub if_moved: IfMoved,
+}
+
+/// What a statement at READ COMMITTED does about a row whose primary key has changed since its
+/// snapshot. It cannot follow the row to its new key.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum IfMoved {
+    /// The statement would not want the row at any other key.
+    PassOver,
+    /// The statement fails with 40001, since it may still want the row.
+    Fail,
 }
 
 impl Operator {
@@ -340,7 +366,9 @@ impl Operator {
                 .collect(),
             Self::LookupJoin(it) => values(&it.bindings).collect(),
             Self::Limit(it) => it.offset.iter().chain(&it.count).collect(),
-            Self::Lock(it) => it.recheck.iter().collect(),
+            Self::Lock(it) => (it.outer_joins.iter().map(|join| &join.condition))
+                .chain(&it.recheck)
+                .collect(),
             Self::WorkingRows(_)
             | Self::Aggregate(_)
             | Self::Window(_)

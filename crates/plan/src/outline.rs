@@ -211,7 +211,7 @@ impl<'a> Outliner<'a> {
             .map(|it| (self.show)(table, &of_row(it)));
         Outline {
             index: index.map(|it| it.name.clone()),
-            round_trips: match read.lock.map(|lock| lock.if_held) {
+            round_trips: match read.lock.map(|lock| lock.request.if_held) {
                 Some(txn::IfHeld::Wait) => most_shards(&read.access).unwrap_or(1),
                 _ => 1,
             },
@@ -289,7 +289,7 @@ impl<'a> Outliner<'a> {
                 }
                 Keys::Found(node) => (outline, Some(node)),
             },
-            Method::Merge(rows, _) => (outline, Some(rows)),
+            Method::Merge(rows, ..) => (outline, Some(rows)),
             Method::Rewrite(rewrite) => (outline, Some(&rewrite.rows)),
         };
         outline.over(input.map(|node| self.node(node)))

@@ -160,6 +160,16 @@ impl Failure {
         }
     }
 
+    /// A statement at READ COMMITTED cannot follow a row of `table` to its new primary key.
+    pub(crate) fn moved_row(table: &Table) -> Self {
+        let name = &table.name;
+        let error = conflict().with_table(name).with_detail(format!(
+            "The primary key of a row of table \"{name}\" was changed after this statement began."
+        ));
+        let cause = Cause::Conflict;
+        Self { error, cause }
+    }
+
     /// `None` if the table is gone, or which it was is not known.
     pub(crate) fn concurrent_definition(table: Option<&Rc<Table>>) -> Self {
         let error = match table.map(|table| &table.name) {

@@ -11,7 +11,7 @@ use value::time::{self, Style};
 use value::{SqlError, SqlState, Value};
 
 use crate::catalog::Draft;
-use crate::execute::{Deferred, Sequences};
+use crate::execute::{Deferred, Sequences, Watches};
 use crate::variables::Variables;
 use crate::{Description, Prepared, ResultColumn};
 
@@ -50,6 +50,7 @@ pub struct Caller {
     pub(crate) has_lasting_effect: Cell<bool>,
     pub(crate) sequences: RefCell<Rc<Sequences>>,
     pub(crate) deferred: RefCell<Deferred>,
+    pub(crate) watches: RefCell<Watches>,
     /// The cursors that it has declared, of which those that are open live.
     pub(crate) declared: Vec<Weak<system::OpenCursor>>,
     pub(crate) draft: RefCell<Draft>,

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{Key, Slot, SlotRange, TableId, TxnId};
+use base::{Key, Slot, SlotRange, TableId, Timestamp, TxnId};
 use bytes::Bytes;
 use futures_util::future::try_join_all;
 use oracle::{CatalogEpoch, Stamp};
@@ -153,7 +153,20 @@ impl Transaction {
     }
 
     /// Makes the changes, at all their shards at once, and says what each did.
-    pub async fn write(&mut self, changes: Vec<(Key, Change)>) -> Result<Vec<Written>, TxnError> {
+    pub fn write(
+        &mut self,
+        changes: Vec<(Key, Change)>,
+    ) -> impl Future<Output = Result<Vec<Written>, TxnError>> {
+        self.write_as_of(self.snapshot(), changes)
+    }
+
+    /// Writes rows that were found as of `snapshot`. A cursor at READ COMMITTED keeps an older
+    /// snapshot than its transaction has by now.
+    pub async fn write_as_of(
+        &mut self,
+        snapshot: Timestamp,
+        changes: Vec<(Key, Change)>,
+    ) -> Result<Vec<Written>, TxnError> {
         self.check_settled()?;
         self.savepoints.activity = Activity::Writing;
         let slots: Vec<_> = changes.iter().map(|(key, _)| key.slot()).collect();
@@ -163,14 +176,13 @@ impl Transaction {
             }
         }
         let read = self.snapshot.notes.as_ref().map(|_| keys_read_by(&changes));
-        let written = self.write_all(changes).await;
+        let written = self.write_all(snapshot, changes).await;
         if let Some(read) = read {
             self.note_unlocked(&read, written.as_deref().ok());
         }
         let written = written?;
         self.savepoints.activity = Activity::Settled;
-        let is_pin = |it: &Written| matches!(it, Written::Locked(_) | Written::Existing(_));
-        self.has_pins |= written.iter().any(is_pin);
+        self.has_pins |= written.iter().any(Written::has_pinned_row);
         let changed = written.iter().position(Written::has_changed_row);
         self.home = self.home.or(changed.map(|place| slots[place]));
         Ok(written)
@@ -180,6 +192,7 @@ impl Transaction {
     /// order demands. That takes a round trip for each run of keys that share a shard.
     pub async fn write_in_order(
         &mut self,
+        snapshot: Timestamp,
         changes: Vec<(Key, Change)>,
     ) -> Result<Vec<Written>, TxnError> {
         let (mut changes, mut written) = (changes.into_iter(), Vec::new());
@@ -187,7 +200,10 @@ impl Transaction {
             let slots = self.shared.router.route(first.slot()).slots;
             let is_there = |(key, _): &&(Key, Change)| slots.contains(key.slot());
             let run = changes.as_slice().iter().take_while(is_there).count();
-            written.extend(self.write(changes.by_ref().take(run).collect()).await?);
+            written.extend(
+                self.write_as_of(snapshot, changes.by_ref().take(run).collect())
+                    .await?,
+            );
         }
         Ok(written)
     }
@@ -208,13 +224,20 @@ impl Transaction {
             .note_keys(unlocked.filter_map(|(_, key)| key.as_ref()));
     }
 
-    async fn write_all(&mut self, changes: Vec<(Key, Change)>) -> Result<Vec<Written>, Refusal> {
+    async fn write_all(
+        &mut self,
+        snapshot: Timestamp,
+        changes: Vec<(Key, Change)>,
+    ) -> Result<Vec<Written>, Refusal> {
         let (router, slot) = (&self.shared.router, |(key, _): &(Key, Change)| key.slot());
         let (mut shares, mut order) = deal(router, changes, slot);
         self.enlist(shares.iter().map(|(route, _)| route.slots));
         (self.savepoints).touch(shares.iter().map(|(route, _)| route.slots));
         loop {
-            let writes: Vec<_> = shares.into_iter().map(|it| self.to_write(it)).collect();
+            let writes: Vec<_> = shares
+                .into_iter()
+                .map(|it| self.to_write(snapshot, it))
+                .collect();
             let routes = writes.iter().map(|write| write.route);
             let _trip = self
                 .meter
@@ -244,8 +267,13 @@ impl Transaction {
         }
     }
 
-    fn to_write(&self, (route, changes): (Route, Vec<(Key, Change)>)) -> ToShard<Write> {
+    fn to_write(
+        &self,
+        snapshot: Timestamp,
+        (route, changes): (Route, Vec<(Key, Change)>),
+    ) -> ToShard<Write> {
         let (mut caller, mut footing) = (self.caller(route.slots), self.footing);
+        caller.snapshot = snapshot;
         if let (Footing::Snapshot, Some(own)) = (footing, self.set_aside.first()) {
             (caller.snapshot, footing) = (own.timestamp, Footing::Peek);
         }

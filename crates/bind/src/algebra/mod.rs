@@ -10,6 +10,7 @@ mod nested;
 mod walk;
 mod window;
 
+use std::ops::Range;
 use std::rc::Rc;
 
 use schema::Table;
@@ -140,11 +141,30 @@ pub struct Recursive {
 pub struct Lock {
     pub input: Relation,
     pub targets: Vec<LockTarget>,
-    /// WHERE and the conditions of inner joins. It held for each input row, and must still hold
-    /// once newer versions of the locked rows have been put in their places.
-    pub recheck: Option<Expr>,
+    pub recheck: Recheck,
     /// Whether the statement has said in what order to lock, by sorting the input.
     pub is_ordered: bool,
+    /// Whether only the clause of an enclosing query asks for it.
+    pub is_inherited: bool,
+}
+
+/// What held for each input row of a [`Lock`], and must be judged again once newer versions of the
+/// locked rows have been put in their places. PostgreSQL calls this EvalPlanQual.
+#[derive(Clone, Debug, Default)]
+pub struct Recheck {
+    /// Innermost first.
+    pub outer_joins: Vec<OuterJoin>,
+    /// WHERE and the conditions of inner joins.
+    pub conditions: Vec<Expr>,
+    /// The values from which lateral items were computed. Those items are not computed again.
+    pub lateral: Vec<Expr>,
+}
+
+/// Unless all the `conditions` hold, the `nullable` columns are null.
+#[derive(Clone, Debug)]
+pub struct OuterJoin {
+    pub conditions: Vec<Expr>,
+    pub nullable: Range<usize>,
 }
 
 #[derive(Clone, Debug)]

@@ -54,7 +54,11 @@ impl Relation {
                 .flat_map(WindowCall::exprs_mut)
                 .collect(),
             Self::Limit(limit) => limit.offset.iter_mut().chain(&mut limit.count).collect(),
-            Self::Lock(lock) => lock.recheck.iter_mut().collect(),
+            Self::Lock(lock) => (lock.recheck.outer_joins.iter_mut())
+                .flat_map(|join| &mut join.conditions)
+                .chain(&mut lock.recheck.conditions)
+                .chain(&mut lock.recheck.lateral)
+                .collect(),
         }
     }
 }

@@ -129,6 +129,6 @@ fn put_in_place(read: &mut Relation, tables: &[CommonTable]) {
     *read = copy;
 }
 
-fn size(expr: &Expr) -> usize {
+pub(super) fn size(expr: &Expr) -> usize {
     1 + expr.operands().iter().map(size).sum::<usize>()
 }

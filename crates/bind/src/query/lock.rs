@@ -1,19 +1,20 @@
 //! FOR UPDATE and its kin: which tables they lock, and where they make no sense.
 
-use syntax::ast::{Distinct, Locking};
+use syntax::ast::{self, Distinct, Locking};
 use value::{Expr, Operation, SqlError, SqlState};
 
-use super::rewrite::replace;
+use super::rewrite::shifted_right;
 use super::sets::holds_set;
 use super::{Deferred, Outputs};
 use crate::Bound;
-use crate::algebra::{JoinKind, Lock, LockTarget, Relation};
+use crate::algebra::{Join, JoinKind, Lock, LockTarget, OuterJoin, Recheck, Relation};
 use crate::scope::{PlacedTable, Scope};
 
 /// A [`Lock`] that has yet to be given its input.
 pub struct Locks {
     targets: Vec<LockTarget>,
-    recheck: Option<Expr>,
+    recheck: Recheck,
+    is_inherited: bool,
 }
 
 impl Locks {
@@ -23,6 +24,7 @@ impl Locks {
             input,
             targets: self.targets,
             recheck: self.recheck,
+            is_inherited: self.is_inherited,
         }))
     }
 }
@@ -59,13 +61,14 @@ impl Scope<'_> {
         }
     }
 
-    /// What to lock of `filtered`, which is FROM and WHERE.
+    /// What to lock of `filtered`, which is FROM and WHERE. The locks of its views and subqueries
+    /// are pulled up, which changes its row, and so the `outputs` that read that.
     pub(super) fn lock(
         &mut self,
-        filtered: &Relation,
+        filtered: &mut Relation,
         is_grouped: bool,
-        distinct: &Distinct,
-        outputs: &Outputs,
+        (select, query): (&ast::Select, &ast::Query),
+        outputs: &mut Outputs,
     ) -> Bound<Option<Locks>> {
         if self.level().locking.is_empty() {
             return Ok(None);
@@ -73,7 +76,7 @@ impl Scope<'_> {
         let has_windows =
             (self.level().deferred.iter()).any(|it| matches!(it, Deferred::Window(_)));
         let obstacles = [
-            (*distinct != Distinct::No, "DISTINCT"),
+            (select.distinct != Distinct::No, "DISTINCT"),
             (is_grouped, "GROUP BY, HAVING or aggregate functions"),
             (has_windows, "window functions"),
             (
@@ -85,13 +88,16 @@ impl Scope<'_> {
             self.forbid_locking(construct)?;
         }
         self.check_locked_names()?;
-        let mut conditions = Vec::new();
-        conditions_of(filtered, 0, &mut conditions);
+        let conditions = Recheck::of(filtered).conditions;
         let tables = self.level().tables.iter();
         let targets = tables.filter_map(|placed| self.target(placed, &conditions).transpose());
-        let targets = targets.collect::<Bound<Vec<_>>>()?;
-        let recheck = Expr::all(conditions);
-        Ok((!targets.is_empty()).then_some(Locks { targets, recheck }))
+        let mut targets = targets.collect::<Bound<Vec<_>>>()?;
+        self.pull_locks_up(filtered, &mut outputs.exprs, &mut targets)?;
+        Ok((!targets.is_empty()).then(|| Locks {
+            targets,
+            recheck: Recheck::of(filtered),
+            is_inherited: query.locking.is_empty(),
+        }))
     }
 
     fn check_locked_names(&self) -> Bound<()> {
@@ -130,31 +136,49 @@ impl Scope<'_> {
     }
 }
 
-/// Gathers what holds for every row of `relation`, whose columns begin at `first`.
-fn conditions_of(relation: &Relation, first: usize, found: &mut Vec<Expr>) {
-    let condition = match relation {
-        Relation::Filter { input, condition } => {
-            conditions_of(input, first, found);
-            Some(condition)
-        }
-        Relation::Join(join) => {
-            if matches!(join.kind, JoinKind::Inner | JoinKind::Left) {
-                conditions_of(&join.left, first, found);
+impl Recheck {
+    fn of(filtered: &Relation) -> Self {
+        let mut recheck = Self::default();
+        recheck.gather(filtered, 0);
+        recheck
+    }
+
+    /// Adds what holds for every row of `relation`, whose columns begin at `first`.
+    fn gather(&mut self, relation: &Relation, first: usize) {
+        match relation {
+            Relation::Filter { input, condition } => {
+                self.gather(input, first);
+                self.conditions.push(shifted_right(condition, first));
             }
-            // The right side of a lateral join reads slots that are filled only below it.
-            if matches!(join.kind, JoinKind::Inner | JoinKind::Right) && join.bindings.is_empty() {
-                conditions_of(&join.right, first + join.left.width(), found);
-            }
-            (join.condition.as_ref()).filter(|_| join.kind == JoinKind::Inner)
+            Relation::Join(join) if join.kind != JoinKind::Full => self.gather_join(join, first),
+            _ => {}
         }
-        _ => None,
-    };
-    if let Some(mut condition) = condition.cloned() {
-        replace(&mut condition, &mut |part| match part {
-            Expr::Column(position) => Some(Expr::Column(first + position)),
-            _ => None,
-        });
-        found.push(condition);
+    }
+
+    fn gather_join(&mut self, join: &Join, first: usize) {
+        let mut sides = [
+            (&join.left, first),
+            (&join.right, first + join.left.width()),
+        ];
+        if join.kind == JoinKind::Right {
+            sides.reverse();
+        }
+        let [(preserved, preserved_at), (other, other_at)] = sides;
+        self.gather(preserved, preserved_at);
+        let own = self.conditions.len();
+        // The right side of a lateral join reads slots that are filled only below it.
+        if join.bindings.is_empty() {
+            self.gather(other, other_at);
+        }
+        let shifted = |expr| shifted_right(expr, first);
+        (self.lateral).extend(join.bindings.iter().map(|(_, value)| shifted(value)));
+        self.conditions.extend(join.condition.iter().map(shifted));
+        if join.kind != JoinKind::Inner {
+            self.outer_joins.push(OuterJoin {
+                conditions: self.conditions.split_off(own),
+                nullable: other_at..other_at + other.width(),
+            });
+        }
     }
 }
 

@@ -18,6 +18,7 @@ mod join;
 mod lock;
 mod order;
 mod output;
+mod pull_up;
 mod recursion;
 mod rewrite;
 mod select;

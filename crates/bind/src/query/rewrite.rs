@@ -27,6 +27,16 @@ pub fn shift_left(expr: &mut Expr, count: usize) {
     });
 }
 
+/// A copy of `expr` that reads a row with `count` more columns in front.
+pub fn shifted_right(expr: &Expr, count: usize) -> Expr {
+    let mut copy = expr.clone();
+    replace(&mut copy, &mut |part| match part {
+        Expr::Column(position) => Some(Expr::Column(position + count)),
+        _ => None,
+    });
+    copy
+}
+
 /// Where `expr` is in `list`, at whose end it is put if need be.
 pub fn place(list: &mut Vec<Expr>, expr: Expr) -> usize {
     let known = list.iter().position(|known| identical(known, &expr));

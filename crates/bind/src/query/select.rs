@@ -30,7 +30,7 @@ impl Scope<'_> {
         let has_aggregates = calls.any(|call| !matches!(call, Deferred::Window(_)));
         let is_grouped = groups.is_some() || having.is_some() || has_aggregates;
         let mut relation = from.filter(filter);
-        finish.lock = self.lock(&relation, is_grouped, &select.distinct, &outputs)?;
+        finish.lock = self.lock(&mut relation, is_grouped, (select, query), &mut outputs)?;
         if is_grouped {
             let groups = groups.unwrap_or_else(Groups::whole);
             let readers = outputs.exprs.iter_mut().chain(&mut unused).collect();

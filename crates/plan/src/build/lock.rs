@@ -6,89 +6,139 @@ use value::{Expr, Output};
 
 use super::estimate::KEY_COST;
 use super::{Built, Demand};
-use crate::expr::{Id, Ids, all_of, columns_of, place, place_of};
+use crate::expr::{Id, Ids, all_of, columns_of, fixes_columns, place, place_of};
 use crate::tree;
-use crate::{Lock, LockTarget, Operator, Planner, Read};
+use crate::{IfMoved, Lock, LockTarget, Operator, OuterJoin, Planner, Read, RowLock};
+
+/// A table to lock, with the ids of its columns.
+type Target = (algebra::LockTarget, Vec<Id>);
 
 impl Planner {
-    pub(super) fn lock(&mut self, lock: &tree::Lock, demand: Demand) -> Built {
+    /// The conditions of a demand sink below the lock, so that no row is locked only to be dropped.
+    pub(super) fn lock(&mut self, lock: &tree::Lock, mut demand: Demand) -> Built {
         for (target, _) in &lock.targets {
             if self.annex.locked.iter().all(|it| it.id != target.table.id) {
                 self.annex.locked.push(target.table.clone());
             }
         }
-        let mut below = Demand::of_columns(demand.columns_read());
+        let conditions = std::mem::take(&mut demand.conditions);
+        let recheck = [&lock.recheck[..], &conditions].concat();
+        let mut below = Demand {
+            conditions,
+            ..Demand::of_columns(demand.columns_read())
+        };
         if demand.order.is_empty() {
             below.need = demand.need.loosened();
         }
-        let built = match self.lock_by_key(lock, below.clone()) {
+        let built = match self.lock_by_key(lock, &recheck, below.clone()) {
             Some(built) => built,
-            None => self.lock_found(lock, below),
+            None => self.lock_found(lock, &recheck, below),
         };
         self.meet(built, demand)
     }
 
     /// If the statement names the keys and asks nothing more of their rows, to lock is to read.
-    fn lock_by_key(&mut self, lock: &tree::Lock, below: Demand) -> Option<Built> {
-        let [(target, _)] = &lock.targets[..] else {
+    fn lock_by_key(&mut self, lock: &tree::Lock, recheck: &[Expr], below: Demand) -> Option<Built> {
+        let [target @ (locked, _)] = &lock.targets[..] else {
             return None;
         };
         let input = self.build(&lock.input, below);
         let Operator::Read(read) = &input.node.operator else {
             return None;
         };
-        let is_by_key = read.access.storage == target.table.id
+        let is_by_key = read.access.storage == locked.table.id
             && read.access.names_whole_keys()
             && read.selection.filter.is_none()
             && matches!(read.selection.output, Output::Rows { limit: None, .. })
-            && brings_row(target);
+            && brings_row(locked);
         let read = is_by_key.then(|| Read {
-            lock: Some(row_lock(target)),
+            lock: Some(row_lock(target, lock, recheck)),
             ..Read::clone(read)
         })?;
         Some(self.built(read, input.layout, input.estimate))
     }
 
-    fn lock_found(&mut self, lock: &tree::Lock, mut below: Demand) -> Built {
-        let key_of = |(target, columns): &(algebra::LockTarget, Vec<Id>)| {
-            Vec::from_iter(target.table.key.iter().map(|&position| columns[position]))
-        };
+    fn lock_found(&mut self, lock: &tree::Lock, recheck: &[Expr], mut below: Demand) -> Built {
         let keys: Ids = lock.targets.iter().flat_map(key_of).collect();
         let bringing = lock.targets.iter().filter(|(target, _)| brings_row(target));
         let brought: Ids = bringing.flat_map(|(_, columns)| columns.clone()).collect();
-        let may_change = &brought - &keys;
-        let is_at_risk = |it: &&Expr| !columns_of([*it]).is_disjoint(&may_change);
-        let recheck: Vec<_> = lock.recheck.iter().filter(is_at_risk).collect();
-        let wanted = &below.columns | &columns_of(recheck.iter().copied());
-        below.columns = &(&wanted - &may_change) | &keys;
+        let mut may_change = &locked_columns(lock) - &keys;
+        let lateral = &columns_of(&lock.lateral) & &may_change;
+        let mut outer_joins = Vec::new();
+        for (conditions, nullable) in &lock.outer_joins {
+            if let Some(condition) = at_risk(conditions, &may_change) {
+                outer_joins.push((condition, nullable));
+                may_change.extend(nullable);
+            }
+        }
+        let rechecked = at_risk(recheck, &may_change);
+        let judged = columns_of(outer_joins.iter().map(|(it, _)| it).chain(&rechecked));
+        let wanted = &below.columns | &judged;
+        below.columns = &(&wanted - &brought) | &(&keys | &lateral);
         let input = self.build(&lock.input, below);
         let mut layout = input.layout.clone();
         layout.extend(wanted.iter().filter(|id| !input.layout.contains(id)));
-        let placed = |entry @ (target, columns): &(algebra::LockTarget, Vec<Id>)| LockTarget {
-            table: target.table.clone(),
-            lock: row_lock(target),
-            key: (key_of(entry).iter().map(|&id| place_of(id, &layout))).collect(),
+        let place_in_row = |id: &Id| layout.iter().position(|it| it == id);
+        let placed = |target @ (locked, columns): &Target| LockTarget {
+            table: locked.table.clone(),
+            lock: row_lock(target, lock, recheck),
+            key: (key_of(target).iter().map(|&id| place_of(id, &layout))).collect(),
             fills: (layout.iter().enumerate())
                 .filter_map(|(place, id)| Some((place, columns.iter().position(|it| it == id)?)))
                 .collect(),
+            lateral: lateral.iter().filter_map(place_in_row).collect(),
+        };
+        let outer_join = |(condition, nullable): &(Expr, &Vec<Id>)| OuterJoin {
+            condition: place(condition, &layout),
+            nullable: nullable.iter().filter_map(place_in_row).collect(),
         };
         let operator = Lock {
             input: input.node,
             targets: lock.targets.iter().map(placed).collect(),
             width: layout.len(),
-            recheck: all_of(recheck.iter().map(|it| place(it, &layout)).collect()),
+            outer_joins: outer_joins.iter().map(outer_join).collect(),
+            recheck: rechecked.map(|it| place(&it, &layout)),
             is_ordered: lock.is_ordered,
         };
         self.built(operator, layout, input.estimate.costing(KEY_COST))
     }
 }
 
-/// The weakest lock lets its row go on changing, and so has no one version to bring.
+fn key_of((target, columns): &Target) -> Vec<Id> {
+    Vec::from_iter(target.table.key.iter().map(|&position| columns[position]))
+}
+
+fn locked_columns(lock: &tree::Lock) -> Ids {
+    let targets = lock.targets.iter();
+    targets.flat_map(|(_, columns)| columns.clone()).collect()
+}
+
+/// Those of `conditions` that read a column which may change, as one.
+fn at_risk(conditions: &[Expr], may_change: &Ids) -> Option<Expr> {
+    let is_at_risk = |it: &&Expr| !columns_of([*it]).is_disjoint(may_change);
+    all_of(conditions.iter().filter(is_at_risk).cloned().collect())
+}
+
+/// The weakest lock lets its row go on changing, and so brings only a version that is newer than
+/// the one that was read.
 fn brings_row(target: &algebra::LockTarget) -> bool {
     target.strength != LockStrength::KeyShare
 }
 
-fn row_lock(target: &algebra::LockTarget) -> txn::Lock {
+fn row_lock(target: &Target, lock: &tree::Lock, recheck: &[Expr]) -> RowLock {
+    // A row that has just moved was locked a moment ago, so SKIP LOCKED may skip it.
+    let is_unwanted = target.0.wait == LockWait::SkipLocked
+        || fixes_columns(recheck, &key_of(target), &locked_columns(lock));
+    RowLock {
+        request: request(&target.0),
+        if_moved: match is_unwanted {
+            true => IfMoved::PassOver,
+            false => IfMoved::Fail,
+        },
+    }
+}
+
+fn request(target: &algebra::LockTarget) -> txn::Lock {
     txn::Lock {
         mode: match target.strength {
             LockStrength::KeyShare => Mode::KeyShare,

@@ -1,7 +1,7 @@
 //! Chooses how a write is carried out.
 
 use base::codec;
-use bind::algebra::{Lock, LockStrength, LockTarget, LockWait, Relation};
+use bind::algebra::{Lock, LockStrength, LockTarget, LockWait, Recheck, Relation};
 use bind::{Choice, Insertion, WriteKind};
 use schema::Table;
 use value::{
@@ -10,7 +10,8 @@ use value::{
 
 use super::target::reads;
 use super::{Given, Insert, Keys, Method, Mutate, Overlap, Rewrite, Target, Upsert, Write};
-use crate::{Access, CommandTag, Planned, Planner};
+use crate::expr::fixes_columns;
+use crate::{Access, CommandTag, IfMoved, Planned, Planner};
 
 impl Planner {
     pub(crate) fn write(&mut self, write: bind::Write) -> Planned<Write> {
@@ -34,10 +35,11 @@ impl Planner {
                 self.change(changing(choice, Some(assignments)), overlap)?,
                 CommandTag::Update,
             ),
-            WriteKind::Merge(rows, merging) => (
-                Method::Merge(self.query(&rows)?, merging),
-                CommandTag::Merge,
-            ),
+            WriteKind::Merge(rows, merging) => {
+                let if_moved = if_moved(&table, std::slice::from_ref(&merging.condition));
+                let rows = self.query(&rows)?;
+                (Method::Merge(rows, merging, if_moved), CommandTag::Merge)
+            }
             WriteKind::Delete(choice) => (
                 self.change(changing(choice, None), overlap)?,
                 CommandTag::Delete,
@@ -108,6 +110,7 @@ impl Planner {
         };
         Ok(Some(Mutate {
             keys,
+            if_moved: if_moved(table, changing.choice.filter.as_slice()),
             hoisted,
             mutation_bytes: codec::encode(&mutation).len(),
             mutation: mutation.into(),
@@ -139,8 +142,12 @@ impl Planner {
                 },
                 wait: LockWait::Wait,
             }],
-            recheck: changing.choice.filter,
+            recheck: Recheck {
+                conditions: Vec::from_iter(changing.choice.filter),
+                ..Recheck::default()
+            },
             is_ordered: false,
+            is_inherited: false,
         };
         let columns = |all: &Vec<Assignment>| all.iter().map(|it| it.column).collect();
         Ok(Rewrite {
@@ -148,6 +155,14 @@ impl Planner {
             assigned: changing.assignments.as_ref().map(columns),
             may_repeat,
         })
+    }
+}
+
+/// `conditions` read a row that begins with the table's columns.
+fn if_moved(table: &Table, conditions: &[Expr]) -> IfMoved {
+    match fixes_columns(conditions, &table.key, &(0..table.columns.len()).collect()) {
+        true => IfMoved::PassOver,
+        false => IfMoved::Fail,
     }
 }
 

@@ -28,7 +28,7 @@ pub use reference::{Departure, End, Link, Reference};
 pub use target::{Effects, NewRow, Target};
 pub use upsert::{Claim, Upsert};
 
-use crate::{Access, Binding, CommandTag, Node};
+use crate::{Access, Binding, CommandTag, IfMoved, Node};
 
 pub struct Write {
     pub target: Target,
@@ -44,7 +44,7 @@ pub enum Method {
     Insert(Insert),
     Mutate(Mutate),
     Rewrite(Rewrite),
-    Merge(Node, Merging),
+    Merge(Node, Merging, IfMoved),
 }
 
 pub struct Insert {
@@ -62,6 +62,7 @@ pub enum Given {
 /// Has the shards change each row, on its newest version if need be.
 pub struct Mutate {
     pub keys: Keys,
+    pub if_moved: IfMoved,
     /// What the shards cannot work out, and so are told.
     pub hoisted: Vec<Binding>,
     pub mutation: Arc<Mutation>,

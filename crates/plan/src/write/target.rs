@@ -167,7 +167,9 @@ impl Target {
         if old_key == new.key {
             (effects.batch).add(0, new.key, Change::Put(Some(new.encoded)));
         } else {
+            let marker = txn::move_marker(&old_key);
             effects.batch.add(0, old_key, Change::Put(None));
+            effects.batch.add(0, marker, Change::Put(None));
             (effects.arrivals).add(0, new.key, Change::Insert(new.encoded));
         }
         self.follow_update(old, &new.values, effects)?;

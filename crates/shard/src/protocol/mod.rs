@@ -17,7 +17,7 @@ use value::{Increment, Selected, Selection, SqlError, SqlState, Value};
 pub use self::sequence::{Advance, Motion};
 pub use self::write::{
     Aim, Attest, Change, Footing, IfHeld, Lock, Mode, OnConflict, Rewind, Savepoint, Savepoints,
-    Write, Written,
+    Write, Written, move_marker,
 };
 
 /// How often a coordinator says which of its transactions are still running.

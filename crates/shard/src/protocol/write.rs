@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use base::{Key, TxnId};
+use base::{Key, TableId, TxnId};
 use bytes::Bytes;
 use rpc::Method;
 use serde::{Deserialize, Serialize};
@@ -155,6 +155,19 @@ pub enum Written {
     Deleted(Bytes),
     /// With the row, unless there is none, or the mode is [`Mode::KeyShare`] and so lets it change.
     Locked(Option<Bytes>),
+    /// A lock on [`Footing::Newest`] has met this row, which committed after the snapshot.
+    LockedNewer(Bytes),
+    /// On [`Footing::Newest`], the key is vacant because an update has moved its row to another key
+    /// since the snapshot. Nothing was changed or locked.
+    Moved,
+}
+
+/// The key at which an update leaves a tombstone when it moves the row at `key` to another key.
+///
+/// The tombstone lets a writer at READ COMMITTED tell a moved row from a deleted one. It is at the
+/// row's own shard, commits with the move, and is collected at the horizon like any other.
+pub fn move_marker(key: &Key) -> Key {
+    Key::new(TableId::MOVE_MARKERS, key.as_bytes(), key.slot())
 }
 
 impl Verb for Write {
@@ -227,14 +240,24 @@ impl Written {
         )
     }
 
+    /// Whether the transaction may now hold a lock that guards no change.
+    pub fn has_pinned_row(&self) -> bool {
+        matches!(
+            self,
+            Self::Locked(_) | Self::LockedNewer(_) | Self::Existing(_)
+        )
+    }
+
     /// The row that it carries back.
     pub fn row(&self) -> Option<&Bytes> {
         match self {
-            Self::Existing(row) | Self::Updated(row) | Self::Replaced(row) | Self::Deleted(row) => {
-                Some(row)
-            }
+            Self::Existing(row)
+            | Self::Updated(row)
+            | Self::Replaced(row)
+            | Self::Deleted(row)
+            | Self::LockedNewer(row) => Some(row),
             Self::Locked(row) => row.as_ref(),
-            Self::Unmatched | Self::Skipped | Self::Inserted | Self::Mutated => None,
+            Self::Unmatched | Self::Skipped | Self::Moved | Self::Inserted | Self::Mutated => None,
         }
     }
 }

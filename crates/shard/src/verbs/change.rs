@@ -9,7 +9,9 @@ use super::write::Writer;
 use crate::footprint::row_cost;
 use crate::journal::Note;
 use crate::locks::{Held, Want};
-use crate::protocol::{Aim, Caller, Change, Footing, Found, Lock, Mode, Refusal, Written};
+use crate::protocol::{
+    Aim, Caller, Change, Footing, Found, Lock, Mode, Refusal, Written, move_marker,
+};
 use crate::versions::{RowWrite, Version};
 
 /// A row as a change finds it.
@@ -19,6 +21,8 @@ struct Target<'a> {
     row: Option<&'a Bytes>,
     /// The newest version, if it is another's and the snapshot does not show it.
     unseen: Option<&'a Version>,
+    /// Whether the change works on a version that committed after its statement's snapshot.
+    is_newer: bool,
 }
 
 /// What a change leaves behind.
@@ -105,6 +109,9 @@ impl Writer<'_> {
             key,
             row: row.as_ref(),
             unseen: replaces.as_ref().filter(is_unseen),
+            is_newer: held_bytes.is_none()
+                && self.starts_from_newest(&change)
+                && (replaces.as_ref()).is_some_and(|it| self.is_after_snapshot(it)),
         };
         let (mark, written) = self.judge(&target, change)?;
         let mut locks = leader.locks.borrow_mut();
@@ -126,7 +133,18 @@ impl Writer<'_> {
     }
 
     fn judge(&self, target: &Target, change: Change) -> Result<(Mark, Written), Refusal> {
+        if target.is_newer && self.has_moved(target.key) {
+            base::rare!("shard: a writer finds that its row has moved to another key");
+            return match target.row {
+                None => Ok((Mark::Nothing, Written::Moved)),
+                // Nothing says whether this is the same row come back, or another in its place.
+                Some(_) => Err(Refusal::Conflict(target.key.clone())),
+            };
+        }
         Ok(match (change, target.row) {
+            (Change::Lock(lock), Some(row)) if target.is_newer => {
+                (Mark::Pin(lock.mode), Written::LockedNewer(row.clone()))
+            }
             (Change::Insert(_), Some(_)) => return Err(Refusal::Duplicate(target.key.clone())),
             (Change::Insert(_) | Change::InsertOrFind(..), _) if target.unseen.is_some() => {
                 return Err(Refusal::Conflict(target.key.clone()));
@@ -207,9 +225,11 @@ impl Writer<'_> {
                     key,
                     row: latest.row.as_ref(),
                     unseen: Some(&latest).filter(|latest| self.is_unseen(latest)),
+                    is_newer: false,
                 };
                 Ok(Some(self.judge(&target, change.clone())?.1))
             }
+            _ if self.starts_from_newest(change) && self.has_moved(key) => Ok(None),
             Change::Mutate(..) | Change::Lock(_) => {
                 let mut caller = self.caller;
                 leader.check_horizon(caller.snapshot)?;
@@ -248,11 +268,24 @@ impl Writer<'_> {
     }
 
     fn starts_from_snapshot(&self, change: &Change) -> bool {
-        let names_a_row = matches!(
-            change,
-            Change::Mutate(..) | Change::Lock(Lock { aim: Aim::Row, .. })
-        );
-        names_a_row && self.footing == Footing::Snapshot
+        self.footing == Footing::Snapshot && names_a_row(change)
+    }
+
+    fn starts_from_newest(&self, change: &Change) -> bool {
+        self.footing == Footing::Newest && names_a_row(change)
+    }
+
+    /// Whether another transaction committed `version` after the snapshot.
+    fn is_after_snapshot(&self, version: &Version) -> bool {
+        let spills = self.leader.spills.borrow();
+        !spills.is_open(TxnId(version.committed))
+            && spills.commit_of(version.committed) > self.caller.snapshot
+    }
+
+    /// Whether an update has moved a row away from `key` since the snapshot.
+    fn has_moved(&self, key: &Key) -> bool {
+        let marker = self.leader.latest(&move_marker(key));
+        marker.is_some_and(|it| self.is_after_snapshot(&it))
     }
 
     fn is_unseen(&self, version: &Version) -> bool {
@@ -271,6 +304,14 @@ impl Writer<'_> {
         let row = versions.row_in_sight(key, Some(latest.clone()), &sight);
         self.leader.node.host.or_halt(row).map(|(_, row)| row)
     }
+}
+
+/// Whether `change` is meant for a row that its statement found, and not for whatever is at the key.
+fn names_a_row(change: &Change) -> bool {
+    matches!(
+        change,
+        Change::Mutate(..) | Change::Lock(Lock { aim: Aim::Row, .. })
+    )
 }
 
 fn matches(change: &Change, row: &[u8]) -> Result<bool, Refusal> {

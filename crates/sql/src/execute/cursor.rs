@@ -2,7 +2,8 @@
 //!
 //! It must not see what its transaction writes meanwhile. If a table had not been written when it
 //! was opened, it simply asks the shards for none of the transaction's writes. Otherwise the rest of
-//! its rows are read into memory before that table is written again.
+//! its rows are read into memory before that table is written again. Even so they are locked only as
+//! they are fetched, unless something above the lock reads tables too.
 
 use std::cell::Cell;
 use std::collections::VecDeque;
@@ -67,6 +68,10 @@ impl Executor {
         txn: &mut Transaction,
     ) -> Result<Reading, Failure> {
         let mut run = Run::new(&plan.annex, parameters, txn);
+        if !plan.annex.locked.is_empty() {
+            let tables = plan.annex.locked.iter().map(|it| it.id).collect();
+            run.kept.watch = Some(caller.watches.borrow_mut().start(tables));
+        }
         let rows = Rows {
             stream: Stream::open(query, parameters),
             ahead: VecDeque::new(),
@@ -116,7 +121,22 @@ impl Executor {
         })
     }
 
-    pub async fn read_to_end(
+    /// Does all of a cursor's reading now, so that it will not see later writes.
+    pub async fn read_ahead(
+        &self,
+        reading: &mut Reading,
+        caller: &Caller,
+        txn: &mut Transaction,
+    ) -> Result<(), Failure> {
+        let Reading { run, rows } = reading;
+        let cx = Context::new(self, caller, run, txn);
+        match rows.stream.read_up_to_lock(&cx).await? {
+            true => Ok(()),
+            false => self.read_to_end(reading, caller, txn).await,
+        }
+    }
+
+    async fn read_to_end(
         &self,
         Reading { run, rows }: &mut Reading,
         caller: &Caller,

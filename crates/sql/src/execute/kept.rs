@@ -12,6 +12,7 @@ use super::Row;
 use super::explain::Activities;
 use super::stream::{Probed, Spool};
 use super::subquery::Answer;
+use super::watch::Watch;
 
 type Shared<K, V> = RefCell<HashMap<K, Rc<V>>>;
 
@@ -30,6 +31,8 @@ pub struct Kept {
     rounds: RefCell<Vec<Weak<Vec<Row>>>>,
     /// What all of a cursor's streams have read ahead, which stays in memory between fetches.
     pub ahead_bytes: Option<Rc<Cell<usize>>>,
+    /// Present for a cursor that locks rows.
+    pub watch: Option<Rc<Watch>>,
     /// What all of its operators hold, once any holds enough to count.
     pub held_bytes: std::cell::OnceCell<Rc<Cell<usize>>>,
     /// Present for EXPLAIN ANALYZE.

@@ -12,6 +12,7 @@ mod services;
 mod stream;
 mod subquery;
 mod utility;
+mod watch;
 mod write;
 
 use std::cell::Cell;
@@ -25,6 +26,7 @@ pub use cursor::{Held, Reading};
 pub use memory::HeldRows;
 pub use services::{Sequences, Services};
 pub use stream::Stream;
+pub use watch::{SavepointNumber, Watches};
 pub use write::{Deferred, Loader};
 
 use crate::catalog::{Admission, Catalogs};

@@ -225,7 +225,7 @@ impl Session {
                 && !base::planted!("show-a-cursor-later-writes")
             {
                 base::rare!("sql: a cursor is read to its end before its table is written");
-                (executor.read_to_end(reading, &self.caller, txn)).await?;
+                (executor.read_ahead(reading, &self.caller, txn)).await?;
             }
             cursor.rows.set(Some(rows));
         }

@@ -21,10 +21,10 @@ use txn::Transaction;
 use value::time::Style;
 use value::{SqlError, SqlState, Value};
 
+pub use crate::execute::SavepointNumber;
 pub use control::Completion;
 pub(crate) use course::Step;
 pub use cursors::Cursor;
-pub use savepoints::SavepointNumber;
 pub use statements::Described;
 
 use crate::execute::Sequences;
@@ -102,6 +102,7 @@ impl Session {
             has_lasting_effect: Default::default(),
             sequences: Default::default(),
             deferred: Default::default(),
+            watches: Default::default(),
             declared: Vec::new(),
             draft: Default::default(),
             block_time: engine.wall_time(),
@@ -233,6 +234,7 @@ impl Session {
         }
         self.course.rewind();
         self.state = state;
+        self.caller.watches.take();
         self.caller.variables = variables;
         self.caller.sequences.replace(sequences);
         self.caller.draft.take();

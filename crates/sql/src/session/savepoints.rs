@@ -14,15 +14,11 @@ use value::{SqlError, SqlState};
 use super::{Block, Session};
 use crate::Failure;
 use crate::catalog::Draft;
-use crate::execute::Deferred;
+use crate::execute::{Deferred, SavepointNumber};
 use crate::variables::Variables;
 
 /// The most that are in force at once. Some drivers never release theirs.
 const MAX_SAVEPOINTS: usize = 250_000;
-
-/// Orders a session's savepoints, and the portals that it opens among them.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct SavepointNumber(u64);
 
 /// Those in force, outermost first. Copied on write.
 #[derive(Clone, Default)]
@@ -85,6 +81,7 @@ impl Session {
             return Err(error.with_hint("Release those that are done with.").into());
         }
         savepoints.last_set.0 += 1;
+        self.caller.watches.get_mut().last_savepoint = savepoints.last_set;
         Rc::make_mut(&mut savepoints.stack).push(Savepoint {
             name: name.into(),
             number: savepoints.last_set,
@@ -166,6 +163,7 @@ impl Session {
         stack.truncate(depth + 1);
         self.caller.variables = stack[depth].variables.clone();
         self.caller.deferred = stack[depth].deferred.clone().into();
+        (self.caller.watches.get_mut()).go_back_to(stack[depth].number);
         self.caller.draft.get_mut().go_back_to(&stack[depth].draft);
         self.is_snapshot_unused = false;
     }

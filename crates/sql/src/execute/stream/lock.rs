@@ -3,14 +3,15 @@
 //! Rows are locked as they are pulled. Applications avoid deadlocks by locking in a fixed order, so
 //! locks that may be waited for are taken in the order of the rows, and not at all shards at once.
 
+use std::mem;
 use std::rc::Rc;
 
 use async_trait::async_trait;
 use base::Key;
 use bytes::Bytes;
-use plan::{Lock, LockTarget};
+use plan::{Lock, LockTarget, RowLock};
 use schema::Table;
-use txn::{Change, IfHeld, Isolation, Written};
+use txn::{Change, IfHeld, TxnError, Written};
 use value::{SqlError, Value, key};
 
 use super::{Pulled, Source, Stream};
@@ -20,6 +21,13 @@ use crate::execute::{Context, Parameters, Row};
 /// More rows than this, in no stated order, are locked shard by shard: a round trip for each shard,
 /// where keeping their order could take one for each row.
 const MAX_ROWS_IN_TURN: usize = 32;
+
+/// A row on its way through its locks.
+struct Candidate {
+    row: Row,
+    /// Whether any part of it is from a version that is newer than the statement's snapshot.
+    is_newer: bool,
+}
 
 pub struct Locking {
     lock: Rc<Lock>,
@@ -41,9 +49,11 @@ impl Locking {
         &self,
         cx: &Context<'_>,
         target: &LockTarget,
-        rows: Vec<Row>,
-    ) -> Result<Vec<Row>, Failure> {
-        let key = |row: &Row| key::encode(target.table.id, target.key.iter().map(|&it| &row[it]));
+        rows: Vec<Candidate>,
+    ) -> Result<Vec<Candidate>, Failure> {
+        let key = |Candidate { row, .. }: &Candidate| {
+            key::encode(target.table.id, target.key.iter().map(|&it| &row[it]))
+        };
         let keys: Vec<_> = rows.iter().map(key).collect();
         let mut turns: Vec<usize> = (0..keys.len()).collect();
         if !self.lock.is_ordered && keys.len() > MAX_ROWS_IN_TURN {
@@ -54,19 +64,56 @@ impl Locking {
         let mut written: Vec<_> = turns.into_iter().zip(written).collect();
         written.sort_by_key(|(place, _)| *place);
         let mut locked = Vec::with_capacity(rows.len());
-        for (mut row, (_, written)) in rows.into_iter().zip(written) {
-            let Written::Locked(newest) = written else {
-                continue;
+        for (mut candidate, (place, written)) in rows.into_iter().zip(written) {
+            let is_newer = match written {
+                Written::Locked(_) => false,
+                Written::LockedNewer(_) => true,
+                _ => continue,
             };
-            if let Some(newest) = newest {
-                let values = target.table.decode(&newest)?;
-                for &(place, column) in &target.fills {
-                    row[place] = values[column].clone();
+            if let Some(newest) = written.row() {
+                let values = target.table.decode(newest)?;
+                for &(at, column) in &target.fills {
+                    let read = mem::replace(&mut candidate.row[at], values[column].clone());
+                    if is_newer && target.lateral.contains(&at) && read != values[column] {
+                        let conflict = TxnError::Conflict(keys[place].clone());
+                        return Err(cx.failure_in(&target.table, conflict));
+                    }
                 }
             }
-            locked.push(row);
+            candidate.is_newer |= is_newer;
+            locked.push(candidate);
         }
         Ok(locked)
+    }
+
+    /// Judges again the rows that have changed, and only those, since a condition may be volatile.
+    async fn recheck(
+        &self,
+        cx: &Context<'_>,
+        mut rows: Vec<Candidate>,
+    ) -> Result<Vec<Row>, Failure> {
+        let changed = rows.iter_mut().filter(|it| it.is_newer);
+        let mut newer = Vec::from_iter(changed.map(|it| mem::take(&mut it.row)));
+        for join in &self.lock.outer_joins {
+            let matches = cx.test(&join.condition, &newer, &self.parameters).await?;
+            for (row, _) in newer.iter_mut().zip(matches).filter(|(_, it)| !it) {
+                (join.nullable.iter()).for_each(|&place| row[place] = Value::Null);
+            }
+        }
+        let passes = match &self.lock.recheck {
+            Some(recheck) if !newer.is_empty() => {
+                cx.test(recheck, &newer, &self.parameters).await?
+            }
+            _ => vec![true; newer.len()],
+        };
+        let mut judged = newer.into_iter().zip(passes);
+        let kept = |it: Candidate| match it.is_newer {
+            true => judged
+                .next()
+                .and_then(|(row, passes)| passes.then_some(row)),
+            false => Some(it.row),
+        };
+        Ok(rows.into_iter().filter_map(kept).collect())
     }
 }
 
@@ -74,18 +121,23 @@ impl Locking {
 impl Source for Locking {
     async fn pull(&mut self, cx: &Context<'_>, wanted: usize) -> Pulled {
         refuse_if_read_only(cx)?;
-        let Some(mut rows) = self.input.take(cx, wanted).await? else {
+        let Some(rows) = self.input.take(cx, wanted).await? else {
             return Ok(None);
         };
-        (rows.iter_mut()).for_each(|row| row.resize(self.lock.width, Value::Null));
+        let candidate = |mut row: Row| {
+            row.resize(self.lock.width, Value::Null);
+            let is_newer = false;
+            Candidate { row, is_newer }
+        };
+        let mut rows = Vec::from_iter(rows.into_iter().map(candidate));
         for target in &self.lock.targets {
             rows = self.lock(cx, target, rows).await?;
         }
-        let may_be_newer = cx.txn().await.isolation() == Isolation::ReadCommitted;
-        if let Some(recheck) = self.lock.recheck.as_ref().filter(|_| may_be_newer) {
-            rows = cx.filter(recheck, rows, &self.parameters).await?;
-        }
-        Ok(Some(rows))
+        self.recheck(cx, rows).await.map(Some)
+    }
+
+    fn input(&mut self) -> Option<&mut Stream> {
+        Some(&mut self.input)
     }
 }
 
@@ -94,7 +146,7 @@ pub async fn lock_rows(
     cx: &Context<'_>,
     table: &Rc<Table>,
     keys: &[Key],
-    lock: txn::Lock,
+    lock: RowLock,
 ) -> Result<Vec<Option<Bytes>>, Failure> {
     refuse_if_read_only(cx)?;
     let written = lock_keys(cx, table, keys, lock).await?;
@@ -105,17 +157,25 @@ fn refuse_if_read_only(cx: &Context<'_>) -> Result<(), SqlError> {
     (cx.caller).refuse_if_read_only("SELECT FOR UPDATE or FOR SHARE")
 }
 
+/// As in PostgreSQL, a cursor passes over the rows that its own transaction has changed since it
+/// was opened.
 async fn lock_keys(
     cx: &Context<'_>,
     table: &Rc<Table>,
     keys: &[Key],
-    lock: txn::Lock,
+    RowLock { request, if_moved }: RowLock,
 ) -> Result<Vec<Written>, Failure> {
-    let changes = keys.iter().map(|key| (key.clone(), Change::Lock(lock)));
-    let mut txn = cx.txn().await;
-    let written = match lock.if_held {
-        IfHeld::Wait => txn.write_in_order(changes.collect()).await,
-        IfHeld::Fail | IfHeld::Skip => txn.write(changes.collect()).await,
+    let changes = Vec::from_iter(keys.iter().map(|key| (key.clone(), Change::Lock(request))));
+    let (mut txn, snapshot) = (cx.txn().await, cx.run.reader.snapshot());
+    let written = match request.if_held {
+        IfHeld::Wait => txn.write_in_order(snapshot, changes).await,
+        IfHeld::Fail | IfHeld::Skip => txn.write_as_of(snapshot, changes).await,
     };
-    written.map_err(|error| cx.failure_in(table, error))
+    let mut written = written.map_err(|error| cx.failure_in(table, error))?;
+    if let Some(watch) = &cx.run.kept.watch {
+        let changed = (keys.iter().zip(&mut written)).filter(|(key, _)| watch.has_seen(key));
+        changed.for_each(|(_, it)| *it = Written::Unmatched);
+    }
+    cx.refuse_moved(table, if_moved, &written)?;
+    Ok(written)
 }

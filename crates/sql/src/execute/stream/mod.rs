@@ -21,6 +21,7 @@ use std::collections::VecDeque;
 
 use async_trait::async_trait;
 use plan::{Node, Operator};
+use value::Operation;
 
 pub use common::Spool;
 pub use join::Pair;
@@ -51,6 +52,11 @@ trait Source {
     fn ahead_bytes(&self) -> usize {
         0
     }
+
+    /// Its one input, if it passes rows on as they come.
+    fn input(&mut self) -> Option<&mut Stream> {
+        None
+    }
 }
 
 /// The rows of one node. Dropping it stops the reading.
@@ -61,6 +67,8 @@ pub struct Stream {
     surplus: VecDeque<Row>,
     last_asked: usize,
     gauge: Gauge,
+    /// The surplus's claim on memory, if that is all the rest of the rows.
+    hoard: Option<Box<Hoard>>,
 }
 
 enum State {
@@ -77,6 +85,7 @@ impl Stream {
             surplus: VecDeque::new(),
             last_asked: 0,
             gauge: Gauge::default(),
+            hoard: None,
         }
     }
 
@@ -122,21 +131,58 @@ impl Stream {
         Ok((all, hoard))
     }
 
+    /// Reads into memory all the rows that a lock is yet to be given, and locks none. Returns false,
+    /// having read nothing, unless that leaves nothing else to be read from the tables.
+    pub async fn read_up_to_lock(&mut self, cx: &Context<'_>) -> Result<bool, Failure> {
+        let is_subquery = |it| matches!(it, Operation::Subquery(_));
+        let operator = &self.node.operator;
+        let has_subquery = operator.exprs().iter().any(|it| it.contains(&is_subquery));
+        let is_lock = match operator {
+            Operator::Read(read) => return Ok(read.lock.is_some() && !has_subquery),
+            Operator::Lock(_) => true,
+            _ if has_subquery => return Ok(false),
+            _ => false,
+        };
+        match self.running(cx).and_then(|source| source.input()) {
+            Some(input) if is_lock => input.read_rest(cx).await.map(|()| true),
+            Some(input) => Box::pin(input.read_up_to_lock(cx)).await,
+            None => Ok(false),
+        }
+    }
+
+    async fn read_rest(&mut self, cx: &Context<'_>) -> Result<(), Failure> {
+        while let Some(rows) = self.pull(cx, cx.batch_rows()).await? {
+            self.hoard.get_or_insert_default().keep(cx, &rows)?;
+            cx.breathe(rows.len().max(1)).await;
+            self.surplus.extend(rows);
+        }
+        self.state = State::Ended;
+        Ok(())
+    }
+
     async fn pull(&mut self, cx: &Context<'_>, wanted: usize) -> Pulled {
         cx.pause().await;
+        let asked = match self.node.has_effects {
+            true => wanted,
+            false => wanted.max(GROWTH * self.last_asked).min(cx.batch_rows()),
+        };
+        self.last_asked = asked;
+        match self.running(cx) {
+            Some(source) => source.pull(cx, asked).await,
+            None => Ok(None),
+        }
+    }
+
+    /// Its source, which is opened if need be, unless that has ended.
+    fn running(&mut self, cx: &Context<'_>) -> Option<&mut dyn Source> {
         if let State::Unopened(parameters) = &self.state {
             cx.note_activity(self.node.identity(), |activity| activity.loops += 1);
             self.state = State::Running(source(&self.node, parameters));
         }
-        let source = match &mut self.state {
-            State::Running(source) if !source.has_ended() => source,
-            _ => return Ok(None),
-        };
-        self.last_asked = match self.node.has_effects {
-            true => wanted,
-            false => wanted.max(GROWTH * self.last_asked).min(cx.batch_rows()),
-        };
-        source.pull(cx, self.last_asked).await
+        match &mut self.state {
+            State::Running(source) if !source.has_ended() => Some(&mut **source),
+            _ => None,
+        }
     }
 }
 

@@ -66,6 +66,10 @@ impl Source for Filtering {
         let passed = cx.filter(&self.filter.condition, rows, &self.parameters);
         passed.await.map(Some)
     }
+
+    fn input(&mut self) -> Option<&mut Stream> {
+        Some(&mut self.input)
+    }
 }
 
 pub struct Projecting {
@@ -95,6 +99,10 @@ impl Source for Projecting {
         let rows = (cx.evaluate(&self.project.outputs, &rows, &self.parameters)).await?;
         (self.pace).note(rows.len(), rows.iter().map(|it| row::held_bytes(it)).sum());
         Ok(Some(rows))
+    }
+
+    fn input(&mut self) -> Option<&mut Stream> {
+        Some(&mut self.input)
     }
 }
 
@@ -166,6 +174,10 @@ impl Source for Limiting {
             _ => {}
         }
         Ok(Some(rows))
+    }
+
+    fn input(&mut self) -> Option<&mut Stream> {
+        self.input.as_mut()
     }
 }
 

@@ -71,6 +71,7 @@ impl<S: RowSink> Writer<'_, '_, S> {
         batch: Batch,
     ) -> Result<(), Failure> {
         let answers = self.cx.send(self.table(), batch).await?;
+        (self.cx).refuse_moved(self.table(), mutate.if_moved, &answers)?;
         (self.pace).observe(answers.iter().filter_map(Written::row).map(Bytes::len));
         for written in answers {
             self.follow(mutate, parameters, written)?;

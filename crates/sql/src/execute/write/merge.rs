@@ -5,7 +5,7 @@
 //! row is taken to have matched nothing.
 
 use bind::{Deed, Merging};
-use plan::{Batch, Node};
+use plan::{Batch, IfMoved, Node};
 use txn::{Aim, Change, Mode};
 use value::{SqlError, SqlState, Value};
 
@@ -17,11 +17,16 @@ use crate::{Failure, RowSink};
 type Chosen = Vec<(usize, Row)>;
 
 impl<S: RowSink> Writer<'_, '_, S> {
-    pub(super) async fn merge(&mut self, rows: &Node, merging: &Merging) -> Result<(), Failure> {
+    pub(super) async fn merge(
+        &mut self,
+        rows: &Node,
+        merging: &Merging,
+        if_moved: IfMoved,
+    ) -> Result<(), Failure> {
         let mut found = Stream::open(rows, self.parameters);
         while let Some(rows) = self.next_to_lock(&mut found).await? {
             let chosen = self.choose(merging, rows).await?;
-            let (mut chosen, changed) = self.lock_matched(merging, chosen).await?;
+            let (mut chosen, changed) = self.lock_matched(merging, if_moved, chosen).await?;
             chosen.extend(self.choose_again(merging, changed).await?);
             self.carry_out(merging, chosen).await?;
         }
@@ -39,6 +44,7 @@ impl<S: RowSink> Writer<'_, '_, S> {
     async fn lock_matched(
         &self,
         merging: &Merging,
+        if_moved: IfMoved,
         chosen: Chosen,
     ) -> Result<(Chosen, Vec<Row>), Failure> {
         let (table, mut batch) = (self.table(), Batch::default());
@@ -51,7 +57,9 @@ impl<S: RowSink> Writer<'_, '_, S> {
                 Change::lock(Mode::NoKeyUpdate, Aim::Row),
             );
         }
-        let mut locked = self.cx.send(table, batch).await?.into_iter();
+        let locked = self.cx.send(table, batch).await?;
+        self.cx.refuse_moved(table, if_moved, &locked)?;
+        let mut locked = locked.into_iter();
         let (mut standing, mut changed) = (Chosen::new(), Vec::new());
         for (deed, mut row) in chosen {
             if is_matched(deed) {

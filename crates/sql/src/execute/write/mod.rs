@@ -18,7 +18,7 @@ mod upsert;
 use std::mem;
 use std::rc::Rc;
 
-use plan::{Batch, Effects, Method, Write};
+use plan::{Batch, Effects, IfMoved, Method, Write};
 use schema::Table;
 use txn::{OwnWrites, TxnError, Written};
 use value::row;
@@ -55,7 +55,9 @@ impl Context<'_> {
             Method::Mutate(mutate) => writer.mutate(mutate).await?,
             // Boxed, so that a write to named keys stays a small future.
             Method::Rewrite(rewrite) => Box::pin(writer.rewrite(rewrite)).await?,
-            Method::Merge(rows, merging) => Box::pin(writer.merge(rows, merging)).await?,
+            Method::Merge(rows, merging, if_moved) => {
+                Box::pin(writer.merge(rows, merging, *if_moved)).await?
+            }
         }
         if !writer.effects.arrivals.is_empty() {
             self.retain(writer.effects.arrivals.size_bytes())?;
@@ -87,10 +89,25 @@ impl Context<'_> {
         table: &Rc<Table>,
         changes: plan::Changes,
     ) -> Result<Vec<Written>, Failure> {
+        let watched = self.caller.watches.borrow().keys_among(&changes);
         let mut txn = self.txn().await;
-        // Boxed, so that an ordinary write stays a small future.
         let written = txn.write(changes).await;
-        written.map_err(|error| self.failure_in(table, error))
+        let written = written.map_err(|error| self.failure_in(table, error))?;
+        (self.caller.watches.borrow()).note_changes(self, watched, &written)?;
+        Ok(written)
+    }
+
+    /// Fails if a row that the statement may still want has moved to another key.
+    pub(super) fn refuse_moved(
+        &self,
+        table: &Table,
+        if_moved: IfMoved,
+        written: &[Written],
+    ) -> Result<(), Failure> {
+        match if_moved == IfMoved::Fail && written.contains(&Written::Moved) {
+            true => Err(Failure::moved_row(table)),
+            false => Ok(()),
+        }
     }
 
     pub(super) fn failure_in(&self, table: &Rc<Table>, error: TxnError) -> Failure {

@@ -12,7 +12,7 @@ use bind::Resolution;
 use bytes::Bytes;
 use plan::{Batch, NewRow, Upsert};
 use schema::Index;
-use txn::{Aim, Change, Mode, TxnError, Written};
+use txn::{Aim, Change, Isolation, Mode, TxnError, Written};
 use value::{SqlError, SqlState, row};
 
 use super::Writer;
@@ -197,6 +197,11 @@ impl<S: RowSink> Writer<'_, '_, S> {
         again: &mut Vec<Proposal<'u>>,
     ) -> Result<Outcomes, Failure> {
         let (table, mut batch) = (self.table(), Batch::default());
+        // A row that was found after the snapshot is wanted even if another has left its key since.
+        let aim = match self.cx.txn().await.isolation() {
+            Isolation::ReadCommitted => Aim::NewestRow,
+            Isolation::RepeatableRead | Isolation::Serializable => Aim::Row,
+        };
         for obstacle in obstructed.iter().flat_map(|it| &it.obstacle) {
             let found = obstacle.found.as_ref().ok_or_else(affected_twice)?;
             let owner = obstacle.arbiter.map(|index| table.owner_of(index, found));
@@ -205,7 +210,7 @@ impl<S: RowSink> Writer<'_, '_, S> {
                 return Err(affected_twice().into());
             }
             if let Some(owner) = owner {
-                batch.add(0, owner, Change::lock(Mode::NoKeyUpdate, Aim::Row));
+                batch.add(0, owner, Change::lock(Mode::NoKeyUpdate, aim));
             }
         }
         let mut locked = self.cx.send(table, batch).await?.into_iter();

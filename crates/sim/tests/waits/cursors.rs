@@ -1,0 +1,45 @@
+//! A cursor that locks rows, while its own transaction changes them.
+
+use crate::pair::tell;
+
+const TABLE: &str = "CREATE TABLE t (id int PRIMARY KEY, n int)";
+const ROWS: &str = "INSERT INTO t SELECT g, 0 FROM generate_series(1, 4) g";
+
+#[test]
+fn a_cursor_passes_over_the_rows_that_its_transaction_has_changed_since_it_was_declared() {
+    let queries = ["t ORDER BY id", "t WHERE id IN (1, 2, 3, 4) ORDER BY id"];
+    for opening in [format!("{ROWS}; COMMIT; BEGIN"), ROWS.to_owned()] {
+        for query in queries {
+            tell(TABLE, async |pair| {
+                pair.first(&format!("BEGIN; {opening}")).await;
+                pair.first(&format!(
+                    "DECLARE c CURSOR FOR SELECT * FROM {query} FOR UPDATE"
+                ))
+                .await;
+                assert_eq!(pair.first("FETCH c").await, "1 0");
+                pair.first("UPDATE t SET n = 1 WHERE id = 2; DELETE FROM t WHERE id = 3")
+                    .await;
+                pair.first("SAVEPOINT s; UPDATE t SET n = 2; ROLLBACK TO s")
+                    .await;
+                pair.first("INSERT INTO t VALUES (3, 3), (5, 5)").await;
+                assert_eq!(pair.first("FETCH ALL c").await, "4 0", "{opening}: {query}");
+            });
+        }
+    }
+}
+
+#[test]
+fn a_write_does_not_make_a_cursor_lock_the_rows_that_it_has_yet_to_fetch() {
+    tell(&format!("{TABLE}; {ROWS}"), async |pair| {
+        pair.first("BEGIN; UPDATE t SET n = 1 WHERE id = 1").await;
+        pair.first("DECLARE c CURSOR FOR SELECT * FROM t ORDER BY id FOR UPDATE")
+            .await;
+        assert_eq!(pair.first("FETCH c").await, "1 1");
+        pair.first("UPDATE t SET n = 2 WHERE id = 1").await;
+        assert_eq!(
+            pair.second("UPDATE t SET n = 7 WHERE id = 2").await,
+            "UPDATE 1"
+        );
+        assert_eq!(pair.first("SELECT 1; FETCH c").await, "2 7");
+    });
+}

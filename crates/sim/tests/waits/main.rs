@@ -1,0 +1,6 @@
+//! What a statement sees and leaves when it has waited for another transaction's locks.
+
+mod cursors;
+mod moved_rows;
+mod pair;
+mod rechecks;

@@ -1,0 +1,88 @@
+//! Which rows FOR UPDATE locks, and how it judges those that have changed since its snapshot.
+
+use crate::pair::tell;
+
+const SCHEMA: &str = "CREATE TABLE owners (id int PRIMARY KEY, name text); \
+                      CREATE TABLE pets (id int PRIMARY KEY, owner int, age int); \
+                      INSERT INTO owners VALUES (1, 'ann'), (2, 'bob'); \
+                      INSERT INTO pets SELECT g, g, g FROM generate_series(1, 9) g; \
+                      CREATE VIEW v AS SELECT id, owner, age * 12 AS months FROM pets; \
+                      CREATE VIEW w AS SELECT v.*, name FROM owners o JOIN v ON owner = o.id";
+
+#[test]
+fn only_the_rows_that_come_out_of_a_view_or_a_subquery_are_locked() {
+    let queries = [
+        "SELECT id FROM v WHERE id = 2 FOR UPDATE",
+        "SELECT id FROM v WHERE months = 24 FOR SHARE",
+        "SELECT id FROM v WHERE id < 3 ORDER BY months DESC LIMIT 1 FOR UPDATE",
+        "SELECT id FROM w WHERE name = 'bob' FOR UPDATE",
+        "SELECT v.id FROM v JOIN owners o ON owner = o.id AND name = 'bob' FOR UPDATE OF v",
+        "SELECT p.id FROM owners o, (TABLE pets) p WHERE owner = o.id AND name > 'b' FOR UPDATE",
+        "SELECT id FROM (SELECT * FROM pets FOR UPDATE) p WHERE age = 2",
+        "SELECT id FROM (SELECT * FROM pets ORDER BY age) p WHERE id = 2 FOR UPDATE",
+    ];
+    tell(SCHEMA, async |pair| {
+        for query in queries {
+            assert_eq!(pair.first(&format!("BEGIN; {query}")).await, "2", "{query}");
+            let free = "SELECT id FROM pets ORDER BY id FOR UPDATE SKIP LOCKED";
+            assert_eq!(pair.second(free).await, "1 3 4 5 6 7 8 9", "{query}");
+            pair.first("ROLLBACK").await;
+        }
+    });
+}
+
+#[test]
+fn a_row_that_was_waited_for_is_judged_as_it_now_is() {
+    let queries = [
+        (
+            "SELECT id FROM pets WHERE id = 1 AND age = 1 FOR KEY SHARE",
+            "SELECT 0",
+        ),
+        ("SELECT age FROM pets WHERE id = 1 FOR KEY SHARE", "5"),
+        ("SELECT id FROM v WHERE months = 12 FOR UPDATE", "SELECT 0"),
+        ("SELECT months FROM v WHERE id = 1 FOR UPDATE", "60"),
+        ("SELECT id FROM w WHERE name = 'ann' FOR UPDATE", "SELECT 0"),
+        (
+            "SELECT id FROM (SELECT * FROM pets FOR SHARE) p WHERE age = 1",
+            "SELECT 0",
+        ),
+        (
+            "SELECT owner, name FROM pets p LEFT JOIN owners o ON owner = o.id \
+             WHERE p.id = 1 FOR UPDATE OF p",
+            "2 null",
+        ),
+        (
+            "SELECT p.id FROM owners o RIGHT JOIN pets p ON owner = o.id \
+             WHERE coalesce(name, '') = 'ann' FOR UPDATE OF p",
+            "SELECT 0",
+        ),
+        (
+            "SELECT age, name FROM pets p LEFT JOIN owners o ON p.id = o.id \
+             WHERE p.id = 1 FOR UPDATE OF p",
+            "5 ann",
+        ),
+        (
+            "SELECT g FROM pets, generate_series(1, age) g WHERE id = 1 FOR UPDATE OF pets",
+            "40001",
+        ),
+    ];
+    for (query, answer) in queries {
+        tell(SCHEMA, async |pair| {
+            pair.first("BEGIN; SELECT FROM pets WHERE id = 1 FOR UPDATE")
+                .await;
+            pair.first("UPDATE pets SET owner = 2, age = 5 WHERE id = 1")
+                .await;
+            pair.second("BEGIN; SELECT 1").await;
+            assert_eq!(pair.waiting(query, "COMMIT").await, answer, "{query}");
+        });
+    }
+}
+
+#[test]
+fn a_row_that_has_not_changed_is_judged_once() {
+    tell(SCHEMA, async |pair| {
+        pair.first("CREATE SEQUENCE s").await;
+        let update = "UPDATE pets SET owner = 0 WHERE id = 1 AND age = nextval('s')";
+        assert_eq!(pair.first(update).await, "UPDATE 1");
+    });
+}

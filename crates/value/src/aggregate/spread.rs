@@ -16,6 +16,8 @@ pub enum Spread {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Moments {
     Empty,
+    /// A square may have more places than a numeric can, so `squares` is held without its point. It
+    /// has twice as many places as `sum`.
     Exact {
         count: u64,
         sum: Numeric,
@@ -35,7 +37,7 @@ impl Moments {
         Ok(match value {
             Value::Numeric(sum) => Self::Exact {
                 count: 1,
-                squares: sum.multiply(sum)?,
+                squares: square_unscaled(sum)?,
                 sum: sum.clone(),
             },
             Value::Integer(integer) => Self::of(&Numeric::from(i128::from(*integer)).into())?,
@@ -67,8 +69,10 @@ impl Moments {
                     squares: xx,
                 },
             ) => {
-                (*count, *sum, *squares) =
-                    (count.saturating_add(n), sum.add(&x)?, squares.add(&xx)?);
+                let total = sum.add(&x)?;
+                let zeros = |part: &Numeric| 2 * total.scale().abs_diff(part.scale());
+                *squares = (squares.append_zeros(zeros(sum))?).add(&xx.append_zeros(zeros(&x))?)?;
+                (*count, *sum) = (count.saturating_add(n), total);
             }
             (
                 Self::Rounded {
@@ -116,7 +120,10 @@ impl Moments {
             } if *count > lost.into() => {
                 let [count, freedom] =
                     [0, lost].map(|less| Numeric::from(i128::from(*count) - i128::from(less)));
-                let scatter = count.multiply(squares)?.add(&sum.multiply(sum)?.negate())?;
+                let scatter = count
+                    .multiply(squares)?
+                    .add(&square_unscaled(sum)?.negate())?;
+                let scatter = scatter.with_places(2 * sum.scale());
                 if scatter.sign().is_le() {
                     return Ok(scatter.abs().round(0, Rounding::TowardZero)?.into());
                 }
@@ -131,4 +138,9 @@ impl Moments {
             _ => Ok(Value::Null),
         }
     }
+}
+
+fn square_unscaled(number: &Numeric) -> Result<Numeric, SqlError> {
+    let digits = number.unscaled();
+    digits.multiply(&digits)
 }

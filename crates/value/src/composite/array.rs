@@ -54,6 +54,11 @@ impl Array {
         if Self::count(dimensions)? != elements.len() || ty.element().is_none() {
             return Err(SqlError::ill_typed());
         }
+        let is_vector = !matches!(ty, Type::Array(_));
+        if is_vector && (dimensions.len() > 1 || elements.iter().any(Value::is_null)) {
+            let message = format!("array is not a valid {ty}");
+            return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message));
+        }
         Ok(Self {
             ty,
             dimensions: if elements.is_empty() { &[] } else { dimensions }.into(),

@@ -37,9 +37,16 @@ pub(super) fn define(library: &mut Library) {
 }
 
 fn define_lists(library: &mut Library) {
-    library.collect("array_agg(anynonarray) -> anyarray", |rows| {
-        Ok(Array::list(rows[0].returns, firsts(rows))?.into())
-    });
+    // A vector has one dimension, so vectors are listed where arrays are stacked.
+    for declaration in [
+        "array_agg(anynonarray) -> anyarray",
+        "array_agg(int2vector) -> int2vector[]",
+        "array_agg(oidvector) -> oidvector[]",
+    ] {
+        library.collect(declaration, |rows| {
+            Ok(Array::list(rows[0].returns, firsts(rows))?.into())
+        });
+    }
     library.collect("array_agg(anyarray) -> anyarray", stack);
     library.collect("string_agg(text, text) -> text", |rows| {
         let pieces = delimited(rows, Arguments::text)?;

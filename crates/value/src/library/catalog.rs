@@ -2,7 +2,8 @@
 
 use super::{Answer, Library};
 use crate::identifier::{FOR_COLUMNS, FOR_FUNCTIONS, RESERVED};
-use crate::{Inquiry, Modifier, Service, Type, Value};
+use crate::numeric::Rounding;
+use crate::{Inquiry, Modifier, Numeric, Service, SqlError, Type, Value};
 
 /// PostgreSQL's number for the one encoding that there is.
 const UTF8: i64 = 6;
@@ -25,8 +26,11 @@ pub(super) fn define(library: &mut Library) {
         Ok(modifier.map(|it| it.length() as i64))
     });
     library.function("pg_size_pretty(T) -> text for int8 numeric", |a| {
-        let bytes = crate::expr::cast(&a[0], Type::BigInt, &a.style()?)?;
-        Ok(bytes.as_integer().map(pretty_size))
+        let bytes = crate::expr::cast(&a[0], Type::Numeric, &a.style()?)?;
+        match &bytes {
+            Value::Numeric(bytes) => pretty_size(bytes),
+            _ => Err(SqlError::ill_typed()),
+        }
     });
     library.rows(
         "pg_options_to_table(text[]) -> (option_name text, option_value text)",
@@ -190,17 +194,19 @@ fn constants(library: &mut Library) {
 }
 
 /// In the smallest unit of which there are fewer than about ten thousand.
-fn pretty_size(bytes: i64) -> String {
-    const LIMIT: u64 = 10 << 10;
-    if bytes.unsigned_abs() < LIMIT {
-        return format!("{bytes} bytes");
+fn pretty_size(bytes: &Numeric) -> Answer<String> {
+    const LIMIT: i128 = 10 << 10;
+    if bytes.abs() < LIMIT.into() {
+        return Ok(format!("{bytes} bytes"));
     }
+    let divide = |number: &Numeric, by: i128, rounding| number.divide_to(&by.into(), 0, rounding);
     // Counting in halves of the unit leaves a bit to round by.
-    let (mut halves, mut unit) = (bytes / 512, "kB");
+    let (mut halves, mut unit) = (divide(bytes, 512, Rounding::TowardZero)?, "kB");
     for larger in ["MB", "GB", "TB", "PB"] {
-        if halves.unsigned_abs() >= 2 * LIMIT - 1 {
-            (halves, unit) = (halves / 1024, larger);
+        if halves.abs() >= (2 * LIMIT - 1).into() {
+            (halves, unit) = (divide(&halves, 1024, Rounding::TowardZero)?, larger);
         }
     }
-    format!("{} {unit}", (halves + halves.signum()) / 2)
+    let rounded = divide(&halves, 2, Rounding::HalfAwayFromZero)?;
+    Ok(format!("{rounded} {unit}"))
 }

@@ -65,19 +65,7 @@ struct Picture {
 }
 
 impl Part {
-    fn is_digit(self) -> bool {
-        matches!(self, Self::Nine | Self::Zero)
-    }
-}
-
-impl Picture {
-    fn parse(mut text: &str) -> Answer<Self> {
-        if text.len() > MAX_PICTURE_BYTES {
-            return Err(SqlError::new(
-                SqlState::PROGRAM_LIMIT_EXCEEDED,
-                "number format is too long",
-            ));
-        }
+    fn all_in(mut text: &str) -> Answer<Vec<Self>> {
         let (mut parts, mut is_quoted) = (Vec::new(), false);
         while let Some(first) = text.chars().next() {
             let starts = |word: &str| {
@@ -94,7 +82,12 @@ impl Picture {
             }
             let (length, part) = match (KEYWORDS.iter().find(|(word, _)| starts(word)), first) {
                 (Some((word, part)), _) => (word.len(), Some(*part)),
-                (_, '\\') if text[1..].starts_with('"') => (2, Some(Part::Literal('"'))),
+                (_, '\\') => match text[1..].chars().next() {
+                    Some(next) if is_quoted || next == '"' => {
+                        (1 + next.len_utf8(), Some(Part::Literal(next)))
+                    }
+                    _ => (1, Some(Part::Literal(first))),
+                },
                 (_, '"') => (1, None),
                 _ => (first.len_utf8(), Some(Part::Literal(first))),
             };
@@ -102,6 +95,23 @@ impl Picture {
             parts.extend(part);
             text = &text[length..];
         }
+        Ok(parts)
+    }
+
+    fn is_digit(self) -> bool {
+        matches!(self, Self::Nine | Self::Zero)
+    }
+}
+
+impl Picture {
+    fn parse(text: &str) -> Answer<Self> {
+        if text.len() > MAX_PICTURE_BYTES {
+            return Err(SqlError::new(
+                SqlState::PROGRAM_LIMIT_EXCEEDED,
+                "number format is too long",
+            ));
+        }
+        let parts = Part::all_in(text)?;
         let signs = parts
             .iter()
             .filter(|it| matches!(it, Part::Anchored | Part::Sign(..) | Part::Brackets));

@@ -72,6 +72,23 @@ impl Numeric {
         self.coefficient.sign()
     }
 
+    /// The integer that is left if the point is taken out.
+    pub(crate) fn unscaled(&self) -> Self {
+        self.with_places(0)
+    }
+
+    /// The same digits, of which `scale` follow the point. More than [`MAX_SCALE`] may, but only in
+    /// the middle of a calculation.
+    pub(crate) fn with_places(&self, scale: i32) -> Self {
+        let coefficient = self.coefficient.clone();
+        Self { coefficient, scale }
+    }
+
+    /// This, times ten to the power of `places`.
+    pub(crate) fn append_zeros(&self, places: u32) -> Result<Self, SqlError> {
+        Self::new(self.coefficient.append_zeros(places), self.scale)
+    }
+
     /// The nearest integer, if it fits.
     pub(crate) fn to_integer(&self) -> Option<i128> {
         self.coefficient_at(0, Rounding::HalfAwayFromZero).small()

@@ -230,7 +230,7 @@ pub fn number(digits: &str) -> Bound<(Value, Type)> {
 pub fn identical(left: &Expr, right: &Expr) -> bool {
     fn same_digits(left: &Expr, right: &Expr) -> bool {
         match (left, right) {
-            (Expr::Constant(left), Expr::Constant(right)) => left.to_string() == right.to_string(),
+            (Expr::Constant(left), Expr::Constant(right)) => left.is_identical(right),
             _ => left
                 .operands()
                 .iter()

@@ -103,7 +103,8 @@ pub struct Fetch {
 
 /// One of two ways to the same rows, the first of which is open only to some parameters.
 pub struct Choice {
-    /// Reads no columns.
+    /// Reads no columns. It may compare the query's constants with an index's that are of other
+    /// types, so one that cannot be worked out does not hold.
     pub condition: Expr,
     pub then: Node,
     pub otherwise: Node,

@@ -96,6 +96,17 @@ impl Value {
         matches!(self, Self::Null)
     }
 
+    /// Whether nothing can tell the two apart. 1.0 and 1.00 are only equal, and so are 0 and -0.
+    pub fn is_identical(&self, other: &Self) -> bool {
+        match self {
+            _ if self != other => false,
+            Self::Null | Self::Boolean(_) | Self::Integer(_) | Self::Text(_) | Self::Uuid(_) => {
+                true
+            }
+            _ => self.to_string() == other.to_string(),
+        }
+    }
+
     /// Roughly how much memory this takes, for whoever bounds a collection of values.
     pub fn size_bytes(&self) -> usize {
         size_of::<Self>()

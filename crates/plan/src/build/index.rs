@@ -92,10 +92,8 @@ fn in_terms_of(computed: &[(Id, Expr)], expr: &Expr, provisos: &mut Vec<Expr>) -
 /// The provisos on which what is `asked` is the same as what is `stored`, if it can be.
 fn matched(stored: &Expr, asked: &Expr) -> Option<Vec<Expr>> {
     match (stored, asked) {
-        // Equal numbers of different scales give different results.
-        (Expr::Constant(Value::Numeric(a)), Expr::Constant(Value::Numeric(b))) => {
-            (a.to_string() == b.to_string()).then(Vec::new)
-        }
+        // Values that are equal may give different results, as do 1.0 and 1.00, or a month and 30 days.
+        (Expr::Constant(a), Expr::Constant(b)) => a.is_identical(b).then(Vec::new),
         (Expr::Constant(Value::Text(_) | Value::Integer(_) | Value::Label(_)), _)
             if !asked.reads_columns() && !matches!(asked, Expr::Constant(_)) =>
         {

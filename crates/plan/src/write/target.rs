@@ -210,7 +210,9 @@ impl Target {
                 effects.batch.add_link(link);
             }
         }
-        let left = (self.children.iter()).filter(|it| differs(&it.key.parent_columns));
+        // A child follows its parent even to a key that is equal, as from 1.0 to 1.00.
+        let changes = |columns: &[usize]| columns.iter().any(|&it| !old[it].is_identical(&new[it]));
+        let left = (self.children.iter()).filter(|it| changes(&it.key.parent_columns));
         let departures = left.filter_map(|child| child.departure(old, Some(new)));
         effects.departures.extend(departures);
         Ok(())

@@ -7,6 +7,7 @@ use plan::{Choice, Filter, Limit, Project};
 use value::{Expr, SqlError, SqlState, Value, row};
 
 use super::{Pace, Pulled, Source, Stream, pick};
+use crate::Cause;
 use crate::Failure;
 use crate::execute::{Context, Parameters, Row};
 
@@ -32,9 +33,13 @@ impl Source for Choosing {
         let (choice, parameters) = (&self.choice, &self.parameters);
         let chosen = match &mut self.chosen {
             Some(chosen) => chosen,
-            none => none.insert(match cx.holds(&choice.condition, parameters).await? {
-                true => Stream::open(&choice.then, parameters),
-                false => Stream::open(&choice.otherwise, parameters),
+            none => none.insert(match cx.holds(&choice.condition, parameters).await {
+                Ok(true) => Stream::open(&choice.then, parameters),
+                Ok(false) => Stream::open(&choice.otherwise, parameters),
+                Err(failure) if failure.cause == Cause::Refused => {
+                    Stream::open(&choice.otherwise, parameters)
+                }
+                Err(failure) => return Err(failure),
             }),
         };
         chosen.take(cx, wanted).await

@@ -1,12 +1,12 @@
 //! Making an expression be of the type that its place demands.
 
 use value::signature::{self, Coercion, Signature};
-use value::time::{self, Style};
+use value::time::Style;
 use value::{Expr, Modifier, Operation, Service, SqlError, SqlState, Type, Value, wire};
 
-use crate::Bound;
 use crate::scope::{Scope, Typed};
 use crate::type_name::named_type;
+use crate::{Bound, TimeLiterals};
 use schema::Column;
 use syntax::ast::{Expression, Literal, TypeName};
 
@@ -58,16 +58,22 @@ impl Scope<'_> {
         }
     }
 
-    fn read_literal(&self, text: &str, ty: Type) -> Bound<Expr> {
+    fn read_literal(&mut self, text: &str, ty: Type) -> Bound<Expr> {
+        let times = TimeLiterals::of(ty, text);
+        self.inputs.time_literals = self.inputs.time_literals.max(times);
         // A plan outlives the day, and the roles that there are.
-        if time::needs_clock(ty, text) || ty.scalar() == Type::RegRole {
+        if (times == TimeLiterals::Relative && self.names.now.is_none())
+            || ty.scalar() == Type::RegRole
+        {
             return Ok(Expr::Constant(text.into()).cast(Type::Text, ty));
         }
         let style = Style {
             zone: self.names.zone.clone(),
+            now: self.names.now,
             ..Style::default()
         };
         let value = wire::parse_in(ty, text, &style)?;
+        self.note_literal(text, (times != TimeLiterals::Absolute).then_some(&value));
         Ok(Expr::Constant(match ty.scalar() {
             Type::Enum(_) => self
                 .finish_input(Expr::Constant(value), ty)?

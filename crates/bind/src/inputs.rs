@@ -2,7 +2,7 @@
 
 use value::{SqlError, SqlState, Type};
 
-use crate::Bound;
+use crate::{Bound, TimeLiterals};
 
 /// BETWEEN and CASE repeat their subject, so nesting them multiplies an expression's size.
 const MAX_EXPRESSIONS: usize = 2_000_000;
@@ -24,6 +24,7 @@ pub struct Inputs {
     expressions: usize,
     /// Whether `set_config` has been called so far.
     pub sets_variables: bool,
+    pub time_literals: TimeLiterals,
 }
 
 impl Inputs {
@@ -35,6 +36,7 @@ impl Inputs {
             slots: 0,
             expressions: 0,
             sets_variables: false,
+            time_literals: TimeLiterals::Absolute,
         }
     }
 

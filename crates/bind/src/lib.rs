@@ -30,7 +30,7 @@ mod write;
 
 use value::{Expr, SqlError, SqlState, Type};
 
-pub use description::{Description, ResultColumn};
+pub use description::{Description, Preparation, ResultColumn, TimeLiterals};
 pub use expression::number;
 pub use inputs::Inference;
 pub use query::{ViewQuery, view_query};
@@ -80,7 +80,7 @@ pub fn bind(
     let (mut work, columns) =
         work(statement, &mut scope).map_err(|it| type_name::name_enums(names, it))?;
     let nested = scope.finish(work.relation_mut());
-    let slots = inputs.count();
+    let (slots, time_literals) = (inputs.count(), inputs.time_literals);
     let parameters = inputs.finish()?;
     if slots > parameters.len() && parameters.len() > declared.len() {
         // Slots are numbered after the parameters, and only now do we know how many those are.
@@ -92,6 +92,8 @@ pub fn bind(
         description: Description {
             parameters,
             columns,
+            time_literals,
+            preparation: None,
         },
         work,
         is_explained: matches!(statement, Statement::Explain(_)),
@@ -136,7 +138,7 @@ fn work(statement: &Statement, scope: &mut Scope<'_>) -> Bound<(Work, Option<Vec
     let write = |(write, columns)| (Work::Write(write), columns);
     match statement {
         Statement::Select(select) => scope.query_here(select).map(query),
-        Statement::CopyOut(copy) => scope.query_here(&copy.query).map(query),
+        Statement::CopyOut(copy) => scope.copy_out(copy).map(query),
         Statement::Declare(declare) => (scope.query(&declare.query))
             .map(|query| (Work::Declare(query.relation, query.columns), None)),
         Statement::Explain(explain) => {

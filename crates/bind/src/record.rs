@@ -1,6 +1,6 @@
 //! Several values taken together: records, and the comparison of rows.
 
-use value::{Expr, Field, Modifier, Operation, SqlError, SqlState, Type};
+use value::{Expr, Modifier, Operation, SqlError, SqlState, Type};
 
 use crate::scope::{Scope, Typed, syntax_error};
 use crate::{Bound, ResultColumn};
@@ -9,10 +9,8 @@ impl Scope<'_> {
     /// Makes a record of values whose types are settled.
     pub fn record(&mut self, fields: Vec<(Typed, ResultColumn)>) -> Typed {
         let (values, columns): (Vec<_>, Vec<_>) = fields.into_iter().unzip();
-        let parts = columns.iter().zip(values).map(|(column, value)| {
-            let (name, ty) = (column.name.clone(), column.ty);
-            (Field { name, ty }, value.expr)
-        });
+        let parts =
+            (columns.iter().zip(values)).map(|(column, value)| (column.field(), value.expr));
         let expr = Expr::record(parts);
         Typed {
             modifier: self.record_modifier(columns),

@@ -135,6 +135,12 @@ pub fn repeated_column(name: &str) -> SqlError {
     )
 }
 
+pub fn generated_in_copy(name: &str) -> SqlError {
+    let message = format!("column \"{name}\" is a generated column");
+    SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message)
+        .with_detail("Generated columns cannot be used in COPY.")
+}
+
 /// Checks that what VACUUM or ANALYZE names exists.
 pub fn upkeep(upkeep: &Upkeep, names: &Namespace) -> Bound<()> {
     let table = table(&upkeep.table, names)?;

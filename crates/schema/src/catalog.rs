@@ -204,6 +204,26 @@ impl Catalog {
         within.chain(own).collect()
     }
 
+    /// Whether rows can be deleted through `relation`: a table, or a view whose bases end in one.
+    pub fn is_writable(&self, mut relation: Oid) -> bool {
+        while let Some(base) = self.view(relation).and_then(|view| view.base) {
+            relation = base;
+        }
+        self.table(relation).is_some()
+    }
+
+    /// Whether the column of `relation` with this number is a table's, or leads to one's by views.
+    pub fn is_column_writable(&self, mut relation: Oid, mut number: i16) -> bool {
+        while let Some(view) = self.view(relation) {
+            let column = view.columns.iter().zip(1..).find(|it| it.1 == number);
+            match view.base.zip(column.and_then(|it| it.0.base_column)) {
+                Some(below) => (relation, number) = below,
+                None => return false,
+            }
+        }
+        self.table(relation).is_some()
+    }
+
     pub fn gate(&self, table: Oid) -> Option<Gate> {
         self.gates.get(&table).copied()
     }

@@ -11,6 +11,8 @@ pub struct Namespace {
     pub path: SearchPath,
     /// That of a literal which names none.
     pub zone: value::time::Zone,
+    /// What the literal `'now'` means, if that is settled. Otherwise it is read as a plan runs.
+    pub now: Option<value::time::Timestamp>,
 }
 
 impl Namespace {

@@ -18,6 +18,8 @@ pub struct View {
     pub query: String,
     pub columns: Vec<ViewColumn>,
     pub sources: Vec<ViewSource>,
+    /// The one relation whose rows it shows one for one, if its query only filters and sorts them.
+    pub base: Option<Oid>,
     /// The schemas in which to look for any other name, such as a type's.
     pub search_path: Vec<Oid>,
     /// The enums, and the relations outside FROM, that its text spells.
@@ -32,6 +34,8 @@ pub struct ViewColumn {
     pub name_in_query: String,
     pub ty: Type,
     pub modifier: Option<Modifier>,
+    /// The number of the column of the view's `base` that it shows unchanged, if there is one.
+    pub base_column: Option<i16>,
     pub comment: Option<String>,
 }
 

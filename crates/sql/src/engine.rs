@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use base::{Host, Timestamp};
 use txn::{Blind, Coordinator, Transaction};
+use value::time::Style;
 use value::{Array, SqlError, SqlState, Type, Value, wire};
 
 use crate::catalog::{Admission, Catalogs, Table, shared_epoch};
@@ -20,6 +21,7 @@ use crate::{
 };
 use bind::Inference;
 use plan::{Plan, Root, plan};
+use schema::Namespace;
 use syntax::parse;
 
 /// A longer text is mostly data. It seldom comes twice, so it is not cached, and parsing it could
@@ -308,9 +310,8 @@ impl Engine {
         }) {
             return Ok(plan);
         }
-        let plan = self
-            .plan_afresh(prepared, &prepared.declared, caller, txn)
-            .await?;
+        let names = self.executor.names(caller, txn).await?;
+        let plan = plan_afresh(prepared, &prepared.declared, &names)?;
         if let Some(epoch) = epoch {
             prepared
                 .plans
@@ -345,7 +346,8 @@ impl Engine {
         }
     }
 
-    /// The schema has changed, but the client still sends and expects the types it was told.
+    /// The schema, the zone or the time has changed, but the client still sends and expects the types
+    /// it was told, and its literals mean what they did.
     async fn plan_as_described(
         &self,
         invocation: Invocation<'_>,
@@ -353,9 +355,14 @@ impl Engine {
         txn: &Transaction,
     ) -> Result<Rc<Plan>, Failure> {
         let declared: Vec<_> = described.parameters.iter().copied().map(Some).collect();
-        let plan = self
-            .plan_afresh(invocation.prepared, &declared, invocation.caller, txn)
-            .await?;
+        let mut names = self.executor.names(invocation.caller, txn).await?;
+        if let Some(preparation) = &described.preparation {
+            (names.zone, names.now) = (
+                Style::named(&preparation.style)?.zone,
+                Some(preparation.now),
+            );
+        }
+        let plan = plan_afresh(invocation.prepared, &declared, &names)?;
         let shape = |description: &Description| {
             let shape = |it: &ResultColumn| (it.name.clone(), it.ty, it.modifier);
             (description.columns.as_ref()).map(|columns| Vec::from_iter(columns.iter().map(shape)))
@@ -366,19 +373,15 @@ impl Engine {
         }
         Ok(plan)
     }
+}
 
-    async fn plan_afresh(
-        &self,
-        prepared: &Prepared,
-        declared: &[Option<Type>],
-        caller: &Caller,
-        txn: &Transaction,
-    ) -> Result<Rc<Plan>, Failure> {
-        let statement = prepared.statement();
-        let names = self.executor.names(caller, txn).await?;
-        let bound = bind::bind(statement, &names, declared, prepared.inference)?;
-        Ok(Rc::new(plan(bound, &names.catalog)?))
-    }
+fn plan_afresh(
+    prepared: &Prepared,
+    declared: &[Option<Type>],
+    names: &Namespace,
+) -> Result<Rc<Plan>, Failure> {
+    let bound = bind::bind(prepared.statement(), names, declared, prepared.inference)?;
+    Ok(Rc::new(plan(bound, &names.catalog)?))
 }
 
 /// The invocation's parameters as `plan` takes them, if it can.
@@ -386,7 +389,12 @@ fn parameters_for(plan: &Plan, invocation: Invocation<'_>) -> Option<Arc<[Value]
     let (types, mut parameters) = (&plan.description.parameters, invocation.parameters.clone());
     match invocation.origin {
         Origin::Nowhere => types.is_empty().then_some(parameters),
-        Origin::Bound(described) => (*described == plan.description).then_some(parameters),
+        Origin::Bound(described) => {
+            let style = || invocation.caller.variables.style_name();
+            let shared = &plan.description;
+            (Rc::ptr_eq(described, shared) || described.is_met_by(shared, style))
+                .then_some(parameters)
+        }
         Origin::Lifted(_) => {
             let style = invocation.caller.input_style();
             for (place, (literal, &ty)) in invocation.parameters.iter().zip(types).enumerate() {

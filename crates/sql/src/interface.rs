@@ -72,6 +72,7 @@ impl Caller {
     pub(crate) fn names_in(&self, catalog: Rc<Catalog>) -> Namespace {
         Namespace {
             zone: self.variables.style().zone.clone(),
+            now: None,
             catalog,
             path: self.variables.search_path().into(),
         }

@@ -9,5 +9,5 @@
 pub mod ast;
 mod parse;
 
-pub use parse::spelling::{Mention, Spelling, spelling};
+pub use parse::spelling::{Mention, Spelling, quoted_literals, spelling};
 pub use parse::{MAX_NESTING, parse, parse_expression, parse_type_name};

@@ -23,6 +23,7 @@ mod information_schema;
 mod mirror;
 mod pg_catalog;
 mod role;
+mod row_type;
 mod rows;
 mod session;
 

@@ -115,7 +115,11 @@ impl Mirror {
         path
     }
 
-    fn find<T>(&self, schema: Option<&str>, look_in: impl Fn(Oid) -> Option<T>) -> Option<T> {
+    pub(crate) fn find<T>(
+        &self,
+        schema: Option<&str>,
+        look_in: impl Fn(Oid) -> Option<T>,
+    ) -> Option<T> {
         match schema {
             Some(schema) => look_in(self.schema_named(schema)?),
             None => self.path().into_iter().find_map(look_in),

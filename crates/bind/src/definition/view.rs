@@ -22,9 +22,10 @@ impl Editor<'_> {
             schema,
             name: name.clone(),
             owner: self.given.user.to_owned(),
-            query: create.query.clone(),
+            query: query.literals.settle_in(&create.query)?,
             columns: columns(&query.columns, &create.columns)?,
             sources: query.sources,
+            base: query.base,
             search_path: self.names.schemas().map(|it| it.oid).collect(),
             mentions: query.mentions,
             comment: None,
@@ -84,6 +85,7 @@ fn columns(given: &[ResultColumn], names: &[String]) -> Bound<Vec<ViewColumn>> {
             name_in_query: column.name.clone(),
             ty: column.ty,
             modifier: column.modifier,
+            base_column: column.origin.map(|(_, number)| number),
             comment: None,
         });
     }

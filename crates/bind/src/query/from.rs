@@ -176,6 +176,9 @@ impl Scope<'_> {
         };
         item.name = Some(name.name.clone());
         item.schema = name.schema.clone().or(found.schema(&self.names));
+        if source.is_some() || alias.is_some_and(|it| !it.columns.is_empty()) {
+            item.own_columns = Some(item.columns.clone());
+        }
         match source {
             Some(source) => super::view::name_as_then(&mut item, &source, first),
             None => self.views.note_source(name, &found, &mut item, first),

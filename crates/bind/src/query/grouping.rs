@@ -18,17 +18,32 @@ use crate::scope::{Clause, Scope};
 struct Keys {
     exprs: Vec<Expr>,
     types: Vec<Type>,
+    outputs: Vec<Option<usize>>,
     /// Whether two became one, because a cast that changes no value leaves no trace.
     is_conflated: bool,
 }
 
+struct Key {
+    expr: Expr,
+    ty: Type,
+    /// See [`Groups::outputs`].
+    output: Option<usize>,
+}
+
 impl Keys {
-    fn add(&mut self, (key, ty): (Expr, Type)) -> Bound<usize> {
+    fn add(&mut self, Key { expr, ty, output }: Key) -> Bound<usize> {
         check_ordered(ty)?;
-        let position = place(&mut self.exprs, key);
-        self.types.resize(self.exprs.len(), ty);
-        self.is_conflated |= self.types[position] != ty;
-        check_width(self.exprs.len()).map(|()| position)
+        let mut known = self.exprs.iter().zip(&self.outputs);
+        if let Some(position) = known.position(|it| identical(it.0, &expr) && *it.1 == output) {
+            self.is_conflated |= self.types[position] != ty;
+            return Ok(position);
+        }
+        let mut known = self.exprs.iter().zip(&self.types);
+        self.is_conflated |= known.any(|it| identical(it.0, &expr) && *it.1 != ty);
+        self.exprs.push(expr);
+        self.types.push(ty);
+        self.outputs.push(output);
+        check_width(self.exprs.len()).map(|()| self.exprs.len() - 1)
     }
 }
 
@@ -68,12 +83,16 @@ impl Scope<'_> {
                 "grouping sets of one value under two types",
             ));
         }
-        let keys = keys.exprs;
+        let (keys, outputs) = (keys.exprs, keys.outputs);
         if select.distinct_groupings {
             sets.sort();
             sets.dedup();
         }
-        Ok((!select.group_by.is_empty()).then_some(Groups { keys, sets }))
+        Ok((!select.group_by.is_empty()).then_some(Groups {
+            keys,
+            sets,
+            outputs,
+        }))
     }
 
     fn sets_of(&mut self, item: &GroupItem, keys: &mut Keys, outputs: &mut Outputs) -> Bound<Sets> {
@@ -108,25 +127,27 @@ impl Scope<'_> {
     }
 
     /// Unlike ORDER BY, GROUP BY prefers a column of FROM to an output of the same name.
-    fn group_key(&mut self, key: &Expression, outputs: &mut Outputs) -> Bound<(Expr, Type)> {
+    fn group_key(&mut self, key: &Expression, outputs: &mut Outputs) -> Bound<Key> {
         let in_from = match key {
             Expression::Column(ColumnName { table: None, name }) => {
                 self.unqualified(self.levels.len() - 1, name)?.is_some()
             }
             _ => false,
         };
-        if !in_from && let Some(position) = output_named("GROUP BY", key, outputs)? {
-            self.settle_output(outputs, position)?;
-            self.forbid_deferred(&outputs.exprs[position])?;
-            return Ok((
-                outputs.exprs[position].clone(),
-                outputs.columns[position].ty,
-            ));
-        }
-        let typed = self.bind(key)?;
-        let (expr, ty) = self.settle(typed)?;
+        let (expr, ty, output) =
+            if !in_from && let Some(position) = output_named("GROUP BY", key, outputs)? {
+                self.settle_output(outputs, position)?;
+                let ty = outputs.columns[position].ty;
+                (outputs.exprs[position].clone(), ty, Some(position))
+            } else {
+                let typed = self.bind(key)?;
+                let (expr, ty) = self.settle(typed)?;
+                let position = outputs.exprs.iter().position(|it| identical(it, &expr));
+                (expr, ty, position)
+            };
         self.forbid_deferred(&expr)?;
-        Ok((expr, ty))
+        let output = output.filter(|_| outputs.has_grouping_sets);
+        Ok(Key { expr, ty, output })
     }
 
     fn forbid_deferred(&self, key: &Expr) -> Bound<()> {
@@ -144,6 +165,7 @@ impl Scope<'_> {
     }
 
     /// Groups `input`, and rewrites `readers` and the level's window functions to read the groups.
+    /// The query's outputs are the first readers.
     pub(super) fn group(
         &mut self,
         input: Relation,
@@ -174,7 +196,7 @@ impl Scope<'_> {
         readers.extend(&mut having);
         self.add_dependents(&mut groups, &readers);
 
-        let keys = groups.keys.clone();
+        let (keys, outputs) = (groups.keys.clone(), groups.outputs.clone());
         let count = aggregates.len();
         let relation = groups.aggregate(input, aggregates, &masks)?;
         let first = relation.width() - count;
@@ -185,8 +207,11 @@ impl Scope<'_> {
         };
         let calls = places.into_iter().map(column).collect();
         let layout = Layout { keys: &keys, calls };
-        for reader in readers {
-            self.regroup(reader, &layout)?;
+        for (position, reader) in readers.into_iter().enumerate() {
+            match outputs.iter().position(|it| *it == Some(position)) {
+                Some(key) => *reader = Expr::Column(key),
+                None => self.regroup(reader, &layout)?,
+            }
         }
         self.level_mut().deferred = deferred;
         Ok(relation.filter(having))

@@ -21,6 +21,8 @@ pub struct Groups {
     pub keys: Vec<Expr>,
     /// A plain GROUP BY has one, with every key.
     pub sets: Sets,
+    /// For each key, the output that it is, if grouping sets could tell that from an equal one.
+    pub outputs: Vec<Option<usize>>,
 }
 
 impl Groups {
@@ -29,6 +31,7 @@ impl Groups {
         Self {
             keys: Vec::new(),
             sets: vec![Vec::new()],
+            outputs: Vec::new(),
         }
     }
 

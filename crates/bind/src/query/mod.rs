@@ -7,6 +7,7 @@
 
 mod aggregate;
 mod budget;
+mod copy;
 mod deferred;
 mod frame;
 mod from;
@@ -15,6 +16,7 @@ mod grouping;
 mod groups;
 mod inline;
 mod join;
+mod literals;
 mod lock;
 mod order;
 mod output;
@@ -37,6 +39,7 @@ use value::{Expr, Type};
 pub use budget::Budget;
 pub use deferred::Deferred;
 pub use inline::Usage;
+pub use literals::Literals;
 pub use order::check_ordered;
 pub use output::Outputs;
 pub use recursion::WorkingRead;

@@ -27,6 +27,8 @@ pub struct Ordering {
 pub struct Finish {
     order: Vec<SortKey>,
     distinct: Option<Vec<usize>>,
+    /// Whether there is an ORDER BY, and no DISTINCT that needs every output before it.
+    may_sort_first: bool,
     offset: Option<Expr>,
     count: Option<Expr>,
     with_ties: bool,
@@ -68,6 +70,9 @@ impl Scope<'_> {
         self.settle_output(outputs, position)?;
         check_width(outputs.exprs.len())?;
         check_ordered(ty)?;
+        if outputs.has_grouping_sets {
+            return Ok(position);
+        }
         // Outputs that are identical count as one.
         let expr = outputs.exprs[position].clone();
         Ok(place(&mut outputs.exprs, expr))
@@ -81,6 +86,7 @@ impl Scope<'_> {
         outputs: &mut Outputs,
     ) -> Bound<Finish> {
         self.enter(Clause::Results);
+        let may_sort_first = !order.is_empty() && *distinct != Distinct::Rows;
         let distinct = match distinct {
             Distinct::No => None,
             Distinct::Rows => Some(self.distinct_rows(outputs)?),
@@ -101,6 +107,7 @@ impl Scope<'_> {
         Ok(Finish {
             order,
             distinct,
+            may_sort_first,
             offset: self.row_count("OFFSET", limit.offset.as_ref())?,
             count: self.row_count("LIMIT", limit.count.as_ref())?,
             with_ties: limit.with_ties,
@@ -152,7 +159,7 @@ impl Finish {
         let sorts_sets = (self.order.iter()).any(|key| holds_set(&outputs[key.column]));
         let is_costly = |part: &Expr| matches!(part, Expr::Apply(Operation::Subquery(_), _));
         let should_wait = |it: &Expr| holds_set(it) || is_volatile(it) || contains(it, &is_costly);
-        let can_wait = self.distinct.is_none() && !sorts_sets && !self.order.is_empty();
+        let can_wait = self.may_sort_first && !sorts_sets;
         if self.lock.is_some() || (can_wait && outputs.iter().any(should_wait)) {
             self.outputs_last(input, outputs, width)
         } else {
@@ -191,15 +198,22 @@ impl Finish {
         width: usize,
     ) -> Bound<Relation> {
         let mut row = columns_of(&input);
+        let mut on = Vec::new();
         for key in &mut self.order {
+            let is_distinct = (self.distinct.iter().flatten()).any(|&it| it == key.column);
             let output = &mut outputs[key.column];
             key.column = place(&mut row, output.clone());
+            on.extend(is_distinct.then_some(key.column));
             if self.lock.is_none() {
                 *output = Expr::Column(key.column);
             }
         }
         outputs.truncate(width);
         let mut relation = input.project(row).sort(self.order.clone());
+        if self.distinct.is_some() {
+            let input = Box::new(relation);
+            relation = Relation::Distinct { input, on };
+        }
         if let Some(locks) = self.lock.take() {
             relation = locks.over(relation);
         }

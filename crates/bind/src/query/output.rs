@@ -16,6 +16,8 @@ pub struct Outputs {
     pub columns: Vec<ResultColumn>,
     /// The positions of those that are only taken for text, until something settles them.
     pub(super) unknowns: Vec<usize>,
+    /// Under grouping sets, two outputs with one expression can be two keys, and so can differ.
+    pub(super) has_grouping_sets: bool,
 }
 
 impl Outputs {

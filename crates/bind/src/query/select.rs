@@ -1,10 +1,11 @@
 //! SELECT. Clauses are bound in PostgreSQL's order, which decides the types of parameters.
 
-use syntax::ast::{self, Expression};
+use syntax::ast::{self, Expression, GroupItem};
 use value::Expr;
 
 use super::groups::Groups;
 use super::order::Finish;
+use super::sets::holds_set;
 use super::{Deferred, Outputs, Query, Unsettled};
 use crate::Bound;
 use crate::algebra::Relation;
@@ -17,6 +18,8 @@ impl Scope<'_> {
         self.level_mut().windows = select.windows.as_slice().into();
 
         let mut outputs = (self.enter(Clause::Results)).unsettled_outputs(&select.outputs)?;
+        outputs.has_grouping_sets =
+            (select.group_by.iter()).any(|item| !matches!(item, GroupItem::Keys(_)));
         let filter = self.filter(select.filter.as_ref())?;
         self.enter(Clause::Having);
         let having = select.having.as_ref();
@@ -29,6 +32,9 @@ impl Scope<'_> {
         let mut calls = self.level().deferred.iter();
         let has_aggregates = calls.any(|call| !matches!(call, Deferred::Window(_)));
         let is_grouped = groups.is_some() || having.is_some() || has_aggregates;
+        let level = self.level_mut();
+        level.keeps_rows =
+            !is_grouped && level.deferred.is_empty() && !outputs.exprs.iter().any(holds_set);
         let mut relation = from.filter(filter);
         finish.lock = self.lock(&mut relation, is_grouped, (select, query), &mut outputs)?;
         if is_grouped {

@@ -18,12 +18,14 @@ impl Scope<'_> {
         query: &ast::Query,
     ) -> Bound<Unsettled> {
         self.enter(Clause::Plain("VALUES"));
-        let width = rows.first().map_or(0, Vec::len);
-        check_width(width)?;
-        let mut by_column = vec![Vec::new(); width];
-        for row in rows {
-            let values = self.bind_all(row)?;
-            if values.len() != width {
+        let mut by_column = Vec::new();
+        for (number, row) in rows.iter().enumerate() {
+            let values = self.row_values(row)?;
+            if number == 0 {
+                check_width(values.len())?;
+                by_column.resize(values.len(), Vec::new());
+            }
+            if values.len() != by_column.len() {
                 return Err(syntax_error("VALUES lists must all be the same length"));
             }
             (by_column.iter_mut().zip(values)).for_each(|(column, value)| column.push(value));

@@ -6,7 +6,7 @@ use schema::{Namespace, Oid, SearchPath, View, ViewSource};
 use syntax::ast::{self, QualifiedName, Statement};
 use value::{Expr, SqlError, SqlState};
 
-use super::{Query, Surroundings};
+use super::{Literals, Query, Surroundings};
 use crate::inputs::{Inference, Inputs};
 use crate::relation::Named;
 use crate::scope::{Boundary, Item, ItemColumn, Level, Scope};
@@ -28,6 +28,9 @@ pub struct ViewQuery {
     pub columns: Vec<ResultColumn>,
     pub sources: Vec<ViewSource>,
     pub mentions: Vec<schema::Oid>,
+    /// See [`View::base`].
+    pub base: Option<Oid>,
+    pub literals: Literals,
 }
 
 pub fn view_query(query: &ast::Query, names: &Namespace) -> Bound<ViewQuery> {
@@ -36,6 +39,8 @@ pub fn view_query(query: &ast::Query, names: &Namespace) -> Bound<ViewQuery> {
     scope.views = Views::Defining(Vec::new());
     let columns = scope.query_here(query)?.columns;
     let mentions = scope.mentions.take().into_iter().collect();
+    let base = only_source(query).filter(|_| scope.level().keeps_rows);
+    let literals = scope.literals;
     let Views::Defining(sources) = scope.views else {
         unreachable!("expanding a view puts this back")
     };
@@ -43,11 +48,28 @@ pub fn view_query(query: &ast::Query, names: &Namespace) -> Bound<ViewQuery> {
         let message = "the query of a definition can have no parameters";
         return Err(SqlError::new(SqlState::UNDEFINED_PARAMETER, message));
     }
+    let base = base.and_then(|name| sources.iter().find(|it| is_spelled(it, name)));
     Ok(ViewQuery {
+        base: base.map(|source| source.relation),
         columns,
         sources,
         mentions,
+        literals,
     })
+}
+
+/// The one relation that a query reads, if it has no WITH, DISTINCT, LIMIT or OFFSET.
+fn only_source(query: &ast::Query) -> Option<&QualifiedName> {
+    let ast::QueryBody::Select(select) = &query.body else {
+        return None;
+    };
+    let is_plain = query.with.tables.is_empty()
+        && query.limit == ast::Limit::default()
+        && select.distinct == ast::Distinct::No;
+    match &select.from[..] {
+        [ast::FromItem::Named { name, .. }] if is_plain => Some(name),
+        _ => None,
+    }
 }
 
 impl Views {

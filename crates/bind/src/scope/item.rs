@@ -14,6 +14,9 @@ pub struct Item {
     /// That of a relation which has no alias.
     pub schema: Option<String>,
     pub columns: Vec<ItemColumn>,
+    /// The columns that a table or a view has now, which are the fields of its whole row. It is kept
+    /// only where aliases, or the names that an enclosing view knows, may differ from those.
+    pub own_columns: Option<Vec<ItemColumn>>,
     /// Inside a join, its columns can be named only along with it. The join has its own.
     pub needs_qualifier: bool,
     /// The value of the hidden column `tableoid`.

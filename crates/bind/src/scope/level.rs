@@ -54,6 +54,8 @@ pub struct Level {
     pub window_error: Option<SqlError>,
     /// The calls that later operators compute.
     pub deferred: Vec<Deferred>,
+    /// Whether its SELECT has no grouping, no window function and no set-returning function.
+    pub keeps_rows: bool,
     /// Those met in the results, so that GROUP BY and ORDER BY can tell when they repeat one.
     pub subqueries: Vec<(ast::Subquery, Typed, String)>,
 }
@@ -86,6 +88,7 @@ impl Level {
             windows: Rc::default(),
             window_error: None,
             deferred: Vec::new(),
+            keeps_rows: false,
             subqueries: Vec::new(),
         }
     }

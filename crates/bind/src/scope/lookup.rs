@@ -1,7 +1,7 @@
 //! Which column or row a name means. The nearest level that knows the name decides.
 
 use syntax::ast::{ColumnName, QualifiedName};
-use value::{SqlError, SqlState};
+use value::{Expr, SqlError, SqlState};
 
 use super::{Clause, Item, ItemColumn, Scope, Typed, syntax_error};
 use crate::{Bound, ResultColumn};
@@ -78,7 +78,12 @@ impl Scope<'_> {
                 return Ok(fields.remove(0).0);
             }
             let mut row = scope.record(fields);
-            row.expr = scope.item(table)?.1.unless_absent(row.expr);
+            let (_, item) = scope.item(table)?;
+            if let Some(columns) = &item.own_columns {
+                let part = |it: &ItemColumn| (it.description.field(), it.value.clone());
+                row.expr = Expr::record(columns.iter().map(part));
+            }
+            row.expr = item.unless_absent(row.expr);
             Ok::<_, SqlError>(row)
         })?;
         row.expr = self.carry(depth, row.expr);

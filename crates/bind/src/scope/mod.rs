@@ -20,7 +20,7 @@ pub use level::{Boundary, Capture, Level, PlacedTable};
 
 use crate::algebra::Nested;
 use crate::inputs::Inputs;
-use crate::query::{Budget, Usage, Views, WorkingRead};
+use crate::query::{Budget, Literals, Usage, Views, WorkingRead};
 use crate::{Bound, ResultColumn};
 
 /// An expression and its type. The type of a quoted literal, a NULL or an undeclared parameter
@@ -91,6 +91,8 @@ pub struct Scope<'a> {
     pub budget: Budget,
     pub views: Views,
     pub mentions: RefCell<BTreeSet<schema::Oid>>,
+    /// While a view is being defined: its quoted literals.
+    pub literals: Literals,
     /// The fields of each kind of record. A record's modifier is an index into this.
     pub records: Vec<Vec<ResultColumn>>,
     /// The references met so far to recursive queries that are still being bound.
@@ -110,6 +112,7 @@ impl<'a> Scope<'a> {
             budget: Budget::default(),
             views: Views::default(),
             mentions: RefCell::default(),
+            literals: Literals::default(),
             records: Vec::new(),
             working_reads: Vec::new(),
         }

@@ -9,6 +9,7 @@ use value::{Expr, Operation, Service, SqlError, SqlState};
 use super::{Described, OnConflict, WriteKind};
 use crate::algebra::Relation;
 use crate::query::expand_sets;
+use crate::relation::generated_in_copy;
 use crate::scope::{Clause, Scope, Typed, syntax_error};
 use crate::{Bound, ResultColumn};
 
@@ -137,9 +138,7 @@ impl Scope<'_> {
                 if copy.columns.is_empty() {
                     continue;
                 }
-                let message = format!("column \"{}\" is a generated column", column.name);
-                return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message)
-                    .with_detail("Generated columns cannot be used in COPY."));
+                return Err(generated_in_copy(&column.name));
             }
             let value = self.finish_input(Expr::Column(sent.len()), column.ty)?;
             filled.push((target, self.assign(Typed::new(value, column.ty), column)?));

@@ -39,7 +39,11 @@ impl Scope<'_> {
     fn through(&mut self, view: &Rc<View>, verb: &str) -> Bound<Subject> {
         let (query, name) = (self.expand_view(view, &view.name)?, view.name.clone());
         let mut conditions = Vec::new();
-        let Some((table, values)) = flatten(query.relation, &mut conditions)? else {
+        let flat = match self.names.catalog.is_writable(view.oid) {
+            true => flatten(query.relation, &mut conditions)?,
+            false => None,
+        };
+        let Some((table, values)) = flat else {
             let message = format!("cannot {verb} view \"{name}\"");
             return Err(
                 SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message).with_detail(

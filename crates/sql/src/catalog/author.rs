@@ -28,6 +28,8 @@ pub struct Request<'a> {
     pub user: &'a str,
     pub path: SearchPath,
     pub zone: Zone,
+    /// What the literal `'now'` means in it, for good.
+    pub now: Option<value::time::Timestamp>,
     pub accept_setting: AcceptSetting<'a>,
     pub if_held: IfHeld,
 }
@@ -77,6 +79,7 @@ impl<'a> Author<'a> {
                 catalog: draft.still_over(&committed, self.txn).await?,
                 path: request.path.clone(),
                 zone: request.zone.clone(),
+                now: request.now,
             };
             stored::check_exists(&names.catalog)?;
             let define_from = |first_free| {

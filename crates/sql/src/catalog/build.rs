@@ -234,6 +234,7 @@ impl Catalogs {
             user: "",
             path: SearchPath::default(),
             zone: Zone::UTC,
+            now: None,
             accept_setting: &|_, _| Err(SqlError::internal("a build sets nothing")),
             if_held: IfHeld::Wait,
         };

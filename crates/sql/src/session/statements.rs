@@ -11,6 +11,7 @@ use super::guess::Guess;
 use super::{Session, control};
 use crate::execute::Services;
 use crate::{Description, Failure, Prepared, ResultColumn};
+use bind::{Preparation, TimeLiterals};
 use schema::Namespace;
 use syntax::ast::{Execute, Prepare, Statement};
 
@@ -76,7 +77,7 @@ impl Session {
         if name.is_empty() {
             self.close_statement(name);
         }
-        let (prepared, description) = match &*self.engine.prepare(text, declared).await? {
+        let (prepared, mut description) = match &*self.engine.prepare(text, declared).await? {
             [] => (None, describe_unbound(declared, None)),
             [prepared] => {
                 self.admit(prepared)?;
@@ -90,6 +91,13 @@ impl Session {
                 return Err(SqlError::new(SqlState::SYNTAX_ERROR, message).into());
             }
         };
+        if !name.is_empty() && description.time_literals != TimeLiterals::Absolute {
+            self.open_implicit_block();
+            Rc::make_mut(&mut description).preparation = Some(Preparation {
+                style: self.caller.variables.style_name(),
+                now: self.caller.block_time,
+            });
+        }
         let size_bytes = name.len() + text.len();
         let statement = Described {
             prepared,
@@ -222,5 +230,7 @@ fn describe_unbound(
     Rc::new(Description {
         parameters,
         columns,
+        time_literals: TimeLiterals::Absolute,
+        preparation: None,
     })
 }

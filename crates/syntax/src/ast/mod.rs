@@ -111,6 +111,8 @@ pub struct CopyIn {
 #[derive(Debug)]
 pub struct CopyOut {
     pub query: Box<Query>,
+    /// The table and the columns as they were named, unless a query was.
+    pub table: Option<(QualifiedName, Vec<String>)>,
     pub options: Vec<CopyOption>,
 }
 

@@ -36,12 +36,21 @@ pub fn copy(statement: pg::CopyStmt) -> Parsed<Statement> {
             options,
         }));
     }
+    let mut table = None;
     let query = Box::new(match query.map(|query| node::open(*query)).transpose()? {
-        None => select_columns(node::table(relation)?, columns),
+        None => {
+            let reference = node::table(relation)?;
+            table = Some((reference.name.clone(), columns.clone()));
+            select_columns(reference, columns)
+        }
         Some(NodeEnum::SelectStmt(select)) => select::query(*select)?,
         Some(write) => select_returned(select::with_body(write)?),
     });
-    Ok(Statement::CopyOut(CopyOut { query, options }))
+    Ok(Statement::CopyOut(CopyOut {
+        query,
+        table,
+        options,
+    }))
 }
 
 /// `WITH written AS (..) SELECT * FROM written`.

@@ -6,8 +6,8 @@ use std::ops::Range;
 use pg_query::protobuf::{ScanToken, Token};
 use serde_json::Value as Json;
 
-use super::{Parsed, grammar_error, syntax_error};
-use crate::ast::QualifiedName;
+use super::{Parsed, grammar_error, parse_expression, syntax_error};
+use crate::ast::{Expression, Literal, QualifiedName};
 
 #[derive(Debug, Default)]
 pub struct Spelling {
@@ -45,6 +45,21 @@ pub fn spelling(query: &str) -> Parsed<Spelling> {
     spelling.mentions.sort_by_key(|(span, _)| span.start);
     spelling.mentions.dedup();
     Ok(spelling)
+}
+
+/// Where each quoted literal of `query` stands, and the text that it quotes.
+pub fn quoted_literals(query: &str) -> Parsed<Vec<(Range<usize>, String)>> {
+    let mut literals = Vec::new();
+    for token in tokens(query)? {
+        let span = token.start as usize..token.end as usize;
+        if matches!(token.token(), Token::Sconst | Token::Usconst)
+            && let Some(written) = query.get(span.clone())
+            && let Ok(Expression::Literal(Literal::String(text))) = parse_expression(written)
+        {
+            literals.push((span, text));
+        }
+    }
+    Ok(literals)
 }
 
 /// What follows the first AS of `statement` that is outside parentheses.

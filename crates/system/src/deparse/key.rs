@@ -16,6 +16,7 @@ pub fn show_key(catalog: &Rc<Catalog>, table: &Table, index: &Index, key: &Key) 
         catalog: catalog.clone(),
         path: SearchPath::default(),
         zone: Zone::UTC,
+        now: None,
     };
     let mirror = Mirror::new(names, &table.owner);
     let name = |key| mirror.index_key(table, key, Layout::Pretty);

@@ -70,7 +70,10 @@ impl Mirror {
                     .into()
             }
             Inquiry::IsClassVisible => self.is_class_visible(self.class(oid?)?).into(),
-            Inquiry::IsTypeVisible => self.is_type_visible(self.type_of(oid?)?).into(),
+            Inquiry::IsTypeVisible => match self.row_type(oid?) {
+                Some(row) => self.is_row_type_visible(row).into(),
+                None => self.is_type_visible(self.type_of(oid?)?).into(),
+            },
             Inquiry::CurrentSchema => self.schema_name(*self.named_path().first()?).into(),
             Inquiry::CurrentSchemas => {
                 let is_whole = given.0 == [true.into()];
@@ -109,6 +112,9 @@ impl Mirror {
 
     /// A modifier of -1 says that there is none, and an absent one that it is not known.
     pub(crate) fn format_type(&self, oid: Oid, modifier: Option<i64>) -> Option<String> {
+        if let Some(row) = self.row_type(oid) {
+            return Some(self.row_type_name(row));
+        }
         let Some(ty) = self.type_of(oid) else {
             return Some(Pattern::pseudo_type_name(oid.0)?.to_owned());
         };

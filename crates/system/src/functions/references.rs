@@ -49,7 +49,7 @@ impl Mirror {
         }
         match ty {
             Type::RegClass => Ok(self.class_written(text)?.oid()),
-            Type::RegType => Ok(Oid(self.type_written(text)?.oid())),
+            Type::RegType => self.type_written(text),
             Type::RegNamespace => self.schema_called(&self.name_written(text)?.1),
             Type::RegRole => {
                 let (_, name) = self.name_written(text)?;
@@ -87,7 +87,7 @@ impl Mirror {
         })?;
         // Only pseudo-types cannot be looked up, and each of those has one spelling.
         let spelling = |written: &str| match self.type_written(written) {
-            Ok(ty) => self.format_type(Oid(ty.oid()), None).unwrap_or_default(),
+            Ok(ty) => self.format_type(ty, None).unwrap_or_default(),
             Err(_) => written.to_owned(),
         };
         let arguments = arguments.trim().split_terminator(',');
@@ -103,17 +103,16 @@ impl Mirror {
         types.map(|ty| self.format_type(Oid(ty), None)).collect()
     }
 
-    fn type_written(&self, text: &str) -> Result<Type, SqlError> {
+    fn type_written(&self, text: &str) -> Result<Oid, SqlError> {
         let written = syntax::parse_type_name(text)?;
-        let ty = self.type_named(written.schema.as_deref(), &written.name);
-        let ty = ty.and_then(|ty| {
-            if written.is_array {
-                ty.array()
-            } else {
-                Some(ty)
-            }
-        });
-        ty.ok_or_else(|| absent(SqlState::UNDEFINED_OBJECT, "type", text))
+        let (schema, name) = (written.schema.as_deref(), &written.name);
+        let oid = match self.type_named(schema, name) {
+            Some(ty) if written.is_array => ty.array().map(|it| Oid(it.oid())),
+            Some(ty) => Some(Oid(ty.oid())),
+            None => (self.row_type_named(schema, name))
+                .map(|it| if written.is_array { it.array() } else { it }.oid()),
+        };
+        oid.ok_or_else(|| absent(SqlState::UNDEFINED_OBJECT, "type", text))
     }
 
     pub(super) fn schema_called(&self, name: &str) -> Result<Oid, SqlError> {

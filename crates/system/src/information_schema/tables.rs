@@ -29,7 +29,7 @@ pub const RELATIONS: &[Definition] = &[
         table_type varchar = if class.kind() == 'v' { "VIEW" } else { "BASE TABLE" },
         self_referencing_column_name name, reference_generation varchar,
         user_defined_type_catalog name, user_defined_type_schema name, user_defined_type_name name,
-        is_insertable_into varchar = class.table().is_some(),
+        is_insertable_into varchar = takes_values(mirror, class),
         is_typed varchar = false,
         commit_action varchar,
     },
@@ -81,7 +81,7 @@ pub const RELATIONS: &[Definition] = &[
         identity_cycle varchar = identity(mirror, &it).is_some_and(|it| it.cycles),
         is_generated varchar = if is_generated(&it) { "ALWAYS" } else { "NEVER" },
         generation_expression varchar = expression(mirror, &it).filter(|_| is_generated(&it)),
-        is_updatable varchar = it.column.is_some(),
+        is_updatable varchar = mirror.catalog().is_column_writable(it.class.oid(), it.number),
     },
     relation! {
         views 13483, Catalog |mirror| for class in tables(mirror).filter(|it| it.kind() == 'v') =>
@@ -90,8 +90,8 @@ pub const RELATIONS: &[Definition] = &[
         table_name name = class.name(),
         view_definition varchar = mirror.view_definition(class.oid()),
         check_option varchar = "NONE",
-        is_updatable varchar = false,
-        is_insertable_into varchar = false,
+        is_updatable varchar = takes_values(mirror, class),
+        is_insertable_into varchar = takes_values(mirror, class),
         is_trigger_updatable varchar = false,
         is_trigger_deletable varchar = false,
         is_trigger_insertable_into varchar = false,
@@ -126,6 +126,13 @@ pub const RELATIONS: &[Definition] = &[
 /// The standard counts views as tables.
 fn tables(mirror: &Mirror) -> impl Iterator<Item = Class<'_>> {
     mirror.classes().filter(|it| matches!(it.kind(), 'r' | 'v'))
+}
+
+/// Whether INSERT and UPDATE can name it.
+fn takes_values(mirror: &Mirror, class: Class<'_>) -> bool {
+    let is_writable =
+        |it: &Attribute<'_>| mirror.catalog().is_column_writable(class.oid(), it.number);
+    class.table().is_some() || class.attributes().iter().any(is_writable)
 }
 
 fn view_sources(mirror: &Mirror) -> impl Iterator<Item = (&schema::View, Class<'_>)> {

@@ -9,6 +9,7 @@ use crate::cell::unless_empty;
 use crate::class::Class;
 use crate::deparse::Stored;
 use crate::relation::Definition;
+use crate::row_type::RowType;
 use crate::{Mirror, role};
 
 /// Defaults have no OIDs of their own, so each catalog counts them off from here.
@@ -20,7 +21,7 @@ pub const RELATIONS: &[Definition] = &[
         oid oid = class.oid(),
         relname name = class.name(),
         relnamespace oid = class.schema(),
-        reltype oid = NO_OID,
+        reltype oid = RowType::of(class).map_or(NO_OID, RowType::oid),
         reloftype oid = NO_OID,
         relowner oid = role::oid(class.owner()),
         relam oid = match class {

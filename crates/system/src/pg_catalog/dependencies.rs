@@ -86,6 +86,13 @@ impl<'a> Dependencies<'a> {
             let schema = (PG_NAMESPACE, it.schema, 0);
             (all.found).extend([(ty, schema, NEEDS_CASCADE), (array, ty, IS_PART)]);
         }
+        for it in mirror.row_types() {
+            let whole = match it.is_array {
+                true => (PG_TYPE, it.row().oid(), 0),
+                false => (PG_CLASS, it.relation.oid(), 0),
+            };
+            all.found.push(((PG_TYPE, it.oid(), 0), whole, IS_PART));
+        }
         all.found
     }
 

@@ -5,8 +5,11 @@ use value::Type;
 use value::signature::{self, Coercion};
 
 use super::{FIRST_UNSUNG_OID, NO_OID, UTF8, routines};
+use crate::Mirror;
+use crate::class::Class;
 use crate::relation::{Definition, PG_CATALOG};
 use crate::role::{self, FOUNDER_OID};
+use crate::row_type::RowType;
 
 const DEFAULT_COLLATION: Oid = Oid(100);
 const C_COLLATION: Oid = Oid(950);
@@ -20,26 +23,35 @@ pub const COLLATIONS: [(Oid, &str); 4] = [
 
 pub const RELATIONS: &[Definition] = &[
     relation! {
-        pg_type 1247, Catalog |mirror| for ty in mirror.types() =>
-        oid oid = ty,
-        typname name = mirror.catalog_name(ty),
-        typnamespace oid = mirror.type_schema(ty),
-        typowner oid = mirror.enum_of(ty).map_or(FOUNDER_OID, |it| role::oid(&it.owner)),
+        pg_type 1247, Catalog |mirror| for (ty, row) in listed_types(mirror) =>
+        oid oid = row.map_or(Oid(ty.oid()), RowType::oid),
+        typname name =
+            row.map_or_else(|| mirror.catalog_name(ty), |it| mirror.row_type_catalog_name(it)),
+        typnamespace oid = row.map_or(mirror.type_schema(ty), |it| it.relation.schema()),
+        typowner oid = (row.map(|it| Class::Made(it.relation).owner()))
+            .or(mirror.enum_of(ty).map(|it| it.owner.as_str()))
+            .map_or(FOUNDER_OID, role::oid),
         typlen int2 = ty.size_bytes(),
         typbyval bool = is_by_value(ty),
         typtype char = match ty {
             Type::Enum(_) => 'e',
+            Type::Record if row.is_some() => 'c',
+            _ if row.is_some() => 'b',
             _ if matches!(ty.scalar(), Type::Record | Type::Void) => 'p',
             _ => 'b',
         },
-        typcategory char = char::from(ty.category() as u8),
+        typcategory char = match ty {
+            Type::Record if row.is_some() => 'C',
+            _ => char::from(ty.category() as u8),
+        },
         typispreferred bool = ty.is_preferred(),
         typisdefined bool = true,
         typdelim char = ',',
-        typrelid oid = NO_OID,
+        typrelid oid = row.filter(|it| !it.is_array).map_or(NO_OID, |it| it.relation.oid()),
         typsubscript regproc = routines::none(),
-        typelem oid = ty.element().map_or(0, Type::oid),
-        typarray oid = ty.array().filter(|array| *array != ty).map_or(0, Type::oid),
+        typelem oid = ty.element().map_or(0, |it| row.map_or(it.oid(), |row| row.row().oid().0)),
+        typarray oid = (ty.array().filter(|array| *array != ty))
+            .map_or(0, |it| row.map_or(it.oid(), |row| row.array().oid().0)),
         typinput regproc = routines::format_of(ty, "in"),
         typoutput regproc = routines::format_of(ty, "out"),
         typreceive regproc = routines::format_of(ty, "recv"),
@@ -91,6 +103,12 @@ pub const RELATIONS: &[Definition] = &[
         colliculocale text, collversion text,
     },
 ];
+
+/// A row type comes with the type that it is laid out like.
+fn listed_types(mirror: &Mirror) -> impl Iterator<Item = (Type, Option<RowType<'_>>)> {
+    let rows = mirror.row_types().map(|it| (it.kindred(), Some(it)));
+    mirror.types().map(|ty| (ty, None)).chain(rows)
+}
 
 fn casts() -> impl Iterator<Item = (Type, Type, Coercion)> {
     let pairs = Type::ALL

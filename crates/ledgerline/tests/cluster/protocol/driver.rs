@@ -81,3 +81,15 @@ async fn many_rows_stream_in_and_out_by_binary_copy() {
     let total: i64 = rows.iter().map(|row| row.get::<i64>(1)).sum();
     assert_eq!(total, ROWS * (ROWS + 1));
 }
+
+#[tokio::test]
+async fn copy_leaves_out_generated_columns_so_that_its_rows_can_be_copied_back() {
+    let client = connect(&Server::shared()).await;
+    let table = "CREATE TABLE doubled (a int, b int GENERATED ALWAYS AS (a * 2) STORED, c int);
+                 INSERT INTO doubled (a, c) VALUES (1, 3)";
+    client.batch_execute(table).await.unwrap();
+
+    let stream = client.copy_out("COPY doubled TO STDOUT").await.unwrap();
+    let chunks: Vec<_> = stream.try_collect().await.unwrap();
+    assert_eq!(chunks.concat(), b"1\t3\n");
+}

@@ -112,6 +112,7 @@ fn request<'a>(
         user: &caller.user,
         path: caller.variables.search_path().into(),
         zone: caller.variables.style().zone.clone(),
+        now: Some(caller.block_time),
         accept_setting,
         if_held: if is_nowait {
             IfHeld::Fail

@@ -1,0 +1,123 @@
+//! The types that come with each table and view: that of its rows, and that of arrays of those.
+//!
+//! The catalogs list them, since tools find a table's columns by way of its type. No value has one:
+//! a whole row is a `record`.
+
+use schema::Relation::{Table, View};
+use schema::{Oid, Relation};
+use value::Type;
+use value::identifier::quote;
+
+use crate::Mirror;
+use crate::class::Class;
+
+/// How far the OIDs of the two types are from their relation's. See [`Oid::STEP`].
+const ROW_OFFSET: u32 = 2;
+const ARRAY_OFFSET: u32 = 3;
+/// A longer name is cut short.
+const MAX_NAME_BYTES: usize = 63;
+
+#[derive(Clone, Copy)]
+pub struct RowType<'a> {
+    pub relation: Relation<'a>,
+    pub is_array: bool,
+}
+
+impl<'a> RowType<'a> {
+    pub fn of(class: Class<'a>) -> Option<Self> {
+        match class {
+            Class::Made(relation @ (Table(_) | View(_))) => Some(Self {
+                relation,
+                is_array: false,
+            }),
+            _ => None,
+        }
+    }
+
+    pub fn array(self) -> Self {
+        Self {
+            is_array: true,
+            ..self
+        }
+    }
+
+    pub fn row(self) -> Self {
+        Self {
+            is_array: false,
+            ..self
+        }
+    }
+
+    pub fn oid(self) -> Oid {
+        let offset = if self.is_array {
+            ARRAY_OFFSET
+        } else {
+            ROW_OFFSET
+        };
+        Oid(self.relation.oid().0 + offset)
+    }
+
+    /// The type whose layout and formats it has.
+    pub fn kindred(self) -> Type {
+        let array = Type::Record.array().filter(|_| self.is_array);
+        array.unwrap_or(Type::Record)
+    }
+}
+
+impl Mirror {
+    pub(crate) fn row_types(&self) -> impl Iterator<Item = RowType<'_>> {
+        (self.classes().filter_map(RowType::of)).flat_map(|row| [row, row.array()])
+    }
+
+    pub(crate) fn row_type(&self, oid: Oid) -> Option<RowType<'_>> {
+        let relation = self.catalog().relation(Oid(oid.0 - oid.0 % Oid::STEP))?;
+        let row = RowType::of(Class::Made(relation))?;
+        [row, row.array()].into_iter().find(|it| it.oid() == oid)
+    }
+
+    /// By the name that `pg_type` has for it.
+    pub(crate) fn row_type_named(&self, schema: Option<&str>, name: &str) -> Option<RowType<'_>> {
+        self.find(schema, |schema| {
+            let row = |name| self.row_type_in(schema, name);
+            let stems = (1..=name.len()).map_while(|length| {
+                let (prefix, stem) = name.split_at_checked(length)?;
+                prefix.ends_with('_').then_some(stem)
+            });
+            let mut arrays = stems.filter_map(row).map(RowType::array);
+            row(name).or_else(|| arrays.find(|it| self.row_type_catalog_name(*it) == name))
+        })
+    }
+
+    fn row_type_in(&self, schema: Oid, name: &str) -> Option<RowType<'_>> {
+        RowType::of(Class::Made(self.catalog().relation_in(schema, name)?))
+    }
+
+    /// Its name in `pg_type`. That of an array has as many underscores before it as make it free.
+    pub(crate) fn row_type_catalog_name(&self, ty: RowType<'_>) -> String {
+        let (schema, mut name) = (ty.relation.schema(), ty.relation.name().to_owned());
+        let is_taken = |name: &str| {
+            self.row_type_in(schema, name).is_some()
+                || self.catalog().enum_in(schema, name).is_some()
+        };
+        while ty.is_array && is_taken(&name) {
+            name.insert(0, '_');
+        }
+        name.truncate(name.floor_char_boundary(MAX_NAME_BYTES));
+        name
+    }
+
+    pub(crate) fn is_row_type_visible(&self, ty: RowType<'_>) -> bool {
+        let name = self.row_type_catalog_name(ty);
+        let is_hidden = Type::from_catalog_name(&name).is_some();
+        !is_hidden && (self.row_type_named(None, &name)).is_some_and(|it| it.oid() == ty.oid())
+    }
+
+    /// As SQL writes it.
+    pub(crate) fn row_type_name(&self, ty: RowType<'_>) -> String {
+        let name = match self.is_row_type_visible(ty.row()) {
+            true => quote(ty.relation.name()).into(),
+            false => self.qualified(ty.relation.schema(), ty.relation.name()),
+        };
+        name + if ty.is_array { "[]" } else { "" }
+    }
+}

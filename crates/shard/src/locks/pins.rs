@@ -60,10 +60,11 @@ impl Locks {
         (self.blankets).extend(blankets.map(|blanket| (participant.txn, blanket)));
     }
 
-    /// Another transaction whose blanket keeps `asker` from having the row in `mode`.
-    pub fn blanketer(&self, asker: TxnId, key: &Key, mode: Mode) -> Option<TxnId> {
+    /// A transaction of another session whose blanket keeps `asker` from having the row in `mode`.
+    pub fn blanketer(&self, asker: &Participant, key: &Key, mode: Mode) -> Option<TxnId> {
         let bars = |(holder, blanket): &&(TxnId, Blanket)| {
-            *holder != asker
+            *holder != asker.txn
+                && (!asker.is_companion(*holder) || base::planted!("wait-behind-ones-own-blanket"))
                 && blanket.mode.conflicts_with(mode)
                 && blanket.spans.iter().any(|it| it.contains(key.as_bytes()))
                 && !base::planted!("ignore-a-blanket")

@@ -201,3 +201,16 @@ savepoint tells of the newest row. Such a transaction now has its reads checked 
 A transaction restarted a sequence and drew from the new counter, while others went on drawing from the old one until it committed.
 Only tables had gates. A restarted sequence now has one too, at which `nextval` and `setval` wait. It is put up after a truncated table's
 writers have been waited for, since they may have to draw. A transaction that has itself changed a definition still does not wait.
+
+## A session deadlocked with itself
+
+Seeds 205 and 305, as soon as [a deadlock needed a cycle](causes-of-errors.md). A session's advisory locks are held by a companion of
+its transaction, and the two pass each other's pins. They did not pass each other's blankets, so once the transaction's pins had become
+a blanket, `pg_advisory_lock` on a key under it waited for its own session and got 40P01.
+
+## The final read was asked to outlive its snapshot
+
+Seed 1799082031194086, beside `row-locks`. Every run ends by reading all rows in one transaction. This one had 943 transfers, pages of
+100 bytes, which hold one row, and snapshots that may live for 2 s. The read needed longer, and was rightly told 72000, ten times over.
+The test was wrong, for it demanded what its own settings forbid. It still tries the single transaction. Only after a 72000 on an attempt
+that really took longer than the limit does it read the same rows in stretches of 100 ids, within the same 20 s, each checked against the model.

@@ -127,7 +127,10 @@ pub struct Seats {
 
 impl Seats {
     pub(crate) fn cancel(&self, key: CancelKey) {
-        if let Some(cancellation) = self.taken().get(&key) {
+        let taken = self.taken();
+        let bystander = taken.values().next();
+        let bystander = bystander.filter(|_| base::planted!("cancel-a-bystander"));
+        if let Some(cancellation) = bystander.or(taken.get(&key)) {
             cancellation.is_requested.store(true, Ordering::SeqCst);
             cancellation.waiter.wake();
         }

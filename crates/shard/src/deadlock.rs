@@ -116,7 +116,7 @@ fn close_cycle(by_stuck: &HashMap<TxnId, Vec<&Wait>>, wait: &Wait) -> Option<Vic
         while let Some(txn) = ahead.pop() {
             let waits = by_stuck.get(&txn).filter(|_| seen.insert(txn));
             for next in waits.into_iter().flatten() {
-                if next.waiter == wait.waiter {
+                if next.waiter == wait.waiter || base::planted!("take-a-chain-for-a-cycle") {
                     return true;
                 }
                 if next.age() < wait.age() {

@@ -49,7 +49,8 @@ impl Leader {
         }
         let silent_sweeps = &participant.silent_sweeps;
         silent_sweeps.update(|sweeps| sweeps.saturating_add(1));
-        if silent_sweeps.get() <= ABANDONED_SWEEPS {
+        let is_hasty = silent_sweeps.get() > 2 && base::planted!("abandon-a-slow-client");
+        if silent_sweeps.get() <= ABANDONED_SWEEPS && !is_hasty {
             return;
         }
         silent_sweeps.set(0);

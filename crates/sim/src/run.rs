@@ -1,5 +1,6 @@
 //! One run: load, faults, healing, a demand for progress, and the verdict.
 
+use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use node::Refusal;
 use simhost::{Random, Sim};
 use value::Value;
 
-use crate::check::{self, Version, Violation};
+use crate::check::{self, Circumstances, Version, Violation};
 use crate::client::Failure;
 use crate::cluster::{Cluster, Layout, Member};
 use crate::faults::{Fault, Faults, Saboteur, Targets, trouble_founding};
@@ -25,6 +26,8 @@ const MAX_REBALANCING: Duration = Duration::from_secs(90);
 /// The longest that a read may take while only other coordinators fail.
 const MAX_AUDIT: Duration = Duration::from_millis(100);
 const SETTLE_POLL: Duration = Duration::from_millis(100);
+/// At one row to a page, this many are still read well within the shortest life of a snapshot.
+const STRETCH_IDS: i64 = 100;
 
 /// The size of a run that passed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -58,6 +61,13 @@ pub fn run_seed(sim: &Sim, only: Option<Fault>, bill: Option<Bill>) -> Result<Su
         trial.troupe.iter().try_for_each(|it| it.verdict())?;
         summary
     })
+}
+
+/// Ranges that together cover every id, with few rows each if none is far above `last`.
+fn stretches(last: i64) -> impl Iterator<Item = RangeInclusive<i64>> {
+    let count = last / STRETCH_IDS + 1;
+    let bounded = (0..count).map(|it| it * STRETCH_IDS..=(it + 1) * STRETCH_IDS - 1);
+    bounded.chain([-i64::MAX..=-1, count * STRETCH_IDS..=i64::MAX])
 }
 
 async fn found(sim: &Sim, Scenario { layout, faults, .. }: &Scenario) -> Cluster {
@@ -135,11 +145,31 @@ impl<'a> Trial<'a> {
         self.sim.wait_until(|| self.clients.commits() >= goal).await;
     }
 
-    /// Tries until one transaction has read every row, and puts it on the record.
+    /// Tries until one transaction has read every row, and puts it on the record. Only if that
+    /// really takes longer than the settings let a snapshot live are the rows read in stretches.
     pub async fn read_every_row(&self, coordinator: usize) {
-        let read = |table| Statement::Select(table, Filter::All, Shape::Rows);
-        let reads = |_| Table::LASTING.map(read).into();
-        self.clients.insist(coordinator, reads).await;
+        let reads = |filter: Filter| {
+            let read = |table| Statement::Select(table, filter.clone(), Shape::Rows);
+            let reads = Vec::from(Table::LASTING.map(read));
+            move |_| reads.clone()
+        };
+        let (clients, whole) = (&self.clients, reads(Filter::All));
+        while !(clients.try_once(Delivery::Interactive, coordinator, &whole)).await {
+            if self.has_outlasted_its_snapshot() {
+                for ids in stretches(clients.last_id()) {
+                    (clients.insist(coordinator, reads(Filter::Between(ids)))).await;
+                }
+                return;
+            }
+        }
+    }
+
+    /// Whether the latest transaction was rightly told that it had gone on for too long.
+    fn has_outlasted_its_snapshot(&self) -> bool {
+        self.clients.history().last().is_some_and(|it| {
+            it.failure.as_ref().and_then(Failure::state) == Some(check::TOO_OLD)
+                && it.ended - it.began > self.cluster.history.longest_snapshot
+        })
     }
 
     /// Tries until one transaction has written every row, and puts it on the record.
@@ -194,18 +224,29 @@ impl<'a> Trial<'a> {
         self.settle().await?;
         let versions = cluster.versions().into_iter();
         let versions: Vec<_> = versions.filter_map(|it| self.decode(it)).collect();
-        check::check_refusals(&clients.history(), self.may_overload())?;
         check::check(
             &clients.history(),
             &versions,
             cluster.history.writers_grace(),
         )?;
+        check::check_causes(&cluster.transcript.conversations(), &self.circumstances())?;
         Ok(Summary {
             transactions: clients.history().len(),
             commits: clients.commits(),
             virtual_time: self.sim.now(),
             fingerprint: self.sim.fingerprint(),
         })
+    }
+
+    fn circumstances(&self) -> Circumstances {
+        let coordinators = &self.cluster.coordinators;
+        let describe = |it: &Member| (it.name().to_owned(), it.terminated_lives());
+        Circumstances {
+            disturbances: self.sim.disturbances(),
+            coordinators: coordinators.iter().map(describe).collect(),
+            settings: coordinators[0].settings().clone(),
+            may_overload: self.may_overload(),
+        }
     }
 
     /// Whether the clients, and one more such as the auditor, exceed a bound on crowds or on turns.

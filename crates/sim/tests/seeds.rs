@@ -1,6 +1,7 @@
 //! The simulator's fixed seeds, and the proof that its checks can fail.
 
-use sim::{Fault, Finding, Search};
+use clap::ValueEnum;
+use sim::{Bill, Fault, Finding, Search};
 use simhost::Sim;
 
 const FIXED_SEEDS: u64 = 200;
@@ -24,8 +25,14 @@ fn the_fixed_seeds_pass() {
 fn every_seed_that_ever_failed_passes() {
     let lines = include_str!("failed-seeds.txt").lines();
     for line in lines.filter(|line| !line.starts_with('#')) {
-        let seed: u64 = line.split(' ').next().unwrap().parse().unwrap();
-        assert_passes(&Search::of(seed..seed + 1));
+        let words = Vec::from_iter(line.split(' '));
+        let option = |name| Some(words[words.iter().position(|it| *it == name)? + 1]);
+        let seed: u64 = words[0].parse().unwrap();
+        assert_passes(&Search {
+            fault: option("--fault").map(|it| Fault::from_str(it, false).unwrap()),
+            sideshow: option("--sideshow").map(|it| Bill::named(it).unwrap()),
+            ..Search::of(seed..seed + 1)
+        });
     }
 }
 

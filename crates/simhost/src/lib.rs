@@ -21,6 +21,7 @@
 
 mod clock;
 mod disk;
+mod disturbance;
 mod machine;
 mod network;
 mod process;
@@ -30,6 +31,7 @@ mod trace;
 mod world;
 
 pub use disk::{DiskFault, DiskImage, Drive, SIMULATED_FAULT};
+pub use disturbance::{Ailment, Disturbance};
 pub use machine::Machine;
 pub use network::{Conditions, Fate, Frame, Network, Stream};
 pub use random::Random;

@@ -11,7 +11,7 @@ use tokio::sync::oneshot;
 use crate::clock::Clocks;
 use crate::process::{Life, Process};
 use crate::world::World;
-use crate::{Drive, Network};
+use crate::{Ailment, Drive, Network};
 
 pub(crate) struct Hardware {
     pub number: usize,
@@ -40,7 +40,7 @@ impl Machine {
             world: world.clone(),
             network: network.clone(),
             clocks: Clocks::new(world),
-            drive: Drive::new(world),
+            drive: Drive::new(world, name),
             has_power: Cell::new(true),
             offload_delay: Cell::default(),
             halts: RefCell::default(),
@@ -104,6 +104,7 @@ impl Machine {
 
     /// Has work that is moved off the main thread wait this much longer before it runs.
     pub fn delay_offloaded_work(&self, delay: Duration) {
+        self.record(Ailment::Slow, !delay.is_zero());
         self.hardware.offload_delay.set(delay);
     }
 
@@ -133,6 +134,8 @@ impl Machine {
     pub fn restart(&self) {
         tracing::info!("{} restarts", self.name());
         self.process().kill();
+        self.record(Ailment::Down, false);
+        self.record(Ailment::Paused, false);
         self.hardware.has_power.set(true);
         self.process.replace(Process::start(&self.hardware));
     }
@@ -140,28 +143,44 @@ impl Machine {
     /// Freezes the process. Its clocks run on, and its connections stay open.
     pub fn pause(&self) {
         tracing::info!("{} freezes", self.name());
+        self.record(Ailment::Paused, true);
         self.process().set_life(Life::Paused);
     }
 
     pub fn resume(&self) {
         tracing::info!("{} wakes", self.name());
+        self.record(Ailment::Paused, false);
         self.process().set_life(Life::Running);
     }
 
     pub fn set_wall_clock_back(&self, span: Duration) {
         tracing::info!("{}'s wall clock steps back {span:?}", self.name());
-        let clocks = &self.hardware.clocks;
-        clocks.step_wall(|wall| wall.saturating_sub(span));
+        self.step_wall_clock(|wall| wall.saturating_sub(span));
     }
 
     pub fn set_wall_clock_forward(&self, span: Duration) {
         tracing::info!("{}'s wall clock steps forward {span:?}", self.name());
-        self.hardware.clocks.step_wall(|wall| wall + span);
+        self.step_wall_clock(|wall| wall + span);
+    }
+
+    fn step_wall_clock(&self, step: impl FnOnce(Duration) -> Duration) {
+        self.record(Ailment::ClockStep, true);
+        self.hardware.clocks.step_wall(step);
+        self.record(Ailment::ClockStep, false);
     }
 
     /// Makes both clocks drift. At 100 they keep true time, and at 0 they stop.
     pub fn set_clock_rate(&self, percent: u32) {
         tracing::info!("{}'s clocks run at {percent}%", self.name());
+        self.record(Ailment::ClockDrift, percent != 100);
         self.hardware.clocks.set_rate(percent);
+    }
+
+    fn record(&self, ailment: Ailment, has_it: bool) {
+        let Hardware { world, name, .. } = &*self.hardware;
+        match has_it {
+            true => world.afflict(ailment, &[name]),
+            false => world.cure(ailment, &[name]),
+        }
     }
 }

@@ -17,8 +17,8 @@ use base::{Address, Instant, LocalFuture, Phase};
 
 use crate::machine::Hardware;
 use crate::network::Socket;
-use crate::trace;
 use crate::world::World;
+use crate::{Ailment, trace};
 
 /// A woken process waits up to this long for a core, and meanwhile more may arrive for it.
 const MAX_TURN_DELAY: Duration = Duration::from_micros(60);
@@ -94,6 +94,7 @@ pub(crate) struct Process {
     tasks: RefCell<Vec<Option<Task>>>,
     free_numbers: RefCell<Vec<usize>>,
     ready: RefCell<VecDeque<usize>>,
+    has_run: Cell<bool>,
     has_turn: Cell<bool>,
     turns_ended: Cell<u64>,
     awaiting_end_of_turn: RefCell<Vec<Waker>>,
@@ -113,6 +114,7 @@ impl Process {
             tasks: RefCell::default(),
             free_numbers: RefCell::default(),
             ready: RefCell::default(),
+            has_run: Cell::new(false),
             has_turn: Cell::new(false),
             turns_ended: Cell::new(0),
             awaiting_end_of_turn: RefCell::default(),
@@ -149,6 +151,9 @@ impl Process {
     /// Ends the process without a word. Its drops can no longer spawn, send or write.
     pub fn end(&self) {
         if self.life.replace(Life::Ended) != Life::Ended {
+            if self.has_run.get() {
+                self.world().afflict(Ailment::Down, &[&self.hardware.name]);
+            }
             self.hardware.drive.lose_power();
             self.sockets.take();
             drop(self.tasks.take());
@@ -214,6 +219,7 @@ impl Process {
         let Some(mut task) = self.tasks.borrow_mut()[number].take() else {
             return;
         };
+        self.has_run.set(true);
         task.doorbell.rung.store(false, Ordering::Relaxed);
         let mut context = Context::from_waker(&task.waker);
         if task.future.as_mut().poll(&mut context).is_ready() {

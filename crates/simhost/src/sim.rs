@@ -15,7 +15,7 @@ use tracing::subscriber::DefaultGuard;
 
 use crate::process::Halted;
 use crate::world::World;
-use crate::{Machine, Network, Random, trace};
+use crate::{Disturbance, Machine, Network, Random, trace};
 
 /// A story that takes longer than this, in virtual time, is stuck.
 const MAX_STORY_SPAN: Duration = Duration::from_secs(2 * 3600);
@@ -90,6 +90,11 @@ impl Sim {
     /// A hash of every event's time and every byte sent. Equal runs have equal ones.
     pub fn fingerprint(&self) -> u64 {
         self.world.fingerprint()
+    }
+
+    /// Every fault so far, in the order in which they began.
+    pub fn disturbances(&self) -> Vec<Disturbance> {
+        self.world.disturbances.all()
     }
 
     pub async fn sleep(&self, span: Duration) {

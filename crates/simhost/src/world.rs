@@ -11,11 +11,13 @@ use rustc_hash::FxHasher;
 use tokio::sync::oneshot;
 
 use crate::Random;
+use crate::disturbance::{Ailment, Disturbances};
 use crate::process::{Process, Wakeups};
 
 pub(crate) struct World {
     pub random: Random,
     pub wakeups: Wakeups,
+    pub disturbances: Disturbances,
     /// Every process that has started, by its number.
     pub processes: RefCell<Vec<Weak<Process>>>,
     now: Cell<Duration>,
@@ -29,6 +31,7 @@ impl World {
         Rc::new(Self {
             random: Random::new(seed),
             wakeups: Wakeups::default(),
+            disturbances: Disturbances::default(),
             processes: RefCell::default(),
             now: Cell::default(),
             events: RefCell::default(),
@@ -39,6 +42,15 @@ impl World {
 
     pub fn now(&self) -> Duration {
         self.now.get()
+    }
+
+    /// Records that `machines` have `ailment` from now on. With none named, the whole network does.
+    pub fn afflict(&self, ailment: Ailment, machines: &[&Rc<str>]) {
+        self.disturbances.begin(ailment, machines, self.now());
+    }
+
+    pub fn cure(&self, ailment: Ailment, machines: &[&Rc<str>]) {
+        self.disturbances.end(ailment, machines, self.now());
     }
 
     /// Events due at one instant happen in the order in which they were queued.

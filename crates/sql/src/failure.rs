@@ -63,6 +63,9 @@ impl From<TxnError> for Failure {
                     .with_hint("Nothing was committed. Start again from a newer snapshot."),
             ),
             TxnError::Conflict(_) => (Cause::Conflict, conflict()),
+            TxnError::Deadlock if base::planted!("call-a-deadlock-unknown") => {
+                return TxnError::OutcomeUnknown.into();
+            }
             TxnError::StaleRead(_) | TxnError::Overtaken => {
                 let message =
                     "could not serialize access due to read/write dependencies among transactions";

@@ -206,6 +206,7 @@ pub async fn interruption<T>(
 ) -> Result<T, Error> {
     let expiry = async {
         match timeout {
+            Some(timeout) if base::planted!("time-out-early") => host.sleep(timeout / 2).await,
             Some(timeout) => host.sleep(timeout).await,
             None => pending().await,
         }

@@ -201,6 +201,9 @@ impl Writer<'_> {
             Some(_) if is_lost && !base::planted!("ignore-write-conflict") => {
                 Err(Refusal::Conflict(target.key.clone()))
             }
+            None if base::planted!("take-a-missing-row-for-a-conflict") => {
+                Err(Refusal::Conflict(target.key.clone()))
+            }
             seen => Ok(seen),
         }
     }

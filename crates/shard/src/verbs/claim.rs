@@ -52,6 +52,9 @@ impl Writer<'_> {
         let giving_up = participant.while_writing(|| self.reason_to_stop(key, change));
         let waiting = or(async { giving_up.await? }, self.wait(key, change, before));
         let claim = match self.lock_timeout {
+            Some(_) if base::planted!("time-out-a-lock-wait-at-once") => {
+                Err(Refusal::LockTimeout(key.clone()))
+            }
             Some(timeout) => (leader.node.host.timeout(timeout, waiting).await)
                 .unwrap_or_else(|_| Err(Refusal::LockTimeout(key.clone()))),
             None => waiting.await,

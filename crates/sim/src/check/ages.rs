@@ -2,11 +2,9 @@
 
 use std::time::Duration;
 
-use super::Violation;
 use super::fates::Fate;
 use super::timeline::Timeline;
-
-pub const TOO_OLD: &str = "72000";
+use super::{TOO_OLD, Violation};
 
 /// A shard serves every snapshot for at least `grace`, whether or not it hears that it is in use.
 pub fn check(fates: &[Fate<'_>], timeline: &Timeline, grace: Duration) -> Result<(), Violation> {

@@ -4,9 +4,9 @@
 //! transaction, committed or not, must be the one that the map gives at its snapshot.
 
 mod ages;
+mod causes;
 mod fates;
 mod model;
-mod refusals;
 #[cfg(test)]
 mod tests;
 mod timeline;
@@ -16,26 +16,14 @@ use std::time::Duration;
 
 use base::Timestamp;
 
+use self::causes::TRANSIENT;
+pub use self::causes::{Circumstances, TOO_OLD, check_causes};
 use self::fates::{Fate, Guess};
 use self::model::{Key, Model, Twin, Writes};
-pub use self::refusals::check_refusals;
 use self::timeline::Timeline;
 use crate::workload::{Answer, Record, Row, Shape, Statement, Table};
 
-/// Failures that say nothing of the data: a conflict or outage, an unknown outcome, a deadlock, a
-/// statement timeout, a snapshot too old, a coordinator that is stopping, a crowded row.
-/// The last three must have a cause, which [`ages`] and [`refusals`] look for.
-const TRANSIENT: [&str; 7] = [
-    "40001",
-    "40003",
-    "40P01",
-    refusals::OVERLOADED,
-    "57014",
-    refusals::STOPPING,
-    ages::TOO_OLD,
-];
-
-/// Whether a failure says nothing of the data.
+/// Whether a failure says nothing of the data. [`check_causes`] judges those.
 pub fn is_transient(failure: &crate::Failure) -> bool {
     failure
         .state()

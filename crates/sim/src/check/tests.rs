@@ -45,7 +45,6 @@ impl History {
             failure: None,
             outcome: Outcome::Committed,
             reported_commit: None,
-            met_a_stop: false,
         })
     }
 
@@ -118,7 +117,7 @@ fn a_snapshot_may_be_called_too_old_only_if_it_can_be() {
     let verdict = |afterwards| {
         let mut history = History::new();
         let record = history.run(2..3, vec![snapshot(20)]);
-        let (state, message) = (ages::TOO_OLD.into(), String::new());
+        let (state, message) = (TOO_OLD.into(), String::new());
         record.failure = Some(Failure::Sql { state, message });
         record.outcome = Outcome::Aborted;
         history.run(4..5, vec![snapshot(afterwards)]);
@@ -185,20 +184,6 @@ fn an_error_needs_a_reason() {
     };
     assert_eq!(verdict(1), "sound");
     assert!(verdict(2).contains("justifies"));
-}
-
-#[test]
-fn a_refusal_needs_a_cause() {
-    let passes = |state: &str, met_a_stop, may_overload| {
-        let mut history = History::new();
-        let record = history.run(2..3, vec![]);
-        let (state, message) = (state.to_owned(), String::new());
-        record.failure = Some(Failure::Sql { state, message });
-        record.met_a_stop = met_a_stop;
-        check_refusals(&history.records, may_overload).is_ok()
-    };
-    assert!(passes("57P01", true, false) && !passes("57P01", false, true));
-    assert!(passes("53000", false, true) && !passes("53000", true, false));
 }
 
 fn delete(count: usize) -> Step {

@@ -1,6 +1,7 @@
 //! A PostgreSQL client that shows exactly what was sent and what came back.
 
 mod reply;
+mod transcript;
 
 use base::HashMap;
 use bytes::{BufMut, BytesMut};
@@ -11,6 +12,10 @@ use simhost::Stream;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 pub use self::reply::{Failure, Replies, Reply};
+#[cfg(test)]
+pub use self::transcript::Answer;
+use self::transcript::Recorder;
+pub use self::transcript::{Conversation, Exchange, Transcript};
 
 const FITS: &str = "the message fits in a frame";
 const BIGINT_OID: u32 = 20;
@@ -59,6 +64,7 @@ pub enum Protocol {
 /// One connection. Dropping it hangs up.
 pub struct Client {
     stream: Stream,
+    recorder: Recorder,
     outbox: BytesMut,
     inbox: BytesMut,
     /// The name of each prepared statement, by its text.
@@ -67,18 +73,22 @@ pub struct Client {
     parsing: Vec<String>,
     names_used: u64,
     in_transaction: bool,
+    /// The process id and the secret that the server gave it, to be shown in a cancel.
+    cancel_key: (i32, i32),
 }
 
 impl Client {
-    pub async fn connect(stream: Stream) -> Result<Self, Failure> {
+    pub(crate) async fn connect(stream: Stream, recorder: Recorder) -> Result<Self, Failure> {
         let mut client = Self {
             stream,
+            recorder,
             outbox: BytesMut::new(),
             inbox: BytesMut::new(),
             prepared: HashMap::default(),
             parsing: Vec::new(),
             names_used: 0,
             in_transaction: false,
+            cancel_key: (0, 0),
         };
         let options = [("user", "ledgerline"), ("database", "ledgerline")];
         frontend::startup_message(options, &mut client.outbox).expect(FITS);
@@ -93,6 +103,19 @@ impl Client {
         self.in_transaction
     }
 
+    /// What to call, with a new stream to the same server, to cancel the statement that then runs.
+    pub fn canceller(&self) -> impl AsyncFnOnce(Stream) + use<> {
+        let ((process, secret), recorder) = (self.cancel_key, &self.recorder);
+        let (transcript, host) = (recorder.transcript.clone(), recorder.host.clone());
+        let place = recorder.place;
+        async move |mut stream| {
+            transcript.note_cancel(place, host.now().since_start);
+            let mut request = BytesMut::new();
+            frontend::cancel_request(process, secret, &mut request);
+            _ = stream.write_all_buf(&mut request).await;
+        }
+    }
+
     /// Sends `sql` as one simple query, and returns the reply to its last statement.
     pub async fn execute(&mut self, sql: &str) -> Result<Reply, Failure> {
         self.send(&[sql.into()], Protocol::Simple).await.last()
@@ -105,9 +128,9 @@ impl Client {
 
     /// Sends all of `requests` in one write, and waits for their replies.
     pub async fn send(&mut self, requests: &[Request], protocol: Protocol) -> Replies {
+        let sql = Vec::from_iter(requests.iter().map(Request::inlined)).join("; ");
         if protocol == Protocol::Simple {
-            let statements: Vec<_> = requests.iter().map(Request::inlined).collect();
-            frontend::query(&statements.join("; "), &mut self.outbox).expect(FITS);
+            frontend::query(&sql, &mut self.outbox).expect(FITS);
         } else {
             for request in requests {
                 let name = self.parse(request, protocol);
@@ -115,7 +138,7 @@ impl Client {
             }
             frontend::sync(&mut self.outbox);
         }
-        self.exchange("").await
+        self.exchange_on_record(sql, "").await
     }
 
     /// Has the server parse `sql`, and run nothing.
@@ -128,7 +151,7 @@ impl Client {
     /// Runs a `COPY ... FROM STDIN`, giving it `rows` in the text format.
     pub async fn copy_in(&mut self, sql: &str, rows: &str) -> Replies {
         frontend::query(sql, &mut self.outbox).expect(FITS);
-        self.exchange(rows).await
+        self.exchange_on_record(sql.into(), rows).await
     }
 
     /// Sends nothing, and waits for the server to end the connection. Returns its SQLSTATE, if any.
@@ -183,6 +206,13 @@ impl Client {
         frontend::execute("", 0, &mut self.outbox).expect(FITS);
     }
 
+    async fn exchange_on_record(&mut self, sql: String, copied_rows: &str) -> Replies {
+        self.recorder.sent(sql);
+        let replies = self.exchange(copied_rows).await;
+        self.recorder.answered(&replies, self.in_transaction);
+        replies
+    }
+
     /// Sends what is queued, and reads until the server is ready for more.
     async fn exchange(&mut self, copied_rows: &str) -> Replies {
         let mut replies = Replies::default();
@@ -201,6 +231,9 @@ impl Client {
                 }
                 Some(Message::ParseComplete) if !self.parsing.is_empty() => {
                     self.parsing.remove(0);
+                }
+                Some(Message::BackendKeyData(key)) => {
+                    self.cancel_key = (key.process_id(), key.secret_key());
                 }
                 Some(Message::CopyInResponse(_)) => {
                     let data = frontend::CopyData::new(copied_rows.as_bytes()).expect(FITS);

@@ -30,7 +30,6 @@ pub struct Member {
     life: Rc<Cell<Life>>,
     /// As it stood when the node was last restarted.
     earlier_map: Rc<RefCell<Option<Rc<ClusterMap>>>>,
-    /// The lives in which it was told to stop, numbered as by [`Member::starts`].
     terminated: Rc<RefCell<Vec<u64>>>,
 }
 
@@ -113,9 +112,9 @@ impl Member {
         }
     }
 
-    /// Whether it was told to stop after its start numbered `life`, and before the next.
-    pub fn was_terminated(&self, life: u64) -> bool {
-        self.terminated.borrow().contains(&life)
+    /// The lives in which it was told to stop, numbered as by [`Member::starts`].
+    pub fn terminated_lives(&self) -> Vec<u64> {
+        self.terminated.borrow().clone()
     }
 
     /// How many times it has been started.
@@ -125,7 +124,7 @@ impl Member {
 
     /// Starts the node unless it is up and means to stay so.
     pub fn revive(&self) {
-        if !self.is_up() || self.was_terminated(self.starts()) {
+        if !self.is_up() || self.terminated.borrow().contains(&self.starts()) {
             self.start();
         }
     }

@@ -11,10 +11,10 @@ use std::time::Duration;
 
 use base::{GroupId, Host};
 use node::{Admin, Config, InitOptions, Role, Settings, ShardStatus};
-use simhost::{Conditions, Machine, Network, Sim};
+use simhost::{Conditions, Machine, Network, Sim, Stream};
 
 pub use self::member::Member;
-use crate::client::{Client, Failure};
+use crate::client::{Client, Failure, Transcript};
 
 const ORACLES: usize = 3;
 const SPARE_ORACLES: usize = 2;
@@ -84,6 +84,7 @@ pub struct Cluster {
     pub network: Network,
     /// Where clients and the operator sit.
     pub outside: Machine,
+    pub(crate) transcript: Transcript,
     /// The balancer's, if it is on.
     calm: Option<Duration>,
 }
@@ -136,6 +137,7 @@ impl Cluster {
             history: layout.settings.history.clone(),
             network: sim.network().clone(),
             outside: sim.machine("outside"),
+            transcript: Transcript::default(),
             calm: balancing.map(|it| it.settings.calm),
         };
         let founders = cluster
@@ -204,14 +206,20 @@ impl Cluster {
         Admin::new(&self.host(), &oracles)
     }
 
-    /// Opens a connection to `self.coordinators[coordinator]`.
-    pub async fn connect(&self, coordinator: usize) -> Result<Client, Failure> {
-        let coordinator = &self.coordinators[coordinator];
-        let service = coordinator.node().and_then(|node| node.sql());
-        let service = service.ok_or(Failure::Disconnected)?;
+    /// Opens a connection to `self.coordinators[place]`.
+    pub async fn connect(&self, place: usize) -> Result<Client, Failure> {
+        let stream = self.dial(place).ok_or(Failure::Disconnected)?;
+        let life = self.coordinators[place].starts();
+        Client::connect(stream, self.transcript.open(self.host(), place, life)).await
+    }
+
+    /// A stream to the SQL port of `self.coordinators[place]`, unless nothing listens there.
+    pub fn dial(&self, place: usize) -> Option<Stream> {
+        let coordinator = &self.coordinators[place];
+        let service = coordinator.node()?.sql()?;
         let (near, far) = self.network.stream(&self.outside, coordinator);
         coordinator.host().spawn(async move { service.serve(far) });
-        Client::connect(near).await
+        Some(near)
     }
 
     /// Cuts `member` off from every other node. Clients still reach it.

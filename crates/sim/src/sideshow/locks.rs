@@ -31,6 +31,7 @@ pub const ADVISORY_LOCKS: Bill = Bill {
     catches: &[
         "commit-without-the-sessions-locks",
         "trust-the-sessions-locks",
+        "wait-behind-ones-own-blanket",
     ],
     make: |random| Holders::of(&[Kind::Session, Kind::Session, Kind::Transaction], random),
 };

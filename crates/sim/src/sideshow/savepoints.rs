@@ -20,6 +20,7 @@ pub const SAVEPOINTS: Bill = Bill {
         "keep-a-spilled-row",
         "keep-a-write-over-ones-own",
         "rewind-as-the-next-write",
+        "time-out-a-lock-wait-at-once",
         "trust-stamp-order",
     ],
     make: |_| Box::new(Nests::default()),

@@ -28,7 +28,7 @@ pub struct Load {
     pub burst_length: u64,
     /// After this long without an answer, a client may hang up and try another coordinator.
     pub patience: Duration,
-    /// The chance that a transaction is interrupted on purpose, by a hang-up or a statement timeout.
+    /// The chance that a transaction is interrupted on purpose, by a hang-up, a timeout or a cancel.
     pub interruptions: f64,
     /// The chance that a transaction which tells its snapshot imports an earlier one.
     pub imports: f64,
@@ -79,6 +79,7 @@ struct Line {
 enum Interruption {
     HangUp(Duration),
     Timeout(Duration),
+    Cancel(Duration),
 }
 
 impl Clients {
@@ -154,21 +155,35 @@ impl Clients {
         coordinator: usize,
         statements: impl Fn(i64) -> Vec<Statement>,
     ) {
-        loop {
-            let id = self.next_id();
-            let plan = Plan {
-                id,
-                statements: [vec![Statement::Snapshot], statements(id)].concat(),
-                delivery,
-                protocol: Protocol::Simple,
-                ending: Ending::Commit,
-                thinking: Duration::ZERO,
-            };
-            if self.run(&mut None, coordinator, plan, None).await == Some(Outcome::Committed) {
-                return;
-            }
-            self.host.sleep(RETRY_PAUSE).await;
+        while !self.try_once(delivery, coordinator, &statements).await {}
+    }
+
+    /// Says whether the transaction committed. If not, it pauses before it returns.
+    pub async fn try_once(
+        &self,
+        delivery: Delivery,
+        coordinator: usize,
+        statements: impl Fn(i64) -> Vec<Statement>,
+    ) -> bool {
+        let id = self.next_id();
+        let plan = Plan {
+            id,
+            statements: [vec![Statement::Snapshot], statements(id)].concat(),
+            delivery,
+            protocol: Protocol::Simple,
+            ending: Ending::Commit,
+            thinking: Duration::ZERO,
+        };
+        if self.run(&mut None, coordinator, plan, None).await == Some(Outcome::Committed) {
+            return true;
         }
+        self.host.sleep(RETRY_PAUSE).await;
+        false
+    }
+
+    /// No transaction so far has a higher id.
+    pub fn last_id(&self) -> i64 {
+        self.last_id.get()
     }
 
     async fn work(self: Rc<Self>) {
@@ -226,8 +241,12 @@ impl Clients {
 
     fn draw_interruption(&self) -> Option<Interruption> {
         let span = self.random.span(Duration::ZERO..=2 * BURST_SPREAD);
-        let either = [Interruption::HangUp(span), Interruption::Timeout(span)];
-        (self.random.chance(self.load.interruptions)).then(|| self.random.pick(&either))
+        let ways = [
+            Interruption::HangUp,
+            Interruption::Timeout,
+            Interruption::Cancel,
+        ];
+        (self.random.chance(self.load.interruptions)).then(|| self.random.pick(&ways)(span))
     }
 
     /// Waits for a client's place in the next burst. False if it is to stop instead.
@@ -260,7 +279,9 @@ impl Clients {
             let give_up = async { Err(self.lose_patience(open.coordinator, open.life).await) };
             or(set, give_up).await.ok()?;
         }
-        let (server, life) = (&self.cluster.coordinators[open.coordinator], open.life);
+        if let Some(Interruption::Cancel(span)) = interruption {
+            self.cancel_after(span, &open);
+        }
         let mut record = Record::begin(plan, open.coordinator, self.now());
         let session = Session {
             host: &self.host,
@@ -278,7 +299,6 @@ impl Clients {
             Ok(()) => *line = interruption.is_none().then_some(open),
             Err(HungUp) => record.ended = self.now(),
         }
-        record.met_a_stop = server.was_terminated(life);
         tracing::debug!("{record}");
         let outcome = record.outcome;
         if outcome == Outcome::Committed && record.wrote() {
@@ -287,6 +307,17 @@ impl Clients {
         }
         self.history.borrow_mut().push(record);
         Some(outcome)
+    }
+
+    fn cancel_after(&self, span: Duration, line: &Line) {
+        let (cluster, coordinator) = (self.cluster.clone(), line.coordinator);
+        let (cancel, pause) = (line.client.canceller(), self.host.sleep(span));
+        self.host.spawn(async move {
+            pause.await;
+            if let Some(stream) = cluster.dial(coordinator) {
+                cancel(stream).await;
+            }
+        });
     }
 
     async fn dial(&self, coordinator: usize) -> Option<Line> {

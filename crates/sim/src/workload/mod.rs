@@ -86,8 +86,6 @@ pub struct Record {
     pub outcome: Outcome,
     /// What `ledgerline.last_commit_timestamp()` then said, if the client asked.
     pub reported_commit: Option<Timestamp>,
-    /// Whether, by its end, the process that it was connected to had been told to stop.
-    pub met_a_stop: bool,
 }
 
 impl Record {

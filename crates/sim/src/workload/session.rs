@@ -23,7 +23,6 @@ impl Record {
             failure: None,
             outcome: Outcome::Aborted,
             reported_commit: None,
-            met_a_stop: false,
         }
     }
 }

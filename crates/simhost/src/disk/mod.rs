@@ -21,6 +21,7 @@ use tokio::sync::oneshot;
 use self::log::LogState;
 use self::sifted::{Compactions, Sifted};
 use self::store::StoreState;
+use crate::Ailment;
 use crate::world::World;
 
 const USUAL_LATENCY: RangeInclusive<Duration> =
@@ -55,6 +56,7 @@ pub struct Drive(Rc<Device>);
 
 struct Device {
     world: Rc<World>,
+    machine: Rc<str>,
     log: RefCell<LogState>,
     store: RefCell<StoreState>,
     latency: RefCell<RangeInclusive<Duration>>,
@@ -91,9 +93,10 @@ impl Device {
 }
 
 impl Drive {
-    pub(crate) fn new(world: &Rc<World>) -> Self {
+    pub(crate) fn new(world: &Rc<World>, machine: &str) -> Self {
         Self(Rc::new(Device {
             world: world.clone(),
+            machine: machine.into(),
             log: RefCell::default(),
             store: RefCell::default(),
             latency: RefCell::new(USUAL_LATENCY),
@@ -137,23 +140,31 @@ impl Drive {
 
     /// How long each sync of the log takes. A flush of the store takes several times that.
     pub fn set_latency(&self, latency: RangeInclusive<Duration>) {
+        self.record_fault();
         self.0.latency.replace(latency);
     }
 
     /// The store says that it has no room, as if its flushes were far behind.
     pub fn congest(&self) {
+        self.record_fault();
         self.0.is_congested.set(true);
     }
 
     pub fn fail(&self, fault: DiskFault) {
+        self.record_fault();
         self.0.fault.set(Some(fault));
+    }
+
+    fn record_fault(&self) {
+        self.0.world.afflict(Ailment::Disk, &[&self.0.machine]);
     }
 
     /// Ends any fault or slowness, even for the syncs and flushes that have begun.
     pub fn mend(&self) {
         self.0.fault.set(None);
         self.0.is_congested.set(false);
-        self.set_latency(USUAL_LATENCY);
+        self.0.latency.replace(USUAL_LATENCY);
+        self.0.world.cure(Ailment::Disk, &[&self.0.machine]);
         let soon = self.0.world.now() + *USUAL_LATENCY.end() * FLUSH_LATENCY_IN_SYNCS;
         self.0.log.borrow_mut().free_by(soon);
         for (slot, _) in self.0.operations.borrow().range((soon, 0)..) {

@@ -15,15 +15,15 @@ use self::frames::Port;
 pub(crate) use self::socket::Socket;
 use self::socket::{Ordering, Packet};
 pub use self::stream::Stream;
-use crate::Machine;
 use crate::machine::Hardware;
 use crate::world::World;
+use crate::{Ailment, Machine};
 
 /// The chance that a frame outlasts a partition, as it would in a TCP sender's buffer.
 const OUTLASTS_PARTITION: f64 = 0.1;
 
 /// How the whole network behaves. Each chance applies to each frame; byte streams are only delayed.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Conditions {
     /// One way.
     pub latency: RangeInclusive<Duration>,
@@ -100,6 +100,10 @@ impl Network {
 
     pub fn set_conditions(&self, conditions: Conditions) {
         tracing::info!("the network now has {conditions:?}");
+        match conditions == Conditions::default() {
+            true => self.0.world.cure(Ailment::BadNetwork, &[]),
+            false => self.0.world.afflict(Ailment::BadNetwork, &[]),
+        }
         self.0.conditions.replace(conditions);
     }
 
@@ -108,6 +112,8 @@ impl Network {
         tracing::info!("{} no longer reaches {}", from.name(), to.name());
         let route = (from.hardware.number, to.hardware.number);
         self.0.cuts.borrow_mut().insert(route);
+        let ends = [&from.hardware.name, &to.hardware.name];
+        self.0.world.afflict(Ailment::Cut, &ends);
     }
 
     pub fn cut(&self, one: &Machine, other: &Machine) {
@@ -128,6 +134,7 @@ impl Network {
     pub fn heal(&self) {
         tracing::info!("the network heals");
         self.0.cuts.borrow_mut().clear();
+        self.0.world.cure(Ailment::Cut, &[]);
         for packet in self.0.stranded.take() {
             self.arrive(packet);
         }
@@ -135,12 +142,14 @@ impl Network {
 
     /// Lets `decide` settle each frame's fate as it is sent. It may crash or pause any machine.
     pub fn intercept(&self, decide: impl FnMut(&Frame<'_>) -> Fate + 'static) {
+        self.0.world.afflict(Ailment::Interception, &[]);
         self.0.interceptor.replace(Some(Box::new(decide)));
     }
 
     /// Stops intercepting, and delivers the frames that were held.
     pub fn release(&self) {
         self.0.interceptor.take();
+        self.0.world.cure(Ailment::Interception, &[]);
         for packet in self.0.held.take() {
             self.arrive(packet);
         }

@@ -2,6 +2,7 @@
 
 mod coordinators;
 mod disks;
+mod final_read;
 mod growth;
 mod oracles;
 mod rolling;

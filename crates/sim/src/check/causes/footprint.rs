@@ -1,0 +1,213 @@
+//! The rows that a statement may read, lock or change, told from its text alone.
+//!
+//! A footprint may be too large but never too small. It names rows only by a column called `id`,
+//! and takes any other condition to mean the whole table.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+
+/// Advisory locks count as the rows of a table with this name.
+const ADVISORY: &str = "advisory locks";
+const DEFINING: [&str; 5] = ["alter", "create", "drop", "lock", "truncate"];
+const WRITING: [&str; 4] = ["delete", "insert", "merge", "update"];
+/// The word after any of these names a table or an index.
+const BEFORE_A_TABLE: [&str; 11] = [
+    "copy",
+    "exists",
+    "from",
+    "index",
+    "into",
+    "join",
+    "lock",
+    "references",
+    "table",
+    "truncate",
+    "update",
+];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Access {
+    Read,
+    Lock,
+    Write,
+    Define,
+}
+
+/// A transaction that is short of room for row locks takes locks on ranges of keys instead.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Locking {
+    ByRow,
+    ByRange,
+}
+
+#[derive(Clone, Debug)]
+pub struct Footprint {
+    pub access: Access,
+    tables: Vec<String>,
+    /// `None` for all of them.
+    rows: Option<Vec<RangeInclusive<i64>>>,
+}
+
+/// Tables that have had an index or a foreign key, through which any of their rows may collide.
+#[derive(Default)]
+pub struct Linked(BTreeSet<String>);
+
+/// A statement in lower case, cut into names, numbers and single signs.
+pub struct Words(Vec<String>);
+
+impl Words {
+    pub fn of(sql: &str) -> Self {
+        let is_inside = |it: char| it.is_alphanumeric() || it == '_';
+        let (mut words, mut was_inside) = (Vec::<String>::new(), false);
+        for letter in sql.chars().map(|it| it.to_ascii_lowercase()) {
+            match words.last_mut() {
+                Some(word) if was_inside && is_inside(letter) => word.push(letter),
+                _ if letter.is_whitespace() => {}
+                _ => words.push(letter.into()),
+            }
+            was_inside = is_inside(letter);
+        }
+        Self(words)
+    }
+
+    fn all(&self) -> Vec<&str> {
+        self.0.iter().map(String::as_str).collect()
+    }
+
+    pub fn has(&self, word: &str) -> bool {
+        self.0.iter().any(|it| it == word)
+    }
+
+    pub fn starts_with(&self, start: &[&str]) -> bool {
+        self.0.len() >= start.len() && self.0.iter().zip(start).all(|(one, other)| one == other)
+    }
+
+    /// The number that this statement gives to `setting`, if it is such a `SET`.
+    pub fn sets(&self, setting: &str) -> Option<u64> {
+        let is_it = self.starts_with(&["set"]) && self.has(setting);
+        let number = |word: &String| word.trim_end_matches(char::is_alphabetic).parse().ok();
+        is_it.then(|| self.0.iter().find_map(number))?
+    }
+
+    fn access(&self) -> Access {
+        let starts = |word: &&str| self.starts_with(&[word]);
+        if DEFINING.iter().any(starts) {
+            Access::Define
+        } else if self.starts_with(&["select"]) {
+            match self.has("for") || self.has_advisory_lock() {
+                true => Access::Lock,
+                false => Access::Read,
+            }
+        } else if self.has("stdin") || WRITING.iter().any(|it| self.has(it)) {
+            Access::Write
+        } else {
+            Access::Read
+        }
+    }
+
+    pub fn has_advisory_lock(&self) -> bool {
+        (self.0.iter()).any(|it| it.contains("advisory_") && it.contains("_lock"))
+    }
+
+    fn tables(&self) -> Vec<String> {
+        let is_index = self.has("index");
+        let names_one = |word: &str| BEFORE_A_TABLE.contains(&word) || is_index && word == "on";
+        let is_name = |word: &str| {
+            word.starts_with(char::is_alphabetic) && !["if", "on", "set", "stdin"].contains(&word)
+        };
+        let pairs = self.0.array_windows();
+        let named = pairs.filter(|[before, name]| names_one(before) && is_name(name));
+        let advisory = self.has_advisory_lock().then(|| ADVISORY.to_owned());
+        let tables = named.map(|[_, name]| name.clone()).chain(advisory);
+        BTreeSet::from_iter(tables).into_iter().collect()
+    }
+
+    fn rows(&self) -> Option<Vec<RangeInclusive<i64>>> {
+        let words = self.all();
+        let after = |word| Some(&words[words.iter().position(|it| *it == word)? + 1..]);
+        let one = |word: &str| word.parse().ok().map(|id| id..=id);
+        if self.has_advisory_lock() {
+            return Some(vec![one(after("(")?.first()?)?]);
+        }
+        if let Some(tuples) = after("values") {
+            let firsts = tuples.array_windows().filter(|[sign, _]| *sign == "(");
+            return (firsts.filter(|[_, first]| *first != ")"))
+                .map(|[_, first]| one(first))
+                .collect();
+        }
+        let sets_id = after("set").is_some_and(|it| it.starts_with(&["id"]));
+        match after("where").filter(|_| !self.has("or") && !sets_id)? {
+            ["id", "=", id, ..] => Some(vec![one(id)?]),
+            ["id", "between", first, "and", last, ..] => {
+                Some(vec![first.parse().ok()?..=last.parse().ok()?])
+            }
+            ["id", "in", "(", list @ ..] => {
+                let items = list.iter().take_while(|it| **it != ")");
+                items.filter(|it| **it != ",").map(|it| one(it)).collect()
+            }
+            _ => None,
+        }
+    }
+}
+
+impl Linked {
+    pub fn learn(&mut self, statement: &Words) {
+        let links = ["index", "references", "unique"];
+        if statement.access() == Access::Define && links.iter().any(|it| statement.has(it)) {
+            self.0.extend(statement.tables());
+        }
+    }
+
+    pub fn footprint(&self, statement: &Words) -> Footprint {
+        let (access, mut tables) = (statement.access(), statement.tables());
+        if tables.iter().any(|it| self.0.contains(it)) {
+            tables.extend(self.0.iter().cloned());
+            let rows = None;
+            return Footprint {
+                access,
+                tables,
+                rows,
+            };
+        }
+        let is_plain = tables.len() == 1 && access != Access::Define;
+        Footprint {
+            access,
+            rows: statement.rows().filter(|_| is_plain),
+            tables,
+        }
+    }
+}
+
+impl Footprint {
+    /// Whether a statement with this footprint may keep out one that wants `wanted`.
+    pub fn may_block(&self, wanted: &Self, locking: Locking) -> bool {
+        match (locking, self.access) {
+            // Every writer may have to lock its table's definition, and those are rows of one table.
+            (Locking::ByRange, Access::Define) => true,
+            (Locking::ByRange, Access::Lock) => self.shares_a_table_with(wanted),
+            _ => self.shares_a_row_with(wanted),
+        }
+    }
+
+    fn shares_a_table_with(&self, other: &Self) -> bool {
+        self.tables.iter().any(|it| other.tables.contains(it))
+    }
+
+    pub fn shares_a_row_with(&self, other: &Self) -> bool {
+        let overlap = |one: &RangeInclusive<i64>, other: &RangeInclusive<i64>| {
+            one.start() <= other.end() && other.start() <= one.end()
+        };
+        self.shares_a_table_with(other)
+            && match (&self.rows, &other.rows) {
+                (Some(ours), Some(theirs)) => {
+                    (ours.iter()).any(|one| theirs.iter().any(|other| overlap(one, other)))
+                }
+                _ => true,
+            }
+    }
+
+    /// Whether the statement can hold one row while it waits for another.
+    pub fn has_several_rows(&self) -> bool {
+        !matches!(self.rows.as_deref(), Some([only]) if only.start() == only.end())
+    }
+}

@@ -3,13 +3,15 @@
 use std::fmt::Display;
 use std::pin::Pin;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::task::{Context, Waker};
 use std::time::Duration;
 
 use futures_lite::future;
-use tokio::sync::oneshot;
+use tokio::sync::{Mutex, oneshot};
 
 use crate::Instant;
+use crate::effort::{self, Fault};
 use crate::network::Network;
 
 /// A boxed future that stays on its thread.
@@ -35,13 +37,22 @@ impl Phase {
     pub const ALL: [Self; 2] = [Self::Act, Self::Send];
 }
 
+/// The threads on which an offloaded job runs. Neither pool's jobs wait for the other's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pool {
+    /// For jobs that take some milliseconds, such as a page of a scan.
+    Brief,
+    /// For jobs that may take seconds. They share what processor time is left over.
+    Costly,
+}
+
 pub trait Scheduler {
     /// Runs `task` on this thread until it ends or the process does.
     fn spawn(&self, task: LocalFuture<'static, ()>);
     /// Resolves once the tasks that are ready to run, and any earlier phase, have had their turn.
     fn end_of_turn(&self, phase: Phase) -> LocalFuture<'static, ()>;
     /// Runs `job` where it cannot hold up this thread.
-    fn offload(&self, job: Box<dyn FnOnce() + Send>);
+    fn offload(&self, pool: Pool, job: Box<dyn FnOnce() + Send>);
     /// Ends the process at once, saying why.
     fn halt(&self, reason: &str) -> !;
 }
@@ -61,11 +72,14 @@ pub struct TimedOut;
 
 /// A handle on the [`World`] of one thread of one process.
 #[derive(Clone)]
-pub struct Host(Rc<dyn World>);
+pub struct Host(Rc<dyn World>, Rc<SliceQueue>);
+
+/// Where tasks that have had a slice of effort wait for their next, first come first served.
+type SliceQueue = Mutex<()>;
 
 impl Host {
     pub fn new(world: Rc<dyn World>) -> Self {
-        Self(world)
+        Self(world, Rc::default())
     }
 
     pub fn now(&self) -> Instant {
@@ -115,14 +129,64 @@ impl Host {
         self.0.end_of_turn(phase)
     }
 
-    /// Runs `job` off this thread, and resolves to its result.
+    /// Lets other tasks run, after a slice of effort. Only one of the tasks that wait here goes on
+    /// in each turn, so however many they are, they lengthen a turn by one slice.
+    pub async fn give_way(&self) {
+        let _first_in_line = self.1.lock().await;
+        self.end_of_turn(Phase::Send).await;
+    }
+
+    /// Runs `work` so that it can [pause](effort::pause), and so that a panic ends only `work`.
+    pub fn contain<F: Future>(&self, work: F) -> impl Future<Output = Result<F::Output, Fault>> {
+        effort::contain(self, work)
+    }
+
+    /// Runs a costly `job` off this thread. It is abandoned if it panics, if it would spend more
+    /// than `budget`, or if the future is dropped.
+    pub fn compute<T, Job>(
+        &self,
+        budget: u64,
+        job: Job,
+    ) -> impl Future<Output = Result<T, Fault>> + use<T, Job>
+    where
+        T: Send + 'static,
+        Job: FnOnce() -> T + Send + 'static,
+    {
+        self.compute_in(Pool::Costly, budget, job)
+    }
+
+    /// As [`compute`](Self::compute), in either pool.
+    pub fn compute_in<T, Job>(
+        &self,
+        pool: Pool,
+        budget: u64,
+        job: Job,
+    ) -> impl Future<Output = Result<T, Fault>> + use<T, Job>
+    where
+        T: Send + 'static,
+        Job: FnOnce() -> T + Send + 'static,
+    {
+        let ((done, result), caller) = (oneshot::channel(), Arc::new(()));
+        let watch = Arc::downgrade(&caller);
+        let is_unwanted =
+            move || watch.strong_count() == 0 && !crate::planted!("finish-unwanted-jobs");
+        let run = move || drop(done.send(effort::run_job(budget, Box::new(is_unwanted), job)));
+        self.0.offload(pool, Box::new(run));
+        async move {
+            let _waiting = caller;
+            result.await.expect("an offloaded job is answered")
+        }
+    }
+
+    /// Runs a brief `job` off this thread, and resolves to its result.
     pub fn offload<T, Job>(&self, job: Job) -> impl Future<Output = T> + use<T, Job>
     where
         T: Send + 'static,
         Job: FnOnce() -> T + Send + 'static,
     {
         let (done, result) = oneshot::channel();
-        self.0.offload(Box::new(move || drop(done.send(job()))));
+        self.0
+            .offload(Pool::Brief, Box::new(move || drop(done.send(job()))));
         async { result.await.expect("an offloaded job runs to its end") }
     }
 

@@ -4,6 +4,7 @@
 //! production code run under the simulator. This crate knows nothing of SQL, Raft or transactions.
 
 pub mod codec;
+pub mod effort;
 pub mod host;
 mod ids;
 mod key;

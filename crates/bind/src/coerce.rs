@@ -72,7 +72,7 @@ impl Scope<'_> {
             now: self.names.now,
             ..Style::default()
         };
-        let value = wire::parse_in(ty, text, &style)?;
+        let value = wire::read(ty, wire::Format::Text, text.as_bytes(), &style)?;
         self.note_literal(text, (times != TimeLiterals::Absolute).then_some(&value));
         Ok(Expr::Constant(match ty.scalar() {
             Type::Enum(_) => self

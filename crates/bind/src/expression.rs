@@ -15,8 +15,12 @@ use syntax::ast::{Case, Expression, Literal};
 const MAX_LEVELS_EACH: usize = 5;
 const _: () = assert!(MAX_LEVELS_EACH * syntax::MAX_NESTING <= Expr::MAX_DEPTH);
 
+/// What binding one node of a tree costs, besides the nodes within it.
+pub(crate) const EFFORT_FOR_A_NODE: usize = 1024;
+
 impl Scope<'_> {
     pub fn bind(&mut self, expression: &Expression) -> Bound<Typed> {
+        base::effort::progress(EFFORT_FOR_A_NODE);
         self.inputs.count_expressions(1)?;
         match expression {
             Expression::Literal(value) => literal(value),
@@ -222,7 +226,11 @@ pub fn number(digits: &str) -> Bound<(Value, Type)> {
     Ok(match digits.parse::<i64>() {
         Ok(integer) if i32::try_from(integer).is_ok() => (integer.into(), Type::Integer),
         Ok(integer) => (integer.into(), Type::BigInt),
-        Err(_) => (wire::parse(Type::Numeric, digits)?, Type::Numeric),
+        Err(_) => {
+            let (digits, style) = (digits.as_bytes(), &Default::default());
+            let number = wire::read(Type::Numeric, wire::Format::Text, digits, style)?;
+            (number, Type::Numeric)
+        }
     })
 }
 

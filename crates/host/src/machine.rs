@@ -2,13 +2,14 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::sync::LazyLock;
 use std::time::{Duration, SystemTime};
 use std::{io, panic, thread};
 
-use base::host::{Clock, Entropy, Scheduler};
+use base::host::{Clock, Entropy, Pool, Scheduler};
 use base::network::{Connection, Listener, Network};
 use base::{Address, Host, Instant, LocalFuture, Phase};
-use tokio::runtime::{self, LocalOptions, LocalRuntime};
+use tokio::runtime::{self, LocalOptions, LocalRuntime, Runtime};
 use tokio::task;
 
 use crate::turn::Turns;
@@ -17,8 +18,25 @@ use crate::{Acceptor, process, sockets};
 /// Parsing and evaluating SQL recurse. Only the pages that are touched cost memory.
 const STACK_BYTES: usize = 64 << 20;
 const MAX_OFFLOAD_THREADS: usize = 4;
+/// The system shares the processors among this many costly jobs. Further ones wait for a thread.
+const MAX_COSTLY_THREADS: usize = 16;
+/// How much lower than the node's own thread each pool runs. All the costly threads together weigh
+/// about as much as it does.
+const BRIEF_NICENESS: i32 = 5;
+const COSTLY_NICENESS: i32 = 12;
 /// The most tasks that run before sockets and timers are looked at, which costs a system call.
 const MAX_TASKS_BETWEEN_POLLS: u32 = 1024;
+
+/// All of a process's hosts share one pool for costly jobs.
+static COSTLY_POOL: LazyLock<Runtime> = LazyLock::new(|| {
+    runtime::Builder::new_current_thread()
+        .max_blocking_threads(MAX_COSTLY_THREADS)
+        .thread_name("costly")
+        .thread_stack_size(STACK_BYTES)
+        .on_thread_start(|| process::lower_thread_priority(COSTLY_NICENESS))
+        .build()
+        .expect("a runtime without I/O needs nothing from the system")
+});
 
 /// Runs `main`, and the tasks that it spawns, on a thread of their own until `main` returns.
 pub fn run<T: Send + 'static>(main: impl AsyncFnOnce(Host) -> T + Send + 'static) -> io::Result<T> {
@@ -54,7 +72,7 @@ fn runtime() -> io::Result<LocalRuntime> {
         .max_blocking_threads(cores.min(MAX_OFFLOAD_THREADS))
         .thread_name("offload")
         .thread_stack_size(STACK_BYTES)
-        .on_thread_start(process::lower_thread_priority)
+        .on_thread_start(|| process::lower_thread_priority(BRIEF_NICENESS))
         .build_local(LocalOptions::default())
 }
 
@@ -92,8 +110,11 @@ impl Scheduler for Machine {
         Box::pin(self.turns.clone().reach(phase))
     }
 
-    fn offload(&self, job: Box<dyn FnOnce() + Send>) {
-        task::spawn_blocking(job);
+    fn offload(&self, pool: Pool, job: Box<dyn FnOnce() + Send>) {
+        match pool {
+            Pool::Brief => task::spawn_blocking(job),
+            Pool::Costly => COSTLY_POOL.spawn_blocking(job),
+        };
     }
 
     fn halt(&self, reason: &str) -> ! {

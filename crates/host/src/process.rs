@@ -1,24 +1,45 @@
 //! What belongs to the process as a whole: its limits, and how it ends.
 
+use std::backtrace::Backtrace;
 use std::io::{self, Write};
-use std::panic;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::{panic, thread};
 
 use rustix::process::{self, Resource};
 use tokio::signal::unix::{SignalKind, signal};
 
-/// How much lower than the node's own thread an offloaded job runs.
-const OFFLOAD_NICENESS: i32 = 5;
-
-/// Makes a panic in any task or thread end the process, whatever the build's profile.
+/// Makes a panic in any task or thread end the process, unless [`base::effort`] contains it.
 pub fn halt_on_panic() {
     panic::set_hook(Box::new(|panic| {
         let reason = panic.payload_as_str().unwrap_or("no reason given");
         let place = panic.location().map(ToString::to_string);
-        halt(&format!(
+        let report = format!(
             "internal error at {}: {reason}\nhint: this is a bug in Ledgerline; please report it",
             place.unwrap_or_default()
-        ))
+        );
+        match base::effort::is_contained() {
+            true => log_with_backtrace(report),
+            false => halt(&report),
+        }
     }));
+}
+
+/// Naming a backtrace's frames takes long, and holds a lock that capturing another needs. So it is
+/// done on a thread of its own, and a panic that comes meanwhile is logged without one.
+fn log_with_backtrace(report: String) {
+    static IS_BUSY: AtomicBool = AtomicBool::new(false);
+    if IS_BUSY.swap(true, Ordering::AcqRel) {
+        return tracing::error!("a statement failed with an {report}");
+    }
+    let backtrace = Backtrace::force_capture();
+    let logging = thread::Builder::new().spawn(move || {
+        let backtrace = backtrace.to_string();
+        tracing::error!("a statement failed with an {report}\n{backtrace}");
+        IS_BUSY.store(false, Ordering::Release);
+    });
+    if logging.is_err() {
+        IS_BUSY.store(false, Ordering::Release);
+    }
 }
 
 /// Allows as many connections as the system will. If it refuses, the old limit stands.
@@ -55,9 +76,9 @@ fn exit(status: i32) -> ! {
     unsafe { libc::_exit(status) }
 }
 
-pub(crate) fn lower_thread_priority() {
+pub(crate) fn lower_thread_priority(niceness: i32) {
     // On Linux this affects the calling thread alone.
-    if let Err(error) = process::nice(OFFLOAD_NICENESS) {
+    if let Err(error) = process::nice(niceness) {
         tracing::debug!("cannot lower a thread's priority: {error}");
     }
 }

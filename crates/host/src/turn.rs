@@ -35,6 +35,7 @@ impl Turns {
     pub fn watch<T>(self: Rc<Self>, mut task: LocalFuture<'static, T>) -> impl Future<Output = T> {
         poll_fn(move |context| {
             self.polls.set(self.polls.get() + 1);
+            base::effort::start_slice();
             task.as_mut().poll(context)
         })
     }

@@ -21,6 +21,8 @@ pub enum Label {
     Refusal(CallId, CallError),
     Ping,
     Pong,
+    /// The caller no longer waits for the reply to a [cancellable](crate::Request::IS_CANCELLABLE) request.
+    Cancel(CallId),
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]

@@ -30,6 +30,8 @@ pub trait Message: Serialize + DeserializeOwned + 'static {
 /// A message that is answered.
 pub trait Request: Message {
     type Reply: Serialize + DeserializeOwned + 'static;
+    /// Whether its handler is told when the caller stops waiting, so that it can stop working.
+    const IS_CANCELLABLE: bool = false;
 }
 
 /// Why a call has no reply. The peer may have acted on it all the same.

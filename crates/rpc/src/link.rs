@@ -62,6 +62,7 @@ struct Call {
     caller: oneshot::Sender<Result<Bytes, CallError>>,
     patience: Duration,
     ticks: u32,
+    is_cancellable: bool,
 }
 
 impl Link {
@@ -104,6 +105,7 @@ impl Link {
                 caller,
                 patience,
                 ticks: 0,
+                is_cancellable: R::IS_CANCELLABLE,
             };
             self.0.calls.borrow_mut().insert(id, call);
             reply
@@ -222,8 +224,12 @@ impl State {
             let waited = TICK * call.ticks;
             call.ticks += 1;
             waited >= if is_silent { TICK } else { call.patience }
+                || call.is_cancellable && call.caller.is_closed()
         });
-        for (_, call) in expired {
+        for (id, call) in expired {
+            if call.is_cancellable {
+                let _lost = self.outbox.push(Label::Cancel(id), &());
+            }
             let _caller_left = call.caller.send(Err(why));
         }
     }

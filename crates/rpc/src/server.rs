@@ -12,6 +12,7 @@ use base::network::{Connection, Incoming, Listener};
 use base::{Address, ClusterId, HashMap};
 use futures_lite::future::or;
 use serde::Serialize;
+use tokio::sync::oneshot;
 
 use crate::frame::{CallId, Label, Parcels};
 use crate::outbox::Outbox;
@@ -29,8 +30,16 @@ pub struct Server {
     handlers: Rc<RefCell<HashMap<Method, Rc<Handler>>>>,
 }
 
+/// The other end of one connection.
+#[derive(Default)]
+struct Peer {
+    outbox: Outbox,
+    /// A handler learns that its call is cancelled when the call's entry is dropped.
+    cancellable: RefCell<HashMap<CallId, oneshot::Sender<()>>>,
+}
+
 struct Caller {
-    outbox: Weak<Outbox>,
+    peer: Weak<Peer>,
     id: CallId,
 }
 
@@ -42,12 +51,23 @@ pub struct Responder<Reply> {
 
 impl<Reply: Serialize> Responder<Reply> {
     pub fn reply(self, reply: &Reply) {
-        let Caller { outbox, id } = self.caller;
-        if let Some(outbox) = outbox.upgrade()
-            && let Err(why) = outbox.push(Label::Reply(id), reply)
+        let Caller { peer, id } = self.caller;
+        if let Some(peer) = peer.upgrade()
+            && let Err(why) = peer.outbox.push(Label::Reply(id), reply)
         {
-            let _lost = outbox.push(Label::Refusal(id, why), &());
+            let _lost = peer.outbox.push(Label::Refusal(id, why), &());
         }
+    }
+
+    /// Runs `work`, unless the call is [cancelled](Request::IS_CANCELLABLE) or its connection ends.
+    /// This must be polled before the handler first waits, or a cancellation could be missed.
+    pub async fn unless_cancelled<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+        let (Caller { peer, id }, (entry, dropped)) = (&self.caller, oneshot::channel());
+        peer.upgrade()?.cancellable.borrow_mut().insert(*id, entry);
+        let cancelled = async { dropped.await.ok().and(None) };
+        let output = or(cancelled, async { Some(work.await) }).await;
+        peer.upgrade()?.cancellable.borrow_mut().remove(id);
+        output
     }
 }
 
@@ -113,22 +133,24 @@ impl Server {
 
     async fn converse(self, connection: Connection) {
         let Links { host, cluster, .. } = &self.links;
-        let outbox = Rc::new(Outbox::default());
-        let sending = outbox.pour_into(connection.outgoing, host, cluster, None);
-        if let Err(error) = or(self.receive(connection.incoming, &outbox), sending).await
+        let peer = Rc::new(Peer::default());
+        let sending = peer
+            .outbox
+            .pour_into(connection.outgoing, host, cluster, None);
+        if let Err(error) = or(self.receive(connection.incoming, &peer), sending).await
             && error.kind() == io::ErrorKind::InvalidData
         {
             tracing::warn!(%error, "closed a connection");
         }
     }
 
-    async fn receive(&self, mut from: Box<dyn Incoming>, outbox: &Rc<Outbox>) -> io::Result<()> {
+    async fn receive(&self, mut from: Box<dyn Incoming>, peer: &Rc<Peer>) -> io::Result<()> {
         loop {
             let frame = poll_fn(|context| from.poll_receive(context)).await?;
             let mut parcels = Parcels::open(&frame)?;
             while let Some((label, body)) = parcels.take()? {
-                if let Some(answer) = self.deliver(parcels.cluster, label, body, outbox) {
-                    let _lost = outbox.push(answer, &());
+                if let Some(answer) = self.deliver(parcels.cluster, label, body, peer) {
+                    let _lost = peer.outbox.push(answer, &());
                 }
             }
         }
@@ -140,16 +162,20 @@ impl Server {
         sender: Option<ClusterId>,
         label: Label,
         body: &[u8],
-        outbox: &Rc<Outbox>,
+        peer: &Rc<Peer>,
     ) -> Option<Label> {
         let (method, id) = match label {
             Label::Message(method) => (method, None),
             Label::Request(method, id) => (method, Some(id)),
+            Label::Cancel(id) => {
+                peer.cancellable.borrow_mut().remove(&id);
+                return None;
+            }
             Label::Ping => return Some(Label::Pong),
             Label::Reply(_) | Label::Refusal(..) | Label::Pong => return None,
         };
         let caller = id.map(|id| Caller {
-            outbox: Rc::downgrade(outbox),
+            peer: Rc::downgrade(peer),
             id,
         });
         let handled = self

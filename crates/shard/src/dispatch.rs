@@ -44,24 +44,37 @@ impl Shards {
         server.on_request(move |ToShard { route, verb }, responder| {
             let (host, shards) = (&shards.node.host, shards.clone());
             host.start(async move {
-                let leader = match shards.find_leader(route.shard).await {
-                    Ok(leader) => leader,
-                    Err(hint) => return responder.reply(&Err(Refusal::NotLeader(hint))),
-                };
-                if let Err(refusal) = leader.check_route(route) {
-                    return responder.reply(&Err(refusal));
+                if !V::IS_CANCELLABLE {
+                    let answer = shards.answer(route, verb, work).await;
+                    return responder.reply(&answer);
                 }
-                leader.meter.count();
-                let answer = leader.within_term(work(leader.clone(), verb)).await;
-                responder.reply(&match answer {
-                    Ok(answer) => answer,
-                    Err(Deposed) => Err(match shards.find_leader(route.shard).await {
-                        Ok(_) => Refusal::AskAgain,
-                        Err(hint) => Refusal::NotLeader(hint),
-                    }),
-                });
+                let answer = Box::pin(responder.unless_cancelled(shards.answer(route, verb, work)));
+                if let Some(answer) = answer.await {
+                    responder.reply(&answer);
+                }
             });
         });
+    }
+
+    async fn answer<V: Verb, Work>(
+        &self,
+        route: Route,
+        verb: V,
+        work: fn(Rc<Leader>, V) -> Work,
+    ) -> Result<V::Answer, Refusal>
+    where
+        Work: Future<Output = Result<V::Answer, Refusal>> + 'static,
+    {
+        let leader = (self.find_leader(route.shard).await).map_err(Refusal::NotLeader)?;
+        leader.check_route(route)?;
+        leader.meter.count();
+        match leader.within_term(work(leader.clone(), verb)).await {
+            Ok(answer) => answer,
+            Err(Deposed) => Err(match self.find_leader(route.shard).await {
+                Ok(_) => Refusal::AskAgain,
+                Err(hint) => Refusal::NotLeader(hint),
+            }),
+        }
     }
 
     /// Nobody waits for these, so their senders cannot be redirected. They are passed on.

@@ -7,6 +7,7 @@ use value::{Increment, SqlError};
 use crate::protocol::{Doubt, Edit, Found};
 
 /// The changes to a row that the store does not show, and that a reader cannot ignore.
+#[derive(Clone)]
 pub enum Uncommitted {
     Own(Option<Bytes>),
     Others {

@@ -21,11 +21,14 @@ const STACK_BYTES: usize = 16 << 20;
 
 /// These need a run of coincidences across several moves of one group, or attempts at one split,
 /// which random faults do not make; or they cost only fairness, or time. A story stages each, and fails if it goes unnoticed.
-const STAGED_BUGS: [&str; 8] = [
+const STAGED_BUGS: [&str; 11] = [
     "discard-on-stale-word",
+    "finish-unwanted-jobs",
     "heed-an-earlier-attempt",
+    "mutate-in-place-at-any-cost",
     "overlook-a-sessions-locks",
     "overtake-the-queue",
+    "panic-in-a-function",
     "spill-again-after-a-commit",
     "swap-for-a-learner-with-no-copy",
     "swap-voters-unannounced",

@@ -221,6 +221,7 @@ impl Process {
         };
         self.has_run.set(true);
         task.doorbell.rung.store(false, Ordering::Relaxed);
+        base::effort::start_slice();
         let mut context = Context::from_waker(&task.waker);
         if task.future.as_mut().poll(&mut context).is_ready() {
             // Leftover wakers must not wake the number's next owner.
@@ -271,7 +272,7 @@ impl Scheduler for Process {
         }))
     }
 
-    fn offload(&self, job: Box<dyn FnOnce() + Send>) {
+    fn offload(&self, _: base::host::Pool, job: Box<dyn FnOnce() + Send>) {
         let delay = self.world().random.span(Duration::ZERO..=MAX_OFFLOAD_DELAY);
         self.world()
             .after(delay + self.hardware.offload_delay.get(), job);

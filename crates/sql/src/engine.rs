@@ -5,9 +5,11 @@ use std::rc::Rc;
 use std::slice::from_ref;
 use std::sync::Arc;
 
+use base::effort::{self, SLICE};
 use base::{Host, Timestamp};
 use txn::{Blind, Coordinator, Transaction};
 use value::time::Style;
+use value::wire::Format;
 use value::{Array, SqlError, SqlState, Type, Value, wire};
 
 use crate::catalog::{Admission, Catalogs, Table, shared_epoch};
@@ -92,15 +94,16 @@ impl Engine {
             return self.statements.borrow_mut().prepare(text, declared);
         }
         let text = text.to_owned();
-        let statements = self.host.offload(move || parse(&text)).await?;
+        let statements = self.host.compute(u64::MAX, move || parse(&text)).await??;
         Ok(script(statements, declared, Inference::FirstUse))
     }
 
     /// The statements of a simple query, with their literals lifted out if that can be done.
     pub async fn prepare_simple(&self, text: &str) -> Result<Rc<[SimpleStatement]>, SqlError> {
         let lifted = || {
-            let mut cache = self.statements.borrow_mut();
+            // Lifting may pause, so the cache is borrowed only afterwards.
             let statements = lift(text)?.into_iter();
+            let mut cache = self.statements.borrow_mut();
             statements.map(|it| cache.prepare_lifted(it)).collect()
         };
         if text.len() <= MAX_SHORT_TEXT_BYTES
@@ -236,7 +239,9 @@ impl Engine {
             caller: invocation.caller,
             catalog: &plan.annex.catalog,
         };
-        let (batch, tag) = services.gather(write, &parameters_for(plan, invocation)?)?;
+        // What is gathered can be neither cancelled nor counted against memory, so it must be cheap.
+        let gather = || services.gather(write, &parameters_for(plan, invocation)?);
+        let (batch, tag) = effort::within(4 * SLICE, gather).ok()??;
         for round in batch.into_rounds().0 {
             blind
                 .push(round)
@@ -406,7 +411,7 @@ fn parameters_for(plan: &Plan, invocation: Invocation<'_>) -> Option<Arc<[Value]
                     if ty == Type::Interval && is_bare() {
                         return None;
                     }
-                    let value = wire::parse_in(ty, text, &style).ok()?;
+                    let value = wire::read(ty, Format::Text, text.as_bytes(), &style).ok()?;
                     // A label that is not there is refused even if no row is compared with it.
                     if let Type::Enum(oid) = ty.scalar() {
                         let labels = plan.annex.catalog.enumeration(schema::Oid(oid))?;

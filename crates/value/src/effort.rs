@@ -1,42 +1,55 @@
-//! Bounds what evaluation holds, and tells its callers how hard it has worked.
+//! Bounds what evaluation holds, and prices its work in the units of [`base::effort`].
 //!
-//! One row can cost a million times what another does, so a count of rows does not bound a loop's
-//! time. The evaluator counts the bytes that it handles, and a loop pauses when those are many.
-//! That needs no clock, so a simulated run repeats exactly.
+//! One row can cost a million times what another does. Every call of a function is charged for the
+//! bytes that go in, before it starts, and for those that come out. A function that can cost more than
+//! that must charge the rest itself, before or as it works.
 
-use std::cell::Cell;
+use base::effort::{self, Fault};
 
-use crate::{SqlError, SqlState};
+use crate::{SqlError, SqlState, Value};
 
-/// Some milliseconds of work.
-const BYTES_IN_A_TURN: usize = 4 << 20;
+/// The price of reading or making one byte. It lies between that of copying and that of parsing.
+pub(crate) const BYTE: usize = 8;
 /// The most that may be held at once for the sake of one row: two of the largest arrays, and more.
 const MAX_HELD_BYTES: usize = 160 << 20;
 
-thread_local! {
-    static HANDLED_BYTES: Cell<usize> = const { Cell::new(0) };
-}
-
-/// Measures all evaluation on this thread from some moment on.
-#[derive(Clone, Copy)]
-pub struct Effort(usize);
-
-impl Effort {
-    #[inline]
-    pub fn from_now() -> Self {
-        Self(HANDLED_BYTES.get())
-    }
-
-    /// How many times as much as one task should do before it lets others go on.
-    #[inline]
-    pub fn turns(self) -> usize {
-        HANDLED_BYTES.get().wrapping_sub(self.0) / BYTES_IN_A_TURN
-    }
-}
-
+/// Calls a pure function of some values, on another thread if it proves costly.
 #[inline]
-pub(crate) fn spend(bytes: usize) {
-    HANDLED_BYTES.set(HANDLED_BYTES.get().wrapping_add(bytes));
+pub(crate) fn call<T: Send + 'static>(
+    operands: &[Value],
+    function: impl Fn(&[Value]) -> T + Copy + Send + 'static,
+) -> T {
+    effort::isolate(
+        || function(operands),
+        || {
+            let operands = operands.to_vec();
+            move || function(&operands)
+        },
+    )
+}
+
+/// Charges for reading all of `values`.
+#[inline]
+pub(crate) fn read(values: &[Value]) {
+    effort::spend(BYTE * values.iter().map(Value::size_bytes).sum::<usize>());
+}
+
+impl From<Fault> for SqlError {
+    fn from(fault: Fault) -> Self {
+        match fault {
+            Fault::TooCostly => Self::new(
+                SqlState::PROGRAM_LIMIT_EXCEEDED,
+                "an expression is too costly to evaluate",
+            )
+            .with_detail("The work for one row may take some seconds at most."),
+            Fault::TooDeep => Self::new(
+                SqlState::STATEMENT_TOO_COMPLEX,
+                "stack depth limit exceeded",
+            ),
+            Fault::Bug(message) => Self::internal(format!("internal error: {message}"))
+                .with_hint("This is a bug in Ledgerline. Please report it, with the node's log."),
+        }
+    }
 }
 
 /// What has been computed for one row, and is still held.

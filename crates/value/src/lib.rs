@@ -48,7 +48,7 @@ pub use aggregate::{Accumulator, Aggregate, AggregateFunction, Duplicates, Sprea
 pub use base::Direction;
 pub use composite::{Array, Dimension, Field, Record};
 pub use constraints::{Check, Constraints, NotNull};
-pub use effort::{Effort, Held};
+pub use effort::Held;
 pub use error::{Report, SqlError, SqlState};
 pub use expr::{
     Advice, Advisory, Arithmetic, Columns, Comparison, Expr, Inquiry, Operation, Service, Sharing,

@@ -121,9 +121,13 @@ impl Demand {
     }
 }
 
+/// What choosing one node of a plan costs, in the units of [`base::effort`].
+const EFFORT_FOR_A_NODE: usize = 4096;
+
 impl Planner {
     pub(crate) fn build(&mut self, tree: &Tree, demand: Demand) -> Built {
         self.effort += 1;
+        base::effort::progress(EFFORT_FOR_A_NODE);
         match tree {
             Tree::Scan(scan) => self.scan_or_probe(scan, demand),
             Tree::System { relation, first } => self.system(*relation, *first, demand),

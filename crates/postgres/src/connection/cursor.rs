@@ -45,7 +45,7 @@ impl Connection<'_> {
                 let timeout = self.session.statement_timeout();
                 let stop = interruption(&self.service.host, &self.seat, timeout);
                 let work = self.session.skip(&cursor, *motion);
-                CommandTag::Move(interruptible(work, stop, self.input).await?)
+                CommandTag::Move(interruptible(&self.service.host, work, stop, self.input).await?)
             }
             CursorStatement::Close(name) => {
                 self.progress.portals.cursor(name)?;
@@ -106,7 +106,7 @@ impl Connection<'_> {
         let timeout = self.session.statement_timeout();
         let stop = interruption(&self.service.host, &self.seat, timeout);
         let work = (self.session).open(call.prepared, call.origin, call.parameters);
-        interruptible(work, stop, self.input).await
+        interruptible(&self.service.host, work, stop, self.input).await
     }
 
     async fn fetch(
@@ -119,6 +119,6 @@ impl Connection<'_> {
         let stop = interruption(&self.service.host, &self.seat, timeout);
         let mut answer = Answer::new(self.output, self.session.least_severity(), rows);
         let work = self.session.fetch(cursor, motion, &mut answer);
-        interruptible(work, stop, self.input).await
+        interruptible(&self.service.host, work, stop, self.input).await
     }
 }

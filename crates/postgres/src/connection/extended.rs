@@ -14,7 +14,7 @@ use value::{SqlError, SqlState, Type, Value, wire};
 use super::Connection;
 use super::answer::Rows;
 use super::portal::{Portal, Stage};
-use super::statement::{Call, interruption};
+use super::statement::{Call, contained, interruption};
 use crate::error::Error;
 use crate::wire::{Bare, Bind, Formats, Parse, Replies, Target, split_messages, violation};
 
@@ -27,21 +27,22 @@ impl Connection<'_> {
         let timeout = self.session.statement_timeout();
         let stop = interruption(&self.service.host, &self.seat, timeout);
         let work = self.session.prepare(parse.statement, parse.text, &declared);
-        or(async { Ok(work.await?) }, stop).await?;
+        or(contained(&self.service.host, work), stop).await?;
         self.output.replies.bare(Bare::ParseComplete);
         Ok(())
     }
 
-    pub(super) fn bind(&mut self, bind: Bind<'_>) -> Result<(), SqlError> {
+    pub(super) async fn bind(&mut self, bind: Bind<'_>) -> Result<(), Error> {
         let statement = self.session.statement(bind.statement)?.clone();
         if let Some(prepared) = &statement.prepared {
             self.session.admit(prepared)?;
         }
-        let parameters = read_parameters(
-            &bind,
+        let (types, style) = (
             &statement.description.parameters,
-            &self.session.input_style(),
-        )?;
+            self.session.input_style(),
+        );
+        let reading = async { read_parameters(&bind, types, &style) };
+        let parameters = contained(&self.service.host, reading).await?;
         let formats = bind.result_formats;
         if let Some(columns) = self.progress.portals.columns_of(&statement) {
             formats.check_count(columns.len(), "columns")?;

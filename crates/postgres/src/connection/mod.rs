@@ -13,6 +13,7 @@ mod statement;
 
 use std::convert::Infallible;
 
+use base::effort;
 use futures_lite::future::{or, poll_once};
 use sql::{Block, Reported, Session, Severity};
 use value::SqlError;
@@ -25,6 +26,8 @@ use crate::wire::{Batch, Frame, Request};
 use portal::Portals;
 use rerun::Attempt;
 use simple::Query;
+
+const EFFORT_FOR_A_STEP: usize = 2048;
 
 pub struct Connection<'a> {
     service: &'a Service,
@@ -104,6 +107,11 @@ impl<'a> Connection<'a> {
         let mut attempt = Attempt::default();
         while self.progress.has_steps() {
             self.output.flush_if_full().await?;
+            // A long pipeline may never have to wait for anything.
+            effort::spend(EFFORT_FOR_A_STEP);
+            if effort::is_slice_spent() {
+                Box::pin(self.service.host.give_way()).await;
+            }
             self.note_start(&mut attempt);
             let outcome = self.step().await;
             let must_answer =
@@ -154,7 +162,7 @@ impl<'a> Connection<'a> {
         match Request::decode(frame)? {
             Request::Query(text) => self.start_query(text).await?,
             Request::Parse(parse) => self.parse(&parse).await?,
-            Request::Bind(bind) => self.bind(bind)?,
+            Request::Bind(bind) => self.bind(bind).await?,
             Request::Describe(target) => self.describe(&target)?,
             Request::Execute { portal, row_limit } => self.execute(portal, row_limit).await?,
             Request::Close(target) => self.close(&target),

@@ -6,7 +6,7 @@ use sql::SimpleStatement;
 
 use super::Connection;
 use super::answer::Rows;
-use super::statement::Call;
+use super::statement::{Call, contained};
 use crate::error::Error;
 use crate::wire::{Bare, Formats};
 
@@ -20,7 +20,7 @@ impl Connection<'_> {
     pub(super) async fn start_query(&mut self, text: &str) -> Result<(), Error> {
         self.session.close_statement("");
         self.progress.portals.close("");
-        let statements = self.session.parse(text).await?;
+        let statements = contained(&self.service.host, self.session.parse(text)).await?;
         if statements.is_empty() {
             self.commit_implicit_block().await?;
             self.output.replies.bare(Bare::EmptyQuery);

@@ -73,7 +73,13 @@ impl Connection<'_> {
     /// As in PostgreSQL, this can be cancelled, but the statement's timeout no longer counts.
     async fn check_deferred(&mut self) -> Result<(), Error> {
         let stop = interruption(&self.service.host, &self.seat, None);
-        interruptible(self.session.check_deferred(), stop, self.input).await
+        interruptible(
+            &self.service.host,
+            self.session.check_deferred(),
+            stop,
+            self.input,
+        )
+        .await
     }
 
     /// Nothing interrupts this but in deferred checks, since it may be a COMMIT.
@@ -106,7 +112,9 @@ impl Connection<'_> {
     }
 
     async fn prepare_by_sql(&mut self, prepare: &Prepare) -> Result<CommandTag, Error> {
-        self.session.prepare_by_sql(prepare).await?;
+        let host = &self.service.host;
+        let stop = interruption(host, &self.seat, self.session.statement_timeout());
+        interruptible(host, self.session.prepare_by_sql(prepare), stop, self.input).await?;
         Ok(CommandTag::Plain("PREPARE"))
     }
 
@@ -115,7 +123,10 @@ impl Connection<'_> {
         execute: &Execute,
         rows: &mut Rows<'_>,
     ) -> Result<CommandTag, Error> {
-        let (statement, parameters) = self.session.resolve(execute).await?;
+        let host = &self.service.host;
+        let stop = interruption(host, &self.seat, self.session.statement_timeout());
+        let resolving = self.session.resolve(execute);
+        let (statement, parameters) = interruptible(host, resolving, stop, self.input).await?;
         // A driver can give any statement a name, even an EXECUTE of that name.
         let is_runnable = |it: &&Prepared| !matches!(it.statement(), Statement::Execute(_));
         let Some(prepared) = statement.prepared.as_deref().filter(is_runnable) else {
@@ -141,7 +152,7 @@ impl Connection<'_> {
         );
         let mut answer = Answer::new(self.output, self.session.least_severity(), shape);
         let work = (self.session).execute(call.prepared, call.origin, call.parameters, &mut answer);
-        interruptible(work, stop, self.input).await
+        interruptible(&self.service.host, work, stop, self.input).await
     }
 
     async fn copy_in(
@@ -170,7 +181,7 @@ impl Connection<'_> {
             self.output.flush().await?;
             source.load(host, loader, transaction).await
         };
-        or(stop, work).await
+        or(stop, contained(host, work)).await
     }
 
     async fn copy_out(
@@ -190,12 +201,23 @@ impl Connection<'_> {
 
 /// Runs `work` until it is stopped, or its client leaves.
 pub async fn interruptible<T>(
+    host: &Host,
     work: impl Future<Output = Result<T, Failure>>,
     stop: impl Future<Output = Result<T, Error>>,
     input: &mut Input,
 ) -> Result<T, Error> {
-    let work = async { Ok(work.await?) };
-    or(stop, or(work, async { Err(input.closed().await) })).await
+    let closed = async { Err(input.closed().await) };
+    or(stop, or(contained(host, work), closed)).await
+}
+
+/// Runs `work` so that it takes turns with other connections however much it computes, and so that
+/// a bug in it fails only its statement. A commit must not be run so: its outcome would be unknown.
+pub async fn contained<T, E: Into<Error>>(
+    host: &Host,
+    work: impl Future<Output = Result<T, E>>,
+) -> Result<T, Error> {
+    let outcome = host.contain(work).await.map_err(SqlError::from)?;
+    outcome.map_err(Into::into)
 }
 
 /// Resolves when the client cancels its statement, or the statement has run too long.

@@ -160,8 +160,25 @@ impl Replies {
     }
 
     fn message(&mut self, tag: u8, body: impl FnOnce(&mut Vec<u8>)) {
-        self.bytes.push(tag);
-        put_sized(&mut self.bytes, size_of::<u32>(), body);
+        let mut draft = Draft {
+            whole_bytes: self.bytes.len(),
+            bytes: &mut self.bytes,
+        };
+        draft.bytes.push(tag);
+        put_sized(draft.bytes, size_of::<u32>(), body);
+        draft.whole_bytes = draft.bytes.len();
+    }
+}
+
+/// Takes back a message whose statement is stopped, or meets a bug, while it is being written.
+struct Draft<'a> {
+    bytes: &'a mut Vec<u8>,
+    whole_bytes: usize,
+}
+
+impl Drop for Draft<'_> {
+    fn drop(&mut self) {
+        self.bytes.truncate(self.whole_bytes);
     }
 }
 

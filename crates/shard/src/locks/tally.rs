@@ -11,7 +11,7 @@
 use std::collections::VecDeque;
 use std::rc::Rc;
 
-use base::Timestamp;
+use base::{Timestamp, effort};
 use bytes::Bytes;
 use value::{Bounds, Increment, Mutation, Reservation, Value};
 
@@ -86,11 +86,13 @@ impl Tally {
             && unfolded.all(|it| it.place >= place)
     }
 
+    /// A mutation that is costly, or that meets a bug, must have the row to itself.
     pub fn judge(&self, mutation: &Mutation, parameters: &[Value]) -> Reservation {
         if base::planted!("ignore-other-reservations") {
             return Bounds::exactly(&self.newest.1).judge(&self.newest.1, mutation, parameters);
         }
-        self.bounds.judge(&self.newest.1, mutation, parameters)
+        let judge = || self.bounds.judge(&self.newest.1, mutation, parameters);
+        effort::within(effort::SLICE, judge).unwrap_or(Reservation::Irregular)
     }
 
     pub fn reserve(&mut self, holder: &Rc<Participant>, increment: Increment) -> Place {

@@ -33,6 +33,8 @@ pub trait Verb: Serialize + DeserializeOwned + 'static {
     const PATIENCE: Duration = Duration::from_secs(2);
     /// Whether a healthy leader may take any time over it.
     const WAITS_FOR_LOCKS: bool = false;
+    /// Whether its work is dropped once its caller has stopped waiting. It must change nothing.
+    const IS_CANCELLABLE: bool = false;
 }
 
 /// A shard, and all the slots that the caller takes it to hold.
@@ -61,6 +63,7 @@ impl<V: Verb> Message for ToShard<V> {
 
 impl<V: Verb> Request for ToShard<V> {
     type Reply = Result<V::Answer, Refusal>;
+    const IS_CANCELLABLE: bool = V::IS_CANCELLABLE;
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -85,6 +88,7 @@ pub enum Refusal {
     /// A [`Fused`] request would have had to wait for a lock, or a blind transaction to spill.
     Busy,
     /// A blind write found no row to change, which is a thing that only a snapshot can vouch for.
+    /// Or it is too costly for a commit that cannot be cancelled.
     Unmatched,
     /// The snapshot is below the horizon, or the writer below the cutoff.
     TooOld,
@@ -230,6 +234,7 @@ pub enum PageEnd {
 impl Verb for Scan {
     type Answer = Page;
     const METHOD: Method = Method::Scan;
+    const IS_CANCELLABLE: bool = true;
     const PATIENCE: Duration = Duration::from_secs(8);
 }
 

@@ -5,6 +5,7 @@ use bytes::Bytes;
 use value::Echo;
 
 use super::claim::Claim;
+use super::costly::{Computed, Evaluation, Job, Unjudged, matches_cheaply};
 use super::write::Writer;
 use crate::footprint::row_cost;
 use crate::journal::Note;
@@ -50,9 +51,32 @@ impl Writer<'_> {
             Some(claim) => claim,
             None => Box::pin(self.await_claim(key, &change)).await?,
         };
-        match claim {
-            Claim::Settled(written) => Ok(written),
-            Claim::Granted(before) => self.change_held_row(key, change, before, previewed()),
+        let before = match claim {
+            Claim::Settled(written) => return Ok(written),
+            Claim::Granted(before) => before,
+        };
+        match self.change_held_row(key, change, before, previewed(), None) {
+            Ok(written) => Ok(written),
+            Err(Unjudged::Refused(refusal)) => Err(refusal),
+            Err(Unjudged::TooCostly(job)) => Box::pin(self.change_costly(key, job, before)).await,
+        }
+    }
+
+    /// The row is held meanwhile, so the second judgement finds the row that the first one did.
+    async fn change_costly(
+        &self,
+        key: &Key,
+        mut job: Box<Job>,
+        before: Held,
+    ) -> Result<Written, Refusal> {
+        loop {
+            let change = job.change();
+            let computed = self.compute(*job).await?;
+            match self.change_held_row(key, change, before, None, Some(&computed)) {
+                Ok(written) => return Ok(written),
+                Err(Unjudged::Refused(refusal)) => return Err(refusal),
+                Err(Unjudged::TooCostly(again)) => job = again,
+            }
         }
     }
 
@@ -88,7 +112,8 @@ impl Writer<'_> {
         change: Change,
         before: Held,
         previewed: Option<Option<Version>>,
-    ) -> Result<Written, Refusal> {
+        computed: Option<&Computed>,
+    ) -> Result<Written, Unjudged> {
         let (leader, participant) = (self.leader, self.participant);
         if self.footing != Footing::Standing {
             // For each row, since it may have waited long for this one.
@@ -113,7 +138,7 @@ impl Writer<'_> {
                 && self.starts_from_newest(&change)
                 && (replaces.as_ref()).is_some_and(|it| self.is_after_snapshot(it)),
         };
-        let (mark, written) = self.judge(&target, change)?;
+        let (mark, written) = self.judge(&target, change, computed)?;
         let mut locks = leader.locks.borrow_mut();
         match mark {
             Mark::Nothing => locks.lower(participant, key, before),
@@ -132,22 +157,29 @@ impl Writer<'_> {
         Ok(written)
     }
 
-    fn judge(&self, target: &Target, change: Change) -> Result<(Mark, Written), Refusal> {
+    fn judge(
+        &self,
+        target: &Target,
+        change: Change,
+        computed: Option<&Computed>,
+    ) -> Result<(Mark, Written), Unjudged> {
         if target.is_newer && self.has_moved(target.key) {
             base::rare!("shard: a writer finds that its row has moved to another key");
             return match target.row {
                 None => Ok((Mark::Nothing, Written::Moved)),
                 // Nothing says whether this is the same row come back, or another in its place.
-                Some(_) => Err(Refusal::Conflict(target.key.clone())),
+                Some(_) => Err(Refusal::Conflict(target.key.clone()).into()),
             };
         }
         Ok(match (change, target.row) {
             (Change::Lock(lock), Some(row)) if target.is_newer => {
                 (Mark::Pin(lock.mode), Written::LockedNewer(row.clone()))
             }
-            (Change::Insert(_), Some(_)) => return Err(Refusal::Duplicate(target.key.clone())),
+            (Change::Insert(_), Some(_)) => {
+                return Err(Refusal::Duplicate(target.key.clone()).into());
+            }
             (Change::Insert(_) | Change::InsertOrFind(..), _) if target.unseen.is_some() => {
-                return Err(Refusal::Conflict(target.key.clone()));
+                return Err(Refusal::Conflict(target.key.clone()).into());
             }
             (Change::Insert(new) | Change::InsertOrFind(new, _), None) => {
                 (Mark::Row(Some(new)), Written::Inserted)
@@ -168,28 +200,56 @@ impl Writer<'_> {
                 let row = row.filter(|_| mode > Mode::KeyShare);
                 (Mark::Pin(mode), Written::Locked(row.cloned()))
             }
-            (change, _) => match (self.matching_row(target, &change)?, change) {
-                (Some(old), Change::Mutate(mutation, parameters)) => {
-                    let new = mutation.apply(&old, &parameters)?;
-                    let written = match (mutation.echo, &new) {
-                        (Echo::Nothing, _) => Written::Mutated,
-                        (Echo::Row, Some(new)) => Written::Updated(new.clone()),
-                        (Echo::Before, Some(_)) => Written::Replaced(old),
-                        (Echo::Row | Echo::Before, None) => Written::Deleted(old),
-                    };
-                    (Mark::Row(new), written)
+            (ref change @ Change::Mutate(ref mutation, ref parameters), _) => {
+                let evaluation = Evaluation {
+                    mutation,
+                    parameters,
+                    computed,
+                };
+                self.judge_mutation(target, change, evaluation)?
+            }
+            (ref change @ Change::Lock(Lock { mode, .. }), _) => {
+                match self.matching_row(target, change, |_| Ok(true))? {
+                    Some(row) => (Mark::Pin(mode), Written::Locked(Some(row))),
+                    None => self.unmatched()?,
                 }
-                (Some(row), Change::Lock(lock)) => {
-                    (Mark::Pin(lock.mode), Written::Locked(Some(row)))
-                }
-                _ if self.footing == Footing::Blind => return Err(Refusal::Unmatched),
-                _ => (Mark::Nothing, Written::Unmatched),
-            },
+            }
         })
     }
 
+    fn judge_mutation(
+        &self,
+        target: &Target,
+        change: &Change,
+        evaluation: Evaluation,
+    ) -> Result<(Mark, Written), Unjudged> {
+        let Some(old) = self.matching_row(target, change, |row| evaluation.matches(row))? else {
+            return Ok(self.unmatched()?);
+        };
+        let new = evaluation.apply(&old)?;
+        let written = match (evaluation.mutation.echo, &new) {
+            (Echo::Nothing, _) => Written::Mutated,
+            (Echo::Row, Some(new)) => Written::Updated(new.clone()),
+            (Echo::Before, Some(_)) => Written::Replaced(old),
+            (Echo::Row | Echo::Before, None) => Written::Deleted(old),
+        };
+        Ok((Mark::Row(new), written))
+    }
+
+    fn unmatched(&self) -> Result<(Mark, Written), Refusal> {
+        match self.footing {
+            Footing::Blind => Err(Refusal::Unmatched),
+            _ => Ok((Mark::Nothing, Written::Unmatched)),
+        }
+    }
+
     /// The row that a mutation or a lock is to work on, if there is one.
-    fn matching_row(&self, target: &Target, change: &Change) -> Result<Option<Bytes>, Refusal> {
+    fn matching_row(
+        &self,
+        target: &Target,
+        change: &Change,
+        matches: impl Fn(&Bytes) -> Result<bool, Unjudged>,
+    ) -> Result<Option<Bytes>, Unjudged> {
         let unseen = target.unseen.filter(|_| self.starts_from_snapshot(change));
         let seen = match unseen {
             Some(latest) => self.row_in_snapshot(target.key, latest),
@@ -197,12 +257,12 @@ impl Writer<'_> {
         };
         let is_lost = unseen.is_some() || self.footing == Footing::Peek && target.unseen.is_some();
         match seen {
-            Some(row) if !matches(change, &row)? => Ok(None),
+            Some(row) if !matches(&row)? => Ok(None),
             Some(_) if is_lost && !base::planted!("ignore-write-conflict") => {
-                Err(Refusal::Conflict(target.key.clone()))
+                Err(Refusal::Conflict(target.key.clone()).into())
             }
             None if base::planted!("take-a-missing-row-for-a-conflict") => {
-                Err(Refusal::Conflict(target.key.clone()))
+                Err(Refusal::Conflict(target.key.clone()).into())
             }
             seen => Ok(seen),
         }
@@ -230,7 +290,11 @@ impl Writer<'_> {
                     unseen: Some(&latest).filter(|latest| self.is_unseen(latest)),
                     is_newer: false,
                 };
-                Ok(Some(self.judge(&target, change.clone())?.1))
+                match self.judge(&target, change.clone(), None) {
+                    Ok((_, written)) => Ok(Some(written)),
+                    Err(Unjudged::Refused(refusal)) => Err(refusal),
+                    Err(Unjudged::TooCostly(_)) => Ok(None),
+                }
             }
             _ if self.starts_from_newest(change) && self.has_moved(key) => Ok(None),
             Change::Mutate(..) | Change::Lock(_) => {
@@ -240,7 +304,7 @@ impl Writer<'_> {
                     caller.snapshot = Timestamp(u64::MAX - 1);
                 }
                 let is_unmatched = match leader.find(caller, &leader.sight(caller), key)? {
-                    Found::Certain(Some(row)) => !matches(change, &row)?,
+                    Found::Certain(Some(row)) => matches_cheaply(change, &row)? == Some(false),
                     Found::Certain(None) => true,
                     Found::InDoubt(_) => false,
                 };
@@ -263,7 +327,7 @@ impl Writer<'_> {
         };
         leader.check_horizon(self.caller.snapshot).is_ok()
             && (self.row_in_snapshot(key, &latest))
-                .is_some_and(|seen| matches(change, &seen).unwrap_or(false))
+                .is_some_and(|seen| matches!(matches_cheaply(change, &seen), Ok(Some(true))))
     }
 
     pub(super) fn minds_newer_versions(&self, change: &Change) -> bool {
@@ -315,11 +379,4 @@ fn names_a_row(change: &Change) -> bool {
         change,
         Change::Mutate(..) | Change::Lock(Lock { aim: Aim::Row, .. })
     )
-}
-
-fn matches(change: &Change, row: &[u8]) -> Result<bool, Refusal> {
-    match change {
-        Change::Mutate(mutation, parameters) => Ok(mutation.matches(row, parameters)?),
-        _ => Ok(true),
-    }
 }

@@ -7,6 +7,7 @@ mod ask;
 mod attest;
 mod change;
 mod claim;
+mod costly;
 mod decide;
 mod finish;
 mod fused;

@@ -1,17 +1,21 @@
 //! Runs a selection over one page of a span, off the node's thread.
 //!
 //! The store and the locks are captured in one instant. Rows in doubt go back to the coordinator
-//! with both their versions, so a scan is never repeated and never waits for a writer.
+//! with both their versions, so a scan is never repeated and never waits for a writer. A page is
+//! abandoned when its caller stops waiting for it.
 
 use std::iter::{self, Peekable};
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::rc::Rc;
-use std::vec;
+use std::slice;
+use std::sync::Arc;
 
-use base::{Direction, Key, SlotRange, Timestamp};
+use base::effort::{self, BUDGET, Effort, Fault, SLICE};
+use base::host::Pool;
+use base::{Direction, GroupId, Host, Key, SlotRange, Timestamp};
 use bytes::Bytes;
-use storage::{DiskError, Space, Stretch};
-use value::{Effort, Selector, SqlError};
+use storage::{DiskError, Space, Stretch, View};
+use value::{Selector, SqlError};
 
 use crate::Settings;
 use crate::leader::Leader;
@@ -24,8 +28,11 @@ use crate::versions::{self, Versions};
 /// Otherwise a page at an old snapshot could outlast its caller's patience, every time.
 const ROWS_IN_A_LOOKUP: usize = 64;
 
-/// A page of costly expressions ends after so much [`Effort`], since nothing can cancel a page.
-const TURNS_IN_A_PAGE: usize = 16;
+/// A page ends after so much effort, so that costly scans take turns.
+const PAGE_EFFORT: u64 = 64 * SLICE;
+/// A page is read among the brief jobs if it costs no more than this, and this for each row.
+const BRIEF_EFFORT: u64 = 4 * SLICE;
+const BRIEF_EFFORT_FOR_A_ROW: u64 = 1024;
 
 pub async fn scan(leader: Rc<Leader>, mut request: Scan) -> Result<Page, Refusal> {
     leader.admit(request.caller).await?;
@@ -34,35 +41,70 @@ pub async fn scan(leader: Rc<Leader>, mut request: Scan) -> Result<Page, Refusal
         base::rare!("shard: locks cut a page short");
         (request.span, _) = request.span.cut_before(cut, request.direction);
     }
-    let (frozen, group) = (leader.node.store.freeze(), leader.group());
     let (sight, mut settings) = (leader.sight(request.caller), leader.node.settings.clone());
     settings.page_bytes = settings.page_bytes.min(request.page_bytes);
-    let snapshot = sight.snapshot;
-    let (slots, oldest_spiller) = (leader.slots, leader.spills.borrow().open().next());
-    let page = leader.node.host.offload(move || {
-        let store = &*frozen;
-        let walk = Walk {
-            versions: Versions { store, group },
-            slots,
-            direction: request.direction,
-            sight,
-            uncommitted: uncommitted.into_iter().peekable(),
-            selector: Selector::new(&request.selection, &request.parameters),
-            doubts: Vec::new(),
-            doubt_bytes: 0,
-            rows: 0,
-            effort: Effort::from_now(),
-            settings,
-        };
-        walk.page(&request, cut)
-    });
-    let page = leader.node.host.or_halt(page.await);
+    let (snapshot, oldest_spiller) = (sight.snapshot, leader.spills.borrow().open().next());
+    let capture = Capture {
+        store: leader.node.store.freeze(),
+        group: leader.group(),
+        slots: leader.slots,
+        sight,
+        uncommitted,
+        cut,
+        request,
+        settings,
+    };
+    let page = read_page(&leader.node.host, capture.into()).await;
+    let page = leader.node.host.or_halt(page.map_err(SqlError::from)?);
     // The sieve has gone on meanwhile, in the frozen view too.
     leader.check_horizon(snapshot)?;
     if oldest_spiller.is_some_and(|txn| leader.may_have_sifted(txn)) {
         return Err(Refusal::AskAgain);
     }
     Ok(page?)
+}
+
+/// All that a page is read from, as of one instant.
+struct Capture {
+    store: Box<dyn View + Send + Sync>,
+    group: GroupId,
+    slots: SlotRange,
+    sight: Sight,
+    uncommitted: Vec<(Key, Uncommitted)>,
+    cut: Option<Vec<u8>>,
+    request: Scan,
+    settings: Settings,
+}
+
+type Reading = Result<Result<Page, SqlError>, DiskError>;
+
+/// A page that proves costly is begun again among the costly jobs, where it delays no audit.
+async fn read_page(host: &Host, capture: Arc<Capture>) -> Result<Reading, Fault> {
+    let first = capture.clone();
+    match (host.compute_in(Pool::Brief, BRIEF_EFFORT, move || first.read())).await {
+        Err(Fault::TooCostly) => (host.compute(PAGE_EFFORT + BUDGET, move || capture.read())).await,
+        reading => reading,
+    }
+}
+
+impl Capture {
+    fn read(&self) -> Reading {
+        let (store, group) = (&*self.store, self.group);
+        let walk = Walk {
+            versions: Versions { store, group },
+            slots: self.slots,
+            direction: self.request.direction,
+            sight: &self.sight,
+            uncommitted: self.uncommitted.iter().peekable(),
+            selector: Selector::new(&self.request.selection, &self.request.parameters),
+            doubts: Vec::new(),
+            doubt_bytes: 0,
+            rows: 0,
+            effort: Effort::from_now(),
+            settings: &self.settings,
+        };
+        walk.page(&self.request, self.cut.clone())
+    }
 }
 
 /// The uncommitted rows that the page must heed, and where it must end if there are many locks.
@@ -84,14 +126,14 @@ struct Walk<'a> {
     versions: Versions<'a>,
     slots: SlotRange,
     direction: Direction,
-    sight: Sight,
-    uncommitted: Peekable<vec::IntoIter<(Key, Uncommitted)>>,
+    sight: &'a Sight,
+    uncommitted: Peekable<slice::Iter<'a, (Key, Uncommitted)>>,
     selector: Selector<'a>,
     doubts: Vec<Doubt>,
     doubt_bytes: usize,
     rows: usize,
     effort: Effort,
-    settings: Settings,
+    settings: &'a Settings,
 }
 
 /// Why a walk ended before its span did.
@@ -102,11 +144,7 @@ enum Stop {
 }
 
 impl Walk<'_> {
-    fn page(
-        mut self,
-        scan: &Scan,
-        cut: Option<Vec<u8>>,
-    ) -> Result<Result<Page, SqlError>, DiskError> {
+    fn page(mut self, scan: &Scan, cut: Option<Vec<u8>>) -> Reading {
         let end = match self.walk(scan) {
             Ok(()) => cut.map_or(PageEnd::Finished, |key| self.end_before(key)),
             Err(Stop::Page(end)) => end,
@@ -161,12 +199,12 @@ impl Walk<'_> {
         if !self.sight.shows(committed) {
             self.rows += ROWS_IN_A_LOOKUP;
             spilled = self.sight.uncommitted(committed, row);
-            let row = self.versions.earlier_row(key, committed, &self.sight);
+            let row = self.versions.earlier_row(key, committed, self.sight);
             earlier = row.map_err(Stop::Disk)?;
             stored = earlier.as_ref().map(|(at, row)| (*at, &row[..]));
         }
         let locked = self.uncommitted.next_if(|(next, _)| next.as_bytes() == key);
-        match locked.map(|(_, row)| row).or(spilled) {
+        match locked.map(|(_, row)| row.clone()).or(spilled) {
             Some(uncommitted) => {
                 let stored = stored.map(|(at, row)| (at, Bytes::copy_from_slice(row)));
                 self.locked(uncommitted, stored)
@@ -178,12 +216,12 @@ impl Walk<'_> {
     /// Takes the uncommitted rows before `key`, or all that are left. None has a committed version.
     fn inserted_before(&mut self, key: Option<&[u8]>) -> Result<(), Stop> {
         let direction = self.direction;
-        let is_before = |(next, _): &(Key, _)| {
+        let is_before = |(next, _): &&(Key, _)| {
             key.is_none_or(|key| direction.orient(next.as_bytes().cmp(key)).is_lt())
         };
         while let Some((next, row)) = self.uncommitted.next_if(is_before) {
             self.make_room(next.as_bytes())?;
-            self.locked(row, None)?;
+            self.locked(row.clone(), None)?;
         }
         Ok(())
     }
@@ -191,12 +229,13 @@ impl Walk<'_> {
     /// Counts the row at `key`, unless the page ends before it. A page has at least one row.
     fn make_room(&mut self, key: &[u8]) -> Result<(), Stop> {
         let is_full = self.rows >= self.settings.page_rows
-            || self.effort.turns() >= TURNS_IN_A_PAGE
+            || self.effort.spent() >= PAGE_EFFORT
             || self.selector.size_bytes() + self.doubt_bytes >= self.settings.page_bytes;
         if self.selector.is_satisfied() || is_full && self.rows > 0 {
             return Err(Stop::Page(self.end_before(key.to_vec())));
         }
         self.rows += 1;
+        effort::extend_budget(BRIEF_EFFORT_FOR_A_ROW);
         Ok(())
     }
 

@@ -8,9 +8,8 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{Key, Phase, TxnId};
+use base::{Key, Phase, TxnId, effort};
 use futures_lite::future::or;
-use value::Effort;
 
 use crate::leader::Leader;
 use crate::participant::{Course, Participant, Stage};
@@ -200,16 +199,18 @@ impl Writer<'_> {
             participant.last_write.borrow_mut().rows.clear();
         }
         let done = participant.last_write.borrow().rows.len();
-        let (mut echoed_bytes, mut effort) = (0, Effort::from_now());
+        let (mut echoed_bytes, count) = (0, changes.len());
         for (place, (key, change)) in changes.into_iter().enumerate().skip(done) {
             let outcome = self.change(&key, change, || preview.take(place)).await?;
             echoed_bytes += outcome.row().map_or(0, |row| row.len());
             check_reply(echoed_bytes)?;
             (participant.last_write.borrow_mut().rows).push((key.slot(), outcome));
             leader.make_room(participant, self.footing).await?;
-            if (place + 1) % ROWS_IN_A_TURN == 0 || effort.turns() > 0 {
+            if effort::is_slice_spent() && place + 1 < count {
+                Box::pin(leader.node.host.give_way()).await;
+                participant.check_writing()?;
+            } else if (place + 1) % ROWS_IN_A_TURN == 0 {
                 leader.node.host.end_of_turn(Phase::Send).await;
-                effort = Effort::from_now();
                 participant.check_writing()?;
             }
         }

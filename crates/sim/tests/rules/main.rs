@@ -8,6 +8,7 @@
 mod additions;
 mod advisory;
 mod blind;
+mod containment;
 mod crowds;
 mod decisions;
 mod definitions;

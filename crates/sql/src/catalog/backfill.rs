@@ -5,12 +5,12 @@
 //! those values must lock the same entry to remove it. So it has either committed, and the second
 //! read shows that, or it comes afterwards, and removes what is written here.
 
-use base::{Key, Phase};
+use base::Key;
 use bytes::Bytes;
 use futures_util::future::try_join_all;
 use schema::{Entry, Index, Table};
 use txn::{Aim, Change, IfHeld, Lock, Mode, Written};
-use value::{Effort, SqlError, Value, row};
+use value::{Value, row};
 
 use super::{Catalogs, duplicate_in};
 use crate::Failure;
@@ -33,7 +33,7 @@ impl Catalogs {
     ) -> Result<(), Failure> {
         let (mut batches, mut bytes) = (vec![Vec::new()], 0);
         for values in rows {
-            let Some(entry) = self.entry(table, index, values).await? else {
+            let Some(entry) = table.entry(index, values)? else {
                 continue;
             };
             bytes += entry.key.as_bytes().len() + entry.row.len();
@@ -55,21 +55,6 @@ impl Catalogs {
             }
         }
         Ok(())
-    }
-
-    /// Lets other work go on after an entry that was costly to work out.
-    async fn entry(
-        &self,
-        table: &Table,
-        index: &Index,
-        row: &[Value],
-    ) -> Result<Option<Entry>, SqlError> {
-        let effort = Effort::from_now();
-        let entry = table.entry(index, row)?;
-        if effort.turns() > 0 {
-            self.host.end_of_turn(Phase::Send).await;
-        }
-        Ok(entry)
     }
 
     /// Writes the entries in one transaction, but for those that it returns, which others hold.
@@ -99,7 +84,7 @@ impl Catalogs {
                 continue;
             }
             let entry = match row {
-                Some(row) => self.entry(table, index, &table.decode(&row)?).await?,
+                Some(row) => table.entry(index, &table.decode(&row)?)?,
                 None => None,
             };
             let Some(entry) = entry.filter(|it| it.key == wanted.1.key) else {

@@ -133,7 +133,8 @@ impl Catalogs {
                     }
                     lease = Some(txn);
                 }
-                self.take_step(build, &mut failures).await.map(Some)
+                let step = self.host.contain(self.take_step(build, &mut failures));
+                step.await.map_err(SqlError::from)?.map(Some)
             };
             match attempt.await {
                 Ok(Some(Progress::Made)) => failures = 0,

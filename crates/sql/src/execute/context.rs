@@ -1,15 +1,15 @@
 //! What the parts of one running statement share.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use base::Phase;
+use base::effort;
 use plan::Annex;
 use schema::Catalog;
 use tokio::sync::{Mutex, MutexGuard};
 use txn::{Reader, Transaction};
-use value::{Effort, Selected, Selector, SqlError, Value};
+use value::{Selected, Selector, SqlError, Value};
 
 use super::Executor;
 use super::gather::Gatherer;
@@ -23,8 +23,10 @@ pub type Row = Vec<Value>;
 /// The client's, and then as many slots as have been filled.
 pub type Parameters = Arc<[Value]>;
 
-/// A statement lets its thread's other work go on each time it has handled this many rows.
-const ROWS_BETWEEN_BREATHS: usize = 8192;
+/// What passing a row through one operator costs, besides its expressions.
+const EFFORT_FOR_A_ROW: usize = 64;
+/// A selector's memory is claimed each time it has grown by this much.
+const CLAIM_EVERY_BYTES: usize = 1 << 20;
 
 /// One statement's surroundings. A cursor makes a new one for each fetch, around the same [`Run`].
 pub struct Context<'a> {
@@ -35,9 +37,6 @@ pub struct Context<'a> {
     /// transaction, and never while rows are pulled or expressions evaluated.
     txn: Mutex<&'a mut Transaction>,
     pub(super) gatherer: Gatherer,
-    rows_since_breath: Cell<usize>,
-    effort_since_breath: Cell<Effort>,
-    breaths: Cell<usize>,
 }
 
 /// What a statement keeps from its start to its end.
@@ -85,9 +84,6 @@ impl<'a> Context<'a> {
             run,
             txn: Mutex::new(txn),
             gatherer: Gatherer::default(),
-            rows_since_breath: Cell::new(0),
-            effort_since_breath: Effort::from_now().into(),
-            breaths: Cell::new(0),
         }
     }
 
@@ -123,43 +119,25 @@ impl<'a> Context<'a> {
         (executor.held_rows).resize(share, bytes, statement, &executor.settings)
     }
 
-    /// Counts work on some rows. Now and then it yields, so that the statement can be cancelled.
-    pub async fn breathe(&self, rows: usize) {
-        self.rows_since_breath.update(|count| count + rows);
-        while self.rows_since_breath.get() >= ROWS_BETWEEN_BREATHS || self.has_worked_hard() {
-            self.rows_since_breath.set(0);
-            let breaths = self.breaths.get();
-            self.executor.host.end_of_turn(Phase::Send).await;
-            // Lookups wake together. The first starts a new turn, and the rest share what is left of it.
-            if self.breaths.get() == breaths {
-                self.breaths.set(breaths + 1);
-                self.effort_since_breath.set(Effort::from_now());
-            }
-        }
-    }
-
-    /// Yields between two rows that are counted elsewhere, if their expressions have been costly.
-    pub async fn pause(&self) {
-        self.breathe(0).await;
-    }
-
-    fn has_worked_hard(&self) -> bool {
-        self.effort_since_breath.get().turns() > 0
+    /// Counts work on some rows. Now and then that lets other tasks run, or the statement be cancelled.
+    pub fn breathe(&self, rows: usize) {
+        effort::progress(EFFORT_FOR_A_ROW * rows);
     }
 
     /// What `selector` makes of `rows`, each given to it by `feed`.
-    pub async fn select<'s, R>(
+    pub fn select<'s, R>(
         &self,
         mut selector: Selector<'s>,
         rows: impl IntoIterator<Item = R>,
         feed: impl Fn(&mut Selector<'s>, R) -> Result<(), SqlError>,
     ) -> Result<Selected, SqlError> {
-        let mut share = Share::default();
+        let (mut share, mut claimed_bytes) = (Share::default(), 0);
         for row in rows {
             feed(&mut selector, row)?;
-            if self.has_worked_hard() {
-                self.hold(&mut share, selector.size_bytes())?;
-                self.pause().await;
+            self.breathe(1);
+            if selector.size_bytes() >= claimed_bytes + CLAIM_EVERY_BYTES {
+                claimed_bytes = selector.size_bytes();
+                self.hold(&mut share, claimed_bytes)?;
             }
         }
         Ok(selector.finish())

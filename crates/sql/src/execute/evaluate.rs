@@ -85,7 +85,7 @@ impl Context<'_> {
                 Expr::evaluate_each(exprs, row, parameters, &mut values)?;
                 all.push(values);
                 hoard.keep(self, &all[all.len() - 1..])?;
-                self.pause().await;
+                self.breathe(1);
             }
             return Ok(all);
         }
@@ -123,7 +123,7 @@ impl Context<'_> {
             let mut truths = Vec::with_capacity(rows.len());
             for row in rows {
                 truths.push(condition.holds(row, parameters)?);
-                self.pause().await;
+                self.breathe(1);
             }
             return Ok(truths);
         }
@@ -179,7 +179,7 @@ impl Context<'_> {
                 call.iter().for_each(|(_, operands)| hoard.add(operands));
                 progress.hoard_in(&mut hoard);
                 hoard.check(self)?;
-                self.pause().await;
+                self.breathe(1);
                 let Some((operation, operands)) = call else {
                     continue;
                 };

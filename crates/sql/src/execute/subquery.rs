@@ -109,7 +109,7 @@ impl Context<'_> {
                 if let Some(value) = members.recall(subject) {
                     return Ok(value);
                 }
-                (self.breathe(members.whole.len() + members.with_nulls.len())).await;
+                self.breathe(members.whole.len() + members.with_nulls.len());
                 return Ok(members.search(subject));
             }
             (SubqueryKind::Any(test), Answer::Rows(rows, _)) => (std::slice::from_ref(test), rows),
@@ -125,7 +125,7 @@ impl Context<'_> {
                     _ => {}
                 }
             }
-            self.breathe(rows.len()).await;
+            self.breathe(rows.len());
         }
         Ok(otherwise)
     }

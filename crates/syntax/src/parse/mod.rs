@@ -26,6 +26,7 @@ mod upkeep;
 mod window;
 mod write;
 
+use base::effort;
 use pg_query::NodeEnum;
 use pg_query::protobuf as pg;
 use value::{SqlError, SqlState};
@@ -37,12 +38,14 @@ use crate::ast::{SessionStatement, Statement, TypeName};
 /// While it is being parsed, a text takes some hundreds of bytes for each of its tokens.
 const MAX_TOKENS: usize = 2_000_000;
 
+const EFFORT_FOR_A_BYTE: usize = 256;
+
 type Parsed<T> = Result<T, SqlError>;
 
 /// Every statement in `text`, or the first reason why one cannot be run.
 pub fn parse(text: &str) -> Parsed<Vec<Statement>> {
     check_length(text)?;
-    let tree = pg_query::parse(text, pg_query::ParserOptions::DEFAULT).map_err(grammar_error)?;
+    let tree = run_grammar(text)?;
     let statements = tree.protobuf.stmts.into_iter();
     let convert = |raw| {
         let pg::RawStmt {
@@ -61,11 +64,8 @@ pub fn parse(text: &str) -> Parsed<Vec<Statement>> {
 /// A type's name, written alone.
 pub fn parse_type_name(text: &str) -> Parsed<TypeName> {
     check_length(text)?;
-    let tree = pg_query::parse(
-        &format!("DROP TYPE {text}"),
-        pg_query::ParserOptions::DEFAULT,
-    );
-    let statements = tree.map_err(grammar_error)?.protobuf.stmts;
+    let tree = run_grammar(&format!("DROP TYPE {text}"))?;
+    let statements = tree.protobuf.stmts;
     if let Ok([statement]) = <[_; 1]>::try_from(statements)
         && let NodeEnum::DropStmt(drop) = node::required(statement.stmt)?
         && let Ok([name]) = <[_; 1]>::try_from(drop.objects)
@@ -78,14 +78,19 @@ pub fn parse_type_name(text: &str) -> Parsed<TypeName> {
 
 /// One expression, from text that Ledgerline itself has written.
 pub fn parse_expression(text: &str) -> Parsed<crate::ast::Expression> {
-    let options = pg_query::ParserOptions::DEFAULT;
-    let tree = pg_query::parse(&format!("SELECT WHERE {text}"), options).map_err(grammar_error)?;
+    let tree = run_grammar(&format!("SELECT WHERE {text}"))?;
     match node::required(node::present(tree.protobuf.stmts.into_iter().next())?.stmt)? {
         NodeEnum::SelectStmt(select) => {
             expression::expression(node::required(select.where_clause)?)
         }
         other => Err(node::unsupported(&other)),
     }
+}
+
+fn run_grammar(text: &str) -> Parsed<pg_query::ParseResult> {
+    effort::spend(EFFORT_FOR_A_BYTE * text.len());
+    let run = || pg_query::parse(text, pg_query::ParserOptions::DEFAULT);
+    effort::on_thread_stack(run).map_err(grammar_error)
 }
 
 fn check_length(text: &str) -> Parsed<()> {

@@ -6,7 +6,7 @@ use std::ops::Range;
 use pg_query::protobuf::{ScanToken, Token};
 use serde_json::Value as Json;
 
-use super::{Parsed, grammar_error, parse_expression, syntax_error};
+use super::{Parsed, grammar_error, parse_expression, run_grammar, syntax_error};
 use crate::ast::{Expression, Literal, QualifiedName};
 
 #[derive(Debug, Default)]
@@ -33,7 +33,7 @@ pub enum Mention {
 }
 
 pub fn spelling(query: &str) -> Parsed<Spelling> {
-    let tree = pg_query::parse(query, pg_query::ParserOptions::DEFAULT).map_err(grammar_error)?;
+    let tree = run_grammar(query)?;
     let tree = serde_json::to_value(&tree.protobuf).map_err(|it| syntax_error(it.to_string()))?;
     let mut reader = Reader {
         tokens: tokens(query)?,

@@ -11,7 +11,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use shard::protocol::{self, Page, PageEnd, Refusal, ToShard};
 use tokio::sync::oneshot;
-use value::{Selected, Selector};
+use value::{Selected, Selector, SqlError};
 
 use super::size_bytes;
 use crate::coordinator::Shared;
@@ -171,13 +171,17 @@ async fn fetch(
         let verdicts = Rc::new(known.on(doubts.iter(), &shared.router, snapshot).await?);
         latest.replace(verdicts.clone());
         let mut selector = Selector::new(&scan.selection, &scan.parameters);
-        for doubt in doubts {
-            if let Some(row) = verdicts.settle(doubt)?
-                && !selector.is_satisfied()
-            {
-                selector.feed(&row)?;
+        let feeding = async {
+            for doubt in doubts {
+                if let Some(row) = verdicts.settle(doubt)?
+                    && !selector.is_satisfied()
+                {
+                    selector.feed(&row)?;
+                }
             }
-        }
+            Ok::<_, TxnError>(())
+        };
+        (shared.host.contain(feeding).await).map_err(SqlError::from)??;
         selected.push(selector.finish());
     }
     let mut rest = None;

@@ -48,6 +48,7 @@ pub(crate) fn check_count(count: usize) -> Result<(), SqlError> {
 
 fn check_size(size_bytes: usize) -> Result<(), SqlError> {
     if size_bytes <= MAX_BYTES {
+        base::effort::foresee(crate::effort::BYTE * size_bytes);
         return Ok(());
     }
     let message = format!("array size exceeds the maximum allowed ({MAX_BYTES})");

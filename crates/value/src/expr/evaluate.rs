@@ -3,10 +3,11 @@
 use std::cmp::Ordering;
 use std::mem::discriminant;
 
+use base::effort::{pause, spend};
 use smallvec::SmallVec;
 
 use super::{cast, style, subscript};
-use crate::effort::{Held, spend};
+use crate::effort::{self, BYTE, Held};
 use crate::json::Jsonb;
 use crate::signature::Coercion;
 use crate::time::Style;
@@ -70,6 +71,7 @@ struct Scope<'a, R: ?Sized> {
 impl<R: Columns + ?Sized> Scope<'_, R> {
     fn apply(&self, operation: Operation, operands: &[Expr]) -> Result<Value, SqlError> {
         spend(operands.len() * size_of::<Value>());
+        pause();
         let truths = || operands.iter().map(|operand| self.truth(operand));
         match (operation, operands) {
             (Operation::And, _) => settle(false, truths()),
@@ -85,7 +87,12 @@ impl<R: Columns + ?Sized> Scope<'_, R> {
                 settle(true, candidates.iter().map(is_needle))
             }
             (Operation::Arithmetic(arithmetic, ty), [left, right]) => {
-                arithmetic.apply(ty, &self.value(left)?, &self.value(right)?)
+                match [self.value(left)?, self.value(right)?] {
+                    both @ [Value::Numeric(_), _] => {
+                        effort::call(&both, move |it| arithmetic.apply(ty, &it[0], &it[1]))
+                    }
+                    [left, right] => arithmetic.apply(ty, &left, &right),
+                }
             }
             (Operation::Compare(comparison), [left, right]) => Ok(comparison
                 .test(&self.value(left)?, &self.value(right)?)?
@@ -104,12 +111,10 @@ impl<R: Columns + ?Sized> Scope<'_, R> {
             inner.held.add(value.size_bytes())?;
             values.push(value);
         }
-        let result = match operation {
-            Operation::Service(_) | Operation::Subquery(_) => self.row.ask(operation, &values)?,
-            _ => compute(operation, &values)?,
-        };
-        spend(inner.held.bytes() - self.held.bytes() + result.size_bytes());
-        Ok(result)
+        match operation {
+            Operation::Service(_) | Operation::Subquery(_) => self.row.ask(operation, &values),
+            _ => effort::call(&values, move |values| compute(operation, values)),
+        }
     }
 
     #[inline]
@@ -182,7 +187,24 @@ fn settle(
     Ok(otherwise.into())
 }
 
+/// Charges for an operation whose operands are all known, and carries it out.
 fn compute(operation: Operation, values: &[Value]) -> Result<Value, SqlError> {
+    match operation {
+        // These look at a small part of their operands, or charge as they go.
+        Operation::Function(..)
+        | Operation::IsNull
+        | Operation::Subscript
+        | Operation::Field(_)
+        | Operation::Any(_)
+        | Operation::All(_) => {}
+        _ => effort::read(values),
+    }
+    let result = operate(operation, values)?;
+    spend(BYTE * result.size_bytes());
+    Ok(result)
+}
+
+fn operate(operation: Operation, values: &[Value]) -> Result<Value, SqlError> {
     Ok(match (operation, values) {
         (Operation::Function(function, ty), _) => function.call(ty, values)?,
         _ if operation.is_strict() && values.iter().any(Value::is_null) => Value::Null,
@@ -266,6 +288,7 @@ fn compare(left: &Value, right: &Value) -> Result<Option<Ordering>, SqlError> {
     if let (Value::Record(left), Value::Record(right)) = (left, right) {
         left.check_comparable(right)?;
     }
+    spend(left.size_bytes().min(right.size_bytes()));
     Ok(Some(left.cmp(right)))
 }
 

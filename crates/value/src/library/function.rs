@@ -7,7 +7,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use super::declaration::{Declaration, Parameter, Pattern};
 use super::{Answer, Arguments, Body, LIBRARY};
-use crate::{AggregateFunction, Array, Field, Operation, Record, SqlError, Type, Value};
+use crate::{AggregateFunction, Array, Field, Operation, Record, SqlError, Type, Value, effort};
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Function(u16);
@@ -79,7 +79,10 @@ impl Function {
     pub(crate) fn call(self, returns: Type, operands: &[Value]) -> Answer {
         match self.body() {
             Body::Strict(_) if operands.iter().any(Value::is_null) => Ok(Value::Null),
-            Body::Strict(body) | Body::Lenient(body) => body(&self.arguments(returns, operands)?),
+            Body::Strict(body) | Body::Lenient(body) => {
+                assert!(!base::planted!("panic-in-a-function"), "a planted bug");
+                body(&self.arguments(returns, operands)?)
+            }
             _ => Err(SqlError::ill_typed()),
         }
     }
@@ -128,6 +131,7 @@ impl Function {
     }
 
     fn arguments(self, returns: Type, operands: &[Value]) -> Answer<Arguments<'_>> {
+        effort::read(operands);
         Arguments::new(self.declaration(), returns, operands)
     }
 }

@@ -191,6 +191,7 @@ impl Library {
 /// Refuses to build a string of this many bytes, if that is too many.
 pub(crate) fn check_size(bytes: usize) -> Answer<()> {
     if bytes <= MAX_BUILT_BYTES {
+        base::effort::foresee(crate::effort::BYTE * bytes);
         return Ok(());
     }
     let state = crate::SqlState::PROGRAM_LIMIT_EXCEEDED;

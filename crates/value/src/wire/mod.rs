@@ -10,10 +10,11 @@ mod output;
 
 use std::io::Write;
 
-use bytes::BufMut;
+use base::effort;
 
 pub use self::input::parse_in;
 pub(crate) use self::input::{byte_of_char, char_of_byte};
+use crate::effort::BYTE;
 use crate::time::Style;
 use crate::{SqlError, SqlState, Type, Value};
 
@@ -23,12 +24,20 @@ pub enum Format {
     Binary,
 }
 
-/// Reads a parameter or a field of `COPY` that is not null.
+/// Reads a parameter, a literal or a field of `COPY` that is not null. It may [pause](effort::pause).
 pub fn read(ty: Type, format: Format, bytes: &[u8], style: &Style) -> Result<Value, SqlError> {
-    match format {
-        Format::Text => parse_in(ty, utf8(bytes)?, style),
-        Format::Binary => binary::read(ty, bytes),
-    }
+    let read = move |bytes: &[u8], style: &Style| {
+        effort::spend(BYTE * (size_of::<Value>() + bytes.len()));
+        match format {
+            Format::Text => parse_in(ty, utf8(bytes)?, style),
+            Format::Binary => binary::read(ty, bytes),
+        }
+    };
+    let owned = || {
+        let (bytes, style) = (bytes.to_vec(), style.clone());
+        move || read(&bytes, &style)
+    };
+    effort::isolate(|| read(bytes, style), owned)
 }
 
 /// Reads a literal whose meaning does not depend on the session.
@@ -37,13 +46,35 @@ pub fn parse(ty: Type, text: &str) -> Result<Value, SqlError> {
 }
 
 /// Appends `value` without its length. A null has no bytes: the caller's framing marks it.
-pub fn write(value: &Value, ty: Type, format: Format, style: &Style, out: &mut impl BufMut) {
+/// It may [pause](effort::pause).
+pub fn write(value: &Value, ty: Type, format: Format, style: &Style, out: &mut Vec<u8>) {
+    if let Value::Text(text) = value {
+        effort::progress(text.len());
+        return out.extend_from_slice(text.as_bytes());
+    }
+    let start = out.len();
+    let owned = || {
+        let (value, style, mut out) = (value.clone(), style.clone(), Vec::new());
+        move || {
+            put(&value, ty, format, &style, &mut out);
+            Some(out)
+        }
+    };
+    let in_place = || {
+        put(value, ty, format, style, out);
+        None
+    };
+    if let Some(written) = effort::isolate(in_place, owned) {
+        out.truncate(start);
+        out.extend_from_slice(&written);
+    }
+}
+
+fn put(value: &Value, ty: Type, format: Format, style: &Style, out: &mut Vec<u8>) {
+    effort::spend(BYTE * value.size_bytes());
     match (format, value) {
         (_, Value::Null) => {}
-        (Format::Text, Value::Text(text)) => out.put_slice(text.as_bytes()),
-        (Format::Text, _) => {
-            write!(out.writer(), "{}", value.styled(style)).expect("the buffer grows")
-        }
+        (Format::Text, _) => write!(out, "{}", value.styled(style)).expect("the buffer grows"),
         (Format::Binary, _) => binary::write(value, ty, out),
     }
 }

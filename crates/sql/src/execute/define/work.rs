@@ -144,7 +144,7 @@ impl Context<'_> {
             for index in &table.indexes {
                 changes.extend(entry(table, index, &row.values)?);
             }
-            self.pause().await;
+            self.breathe(1);
         }
         self.insert_all(table, changes).await
     }
@@ -155,7 +155,7 @@ impl Context<'_> {
             let mut entries = Vec::new();
             for row in &rows {
                 entries.extend(entry(table, index, row)?);
-                self.pause().await;
+                self.breathe(1);
             }
             self.insert_all(table, entries).await?;
         }

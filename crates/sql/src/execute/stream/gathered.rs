@@ -6,7 +6,7 @@ use std::vec;
 
 use async_trait::async_trait;
 use plan::{Aggregate, Sort};
-use value::{Merger, Selected, Selection, Selector};
+use value::{Merger, Selected, Selection, Selector, SqlError};
 
 use super::{Pulled, Source, Stream};
 use crate::Failure;
@@ -45,7 +45,8 @@ pub async fn finish(
             merger.absorb(all)?;
             merger.finish()
         };
-        cx.executor.host.offload(finish).await?
+        let finishing = cx.executor.host.compute(u64::MAX, finish);
+        finishing.await.map_err(SqlError::from)??
     };
     Ok(Finished {
         rows: rows.into_iter(),
@@ -111,7 +112,7 @@ impl Source for Grouping {
             let (mut merger, mut share) = (Merger::new(selection, parameters), Share::default());
             while let Some(rows) = input.next(cx).await? {
                 let selector = Selector::new(selection, parameters);
-                merger.absorb(cx.select(selector, &rows, Selector::feed_whole).await?)?;
+                merger.absorb(cx.select(selector, &rows, Selector::feed_whole)?)?;
                 cx.hold(&mut share, merger.size_bytes())?;
             }
             self.groups = Some(finish(cx, merger, share, selection, parameters).await?);

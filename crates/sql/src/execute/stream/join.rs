@@ -221,7 +221,7 @@ impl Source for Hashing {
             return Ok(self.sweep(cx.batch_rows()));
         }
         let candidates = self.candidates(cx.batch_rows());
-        cx.breathe(candidates.len()).await;
+        cx.breathe(candidates.len());
         let right = self
             .right
             .as_mut()

@@ -65,7 +65,7 @@ impl Turning {
             let Some(rows) = self.rest.pull(cx, cx.batch_rows()).await? else {
                 return Ok(Progress::Whole);
             };
-            cx.breathe(rows.len()).await;
+            cx.breathe(rows.len());
             self.hashed
                 .extend(cx, &self.join.right_key, rows, parameters)
                 .await?;

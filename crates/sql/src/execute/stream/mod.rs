@@ -103,7 +103,7 @@ impl Stream {
                 self.gauge = Gauge::default();
                 return Ok(None);
             };
-            cx.breathe(rows.len().max(self.last_asked / 8).max(1)).await;
+            cx.breathe(rows.len().max(self.last_asked / 8).max(1));
             self.surplus = rows.into();
         }
         let rows: Vec<_> = match self.surplus.len() <= wanted {
@@ -153,7 +153,7 @@ impl Stream {
     async fn read_rest(&mut self, cx: &Context<'_>) -> Result<(), Failure> {
         while let Some(rows) = self.pull(cx, cx.batch_rows()).await? {
             self.hoard.get_or_insert_default().keep(cx, &rows)?;
-            cx.breathe(rows.len().max(1)).await;
+            cx.breathe(rows.len().max(1));
             self.surplus.extend(rows);
         }
         self.state = State::Ended;
@@ -161,7 +161,7 @@ impl Stream {
     }
 
     async fn pull(&mut self, cx: &Context<'_>, wanted: usize) -> Pulled {
-        cx.pause().await;
+        cx.breathe(1);
         let asked = match self.node.has_effects {
             true => wanted,
             false => wanted.max(GROWTH * self.last_asked).min(cx.batch_rows()),

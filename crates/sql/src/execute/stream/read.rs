@@ -229,7 +229,7 @@ async fn select(
     parameters: &[Value],
 ) -> Result<Selected, SqlError> {
     let selector = Selector::new(selection, parameters);
-    (cx.select(selector, rows.iter().flatten(), |it, row| it.feed(row))).await
+    cx.select(selector, rows.iter().flatten(), |it, row| it.feed(row))
 }
 
 fn rows_of(selected: Selected) -> Result<Vec<Row>, SqlError> {

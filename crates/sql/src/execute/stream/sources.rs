@@ -182,6 +182,7 @@ impl Source for Expanding {
         }
         let mut rows = Vec::new();
         while rows.len() < wanted {
+            cx.breathe(1);
             match &mut self.current {
                 Some(current) => match current.next(&self.set)? {
                     Some(row) => rows.push(row),

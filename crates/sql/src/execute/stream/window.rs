@@ -72,7 +72,7 @@ impl Source for Windowing {
                     self.given.add_value(&value);
                     self.given.check(cx)?;
                     values.push(value);
-                    cx.breathe(1).await;
+                    cx.breathe(1);
                 }
                 columns.push(values);
             }
@@ -203,7 +203,7 @@ impl Partition<'_> {
         for place in (start..first.end).chain(second).chain(third) {
             accumulator.feed(aggregate, &self.rows[place], self.parameters)?;
             cx.hold(&mut share, accumulator.size_bytes())?;
-            cx.breathe(1).await;
+            cx.breathe(1);
         }
         let value = accumulator.finish(aggregate)?;
         *running = is_whole.then(|| Running {

@@ -1,7 +1,7 @@
 //! Works out all of a write's changes without waiting for anything, if that can be done.
 
 use plan::{Batch, Given, Insert, Keys, Method, Mutate, Write};
-use value::{Effort, Expr, Held, SqlError, Value};
+use value::{Expr, Held, SqlError, Value};
 
 use crate::CommandTag;
 use crate::execute::services::Services;
@@ -30,16 +30,12 @@ impl Services<'_> {
         let Given::Listed(listed) = &insert.given else {
             return None;
         };
-        let effort = Effort::from_now();
         for exprs in listed {
-            // Nothing here can yield, or be counted against the coordinator's memory.
-            if effort.turns() > 0 {
-                return None;
-            }
             let mut values = self.row_at_once(exprs, &[], parameters).ok()?;
             if let Some(completion) = &insert.completion {
                 values = self.row_at_once(completion, &values, parameters).ok()?;
             }
+            base::effort::spend(value::row::held_bytes(&values));
             let row = self.admit(&write.target, values).ok()?;
             write.target.insert(row, &[], batch).ok()?;
         }

@@ -75,7 +75,7 @@ impl<S: RowSink> Writer<'_, '_, S> {
         (self.pace).observe(answers.iter().filter_map(Written::row).map(Bytes::len));
         for written in answers {
             self.follow(mutate, parameters, written)?;
-            self.cx.pause().await;
+            self.cx.breathe(1);
             if self.is_full() {
                 Box::pin(self.flush()).await?;
             }
@@ -130,7 +130,7 @@ impl<S: RowSink> Writer<'_, '_, S> {
                     self.write.target.delete(&row, &mut self.effects);
                 }
                 self.count(row);
-                self.cx.pause().await;
+                self.cx.breathe(1);
                 if self.is_full() {
                     self.flush().await?;
                 }

@@ -69,7 +69,7 @@ impl<S: RowSink> Writer<'_, '_, S> {
             }
             let values = target.insert(row, &[], &mut self.effects.batch)?;
             self.count(values);
-            self.cx.pause().await;
+            self.cx.breathe(1);
             if self.is_full() {
                 Box::pin(self.flush()).await?;
             }

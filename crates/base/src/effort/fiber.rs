@@ -1,0 +1,224 @@
+//! Lets plain functions wait, by polling the future that calls them on a stack of its own.
+//!
+//! The binder, the planner and the evaluator are recursive and synchronous, and hold data that
+//! cannot leave its thread. When one of them must wait, its stack is set aside in the middle of the
+//! poll, and the task awaits on its behalf. Dropping the task's future then unwinds that stack, which
+//! is how a statement is cancelled at any depth. Wasmtime runs its guests in the same way.
+//!
+//! A stack is taken only for the length of one poll, so a thread usually needs just one.
+
+use std::cell::RefCell;
+use std::future::poll_fn;
+use std::marker::PhantomData;
+use std::mem;
+use std::pin::pin;
+use std::ptr::NonNull;
+use std::rc::Rc;
+use std::task::{Context, Poll};
+
+use corosensei::stack::{DefaultStack, Stack};
+use corosensei::{Coroutine, CoroutineResult, Yielder};
+
+use super::{BOUNDARY, BUDGET, Boundary, Fault, SLICE, is_slice_spent, spend, start_slice, within};
+use crate::{Host, LocalFuture};
+
+/// Only the pages that are touched cost memory.
+const STACK_BYTES: usize = 64 << 20;
+/// What is kept free for recursion that never pauses, such as cloning or dropping a tree.
+const SPARE_STACK_BYTES: usize = 32 << 20;
+const MAX_IDLE_STACKS: usize = 4;
+
+thread_local! {
+    static IDLE_STACKS: RefCell<Vec<DefaultStack>> = const { RefCell::new(Vec::new()) };
+}
+
+/// Makes the future that a suspended stack is waiting for.
+type Wait = Box<dyn FnOnce(Host) -> LocalFuture<'static, ()>>;
+
+/// What the code on a fiber knows of it.
+#[derive(Clone, Copy)]
+pub(super) struct Handle {
+    yielder: NonNull<Yielder<(), Wait>>,
+    /// The stack is too deep once it has grown down past this address.
+    lowest_address: usize,
+}
+
+impl Handle {
+    #[expect(unsafe_code, reason = "the yielder is found through a thread-local")]
+    fn yielder(&self) -> &Yielder<(), Wait> {
+        // SAFETY: A handle is in `BOUNDARY` only while its own fiber runs, since every switch of
+        // stacks restores the boundary, and a yielder lives as long as its fiber.
+        unsafe { self.yielder.as_ref() }
+    }
+
+    fn suspend(self, wait: Wait) {
+        let boundary = BOUNDARY.get();
+        self.yielder().suspend(wait);
+        BOUNDARY.set(boundary);
+        start_slice();
+    }
+}
+
+/// Under [`Host::contain`], lets other tasks run if this one has had its slice, and stops recursion
+/// that is too deep. The caller must not hold a borrow of anything that other tasks use.
+#[inline]
+pub fn pause() {
+    let Some(fiber) = BOUNDARY.get().fiber else {
+        return;
+    };
+    let on_the_stack = 0_u8;
+    if (&raw const on_the_stack).addr() < fiber.lowest_address {
+        Fault::TooDeep.raise();
+    }
+    if is_slice_spent() {
+        give_way(fiber);
+    }
+}
+
+/// Spends `units` and then [pauses](pause). A loop or a recursion calls this at each of its steps.
+#[inline]
+pub fn progress(units: usize) {
+    spend(units);
+    pause();
+}
+
+/// Runs `work`, which cannot pause, on the stack of the thread itself. C code that measures how much
+/// stack it has left needs that.
+pub fn on_thread_stack<T>(work: impl FnOnce() -> T + Send) -> T {
+    let Some(fiber) = BOUNDARY.get().fiber else {
+        return work();
+    };
+    let outcome = (fiber.yielder()).on_parent_stack(|| within(u64::MAX, work));
+    outcome.unwrap_or_else(|fault| fault.raise())
+}
+
+#[cold]
+fn give_way(fiber: Handle) {
+    fiber.suspend(Box::new(|host| {
+        Box::pin(async move { host.give_way().await })
+    }));
+}
+
+/// Runs `work`, a pure function that cannot [`pause`]. Under [`Host::contain`], if that proves to
+/// cost more than a slice, it is abandoned, and the same work is done off the thread by the job that
+/// `owned` makes.
+#[inline]
+pub fn isolate<T, Job>(work: impl FnOnce() -> T, owned: impl FnOnce() -> Job) -> T
+where
+    T: Send + 'static,
+    Job: FnOnce() -> T + Send + 'static,
+{
+    let Some(fiber) = BOUNDARY.get().fiber else {
+        return work();
+    };
+    pause();
+    let outcome = match within(SLICE, work) {
+        Err(Fault::TooCostly) => await_job(fiber, Box::new(owned())),
+        outcome => outcome,
+    };
+    outcome.unwrap_or_else(|fault| fault.raise())
+}
+
+#[cold]
+fn await_job<T: Send + 'static>(
+    fiber: Handle,
+    job: Box<dyn FnOnce() -> T + Send>,
+) -> Result<T, Fault> {
+    let outcome = Rc::new(RefCell::new(None));
+    let slot = outcome.clone();
+    fiber.suspend(Box::new(|host| {
+        Box::pin(async move { drop(slot.replace(Some(host.compute(BUDGET, job).await))) })
+    }));
+    outcome.take().expect("the wait has ended")
+}
+
+pub(crate) async fn contain<T>(host: &Host, work: impl Future<Output = T>) -> Result<T, Fault> {
+    let mut work = pin!(work);
+    loop {
+        let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
+        let (mut outcome, mut was_suspended) = (Ok(Poll::Pending), false);
+        let mut fiber = Fiber::new(|boundary| {
+            outcome = boundary.enclose(|| work.as_mut().poll(&mut Context::from_waker(&waker)));
+        });
+        while let Some(wait) = fiber.resume() {
+            was_suspended = true;
+            wait(host.clone()).await;
+        }
+        drop(fiber);
+        match outcome? {
+            Poll::Ready(output) => return Ok(output),
+            // A wake that was meant for `work` may have come, and gone unheeded, meanwhile.
+            Poll::Pending if was_suspended => {}
+            Poll::Pending => until_woken().await,
+        }
+    }
+}
+
+fn until_woken() -> impl Future<Output = ()> {
+    let mut has_waited = false;
+    poll_fn(move |_| match mem::replace(&mut has_waited, true) {
+        true => Poll::Ready(()),
+        false => Poll::Pending,
+    })
+}
+
+/// One call of a function, on a stack of its own.
+struct Fiber<'a> {
+    /// Absent only while the fiber is being dropped.
+    coroutine: Option<Coroutine<(), Wait, (), DefaultStack>>,
+    borrows: PhantomData<&'a mut ()>,
+}
+
+impl<'a> Fiber<'a> {
+    #[expect(unsafe_code, reason = "the function borrows from its caller")]
+    fn new(function: impl FnOnce(Boundary) + 'a) -> Self {
+        let stack = IDLE_STACKS.with_borrow_mut(Vec::pop).unwrap_or_else(|| {
+            DefaultStack::new(STACK_BYTES).expect("there is address space for a stack")
+        });
+        let lowest_address = stack.limit().get() + SPARE_STACK_BYTES;
+        let run = move |yielder: &Yielder<(), Wait>, ()| {
+            let handle = Handle {
+                yielder: yielder.into(),
+                lowest_address,
+            };
+            function(Boundary {
+                fiber: Some(handle),
+                ..Boundary::NONE
+            });
+        };
+        Self {
+            // SAFETY: The coroutine runs only in `resume` and `drop`, so only within `'a`.
+            coroutine: Some(unsafe { Coroutine::with_stack_unchecked(stack, run) }),
+            borrows: PhantomData,
+        }
+    }
+
+    /// Runs the function until it must wait. `None` means that it has returned.
+    fn resume(&mut self) -> Option<Wait> {
+        let outer = BOUNDARY.get();
+        let step = self.coroutine.as_mut()?.resume(());
+        BOUNDARY.set(outer);
+        match step {
+            CoroutineResult::Yield(wait) => Some(wait),
+            CoroutineResult::Return(()) => None,
+        }
+    }
+}
+
+impl Drop for Fiber<'_> {
+    fn drop(&mut self) {
+        let Some(mut coroutine) = self.coroutine.take() else {
+            return;
+        };
+        let outer = BOUNDARY.replace(Boundary::NONE);
+        coroutine.force_unwind();
+        BOUNDARY.set(outer);
+        let stack = coroutine.into_stack();
+        let _thread_is_ending = IDLE_STACKS.try_with(|idle| {
+            let mut idle = idle.borrow_mut();
+            if idle.len() < MAX_IDLE_STACKS {
+                idle.push(stack);
+            }
+        });
+    }
+}

@@ -1,0 +1,103 @@
+//! A statement can fail itself, but cannot stop a node or hold up those who want none of its rows.
+//!
+//! These stories count effort, and delay offloaded work, so none depends on the machine's speed.
+
+use std::time::Duration;
+
+use base::effort::{Effort, SLICE};
+use base::probe;
+
+use crate::stage::{Alice, Bob, Carol, MILLISECOND, SECOND, state, tell, tell_catching};
+
+/// True, at the price of some tens of slices for each row.
+const COSTLY: &str = "length(repeat('x', 2000000 + balance::int)) > 0";
+
+#[test]
+fn a_bug_in_a_function_fails_its_statement_and_no_node() {
+    tell(async |bank| {
+        let mut teller = bank.teller().await;
+        probe::plant(Some("panic-in-a-function"));
+        for statement in [
+            "SELECT abs(g) FROM generate_series(1, 3) g",
+            "SELECT count(*) FROM accounts WHERE abs(balance) > 0",
+            "UPDATE accounts SET balance = abs(balance) WHERE id = bob",
+            "INSERT INTO accounts VALUES (0, abs(-5))",
+            "CREATE INDEX ON accounts (abs(balance))",
+        ] {
+            assert_eq!(state(teller.run(statement).await), "XX000", "{statement}");
+        }
+        probe::plant(None);
+        teller.transfer(&[(Alice, -1), (Bob, 1)]).await.unwrap();
+        assert_eq!(bank.balances().await, [99, 101]);
+    });
+}
+
+#[test]
+fn a_costly_update_holds_up_nobody_else() {
+    tell_catching(&["mutate-in-place-at-any-cost"], async |bank| {
+        let (mut costly, mut bystander) = (bank.teller().await, bank.teller().await);
+        bank.leader(Bob).delay_offloaded_work(3 * SECOND);
+        let update = format!("UPDATE accounts SET balance = 7 WHERE id = bob AND {COSTLY}");
+        let update = bank.stalled(SECOND, costly.run(&update)).await;
+        bank.promptly(bystander.add(Carol, 1)).await.unwrap();
+        let rival = bank.stalled(SECOND, bystander.add(Bob, 1)).await;
+        bank.leader(Bob).delay_offloaded_work(Duration::ZERO);
+        update.await.unwrap();
+        rival.await.unwrap();
+        assert_eq!(bank.balances().await, [100, 8]);
+    });
+}
+
+#[test]
+fn cancelled_scans_and_updates_stop_at_the_shards() {
+    let scan = format!("SELECT count(*) FROM accounts WHERE {COSTLY}");
+    let update = format!("UPDATE accounts SET balance = 7 WHERE id = bob AND {COSTLY}");
+    let under_a_savepoint = format!("BEGIN; SAVEPOINT s; {update}");
+    // A scan is given time to prove costly, so that it is waiting for its second run.
+    for (statement, timeout) in [(scan, 1200), (update, 200), (under_a_savepoint, 200)] {
+        tell_catching(&["finish-unwanted-jobs"], async |bank| {
+            let (mut teller, leaders) =
+                (bank.teller().await, [Alice, Bob].map(|it| bank.leader(it)));
+            leaders
+                .iter()
+                .for_each(|it| it.delay_offloaded_work(SECOND));
+            let set = format!("SET statement_timeout = {timeout}");
+            teller.run(&set).await.unwrap();
+            assert_eq!(state(teller.run(&statement).await), "57014");
+            let effort = Effort::from_now();
+            bank.sim.sleep(3 * SECOND).await;
+            assert!(effort.spent() < SLICE, "the shards worked on");
+            leaders
+                .iter()
+                .for_each(|it| it.delay_offloaded_work(Duration::ZERO));
+            let mut other = bank.teller().await;
+            bank.within(SECOND, other.add(Bob, 1)).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn a_costly_expression_at_a_coordinator_runs_on_another_thread() {
+    tell(async |bank| {
+        let (mut costly, mut bystander) = (bank.teller().await, bank.teller().await);
+        bank.cluster.coordinators[0].delay_offloaded_work(SECOND);
+        let query = costly.run("SELECT length(repeat('x', 2000000))");
+        let query = bank.stalled(100 * MILLISECOND, query).await;
+        let transfer = bystander.transfer(&[(Alice, -1), (Bob, 1)]);
+        bank.promptly(transfer).await.unwrap();
+        assert_eq!(query.await.unwrap().integers(), [[2_000_000]]);
+    });
+}
+
+#[test]
+fn a_query_that_never_waits_can_be_cancelled_and_lets_transfers_pass() {
+    tell(async |bank| {
+        let (mut endless, mut bystander) = (bank.teller().await, bank.teller().await);
+        endless.run("SET statement_timeout = 20").await.unwrap();
+        let query = endless.run("SELECT count(*) FROM generate_series(1, 1e18::bigint)");
+        let query = bank.stalled(MILLISECOND, query).await;
+        let transfer = bystander.transfer(&[(Alice, -1), (Bob, 1)]);
+        bank.promptly(transfer).await.unwrap();
+        assert_eq!(state(query.await), "57014");
+    });
+}

@@ -60,6 +60,11 @@ impl Scope<'_> {
         if !names.is_empty() {
             arguments = in_position(name, arguments, names)?;
         }
+        if let ("pg_typeof", [value]) = (name, &arguments[..])
+            && let Some(answer) = self.rare_type_of(value)?
+        {
+            return Ok(answer);
+        }
         // A cast may be written as a call.
         if let (Some(to), [value]) = (Type::from_catalog_name(name), &arguments[..])
             && value

@@ -237,7 +237,7 @@ impl Scope<'_> {
             let column = ResultColumn::of(&Field::unnamed(index, ty).name, &value);
             fields.push((value, column));
         }
-        Ok(self.record(fields))
+        Ok(self.record(fields, None))
     }
 
     /// `(record).*`

@@ -1,28 +1,38 @@
 //! Several values taken together: records, and the comparison of rows.
 
-use value::{Expr, Modifier, Operation, SqlError, SqlState, Type};
+use schema::Oid;
+use system::Mirror;
+use value::{Expr, Label, Modifier, Operation, SqlError, SqlState, Type, Value};
 
-use crate::scope::{Scope, Typed, syntax_error};
+use crate::scope::{RecordKind, Scope, Typed, syntax_error};
 use crate::{Bound, ResultColumn};
+
+/// PostgreSQL's for the type of a literal that nothing has settled.
+const UNKNOWN_OID: i64 = 705;
 
 impl Scope<'_> {
     /// Makes a record of values whose types are settled.
-    pub fn record(&mut self, fields: Vec<(Typed, ResultColumn)>) -> Typed {
+    pub fn record(&mut self, fields: Vec<(Typed, ResultColumn)>, row_type: Option<Oid>) -> Typed {
         let (values, columns): (Vec<_>, Vec<_>) = fields.into_iter().unzip();
         let parts =
             (columns.iter().zip(values)).map(|(column, value)| (column.field(), value.expr));
         let expr = Expr::record(parts);
         Typed {
-            modifier: self.record_modifier(columns),
+            modifier: self.record_modifier(columns, row_type),
             ..Typed::new(expr, Type::Record)
         }
     }
 
     /// The modifier of a record that has these fields.
-    pub fn record_modifier(&mut self, fields: Vec<ResultColumn>) -> Option<Modifier> {
-        let known = self.records.iter().position(|known| *known == fields);
+    pub fn record_modifier(
+        &mut self,
+        fields: Vec<ResultColumn>,
+        row_type: Option<Oid>,
+    ) -> Option<Modifier> {
+        let kind = RecordKind { fields, row_type };
+        let known = self.records.iter().position(|known| *known == kind);
         let index = known.unwrap_or_else(|| {
-            self.records.push(fields);
+            self.records.push(kind);
             self.records.len() - 1
         });
         Modifier::from_number(index.try_into().ok()?)
@@ -30,10 +40,7 @@ impl Scope<'_> {
 
     /// Each field of `value`, if it is a record whose fields are known.
     pub fn fields(&mut self, value: &Typed) -> Bound<Option<Vec<(Typed, ResultColumn)>>> {
-        let modifier = value.modifier.filter(|_| value.ty == Some(Type::Record));
-        let Some(columns) =
-            modifier.and_then(|it| self.records.get(usize::try_from(it.number()).ok()?))
-        else {
+        let Some(columns) = kind_of(value, &self.records).map(|it| &it.fields) else {
             return Ok(None);
         };
         self.inputs
@@ -43,6 +50,20 @@ impl Scope<'_> {
             (column.typed(expr), column.clone())
         };
         Ok(Some(columns.iter().enumerate().map(field).collect()))
+    }
+
+    /// What `pg_typeof` gives, if that is no [`Type`]: a relation's row type, or `unknown`.
+    pub fn rare_type_of(&self, value: &Typed) -> Bound<Option<Typed>> {
+        let label = match kind_of(value, &self.records).and_then(|it| it.row_type) {
+            Some(oid) => Mirror::new(self.names.clone(), "")
+                .reference(Type::RegType, &i64::from(oid.0).into())?,
+            None if value.ty.is_some() => return Ok(None),
+            None => Value::Label(Label {
+                number: UNKNOWN_OID,
+                name: "unknown".into(),
+            }),
+        };
+        Ok(Some(Typed::new(Expr::Constant(label), Type::RegType)))
     }
 
     /// `(a, b) operator (c, d)`, or just `a operator c`.
@@ -96,6 +117,11 @@ impl Scope<'_> {
         }
         Ok(test.expr)
     }
+}
+
+fn kind_of<'k>(value: &Typed, kinds: &'k [RecordKind]) -> Option<&'k RecordKind> {
+    let modifier = value.modifier.filter(|_| value.ty == Some(Type::Record))?;
+    kinds.get(usize::try_from(modifier.number()).ok()?)
 }
 
 /// Rows are ordered by their first pair that is not equal.

@@ -21,6 +21,12 @@ impl Oid {
     pub const STEP: u32 = 4;
     pub const PUBLIC_SCHEMA: Self = Self(2200);
 
+    /// That of the type of the rows of the table or view that has this one. That of their arrays is
+    /// the next.
+    pub fn of_row_type(self) -> Self {
+        Self(self.0 + 2)
+    }
+
     /// The type that has this OID, if it is a type's. Whether there is such an enum is not checked.
     pub fn as_type(self) -> Option<Type> {
         match self

@@ -11,9 +11,6 @@ use value::identifier::quote;
 use crate::Mirror;
 use crate::class::Class;
 
-/// How far the OIDs of the two types are from their relation's. See [`Oid::STEP`].
-const ROW_OFFSET: u32 = 2;
-const ARRAY_OFFSET: u32 = 3;
 /// A longer name is cut short.
 const MAX_NAME_BYTES: usize = 63;
 
@@ -49,12 +46,7 @@ impl<'a> RowType<'a> {
     }
 
     pub fn oid(self) -> Oid {
-        let offset = if self.is_array {
-            ARRAY_OFFSET
-        } else {
-            ROW_OFFSET
-        };
-        Oid(self.relation.oid().0 + offset)
+        Oid(self.relation.oid().of_row_type().0 + u32::from(self.is_array))
     }
 
     /// The type whose layout and formats it has.

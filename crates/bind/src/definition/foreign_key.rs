@@ -14,7 +14,9 @@ impl Editor<'_> {
     pub fn foreign_key(&self, child: &Table, key: &ast::ForeignKey) -> Bound<ForeignKey> {
         let parent = self.table_named(&key.parent)?;
         let columns = positions(child, &key.columns)?;
-        let set_on_delete = positions(child, &key.set_on_delete)?;
+        let mut set_on_delete = positions(child, &key.set_on_delete)?;
+        let mut seen = std::collections::BTreeSet::new();
+        set_on_delete.retain(|&column| seen.insert(column));
         if let Some(&stray) = set_on_delete.iter().find(|it| !columns.contains(it)) {
             let name = &child.columns[stray].name;
             let message = format!(

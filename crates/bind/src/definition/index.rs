@@ -133,6 +133,10 @@ pub fn key_on(value: Expr, ty: Type) -> Bound<IndexKey> {
             format!("data type {ty} has no default operator class for access method \"btree\"");
         return refuse(SqlState::UNDEFINED_OBJECT, message);
     }
+    // The shorter of two comes first, which the bytes of their keys would not show.
+    if ty.scalar() == Type::OidVector {
+        return Err(SqlError::unsupported("a key or an index on an oidvector"));
+    }
     Ok(IndexKey {
         value,
         ty,

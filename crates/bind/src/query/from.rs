@@ -159,7 +159,11 @@ impl Scope<'_> {
             }
             Named::View(view) => {
                 let Query { relation, columns } = self.expand_view(view, called)?;
-                (relation, Item::new(None, columns, first))
+                let item = Item {
+                    row_type: Some(view.oid.of_row_type()),
+                    ..Item::new(None, columns, first)
+                };
+                (relation, item)
             }
             Named::Sequence(sequence) => {
                 self.forbid_named_lock(called, "a sequence")?;
@@ -229,6 +233,7 @@ fn table_item(table: &Table, first: usize) -> Item {
     Item {
         columns: table.visible_columns().map(column).collect(),
         oid: Some(table.oid.0),
+        row_type: Some(table.oid.of_row_type()),
         ..Item::default()
     }
 }

@@ -49,7 +49,7 @@ impl Scope<'_> {
         }
         if signature.columns.len() > 1 {
             let fields = (signature.columns.iter()).map(|it| ResultColumn::new(&it.name, it.ty));
-            result.modifier = self.record_modifier(fields.collect());
+            result.modifier = self.record_modifier(fields.collect(), None);
         }
         Ok(result)
     }

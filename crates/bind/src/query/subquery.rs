@@ -37,7 +37,10 @@ impl Scope<'_> {
     /// The columns of a query that gives at most one row. They are null if it gives none.
     pub fn row_subquery(&mut self, query: &ast::Query) -> Bound<Vec<Typed>> {
         let (query, captures) = self.correlated(query)?;
-        let mut row = self.record(query.values(0).into_iter().zip(query.columns).collect());
+        let mut row = self.record(
+            query.values(0).into_iter().zip(query.columns).collect(),
+            None,
+        );
         let relation = query.relation.project(vec![row.expr]);
         row.expr = self.call_subquery(SubqueryKind::Scalar, relation, captures, Vec::new())?;
         let fields = self.fields(&row)?.into_iter().flatten();

@@ -17,6 +17,8 @@ pub struct Item {
     /// The columns that a table or a view has now, which are the fields of its whole row. It is kept
     /// only where aliases, or the names that an enclosing view knows, may differ from those.
     pub own_columns: Option<Vec<ItemColumn>>,
+    /// The type of its whole row, if it is a table or a view.
+    pub row_type: Option<schema::Oid>,
     /// Inside a join, its columns can be named only along with it. The join has its own.
     pub needs_qualifier: bool,
     /// The value of the hidden column `tableoid`.

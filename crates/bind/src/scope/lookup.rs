@@ -77,7 +77,7 @@ impl Scope<'_> {
             if scope.item(table)?.1.is_scalar {
                 return Ok(fields.remove(0).0);
             }
-            let mut row = scope.record(fields);
+            let mut row = scope.record(fields, scope.item(table)?.1.row_type);
             let (_, item) = scope.item(table)?;
             if let Some(columns) = &item.own_columns {
                 let part = |it: &ItemColumn| (it.description.field(), it.value.clone());

@@ -50,6 +50,13 @@ impl Typed {
     }
 }
 
+#[derive(PartialEq)]
+pub struct RecordKind {
+    pub fields: Vec<ResultColumn>,
+    /// What `pg_typeof` says of it, if it is the whole row of a table or a view.
+    pub row_type: Option<schema::Oid>,
+}
+
 /// The part of a statement being bound. The strings are the names that errors give it.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Clause {
@@ -93,8 +100,8 @@ pub struct Scope<'a> {
     pub mentions: RefCell<BTreeSet<schema::Oid>>,
     /// While a view is being defined: its quoted literals.
     pub literals: Literals,
-    /// The fields of each kind of record. A record's modifier is an index into this.
-    pub records: Vec<Vec<ResultColumn>>,
+    /// Each kind of record. A record's modifier is an index into this.
+    pub records: Vec<RecordKind>,
     /// The references met so far to recursive queries that are still being bound.
     pub working_reads: Vec<WorkingRead>,
 }

@@ -39,6 +39,9 @@ impl Dimension {
 }
 
 ordered_by!(Array, |left, right| {
+    if left.ty == Type::OidVector && left.elements.len() != right.elements.len() {
+        return left.elements.len().cmp(&right.elements.len());
+    }
     let pairs = left.elements.iter().zip(&right.elements);
     let mut orders = pairs.map(|(left, right)| left.compare_nulls_last(right));
     let shape = |it: &Array| (it.elements.len(), it.shape());

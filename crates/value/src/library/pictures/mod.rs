@@ -2,8 +2,9 @@
 //!
 //! The locale is C, whose currency symbol is a blank. Left out: `V`, `RN`, `TH` and `EEEE`.
 
+mod write;
+
 use super::{Answer, Library};
-use crate::numeric::Rounding;
 use crate::{Numeric, SqlError, SqlState, Type};
 
 pub(super) fn define(library: &mut Library) {
@@ -15,7 +16,7 @@ pub(super) fn define(library: &mut Library) {
     });
     for (ty, digits) in [("float4", f32::DIGITS), ("float8", f64::DIGITS)] {
         library.function(&format!("to_char({ty}, text) -> text"), move |a| {
-            Picture::parse(a.text(1)?)?.write_float(a.double(0)?, digits as usize)
+            Ok(Picture::parse(a.text(1)?)?.write_float(a.double(0)?, digits as usize))
         });
     }
     library.function("to_number(text, text) -> numeric", |a| {
@@ -145,106 +146,6 @@ impl Picture {
 
     fn has(&self, part: Part) -> bool {
         self.parts.contains(&part)
-    }
-
-    /// Places beyond the digits that the type is sure of are left out.
-    fn write_float(mut self, number: f64, sure_digits: usize) -> Answer<String> {
-        let places = self
-            .places
-            .min(sure_digits.saturating_sub(format!("{:.0}", number.abs()).len()));
-        for _ in places..self.places {
-            self.parts
-                .iter()
-                .rposition(|part| part.is_digit())
-                .map(|last| self.parts.remove(last));
-        }
-        self.places = places;
-        self.write(&format!("{number:.places$}").parse()?)
-    }
-
-    /// A character for each digit of the picture, or `None` where it is left blank.
-    fn digits(&self, rounded: &Numeric) -> Vec<Option<char>> {
-        let text = rounded.abs().to_string();
-        let (whole, fraction) = text.split_once('.').unwrap_or((&text, ""));
-        let whole = if self.places > 0 && self.whole > 0 {
-            whole.trim_start_matches('0')
-        } else {
-            whole
-        };
-        let Some(blanks) = self.whole.checked_sub(whole.len()) else {
-            return vec![Some('#'); self.whole + self.places];
-        };
-        let parts: Vec<_> = self.parts.iter().filter(|part| part.is_digit()).collect();
-        let first_zero = parts
-            .iter()
-            .position(|part| **part == Part::Zero)
-            .unwrap_or(usize::MAX);
-        let padding = (0..blanks).map(|index| (index >= first_zero).then_some('0'));
-        let mut digits: Vec<_> = padding
-            .chain(whole.chars().chain(fraction.chars()).map(Some))
-            .collect();
-        if self.has(Part::Fill) {
-            let fraction = digits.iter_mut().zip(parts).skip(self.whole).rev();
-            fraction
-                .take_while(|(digit, part)| **digit == Some('0') && **part == Part::Nine)
-                .for_each(|it| *it.0 = None);
-            if self.whole > 0 && digits.iter().all(Option::is_none) {
-                digits[self.whole - 1] = Some('0');
-            }
-        }
-        digits
-    }
-
-    /// What goes just before the number, and just after it.
-    fn signs(&self, is_negative: bool) -> (&'static str, &'static str) {
-        let blank = if self.has(Part::Fill) { "" } else { " " };
-        let sign = if is_negative { "-" } else { "+" };
-        let anchor = self.parts.iter().position(|part| *part == Part::Anchored);
-        match anchor {
-            _ if self
-                .parts
-                .iter()
-                .any(|part| matches!(part, Part::Sign('-', _))) =>
-            {
-                ("", "")
-            }
-            Some(at) if self.parts[at..].iter().any(|part| part.is_digit()) => (sign, ""),
-            Some(_) => ("", sign),
-            None if self.has(Part::Brackets) && is_negative => ("<", ">"),
-            None if self.has(Part::Brackets) => (blank, blank),
-            None => (if is_negative { "-" } else { blank }, ""),
-        }
-    }
-
-    fn write(&self, number: &Numeric) -> Answer<String> {
-        let rounded = number.round(self.places as i32, Rounding::HalfAwayFromZero)?;
-        let is_negative = rounded.sign().is_lt();
-        let (before, after) = self.signs(is_negative);
-        let last = self.parts.iter().rposition(|part| part.is_digit());
-        let (mut digits, mut output, mut has_begun) =
-            (self.digits(&rounded).into_iter(), String::new(), false);
-        for (index, part) in self.parts.iter().enumerate() {
-            let shown = match *part {
-                Part::Nine | Part::Zero => digits.next().flatten(),
-                Part::Point if self.places == 0 => continue,
-                Part::Point => Some('.'),
-                Part::Comma => has_begun.then_some(','),
-                Part::Currency => Some(' '),
-                Part::Sign(minus, plus) => {
-                    Some(if is_negative { minus } else { plus }).filter(|it| *it != ' ')
-                }
-                Part::Literal(character) => Some(character),
-                Part::Anchored | Part::Brackets | Part::Fill => continue,
-            };
-            if !has_begun && shown.is_some() && (part.is_digit() || *part == Part::Point) {
-                (has_begun, output) = (true, output + before);
-            }
-            output.extend(shown.or((!self.has(Part::Fill)).then_some(' ')));
-            if Some(index) == last {
-                output += after;
-            }
-        }
-        Ok(output)
     }
 
     /// Each part of the picture takes a character, whether or not that is a digit.

@@ -21,6 +21,9 @@ pub struct Table {
     pub version: Version,
     /// What was planned for an earlier version than this may not commit.
     pub oldest_writer: Version,
+    /// The version that the last LOCK against writers left. A writer at READ COMMITTED that planned
+    /// for an earlier one has not seen what the lock's holder did, and may not commit.
+    pub last_locked: Version,
     /// Every position of a stored row, hidden and dropped ones too.
     pub columns: Vec<Column>,
     /// The columns by which rows are stored: the primary key, or else the hidden column.
@@ -76,6 +79,7 @@ impl Table {
             id,
             version: Version::default(),
             oldest_writer: Version::default(),
+            last_locked: Version::default(),
             columns: Vec::new(),
             key: Vec::new(),
             primary_index: None,

@@ -50,8 +50,11 @@ fn locking_a_table_that_has_changed_since_the_snapshot_commits_no_write_of_the_o
         tell(schema, async |_, writer, other| {
             writer.execute("BEGIN; SELECT 1").await.unwrap();
             other.execute(change).await.unwrap();
-            writer.execute(lock).await.unwrap();
-            let ending = run(writer, "INSERT INTO t VALUES (2, 1); COMMIT").await;
+            let ending = run(
+                writer,
+                &format!("{lock}; INSERT INTO t VALUES (2, 1); COMMIT"),
+            )
+            .await;
             let is_refused = ["40001", "23505", "23514"].contains(&&*ending);
             assert!(is_refused, "{change}; {lock}: {ending}");
         });

@@ -173,6 +173,13 @@ impl Failure {
         Self { error, cause }
     }
 
+    pub(crate) fn restarted_sequence(name: &str) -> Self {
+        let detail =
+            format!("Sequence \"{name}\" was restarted after this transaction drew from it.");
+        let (error, cause) = (conflict().with_detail(detail), Cause::Conflict);
+        Self { error, cause }
+    }
+
     /// `None` if the table is gone, or which it was is not known.
     pub(crate) fn concurrent_definition(table: Option<&Rc<Table>>) -> Self {
         let error = match table.map(|table| &table.name) {

@@ -48,6 +48,8 @@ pub struct Caller {
     /// Whether the open block has taken or released one of those, set a sequence or moved a held
     /// cursor, which no rollback undoes.
     pub(crate) has_lasting_effect: Cell<bool>,
+    /// Whether its transaction was opened by BEGIN, and so may stay open for long.
+    pub(crate) is_in_block: bool,
     pub(crate) sequences: RefCell<Rc<Sequences>>,
     pub(crate) deferred: RefCell<Deferred>,
     pub(crate) watches: RefCell<Watches>,

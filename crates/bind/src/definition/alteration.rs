@@ -19,8 +19,10 @@ pub struct Alteration {
     pub claims: BTreeMap<Claim, Hold>,
     /// The tables whose writers must be held back, from before the work until the commit.
     pub gated: Vec<Oid>,
-    /// The sequences that get new storage, from which nobody else may draw until the commit.
+    /// The sequences that will give other numbers, from which nobody else may draw until the commit.
     pub restarted: Vec<Oid>,
+    /// The tables whose defaults draw from those. Their open writers are let finish first.
+    pub numbered: Vec<TableId>,
     /// In the order in which to do it.
     pub work: Vec<Work>,
     /// Storage that nothing will refer to.
@@ -67,9 +69,10 @@ impl Editor<'_> {
                 });
             }
         }
+        let locked = self.mark_locked_tables();
+        changed.extend(&locked);
         let claims = self.claims(&changed, &fenced);
-        let shut = self.held.iter().filter(|(_, hold)| **hold >= Hold::ShutOut);
-        let gated = fenced.iter().chain(shut.map(|(oid, _)| oid));
+        let gated = fenced.iter().chain(&locked);
         // Nothing waits for the writers of a database that is dropped: their commits fail.
         let is_left = self
             .catalog()
@@ -79,10 +82,14 @@ impl Editor<'_> {
         let gated = gated.filter(|oid| is_left && before.table(**oid).is_some());
         let is_restarted = |oid: &Oid| {
             let both = before.sequence(*oid).zip(self.catalog().sequence(*oid));
-            both.is_some_and(|(old, new)| old.id != new.id)
+            both.is_some_and(|(old, new)| {
+                old.id != new.id || old.progression() != new.progression()
+            })
         };
+        let restarted = Vec::from_iter(changed.iter().copied().filter(is_restarted));
         Alteration {
-            restarted: changed.iter().copied().filter(is_restarted).collect(),
+            numbered: numbered_by(before, &restarted),
+            restarted,
             gated: BTreeSet::from_iter(gated.copied()).into_iter().collect(),
             discarded: discarded(before, self.catalog(), &changed),
             changed: changed.into_iter().collect(),
@@ -92,6 +99,20 @@ impl Editor<'_> {
             next_free: self.next_free,
             notices: self.notices,
         }
+    }
+
+    /// Gives a new version to each table whose writers are shut out by LOCK, and returns those.
+    fn mark_locked_tables(&mut self) -> Vec<Oid> {
+        let shut = self.held.iter().filter(|(_, hold)| **hold >= Hold::ShutOut);
+        let tables = shut.filter_map(|(oid, _)| self.catalog().table(*oid));
+        let locked = Vec::from_iter(tables.map(|table| table.oid));
+        for &oid in &locked {
+            self.change_table(oid, |_, table| {
+                table.version = Version(table.version.0 + 1);
+                table.last_locked = table.version;
+            });
+        }
+        locked
     }
 
     /// Those for which a plan made under the old catalog would write the wrong things.
@@ -165,6 +186,16 @@ fn names_of(catalog: &Catalog, object: &Object) -> Vec<Claim> {
     }
 }
 
+fn numbered_by(catalog: &Catalog, sequences: &[Oid]) -> Vec<TableId> {
+    let draws = |table: &&Rc<Table>| {
+        let ties = dependencies(catalog, &Object::Table(Rc::clone(table)));
+        let mut ends = ties.iter().flat_map(|it| [it.of.object, it.on.object]);
+        ends.any(|oid| sequences.contains(&oid))
+    };
+    let tables = catalog.tables().filter(|_| !sequences.is_empty());
+    tables.filter(draws).map(|table| table.id).collect()
+}
+
 fn discarded(before: &Catalog, after: &Catalog, changed: &BTreeSet<Oid>) -> Vec<TableId> {
     let storage = |catalog: &Catalog| -> BTreeSet<TableId> {
         let objects = changed.iter().filter_map(|oid| catalog.object(*oid));
@@ -199,6 +230,7 @@ fn essence(table: &Table) -> Table {
         owner: String::new(),
         version: Version::default(),
         oldest_writer: Version::default(),
+        last_locked: Version::default(),
         persistence: Persistence::Permanent,
         options: Vec::new(),
         comment: None,

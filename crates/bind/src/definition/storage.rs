@@ -72,8 +72,8 @@ impl Editor<'_> {
             TableLock::AccessShare | TableLock::RowShare => Hold::Rely,
             TableLock::RowExclusive => Hold::Write,
             TableLock::ShareUpdateExclusive => Hold::Amend,
-            TableLock::Share | TableLock::ShareRowExclusive | TableLock::Exclusive => Hold::ShutOut,
-            TableLock::AccessExclusive => Hold::Replace,
+            TableLock::Share | TableLock::ShareRowExclusive => Hold::ShutOut,
+            TableLock::Exclusive | TableLock::AccessExclusive => Hold::Replace,
         };
         let mut ahead = Vec::new();
         for name in &lock.tables {

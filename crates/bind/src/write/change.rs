@@ -59,6 +59,13 @@ impl Scope<'_> {
                 ast::Assignment::Column(name, value) => {
                     let position = unassigned(subject, name, &assignments)?;
                     let column = &table.columns[position];
+                    // A view has no defaults of its own, and only an insert falls back on its table's.
+                    let value = match value {
+                        Expression::Default if subject.is_view() => {
+                            &Expression::Literal(ast::Literal::Null)
+                        }
+                        written => written,
+                    };
                     if *value != Expression::Default {
                         check_updatable(column)?;
                     }

@@ -4,3 +4,5 @@ mod cursors;
 mod moved_rows;
 mod pair;
 mod rechecks;
+mod sequences;
+mod table_locks;

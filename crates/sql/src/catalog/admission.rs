@@ -76,31 +76,41 @@ impl Draft {
     }
 
     /// Fails unless all that it has written may be committed under `catalog`.
-    pub(super) fn check_admitted(&self, catalog: &Catalog) -> Result<(), Failure> {
+    pub(super) fn check_admitted(
+        &self,
+        catalog: &Catalog,
+        isolation: Isolation,
+    ) -> Result<(), Failure> {
+        self.check_drawn(catalog)?;
         let mut admitted = self.admitted.iter();
-        match admitted.find(|(oid, version)| !admits(catalog, *oid, *version)) {
+        match admitted.find(|(oid, version)| !admits(catalog, *oid, *version, isolation)) {
             None => Ok(()),
             Some((oid, _)) => Err(Failure::concurrent_definition(catalog.table(*oid))),
         }
     }
 }
 
-fn admits(catalog: &Catalog, table: Oid, planned: Version) -> bool {
-    catalog
-        .table(table)
-        .is_some_and(|it| it.oldest_writer <= planned)
+fn admits(catalog: &Catalog, table: Oid, planned: Version, isolation: Isolation) -> bool {
+    // At the other levels PostgreSQL too lets a writer go by a snapshot from before the lock.
+    let minds_locks = isolation == Isolation::ReadCommitted;
+    catalog.table(table).is_some_and(|it| {
+        it.oldest_writer <= planned && (it.last_locked <= planned || !minds_locks)
+    })
 }
 
 impl Author<'_> {
     /// Waits for whoever is changing `relations`, and keeps them as the returned catalog has them.
-    pub async fn pass_gates(&mut self, relations: &[Oid]) -> Result<Rc<Catalog>, Failure> {
+    pub async fn pass_gates(
+        &mut self,
+        known: &Catalog,
+        relations: &[Oid],
+    ) -> Result<Rc<Catalog>, Failure> {
         let (catalogs, database) = (self.catalogs, self.database);
         let claims = relations
             .iter()
             .map(|oid| (Claim::Object(*oid), Hold::Write));
         let claims: BTreeMap<_, _> = claims.collect();
-        let (latest, _) = catalogs.latest(database).await?;
-        self.hold(&latest, &claims, IfHeld::Wait).await?;
+        self.hold(known, &claims, IfHeld::Wait).await?;
         let (latest, _) = catalogs.latest(database).await?;
         let gated = relations
             .iter()
@@ -121,18 +131,18 @@ impl Catalogs {
     pub async fn admit(
         &self,
         database: Oid,
-        tables: &[Rc<Table>],
+        (known, tables): (&Catalog, &[Rc<Table>]),
         draft: &RefCell<Draft>,
         txn: &mut Transaction,
     ) -> Result<Admission, Failure> {
         base::rare!("sql: a writer waits for a table's definition");
         let mut author = Author::new(self, database, draft, txn);
         let oids = Vec::from_iter(tables.iter().map(|it| it.oid));
-        let latest = author.pass_gates(&oids).await?;
+        let latest = author.pass_gates(known, &oids).await?;
         let latest = draft.borrow().over(&latest);
         let Some(changed) = tables
             .iter()
-            .find(|it| !admits(&latest, it.oid, it.version))
+            .find(|it| !admits(&latest, it.oid, it.version, author.txn.isolation()))
         else {
             draft.borrow_mut().admit(tables);
             return Ok(Admission::Granted);
@@ -152,24 +162,27 @@ impl Catalogs {
         draft: Draft,
         mut txn: Transaction,
     ) -> Result<Option<Timestamp>, Failure> {
+        let (id, isolation) = (txn.id(), txn.isolation());
         let check = async |at_commit: &Transaction| {
-            if draft.admitted.is_empty() || base::planted!("commit-under-any-schema") {
+            if draft.relied_on().next().is_none() || base::planted!("commit-under-any-schema") {
                 return Ok(());
             }
             let catalog = self.committed(database, at_commit).await?;
-            let is_shut = |oid: Oid| catalog.gate(oid).is_some_and(|gate| gate.is_closed);
-            if let Some((oid, _)) = draft.admitted.iter().find(|(oid, _)| is_shut(*oid))
+            // A gate of its own is left from a savepoint that was rolled back, and is being removed.
+            let bars = |gate: Gate| gate.is_closed && gate.keeper != id;
+            let is_shut = |oid: &Oid| catalog.gate(*oid).is_some_and(bars);
+            if let Some(oid) = draft.relied_on().find(is_shut)
                 && !base::planted!("commit-past-a-closed-gate")
             {
                 base::rare!("sql: a writer finds a gate closed at its commit");
-                return Err(Failure::concurrent_definition(catalog.table(*oid)));
+                return Err(Failure::concurrent_definition(catalog.table(oid)));
             }
-            draft.check_admitted(&catalog)
+            draft.check_admitted(&catalog, isolation)
         };
-        if txn.has_changed_catalog() && !draft.admitted.is_empty() {
+        if txn.has_changed_catalog() && draft.relied_on().next().is_some() {
             // Its locks keep its tables as they are now, which need not be as its snapshot has them.
             let (latest, _) = Box::pin(self.latest(database)).await?;
-            draft.check_admitted(&draft.over(&latest))?;
+            draft.check_admitted(&draft.over(&latest), isolation)?;
         }
         if let Some(own) = &draft.own {
             // Boxed, so that a plain commit stays a small future.

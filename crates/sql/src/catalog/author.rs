@@ -104,10 +104,18 @@ impl<'a> Author<'a> {
                 alteration = define_from(catalogs.oids.take(count, &catalogs.coordinator).await?)?;
             }
             if !alteration.changed.is_empty() || !alteration.gated.is_empty() {
-                self.draft.borrow().check_admitted(&names.catalog)?;
+                self.draft
+                    .borrow()
+                    .check_admitted(&names.catalog, self.txn.isolation())?;
             }
             self.shut_out(&committed, &alteration.gated, request.if_held)
                 .await?;
+            if !alteration.numbered.is_empty() {
+                (self
+                    .txn
+                    .outwait_holders(&alteration.numbered, request.if_held))
+                .await?;
+            }
             // Only now, for the writers that were waited for may have had to draw.
             self.shut_out(&committed, &alteration.restarted, request.if_held)
                 .await?;
@@ -123,10 +131,10 @@ impl<'a> Author<'a> {
         if alteration.changed.is_empty() && alteration.gated.is_empty() {
             return;
         }
-        for (table, _) in &self.draft.borrow().admitted {
+        for oid in self.draft.borrow().relied_on() {
             let hold = alteration
                 .claims
-                .entry(Claim::Object(*table))
+                .entry(Claim::Object(oid))
                 .or_insert(Hold::Write);
             *hold = Hold::Write.max(*hold);
         }
@@ -232,6 +240,7 @@ impl<'a> Author<'a> {
             }
             // Its own writes are to the version that it has just made, and need no other's leave.
             draft.admitted.retain(|(table, _)| *table != oid);
+            draft.drawn.retain(|(sequence, _)| *sequence != oid);
             draft
                 .own_mut()
                 .held

@@ -3,6 +3,7 @@
 
 use std::rc::Rc;
 
+use base::TableId;
 use bind::definition::{Claim, Hold};
 use imbl::{OrdMap, OrdSet, Vector};
 use schema::{Catalog, IndexState, Object, Oid, Table, Version};
@@ -19,6 +20,8 @@ use crate::Failure;
 pub struct Draft {
     /// The tables that it may have written, each with the oldest version that it planned for.
     pub(super) admitted: SmallVec<[(Oid, Version); 4]>,
+    /// The sequences that it has drawn from, each with the counter that gave the numbers.
+    pub(super) drawn: SmallVec<[(Oid, TableId); 1]>,
     /// Until it has, it can move to a later snapshot without anyone being the wiser.
     pub(super) has_read: bool,
     /// Most transactions have none.
@@ -38,13 +41,19 @@ pub struct Own {
 }
 
 impl Draft {
-    /// What has been read cannot be unread.
+    /// What has been read cannot be unread, nor a number undrawn.
     pub fn go_back_to(&mut self, saved: &Self) {
         (self.admitted, self.own) = (saved.admitted.clone(), saved.own.clone());
     }
 
     pub(super) fn own_mut(&mut self) -> &mut Own {
         Rc::make_mut(self.own.get_or_insert_default())
+    }
+
+    /// The tables and sequences that must not be changed under it before it commits.
+    pub(super) fn relied_on(&self) -> impl Iterator<Item = Oid> {
+        let tables = self.admitted.iter().map(|(oid, _)| *oid);
+        tables.chain(self.drawn.iter().map(|(oid, _)| *oid))
     }
 
     pub(super) fn holds(&self, claim: &Claim, hold: Hold) -> bool {

@@ -19,6 +19,7 @@ mod build;
 mod by_epoch;
 mod cache;
 mod draft;
+mod draws;
 mod gate;
 mod load;
 mod news;
@@ -33,6 +34,7 @@ pub use author::{Author, Request, Settled};
 pub use by_epoch::ByEpoch;
 pub use cache::Catalogs;
 pub use draft::Draft;
+pub use draws::with_sequences;
 pub use rows::{TableRows, duplicate_in};
 pub use schema::Table;
 

@@ -102,7 +102,13 @@ impl Executor {
         {
             return Ok(Admission::Granted);
         }
-        Box::pin(self.catalogs.admit(caller.database_oid, tables, draft, txn)).await
+        Box::pin(self.catalogs.admit(
+            caller.database_oid,
+            (&plan.annex.catalog, tables),
+            draft,
+            txn,
+        ))
+        .await
     }
 }
 

@@ -102,6 +102,7 @@ impl Session {
             has_lasting_effect: Default::default(),
             sequences: Default::default(),
             deferred: Default::default(),
+            is_in_block: false,
             watches: Default::default(),
             declared: Vec::new(),
             draft: Default::default(),

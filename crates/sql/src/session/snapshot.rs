@@ -9,7 +9,7 @@ use syntax::ast::IsolationLevel;
 use txn::{Isolation, Transaction};
 use value::{SqlError, SqlState};
 
-use super::Session;
+use super::{Block, Session};
 use crate::Failure;
 
 impl Session {
@@ -25,6 +25,7 @@ impl Session {
             self.adopt(transaction);
         }
         self.is_snapshot_unused = false;
+        self.caller.is_in_block = self.state.block == Block::Explicit;
         let transaction = self.transaction.as_mut().expect("it has begun");
         transaction.set_lock_timeout(self.caller.variables.timeouts().lock);
         self.guess.check_snapshot(transaction)

@@ -13,7 +13,7 @@ use value::{Label, SqlError, SqlState, Value, key};
 
 use super::Services;
 use crate::Failure;
-use crate::catalog::Author;
+use crate::catalog::{Author, with_sequences};
 use crate::execute::{Context, Executor, Row};
 
 /// What a session remembers of them. No rollback touches this, but a rerun starts from it as it was.
@@ -53,32 +53,48 @@ impl Context<'_> {
         Ok(values)
     }
 
-    /// Waits for any other transaction that has restarted a sequence that `calls` name.
+    /// Waits for any other transaction that is changing a sequence that `calls` name.
     async fn newest_catalog(&self, calls: &[Row]) -> Result<Rc<Catalog>, Failure> {
-        if self.txn().await.has_changed_catalog() {
-            return Ok(self.run.catalog.clone());
-        }
-        let (catalogs, database) = (&self.executor.catalogs, self.caller.database_oid);
-        let mut passed = Vec::new();
-        let (mut catalog, _) = catalogs.latest(database).await?;
-        loop {
-            let newest = Services {
-                catalog: &catalog,
-                ..self.services()
-            };
-            let named = calls
-                .iter()
-                .filter_map(|it| Some(newest.sequence(it).ok()??.oid));
-            let is_shut = |oid: &Oid| catalog.gate(*oid).is_some() && !passed.contains(oid);
-            let shut = Vec::from_iter(BTreeSet::from_iter(named.filter(is_shut)));
-            if shut.is_empty() {
-                return Ok(catalog);
+        let (known, draft) = (&self.run.catalog, &self.caller.draft);
+        let named = BTreeSet::from_iter(calls.iter().filter_map(|it| oid_named(&it[0])));
+        let others = Vec::from_iter(
+            named
+                .into_iter()
+                .filter(|it| !draft.borrow().is_changing(*it)),
+        );
+        let is_author = self.txn().await.has_changed_catalog();
+        // The commit of one that changes the catalog is not checked, so it locks what it relies on.
+        let must_lock = |oid: &Oid| {
+            let draft = draft.borrow();
+            let is_unseen = self.caller.is_in_block && draft.is_unseen_drawer(*oid);
+            (is_author || is_unseen) && !draft.has_locked(*oid) && known.sequence(*oid).is_some()
+        };
+        let mut latest = match others.iter().any(must_lock) {
+            true => self.lock_sequences(&others).await?,
+            false => {
+                self.executor
+                    .catalogs
+                    .latest(self.caller.database_oid)
+                    .await?
+                    .0
             }
-            let mut txn = self.txn().await;
-            let mut author = Author::new(catalogs, database, &self.caller.draft, &mut txn);
-            catalog = Box::pin(author.pass_gates(&shut)).await?;
-            passed.extend(shut);
+        };
+        if others.iter().any(|oid| latest.gate(*oid).is_some()) {
+            latest = self.lock_sequences(&others).await?;
         }
+        draft.borrow_mut().note_draw(&latest, &others)?;
+        Ok(match is_author {
+            true => with_sequences(known, &latest, &others),
+            false => latest,
+        })
+    }
+
+    /// Returns the latest catalog, in which `sequences` can no longer change.
+    async fn lock_sequences(&self, sequences: &[Oid]) -> Result<Rc<Catalog>, Failure> {
+        let (catalogs, database) = (&self.executor.catalogs, self.caller.database_oid);
+        let mut txn = self.txn().await;
+        let mut author = Author::new(catalogs, database, &self.caller.draft, &mut txn);
+        Box::pin(author.pass_gates(&self.run.catalog, sequences)).await
     }
 }
 
@@ -190,9 +206,8 @@ impl Services<'_> {
         if operands.iter().any(Value::is_null) {
             return Ok(None);
         }
-        let oid = match &operands[0] {
-            Value::Label(Label { number, .. }) | Value::Integer(number) => Oid(*number as u32),
-            _ => return Err(SqlError::internal("a sequence is named by its OID")),
+        let Some(oid) = oid_named(&operands[0]) else {
+            return Err(SqlError::internal("a sequence is named by its OID"));
         };
         let missing = || match self.catalog.relation(oid) {
             Some(other) => {
@@ -212,6 +227,13 @@ impl Executor {
     /// Where a sequence stands now, whatever any snapshot shows.
     pub async fn position_of(&self, sequence: &Sequence) -> Result<Position, Failure> {
         Ok(self.coordinator.position_of(counter(sequence)).await?)
+    }
+}
+
+fn oid_named(operand: &Value) -> Option<Oid> {
+    match operand {
+        Value::Label(Label { number, .. }) | Value::Integer(number) => Some(Oid(*number as u32)),
+        _ => None,
     }
 }
 

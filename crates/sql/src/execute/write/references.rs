@@ -20,17 +20,24 @@ use crate::interface::Nowhere;
 const MAX_PARENTS: usize = 1 << 16;
 
 impl Context<'_> {
+    /// As in PostgreSQL, a parent's foreign keys are seen to before those of the children that their
+    /// actions change, and those of one parent in the order in which they were made.
     pub(super) async fn keep_references(&self) -> Result<(), Failure> {
         loop {
             let departures = mem::take(&mut self.run.aftermath.borrow_mut().departures);
-            let is_passive = |it: &Departure| it.action() == ReferentialAction::NoAction;
-            let (passive, active): (Vec<_>, Vec<_>) = departures.into_iter().partition(is_passive);
-            let passive = passive.into_iter().map(|departure| departure.link);
-            self.run.aftermath.borrow_mut().doubtful.extend(passive);
-            if active.is_empty() {
+            if departures.iter().all(is_passive) {
+                let links = departures.into_iter().map(|departure| departure.link);
+                self.run.aftermath.borrow_mut().doubtful.extend(links);
                 break;
             }
-            self.peeking(self.act_on(active)).await?;
+            for step in in_steps(departures) {
+                if is_passive(&step[0]) {
+                    let links = step.into_iter().map(|departure| departure.link);
+                    self.check(self.defer(links.collect())?).await?;
+                } else {
+                    self.peeking(self.act_on(step)).await?;
+                }
+            }
         }
         let doubtful = mem::take(&mut self.run.aftermath.borrow_mut().doubtful);
         self.check(self.defer(doubtful)?).await
@@ -173,4 +180,25 @@ impl Context<'_> {
     async fn run_inside(&self, annex: Annex) -> Run {
         Run::new(&Rc::new(annex), &Parameters::default(), *self.txn().await)
     }
+}
+
+fn is_passive(departure: &Departure) -> bool {
+    departure.action() == ReferentialAction::NoAction
+}
+
+/// Groups `departures` in the order in which to see to them. No step mixes checks with actions.
+///
+/// PostgreSQL takes several parents in the order of its heap, which nothing here follows. So their
+/// actions all come first, as the standard has it.
+fn in_steps(mut departures: Vec<Departure>) -> Vec<Vec<Departure>> {
+    departures.sort_by_key(|it| it.link.reference.oid);
+    let is_of_one_parent = departures.windows(2).all(|pair| {
+        let (a, b) = (&pair[0].link.reference, &pair[1].link.reference);
+        a.oid != b.oid && a.parent.oid == b.parent.oid
+    });
+    if is_of_one_parent {
+        return departures.into_iter().map(|it| vec![it]).collect();
+    }
+    let (checks, actions): (Vec<_>, Vec<_>) = departures.into_iter().partition(is_passive);
+    Vec::from_iter([actions, checks].into_iter().filter(|it| !it.is_empty()))
 }

@@ -100,6 +100,7 @@ impl<S: RowSink> Writer<'_, '_, S> {
             .iter()
             .filter_map(|it| it.obstacle.as_ref()?.found.as_ref());
         self.pace.observe(found.map(Bytes::len));
+        self.defer_to_earlier(upsert, &mut proposals)?;
         let given_back = self.give_back(&mut proposals).await?;
         let (mut again, mut obstructed) = (Vec::new(), Vec::new());
         for proposal in proposals {
@@ -154,6 +155,37 @@ impl<S: RowSink> Writer<'_, '_, S> {
             match answer {
                 Written::Existing(found) => proposal.obstacle = Some(obstacle(key, Some(found))),
                 _ => proposal.claimed.push(key),
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes a winner try again if it has a key that an earlier proposal, which must itself try
+    /// again, may yet want. So the outcome is that of taking the rows one by one.
+    fn defer_to_earlier(
+        &self,
+        upsert: &Upsert,
+        proposals: &mut [Proposal<'_>],
+    ) -> Result<(), SqlError> {
+        let (mut in_vain, mut contested) = (HashSet::default(), HashSet::default());
+        for proposal in proposals {
+            if proposal.obstacle.is_none() {
+                let key = proposal.claimed.iter().find(|it| contested.contains(*it));
+                proposal.obstacle = key.map(|key| Obstacle {
+                    arbiter: None,
+                    key: key.clone(),
+                    found: None,
+                });
+            }
+            let Some(obstacle) = &proposal.obstacle else {
+                continue;
+            };
+            in_vain.extend(proposal.claimed.iter().cloned());
+            if in_vain.contains(&obstacle.key) {
+                for arbiter in &upsert.arbiters {
+                    let claim = Upsert::claim(self.table(), arbiter.as_ref(), &proposal.row)?;
+                    contested.extend(claim.map(|(key, _)| key));
+                }
             }
         }
         Ok(())

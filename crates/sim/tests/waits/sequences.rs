@@ -1,0 +1,94 @@
+//! A sequence that is restarted gives no number twice.
+
+use crate::pair::tell;
+
+const SCHEMA: &str = "CREATE SEQUENCE s; CREATE TABLE t (id bigint DEFAULT nextval('s')); \
+                      CREATE TABLE other (id bigint)";
+
+#[test]
+fn a_draw_waits_for_a_restart_whatever_its_transaction_has_done() {
+    for before in [
+        "SELECT 1",
+        "CREATE TABLE u (a int)",
+        "INSERT INTO other VALUES (0)",
+    ] {
+        tell(SCHEMA, async |pair| {
+            pair.second(&format!("BEGIN; {before}")).await;
+            pair.first("BEGIN; ALTER SEQUENCE s RESTART").await;
+            assert_eq!(pair.first("SELECT nextval('s')").await, "1");
+            assert_eq!(
+                pair.waiting("SELECT nextval('s')", "COMMIT").await,
+                "2",
+                "{before}"
+            );
+            assert_eq!(pair.second("COMMIT").await, "COMMIT");
+        });
+    }
+}
+
+#[test]
+fn a_draw_waits_for_a_new_increment() {
+    tell(SCHEMA, async |pair| {
+        pair.first("SELECT nextval('s')").await;
+        pair.first("BEGIN; ALTER SEQUENCE s INCREMENT 100").await;
+        let is_past = pair.waiting("SELECT nextval('s') > 100", "COMMIT").await;
+        assert_eq!(is_past, "t");
+    });
+}
+
+#[test]
+fn a_transaction_that_has_changed_the_catalog_draws_from_the_newest_counter() {
+    tell(SCHEMA, async |pair| {
+        pair.second("BEGIN ISOLATION LEVEL REPEATABLE READ; CREATE TABLE u (a int)")
+            .await;
+        pair.first("ALTER SEQUENCE s RESTART 50").await;
+        assert_eq!(pair.second("SELECT nextval('s')").await, "50");
+    });
+}
+
+#[test]
+fn a_restart_waits_for_those_who_have_drawn() {
+    for draw in [
+        "SELECT nextval('s')",
+        "INSERT INTO t DEFAULT VALUES RETURNING id",
+    ] {
+        tell(SCHEMA, async |pair| {
+            assert_eq!(pair.first(&format!("BEGIN; {draw}")).await, "1");
+            let finish = "INSERT INTO t DEFAULT VALUES; COMMIT";
+            pair.waiting("ALTER SEQUENCE s RESTART 50", finish).await;
+            assert_eq!(
+                pair.first("SELECT max(id), nextval('s') FROM t").await,
+                "2 50"
+            );
+        });
+    }
+}
+
+#[test]
+fn a_drawer_that_a_restart_did_not_wait_for_neither_draws_again_nor_commits() {
+    for next in ["SELECT nextval('s')", "COMMIT", "CREATE TABLE u (a int)"] {
+        for restart in [
+            "ALTER SEQUENCE s RESTART",
+            "BEGIN; ALTER SEQUENCE s RESTART; COMMIT",
+        ] {
+            tell(SCHEMA, async |pair| {
+                pair.second("BEGIN; INSERT INTO other VALUES (nextval('s'))")
+                    .await;
+                pair.first(restart).await;
+                assert_eq!(pair.second(next).await, "40001", "{next}");
+            });
+        }
+    }
+}
+
+#[test]
+fn a_transaction_may_restart_a_sequence_that_it_has_drawn_from() {
+    tell(SCHEMA, async |pair| {
+        pair.first("BEGIN; INSERT INTO t DEFAULT VALUES; SAVEPOINT p")
+            .await;
+        pair.first("ALTER SEQUENCE s RESTART 50").await;
+        assert_eq!(pair.first("SELECT nextval('s')").await, "50");
+        assert_eq!(pair.first("ROLLBACK TO p; SELECT nextval('s')").await, "2");
+        assert_eq!(pair.first("COMMIT").await, "COMMIT");
+    });
+}

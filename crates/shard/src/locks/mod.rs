@@ -4,6 +4,7 @@
 //! turns in its [`Queue`]. Nobody who could be served is ever left waiting: whatever frees anything
 //! goes through [`Locks::amend`].
 
+mod fingerprints;
 mod lock;
 mod pins;
 mod queue;
@@ -18,6 +19,7 @@ use std::rc::{Rc, Weak};
 
 use base::{HashMap, Key, KeySpan, Signal, TxnId};
 
+use self::fingerprints::Fingerprints;
 use self::lock::Hold;
 pub use self::lock::{Held, Lock, Want};
 use self::pins::Blanket;
@@ -36,6 +38,7 @@ const MAX_BLOCKERS: usize = 256;
 pub struct Locks {
     rows: BTreeMap<Key, Lock>,
     blankets: Vec<(TxnId, Blanket)>,
+    fingerprints: Fingerprints,
     participants: HashMap<TxnId, Rc<Participant>>,
     last_stay: Stay,
     /// Tallies that may have something to fold.

@@ -2,8 +2,8 @@
 //!
 //! A pin has no row to spill. So once they take too much memory, those in each table give way to
 //! one *blanket* over the keys from the first to the last. A blanket keeps out newcomers, even from
-//! rows that were never pinned, and disturbs nobody who is there already. It grants nothing: its
-//! holder goes on pinning rows one by one.
+//! rows that were never pinned once its fingerprints are lost, and disturbs nobody who is there
+//! already. It grants nothing: its holder goes on pinning rows one by one.
 
 use std::rc::Rc;
 
@@ -67,9 +67,35 @@ impl Locks {
                 && (!asker.is_companion(*holder) || base::planted!("wait-behind-ones-own-blanket"))
                 && blanket.mode.conflicts_with(mode)
                 && blanket.spans.iter().any(|it| it.contains(key.as_bytes()))
+                && self.fingerprints.include(*holder, blanket.mode, key) != Some(false)
                 && !base::planted!("ignore-a-blanket")
         };
         self.blankets.iter().find(bars).map(|(holder, _)| *holder)
+    }
+
+    /// Whether a blanket of `holder`'s bars `mode` at `key` without knowing that it was pinned.
+    pub fn bars_by_range(&self, holder: TxnId, key: &Key, mode: Mode) -> bool {
+        let own = self.blankets.iter().filter(|it| it.0 == holder);
+        own.map(|(_, blanket)| blanket).any(|blanket| {
+            blanket.mode.conflicts_with(mode)
+                && blanket.spans.iter().any(|it| it.contains(key.as_bytes()))
+                && self
+                    .fingerprints
+                    .include(holder, blanket.mode, key)
+                    .is_none()
+        })
+    }
+
+    fn take_fingerprints(&mut self, participant: &Participant) {
+        let txn = participant.txn;
+        for mode in Mode::ALL {
+            if !(self.blankets.iter()).any(|it| it.0 == txn && it.1.mode == mode) {
+                self.fingerprints.begin(txn, mode);
+            }
+        }
+        for (key, mode) in self.pins(participant).rows {
+            self.fingerprints.add(txn, mode, &key);
+        }
     }
 
     pub fn blanketed_by(&self, txn: TxnId) -> impl Iterator<Item = &KeySpan> {
@@ -79,6 +105,7 @@ impl Locks {
 
     pub fn blanket_pins(&mut self, participant: &Rc<Participant>) {
         base::rare!("shard: pins give way to a blanket");
+        self.take_fingerprints(participant);
         let txn = participant.txn;
         for (key, mode) in self.pins(participant).rows {
             let is_alike = |it: &(TxnId, Blanket)| it.0 == txn && it.1.mode == mode;
@@ -100,6 +127,7 @@ impl Locks {
     }
 
     pub(super) fn lift_blankets(&mut self, txn: TxnId) {
+        self.fingerprints.forget(txn);
         if self.blankets.iter().any(|(holder, _)| *holder == txn) {
             self.blankets.retain(|(holder, _)| *holder != txn);
             self.wake_behind(txn);

@@ -109,7 +109,10 @@ impl Writer<'_> {
             Change::Lock(lock) if lock.if_held == IfHeld::Wait => None,
             Change::Lock(lock) if self.is_held_by_the_running(key, lock.mode) => {
                 Some(match lock.if_held {
-                    IfHeld::Skip => Ok(Claim::Settled(Written::Skipped)),
+                    // To skip a row that may be free would be a wrong answer.
+                    IfHeld::Skip if !self.is_barred_only_by_range(key, lock.mode) => {
+                        Ok(Claim::Settled(Written::Skipped))
+                    }
                     _ => Err(Refusal::Held(key.clone())),
                 })
             }
@@ -123,6 +126,13 @@ impl Writer<'_> {
         let keeper = keeper.and_then(|txn| locks.participant(txn));
         let blockers = locks.blockers(self.participant, key, mode);
         blockers.iter().chain(keeper).any(|it| it.is_running())
+    }
+
+    fn is_barred_only_by_range(&self, key: &Key, mode: Mode) -> bool {
+        let locks = self.leader.locks.borrow();
+        let keeper = self.keeper(key, mode);
+        keeper.is_some_and(|txn| locks.bars_by_range(txn, key, mode))
+            && locks.blockers(self.participant, key, mode).is_empty()
     }
 
     /// Another transaction that holds the row against `mode`, without a lock in memory.

@@ -3,6 +3,7 @@
 mod cursors;
 mod moved_rows;
 mod pair;
+mod range_locks;
 mod rechecks;
 mod sequences;
 mod table_locks;

@@ -51,6 +51,15 @@ impl Pair<'_> {
         run_promptly(self.cluster, &mut self.second, sql).await
     }
 
+    /// Stops and starts each data node in turn, so that every shard changes leader and keeps its locks.
+    pub async fn hand_over_every_shard(&self) {
+        for node in self.cluster.data_nodes.iter() {
+            node.terminate(&self.cluster.host()).await;
+            node.start();
+            self.cluster.caught_up().await;
+        }
+    }
+
     /// The second client's answer to `sql`, which must wait until the first has sent `release`.
     pub async fn waiting(&mut self, sql: &str, release: &str) -> String {
         let host = self.cluster.host();

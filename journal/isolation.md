@@ -35,6 +35,8 @@ So the coordinator notes keys and spans, and reads them again after preparing. T
   void. If the coordinator checked again, the next reader would void that too: both take one and a half round trips.
   So the notes travel with the decision, and the home checks them again while it holds readers back, for 50 ms at most.
 
+The last two have changed since: see `serializable-progress.md`.
+
 ## The schema is a premise too
 
 A home that replaced a commit timestamp could move it past a change of schema, which did no harm while tables had no

@@ -22,7 +22,7 @@ use crate::protocol::{Caller, Floor, Heir, Outcome, Progress, Refusal};
 use crate::seat::Seat;
 use crate::shards::DataNode;
 use crate::spill::{Spills, UnderWay};
-use crate::verbs::Proposed;
+use crate::verbs::{CheckedSpans, Proposed};
 use crate::versions::{Version, Versions};
 
 pub struct Leader {
@@ -40,6 +40,7 @@ pub struct Leader {
     pub undecided: Undecided,
     pub arrivals: RefCell<Arrivals>,
     pub sequences: RefCell<HashMap<Key, Proposed>>,
+    pub checked_spans: CheckedSpans,
     pub meter: Meter,
     has_ended: Cell<bool>,
     /// How many more times it will report its waits in haste.
@@ -72,6 +73,7 @@ impl Leader {
             undecided: Undecided::above(state.lease),
             arrivals: Arrivals::above(state.lease).into(),
             sequences: RefCell::default(),
+            checked_spans: CheckedSpans::default(),
             meter: Meter::starting(node.host.now()),
             has_ended: Cell::default(),
             alert_looks: Cell::default(),

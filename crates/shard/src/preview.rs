@@ -13,6 +13,7 @@ use bytes::Bytes;
 use storage::{DiskError, Space};
 
 use crate::leader::Leader;
+use crate::locks::ReleaseWatcher;
 use crate::protocol::Change;
 use crate::versions::{Version, Versions};
 
@@ -27,14 +28,14 @@ pub struct Preview {
 }
 
 /// Learns from the locks whether a preview still holds.
-pub struct Watch {
+struct Watch {
     keys: Vec<Key>,
     next: Cell<usize>,
     is_stale: Cell<bool>,
 }
 
-impl Watch {
-    pub fn note_release(&self, key: &Key) {
+impl ReleaseWatcher for Watch {
+    fn note_release(&self, key: &Key) {
         if let [first, ..] = &self.keys[self.next.get()..]
             && first <= key
             && self.keys.last().is_some_and(|last| key <= last)
@@ -68,7 +69,7 @@ impl Leader {
             next: Cell::default(),
             is_stale: Cell::default(),
         });
-        self.locks.borrow_mut().watch(&watch);
+        self.locks.borrow_mut().watch(watch.clone());
         let (frozen, group) = (self.node.store.freeze(), self.group());
         let spillers: Vec<_> = self.spills.borrow().open().collect();
         let (max_bytes, oldest_spiller) = (settings.spill_bytes, spillers.first().copied());

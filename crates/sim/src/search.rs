@@ -21,7 +21,7 @@ const STACK_BYTES: usize = 16 << 20;
 
 /// These need a run of coincidences across several moves of one group, or attempts at one split,
 /// which random faults do not make; or they cost only fairness, or time. A story stages each, and fails if it goes unnoticed.
-const STAGED_BUGS: [&str; 11] = [
+const STAGED_BUGS: &[&str] = &[
     "discard-on-stale-word",
     "finish-unwanted-jobs",
     "heed-an-earlier-attempt",
@@ -29,10 +29,12 @@ const STAGED_BUGS: [&str; 11] = [
     "overlook-a-sessions-locks",
     "overtake-the-queue",
     "panic-in-a-function",
+    "scan-a-checked-span-again",
     "spill-again-after-a-commit",
     "swap-for-a-learner-with-no-copy",
     "swap-voters-unannounced",
     "trust-a-rejoined-replica",
+    "yield-to-every-rival",
 ];
 
 /// The planted bugs that a search must catch.

@@ -223,11 +223,52 @@ fn a_serializable_transaction_that_only_met_a_duplicate_outside_its_snapshot_fai
     tell(
         "CREATE TABLE t (id int PRIMARY KEY)",
         async |_, first, second| {
-            let look = "BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE t; SAVEPOINT s";
+            let look = "BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT 1; SAVEPOINT s";
             first.execute(look).await.unwrap();
             second.execute("INSERT INTO t VALUES (1)").await.unwrap();
             assert_eq!(run(first, "INSERT INTO t VALUES (1)").await, "23505");
             assert_eq!(run(first, "ROLLBACK TO s; COMMIT").await, "40001");
         },
     );
+}
+
+#[test]
+fn a_serializable_race_for_a_key_is_worth_a_retry_and_a_plain_duplicate_is_not() {
+    let schema = "CREATE TABLE t (id int PRIMARY KEY, n int UNIQUE); INSERT INTO t VALUES (1, 1)";
+    for (look, insert, expected) in [
+        ("SELECT max(id) FROM t", "(2, 9)", "40001"),
+        ("SELECT FROM t WHERE n = 2", "(9, 2)", "40001"),
+        ("SELECT FROM t WHERE n + 0 = 2", "(9, 2)", "40001"),
+        ("SELECT max(id) FROM t", "(1, 9)", "23505"),
+        ("SELECT FROM t WHERE id = 1", "(2, 9)", "23505"),
+    ] {
+        tell(schema, async |_, loser, winner| {
+            let look = format!("BEGIN ISOLATION LEVEL SERIALIZABLE; {look}");
+            loser.execute(&look).await.unwrap();
+            winner.execute("INSERT INTO t VALUES (2, 2)").await.unwrap();
+            let insert = format!("INSERT INTO t VALUES {insert}");
+            assert_eq!(run(loser, &insert).await, expected, "{look}; {insert}");
+        });
+    }
+}
+
+#[test]
+fn a_serializable_writer_has_read_a_parent_whose_lock_it_gave_back() {
+    let schema = "CREATE TABLE owners (id int PRIMARY KEY, n int); CREATE TABLE log (n int); \
+                  CREATE TABLE pets (owner int REFERENCES owners); INSERT INTO owners VALUES (1)";
+    let begin = "BEGIN ISOLATION LEVEL SERIALIZABLE";
+    for (ending, change, expected) in [
+        ("RELEASE t; ROLLBACK TO s", "DELETE FROM owners", "40001"),
+        ("RELEASE s", "UPDATE owners SET n = 1", "COMMIT"),
+    ] {
+        tell(schema, async |_, first, second| {
+            let child = "SAVEPOINT s; SAVEPOINT t; INSERT INTO pets VALUES (1)";
+            let child = format!("{begin}; {child}; {ending}");
+            first.execute(&child).await.unwrap();
+            let skew = format!("{begin}; TABLE log; {change}; COMMIT");
+            second.execute(&skew).await.unwrap();
+            let commit = run(first, "INSERT INTO log VALUES (1); COMMIT").await;
+            assert_eq!(commit, expected, "{ending}");
+        });
+    }
 }

@@ -11,14 +11,16 @@ use std::sync::Arc;
 use base::{Slot, Timestamp};
 use futures_util::future::try_join_all;
 use oracle::{Stamp, Unavailable};
-use shard::protocol::{Decide, Floor, Footing, Outcome, Premises, Prepare, Reach, Reads, Refusal};
+use shard::protocol::{
+    Decide, Floor, Footing, IfOlder, Outcome, Premises, Prepare, Reach, Reads, Refusal,
+};
 
 use crate::deal::tell_all;
 use crate::notes::note_graves;
 use crate::{Interruption, Transaction, TxnError};
 
-/// How often a commit goes after a newer epoch, when readers push it out of the one that it checked.
-const MAX_EPOCHS: usize = 8;
+/// How often a commit is proposed, when readers push it past the timestamp that it checked.
+const MAX_ATTEMPTS: u32 = 16;
 
 impl Transaction {
     /// Returns the commit timestamp, or `None` if no row was changed. It heeds no change of schema.
@@ -37,7 +39,7 @@ impl Transaction {
     ) -> Result<Option<Timestamp>, E> {
         self.check_settled()?;
         let Some(home) = self.home else {
-            if (self.snapshot.notes.as_ref()).is_some_and(|it| it.borrow().has_seen_a_failure) {
+            if (self.snapshot.notes.as_ref()).is_some_and(|it| it.borrow().has_seen_past_snapshot) {
                 Box::pin(self.verify_now()).await?;
             }
             if self.has_pins && !base::planted!("commit-lost-locks") {
@@ -85,21 +87,21 @@ impl Transaction {
         if !base::planted!("roll-back-unknown-outcome") {
             self.outcome = None;
         }
-        let mut answer = self.propose(home, stamp, &reads).await;
+        let mut answer = self.propose(home, stamp, &reads, 0).await;
         let mut failure = None;
-        for epochs in 1.. {
-            let Err(Refusal::NewEpoch) = answer else {
+        for attempts in 1.. {
+            let Err(Refusal::Overtaken) = answer else {
                 break;
             };
-            base::rare!("txn: readers push a commit into a new epoch");
+            base::rare!("txn: readers send a commit back to its coordinator");
             let again = async {
-                if epochs == MAX_EPOCHS {
+                if attempts == MAX_ATTEMPTS {
                     return Err(TxnError::Overtaken.into());
                 }
                 stamp = self.commit_stamp(floor, self.shared.oracle.now()).await?;
                 self.watch_graves(stamp, &mut reads);
                 self.check_premises(stamp, &reads, &check).await?;
-                Ok(self.propose(home, stamp, &reads).await)
+                Ok(self.propose(home, stamp, &reads, attempts).await)
             };
             answer = match Box::pin(again).await {
                 Ok(answer) => answer,
@@ -119,9 +121,6 @@ impl Transaction {
         self.outcome = Some(outcome);
         match outcome {
             Outcome::Committed(at) => Ok(at),
-            Outcome::Aborted if reads.is_some() => {
-                Err(failure.unwrap_or(TxnError::Overtaken.into()))
-            }
             Outcome::Aborted => {
                 base::rare!("txn: a commit loses to an abort");
                 Err(failure.unwrap_or(TxnError::Interrupted(Interruption::LocksLost).into()))
@@ -148,7 +147,8 @@ impl Transaction {
         Ok(self.shared.while_holding_locks(stamp).await?)
     }
 
-    /// For one that has written nothing, but is not serial at its snapshot unless nothing has changed.
+    /// Checks the reads of a transaction that wrote nothing, but learned of a row that may be newer
+    /// than its snapshot.
     async fn verify_now(&mut self) -> Result<(), TxnError> {
         let (mut reads, now) = (self.take_reads(), self.shared.oracle.now().await?);
         self.watch_graves(now, &mut reads);
@@ -189,15 +189,18 @@ impl Transaction {
         if self.may_have_old_plans(stamp) {
             check(&Transaction::new(&self.shared, stamp, Footing::Snapshot)).await?;
         }
-        let Some(reads) = reads else { return Ok(()) };
-        match self
-            .shared
-            .router
-            .verify(self.id, reads, stamp.timestamp)
-            .await
-        {
-            Err(Refusal::Conflict(key)) => Err(TxnError::StaleRead(key).into()),
-            verdict => Ok(verdict.map_err(TxnError::from)?),
+        match reads {
+            Some(reads) => Ok(self.verify(reads, stamp.timestamp).await?),
+            None => Ok(()),
+        }
+    }
+
+    /// Fails unless `reads` would give the same at a later timestamp.
+    pub(crate) async fn verify(&self, reads: &Reads, at: Timestamp) -> Result<(), TxnError> {
+        let router = &self.shared.router;
+        match router.verify(self.id, reads, at, IfOlder::Wait).await {
+            Err(Refusal::Conflict(key)) => Err(TxnError::StaleRead(key)),
+            verdict => Ok(verdict?),
         }
     }
 
@@ -206,6 +209,7 @@ impl Transaction {
         home: Slot,
         stamp: Stamp,
         reads: &Option<Arc<Reads>>,
+        attempts: u32,
     ) -> impl Future<Output = Result<Outcome, Refusal>> {
         let decide = Decide {
             txn: self.id,
@@ -214,6 +218,7 @@ impl Transaction {
             premises: Premises {
                 catalog: (self.reach == Reach::Rows).then_some(stamp.catalog),
                 reads: reads.clone(),
+                attempts,
             },
         };
         self.shared.router.call_at(home, decide)

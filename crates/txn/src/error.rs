@@ -56,7 +56,7 @@ impl From<Refusal> for TxnError {
             Refusal::NotLeader(_) | Refusal::AskAgain | Refusal::Ceded(_) => {
                 Self::Interrupted(Interruption::ShardUnavailable)
             }
-            Refusal::NewEpoch => Self::Overtaken,
+            Refusal::Overtaken => Self::Overtaken,
             Refusal::LocksLost => Self::Interrupted(Interruption::LocksLost),
             Refusal::Busy | Refusal::Unmatched => Self::Interrupted(Interruption::NotBlind),
             Refusal::Conflict(key) => Self::Conflict(key),

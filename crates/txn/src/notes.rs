@@ -14,15 +14,16 @@ const MAX_BYTES: usize = 1 << 20;
 const KEY_BYTES: usize = 16;
 const SPAN_BYTES: usize = 256;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Notes {
-    /// A write failed, which may have told it of a row that is newer than its snapshot.
-    pub has_seen_a_failure: bool,
+    /// Whether a write or a foreign key may have told the transaction of a row that is newer than
+    /// its snapshot.
+    pub has_seen_past_snapshot: bool,
     tables: BTreeMap<TableId, TableNotes>,
     bytes: usize,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct TableNotes {
     is_whole: bool,
     keys: BTreeSet<Key>,
@@ -55,6 +56,15 @@ impl Notes {
         let bytes = SPAN_BYTES + span.start.len() + span.end.len();
         table.spans.push((slots, span));
         self.grow(id, bytes);
+    }
+
+    /// Adds all that `other` has noted.
+    pub fn absorb(&mut self, other: Self) {
+        self.has_seen_past_snapshot |= other.has_seen_past_snapshot;
+        if let Some(reads) = other.into_reads(Timestamp::ZERO) {
+            reads.keys.iter().for_each(|key| self.add_key(key));
+            (reads.spans.into_iter()).for_each(|(slots, span)| self.add_span(slots, span));
+        }
     }
 
     fn grow(&mut self, table: TableId, bytes: usize) {

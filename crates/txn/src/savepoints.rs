@@ -8,6 +8,7 @@ use futures_util::future::try_join_all;
 use shard::protocol::{self, Reach, Refusal, Rewind, Route, Savepoint, ToShard};
 
 use crate::deal::across_splits;
+use crate::notes::Notes;
 use crate::{Interruption, Transaction, TxnError};
 
 const RELEASE_PATIENCE: Duration = Duration::from_millis(100);
@@ -38,6 +39,8 @@ struct Level {
     home: Option<Slot>,
     reach: Reach,
     has_pins: bool,
+    /// The rows that it has read and kept locked since. A rollback leaves them merely read.
+    guarded_reads: Notes,
 }
 
 impl Savepoints {
@@ -56,9 +59,17 @@ impl Savepoints {
         }
     }
 
+    /// Where to note a row that is read and kept locked, if a rollback could release it.
+    pub fn guarded_reads(&mut self) -> Option<&mut Notes> {
+        Some(&mut self.levels.last_mut()?.guarded_reads)
+    }
+
     fn keep(&mut self, count: usize) {
         let released = self.levels.split_off(count);
-        self.touch(released.into_iter().flat_map(|level| level.touched));
+        self.touch(released.iter().flat_map(|it| &it.touched).copied());
+        if let Some(guarded_reads) = self.guarded_reads() {
+            (released.into_iter()).for_each(|level| guarded_reads.absorb(level.guarded_reads));
+        }
     }
 }
 
@@ -76,6 +87,7 @@ impl Transaction {
             home: self.home,
             reach: self.reach,
             has_pins: self.has_pins,
+            guarded_reads: Notes::default(),
         });
     }
 
@@ -92,6 +104,9 @@ impl Transaction {
         self.savepoints.keep(depth + 1);
         let level = &mut self.savepoints.levels[depth];
         (self.home, self.reach, self.has_pins) = (level.home, level.reach, level.has_pins);
+        if let Some(notes) = &self.snapshot.notes {
+            (notes.borrow_mut()).absorb(std::mem::take(&mut level.guarded_reads));
+        }
         let (touched, to) = (std::mem::take(&mut level.touched), level.savepoint);
         self.rewind(&touched, to).await
     }

@@ -1,6 +1,7 @@
 //! A running transaction: its snapshot, and how far it has got at each shard.
 
 use std::rc::Rc;
+use std::slice::from_ref;
 use std::time::Duration;
 
 use base::{Key, Slot, SlotRange, TableId, Timestamp, TxnId};
@@ -176,9 +177,14 @@ impl Transaction {
             }
         }
         let read = self.snapshot.notes.as_ref().map(|_| keys_read_by(&changes));
-        let written = self.write_all(snapshot, changes).await;
+        let mut written = (self.write_all(snapshot, changes).await).map_err(TxnError::from);
         if let Some(read) = read {
-            self.note_unlocked(&read, written.as_deref().ok());
+            if let Err(TxnError::Duplicate(key)) = &written
+                && let Err(stale) = Box::pin(self.check_duplicate(key)).await
+            {
+                written = Err(stale);
+            }
+            self.note_write(&read, written.as_deref().ok());
         }
         let written = written?;
         self.savepoints.activity = Activity::Settled;
@@ -208,20 +214,37 @@ impl Transaction {
         Ok(written)
     }
 
-    /// A row that a change looked at and did not keep locked has been read like any other. So
-    /// has one whose change may yet be undone.
-    fn note_unlocked(&self, read: &[Option<Key>], written: Option<&[Written]>) {
-        if let (Some(notes), None) = (&self.snapshot.notes, written) {
-            notes.borrow_mut().has_seen_a_failure = true;
+    /// A serializable transaction may have chosen a key because its snapshot lacks it. If so it
+    /// has lost a race, which is worth a retry, and has made no mistake.
+    async fn check_duplicate(&self, key: &Key) -> Result<(), TxnError> {
+        let notes = self.snapshot.notes.as_ref().map(|it| it.borrow().clone());
+        let Some(reads) = notes.and_then(|notes| notes.into_reads(self.snapshot())) else {
+            return Ok(());
+        };
+        if self.reader().detached().get(from_ref(key)).await? != [None] {
+            return Ok(());
         }
-        let written = written.filter(|_| self.savepoints() == 0);
-        let is_kept = |place: usize| written.is_some_and(|it| it[place].has_changed_row());
-        let unlocked = read
-            .iter()
-            .enumerate()
-            .filter(|(place, _)| !is_kept(*place));
-        self.snapshot
-            .note_keys(unlocked.filter_map(|(_, key)| key.as_ref()));
+        let now = self.shared.while_holding_locks(self.shared.oracle.now());
+        self.verify(&reads, now.await?.timestamp).await
+    }
+
+    /// A row that a change looked at and did not keep locked has been read like any other.
+    fn note_write(&mut self, read: &[Option<(Key, Aim)>], written: Option<&[Written]>) {
+        let Some(notes) = &self.snapshot.notes else {
+            return;
+        };
+        let mut notes = notes.borrow_mut();
+        notes.has_seen_past_snapshot |= written.is_none();
+        for (place, read) in read.iter().enumerate() {
+            let Some((key, aim)) = read else { continue };
+            let is_changed = written.is_some_and(|it| it[place].has_changed_row());
+            if *aim == Aim::Row && !is_changed {
+                notes.add_key(key);
+            } else if let Some(guarded) = self.savepoints.guarded_reads() {
+                guarded.add_key(key);
+                guarded.has_seen_past_snapshot |= *aim == Aim::NewestRow;
+            }
+        }
     }
 
     async fn write_all(
@@ -326,12 +349,13 @@ impl Transaction {
     }
 }
 
-/// The key of each change whose answer depends on its row as of the snapshot.
-fn keys_read_by(changes: &[(Key, Change)]) -> Vec<Option<Key>> {
+/// The key of each change whose answer depends on its row, and on which version of that.
+fn keys_read_by(changes: &[(Key, Change)]) -> Vec<Option<(Key, Aim)>> {
     let key_read = |(key, change): &(Key, Change)| match change {
         Change::Put(_) | Change::Remove(_) => None,
-        Change::Lock(lock) if lock.aim != Aim::Row => None,
-        _ => Some(key.clone()),
+        Change::Lock(lock) if lock.aim == Aim::Key => None,
+        Change::Lock(lock) => Some((key.clone(), lock.aim)),
+        _ => Some((key.clone(), Aim::Row)),
     };
     changes.iter().map(key_read).collect()
 }

@@ -27,12 +27,16 @@ pub use self::pins::Pins;
 pub use self::queue::{DEFERRING_SWEEPS, Queue, Temper, Vigil};
 pub use self::tally::{Place, Tally};
 use crate::participant::{Participant, Stage};
-use crate::preview::Watch;
 use crate::protocol::{Mode, Refusal, Stay};
 use crate::versions::RowWrite;
 
 /// A waiter names no more of those that it waits for. The others are named as these end.
 const MAX_BLOCKERS: usize = 256;
+
+/// Is told of each key at which a lock is released, since its row may then have changed.
+pub trait ReleaseWatcher {
+    fn note_release(&self, key: &Key);
+}
 
 #[derive(Default)]
 pub struct Locks {
@@ -44,7 +48,7 @@ pub struct Locks {
     /// Tallies that may have something to fold.
     ripe: Vec<Key>,
     pub ripened: Rc<Signal>,
-    watches: Vec<Weak<Watch>>,
+    watches: Vec<Weak<dyn ReleaseWatcher>>,
 }
 
 impl Locks {
@@ -264,13 +268,14 @@ impl Locks {
     }
 
     /// Tells `watch` of every lock that is released, for as long as it lives.
-    pub fn watch(&mut self, watch: &Rc<Watch>) {
-        self.watches.push(Rc::downgrade(watch));
+    pub fn watch(&mut self, watch: Rc<dyn ReleaseWatcher>) {
+        self.watches.retain(|watch| watch.strong_count() > 0);
+        self.watches.push(Rc::downgrade(&watch));
     }
 
     /// Changes a lock, and then serves whoever can be served.
     fn amend<T>(&mut self, key: Key, change: impl FnOnce(&mut Lock) -> T) -> T {
-        let tell = |watch: Rc<Watch>| watch.note_release(&key);
+        let tell = |watch: Rc<dyn ReleaseWatcher>| watch.note_release(&key);
         (self.watches).retain(|watch| watch.upgrade().map(tell).is_some());
         let Entry::Occupied(mut entry) = self.rows.entry(key) else {
             // A rerun has taken the row over, and finished with it.

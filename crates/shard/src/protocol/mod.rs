@@ -94,8 +94,9 @@ pub enum Refusal {
     TooOld,
     /// The home no longer knows how the transaction ended. It is prepared nowhere any more.
     Forgotten,
-    /// The commit timestamp is too low, and the next is in a later epoch. This copy decided nothing.
-    NewEpoch,
+    /// The commit timestamp is too low, and the home could not show that the premises hold at a
+    /// later one. This copy decided nothing.
+    Overtaken,
     Sql(SqlError),
 }
 
@@ -306,6 +307,8 @@ pub struct Premises {
     pub catalog: Option<CatalogEpoch>,
     /// None of these had changed.
     pub reads: Option<Arc<Reads>>,
+    /// How many earlier proposals were [overtaken](Refusal::Overtaken).
+    pub attempts: u32,
 }
 
 /// What a serializable transaction has read, and as of when.
@@ -316,14 +319,23 @@ pub struct Reads {
     pub spans: Vec<(SlotRange, KeySpan)>,
 }
 
-/// Fails with a conflict if another transaction has changed, or has prepared to change, any of some
-/// rows since `snapshot`. Whoever prepares here afterwards must commit above `commit`.
+/// Fails with a conflict if another transaction has changed any of some rows since `snapshot`.
+/// Whoever changes them afterwards must commit above `commit`.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Verify {
     pub txn: TxnId,
     pub snapshot: Timestamp,
     pub commit: Timestamp,
+    pub if_older: IfOlder,
     pub rows: Rows,
+}
+
+/// What a [`Verify`] does about a row that an older transaction has prepared to change.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum IfOlder {
+    Wait,
+    /// For a check that holds readers back, and so must wait for no coordinator.
+    Fail,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -8,7 +8,7 @@ use base::{Key, KeySpan, SlotRange, Timestamp, TxnId};
 use futures_util::future::try_join_all;
 
 use super::Router;
-use crate::protocol::{Reads, Refusal, Route, Rows, ToShard, Verify};
+use crate::protocol::{IfOlder, Reads, Refusal, Route, Rows, ToShard, Verify};
 
 /// The most keys in one request, so that a leader is not held up by it.
 const MAX_KEYS: usize = 256;
@@ -20,6 +20,7 @@ impl Router {
         txn: TxnId,
         reads: &Reads,
         commit: Timestamp,
+        if_older: IfOlder,
     ) -> Result<(), Refusal> {
         let snapshot = reads.snapshot;
         loop {
@@ -31,6 +32,7 @@ impl Router {
                     txn,
                     snapshot,
                     commit,
+                    if_older,
                     rows,
                 };
                 self.verify_pages(ToShard { route, verb })

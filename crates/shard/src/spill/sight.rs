@@ -73,6 +73,11 @@ impl Sight {
         }
     }
 
+    /// Whether this is the stamp of a spill that has yet to commit or be undone.
+    pub fn is_open(&self, stamp: Timestamp) -> bool {
+        self.standing(stamp).is_some()
+    }
+
     fn standing(&self, stamp: Timestamp) -> Option<&Standing> {
         let place = self.open.binary_search_by_key(&stamp, |(start, _)| *start);
         Some(&self.open[place.ok()?].1)

@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use crate::leader::Leader;
 use crate::machine::Command;
-use crate::protocol::{Decide, Outcome, Refusal};
+use crate::protocol::{Decide, IfOlder, Outcome, Refusal};
 
-/// How long readers are held back while a transaction's reads are checked again.
-const VERIFY_PATIENCE: Duration = Duration::from_millis(50);
+/// How long readers are held back while a transaction's reads are checked again. It doubles with
+/// each attempt, so that a slow network or a large read set cannot starve the writer.
+const FIRST_VERIFY_TIMEOUT: Duration = Duration::from_millis(50);
+const MAX_DOUBLINGS: u32 = 5;
 
 pub async fn decide(leader: Rc<Leader>, request: Decide) -> Result<Outcome, Refusal> {
     let txn = request.txn;
@@ -43,18 +45,17 @@ async fn commit_later(leader: &Leader, request: Decide) -> Result<Outcome, Refus
         return Ok(Outcome::Aborted);
     };
     if premises.catalog.is_some_and(|epoch| epoch != fresh.catalog) {
-        return Err(Refusal::NewEpoch);
+        return Err(Refusal::Overtaken);
     }
     if let Some(reads) = premises.reads
         && !base::planted!("replace-a-timestamp-unverified")
     {
         base::rare!("shard: a home checks a transaction's reads again");
-        let verdict = node.router.verify(request.txn, &reads, fresh.timestamp);
-        if !matches!(
-            node.host.timeout(VERIFY_PATIENCE, verdict).await,
-            Ok(Ok(()))
-        ) {
-            return Ok(Outcome::Aborted);
+        let verdict = (node.router).verify(request.txn, &reads, fresh.timestamp, IfOlder::Fail);
+        let timeout = FIRST_VERIFY_TIMEOUT * (1 << premises.attempts.min(MAX_DOUBLINGS));
+        // The coordinator can wait for an older rival, which may well be about to abort.
+        if !matches!(node.host.timeout(timeout, verdict).await, Ok(Ok(()))) {
+            return Err(Refusal::Overtaken);
         }
     }
     Ok(Outcome::Committed(fresh.timestamp))

@@ -32,5 +32,5 @@ pub use prepare::{log_changes, prepare};
 pub use read::read;
 pub use rewind::rewind;
 pub use scan::scan;
-pub use verify::verify;
+pub use verify::{CheckedSpans, verify};
 pub use write::write;

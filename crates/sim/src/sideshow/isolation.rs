@@ -26,6 +26,7 @@ pub const SERIALIZABLE: Bill = Bill {
     catches: &[
         "replace-a-timestamp-unverified",
         "verify-past-a-prepared-row",
+        "verify-without-reading-at-the-commit",
     ],
     make: |random| Lists::at(Level::Serializable, random),
 };
@@ -56,6 +57,8 @@ struct Transaction {
     steps: Vec<Step>,
     has_asked_to_commit: bool,
     committed: Option<i64>,
+    /// The commit timestamp, of a serializable writer that has learned it.
+    timestamp: Option<i64>,
 }
 
 #[derive(Clone)]
@@ -90,6 +93,7 @@ impl Lists {
             steps: Vec::new(),
             has_asked_to_commit: false,
             committed: None,
+            timestamp: None,
         });
         let mut must_see = self.acknowledged.borrow().clone();
         stage.client.execute(self.level.begin()).await?;
@@ -126,7 +130,12 @@ impl Lists {
         }
         commit?;
         note(&|it| it.committed = Some(self.next_number()));
-        self.acknowledged.borrow_mut().extend(appended);
+        self.acknowledged.borrow_mut().extend(&appended);
+        if self.level == Level::Serializable && !appended.is_empty() {
+            let ask = "SELECT ledgerline.last_commit_timestamp()";
+            let timestamp = stage.client.integer(ask).await?;
+            note(&|it| it.timestamp = Some(timestamp));
+        }
         Ok(())
     }
 
@@ -141,6 +150,27 @@ impl Lists {
         let (number, id) = (stage.client.integer(&count).await?, self.next_number());
         let take = format!("INSERT INTO tickets VALUES ({desk}, {number}, {id}); COMMIT");
         stage.client.execute(&take).await?;
+        Ok(())
+    }
+
+    /// Writers are serial in the order of their commit timestamps, so none has missed an element
+    /// that committed below its own. A cycle would show that only if a reader came in between.
+    fn check_commit_order(&self) -> Result<(), Halt> {
+        let transactions = self.transactions.borrow();
+        let mut writers = Vec::from_iter(transactions.iter().filter(|it| it.timestamp.is_some()));
+        writers.sort_by_key(|it| it.timestamp);
+        let mut appended = Vec::new();
+        for step in writers.into_iter().flat_map(|it| &it.steps) {
+            match step {
+                Step::Append(list, element) => appended.push((list, element)),
+                Step::Read(list, seen) => {
+                    let missed = (appended.iter()).find(|it| it.0 == list && !seen.contains(it.1));
+                    demand(missed.is_none(), || {
+                        format!("a writer missed {missed:?}, which committed before it")
+                    })?;
+                }
+            }
+        }
         Ok(())
     }
 
@@ -217,6 +247,7 @@ impl Sideshow for Lists {
         demand(distinct.len() == tickets.len(), || {
             format!("a ticket was given twice: {tickets:?}")
         })?;
+        self.check_commit_order()?;
         self.check_cycles()
     }
 }

@@ -22,6 +22,7 @@ mod leases;
 mod locks;
 mod reads;
 mod savepoints;
+mod serializable;
 mod spills;
 mod splits;
 mod stage;

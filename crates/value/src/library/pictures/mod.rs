@@ -2,10 +2,11 @@
 //!
 //! The locale is C, whose currency symbol is a blank. Left out: `V`, `RN`, `TH` and `EEEE`.
 
+mod read;
 mod write;
 
 use super::{Answer, Library};
-use crate::{Numeric, SqlError, SqlState, Type};
+use crate::{SqlError, SqlState};
 
 pub(super) fn define(library: &mut Library) {
     library.function("to_char(numeric, text) -> text", |a| {
@@ -146,57 +147,5 @@ impl Picture {
 
     fn has(&self, part: Part) -> bool {
         self.parts.contains(&part)
-    }
-
-    /// Each part of the picture takes a character, whether or not that is a digit.
-    fn read(&self, text: &str) -> Answer<Option<Numeric>> {
-        let (mut rest, mut digits, mut is_negative) =
-            (text.chars().peekable(), String::new(), false);
-        let is_signed = self
-            .parts
-            .iter()
-            .any(|it| matches!(it, Part::Anchored | Part::Sign(..)));
-        for part in &self.parts {
-            match part {
-                Part::Nine | Part::Zero | Part::Point => {
-                    rest.next_if_eq(&' ');
-                    if digits.is_empty() {
-                        is_negative |= rest
-                            .next_if(|it| "+-<".contains(*it))
-                            .is_some_and(|it| it != '+');
-                    }
-                    let places = digits.split_once('.').map(|(_, fraction)| fraction.len());
-                    digits.extend(rest.next().filter(|it| match it {
-                        '.' => self.has(Part::Point) && places.is_none(),
-                        _ => it.is_ascii_digit() && places.is_none_or(|it| it < self.places),
-                    }));
-                    is_negative |= is_signed && rest.peek() == Some(&'-') && !digits.is_empty();
-                }
-                Part::Comma => _ = rest.next_if_eq(&','),
-                Part::Currency | Part::Sign(..) => {
-                    is_negative |=
-                        rest.next_if(|it| !it.is_ascii_digit() && !".,".contains(*it)) == Some('-');
-                }
-                Part::Literal(_) => _ = rest.next(),
-                Part::Anchored | Part::Brackets | Part::Fill => {}
-            }
-        }
-        if self.parts.is_empty() {
-            return Ok(None);
-        }
-        let magnitude: Numeric = digits
-            .parse()
-            .map_err(|_| Type::Numeric.invalid_syntax(" "))?;
-        if magnitude.to_scientific().exponent > self.whole as i32 && magnitude.sign().is_ne() {
-            return Err(SqlError::new(
-                SqlState::NUMERIC_VALUE_OUT_OF_RANGE,
-                "numeric field overflow",
-            ));
-        }
-        Ok(Some(if is_negative {
-            magnitude.negate()
-        } else {
-            magnitude
-        }))
     }
 }

@@ -28,6 +28,8 @@ struct Reading<'a> {
     rest: &'a str,
     /// One for each kind of code.
     numbers: Vec<(Code, i64)>,
+    /// What `MS` has read, in microseconds. It adds to any other fraction of a second.
+    millis: i64,
     is_west: bool,
 }
 
@@ -45,6 +47,7 @@ impl<'a> Reading<'a> {
             text,
             rest: text,
             numbers: Vec::new(),
+            millis: 0,
             is_west: false,
         };
         let pieces = pieces(picture);
@@ -113,14 +116,23 @@ impl<'a> Reading<'a> {
             }
             _ => (field.code, self.numeric_field(field, next, ahead)?),
         };
-        if self.get(code).is_some_and(|it| it != 0 && it != number) {
+        let is_millis = field.spelling.eq_ignore_ascii_case("MS");
+        let earlier = if is_millis {
+            Some(self.millis)
+        } else {
+            self.get(code)
+        };
+        if earlier.is_some_and(|it| it != 0 && it != number) {
             let code = field.spelling;
             let message = format!("conflicting values for \"{code}\" field in formatting string");
             return Err(malformed(message));
         }
-        self.numbers
-            .retain(|(it, _)| discriminant(it) != discriminant(&code));
-        self.numbers.push((code, number));
+        if is_millis {
+            self.millis = number;
+        } else {
+            (self.numbers).retain(|(it, _)| discriminant(it) != discriminant(&code));
+            self.numbers.push((code, number));
+        }
         for _ in field.suffix.chars() {
             self.skip(|_| true);
         }
@@ -221,7 +233,7 @@ impl<'a> Reading<'a> {
         }
         let minute = self.part(Code::Minute).unwrap_or(of_day / 60 % 60);
         let second = self.part(Code::Second).unwrap_or(of_day % 60);
-        let fraction = self.get(Code::Fraction(6)).unwrap_or(0);
+        let fraction = self.get(Code::Fraction(6)).unwrap_or(0) + self.millis;
         let parts = [(hour, 24), (minute, 60), (second, 60), (fraction, SECOND)];
         if !parts.iter().all(|(part, end)| (0..*end).contains(part)) {
             return Err(self.overflow());
@@ -246,15 +258,17 @@ impl<'a> Reading<'a> {
     fn year(&self) -> i64 {
         let is_short = |(code, _): &(Code, i64)| matches!(code, Code::Year(..3));
         let year = self.part(Code::Year(4)).or(self.part(Code::IsoYear(4)));
-        let year = match (year, self.part(Code::Century)) {
-            (Some(year), Some(century)) if self.numbers.iter().any(is_short) => {
-                (century - 1) * 100 + (year - 1).rem_euclid(100) + 1
-            }
-            (None, Some(century)) => (century - 1) * 100 + 1,
-            (year, _) => year.unwrap_or(0),
-        };
         let is_before_christ = self.get(Code::Era { is_dotted: false }) == Some(2);
-        let year = if is_before_christ { -year } else { year };
+        let signed = |number: i64| if is_before_christ { -number } else { number };
+        let year = match (year, self.part(Code::Century).map(signed)) {
+            (Some(year), Some(century)) if self.numbers.iter().any(is_short) => {
+                century.signum() * ((century.abs() - 1) * 100 + (year - 1).rem_euclid(100) + 1)
+            }
+            // A century starts with its earliest year.
+            (None, Some(century @ ..0)) => century * 100,
+            (None, Some(century)) => (century - 1) * 100 + 1,
+            (year, _) => signed(year.unwrap_or(0)),
+        };
         year + i64::from(year < 0)
     }
 
@@ -266,24 +280,34 @@ impl<'a> Reading<'a> {
             return Err(malformed("invalid combination of date conventions")
                 .with_hint("Do not mix Gregorian and ISO week date conventions."));
         }
-        if let Some(day) = self.part(Julian) {
-            return Ok(day - JULIAN_2000);
-        }
-        let (year, first_day) = (self.year(), |week: i64| (week - 1) * 7 + 1);
+        let first_day = |week: i64| (week - 1) * 7 + 1;
+        let julian = self
+            .part(Julian)
+            .map(|day| Civil::from_days(day - JULIAN_2000));
+        let year = julian.map_or_else(|| self.year(), |it| it.year);
         if is_iso {
             let named = self.part(WeekdayName).map(|day| (day + 5) % 7 + 1);
             let weekday = self.part(IsoWeekday).or(named).unwrap_or(1);
             let day = self.part(IsoWeek).map(|week| first_day(week) + weekday - 1);
-            if let Some(day) = day.or(self.part(IsoDayOfYear)) {
+            if let Some(day) = day.or(self.part(IsoDayOfYear).filter(|_| julian.is_none())) {
                 return Ok(Civil::start_of_iso_year(year) + day - 1);
             }
         }
         let day = self.part(WeekOfMonth).map(first_day).or(self.part(Day));
+        let (month, day) = (
+            self.part(Month).or(julian.map(|it| it.month)),
+            day.or(julian.map(|it| it.day)),
+        );
         let day_of_year = self.part(Week).map(first_day).or(self.part(DayOfYear));
         let implied = Civil::new(year, 1, 1).days() + day_of_year.unwrap_or(1) - 1;
         let implied = Civil::from_days(implied);
-        let month = self.part(Month).unwrap_or(implied.month);
-        let civil = Civil::new(year, month, day.unwrap_or(implied.day));
+        // As in PostgreSQL, the day of the year overrules a month or a day that is the first.
+        let or_implied = |part: Option<i64>, implied| part.filter(|it| *it != 1).unwrap_or(implied);
+        let civil = Civil::new(
+            year,
+            or_implied(month, implied.month),
+            or_implied(day, implied.day),
+        );
         if implied.year != year || !civil.exists() {
             return Err(self.overflow());
         }
@@ -300,7 +324,8 @@ fn width(code: Code) -> Option<usize> {
         Hour12 | Hour24 | Minute | Second | Century | Month | Day | Week | IsoWeek => 2,
         ZoneHour | ZoneMinute => 2,
         DayOfYear | IsoDayOfYear => 3,
-        SecondOfDay | YearWithComma => 5,
+        SecondOfDay => 4,
+        YearWithComma => 5,
         _ => return None,
     })
 }

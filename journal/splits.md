@@ -28,8 +28,8 @@ coordinator one refusal. But a scan names no keys, a prepare must learn that it 
 deposed leader would answer half of a write with the answers that it kept for the whole.
 
 **Both halves keep every transaction.** So a coordinator's progress, kept by range of slots, stays true of
-each part. A write that meets a split goes again to both halves, even to one with no row of it: that one may
-have counted it, and would take the next write for a copy.
+each part. A half with no row of a write that meets a split may have counted it, and takes the next write for a copy.
+It then answers none of that one's changes, and is sent them again, like any that a shard leaves (`size-limits.md`).
 
 **Both halves keep every decision.** A decision does not name its home. Storing the slot would cost each
 transfer four bytes for good, to halve something that is copied once and expires within minutes.

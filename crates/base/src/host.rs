@@ -10,9 +10,9 @@ use std::time::Duration;
 use futures_lite::future;
 use tokio::sync::{Mutex, oneshot};
 
-use crate::Instant;
 use crate::effort::{self, Fault};
 use crate::network::Network;
+use crate::{Instant, Limits};
 
 /// A boxed future that stays on its thread.
 pub type LocalFuture<'a, T> = Pin<Box<dyn Future<Output = T> + 'a>>;
@@ -206,6 +206,10 @@ impl Host {
     /// A span between half of `span` and all of it, so that retries do not march in step.
     pub fn jitter(&self, span: Duration) -> Duration {
         span / 2 + span * (self.random() % 512) as u32 / 1024
+    }
+
+    pub fn limits(&self) -> Limits {
+        self.0.limits()
     }
 
     pub fn network(&self) -> &dyn Network {

@@ -152,7 +152,11 @@ impl KeySpan {
 
     /// The rows of `table` whose encoded primary key starts with `prefix`.
     pub fn prefix(table: TableId, prefix: &[u8]) -> Self {
-        let start = [&table.0.to_be_bytes(), prefix].concat();
+        Self::starting_with([&table.0.to_be_bytes(), prefix].concat())
+    }
+
+    /// The keys that start with these bytes, which must include a whole table id.
+    pub fn starting_with(start: Vec<u8>) -> Self {
         let mut end = start.clone();
         while end.pop_if(|byte| *byte == u8::MAX).is_some() {}
         *end.last_mut().expect("no table has the largest id") += 1;

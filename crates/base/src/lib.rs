@@ -8,14 +8,17 @@ pub mod effort;
 pub mod host;
 mod ids;
 mod key;
+mod limits;
 pub mod network;
 pub mod probe;
 mod signal;
 mod time;
+pub mod waiting;
 
 pub use host::{Host, LocalFuture, Phase};
 pub use ids::{Address, BootId, ClusterId, GroupId, NodeId, ShardId, TableId, Term, TxnId};
 pub use key::{Direction, Key, KeySpan, Slot, SlotRange};
+pub use limits::Limits;
 pub use rustc_hash::{FxHashMap as HashMap, FxHashSet as HashSet};
 pub use signal::Signal;
 pub use time::{Instant, Timestamp};

@@ -8,7 +8,7 @@ use std::task::{Context, Poll};
 
 use bytes::Bytes;
 
-use crate::{Address, LocalFuture};
+use crate::{Address, Limits, LocalFuture};
 
 /// The largest frame that a host sends or accepts.
 pub const MAX_FRAME_BYTES: usize = 64 << 20;
@@ -16,6 +16,10 @@ pub const MAX_FRAME_BYTES: usize = 64 << 20;
 pub trait Network {
     fn listen(&self, address: &Address) -> io::Result<Box<dyn Listener>>;
     fn connect(&self, address: &Address) -> LocalFuture<'static, io::Result<Connection>>;
+    /// The same on every node of a cluster. Only the simulator has other than the default.
+    fn limits(&self) -> Limits {
+        Limits::default()
+    }
 }
 
 pub trait Listener {

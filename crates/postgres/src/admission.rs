@@ -3,6 +3,10 @@
 //! A connection takes a turn before its transaction first touches data, and holds it until it has
 //! answered that batch. Turns are given in order of arrival. A transaction that has begun needs
 //! none, since others may be waiting for its locks.
+//!
+//! A turn is for working. A statement that is [only waiting](base::waiting), for a lock or for its
+//! own client, gives its turn up and goes on without one. Otherwise a crowd at one row would shut
+//! out those who want other rows.
 
 use std::time::Duration;
 

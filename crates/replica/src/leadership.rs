@@ -4,15 +4,11 @@ use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
 
-use base::network::MAX_FRAME_BYTES;
 use base::{GroupId, Signal, Term};
 
 use crate::agenda::Agenda;
 use crate::context::Context;
 use crate::message::push_bytes;
-
-/// A command must fit in a frame, with room to spare.
-pub const MAX_COMMAND_BYTES: usize = MAX_FRAME_BYTES / 4 * 3;
 
 /// The leadership ended first. A proposal may or may not commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -29,6 +25,7 @@ struct Tenure {
     previous_term: Term,
     agenda: Rc<Agenda>,
     max_entry_bytes: usize,
+    max_command_bytes: usize,
     drafts: RefCell<VecDeque<Draft>>,
     /// Shared by all who have asked for a confirmation since the last round left.
     next_round: RefCell<Option<Outcome>>,
@@ -72,9 +69,10 @@ impl Leadership {
     /// Resolves once it is committed, applied and in the store.
     ///
     /// The queue drains only as fast as the group commits, so callers bound what they have
-    /// outstanding, and keep each command within [`MAX_COMMAND_BYTES`].
+    /// outstanding, and keep each command within [`base::Limits::command_bytes`].
     pub fn propose(&self, command: Vec<u8>) -> impl Future<Output = Result<(), Deposed>> + use<> {
-        assert!(command.len() <= MAX_COMMAND_BYTES, "a command is too long");
+        let fits_a_frame = command.len() <= self.0.max_command_bytes;
+        assert!(fits_a_frame, "a command is too long");
         self.request(|tenure| {
             let mut drafts = tenure.drafts.borrow_mut();
             let fits = |last: &Draft| last.commands.len() + command.len() <= tenure.max_entry_bytes;
@@ -128,6 +126,7 @@ impl Leadership {
             previous_term,
             agenda: context.agenda.clone(),
             max_entry_bytes: context.settings.max_entry_bytes,
+            max_command_bytes: context.host.limits().command_bytes(),
             drafts: RefCell::default(),
             next_round: RefCell::default(),
             is_copying: Cell::default(),

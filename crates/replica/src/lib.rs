@@ -36,7 +36,7 @@ mod status;
 mod throttle;
 
 pub use context::Settings;
-pub use leadership::{Deposed, Leadership, MAX_COMMAND_BYTES};
+pub use leadership::{Deposed, Leadership};
 pub use replicas::Replicas;
 pub use spec::{Founding, GroupSpec, Member, Roster, StateMachine};
 pub use status::{ReplicaStatus, Role, VouchError, Wait};

@@ -23,6 +23,8 @@ pub enum Label {
     Pong,
     /// The caller no longer waits for the reply to a [cancellable](crate::Request::IS_CANCELLABLE) request.
     Cancel(CallId),
+    /// The call is waiting for some other client. Its reply is still to come.
+    Waiting(CallId),
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]

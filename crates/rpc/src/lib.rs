@@ -32,6 +32,8 @@ pub trait Request: Message {
     type Reply: Serialize + DeserializeOwned + 'static;
     /// Whether its handler is told when the caller stops waiting, so that it can stop working.
     const IS_CANCELLABLE: bool = false;
+    /// Whether the peer may [say that it is waiting](Responder::say_waiting) before it replies.
+    const MAY_WAIT: bool = false;
 }
 
 /// Why a call has no reply. The peer may have acted on it all the same.
@@ -51,4 +53,6 @@ pub enum CallError {
     NotServed,
     #[error("the node sent or received something malformed")]
     Malformed,
+    #[error("the request or its reply is too large for a frame")]
+    TooLarge,
 }

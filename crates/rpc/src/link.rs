@@ -10,6 +10,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use base::network::Incoming;
+use base::waiting::Observer;
 use base::{Address, ClusterId, HashMap, Host, Signal, codec};
 use bytes::Bytes;
 use futures_lite::future::or;
@@ -63,6 +64,8 @@ struct Call {
     patience: Duration,
     ticks: u32,
     is_cancellable: bool,
+    /// Who is to be told if the peer says that the call is waiting.
+    observer: Option<Observer>,
 }
 
 impl Link {
@@ -72,7 +75,7 @@ impl Link {
             cluster: links.cluster.clone(),
             pacer,
             address: to.clone(),
-            outbox: Outbox::default(),
+            outbox: Outbox::new(links.host.limits()),
             calls: RefCell::default(),
             last_call: Cell::new(0),
             connection: Cell::new(Phase::Unused),
@@ -106,6 +109,7 @@ impl Link {
                 patience,
                 ticks: 0,
                 is_cancellable: R::IS_CANCELLABLE,
+                observer: R::MAY_WAIT.then(Observer::current).flatten(),
             };
             self.0.calls.borrow_mut().insert(id, call);
             reply
@@ -162,6 +166,7 @@ impl State {
                 match label {
                     Label::Reply(id) => self.answer(id, Ok(frame.slice_ref(body))),
                     Label::Refusal(id, why) => self.answer(id, Err(why)),
+                    Label::Waiting(id) => self.note_waiting(id),
                     _ => {}
                 }
             }
@@ -171,6 +176,13 @@ impl State {
     fn answer(&self, id: CallId, reply: Result<Bytes, CallError>) {
         if let Some(call) = self.calls.borrow_mut().remove(&id) {
             let _caller_left = call.caller.send(reply);
+        }
+    }
+
+    fn note_waiting(&self, id: CallId) {
+        let calls = self.calls.borrow();
+        if let Some(observer) = calls.get(&id).and_then(|call| call.observer.as_ref()) {
+            observer.tell();
         }
     }
 

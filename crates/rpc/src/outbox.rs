@@ -4,34 +4,44 @@ use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::io;
 
-use base::network::{MAX_FRAME_BYTES, Outgoing};
-use base::{ClusterId, Host, Phase, Signal};
+use base::network::Outgoing;
+use base::{ClusterId, Host, Limits, Phase, Signal};
 use serde::Serialize;
 
 use crate::CallError;
 use crate::frame::{self, HEADER_BYTES, Label};
 use crate::pacer::Pacer;
 
-/// A frame this long takes no more parcels.
-const FULL_FRAME_BYTES: usize = 256 << 10;
+/// A frame takes no more parcels once it is this fraction of the largest: 256 KiB.
+const FULL_FRAMES_IN_LARGEST: usize = 256;
 /// With this much unsent, further parcels are refused.
 const MAX_QUEUED_BYTES: usize = 128 << 20;
 const NEW_FRAME_BYTES: usize = 2 << 10;
 
-#[derive(Default)]
 pub struct Outbox {
+    limits: Limits,
     frames: RefCell<VecDeque<Vec<u8>>>,
     queued_bytes: Cell<usize>,
     filled: Signal,
 }
 
 impl Outbox {
+    pub fn new(limits: Limits) -> Self {
+        Self {
+            limits,
+            frames: RefCell::default(),
+            queued_bytes: Cell::default(),
+            filled: Signal::default(),
+        }
+    }
+
     pub fn push(&self, label: Label, body: &impl Serialize) -> Result<(), CallError> {
         if self.queued_bytes.get() > MAX_QUEUED_BYTES {
             return Err(CallError::Overloaded);
         }
         let mut frames = self.frames.borrow_mut();
-        if frames.back().is_none_or(|f| f.len() >= FULL_FRAME_BYTES) {
+        let full_bytes = self.limits.frame_bytes / FULL_FRAMES_IN_LARGEST;
+        if frames.back().is_none_or(|f| f.len() >= full_bytes) {
             let mut frame = Vec::with_capacity(NEW_FRAME_BYTES);
             frame.resize(HEADER_BYTES, 0);
             frames.push_back(frame);
@@ -39,9 +49,11 @@ impl Outbox {
         let frame = frames.back_mut().expect("there is a frame with room");
         let before = frame.len();
         frame::append(frame, label, body);
-        if frame.len() > MAX_FRAME_BYTES {
+        // Whether a parcel fits must not depend on what happens to be ahead of it.
+        if frame.len() - before > self.limits.frame_bytes - full_bytes {
             frame.truncate(before);
-            return Err(CallError::Overloaded);
+            frame.shrink_to_fit();
+            return Err(CallError::TooLarge);
         }
         self.queued_bytes.update(|sum| sum + frame.len() - before);
         self.filled.notify();

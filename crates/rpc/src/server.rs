@@ -31,7 +31,6 @@ pub struct Server {
 }
 
 /// The other end of one connection.
-#[derive(Default)]
 struct Peer {
     outbox: Outbox,
     /// A handler learns that its call is cancelled when the call's entry is dropped.
@@ -50,6 +49,13 @@ pub struct Responder<Reply> {
 }
 
 impl<Reply: Serialize> Responder<Reply> {
+    /// Tells the caller's [`Observer`](base::waiting::Observer) that the reply may be long in coming.
+    pub fn say_waiting(&self) {
+        if let Some(peer) = self.caller.peer.upgrade() {
+            let _lost = peer.outbox.push(Label::Waiting(self.caller.id), &());
+        }
+    }
+
     pub fn reply(self, reply: &Reply) {
         let Caller { peer, id } = self.caller;
         if let Some(peer) = peer.upgrade()
@@ -133,7 +139,10 @@ impl Server {
 
     async fn converse(self, connection: Connection) {
         let Links { host, cluster, .. } = &self.links;
-        let peer = Rc::new(Peer::default());
+        let peer = Rc::new(Peer {
+            outbox: Outbox::new(host.limits()),
+            cancellable: RefCell::default(),
+        });
         let sending = peer
             .outbox
             .pour_into(connection.outgoing, host, cluster, None);
@@ -172,7 +181,7 @@ impl Server {
                 return None;
             }
             Label::Ping => return Some(Label::Pong),
-            Label::Reply(_) | Label::Refusal(..) | Label::Pong => return None,
+            Label::Reply(_) | Label::Refusal(..) | Label::Pong | Label::Waiting(_) => return None,
         };
         let caller = id.map(|id| Caller {
             peer: Rc::downgrade(peer),

@@ -25,10 +25,6 @@ use crate::protocol::{Mode, Stay};
 use crate::verbs;
 use crate::versions::RowWrite;
 
-/// The shard serves nobody while a bequest is logged. Transactions that would take it past this
-/// size are left out, largest first, and lose their locks.
-const MAX_BEQUEST_BYTES: usize = 64 << 20;
-
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Bequest {
     participants: Vec<Bequeathed>,
@@ -71,15 +67,21 @@ impl Leader {
     }
 
     /// All that is in memory now, and neither logged nor proposed.
+    ///
+    /// The shard serves nobody while a bequest is logged. So transactions that would take it past
+    /// the size of a frame are left out, largest first, and lose their locks.
     pub fn bequest(&self) -> Bequest {
         let locks = self.locks.borrow();
         let mut participants: Vec<_> = locks.participants().collect();
-        let bytes = |it: &Participant| it.footprint.bytes() + it.notes_footprint.bytes();
-        participants.sort_by_key(|it| (bytes(it), it.txn));
+        let bytes = |it: &Participant| {
+            let echoed_bytes = it.last_write.borrow().echoed_bytes();
+            it.footprint.bytes() + it.notes_footprint.bytes() + echoed_bytes
+        };
+        participants.sort_by_cached_key(|it| (bytes(it), it.txn));
         let mut size_bytes = 0;
         let fitting = participants.into_iter().take_while(|it| {
             size_bytes += bytes(it);
-            size_bytes <= MAX_BEQUEST_BYTES
+            size_bytes <= self.node.host.limits().frame_bytes
         });
         Bequest {
             participants: fitting.filter_map(|it| describe(it, &locks)).collect(),

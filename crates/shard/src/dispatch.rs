@@ -1,9 +1,11 @@
 //! Hands each request to its shard's leader, or says where else to take it.
 
 use std::cmp::Ordering;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
+use base::waiting::Observer;
 use base::{Address, LocalFuture, ShardId, Slot, SlotRange};
 use replica::Deposed;
 use rpc::Server;
@@ -45,7 +47,13 @@ impl Shards {
             let (host, shards) = (&shards.node.host, shards.clone());
             host.start(async move {
                 if !V::IS_CANCELLABLE {
-                    let answer = shards.answer(route, verb, work).await;
+                    let answer = pin!(shards.answer(route, verb, work));
+                    let answer = match V::WAITS_FOR_LOCKS {
+                        true => {
+                            (Observer::default().watch(answer, || responder.say_waiting())).await
+                        }
+                        false => answer.await,
+                    };
                     return responder.reply(&answer);
                 }
                 let answer = Box::pin(responder.unless_cancelled(shards.answer(route, verb, work)));

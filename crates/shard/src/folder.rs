@@ -1,4 +1,7 @@
-//! Logs the versions that committed additions have ripened into, all the ripe rows at a time.
+//! Logs the versions that committed additions have ripened into, one round in the log at a time.
+//!
+//! Each version is a whole row, and very many can ripen at once when a home comes back, so a round
+//! takes only as much as a spill does.
 
 use std::rc::Rc;
 
@@ -10,8 +13,10 @@ use crate::machine::Command;
 impl Leader {
     pub async fn fold(self: Rc<Self>) {
         let ripened = self.locks.borrow().ripened.clone();
+        let max_bytes = self.node.settings.spill_bytes;
         loop {
-            let take_folds = || Some(self.locks.borrow_mut().fold()).filter(|it| !it.is_empty());
+            let take_folds =
+                || Some(self.locks.borrow_mut().fold(max_bytes)).filter(|it| !it.is_empty());
             let folds = ripened.wait_for(take_folds).await;
             let keys: Vec<_> = folds.iter().map(|fold| fold.key.clone()).collect();
             let mut logged = None;

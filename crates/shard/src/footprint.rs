@@ -4,12 +4,15 @@ use std::cell::{Cell, OnceCell};
 use std::rc::Rc;
 
 use base::Key;
+use value::{SqlError, SqlState};
 
 use crate::shards::DataNode;
 use crate::versions::RowWrite;
 
 /// A transaction no larger than this never has to make room for others.
 const SMALL_BYTES: usize = 64 << 10;
+/// Only very wide rows make a transaction this large before it has spilled.
+const WIDE_BYTES: usize = 2 << 20;
 /// About what a lock costs in memory, beyond its key and its rows.
 const LOCK_BYTES: usize = 256;
 
@@ -18,9 +21,9 @@ pub fn row_cost(key: &Key, write: &RowWrite) -> usize {
     LOCK_BYTES + key.as_bytes().len() + write.size_bytes()
 }
 
-/// About how much memory that many pins take.
-pub fn pins_cost(count: usize) -> usize {
-    2 * LOCK_BYTES * count
+/// About how much memory some pins take. Each key is held by its lock, and in its holder's list.
+pub fn pins_cost(count: usize, key_bytes: usize) -> usize {
+    2 * (LOCK_BYTES * count + key_bytes)
 }
 
 /// One transaction's share of its node's total, which it gives back when dropped.
@@ -49,6 +52,18 @@ impl Footprint {
     pub fn is_too_large(&self, node: &DataNode, limit_bytes: usize) -> bool {
         let is_crowded = || node.locked_bytes.get() > node.settings.max_locked_bytes;
         self.bytes.get() >= limit_bytes || (!self.is_small() && is_crowded())
+    }
+
+    /// Fails a writer of very wide rows, if so many are waiting to spill that the node has no room.
+    pub fn check_room(&self, node: &DataNode) -> Result<(), SqlError> {
+        let limit_bytes = node.settings.max_locked_bytes / 2 * 3;
+        if self.bytes.get() <= WIDE_BYTES || node.locked_bytes.get() <= limit_bytes {
+            return Ok(());
+        }
+        let detail = format!("A data node may hold {limit_bytes} bytes of uncommitted rows.");
+        Err(SqlError::new(SqlState::OUT_OF_MEMORY, "out of memory")
+            .with_detail(detail)
+            .with_hint("Write fewer very wide rows at once."))
     }
 
     pub fn clear(&self) {

@@ -18,6 +18,8 @@
 //! - Nothing is answered at a snapshot below the horizon, and nothing is prepared below the cutoff.
 //! - A slot is served by at most one shard, whose own log says so. Slots never come back to it.
 //! - A sequence's row is outside all of that: it is overwritten in place, and no snapshot reads it.
+//! - A command that is logged holds about a spill's worth, and then at most one row and the version
+//!   that it replaces. So it fits in a frame.
 //! - Every request may arrive twice, or late.
 //!
 //! This crate knows nothing of tables, SQL or clients.
@@ -69,6 +71,8 @@ pub struct Settings {
     pub max_locked_bytes: usize,
     /// Its pins and its journal cannot spill. Beyond this much they are blanketed, or forgotten.
     pub max_note_bytes: usize,
+    /// A row takes no more additions while those that are not yet stored take this much memory.
+    pub max_tally_bytes: usize,
     /// A write of this many rows, in order, reads them in one pass.
     pub preview_rows: usize,
     /// While more than this many wait for a row,
@@ -79,7 +83,7 @@ pub struct Settings {
     pub page_rows: usize,
     /// or passed this many locks,
     pub page_locks: usize,
-    /// or gathered this much.
+    /// or gathered this much. A write also ends once it has this much to send back.
     pub page_bytes: usize,
     /// A shard that splits sends its heir lots of about this size,
     pub lot_bytes: usize,
@@ -94,6 +98,7 @@ impl Default for Settings {
             spill_bytes: 1 << 20,
             max_locked_bytes: 1 << 30,
             max_note_bytes: 32 << 20,
+            max_tally_bytes: 1 << 20,
             preview_rows: 64,
             max_crowd: 64,
             crowd_patience: Duration::from_secs(2),

@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 
 use crate::footprint::Footprint;
 use crate::journal::Journal;
-use crate::locks::{Place, Vigil};
+use crate::locks::{PinnedKeys, Place, Vigil};
 use crate::protocol::{Caller, Edit, Effect, Mode, Progress, Refusal, Stay, Written};
 
 pub struct Participant {
@@ -19,7 +19,7 @@ pub struct Participant {
     stage: RefCell<Stage>,
     /// The rows that it is the writer of and has not spilled, oldest first.
     pub keys: RefCell<SmallVec<[Key; 1]>>,
-    pub pinned: RefCell<Vec<Key>>,
+    pub pinned: RefCell<PinnedKeys>,
     pub journal: RefCell<Journal>,
     /// The number of the part that holds its writes and pins, once that is on its way to the log.
     pub part: Cell<Option<u32>>,
@@ -89,6 +89,12 @@ pub enum Course {
 }
 
 impl LastWrite {
+    /// The size of the rows that it sends back.
+    pub fn echoed_bytes(&self) -> usize {
+        let rows = self.rows.iter().filter_map(|(_, it)| it.row());
+        rows.map(|row| row.len()).sum()
+    }
+
     pub fn written(&self) -> Vec<Written> {
         self.rows.iter().map(|(_, it)| it.clone()).collect()
     }

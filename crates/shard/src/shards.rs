@@ -11,6 +11,7 @@ use storage::Store;
 
 use crate::history::{self, Graves};
 use crate::seat::{Machine, Seat};
+use crate::spill::BulkLane;
 use crate::{Router, Settings};
 
 /// What all the leaders on a data node share.
@@ -24,6 +25,7 @@ pub struct DataNode {
     pub graves: Graves,
     /// The sum of all the participants' footprints.
     pub locked_bytes: Rc<Cell<usize>>,
+    pub bulk_lane: BulkLane,
 }
 
 #[derive(Clone)]
@@ -51,6 +53,7 @@ impl Shards {
             settings,
             graves: Graves::default(),
             locked_bytes: Rc::default(),
+            bulk_lane: BulkLane::new(host.limits()),
         };
         let shards = Self {
             node: node.into(),

@@ -48,7 +48,13 @@ pub fn run_seed(sim: &Sim, only: Option<Fault>, bill: Option<Bill>) -> Result<Su
     // From a source of its own, so that a new sideshow changes no seed that has none.
     let aside = Random::new(!sim.seed());
     let bill = bill.or(Bill::draw(&aside));
-    tracing::info!("{scenario:#?}, beside {:?}", bill.map(|it| it.name));
+    let sizes = Random::new(sim.seed().rotate_left(32));
+    let limits = scenario::draw_limits(&sizes, &mut scenario.layout.settings);
+    sim.network().set_limits(limits);
+    tracing::info!(
+        "{scenario:#?}, {limits:?}, beside {:?}",
+        bill.map(|it| it.name)
+    );
     sim.run(async {
         let cluster = found(sim, &scenario).await;
         let mut trial = Trial::on(sim, cluster, scenario.load.clone()).await;
@@ -245,6 +251,7 @@ impl<'a> Trial<'a> {
             disturbances: self.sim.disturbances(),
             coordinators: coordinators.iter().map(describe).collect(),
             settings: coordinators[0].settings().clone(),
+            limits: self.cluster.network.limits(),
             may_overload: self.may_overload(),
         }
     }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use base::Limits;
 use node::Settings;
 use simhost::Random;
 
@@ -36,6 +37,32 @@ impl Scenario {
             scenario.layout.balancing = Some(draw_balancing(random));
         }
         scenario
+    }
+}
+
+/// Now and then frames are so small that requests are cut into pieces, and whatever is not cut to
+/// size fails an assertion. The settings that size a piece are held in proportion.
+pub fn draw_limits(random: &Random, settings: &mut Settings) -> Limits {
+    let frame_bytes = random.pick(&[Limits::default().frame_bytes, 32 << 10]);
+    let Settings { replica, shard, .. } = settings;
+    let pieces = [
+        &mut replica.max_entry_bytes,
+        &mut replica.snapshot_chunk_bytes,
+        &mut shard.spill_bytes,
+        &mut shard.page_bytes,
+    ];
+    for piece_bytes in pieces {
+        *piece_bytes = (*piece_bytes).min(frame_bytes / 4);
+    }
+    shard.lot_bytes = shard.lot_bytes.min(frame_bytes / 32);
+    shard.page_bytes = shard
+        .page_bytes
+        .min(random.pick(&[usize::MAX, usize::MAX, 10]));
+    shard.max_tally_bytes = random.pick(&[shard.max_tally_bytes, 1, 400]);
+    let piece_bytes = random.pick(&[frame_bytes / 32, frame_bytes / 32, 1, 100]);
+    Limits {
+        frame_bytes,
+        piece_bytes,
     }
 }
 

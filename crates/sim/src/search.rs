@@ -22,6 +22,7 @@ const STACK_BYTES: usize = 16 << 20;
 /// These need a run of coincidences across several moves of one group, or attempts at one split,
 /// which random faults do not make; or they cost only fairness, or time. A story stages each, and fails if it goes unnoticed.
 const STAGED_BUGS: &[&str] = &[
+    "add-without-bound",
     "discard-on-stale-word",
     "finish-unwanted-jobs",
     "heed-an-earlier-attempt",

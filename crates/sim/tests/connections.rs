@@ -1,5 +1,7 @@
 //! What a client's connection shows of a cluster that is full or in trouble.
 
+use std::time::Duration;
+
 use base::GroupId;
 use futures_lite::future::zip;
 use sim::{Cluster, Layout};
@@ -54,25 +56,66 @@ fn an_overload_waits_its_turn_and_is_then_refused_while_begun_transactions_go_on
         let patience = layout.settings.postgres.queue_patience;
         let cluster = Cluster::start(&sim, &layout).await;
         let connect = async || cluster.connect(0).await.unwrap();
-        let (mut holder, mut blocked, mut late) =
-            (connect().await, connect().await, connect().await);
+        let (mut begun, mut slow, mut late) = (connect().await, connect().await, connect().await);
         let create = "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0)";
-        holder.execute(create).await.unwrap();
-        holder.execute("BEGIN; UPDATE t SET n = 1").await.unwrap();
+        begun.execute(create).await.unwrap();
+        begun.execute("BEGIN; SELECT n FROM t").await.unwrap();
 
-        // The one turn goes to a statement that waits for the holder's lock.
-        let occupy = blocked.execute("UPDATE t SET n = n + 1");
+        // The one turn goes to a statement for which the cluster is too slow.
+        let oracles = cluster.oracles.iter().map(|it| &**it);
+        cluster.network.isolate(&cluster.coordinators[0], oracles);
+        let occupy = slow.execute("UPDATE t SET n = n + 2");
         let crowd = async {
             sim.sleep(patience / 10).await;
             let refusal = late.execute("INSERT INTO t VALUES (2, 10)").await;
             assert_eq!(refusal.unwrap_err().state(), Some("53000"));
             let release = async {
                 sim.sleep(patience / 2).await;
-                holder.execute("SELECT n FROM t; COMMIT").await.unwrap();
+                assert_eq!(begun.integer("SELECT n FROM t").await, Ok(0));
+                cluster.heal();
             };
             let (sum, ()) = zip(late.integer("SELECT sum(n) FROM t"), release).await;
             assert_eq!(sum, Ok(2));
         };
         zip(occupy, crowd).await.0.unwrap();
     });
+}
+
+#[test]
+fn statements_that_only_wait_give_up_their_turns() {
+    let waits = [
+        "UPDATE t SET n = n + 1 WHERE id = 1",
+        "SELECT n FROM t FOR UPDATE",
+        "SELECT pg_advisory_xact_lock(1)",
+        "SELECT pg_sleep(20)",
+        "ALTER TABLE t ADD CHECK (n >= 0)",
+    ];
+    for wait in waits {
+        let sim = Sim::new(0);
+        sim.run(async {
+            let mut layout = Layout::default();
+            layout.settings.postgres.max_running = 1;
+            let cluster = Cluster::start(&sim, &layout).await;
+            let connect = async || cluster.connect(0).await.unwrap();
+            let (mut holder, mut waiter, mut other) =
+                (connect().await, connect().await, connect().await);
+            let create = "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0);
+                          CREATE TABLE other (id int PRIMARY KEY)";
+            holder.execute(create).await.unwrap();
+            let hold =
+                "BEGIN; UPDATE t SET n = n + 1 WHERE id = 1; SELECT pg_advisory_xact_lock(1)";
+            holder.execute(hold).await.unwrap();
+
+            let bystander = async {
+                for id in 0..30 {
+                    sim.sleep(Duration::from_millis(100)).await;
+                    let (insert, began) = (format!("INSERT INTO other VALUES ({id})"), sim.now());
+                    other.execute(&insert).await.unwrap();
+                    assert!(sim.now() - began < Duration::from_millis(100), "{wait}");
+                }
+                holder.execute("ROLLBACK").await.unwrap();
+            };
+            zip(waiter.execute(wait), bystander).await.0.unwrap();
+        });
+    }
 }

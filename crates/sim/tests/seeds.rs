@@ -61,7 +61,6 @@ fn shortcut(bug: &str) -> Option<Fault> {
         "rerun-unknown-outcome" | "roll-back-unknown-outcome" => Fault::Maroon,
         "honour-an-old-bequest" | "restart-an-interrupted-write" => Fault::Terminate,
         "abandon-heir-unasked"
-        | "deal-a-write-to-one-half"
         | "keep-an-earlier-attempt"
         | "leave-an-heir-waiting"
         | "split-without-decisions"

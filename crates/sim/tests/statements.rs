@@ -181,7 +181,7 @@ fn of_two_who_create_a_table_at_once_one_finds_that_it_exists() {
 }
 
 #[test]
-fn rows_that_together_overflow_a_frame_can_be_deleted_but_not_returned() {
+fn rows_that_together_overflow_a_frame_can_be_returned_up_to_a_bound() {
     tell(Settings::default(), async |db, _| {
         run(
             db,
@@ -195,10 +195,12 @@ fn rows_that_together_overflow_a_frame_can_be_deleted_but_not_returned() {
             )
             .await;
         }
-        assert_eq!(
-            state(db.execute("DELETE FROM t RETURNING c").await),
-            "54000"
-        );
+        let copy = "INSERT INTO t SELECT a, b + 9, c FROM t";
+        let returned = run(db, "BEGIN; DELETE FROM t RETURNING length(c)").await;
+        assert_eq!(returned, [[8_000_000]; 9]);
+        run(db, &format!("ROLLBACK; {copy}")).await;
+        let too_many = db.execute("DELETE FROM t RETURNING c").await;
+        assert_eq!(state(too_many), "54000");
         run(db, "BEGIN; DELETE FROM t").await;
         assert_eq!(run(db, "SELECT count(*) FROM t").await, [[0]]);
     });

@@ -322,4 +322,8 @@ impl base::network::Network for Process {
         let network = self.hardware.network.clone();
         Box::pin(network.connect(self.shared(), address.clone()))
     }
+
+    fn limits(&self) -> base::Limits {
+        self.hardware.network.limits()
+    }
 }

@@ -3,23 +3,38 @@
 //! Threads that each kept their own links would each send their own packets, and a coordinator runs
 //! out of packets before it runs out of cores. A blind transaction is plain data, so it can cross.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use base::Timestamp;
+use base::waiting::{Observer, observed_by};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{Blind, BlindError, Coordinator};
 
 type Outcome = Result<Timestamp, BlindError>;
 
+/// A transaction that has been handed in.
+struct Job {
+    blind: Blind,
+    patience: Option<Duration>,
+    observer: Option<Observer>,
+    answer: oneshot::Sender<Outcome>,
+}
+
 /// Its queue holds at most one transaction for each client.
 #[derive(Clone)]
-pub struct Desk(mpsc::UnboundedSender<(Blind, Option<Duration>, oneshot::Sender<Outcome>)>);
+pub struct Desk(mpsc::UnboundedSender<Job>);
 
 impl Desk {
     pub(crate) async fn commit(&self, blind: Blind, patience: Option<Duration>) -> Outcome {
         let (answer, outcome) = oneshot::channel();
-        let _closed = self.0.send((blind, patience, answer));
+        let _closed = self.0.send(Job {
+            blind,
+            patience,
+            observer: Observer::current(),
+            answer,
+        });
         outcome.await.unwrap_or(Err(BlindError::OutcomeUnknown))
     }
 }
@@ -30,10 +45,17 @@ impl Coordinator {
         let (desk, mut handed_in) = mpsc::unbounded_channel();
         let (desk, coordinator) = (Desk(desk), self.clone());
         self.0.host.spawn(async move {
-            while let Some((blind, patience, answer)) = handed_in.recv().await {
+            while let Some(Job {
+                blind,
+                patience,
+                observer,
+                answer,
+            }) = handed_in.recv().await
+            {
                 let here = coordinator.clone();
                 coordinator.0.host.spawn(async move {
-                    let _client_left = answer.send(here.commit_blind_here(blind, patience).await);
+                    let commit = pin!(here.commit_blind_here(blind, patience));
+                    let _client_left = answer.send(observed_by(observer, commit).await);
                 });
             }
         });

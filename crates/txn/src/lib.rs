@@ -24,6 +24,7 @@ mod footholds;
 mod holds;
 mod notes;
 mod outwait;
+mod pieces;
 mod reader;
 mod savepoints;
 mod scan;

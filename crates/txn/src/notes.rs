@@ -49,9 +49,11 @@ impl Notes {
             *other_slots == slots && other.start <= span.end && span.start <= other.end
         };
         if let Some((_, other)) = table.spans.iter_mut().rfind(touches) {
+            let before = other.start.len() + other.end.len();
             other.start = span.start.min(other.start.clone());
             other.end = span.end.max(other.end.clone());
-            return;
+            let growth_bytes = (other.start.len() + other.end.len()).saturating_sub(before);
+            return self.grow(id, growth_bytes);
         }
         let bytes = SPAN_BYTES + span.start.len() + span.end.len();
         table.spans.push((slots, span));

@@ -59,6 +59,9 @@ impl Transaction {
                 base::rare!("txn: a wait for a table's writers is a deadlock");
                 return Err(TxnError::Deadlock);
             }
+            if pause == LONGEST_PAUSE {
+                base::waiting::announce();
+            }
             host.sleep(pause).await;
             pause = LONGEST_PAUSE.min(pause * 2);
         }

@@ -12,6 +12,7 @@ use crate::coordinator::Shared;
 use crate::deal::{across_splits, deal, in_order};
 use crate::doubts::{Verdicts, rereading};
 use crate::footholds::Footholds;
+use crate::pieces::piece_length;
 use crate::snapshot::Snapshot;
 use crate::traffic::Meter;
 use crate::{OwnWrites, Pages, Scan, TxnError};
@@ -93,7 +94,8 @@ impl Reader {
         while let rest @ [first, ..] = &keys[found.len()..] {
             let caller = self.caller(route.slots, own_writes(first));
             let alike = (rest.iter()).take_while(|key| own_writes(key) == own_writes(first));
-            let keys = alike.cloned().collect();
+            let sizes = alike.map(|key| key.as_bytes().len());
+            let keys = rest[..piece_length(sizes, self.shared.host.limits().piece_bytes)].to_vec();
             let _trip = self.meter.leave_for([route.shard]);
             let verb = Read { caller, keys };
             found.extend(self.shared.router.call(&ToShard { route, verb }).await?);

@@ -15,15 +15,20 @@ use shard::protocol::{
 
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
+use value::{SqlError, SqlState};
 
 use crate::coordinator::Shared;
 use crate::deal::{deal, in_order, tell_all};
 use crate::footholds::Footholds;
+use crate::pieces::Fate;
 use crate::savepoints::{Activity, Savepoints};
 use crate::session_locks::Company;
 use crate::snapshot::Snapshot;
 use crate::traffic::{Meter, Traffic};
 use crate::{Isolation, OwnWrites, Pages, Reader, Scan, TxnError};
+
+/// A shard logs a span of keys for each table in which a large transaction has rows or locks.
+const MAX_WRITTEN_TABLES: usize = 16_384;
 
 /// Dropping a transaction, even in the middle of a call, rolls it back. After an error it can only be
 /// dropped, or [rolled back to a savepoint](Self::roll_back_to).
@@ -172,12 +177,10 @@ impl Transaction {
         self.savepoints.activity = Activity::Writing;
         let slots: Vec<_> = changes.iter().map(|(key, _)| key.slot()).collect();
         for (key, _) in &changes {
-            if !self.written_tables.contains(&key.table()) {
-                self.written_tables.push(key.table());
-            }
+            self.note_table(key.table())?;
         }
         let read = self.snapshot.notes.as_ref().map(|_| keys_read_by(&changes));
-        let mut written = (self.write_all(snapshot, changes).await).map_err(TxnError::from);
+        let mut written = (self.write_in_pieces(snapshot, changes).await).map_err(TxnError::from);
         if let Some(read) = read {
             if let Err(TxnError::Duplicate(key)) = &written
                 && let Err(stale) = Box::pin(self.check_duplicate(key)).await
@@ -247,11 +250,25 @@ impl Transaction {
         }
     }
 
-    async fn write_all(
+    fn note_table(&mut self, table: TableId) -> Result<(), SqlError> {
+        if self.written_tables.contains(&table) {
+            return Ok(());
+        }
+        if self.written_tables.len() >= MAX_WRITTEN_TABLES {
+            let message =
+                format!("a transaction can write at most {MAX_WRITTEN_TABLES} tables and indexes");
+            return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+        }
+        self.written_tables.push(table);
+        Ok(())
+    }
+
+    /// Sends each shard its share of the changes in one request.
+    pub(crate) async fn write_piece(
         &mut self,
         snapshot: Timestamp,
         changes: Vec<(Key, Change)>,
-    ) -> Result<Vec<Written>, Refusal> {
+    ) -> Result<Vec<Fate>, Refusal> {
         let (router, slot) = (&self.shared.router, |(key, _): &(Key, Change)| key.slot());
         let (mut shares, mut order) = deal(router, changes, slot);
         self.enlist(shares.iter().map(|(route, _)| route.slots));
@@ -261,32 +278,22 @@ impl Transaction {
                 .into_iter()
                 .map(|it| self.to_write(snapshot, it))
                 .collect();
-            let routes = writes.iter().map(|write| write.route);
-            let _trip = self
-                .meter
-                .leave_for(routes.clone().map(|route| route.shard));
+            let shards = writes.iter().map(|write| write.route.shard);
+            let _trip = self.meter.leave_for(shards);
             match try_join_all(writes.iter().map(|write| router.call(write))).await {
                 Err(Refusal::Ceded(_)) => {}
                 answers => {
-                    let written = routes.zip(answers?).map(|(route, (progress, written))| {
-                        self.progress.set(route.slots, progress);
-                        written
+                    let fates = writes.into_iter().zip(answers?).map(|(write, answer)| {
+                        let (progress, written) = answer;
+                        self.progress.set(write.route.slots, progress);
+                        Fate::of_share(write.verb.changes, written)
                     });
-                    return Ok(in_order(written, &order));
+                    return Ok(in_order(fates, &order));
                 }
             }
             base::rare!("txn: a write is dealt again after a split");
-            let pieces: Vec<_> = routes.flat_map(|it| router.routes(it.slots)).collect();
             let changes = in_order(writes.into_iter().map(|write| write.verb.changes), &order);
             (shares, order) = deal(router, changes, slot);
-            // Both halves may have counted this write, so both must be seen to.
-            for piece in pieces {
-                if shares.iter().all(|(route, _)| *route != piece)
-                    && !base::planted!("deal-a-write-to-one-half")
-                {
-                    shares.push((piece, Vec::new()));
-                }
-            }
         }
     }
 

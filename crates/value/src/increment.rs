@@ -46,6 +46,12 @@ pub enum Reservation {
 }
 
 impl Increment {
+    /// About how much memory it takes.
+    pub fn size_bytes(&self) -> usize {
+        let amounts = self.terms.iter().map(|term| term.amount.size_bytes());
+        size_of::<Self>() + amounts.sum::<usize>() + self.padding.size_bytes()
+    }
+
     pub fn add_to(&self, row: &[u8]) -> Result<Bytes, SqlError> {
         self.shift(row, Arithmetic::Add, |_| true)
     }

@@ -24,6 +24,11 @@ impl Padding {
         Self((!values.is_empty()).then(|| Arc::new(Tail { width, values })))
     }
 
+    pub(crate) fn size_bytes(&self) -> usize {
+        let values = self.0.iter().flat_map(|tail| &tail.values);
+        values.map(Value::size_bytes).sum()
+    }
+
     #[inline]
     pub fn fill<'a>(&self, row: &'a [u8]) -> Result<Cow<'a, [u8]>, SqlError> {
         match &self.0 {

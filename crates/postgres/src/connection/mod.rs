@@ -11,9 +11,12 @@ mod rerun;
 mod simple;
 mod statement;
 
+use std::cell::Cell;
 use std::convert::Infallible;
+use std::rc::Rc;
 
 use base::effort;
+use base::waiting::Observer;
 use futures_lite::future::{or, poll_once};
 use sql::{Block, Reported, Session, Severity};
 use value::SqlError;
@@ -32,7 +35,9 @@ const EFFORT_FOR_A_STEP: usize = 2048;
 pub struct Connection<'a> {
     service: &'a Service,
     seat: Seat,
-    turn: Option<Turn<'a>>,
+    /// Whether the running batch has been given a turn, though it may have given that up.
+    is_admitted: bool,
+    turn: Rc<Cell<Option<Turn<'a>>>>,
     input: &'a mut Input,
     output: &'a mut Output,
     session: Session,
@@ -72,7 +77,8 @@ impl<'a> Connection<'a> {
         Self {
             service,
             seat,
-            turn: None,
+            is_admitted: false,
+            turn: Rc::default(),
             input,
             output,
             session,
@@ -84,6 +90,7 @@ impl<'a> Connection<'a> {
     /// Serves the client until it leaves. Whatever it has not committed is then rolled back.
     pub async fn serve(&mut self) -> Result<Infallible, Error> {
         self.say_ready();
+        let (observer, turn) = (Observer::default(), self.turn.clone());
         loop {
             self.output.flush().await?;
             self.output.shrink();
@@ -99,7 +106,8 @@ impl<'a> Connection<'a> {
             self.progress.batch = or(dismissal, self.input.read_batch()).await?;
             self.seat.ignore_cancellation();
             // Boxed, so that an idle connection does not hold the state of a running statement.
-            Box::pin(self.run_batch()).await?;
+            let mut batch = Box::pin(self.run_batch());
+            observer.watch(batch.as_mut(), || turn.set(None)).await?;
         }
     }
 
@@ -135,7 +143,8 @@ impl<'a> Connection<'a> {
                 Err(ending) => return Err(ending),
             }
         }
-        self.turn = None;
+        self.is_admitted = false;
+        self.turn.set(None);
         self.session.note_answered();
         // Even when empty, a batch shares the input's buffer, and would keep it from being reused.
         self.progress.batch = Batch::default();

@@ -53,12 +53,14 @@ impl Connection<'_> {
 
     /// Waits to be let in, if the next statement to touch data will begin a transaction.
     pub(super) async fn take_turn(&mut self) -> Result<(), Error> {
-        if self.turn.is_none() && self.session.holds_nothing() {
+        if !self.is_admitted && self.session.holds_nothing() {
             let Service {
                 host, admission, ..
             } = self.service;
             let stop = interruption(host, &self.seat, self.session.statement_timeout());
-            self.turn = Some(or(async { Ok(admission.turn(host).await?) }, stop).await?);
+            let turn = or(async { Ok(admission.turn(host).await?) }, stop).await?;
+            self.turn.set(Some(turn));
+            self.is_admitted = true;
         }
         Ok(())
     }

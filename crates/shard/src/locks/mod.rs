@@ -12,8 +12,8 @@ mod shared;
 mod tally;
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Included};
 use std::rc::{Rc, Weak};
 
@@ -23,7 +23,7 @@ use self::fingerprints::Fingerprints;
 use self::lock::Hold;
 pub use self::lock::{Held, Lock, Want};
 use self::pins::Blanket;
-pub use self::pins::Pins;
+pub use self::pins::{PinnedKeys, Pins};
 pub use self::queue::{DEFERRING_SWEEPS, Queue, Temper, Vigil};
 pub use self::tally::{Place, Tally};
 use crate::participant::{Participant, Stage};
@@ -46,7 +46,7 @@ pub struct Locks {
     participants: HashMap<TxnId, Rc<Participant>>,
     last_stay: Stay,
     /// Tallies that may have something to fold.
-    ripe: Vec<Key>,
+    ripe: VecDeque<Key>,
     pub ripened: Rc<Signal>,
     watches: Vec<Weak<dyn ReleaseWatcher>>,
 }
@@ -219,7 +219,7 @@ impl Locks {
         }
         if held.pin.is_some() && most.pin.is_none() {
             let mut pinned = participant.pinned.borrow_mut();
-            let place = place(&pinned);
+            let place = place(pinned.keys());
             pinned.remove(place);
         }
         if held.pin > most.pin || held.write > most.write {

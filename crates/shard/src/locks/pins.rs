@@ -4,6 +4,9 @@
 //! one *blanket* over the keys from the first to the last. A blanket keeps out newcomers, even from
 //! rows that were never pinned once its fingerprints are lost, and disturbs nobody who is there
 //! already. It grants nothing: its holder goes on pinning rows one by one.
+//!
+//! The log is told of blankets much sooner, to keep a prepare short. Only a leader that inherits the
+//! prepared transaction goes by those, and only until it has heard the outcome.
 
 use std::rc::Rc;
 
@@ -28,7 +31,55 @@ pub struct Pins {
     blankets: Vec<Blanket>,
 }
 
+/// The keys that one transaction has pinned, oldest first.
+#[derive(Default)]
+pub struct PinnedKeys {
+    keys: Vec<Key>,
+    key_bytes: usize,
+}
+
+impl PinnedKeys {
+    pub fn keys(&self) -> &[Key] {
+        &self.keys
+    }
+
+    pub fn key_bytes(&self) -> usize {
+        self.key_bytes
+    }
+
+    pub(super) fn push(&mut self, key: Key) {
+        self.key_bytes += key.as_bytes().len();
+        self.keys.push(key);
+    }
+
+    pub(super) fn remove(&mut self, place: usize) {
+        self.key_bytes -= self.keys.remove(place).as_bytes().len();
+    }
+}
+
 impl Pins {
+    /// These pins, or blankets that cover them if their keys take more than `max_bytes`.
+    pub fn within(mut self, max_bytes: usize) -> Self {
+        let key_bytes: usize = self.rows.iter().map(|(key, _)| key.as_bytes().len()).sum();
+        if key_bytes > max_bytes && !base::planted!("log-every-pin") {
+            base::rare!("shard: a prepare logs blankets in place of its pins");
+            self.blanket_rows();
+        }
+        self
+    }
+
+    fn blanket_rows(&mut self) {
+        for (key, mode) in std::mem::take(&mut self.rows) {
+            let place = self.blankets.iter().position(|it| it.mode == mode);
+            let place = place.unwrap_or_else(|| {
+                let spans = Vec::new();
+                self.blankets.push(Blanket { mode, spans });
+                self.blankets.len() - 1
+            });
+            crate::spill::widen(&mut self.blankets[place].spans, &key);
+        }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.rows.is_empty() && self.blankets.is_empty()
     }
@@ -42,7 +93,7 @@ impl Locks {
     /// Leaves out those that its own additions make needless.
     pub fn pins(&self, participant: &Participant) -> Pins {
         let pinned = participant.pinned.borrow();
-        let needed = pinned.iter().filter(|key| !participant.adds_to(key));
+        let needed = pinned.keys.iter().filter(|key| !participant.adds_to(key));
         let with_mode = |key: &Key| Some((key.clone(), self.held(participant.txn, key).pin?));
         let own = self.blankets.iter().filter(|it| it.0 == participant.txn);
         Pins {
@@ -106,22 +157,16 @@ impl Locks {
     pub fn blanket_pins(&mut self, participant: &Rc<Participant>) {
         base::rare!("shard: pins give way to a blanket");
         self.take_fingerprints(participant);
-        let txn = participant.txn;
-        for (key, mode) in self.pins(participant).rows {
-            let is_alike = |it: &(TxnId, Blanket)| it.0 == txn && it.1.mode == mode;
-            let place = self.blankets.iter().position(is_alike).unwrap_or_else(|| {
-                let spans = Vec::new();
-                self.blankets.push((txn, Blanket { mode, spans }));
-                self.blankets.len() - 1
-            });
-            crate::spill::widen(&mut self.blankets[place].1.spans, &key);
-        }
+        let mut pins = self.pins(participant);
+        pins.blanket_rows();
+        (self.blankets).retain(|(holder, _)| *holder != participant.txn);
+        self.inherit_pins(participant, pins);
         self.release_pins(participant);
     }
 
     pub(super) fn release_pins(&mut self, participant: &Rc<Participant>) {
         let (pin, write) = (None, Some(Mode::Update));
-        for key in participant.pinned.take() {
+        for key in participant.pinned.take().keys {
             self.amend(key, |it| it.holders.lower(participant, Held { pin, write }));
         }
     }

@@ -27,12 +27,14 @@ impl Locks {
     }
 
     /// Adds to the row's tally, or learns that the mutation must fail. `None` if there is no tally,
-    /// or another waits for the lock first, or it cannot be told yet.
+    /// or another waits for the lock first, or it cannot be told yet, or the tally already
+    /// takes `max_bytes`.
     pub fn try_add(
         &mut self,
         participant: &Rc<Participant>,
         key: &Key,
         (mutation, parameters): (&Mutation, &[Value]),
+        max_bytes: usize,
     ) -> Option<Result<(), SqlError>> {
         let lock = self.rows.get_mut(key)?;
         let is_ours = |waiter: &&mut Waiter| Rc::ptr_eq(&waiter.participant, participant);
@@ -44,6 +46,12 @@ impl Locks {
             return None;
         };
         let place = match tally.judge(mutation, parameters) {
+            Reservation::Granted(_)
+                if tally.bytes() >= max_bytes && !base::planted!("add-without-bound") =>
+            {
+                base::rare!("shard: an addition waits for room in a tally");
+                return None;
+            }
             Reservation::Granted(increment) => tally.reserve(participant, increment),
             Reservation::Doomed(error) => return Some(Err(error)),
             Reservation::Irregular => return None,
@@ -100,19 +108,25 @@ impl Locks {
         self.review(key);
     }
 
-    /// Every version that can now be made. Each is to be logged in order, then [retired](Self::retire).
-    pub fn fold(&mut self) -> Vec<Fold> {
-        let mut folds = Vec::with_capacity(self.ripe.len());
-        for key in self.ripe.drain(..) {
+    /// The versions that can now be made, up to about `max_bytes` of them. Each is to be logged in
+    /// order, then [retired](Self::retire).
+    pub fn fold(&mut self, max_bytes: usize) -> Vec<Fold> {
+        let (mut folds, mut bytes) = (Vec::with_capacity(self.ripe.len()), 0);
+        while let Some(key) = self.ripe.pop_front() {
             let mut tally = self.rows.get_mut(&key).and_then(Lock::tally);
             while let Some((part, at, write)) = tally.as_mut().and_then(|tally| tally.fold()) {
-                let key = key.clone();
+                bytes += key.as_bytes().len() + write.size_bytes();
                 folds.push(Fold {
                     part,
                     at,
-                    key,
+                    key: key.clone(),
                     write,
                 });
+                if bytes >= max_bytes {
+                    base::rare!("shard: folds fill a round");
+                    self.ripe.push_back(key);
+                    return folds;
+                }
             }
         }
         folds
@@ -125,7 +139,7 @@ impl Locks {
     }
 
     fn ripen(&mut self, key: Key) {
-        self.ripe.push(key);
+        self.ripe.push_back(key);
         self.ripened.notify();
     }
 

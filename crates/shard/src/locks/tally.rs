@@ -7,6 +7,9 @@
 //! a committed increment is *folded* into a version only when none can still commit below it. Those
 //! that could are the ones that were already here when its news came: any later arrival is given a
 //! floor above it. Until then, readers add it for themselves.
+//!
+//! So one addition whose home is down holds up the folding of all that follow. Once a tally is
+//! full, newcomers queue for the row, and it takes no more memory than their connections do.
 
 use std::collections::VecDeque;
 use std::rc::Rc;
@@ -21,6 +24,10 @@ use crate::protocol::{Edit, Effect};
 use crate::versions::{RowWrite, Version};
 
 const WITHIN_BOUNDS: &str = "a granted increment fits its row";
+/// Each addition is logged as a whole row, so a wider row is locked and counted like any other.
+const MAX_ROW_BYTES: usize = 64 << 10;
+/// About what an addition costs in memory, beyond its increment.
+const ADDITION_BYTES: usize = 48;
 
 /// An addition's number in the order of arrival at its row.
 pub type Place = u64;
@@ -36,6 +43,8 @@ pub struct Tally {
     committed: VecDeque<Committed>,
     /// How many of `committed` are folded, and on their way to the store.
     folded: usize,
+    /// About how much memory its additions take.
+    bytes: usize,
 }
 
 struct Reserved {
@@ -62,7 +71,17 @@ impl Tally {
             undecided: VecDeque::new(),
             committed: VecDeque::new(),
             folded: 0,
+            bytes: 0,
         }
+    }
+
+    /// Whether the row is narrow enough to be shared.
+    pub fn is_narrow(&self) -> bool {
+        self.newest.1.len() <= MAX_ROW_BYTES
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
     }
 
     pub fn is_empty(&self) -> bool {
@@ -99,6 +118,7 @@ impl Tally {
         self.bounds.reserve(&increment).expect(WITHIN_BOUNDS);
         let (place, holder) = (self.next_place, holder.clone());
         self.next_place += 1;
+        self.bytes += cost(&increment);
         self.undecided.push_back(Reserved {
             place,
             holder,
@@ -113,6 +133,7 @@ impl Tally {
 
     pub fn cancel(&mut self, place: Place) {
         let increment = self.take(place);
+        self.bytes -= cost(&increment);
         self.bounds.cancel(&increment).expect(WITHIN_BOUNDS);
     }
 
@@ -160,7 +181,8 @@ impl Tally {
 
     /// The oldest fold is in the store.
     pub fn retire(&mut self) {
-        self.committed.pop_front();
+        let stored = self.committed.pop_front().expect("a fold is retired once");
+        self.bytes -= cost(&stored.increment);
         self.folded -= 1;
     }
 
@@ -187,4 +209,8 @@ impl Tally {
         let found = self.undecided.binary_search_by_key(&place, |it| it.place);
         found.expect("an addition is decided once")
     }
+}
+
+fn cost(increment: &Increment) -> usize {
+    ADDITION_BYTES + increment.size_bytes()
 }

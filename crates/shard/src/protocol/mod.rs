@@ -23,8 +23,6 @@ pub use self::write::{
 /// How often a coordinator says which of its transactions are still running.
 pub const KEEP_ALIVE_EVERY: Duration = Duration::from_millis(200);
 
-const MAX_REPLY_BYTES: usize = base::network::MAX_FRAME_BYTES / 2;
-
 /// One kind of request to a shard.
 pub trait Verb: Serialize + DeserializeOwned + 'static {
     type Answer: Serialize + DeserializeOwned;
@@ -64,6 +62,7 @@ impl<V: Verb> Message for ToShard<V> {
 impl<V: Verb> Request for ToShard<V> {
     type Reply = Result<V::Answer, Refusal>;
     const IS_CANCELLABLE: bool = V::IS_CANCELLABLE;
+    const MAY_WAIT: bool = V::WAITS_FOR_LOCKS;
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -74,7 +73,7 @@ pub enum Refusal {
     /// Or the view from which it read a page was spoiled meanwhile.
     AskAgain,
     /// Some of the route's slots have gone to these. If an earlier copy of the request took effect,
-    /// each of them knows, and must be sent its share of the request even if that is nothing.
+    /// each of them knows.
     Ceded(Vec<Heir>),
     /// The transaction's locks went with an earlier leader, or it was taken for abandoned.
     LocksLost,
@@ -100,13 +99,10 @@ pub enum Refusal {
     Sql(SqlError),
 }
 
-/// Refuses a reply whose rows would not fit in a frame.
-pub(crate) fn check_reply(row_bytes: usize) -> Result<(), SqlError> {
-    if row_bytes <= MAX_REPLY_BYTES {
-        return Ok(());
-    }
-    let message = format!("a shard cannot return more than {MAX_REPLY_BYTES} bytes at once");
-    Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message))
+/// The error for something that cannot be split, and is longer than `limit_bytes`.
+pub fn too_large(what: &str, limit_bytes: usize) -> SqlError {
+    let message = format!("{what} is too big: the limit is {limit_bytes} bytes");
+    SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
 }
 
 impl From<replica::Deposed> for Refusal {

@@ -11,7 +11,8 @@ use value::{Mutation, Value};
 
 use super::{Caller, Progress, Verb};
 
-/// Locks rows and changes them, one after another, in the leader's memory.
+/// Locks rows and changes them, one after another, in the leader's memory. It stops early if the
+/// rows that it sends back fill a page. The changes that it does not answer have not been made.
 #[derive(Serialize, Deserialize)]
 pub struct Write {
     pub caller: Caller,

@@ -15,7 +15,7 @@ use base::{Address, HashMap, Host, ShardId, Slot, SlotRange};
 use rpc::{CallError, Link, Links};
 
 use self::atlas::Atlas;
-use crate::protocol::{Heir, Refusal, Route, ToShard, Verb};
+use crate::protocol::{Heir, Refusal, Route, ToShard, Verb, too_large};
 
 /// How long a shard may go without a leader before its callers give up.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -134,6 +134,10 @@ impl Router {
                 }
                 Ok(Err(Refusal::AskAgain)) => {}
                 Ok(answer) => return answer,
+                Err(CallError::TooLarge) => {
+                    let what = "a request to a shard, or its reply,";
+                    return Err(too_large(what, host.limits().frame_bytes).into());
+                }
                 Err(CallError::TimedOut) if V::WAITS_FOR_LOCKS => deadline = None,
                 // The node is alive. If it has stopped leading, it will say so.
                 Err(CallError::TimedOut | CallError::Overloaded) => {}

@@ -11,6 +11,7 @@
 //!
 //! At READ COMMITTED the version that a spill replaces may be newer than the spill's stamp.
 
+mod lane;
 mod sight;
 mod undo;
 mod writers;
@@ -24,10 +25,14 @@ use base::{GroupId, Key, KeySpan, Timestamp, TxnId, codec};
 use serde::{Deserialize, Serialize};
 use storage::{Batch, DiskError, Space, View};
 
+pub use self::lane::BulkLane;
 pub use self::sight::Sight;
 pub use self::undo::Undo;
 pub use self::writers::UnderWay;
 use crate::machine::SPILL;
+
+/// A span's ends keep no more of a key, so that a list of spans stays short enough to log.
+const MAX_SPAN_END_BYTES: usize = 128;
 
 /// The transactions whose starts stand on a shard's versions. Every change is also put in the store
 /// at once, and says how things are rather than how they change, so that it bears repeating.
@@ -176,17 +181,20 @@ fn record_key(txn: TxnId) -> [u8; 9] {
 /// Widens the span of the key's table to take it in.
 pub fn widen(spans: &mut Vec<KeySpan>, key: &Key) {
     let (table, key) = (key.table().0.to_be_bytes(), key.as_bytes());
+    let prefix = &key[..key.len().min(MAX_SPAN_END_BYTES)];
     let place = spans.iter().position(|it| it.start.starts_with(&table));
     let place = place.unwrap_or_else(|| {
-        let (start, end) = (key.to_vec(), Vec::new());
+        let (start, end) = (prefix.to_vec(), Vec::new());
         spans.push(KeySpan { start, end });
         spans.len() - 1
     });
     let KeySpan { start, end } = &mut spans[place];
     if key < &start[..] {
-        key.clone_into(start);
+        prefix.clone_into(start);
     }
-    if key >= &end[..] {
+    if key >= &end[..] && prefix.len() < key.len() {
+        *end = KeySpan::starting_with(prefix.to_vec()).end;
+    } else if key >= &end[..] {
         key.clone_into(end);
         end.push(0);
     }

@@ -90,7 +90,9 @@ impl Leader {
                 base::rare!("shard: a rewind undoes some spilled rows");
                 let (rows, rest) = (page.rows, self.spills.borrow().open[&txn].clone());
                 let command = codec::encode(&Command::Undo(Undo { txn, rows, rest }));
-                self.send_to_store(spiller, command, Vec::new());
+                let room = self.node.bulk_lane.enter(command.len()).await;
+                spiller.check_writing()?;
+                self.send_to_store(spiller, command, Vec::new(), Some(room));
                 self.await_spill(spiller).await?;
             }
         }
@@ -114,8 +116,9 @@ impl Leader {
                 let store = &*frozen;
                 Page::new(Versions { store, group }, slots, txn, settings).fill(&wanted, spans)
             });
-            let undo = self.node.host.or_halt(page.await);
-            if self.log(&Command::Undo(undo)).await.is_err() {
+            let command = codec::encode(&Command::Undo(self.node.host.or_halt(page.await)));
+            let _room = self.node.bulk_lane.enter(command.len()).await;
+            if self.leadership.propose(command).await.is_err() {
                 return;
             }
             self.locks.borrow().wake_behind(txn);

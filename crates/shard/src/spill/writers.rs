@@ -5,6 +5,7 @@ use std::rc::Rc;
 
 use base::{HashSet, Key, TxnId, codec};
 
+use super::lane::Room;
 use crate::footprint::pins_cost;
 use crate::leader::Leader;
 use crate::machine::Command;
@@ -43,6 +44,7 @@ impl Leader {
             }
             Footing::Blind | Footing::Standing => Ok(()),
             Footing::Snapshot | Footing::Peek | Footing::Newest => {
+                footprint.check_room(&self.node)?;
                 self.bound_notes(participant);
                 self.spill_if_large(participant).await
             }
@@ -50,7 +52,10 @@ impl Leader {
     }
 
     fn bound_notes(&self, participant: &Rc<Participant>) {
-        let pin_bytes = pins_cost(participant.pinned.borrow().len());
+        let pin_bytes = {
+            let pinned = participant.pinned.borrow();
+            pins_cost(pinned.keys().len(), pinned.key_bytes())
+        };
         let (mut journal, footprint) = (
             participant.journal.borrow_mut(),
             &participant.notes_footprint,
@@ -72,13 +77,25 @@ impl Leader {
         self: &Rc<Self>,
         participant: &Rc<Participant>,
     ) -> Result<(), Refusal> {
-        if (participant.footprint).is_too_large(&self.node, self.node.settings.spill_bytes) {
-            self.await_spill(participant).await?;
-            // Once it is open it holds the sieve back, but not before.
-            self.check_horizon(participant.txn.start())?;
-            self.spill(participant);
+        if !self.must_spill(participant) {
+            return Ok(());
         }
+        if participant.keys.borrow().is_empty() {
+            // A rewind has taken its rows back, and a spill of none could not be undone.
+            participant.footprint.clear();
+            return Ok(());
+        }
+        self.await_spill(participant).await?;
+        let room = (self.node.bulk_lane.enter(participant.footprint.bytes())).await;
+        participant.check_writing()?;
+        // Once it is open it holds the sieve back, but not before.
+        self.check_horizon(participant.txn.start())?;
+        self.spill(participant, Some(room));
         Ok(())
+    }
+
+    pub fn must_spill(&self, participant: &Participant) -> bool {
+        (participant.footprint).is_too_large(&self.node, self.node.settings.spill_bytes)
     }
 
     /// Waits for the row to reach the store, if `writer` is spilling it.
@@ -96,13 +113,13 @@ impl Leader {
     }
 
     /// Logs all of the participant's rows. They stay locked until the store has them, even if it
-    /// is dismissed meanwhile.
-    pub fn spill(self: &Rc<Self>, participant: &Rc<Participant>) {
+    /// is dismissed meanwhile. The few that are left when it prepares need no `room`.
+    pub fn spill(self: &Rc<Self>, participant: &Rc<Participant>, room: Option<Room>) {
         let (txn, keys) = (participant.txn, participant.keys.take());
         participant.footprint.clear();
         let mut command = codec::encode(&Command::Spill(txn));
         codec::encode_into(&self.locks.borrow().writes(txn, &keys), &mut command);
-        self.send_to_store(participant, command, keys.into_vec());
+        self.send_to_store(participant, command, keys.into_vec(), room);
     }
 
     /// Logs a change to the participant's spilled rows, and releases `keys` once the store has it.
@@ -111,6 +128,7 @@ impl Leader {
         participant: &Rc<Participant>,
         command: Vec<u8>,
         keys: Vec<Key>,
+        room: Option<Room>,
     ) {
         let txn = participant.txn;
         let logged = self.leadership.propose(command);
@@ -122,6 +140,7 @@ impl Leader {
                 leader.under_way.spilling.borrow_mut().remove(&txn);
                 participant.changed.notify();
             }
+            drop(room);
         });
     }
 

@@ -4,7 +4,6 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::network::MAX_FRAME_BYTES;
 use base::{SlotRange, codec};
 use futures_lite::future::zip;
 use replica::Deposed;
@@ -25,8 +24,6 @@ use crate::shards::DataNode;
 const CUT_PATIENCE: Duration = Duration::from_millis(300);
 /// The pause before a cut, or the news of one, is tried again.
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
-/// The cut is put off while unprepared locks take more than this, since they go in one message.
-const MAX_SENT_BEQUEST_BYTES: usize = MAX_FRAME_BYTES / 2;
 
 /// A source does one thing at a time: it copies to an heir, or tells one that it has inherited.
 #[derive(Default)]
@@ -192,7 +189,8 @@ impl Cession {
         let seat = self.seat.clone();
         let leader = seat.leader().ok_or(Dropped)?;
         let mut bequest = leader.bequest();
-        if codec::encode(&bequest).len() > MAX_SENT_BEQUEST_BYTES {
+        // Unprepared locks go in one message, so the cut is put off while they are too many.
+        if codec::encode(&bequest).len() > seat.node.host.limits().frame_bytes / 2 {
             return Ok(None);
         }
         let stopped_at = seat.node.host.now();

@@ -11,7 +11,7 @@ use crate::footprint::row_cost;
 use crate::journal::Note;
 use crate::locks::{Held, Want};
 use crate::protocol::{
-    Aim, Caller, Change, Footing, Found, Lock, Mode, Refusal, Written, move_marker,
+    Aim, Caller, Change, Footing, Found, Lock, Mode, Refusal, Written, move_marker, too_large,
 };
 use crate::versions::{RowWrite, Version};
 
@@ -129,6 +129,7 @@ impl Writer<'_> {
             let row = replaces.as_ref().and_then(|latest| latest.row.clone());
             RowWrite { row, replaces }
         });
+        base::effort::spend(row.as_ref().map_or(0, Bytes::len));
         let is_unseen = |latest: &&Version| held_bytes.is_none() && self.is_unseen(latest);
         let target = Target {
             key,
@@ -139,6 +140,7 @@ impl Writer<'_> {
                 && (replaces.as_ref()).is_some_and(|it| self.is_after_snapshot(it)),
         };
         let (mark, written) = self.judge(&target, change, computed)?;
+        let max_row_bytes = leader.node.host.limits().row_bytes();
         let mut locks = leader.locks.borrow_mut();
         match mark {
             Mark::Nothing => locks.lower(participant, key, before),
@@ -146,6 +148,9 @@ impl Writer<'_> {
                 locks.seize(participant, key, Want::Pin(mode));
                 let pin = before.pin.max(Some(mode));
                 locks.lower(participant, key, Held { pin, ..before });
+            }
+            Mark::Row(Some(row)) if row.len() > max_row_bytes => {
+                return Err(Refusal::Sql(too_large("a row", max_row_bytes)).into());
             }
             Mark::Row(row) => {
                 let write = RowWrite { row, replaces };

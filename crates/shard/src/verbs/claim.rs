@@ -10,7 +10,7 @@ use futures_lite::future::or;
 use value::{Action, Echo, Mutation, Reservation, Value};
 
 use super::write::{IfLocked, Writer};
-use crate::locks::{Held, Temper, Want};
+use crate::locks::{Held, Tally, Temper, Want};
 use crate::participant::{Participant, Stage};
 use crate::protocol::{Aim, Change, Footing, IfHeld, Mode, OnConflict, Refusal, Written};
 
@@ -51,6 +51,7 @@ impl Writer<'_> {
         participant.minds_crowds.set(!is_for_a_key);
         let giving_up = participant.while_writing(|| self.reason_to_stop(key, change));
         let waiting = or(async { giving_up.await? }, self.wait(key, change, before));
+        let waiting = base::waiting::announced(&leader.node.host, waiting);
         let claim = match self.lock_timeout {
             Some(_) if base::planted!("time-out-a-lock-wait-at-once") => {
                 Err(Refusal::LockTimeout(key.clone()))
@@ -168,7 +169,7 @@ impl Writer<'_> {
     /// Turns the lock that has just been granted into a tally, if the change is an addition.
     fn granted(&self, key: &Key, change: &Change, want: Want, before: Held) -> Claim {
         if let Some((mutation, parameters)) = addition(change, want)
-            && let Some(tally) = self.leader.open_tally(key)
+            && let Some(tally) = self.leader.open_tally(key).filter(Tally::is_narrow)
             && let Reservation::Granted(increment) = tally.judge(mutation, parameters)
         {
             (self.leader.locks.borrow_mut()).share(self.participant, tally, increment);
@@ -179,10 +180,13 @@ impl Writer<'_> {
 
     fn try_add(&self, key: &Key, change: &Change, want: Want) -> Option<Result<Claim, Refusal>> {
         let (addition, mut locks) = (addition(change, want)?, self.leader.locks.borrow_mut());
-        Some(match locks.try_add(self.participant, key, addition)? {
-            Ok(()) => Ok(Claim::Settled(Written::Mutated)),
-            Err(error) => Err(error.into()),
-        })
+        let max_bytes = self.leader.node.settings.max_tally_bytes;
+        Some(
+            match locks.try_add(self.participant, key, addition, max_bytes)? {
+                Ok(()) => Ok(Claim::Settled(Written::Mutated)),
+                Err(error) => Err(error.into()),
+            },
+        )
     }
 
     fn want(&self, change: &Change) -> Want {

@@ -22,7 +22,7 @@ pub async fn holders(leader: Rc<Leader>, request: Holders) -> Result<(Vec<TxnId>
     };
     let holds = |it: &&Rc<Participant>| {
         it.keys.borrow().iter().any(is_within)
-            || it.pinned.borrow().iter().any(is_within)
+            || it.pinned.borrow().keys().iter().any(is_within)
             || it
                 .additions
                 .borrow()

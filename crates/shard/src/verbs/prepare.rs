@@ -65,9 +65,9 @@ pub async fn log_changes(
     if participant.part.get().is_none() {
         let pins = leader.locks.borrow().pins(participant);
         let has_pins = !pins.is_empty() && !base::planted!("prepare-without-pins");
-        let pins = has_pins.then(|| pins.into());
+        let pins = has_pins.then(|| pins.within(leader.node.settings.spill_bytes).into());
         if leader.has_spilled(txn) {
-            leader.spill(participant);
+            leader.spill(participant, None);
             participant.part.set(log_part(Changes::Spilled, pins));
         } else if has_pins || !participant.keys.borrow().is_empty() {
             let (locks, keys) = (leader.locks.borrow(), participant.keys.borrow());

@@ -85,22 +85,29 @@ async fn retrace(
     to: Savepoint,
 ) -> Result<(), Refusal> {
     loop {
+        leader.spill_if_large(participant).await?;
         let notes = participant.journal.borrow().since(to, ROWS_IN_A_TURN);
-        let (count, mut unwritten) = (notes.len(), BTreeSet::new());
+        if notes.is_empty() {
+            return Ok(());
+        }
         leader.await_spill(participant).await?;
+        let (mut count, mut unwritten) = (0, BTreeSet::new());
         for note in notes {
             if note.held.write.is_none() && leader.has_spilled(participant.txn) {
                 unwritten.insert(note.key.clone());
             }
             restore(leader, participant, note).await?;
+            count += 1;
+            if leader.must_spill(participant) && !base::planted!("rewind-without-bound") {
+                base::rare!("shard: a rewind stops to spill");
+                break;
+            }
         }
         leader.unspill(participant, unwritten).await?;
         participant.journal.borrow_mut().strike(count);
-        if count < ROWS_IN_A_TURN {
-            return Ok(());
+        if count == ROWS_IN_A_TURN {
+            leader.node.host.end_of_turn(Phase::Send).await;
         }
-        leader.spill_if_large(participant).await?;
-        leader.node.host.end_of_turn(Phase::Send).await;
     }
 }
 
@@ -112,15 +119,14 @@ async fn restore(
 ) -> Result<(), Refusal> {
     if held.write.is_some() && !base::planted!("keep-a-write-over-ones-own") {
         let own = leader.locks.borrow().write(participant.txn, &key).cloned();
-        let is_spilled = own.is_none();
-        if is_spilled {
+        let held_bytes = own.as_ref().map_or(0, |own| row_cost(&key, own));
+        if own.is_none() {
             retake(leader, participant, &key).await?;
         }
         let replaces = own.map_or_else(|| leader.latest(&key), |own| own.replaces);
         let write = RowWrite { row, replaces };
-        if is_spilled {
-            (participant.footprint).grow(&leader.node, row_cost(&key, &write));
-        }
+        let growth_bytes = row_cost(&key, &write).saturating_sub(held_bytes);
+        participant.footprint.grow(&leader.node, growth_bytes);
         // Its mode stays high enough for the write, whatever was noted.
         let mut locks = leader.locks.borrow_mut();
         let most = held.write.max(Some(write.mode()));

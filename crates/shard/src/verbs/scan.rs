@@ -19,7 +19,7 @@ use value::{Selector, SqlError};
 
 use crate::Settings;
 use crate::leader::Leader;
-use crate::protocol::{Doubt, Found, Page, PageEnd, Refusal, Scan, check_reply};
+use crate::protocol::{Doubt, Found, Page, PageEnd, Refusal, Scan, too_large};
 use crate::spill::Sight;
 use crate::uncommitted::Uncommitted;
 use crate::versions::{self, Versions};
@@ -53,6 +53,7 @@ pub async fn scan(leader: Rc<Leader>, mut request: Scan) -> Result<Page, Refusal
         cut,
         request,
         settings,
+        max_reply_bytes: 2 * leader.node.host.limits().row_bytes(),
     };
     let page = read_page(&leader.node.host, capture.into()).await;
     let page = leader.node.host.or_halt(page.map_err(SqlError::from)?);
@@ -74,6 +75,7 @@ struct Capture {
     cut: Option<Vec<u8>>,
     request: Scan,
     settings: Settings,
+    max_reply_bytes: usize,
 }
 
 type Reading = Result<Result<Page, SqlError>, DiskError>;
@@ -102,6 +104,7 @@ impl Capture {
             rows: 0,
             effort: Effort::from_now(),
             settings: &self.settings,
+            max_reply_bytes: self.max_reply_bytes,
         };
         walk.page(&self.request, self.cut.clone())
     }
@@ -134,6 +137,7 @@ struct Walk<'a> {
     rows: usize,
     effort: Effort,
     settings: &'a Settings,
+    max_reply_bytes: usize,
 }
 
 /// Why a walk ended before its span did.
@@ -151,7 +155,11 @@ impl Walk<'_> {
             Err(Stop::Sql(error)) => return Ok(Err(error)),
             Err(Stop::Disk(error)) => return Err(error),
         };
-        Ok(check_reply(self.selector.size_bytes()).map(|()| Page {
+        if self.selector.size_bytes() > self.max_reply_bytes {
+            let what = "what is selected from one row";
+            return Ok(Err(too_large(what, self.max_reply_bytes)));
+        }
+        Ok(Ok(Page {
             selected: self.selector.finish(),
             doubts: self.doubts,
             end,

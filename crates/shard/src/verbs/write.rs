@@ -14,7 +14,7 @@ use futures_lite::future::or;
 use crate::leader::Leader;
 use crate::participant::{Course, Participant, Stage};
 use crate::protocol::{
-    Caller, Change, Footing, OnConflict, Progress, Refusal, Savepoint, Write, Written, check_reply,
+    Caller, Change, Footing, OnConflict, Progress, Refusal, Savepoint, Write, Written,
 };
 
 /// A large request lets the node's other work go on after this many rows, or fewer costly ones.
@@ -199,11 +199,24 @@ impl Writer<'_> {
             participant.last_write.borrow_mut().rows.clear();
         }
         let done = participant.last_write.borrow().rows.len();
-        let (mut echoed_bytes, count) = (0, changes.len());
+        if done > 0 {
+            // An earlier leader may have stopped between a change and the spill that it called for.
+            leader.make_room(participant, self.footing).await?;
+        }
+        let (mut echoed_bytes, count) = (
+            participant.last_write.borrow().echoed_bytes(),
+            changes.len(),
+        );
         for (place, (key, change)) in changes.into_iter().enumerate().skip(done) {
+            if echoed_bytes >= leader.node.settings.page_bytes {
+                base::rare!("shard: a write ends early, with a full reply");
+                // A fused write goes on to prepare, so it must make all of its changes or none.
+                return (self.if_locked != IfLocked::Refuse)
+                    .then_some(())
+                    .ok_or(Refusal::Busy);
+            }
             let outcome = self.change(&key, change, || preview.take(place)).await?;
             echoed_bytes += outcome.row().map_or(0, |row| row.len());
-            check_reply(echoed_bytes)?;
             (participant.last_write.borrow_mut().rows).push((key.slot(), outcome));
             leader.make_room(participant, self.footing).await?;
             if effort::is_slice_spent() && place + 1 < count {

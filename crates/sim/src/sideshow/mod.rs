@@ -8,6 +8,7 @@ mod definitions;
 mod isolation;
 mod locks;
 mod savepoints;
+mod sizes;
 mod troupe;
 
 use async_trait::async_trait;
@@ -29,6 +30,7 @@ pub const BILLS: &[Bill] = &[
     locks::ROW_LOCKS,
     locks::ADVISORY_LOCKS,
     savepoints::SAVEPOINTS,
+    sizes::SIZES,
     definitions::INDEX_BUILDS,
     definitions::NEW_RULES,
     definitions::REWRITES,

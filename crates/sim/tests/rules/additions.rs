@@ -2,6 +2,7 @@
 
 use futures_lite::future::{or, zip};
 use futures_util::future::join_all;
+use node::Settings;
 use rpc::Method;
 use shard::protocol::Outcome::{Aborted, Committed};
 use shard::protocol::Refusal;
@@ -11,6 +12,7 @@ use value::SqlState;
 
 use crate::stage::{
     Bank, Bob, LEASE, MILLISECOND, Passage, Puppet, SECOND, divert, state, tell, tell_catching,
+    tell_with,
 };
 
 /// Bob's versions since his first.
@@ -341,5 +343,27 @@ fn an_addition_with_a_cast_of_its_own_takes_its_turn() {
         // In the other order, the cast fails.
         let outcome = overtake(bank, "bigint", "0", ["(n + 1)::smallint", "n + 50000"]).await;
         assert_eq!(outcome, "first, second: 50001");
+    });
+}
+
+#[test]
+fn additions_behind_one_that_is_undecided_fill_its_tally_and_then_wait_for_the_row() {
+    let mut settings = Settings::default();
+    settings.shard.max_tally_bytes = 2000;
+    tell_with(settings, &["add-without-bound"], async |bank| {
+        let undecided = bank.prepared_addition(0).await.unwrap();
+        let mut added = 0;
+        while let Ok(addition) = bank.prepared_addition(1).await {
+            addition.finish(Committed(addition.commit().await)).await;
+            added += 1;
+            assert!(added < 20, "the tally has no bound");
+        }
+        assert!(added > 5);
+        let mut teller = bank.teller().await;
+        let transfer = teller.transfer(&[(Bob, 1000)]);
+        let transfer = bank.stalled(100 * MILLISECOND, transfer).await;
+        undecided.finish(Aborted).await;
+        bank.promptly(transfer).await.unwrap();
+        assert_eq!(bank.balances().await, [100, 1100 + added]);
     });
 }

@@ -23,6 +23,7 @@ mod locks;
 mod reads;
 mod savepoints;
 mod serializable;
+mod sizes;
 mod spills;
 mod splits;
 mod stage;

@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{Address, HashMap, HashSet};
+use base::{Address, HashMap, HashSet, Limits};
 
 use self::frames::Port;
 pub(crate) use self::socket::Socket;
@@ -82,6 +82,7 @@ struct Wires {
     /// Packets that wait for a cut to be mended.
     stranded: RefCell<Vec<Packet>>,
     frames_sent: Cell<u64>,
+    limits: Cell<Limits>,
 }
 
 impl Network {
@@ -95,7 +96,17 @@ impl Network {
             held: RefCell::default(),
             stranded: RefCell::default(),
             frames_sent: Cell::default(),
+            limits: Cell::default(),
         }))
+    }
+
+    pub fn limits(&self) -> Limits {
+        self.0.limits.get()
+    }
+
+    /// Shrinks frames, and with them all that must fit in one. To be called before any node starts.
+    pub fn set_limits(&self, limits: Limits) {
+        self.0.limits.set(limits);
     }
 
     pub fn set_conditions(&self, conditions: Conditions) {

@@ -27,7 +27,7 @@ const OUTCOME_UNKNOWN: &str = "40003";
 const DEADLOCK: &str = "40P01";
 const SESSION_LOCK_LOST: &str = "08006";
 const OVERLOADED: &str = "53000";
-const TOO_MUCH_TO_UNDO: &str = "54000";
+const TOO_MUCH: &str = "54000";
 const LOCK_NOT_AVAILABLE: &str = "55P03";
 const CANCELLED: &str = "57014";
 const STOPPING: &str = "57P01";
@@ -63,6 +63,7 @@ pub struct Circumstances {
     /// Each coordinator's name, and its lives in which it was told to stop.
     pub coordinators: Vec<(String, Vec<u64>)>,
     pub settings: Settings,
+    pub limits: base::Limits,
     /// Whether the clients are enough to reach a bound on crowds or on turns.
     pub may_overload: bool,
 }
@@ -157,8 +158,8 @@ impl Case<'_> {
             OVERLOADED => (self.met_a_crowd(), "too few others were in its way"),
             STOPPING => (self.met_a_stop(), "nobody told its coordinator to stop"),
             TOO_OLD => (self.may_be_too_old(), "its snapshot was young and in use"),
-            TOO_MUCH_TO_UNDO => (
-                self.run.locking() == Locking::ByRange,
+            TOO_MUCH => (
+                self.run.locking() == Locking::ByRange || self.makes_too_wide_a_row(),
                 "there was room for all that it did",
             ),
             state if ALREADY_THERE.contains(&state) => (
@@ -172,6 +173,13 @@ impl Case<'_> {
             _ => return None,
         };
         (!has_cause).then_some(lack)
+    }
+
+    /// Whether the statement repeats a character more often than a row has room for.
+    fn makes_too_wide_a_row(&self) -> bool {
+        let count = |call: &str| call.split_once(", ")?.1.split_once(')')?.0.parse().ok();
+        let mut counts = self.failed.sql.split("repeat(").skip(1).filter_map(count);
+        counts.any(|bytes: usize| bytes >= self.run.limits.row_bytes())
     }
 
     fn coordinator(&self) -> &(String, Vec<u64>) {

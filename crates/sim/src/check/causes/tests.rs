@@ -41,6 +41,7 @@ fn calm() -> Circumstances {
         disturbances: Vec::new(),
         coordinators: vec![("ours".into(), vec![]), ("other".into(), vec![])],
         settings: Settings::default(),
+        limits: Default::default(),
         may_overload: false,
     }
 }

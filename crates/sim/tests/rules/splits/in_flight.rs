@@ -58,8 +58,8 @@ fn a_write_that_waits_midway_changes_each_row_once() {
 }
 
 #[test]
-fn the_half_that_an_unanswered_write_did_not_touch_takes_the_next_for_a_new_one() {
-    tell_catching(&["deal-a-write-to-one-half"], async |bank| {
+fn the_half_that_an_unanswered_write_did_not_touch_still_makes_the_next() {
+    tell_catching(&["skip-what-a-shard-left"], async |bank| {
         let ([lower, upper], mut teller) = (bank.halves(), bank.teller().await);
         teller.run("BEGIN").await.unwrap();
         teller.add(upper, 1).await.unwrap();

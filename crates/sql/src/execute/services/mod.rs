@@ -128,7 +128,8 @@ impl Context<'_> {
             Service::Sleep => {
                 let seconds = calls.iter().filter_map(|call| sleep_seconds(&call[0]));
                 let span = Duration::from_secs_f64(seconds.sum::<f64>().min(MAX_SLEEP_SECONDS));
-                self.executor.host.sleep(span).await;
+                let host = &self.executor.host;
+                base::waiting::announced(host, host.sleep(span)).await;
                 let answer = |call: &Row| sleep_seconds(&call[0]).map(|_| advisory::void());
                 Ok(calls.iter().map(|call| answer(call).into()).collect())
             }

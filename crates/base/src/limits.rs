@@ -1,0 +1,41 @@
+//! How large the things that nodes send and log may be.
+//!
+//! The limits are fractions of the largest frame, so the sums below hold at any scale, and the
+//! simulator can shrink them all together until small data meets them.
+//!
+//! ```text
+//! a write request   a piece, and then one more change: a row, or its parameters
+//! a reply           a page, and then one more row in doubt: two rows
+//! a log command     a spill, and then one more row with the version that it replaces: two rows
+//! a frame           any one of those, behind some small parcels
+//! ```
+
+use crate::network::MAX_FRAME_BYTES;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    pub frame_bytes: usize,
+    /// A list of changes or keys that is longer than this is sent in several requests.
+    pub piece_bytes: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            frame_bytes: MAX_FRAME_BYTES,
+            piece_bytes: MAX_FRAME_BYTES / 32,
+        }
+    }
+}
+
+impl Limits {
+    /// The longest command that may be proposed to a Raft group.
+    pub fn command_bytes(self) -> usize {
+        self.frame_bytes / 4 * 3
+    }
+
+    /// The longest row that a shard stores.
+    pub fn row_bytes(self) -> usize {
+        self.frame_bytes / 4
+    }
+}

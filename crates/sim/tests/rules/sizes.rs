@@ -1,0 +1,138 @@
+//! Whatever a client makes large is split to fit in a frame, or refused. Frames are 64 KiB here, so
+//! a row may have 16 KiB and a log command 48 KiB.
+
+use base::{Limits, probe};
+use futures_util::future::join_all;
+use node::Settings;
+use simhost::Sim;
+
+use crate::stage::*;
+
+/// All of a table's rows share their first column, and so a shard, with Bob.
+const TABLES: &str = "
+    CREATE TABLE wide (tenant bigint, id int, body text, PRIMARY KEY (tenant, id));
+    CREATE TABLE urls (tenant bigint, url text, PRIMARY KEY (tenant, url))";
+const FILL: &str =
+    "INSERT INTO wide SELECT bob, g, repeat('a', 10000) FROM generate_series(1, 12) g";
+
+fn tell_small(bugs: &[&'static str], story: impl AsyncFn(&Bank, &mut Teller)) {
+    let mut settings = Settings::default();
+    settings.replica.max_entry_bytes = 1000;
+    settings.replica.snapshot_chunk_bytes = 1000;
+    settings.shard.spill_bytes = 2000;
+    settings.shard.page_bytes = 1000;
+    prove(bugs, |bug| {
+        let sim = Sim::new(0);
+        sim.network().set_limits(Limits {
+            frame_bytes: 64 << 10,
+            piece_bytes: 2000,
+        });
+        sim.run(async {
+            let bank = Bank::open(&sim, settings.clone()).await;
+            let mut teller = bank.teller().await;
+            teller.run(TABLES).await.unwrap();
+            probe::plant(bug);
+            story(&bank, &mut teller).await;
+        });
+    });
+}
+
+async fn count(teller: &mut Teller, rows: &str) -> i64 {
+    let counted = teller.run(&format!("SELECT count(*) FROM {rows}")).await;
+    counted.unwrap().integers()[0][0]
+}
+
+#[test]
+fn a_rollback_of_wide_rows_takes_many_commands() {
+    for changes in [
+        "UPDATE wide SET body = repeat('b', 10000)",
+        "UPDATE wide SET body = ''; UPDATE wide SET body = 'b'",
+        "DELETE FROM wide",
+    ] {
+        tell_small(&["rewind-without-bound"], async |_, teller| {
+            let undone = format!("BEGIN; {FILL}; SAVEPOINT s; {changes}; ROLLBACK TO s; COMMIT");
+            teller.run(&undone).await.unwrap();
+            assert_eq!(count(teller, "wide WHERE left(body, 1) = 'a'").await, 12);
+        });
+    }
+}
+
+#[test]
+fn a_commit_with_locks_on_long_keys_logs_blankets() {
+    tell_small(&["log-every-pin"], async |_, teller| {
+        let fill =
+            "INSERT INTO urls SELECT bob, rpad(g::text, 1000, 'x') FROM generate_series(1, 60) g";
+        teller.run(fill).await.unwrap();
+        let locking =
+            "BEGIN; SELECT FROM urls FOR UPDATE; INSERT INTO urls VALUES (bob, ''); COMMIT";
+        teller.run(locking).await.unwrap();
+        assert_eq!(count(teller, "urls").await, 61);
+    });
+}
+
+#[test]
+fn keys_that_differ_only_far_along_are_spilled_locked_and_undone() {
+    tell_small(&[], async |bank, teller| {
+        let url = |n: &str| format!("repeat('x', 1000) || {n}");
+        let fill = format!(
+            "INSERT INTO urls SELECT bob, {} FROM generate_series(1, 60) g",
+            url("g")
+        );
+        teller.run(&format!("BEGIN; {fill}")).await.unwrap();
+        let mut rival = bank.teller().await;
+        let duplicate = format!("INSERT INTO urls VALUES (bob, {})", url("9"));
+        let duplicate = bank.stalled(SECOND / 2, rival.run(&duplicate)).await;
+        teller.run("ROLLBACK").await.unwrap();
+        duplicate.await.unwrap();
+        bank.settled().await;
+        assert_eq!(count(teller, "urls").await, 1);
+    });
+}
+
+#[test]
+fn wide_rows_that_a_write_brings_back_come_in_many_replies() {
+    tell_small(&["skip-what-a-shard-left"], async |_, teller| {
+        teller.run(FILL).await.unwrap();
+        let ids = Vec::from_iter((1..=12).map(|id| vec![id]));
+        for write in [
+            "SELECT id FROM wide ORDER BY id FOR UPDATE",
+            "UPDATE wide SET body = body || 'b' RETURNING id",
+            "DELETE FROM wide WHERE right(body, 2) = 'ab' RETURNING id",
+        ] {
+            assert_eq!(teller.run(write).await.unwrap().integers(), ids);
+        }
+    });
+}
+
+#[test]
+fn what_cannot_be_split_is_refused_at_once() {
+    tell_small(&[], async |bank, teller| {
+        teller.run(FILL).await.unwrap();
+        let long = "x".repeat(70_000);
+        for statement in [
+            "UPDATE wide SET body = body || body".to_owned(),
+            "INSERT INTO wide VALUES (bob, 0, repeat('x', 70000))".to_owned(),
+            format!("SELECT count(*) FROM wide WHERE body = '{long}'"),
+            format!("SELECT * FROM urls WHERE tenant = bob AND url = '{long}'"),
+            format!("UPDATE wide SET body = left('{long}', id)"),
+        ] {
+            let refusal = bank.promptly(teller.run(&statement)).await;
+            assert_eq!(state(refusal), "54000", "{statement:.50}");
+        }
+        assert_eq!(count(teller, "wide WHERE length(body) = 10000").await, 12);
+    });
+}
+
+#[test]
+fn additions_that_ripen_together_are_folded_in_many_rounds() {
+    tell_small(&[], async |bank, _| {
+        let undecided = bank.prepared_addition(0).await.unwrap();
+        let mut tellers = join_all((0..100).map(|_| bank.teller())).await;
+        let transfers = tellers.iter_mut().map(|it| it.transfer(&[(Bob, 1)]));
+        assert!(join_all(transfers).await.iter().all(Result::is_ok));
+        undecided.finish(shard::protocol::Outcome::Aborted).await;
+        bank.settled().await;
+        assert_eq!(bank.history(Bob).last().unwrap().1, 200);
+        assert!(probe::take_rare_counts()["shard: folds fill a round"] > 0);
+    });
+}

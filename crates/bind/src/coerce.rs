@@ -79,8 +79,7 @@ impl Scope<'_> {
                 .finish_input(Expr::Constant(value), ty)?
                 .evaluate_alone(&[])?,
             scalar if scalar.is_reference() => {
-                let reference =
-                    system::Mirror::new(self.names.clone(), "").reference(ty, &value)?;
+                let reference = system::Mirror::new(self.names.clone()).reference(ty, &value)?;
                 if let Value::Label(label) = &reference {
                     self.mention(label.number as u32);
                 }

@@ -22,6 +22,7 @@ pub fn bound(text: &str) -> Result<BoundStatement, SqlError> {
         now: None,
         catalog: Catalog::new(Database::LEDGERLINE).into(),
         path: SearchPath::default(),
+        actor: schema::Actor::default(),
     };
     for (statement, first_free) in parse(SCHEMA)?.iter().zip([20_000, 30_000].map(Oid)) {
         let Statement::Definition(definition) = statement else {
@@ -29,7 +30,8 @@ pub fn bound(text: &str) -> Result<BoundStatement, SqlError> {
         };
         let circumstances = Circumstances {
             names: &names,
-            user: "librarian",
+            other_databases: &[],
+            salt: [0; 16],
             first_free,
             accept_setting: &|_, _| unreachable!(),
         };

@@ -19,6 +19,7 @@ mod description;
 pub mod example;
 mod expression;
 mod inputs;
+mod needs;
 mod query;
 mod record;
 mod relation;
@@ -27,6 +28,8 @@ mod scope;
 mod tests;
 mod type_name;
 mod write;
+
+use std::rc::Rc;
 
 use value::{Expr, SqlError, SqlState, Type};
 
@@ -43,7 +46,7 @@ pub use write::{
 
 use algebra::{Nested, Relation};
 use inputs::Inputs;
-use schema::Namespace;
+use schema::{Namespace, Permit};
 use scope::{Clause, Scope};
 use syntax::ast::{Execute, ExplainFormat, Statement};
 
@@ -57,6 +60,8 @@ pub struct BoundStatement {
     pub nested: Nested,
     /// How many parameters it has in all: the client's, and then the slots.
     pub slots: usize,
+    /// Whether it may run. Whoever runs it must ask: binding refuses nothing for want of a privilege.
+    pub permit: Rc<Permit>,
 }
 
 pub enum Work {
@@ -79,6 +84,7 @@ pub fn bind(
     let mut scope = Scope::new(names, &mut inputs);
     let (mut work, columns) =
         work(statement, &mut scope).map_err(|it| type_name::name_enums(names, it))?;
+    let needs = std::mem::take(&mut scope.needs);
     let nested = scope.finish(work.relation_mut());
     let (slots, time_literals) = (inputs.count(), inputs.time_literals);
     let parameters = inputs.finish()?;
@@ -99,6 +105,7 @@ pub fn bind(
         is_explained: matches!(statement, Statement::Explain(_)),
         nested,
         slots,
+        permit: Permit::new(names.actor, needs, names.catalog.clone()).into(),
     })
 }
 

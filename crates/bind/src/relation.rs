@@ -86,7 +86,15 @@ pub fn relation(name: &QualifiedName, names: &Namespace) -> Bound<Named> {
     let implicit = Some(PG_CATALOG).filter(|&schema| path.clone().all(|it| it != schema));
     let schemas: Vec<&str> = match &name.schema {
         Some(schema) => vec![schema],
-        None => implicit.into_iter().chain(path).collect(),
+        None => {
+            let is_open = |name: &&str| {
+                names
+                    .catalog
+                    .schema_named(name)
+                    .is_none_or(|it| names.may_search(it))
+            };
+            implicit.into_iter().chain(path.filter(is_open)).collect()
+        }
     };
     for schema in schemas {
         if let Some(relation) = system::Relation::named(schema, &name.name) {

@@ -26,7 +26,7 @@ use std::rc::Rc;
 
 use bind::algebra::{Nested, Relation};
 use bind::{BoundStatement, Description, ResultColumn, Work};
-use schema::{Catalog, Table};
+use schema::{Catalog, Permit, Table};
 
 pub use access::{Access, Reach, Span};
 pub use node::*;
@@ -43,6 +43,7 @@ pub struct Plan {
     pub annex: Rc<Annex>,
     /// The tables whose rows it may write or lock, or look into for a foreign key.
     pub written: Vec<Rc<Table>>,
+    pub permit: Rc<Permit>,
 }
 
 pub enum Root {
@@ -75,6 +76,7 @@ pub fn plan(mut statement: BoundStatement, catalog: &Rc<Catalog>) -> Planned<Pla
             false => root,
         },
         annex: Rc::new(annex),
+        permit: statement.permit,
     })
 }
 

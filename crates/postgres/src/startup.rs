@@ -132,7 +132,8 @@ impl<'a> Login<'a> {
         } else {
             self.database
         };
-        Session::log_in(service.engine.clone(), self.user, database, &self.variables).await
+        let user = service.engine.trusted_user(self.user).await?;
+        Session::log_in(service.engine.clone(), &user, database, &self.variables).await
     }
 }
 

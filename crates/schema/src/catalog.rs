@@ -7,7 +7,8 @@ use imbl::{OrdMap, OrdSet};
 use value::{Expr, Operation, Type, Value};
 
 use crate::{
-    Cluster, Constraint, Enum, ForeignKey, Gate, Index, Object, Oid, Schema, Sequence, Table, View,
+    Cluster, Constraint, DefaultAcl, Enum, ForeignKey, Gate, Index, Object, Oid, Schema, Sequence,
+    Table, View,
 };
 
 /// Listings are in the order of [`Oid`]s.
@@ -115,6 +116,14 @@ impl Catalog {
         catalog
     }
 
+    /// What can be said of another database without reading it: only what all of them share.
+    pub fn cluster_only(&self, database: Oid) -> Self {
+        Self {
+            cluster: self.cluster.clone(),
+            ..Self::new(database)
+        }
+    }
+
     pub fn database(&self) -> Oid {
         self.database
     }
@@ -129,6 +138,7 @@ impl Catalog {
         View: views, view;
         Sequence: sequences, sequence;
         Enum: enums, enumeration;
+        DefaultAcl: default_acls, default_acl;
     }
 
     /// Those of the database, without the cluster's.
@@ -262,7 +272,7 @@ impl Catalog {
                 let parents = table.foreign_keys().map(|(_, key)| key.parent);
                 self.references.extend(parents.map(|parent| (parent, oid)));
             }
-            Object::View(_) | Object::Sequence(_) => {}
+            Object::View(_) | Object::Sequence(_) | Object::DefaultAcl(_) => {}
         }
         self.objects.insert(oid, object);
     }

@@ -5,13 +5,15 @@ use std::rc::Rc;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use crate::{Oid, Role};
+use crate::{Acl, Grant, Oid, Role};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Database {
     pub oid: Oid,
     pub name: String,
-    pub owner: String,
+    pub owner: Oid,
+    /// `None` until a GRANT or a REVOKE names it.
+    pub acl: Option<Acl>,
     pub comment: Option<String>,
 }
 
@@ -22,7 +24,7 @@ pub struct Setting {
     /// `None` for every database.
     pub database: Option<Oid>,
     /// `None` for every role.
-    pub role: Option<String>,
+    pub role: Option<Oid>,
     pub name: String,
     pub value: String,
 }
@@ -43,14 +45,15 @@ impl Database {
 impl Default for Cluster {
     fn default() -> Self {
         let first = [
-            (Database::POSTGRES, "postgres"),
-            (Database::LEDGERLINE, "ledgerline"),
+            (Database::POSTGRES, "postgres", Role::POSTGRES),
+            (Database::LEDGERLINE, "ledgerline", Role::LEDGERLINE),
         ];
-        let databases = first.into_iter().map(|(oid, name)| {
+        let databases = first.into_iter().map(|(oid, name, owner)| {
             let database = Database {
                 oid,
                 name: name.to_owned(),
-                owner: "postgres".to_owned(),
+                owner,
+                acl: None,
                 comment: None,
             };
             (oid, Rc::new(database))
@@ -88,15 +91,44 @@ impl Cluster {
         self.roles().find(|role| role.name == name)
     }
 
+    /// A role's name. One that has been dropped is shown by its number.
+    pub fn role_name(&self, oid: Oid) -> String {
+        self.role(oid)
+            .map_or_else(|| oid.to_string(), |it| it.name.clone())
+    }
+
+    /// Each grant as an `aclitem` is written, such as `teller=ar*/ledgerline`.
+    pub fn show_acl(&self, acl: &Acl) -> Vec<String> {
+        let name = |role| match self.role_name(role) {
+            _ if role == Role::PUBLIC => String::new(),
+            name if name
+                .chars()
+                .all(|it| it.is_ascii_alphanumeric() || it == '_') =>
+            {
+                name
+            }
+            name => format!("\"{}\"", name.replace('"', "\"\"")),
+        };
+        let show = |grant: &Grant| {
+            let mut text = name(grant.grantee) + "=";
+            for (letter, privilege) in grant.privileges.letters() {
+                text.push(letter);
+                text.extend(grant.options.contains(privilege).then_some('*'));
+            }
+            text + "/" + &name(grant.grantor)
+        };
+        acl.grants().iter().map(show).collect()
+    }
+
     pub fn settings(&self) -> impl Iterator<Item = &Rc<Setting>> {
         self.settings.values()
     }
 
     /// What a connection starts with. Of two for one variable, the later prevails.
-    pub fn settings_for(&self, database: Oid, role: &str) -> Vec<&Rc<Setting>> {
+    pub fn settings_for(&self, database: Oid, role: Oid) -> Vec<&Rc<Setting>> {
         let applies = |setting: &&Rc<Setting>| {
             setting.database.is_none_or(|it| it == database)
-                && setting.role.as_ref().is_none_or(|it| it == role)
+                && setting.role.is_none_or(|it| it == role)
         };
         let mut settings: Vec<_> = self.settings().filter(applies).collect();
         settings.sort_by_key(|setting| (setting.role.is_some(), setting.database.is_some()));

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use value::{Expr, Modifier, Operation, Service, Type, Value};
 
-use crate::Oid;
+use crate::{Acl, Oid};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Column {
@@ -19,6 +19,8 @@ pub struct Column {
     pub missing: Option<Value>,
     /// As declared. Every collation that is accepted compares bytes.
     pub collation: Option<String>,
+    /// What has been granted on this column alone.
+    pub acl: Acl,
     pub comment: Option<String>,
 }
 
@@ -62,6 +64,7 @@ impl Column {
             source: Source::Null,
             missing: None,
             collation: None,
+            acl: Acl::default(),
             comment: None,
         }
     }
@@ -74,7 +77,9 @@ impl Column {
             (Presence::Visible, Source::Default(default)) => default.clone(),
             (Presence::Visible, Source::Identity(_, sequence)) => {
                 let sequence = Expr::Constant(Value::Integer(sequence.0.into()));
-                call(Service::NextValue, vec![sequence]).cast(Type::BigInt, self.ty)
+                // No call in SQL has this second operand, which waives the privilege to draw.
+                let is_identity = Expr::Constant(true.into());
+                call(Service::NextValue, vec![sequence, is_identity]).cast(Type::BigInt, self.ty)
             }
             _ => Expr::Constant(Value::Null),
         }

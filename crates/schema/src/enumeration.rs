@@ -2,14 +2,16 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Oid;
+use crate::{Acl, Oid};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Enum {
     pub oid: Oid,
     pub schema: Oid,
     pub name: String,
-    pub owner: String,
+    pub owner: Oid,
+    /// `None` until a GRANT or a REVOKE names it.
+    pub acl: Option<Acl>,
     /// In their order.
     pub labels: Vec<Label>,
     pub comment: Option<String>,

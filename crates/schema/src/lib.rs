@@ -1,4 +1,5 @@
-//! What exists in a database: its schemas, tables, indexes, views, sequences and types.
+//! What exists in a database: its schemas, tables, indexes, views, sequences and types, and who
+//! may use them.
 //!
 //! A [`Catalog`] is all of that at one moment. It is a value: cheap to copy, and never changed
 //! under anyone who holds it.
@@ -11,6 +12,7 @@
 //!
 //! This crate knows nothing of SQL's syntax, of transactions, or of how a catalog is stored.
 
+mod acl;
 mod catalog;
 mod cluster;
 mod column;
@@ -20,12 +22,16 @@ mod enumeration;
 mod index;
 mod namespace;
 mod object;
+mod permit;
+mod protection;
+mod rights;
 mod role;
 mod sequence;
 mod table;
 mod verifier;
 mod view;
 
+pub use acl::{Acl, DefaultAcl, Grant, Privileges, Securable};
 pub use catalog::{Catalog, Relation};
 pub use cluster::{Cluster, Database, Setting};
 pub use column::{Column, Identity, Presence, Source};
@@ -35,6 +41,9 @@ pub use enumeration::{Enum, Label};
 pub use index::{Index, IndexKey, IndexMethod, IndexState, Uniqueness};
 pub use namespace::{Namespace, SearchPath};
 pub use object::{Object, Oid, Schema};
+pub use permit::{Actor, Need, Needs, Permit, Use};
+pub use protection::Protection;
+pub use rights::{Extent, Rights, denied, denied_for};
 pub use role::{Membership, Role};
 pub use sequence::{Owner, Sequence};
 pub use table::{Gate, Persistence, Table, Version};

@@ -2,13 +2,14 @@
 
 use std::rc::Rc;
 
-use crate::{Catalog, Enum, Oid, Relation, Schema};
+use crate::{Actor, Catalog, Enum, Extent, Object, Oid, Privileges, Relation, Schema};
 
 /// A catalog, and where in it to look for an unqualified name.
 #[derive(Clone, Debug)]
 pub struct Namespace {
     pub catalog: Rc<Catalog>,
     pub path: SearchPath,
+    pub actor: Actor,
     /// That of a literal which names none.
     pub zone: value::time::Zone,
     /// What the literal `'now'` means, if that is settled. Otherwise it is read as a plan runs.
@@ -16,10 +17,19 @@ pub struct Namespace {
 }
 
 impl Namespace {
-    /// Those of the path's schemas that exist. New objects go in the first.
+    /// Those of the path's schemas that exist and may be used. New objects go in the first.
     pub fn schemas(&self) -> impl Iterator<Item = &Rc<Schema>> {
         let names = self.path.names().iter();
-        names.filter_map(|name| self.catalog.schema_named(name))
+        let found = names.filter_map(|name| self.catalog.schema_named(name));
+        found.filter(|schema| self.may_search(schema))
+    }
+
+    /// Whether names are looked for in `schema`. A snapshot that is older than the role cannot say,
+    /// and leaves that to the [`Permit`](crate::Permit), which is judged under a newer catalog.
+    pub fn may_search(&self, schema: &Rc<Schema>) -> bool {
+        let (role, schema) = (self.actor.current, Object::Schema(schema.clone()));
+        self.catalog.cluster().role(role).is_none()
+            || (self.catalog.rights(role)).has(Privileges::USAGE, &schema, Extent::Whole)
     }
 
     /// What `schema.name` means, or `name` alone.

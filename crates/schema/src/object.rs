@@ -7,7 +7,9 @@ use base::TableId;
 use serde::{Deserialize, Serialize};
 use value::Type;
 
-use crate::{Database, Enum, Role, Sequence, Setting, Table, View};
+use crate::{
+    Acl, Database, DefaultAcl, Enum, Grant, Privileges, Role, Sequence, Setting, Table, View,
+};
 
 /// Names an object for life. No two in a cluster share one, but for each database's `public`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -52,17 +54,25 @@ impl fmt::Display for Oid {
 pub struct Schema {
     pub oid: Oid,
     pub name: String,
-    pub owner: String,
+    pub owner: Oid,
+    /// `None` until a GRANT or a REVOKE names it.
+    pub acl: Option<Acl>,
     pub comment: Option<String>,
 }
 
 impl Schema {
     /// The one that every database starts with.
     pub fn public() -> Self {
+        let owner = Role::DATABASE_OWNER;
+        let grants = [
+            Grant::new(owner, owner, Privileges::USAGE | Privileges::CREATE),
+            Grant::new(Role::PUBLIC, owner, Privileges::USAGE),
+        ];
         Self {
             oid: Oid::PUBLIC_SCHEMA,
             name: "public".to_owned(),
-            owner: "pg_database_owner".to_owned(),
+            owner,
+            acl: Some(Acl::from_iter(grants)),
             comment: Some("standard public schema".to_owned()),
         }
     }
@@ -74,6 +84,7 @@ pub enum Object {
     Database(Rc<Database>),
     Role(Rc<Role>),
     Setting(Rc<Setting>),
+    DefaultAcl(Rc<DefaultAcl>),
     Schema(Rc<Schema>),
     Table(Rc<Table>),
     View(Rc<View>),
@@ -87,6 +98,7 @@ impl Object {
             Self::Database(database) => database.oid,
             Self::Role(role) => role.oid,
             Self::Setting(setting) => setting.oid,
+            Self::DefaultAcl(default) => default.oid,
             Self::Schema(schema) => schema.oid,
             Self::Table(table) => table.oid,
             Self::View(view) => view.oid,
@@ -100,6 +112,7 @@ impl Object {
             Self::Database(database) => &database.name,
             Self::Role(role) => &role.name,
             Self::Setting(setting) => &setting.name,
+            Self::DefaultAcl(_) => "",
             Self::Schema(schema) => &schema.name,
             Self::Table(table) => &table.name,
             Self::View(view) => &view.name,
@@ -112,6 +125,7 @@ impl Object {
     pub fn schema(&self) -> Option<Oid> {
         match self {
             Self::Database(_) | Self::Role(_) | Self::Setting(_) | Self::Schema(_) => None,
+            Self::DefaultAcl(default) => default.schema,
             Self::Table(table) => Some(table.schema),
             Self::View(view) => Some(view.schema),
             Self::Sequence(sequence) => Some(sequence.schema),
@@ -149,4 +163,6 @@ macro_rules! wrap {
     )*};
 }
 
-wrap!(Database, Role, Setting, Schema, View, Sequence, Enum);
+wrap!(
+    Database, DefaultAcl, Role, Setting, Schema, View, Sequence, Enum
+);

@@ -42,7 +42,7 @@ impl Role {
     /// Stands for every role, where a privilege is granted.
     pub const PUBLIC: Oid = Oid(0);
     /// The superuser `ledgerline`, as whom an operator first logs in.
-    pub const LEDGERLINE: Oid = Oid(7);
+    pub const LEDGERLINE: Oid = Oid(9);
     /// The superuser `postgres`, which owns what is built in, as dumps and tools expect.
     pub const POSTGRES: Oid = Oid(10);
     /// Its one member is whoever owns the current database.
@@ -97,6 +97,13 @@ impl Role {
             Self::new(Self::WRITE_ALL_DATA, "pg_write_all_data"),
             Self::new(Self::READ_ALL_SETTINGS, "pg_read_all_settings"),
             Self::new(Self::READ_ALL_STATS, "pg_read_all_stats"),
+            // These govern nothing that Ledgerline has, but dumps and providers' scripts grant them.
+            Self::new(Oid(3377), "pg_stat_scan_tables"),
+            Self::new(Oid(4200), "pg_signal_backend"),
+            Self::new(Oid(4544), "pg_checkpoint"),
+            Self::new(Oid(4569), "pg_read_server_files"),
+            Self::new(Oid(4570), "pg_write_server_files"),
+            Self::new(Oid(4571), "pg_execute_server_program"),
             Self {
                 member_of: monitored.into(),
                 ..Self::new(Self::MONITOR, "pg_monitor")

@@ -5,14 +5,16 @@ use serde::{Deserialize, Serialize};
 use value::Type;
 use value::sequence::{Position, Progression};
 
-use crate::{Oid, Persistence};
+use crate::{Acl, Oid, Persistence};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Sequence {
     pub oid: Oid,
     pub schema: Oid,
     pub name: String,
-    pub owner: String,
+    pub owner: Oid,
+    /// `None` until a GRANT or a REVOKE names it.
+    pub acl: Option<Acl>,
     /// Where its counter is. A restart gives it a new one, and so can be rolled back.
     pub id: TableId,
     /// The next value, for as long as nothing is stored under `id`.

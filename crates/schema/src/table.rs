@@ -5,7 +5,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use value::{Check, Constraints, Expr, NotNull, Padding, SqlError, SqlState, Value, key, row};
 
-use crate::{Column, Constraint, ForeignKey, Index, Oid, Rule};
+use crate::{Acl, Column, Constraint, ForeignKey, Index, Oid, Rule};
 
 /// Keys are held in lock tables and named in every message about a row, so they must stay small.
 pub const MAX_KEY_BYTES: usize = 8192;
@@ -15,7 +15,9 @@ pub struct Table {
     pub oid: Oid,
     pub schema: Oid,
     pub name: String,
-    pub owner: String,
+    pub owner: Oid,
+    /// `None` until a GRANT or a REVOKE names it.
+    pub acl: Option<Acl>,
     /// Where its rows are.
     pub id: TableId,
     pub version: Version,
@@ -70,12 +72,13 @@ pub struct Gate {
 
 impl Table {
     /// One with no columns yet.
-    pub fn new(oid: Oid, schema: Oid, name: &str, owner: &str, id: TableId) -> Self {
+    pub fn new(oid: Oid, schema: Oid, name: &str, owner: Oid, id: TableId) -> Self {
         Self {
             oid,
             schema,
             name: name.to_owned(),
-            owner: owner.to_owned(),
+            owner,
+            acl: None,
             id,
             version: Version::default(),
             oldest_writer: Version::default(),
@@ -112,6 +115,7 @@ impl Table {
         let positions = 0..self.columns.len();
         self.row_rules = Constraints {
             table: self.name.clone(),
+            table_oid: self.oid.0,
             not_null: not_null.collect(),
             checks,
             unseen: (positions.filter(|&it| !self.columns[it].is_visible())).collect(),

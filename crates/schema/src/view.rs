@@ -6,14 +6,16 @@
 use serde::{Deserialize, Serialize};
 use value::{Modifier, Type};
 
-use crate::Oid;
+use crate::{Acl, Oid};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct View {
     pub oid: Oid,
     pub schema: Oid,
     pub name: String,
-    pub owner: String,
+    pub owner: Oid,
+    /// `None` until a GRANT or a REVOKE names it.
+    pub acl: Option<Acl>,
     /// One `SELECT`, `VALUES` or `TABLE` statement.
     pub query: String,
     pub columns: Vec<ViewColumn>,
@@ -36,6 +38,8 @@ pub struct ViewColumn {
     pub modifier: Option<Modifier>,
     /// The number of the column of the view's `base` that it shows unchanged, if there is one.
     pub base_column: Option<i16>,
+    /// What has been granted on this column alone.
+    pub acl: Acl,
     pub comment: Option<String>,
 }
 

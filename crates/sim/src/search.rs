@@ -20,12 +20,17 @@ use crate::sideshow::Bill;
 const STACK_BYTES: usize = 16 << 20;
 
 /// These need a run of coincidences across several moves of one group, or attempts at one split,
-/// which random faults do not make; or they cost only fairness, or time. A story stages each, and fails if it goes unnoticed.
+/// which random faults do not make; or they cost only fairness, or time; or they need a client that
+/// is no superuser. A story stages each, and fails if it goes unnoticed.
 const STAGED_BUGS: &[&str] = &[
+    "acknowledge-a-revocation-at-once",
     "add-without-bound",
+    "authorize-no-blind-write",
+    "commit-after-a-revocation",
     "discard-on-stale-word",
     "finish-unwanted-jobs",
     "heed-an-earlier-attempt",
+    "keep-the-snapshots-privileges",
     "mutate-in-place-at-any-cost",
     "overlook-a-sessions-locks",
     "overtake-the-queue",

@@ -231,6 +231,7 @@ impl Engine {
         let is_gated = |table: &Rc<Table>| plan.annex.catalog.gate(table.oid).is_some();
         if !(write.is_blind() && plan.annex.common_tables.is_empty())
             || plan.written.iter().any(is_gated)
+            || !invocation.caller.authorize_blind(&plan.permit)
         {
             return None;
         }

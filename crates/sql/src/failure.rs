@@ -125,6 +125,7 @@ impl Failure {
         };
         let (name, index) = (&table.name, table.all_indexes().find(keeps_it));
         let shown = index.map(|index| system::show_key(catalog, table, index, key));
+        let columns = index.and_then(Index::columns);
         match (&error, index.zip(shown)) {
             (
                 TxnError::Duplicate(_),
@@ -138,7 +139,7 @@ impl Failure {
                 let message =
                     format!("duplicate key value violates unique constraint \"{constraint}\"");
                 SqlError::new(SqlState::UNIQUE_VIOLATION, message)
-                    .with_detail(format!("Key {key} already exists."))
+                    .with_detail_from(format!("Key {key} already exists."), table.oid.0, columns)
                     .with_table(name)
                     .with_constraint(constraint)
                     .into()
@@ -156,7 +157,9 @@ impl Failure {
                     _ => conflict(),
                 };
                 Self {
-                    error: error.with_detail(detail).with_table(name),
+                    error: error
+                        .with_detail_from(detail, table.oid.0, columns)
+                        .with_table(name),
                     cause: Cause::Conflict,
                 }
             }

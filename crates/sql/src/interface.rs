@@ -5,11 +5,12 @@ use std::rc::{Rc, Weak};
 use std::sync::Arc;
 
 use base::Timestamp;
-use schema::{Catalog, Namespace, Oid, SearchPath};
+use schema::{Actor, Catalog, Namespace, Oid, SearchPath};
 use syntax::ast::Access;
 use value::time::{self, Style};
 use value::{SqlError, SqlState, Value};
 
+use crate::authorization::Clearance;
 use crate::catalog::Draft;
 use crate::execute::{Deferred, Sequences, Watches};
 use crate::variables::Variables;
@@ -37,6 +38,7 @@ pub enum Origin<'a> {
 
 /// What SQL can ask about its own connection.
 pub struct Caller {
+    /// The name under which it logged in.
     pub user: String,
     pub database: String,
     pub database_oid: Oid,
@@ -56,6 +58,7 @@ pub struct Caller {
     /// The cursors that it has declared, of which those that are open live.
     pub(crate) declared: Vec<Weak<system::OpenCursor>>,
     pub(crate) draft: RefCell<Draft>,
+    pub(crate) clearance: RefCell<Clearance>,
     /// When the block was opened, by this coordinator's wall clock: what `now()` gives.
     pub(crate) block_time: time::Timestamp,
     pub(crate) statement_time: time::Timestamp,
@@ -65,6 +68,7 @@ impl Caller {
     pub(crate) fn outlook(&self) -> Outlook {
         Outlook {
             database: self.database_oid,
+            actor: self.variables.actor(),
             search_path: self.variables.search_path().into(),
             style: self.variables.style_name(),
         }
@@ -76,6 +80,7 @@ impl Caller {
             zone: self.variables.style().zone.clone(),
             now: None,
             catalog,
+            actor: self.variables.actor(),
             path: self.variables.search_path().into(),
         }
     }
@@ -101,6 +106,8 @@ impl Caller {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Outlook {
     pub database: Oid,
+    /// Its roles decide which schemas are searched, and whether the plan may run.
+    pub actor: Actor,
     pub search_path: SearchPath,
     /// A literal may leave out its time zone.
     pub style: Arc<str>,
@@ -115,6 +122,11 @@ pub trait RowSink {
     fn rows(&mut self, rows: Vec<Vec<Value>>) -> impl Future<Output = Result<(), SqlError>>;
 
     fn notice(&mut self, message: String);
+
+    /// Says that the statement has done less than it was asked to.
+    fn warning(&mut self, warning: &SqlError) {
+        self.notice(warning.message.clone());
+    }
 }
 
 /// Drops whatever it is given.

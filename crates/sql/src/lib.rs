@@ -13,11 +13,13 @@
 //! - Answers, column names, types and SQLSTATEs are PostgreSQL 15's. What is missing is refused
 //!   with 0A000, by name. No clause is ever ignored.
 //! - A plan is used only by transactions that see the schema from which it was made.
+//! - No statement runs, and no write commits, without the privileges that it needs (`authorization`).
 //! - No statement can overflow the stack, or hold more than a bounded amount of rows.
 //!
 //! This crate knows nothing of the client protocol, of any application's tables, or of which node
 //! holds a row.
 
+mod authorization;
 mod catalog;
 mod engine;
 mod execute;

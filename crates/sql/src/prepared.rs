@@ -21,7 +21,7 @@ use syntax::parse;
 const GENERATION_BYTES: usize = 512 << 10;
 /// What an entry counts for besides its text, which also bounds the number of entries.
 const ENTRY_BYTES: usize = 128;
-/// For how many databases and search paths one statement keeps a plan.
+/// For how many databases, roles and search paths one statement keeps a plan.
 const MAX_OUTLOOKS: usize = 16;
 
 /// A parsed statement, shared by every connection that sends the same text and parameter types.

@@ -3,10 +3,10 @@
 use std::borrow::Cow;
 
 use schema::Relation::{Index, Sequence, Table, View};
-use schema::{Column, Oid, Presence};
+use schema::{Column, Oid, Presence, Role};
 use value::{Modifier, Type};
 
-use crate::{Relation, deparse, role};
+use crate::{Relation, deparse};
 
 #[derive(Clone, Copy)]
 pub enum Class<'a> {
@@ -47,12 +47,22 @@ impl<'a> Class<'a> {
         }
     }
 
-    pub fn owner(self) -> &'a str {
+    pub fn owner(self) -> Oid {
         match self {
-            Self::Made(Table(table) | Index(table, _)) => &table.owner,
-            Self::Made(View(view)) => &view.owner,
-            Self::Made(Sequence(sequence)) => &sequence.owner,
-            Self::BuiltIn(_) => role::FOUNDER,
+            Self::Made(Table(table) | Index(table, _)) => table.owner,
+            Self::Made(View(view)) => view.owner,
+            Self::Made(Sequence(sequence)) => sequence.owner,
+            Self::BuiltIn(_) => Role::POSTGRES,
+        }
+    }
+
+    /// Its `relacl`.
+    pub fn acl(self) -> Option<&'a schema::Acl> {
+        match self {
+            Self::Made(Table(table)) => table.acl.as_ref(),
+            Self::Made(View(view)) => view.acl.as_ref(),
+            Self::Made(Sequence(sequence)) => sequence.acl.as_ref(),
+            Self::Made(Index(..)) | Self::BuiltIn(_) => None,
         }
     }
 
@@ -153,6 +163,20 @@ impl<'a> Class<'a> {
 impl<'a> Attribute<'a> {
     pub fn is_dropped(&self) -> bool {
         self.column.is_some_and(|column| !column.is_visible())
+    }
+
+    /// Its `attacl`.
+    pub fn acl(&self) -> Option<&'a schema::Acl> {
+        let acl = match self.class {
+            Class::Made(View(view)) => {
+                &view
+                    .columns
+                    .get(usize::try_from(self.number - 1).ok()?)?
+                    .acl
+            }
+            _ => &self.column?.acl,
+        };
+        (!acl.is_empty()).then_some(acl)
     }
 
     pub fn is_not_null(&self) -> bool {

@@ -22,7 +22,6 @@ mod functions;
 mod information_schema;
 mod mirror;
 mod pg_catalog;
-mod role;
 mod row_type;
 mod rows;
 mod session;

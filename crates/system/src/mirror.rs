@@ -1,25 +1,23 @@
 //! A catalog as one connection sees it: what its names mean, and how to write them.
 
-use std::cell::{OnceCell, RefCell};
-use std::collections::{BTreeMap, VecDeque};
+use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::rc::Rc;
 
 use base::HashMap;
-use schema::{Catalog, Constraint, Enum, Index, Namespace, Oid, Table};
+use schema::{Catalog, Constraint, Enum, Index, Namespace, Oid, Rights, Role, Table};
 use value::identifier::quote;
 use value::{Modifier, Type};
 
 use crate::class::Class;
 use crate::relation::{PG_CATALOG, SCHEMAS};
-use crate::{Relation, Row, Rows, role};
+use crate::{Relation, Row, Rows};
 
 /// How many mirrors a coordinator's thread keeps, with whatever rows each has computed.
 const MAX_MIRRORS: usize = 4;
 
 pub struct Mirror {
     pub(crate) namespace: Namespace,
-    pub(crate) user: String,
-    roles: OnceCell<BTreeMap<Oid, String>>,
     rows: RefCell<HashMap<u32, Rc<Rows>>>,
 }
 
@@ -29,15 +27,15 @@ pub struct Mirror {
 pub struct Mirrors(RefCell<VecDeque<Rc<Mirror>>>);
 
 impl Mirrors {
-    pub fn get(&self, namespace: &Namespace, user: &str) -> Rc<Mirror> {
+    pub fn get(&self, namespace: &Namespace) -> Rc<Mirror> {
         let mut mirrors = self.0.borrow_mut();
         let kept = mirrors.iter().position(|mirror| {
             Rc::ptr_eq(&mirror.namespace.catalog, &namespace.catalog)
                 && mirror.namespace.path == namespace.path
-                && mirror.user == user
+                && mirror.namespace.actor == namespace.actor
         });
         let kept = kept.and_then(|position| mirrors.remove(position));
-        let mirror = kept.unwrap_or_else(|| Mirror::new(namespace.clone(), user).into());
+        let mirror = kept.unwrap_or_else(|| Mirror::new(namespace.clone()).into());
         mirrors.truncate(MAX_MIRRORS - 1);
         mirrors.push_front(mirror.clone());
         mirror
@@ -45,11 +43,9 @@ impl Mirrors {
 }
 
 impl Mirror {
-    pub fn new(namespace: Namespace, user: &str) -> Self {
+    pub fn new(namespace: Namespace) -> Self {
         Self {
             namespace,
-            user: user.to_owned(),
-            roles: OnceCell::new(),
             rows: RefCell::default(),
         }
     }
@@ -72,14 +68,24 @@ impl Mirror {
         Some(&catalog.cluster().database(catalog.database())?.name)
     }
 
-    pub(crate) fn roles(&self) -> &BTreeMap<Oid, String> {
-        (self.roles).get_or_init(|| role::all(self.catalog(), &self.user))
+    /// Those of the connection's current role.
+    pub(crate) fn rights(&self) -> Rights<'_> {
+        self.catalog().rights(self.namespace.actor.current)
+    }
+
+    pub(crate) fn role_name(&self, oid: Oid) -> Option<&str> {
+        Some(&self.catalog().cluster().role(oid)?.name)
     }
 
     /// The OID, name and owner of each.
-    pub(crate) fn schemas(&self) -> impl Iterator<Item = (Oid, &str, &str)> {
-        let built_in = SCHEMAS.iter().map(|it| (it.oid, it.name, role::FOUNDER));
-        built_in.chain((self.catalog().schemas()).map(|it| (it.oid, &*it.name, &*it.owner)))
+    pub(crate) fn schemas(&self) -> impl Iterator<Item = (Oid, &str, Oid)> {
+        let built_in = SCHEMAS.iter().map(|it| (it.oid, it.name, Role::POSTGRES));
+        built_in.chain((self.catalog().schemas()).map(|it| (it.oid, &*it.name, it.owner)))
+    }
+
+    /// Whether names may be looked up in a schema.
+    pub(crate) fn may_search(&self, schema: Oid) -> bool {
+        (self.catalog().schema(schema)).is_none_or(|it| self.namespace.may_search(it))
     }
 
     pub(crate) fn schema_name(&self, oid: Oid) -> Option<&str> {
@@ -94,12 +100,12 @@ impl Mirror {
         made.map(|it| it.oid).or_else(built_in)
     }
 
-    /// The schemas that the search path names and that exist.
+    /// The schemas that the search path names, that exist, and that may be used.
     pub(crate) fn named_path(&self) -> Vec<Oid> {
         let mut path = Vec::new();
         let names = self.namespace.path.names().iter();
         for schema in names.filter_map(|name| self.schema_named(name)) {
-            if !path.contains(&schema) {
+            if !path.contains(&schema) && self.may_search(schema) {
                 path.push(schema);
             }
         }

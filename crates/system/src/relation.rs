@@ -6,7 +6,7 @@ use std::fmt;
 
 use base::HashMap;
 use placement::ClusterStatus;
-use schema::Oid;
+use schema::{Oid, Role};
 use value::Type;
 use value::sequence::Position;
 
@@ -131,6 +131,18 @@ impl Relation {
 
     pub fn columns(self) -> impl Iterator<Item = (&'static str, Type)> {
         (self.definition.columns.iter()).map(|&(name, ty)| (name, crate::cell::type_named(ty)))
+    }
+
+    /// The roles whose members alone may read this, unless anyone may.
+    pub fn reserved_for(self) -> Option<&'static [Oid]> {
+        match self.name() {
+            // These show the verifiers of passwords.
+            "pg_authid" | "pg_shadow" => Some(&[Role::POSTGRES]),
+            _ if self.schema.oid == LEDGERLINE.oid => {
+                Some(&[Role::READ_ALL_STATS, Role::READ_ALL_DATA])
+            }
+            _ => None,
+        }
     }
 
     pub fn source(self) -> Source {

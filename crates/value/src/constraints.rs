@@ -10,6 +10,7 @@ const MAX_SHOWN_BYTES: usize = 64;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Constraints {
     pub table: String,
+    pub table_oid: u32,
     pub not_null: Vec<NotNull>,
     /// Tried in this order. PostgreSQL's is by name.
     pub checks: Vec<Check>,
@@ -83,7 +84,9 @@ impl Constraints {
         let seen = values.filter(|(column, _)| !self.unseen.contains(column));
         let shown: Vec<String> = seen.map(|(_, value)| abridge(&value)).collect();
         let detail = format!("Failing row contains ({}).", shown.join(", "));
-        Ok(error.with_detail(detail).with_table(&self.table))
+        Ok(error
+            .with_detail_from(detail, self.table_oid, None)
+            .with_table(&self.table))
     }
 }
 

@@ -17,6 +17,10 @@ impl SqlState {
     pub const CARDINALITY_VIOLATION: Self = Self(*b"21000");
     pub const DATA_EXCEPTION: Self = Self(*b"22000");
     pub const STRING_DATA_RIGHT_TRUNCATION: Self = Self(*b"22001");
+    pub const WARNING: Self = Self(*b"01000");
+    pub const PRIVILEGE_NOT_REVOKED: Self = Self(*b"01006");
+    pub const PRIVILEGE_NOT_GRANTED: Self = Self(*b"01007");
+    pub const INVALID_GRANT_OPERATION: Self = Self(*b"0LP01");
     pub const NUMERIC_VALUE_OUT_OF_RANGE: Self = Self(*b"22003");
     pub const NULL_VALUE_NOT_ALLOWED: Self = Self(*b"22004");
     pub const INVALID_DATETIME_FORMAT: Self = Self(*b"22007");
@@ -132,6 +136,8 @@ pub struct Report {
     pub state: SqlState,
     pub message: String,
     pub detail: Option<String>,
+    /// Where the values in `detail` are from, if it shows any of a table's.
+    pub provenance: Option<Provenance>,
     pub hint: Option<String>,
     /// Where in the statement, in characters counted from 1.
     pub position: Option<u32>,
@@ -140,6 +146,14 @@ pub struct Report {
     pub table: Option<String>,
     pub column: Option<String>,
     pub constraint: Option<String>,
+}
+
+/// The columns of a table whose values an error shows. Only a role that may read them is told.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Provenance {
+    pub table_oid: u32,
+    /// Positions in the stored row, or `None` for all of them.
+    pub columns: Option<Vec<usize>>,
 }
 
 /// A boxed [`Report`], so that a `Result` stays small on the path where nothing fails.
@@ -153,6 +167,7 @@ impl SqlError {
             state,
             message: message.into(),
             detail: None,
+            provenance: None,
             hint: None,
             position: None,
             context: None,
@@ -189,6 +204,17 @@ impl SqlError {
     pub fn with_detail(mut self, detail: impl Into<String>) -> Self {
         self.detail = Some(detail.into());
         self
+    }
+
+    /// Adds a detail that shows values from a table. See [`Provenance`].
+    pub fn with_detail_from(
+        mut self,
+        detail: String,
+        table_oid: u32,
+        columns: Option<Vec<usize>>,
+    ) -> Self {
+        self.provenance = Some(Provenance { table_oid, columns });
+        self.with_detail(detail)
     }
 
     pub fn with_hint(mut self, hint: impl Into<String>) -> Self {

@@ -49,10 +49,10 @@ pub use base::Direction;
 pub use composite::{Array, Dimension, Field, Record};
 pub use constraints::{Check, Constraints, NotNull};
 pub use effort::Held;
-pub use error::{Report, SqlError, SqlState};
+pub use error::{Provenance, Report, SqlError, SqlState};
 pub use expr::{
-    Advice, Advisory, Arithmetic, Columns, Comparison, Expr, Inquiry, Operation, Service, Sharing,
-    Test, Volatility,
+    Advice, Advisory, Arithmetic, Columns, Comparison, Expr, Guarded, Inquiry, Operation, Service,
+    Sharing, Test, Volatility,
 };
 pub use float::Float;
 pub use groups::Groups;

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use schema::{Object, Oid, Persistence, Relation, Sequence, View};
+use schema::{Object, Oid, Persistence, Privileges, Relation, Sequence, View};
 use syntax::ast::definition::{Action, Alter, ColumnAction, Kind};
 use value::{SqlError, SqlState};
 
@@ -31,6 +31,10 @@ impl Editor<'_> {
         let Some((kind, oid)) = self.excuse(alter.if_exists, found)? else {
             return Ok(());
         };
+        if let (Kind::Role, [Action::Rename(name)]) = (kind, &alter.actions[..]) {
+            return self.rename_role(oid, name);
+        }
+        self.require_ownership(oid)?;
         let mut actions: Vec<Action> = alter.actions.clone();
         while let Some(next) = (0..actions.len()).min_by_key(|&it| pass(&actions[it])) {
             let action = actions.remove(next);
@@ -62,10 +66,7 @@ impl Editor<'_> {
             (_, Action::SetSchema(schema)) => {
                 self.relocate(oid, Some(self.schema_named(schema)?), None)
             }
-            (_, Action::SetOwner(role)) => {
-                self.set_owner(oid, &self.role(role));
-                Ok(())
-            }
+            (_, Action::SetOwner(role)) => self.set_owner(oid, self.role(role)?),
             (Kind::Table, _) => self.alter_table(oid, action),
             (Kind::Sequence, Action::Sequence(options)) => {
                 self.configure_sequence(self.sequence(oid), options)
@@ -168,15 +169,24 @@ impl Editor<'_> {
             return Ok(());
         }
         let name = name.unwrap_or(object.name()).to_owned();
+        match (&object, schema.or(object.schema())) {
+            (Object::Database(_), _) => self.require_createdb("rename")?,
+            (Object::Enum(_), _) if schema.is_none() => {}
+            (_, within) => self.require(
+                Privileges::CREATE,
+                within.unwrap_or(self.catalog().database()),
+            )?,
+        }
         self.check_relocation(&object, schema, &name)?;
         let place = |own_schema: &mut Oid, own_name: &mut String| {
             (*own_schema, *own_name) = (schema.unwrap_or(*own_schema), name.clone());
         };
         match &mut object {
             Object::Database(it) => Rc::make_mut(it).name.clone_from(&name),
-            Object::Role(it) => Rc::make_mut(it).name.clone_from(&name),
             Object::Schema(it) => Rc::make_mut(it).name.clone_from(&name),
-            Object::Setting(_) => unreachable!("a setting has no name to be found by"),
+            Object::Role(_) | Object::Setting(_) | Object::DefaultAcl(_) => {
+                unreachable!("it has no owner")
+            }
             Object::View(it) => {
                 let it = Rc::make_mut(it);
                 place(&mut it.schema, &mut it.name);
@@ -243,22 +253,6 @@ impl Editor<'_> {
         }
         self.check_relation_name(schema, name)?;
         self.check_type_name(schema, name)
-    }
-
-    fn set_owner(&mut self, oid: Oid, owner: &str) {
-        let owned = self.sequences_of(oid).into_iter().map(Object::from);
-        for mut object in self.catalog().object(oid).into_iter().chain(owned) {
-            *match &mut object {
-                Object::Database(it) => &mut Rc::make_mut(it).owner,
-                Object::Schema(it) => &mut Rc::make_mut(it).owner,
-                Object::Table(it) => &mut Rc::make_mut(it).owner,
-                Object::View(it) => &mut Rc::make_mut(it).owner,
-                Object::Sequence(it) => &mut Rc::make_mut(it).owner,
-                Object::Enum(it) => &mut Rc::make_mut(it).owner,
-                Object::Role(_) | Object::Setting(_) => unreachable!("it has no owner"),
-            } = owner.to_owned();
-            self.put(object);
-        }
     }
 
     fn set_persistence(&mut self, sequence: Sequence, persistence: Persistence) {

@@ -6,6 +6,7 @@ use std::rc::Rc;
 use base::TableId;
 use schema::{Catalog, IndexState, Object, Oid, Persistence, Relation, Table, Version};
 
+use super::AccessChange;
 use super::dependency::dependencies;
 use super::editor::Editor;
 use super::work::Work;
@@ -29,7 +30,9 @@ pub struct Alteration {
     pub discarded: Vec<TableId>,
     /// The first that it has not used.
     pub next_free: Oid,
+    pub access_changes: Vec<AccessChange>,
     pub notices: Vec<String>,
+    pub warnings: Vec<value::SqlError>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -87,7 +90,9 @@ impl Editor<'_> {
             })
         };
         let restarted = Vec::from_iter(changed.iter().copied().filter(is_restarted));
+        let access_change = |oid: &Oid| AccessChange::between(before, self.catalog(), *oid);
         Alteration {
+            access_changes: changed.iter().filter_map(access_change).collect(),
             numbered: numbered_by(before, &restarted),
             restarted,
             gated: BTreeSet::from_iter(gated.copied()).into_iter().collect(),
@@ -98,6 +103,7 @@ impl Editor<'_> {
             work,
             next_free: self.next_free,
             notices: self.notices,
+            warnings: self.warnings,
         }
     }
 
@@ -145,7 +151,18 @@ impl Editor<'_> {
         };
         (self.held.iter()).for_each(|(oid, hold)| claim(Claim::Object(*oid), *hold));
         for &oid in changed {
-            let is_amended = before.table(oid).is_some() && !fenced.contains(&oid);
+            let roles = [before, self.catalog()].map(|it| it.cluster().role(oid));
+            if let [Some(old), Some(new)] = roles
+                && old.member_of != new.member_of
+            {
+                // Two changes that are each harmless could close a circle between them.
+                claim(
+                    Claim::Name(None, "memberships of roles".to_owned()),
+                    Hold::Replace,
+                );
+            }
+            let is_amended = roles.iter().all(Option::is_some)
+                || (before.table(oid).is_some() && !fenced.contains(&oid));
             let hold = if is_amended {
                 Hold::Amend
             } else {
@@ -157,6 +174,9 @@ impl Editor<'_> {
             };
             for dependency in dependencies(self.catalog(), &new) {
                 claim(Claim::Object(dependency.on.object), Hold::Rely);
+            }
+            for role in new.roles().into_iter().filter(|it| *it >= Oid::FIRST_FREE) {
+                claim(Claim::Object(role), Hold::Rely);
             }
             let old_names = before.object(oid).map(|old| names_of(before, &old));
             for name in names_of(before, &new) {
@@ -177,6 +197,13 @@ fn names_of(catalog: &Catalog, object: &Object) -> Vec<Claim> {
         Object::Setting(it) => {
             let name = format!("{:?} {:?} {}", it.database, it.role, it.name);
             vec![Claim::Name(None, name)]
+        }
+        Object::DefaultAcl(it) => {
+            let name = format!(
+                "default privileges {} {:?} {:?}",
+                it.role, it.schema, it.kind
+            );
+            vec![Claim::Name(Some(catalog.database()), name)]
         }
         Object::Schema(_) => within(Some(catalog.database())),
         Object::Enum(it) => within(Some(it.schema)),
@@ -227,7 +254,8 @@ fn matters_to_writers(old: &Table, new: &Table) -> bool {
 /// A table less all that only describes it.
 fn essence(table: &Table) -> Table {
     let mut table = Table {
-        owner: String::new(),
+        owner: Oid(0),
+        acl: None,
         version: Version::default(),
         oldest_writer: Version::default(),
         last_locked: Version::default(),
@@ -236,7 +264,9 @@ fn essence(table: &Table) -> Table {
         comment: None,
         ..table.clone()
     };
-    table.columns.iter_mut().for_each(|it| it.comment = None);
+    for column in &mut table.columns {
+        (column.comment, column.acl) = (None, schema::Acl::default());
+    }
     for constraint in &mut table.constraints {
         (constraint.comment, constraint.is_validated) = (None, true);
     }

@@ -1,6 +1,6 @@
 //! Databases, their settings, and their schemas.
 
-use schema::{Database, Oid, Schema, Setting};
+use schema::{Database, Oid, Privileges, Schema, Setting};
 use syntax::ast::QualifiedName;
 use syntax::ast::definition::{Configure, CreateSchema, Kind, Role};
 use value::SqlState;
@@ -11,11 +11,15 @@ use crate::Bound;
 
 impl Editor<'_> {
     pub fn create_database(&mut self, name: &str, owner: Option<&Role>) -> Bound<()> {
+        let owner = self.role(owner.unwrap_or(&Role::Current))?;
+        self.require_createdb("create")?;
+        self.require_membership(owner)?;
         self.check_database_name(name)?;
         let database = Database {
             oid: self.new_oid(),
             name: name.to_owned(),
-            owner: self.role(owner.unwrap_or(&Role::Current)),
+            owner,
+            acl: None,
             comment: None,
         };
         self.put(database);
@@ -53,7 +57,12 @@ impl Editor<'_> {
             self.find(Kind::Database, &QualifiedName { schema, name })
         };
         let database = configure.database.as_ref().map(named).transpose()?;
-        let role = configure.role.as_ref().map(|role| self.role(role));
+        let role = configure
+            .role
+            .as_ref()
+            .map(|role| self.role(role))
+            .transpose()?;
+        self.check_may_configure(database, role)?;
         let variable = configure.variable.as_deref();
         for old in self.before().cluster().settings() {
             if (old.database, &old.role) == (database, &role)
@@ -76,9 +85,27 @@ impl Editor<'_> {
         Ok(())
     }
 
+    fn check_may_configure(&self, database: Option<Oid>, role: Option<Oid>) -> Bound<()> {
+        match (
+            role.map(|it| self.changeable_role(it)).transpose()?,
+            database,
+        ) {
+            (Some(role), _) if role.is_superuser => self.require_superuser("to alter superusers"),
+            (Some(role), _) if role.oid == self.user() => Ok(()),
+            (Some(_), _) => self.require_createrole("permission denied"),
+            (None, Some(database)) => self.require_ownership(database),
+            (None, None) => self.require_superuser("to alter settings globally"),
+        }
+    }
+
     pub fn create_schema(&mut self, create: &CreateSchema) -> Bound<()> {
-        let owner = self.role(&create.owner);
-        let name = create.name.clone().unwrap_or_else(|| owner.clone());
+        let owner = self.role(&create.owner)?;
+        self.require(Privileges::CREATE, self.catalog().database())?;
+        self.require_membership(owner)?;
+        let name = create
+            .name
+            .clone()
+            .unwrap_or_else(|| self.catalog().cluster().role_name(owner));
         let checked = self.check_schema_name(&name);
         if self.excuse(create.if_not_exists, checked)?.is_some() {
             let oid = self.new_oid();
@@ -86,6 +113,7 @@ impl Editor<'_> {
                 oid,
                 name,
                 owner,
+                acl: None,
                 comment: None,
             });
         }

@@ -22,6 +22,15 @@ impl Editor<'_> {
         }: &Comment,
     ) -> Bound<()> {
         let text = text.clone();
+        match subject {
+            Subject::Whole(Kind::Role) => {
+                self.require_charge_of(self.find(Kind::Role, name)?, "comment on")?
+            }
+            Subject::Whole(kind) => self.require_ownership(self.find(*kind, name)?)?,
+            Subject::Column(_) | Subject::Constraint(_) => {
+                self.require_ownership(self.relation(name)?.oid())?
+            }
+        }
         let kind = match subject {
             Subject::Whole(kind) => *kind,
             Subject::Constraint(constraint) => {
@@ -58,7 +67,9 @@ impl Editor<'_> {
                 Object::View(it) => &mut Rc::make_mut(it).comment,
                 Object::Sequence(it) => &mut Rc::make_mut(it).comment,
                 Object::Enum(it) => &mut Rc::make_mut(it).comment,
-                Object::Setting(_) => unreachable!("a setting has no name to be found by"),
+                Object::Setting(_) | Object::DefaultAcl(_) => {
+                    unreachable!("it has no name to be found by")
+                }
             } = text;
             self.put(object);
         }

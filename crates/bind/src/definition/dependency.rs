@@ -62,9 +62,14 @@ pub fn dependencies(catalog: &Catalog, object: &Object) -> Vec<Dependency> {
     let within = match object {
         Object::Setting(setting) => setting.database,
         Object::Schema(_) => Some(catalog.database()),
+        Object::DefaultAcl(it) => it.schema.or(Some(catalog.database())),
         _ => object.schema(),
     };
-    list.add(whole, within.map(Part::whole), Tie::Blocks);
+    let tie = match object {
+        Object::DefaultAcl(_) => Tie::Follows,
+        _ => Tie::Blocks,
+    };
+    list.add(whole, within.map(Part::whole), tie);
     match object {
         Object::Table(table) => {
             list.add_columns(table);

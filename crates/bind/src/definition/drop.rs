@@ -14,13 +14,21 @@ use super::editor::{Editor, kind_of};
 use crate::Bound;
 
 /// An error lists no more than this many of the things that are in the way.
-const MAX_LISTED: usize = 100;
+pub const MAX_LISTED: usize = 100;
 
 impl Editor<'_> {
     pub fn drop(&mut self, drop: &Drop) -> Bound<()> {
         if drop.is_concurrent && (drop.names.len() > 1 || drop.behavior == Behavior::Cascade) {
             let feature = "DROP INDEX CONCURRENTLY with CASCADE or with several indexes";
             return Err(SqlError::unsupported(feature));
+        }
+        if drop.kind == Kind::Role {
+            self.require_createrole("permission denied to drop role")?;
+            return drop.names.iter().try_for_each(|name| {
+                let found = self.find(Kind::Role, name);
+                let found = self.excuse(drop.if_exists, found)?;
+                found.map_or(Ok(()), |role| self.drop_role(role))
+            });
         }
         let mut targets = Vec::new();
         for name in &drop.names {
@@ -44,6 +52,12 @@ impl Editor<'_> {
             }
             error
         })?;
+        // A schema's owner may drop whatever is in it.
+        let schema = self.catalog().relation(oid).map(Relation::schema);
+        let schema = schema.or_else(|| self.object(oid).schema());
+        if schema.is_none_or(|it| self.require_ownership(it).is_err()) {
+            self.require_ownership(oid)?;
+        }
         Ok(match self.catalog().relation(oid) {
             Some(Relation::Index(table, _)) => Piece::Index(oid).of(table.oid),
             _ => Part::whole(oid),

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use base::TableId;
-use schema::{Catalog, Namespace, Object, Oid, Relation, Table};
+use schema::{Catalog, Namespace, Object, Oid, Privileges, Relation, Table};
 use syntax::ast::QualifiedName;
-use syntax::ast::definition::{Kind, Role};
+use syntax::ast::definition::Kind;
 use value::{SqlError, SqlState};
 
 use super::work::Conversion;
@@ -27,6 +27,7 @@ pub struct Editor<'a> {
     /// What the statement asks to hold, besides what it changes.
     pub held: BTreeMap<Oid, Hold>,
     pub notices: Vec<String>,
+    pub warnings: Vec<SqlError>,
 }
 
 impl<'a> Editor<'a> {
@@ -39,6 +40,7 @@ impl<'a> Editor<'a> {
             conversions: BTreeMap::new(),
             held: BTreeMap::new(),
             notices: Vec::new(),
+            warnings: Vec::new(),
         }
     }
 
@@ -88,13 +90,6 @@ impl<'a> Editor<'a> {
         result
     }
 
-    pub fn role(&self, role: &Role) -> String {
-        match role {
-            Role::Named(name) => name.clone(),
-            Role::Current => self.given.user.to_owned(),
-        }
-    }
-
     /// Turns an error into a notice, if the statement said `IF EXISTS` or `IF NOT EXISTS`.
     pub fn excuse<T>(&mut self, is_excused: bool, outcome: Bound<T>) -> Bound<Option<T>> {
         use SqlState as State;
@@ -128,6 +123,12 @@ impl<'a> Editor<'a> {
         }
     }
 
+    /// The schema of this name, in which the current role must be allowed to look.
+    pub fn usable_schema(&self, name: &str) -> Bound<Oid> {
+        let schema = self.schema_named(name)?;
+        self.require(Privileges::USAGE, schema).map(|()| schema)
+    }
+
     pub fn check_schema_name(&self, name: &str) -> Bound<()> {
         if name.starts_with("pg_") {
             let message = format!("unacceptable schema name \"{name}\"");
@@ -141,16 +142,17 @@ impl<'a> Editor<'a> {
         Ok(())
     }
 
-    /// The schema in which something called `name` is to be made.
+    /// The schema in which something called `name` is to be made, which takes CREATE on it.
     pub fn home_of(&self, name: &QualifiedName) -> Bound<Oid> {
-        match (&name.schema, self.names.schemas().next()) {
+        let schema = match (&name.schema, self.names.schemas().next()) {
             (Some(schema), _) => self.schema_named(schema),
             (None, Some(first)) => Ok(first.oid),
             (None, None) => {
                 let message = "no schema has been selected to create in";
                 refuse(SqlState::INVALID_SCHEMA_NAME, message)
             }
-        }
+        }?;
+        self.require(Privileges::CREATE, schema).map(|()| schema)
     }
 
     pub fn check_relation_name(&self, schema: Oid, name: &str) -> Bound<()> {
@@ -178,7 +180,13 @@ impl<'a> Editor<'a> {
             if system::Relation::named(schema, &name.name).is_some_and(|it| it.is_view()) {
                 return Err(wrong_kind(&name.name, Kind::Table));
             }
-            self.schema_named(schema)?;
+            self.usable_schema(schema)?;
+        } else if system::Relation::named("pg_catalog", &name.name).is_some()
+            && self.names.relation(None, &name.name).is_none()
+        {
+            return Err(schema::denied(format!(
+                "permission denied: \"{name}\" is a system catalog"
+            )));
         }
         let found = self.names.relation(name.schema.as_deref(), &name.name);
         found.ok_or_else(|| {
@@ -196,13 +204,14 @@ impl<'a> Editor<'a> {
         let missing = |state| refuse(state, format!("{} \"{name}\" does not exist", kind.word()));
         match kind {
             Kind::Schema => self.schema_named(&name.name),
+            Kind::Role => self.role_named(&name.name),
             Kind::Database => match self.catalog().cluster().database_named(&name.name) {
                 Some(database) => Ok(database.oid),
                 None => missing(SqlState::INVALID_CATALOG_NAME),
             },
             Kind::Type => {
                 let schema = name.schema.as_deref();
-                schema.map(|it| self.schema_named(it)).transpose()?;
+                schema.map(|it| self.usable_schema(it)).transpose()?;
                 match self.names.enumeration(schema, &name.name) {
                     Some(enumeration) => Ok(enumeration.oid),
                     None => missing(SqlState::UNDEFINED_OBJECT),

@@ -28,7 +28,8 @@ impl Editor<'_> {
             oid: self.new_oid(),
             schema,
             name: name.name.clone(),
-            owner: self.given.user.to_owned(),
+            owner: self.user(),
+            acl: None,
             labels: Vec::new(),
             comment: None,
         };

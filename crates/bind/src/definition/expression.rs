@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use schema::{Column, Oid, Table};
+use schema::{Column, Oid, Privileges, Table, Use};
 use syntax::ast::{Expression, Query, TypeName};
 use system::Mirror;
 use value::identifier::quote;
@@ -20,8 +20,16 @@ impl Editor<'_> {
         crate::type_name::named_type(&self.names, name)
     }
 
+    /// Binds the query of a view or of CREATE TABLE AS. What it reads is checked only when it runs,
+    /// but its names are looked up now.
     pub fn query(&self, query: &Query) -> Bound<ViewQuery> {
-        view_query(query, &self.names)
+        let query = view_query(query, &self.names)?;
+        for need in &query.needs.uses {
+            if let Use::Object(schema, Privileges::USAGE, _) = need.what {
+                self.require(Privileges::USAGE, schema)?;
+            }
+        }
+        Ok(query)
     }
 
     pub fn default(&self, value: &Expression, column: &Column) -> Bound<Expr> {
@@ -104,7 +112,7 @@ impl Editor<'_> {
     }
 
     fn mirror(&self) -> Mirror {
-        Mirror::new(self.names.clone(), self.given.user)
+        Mirror::new(self.names.clone())
     }
 
     fn stored<T>(
@@ -133,6 +141,7 @@ fn is_fit_for_checks(service: Service) -> bool {
             | StatementTime
             | ClockTime
             | User
+            | SessionUser
             | Database
             | Variable
             | Reference(_)

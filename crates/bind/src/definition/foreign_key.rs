@@ -1,6 +1,9 @@
 //! What a foreign key refers to, and whether it may.
 
-use schema::{Deferral, ForeignKey, Index, Oid, ReferentialAction, Rule, Source, Table};
+use schema::{
+    Deferral, Extent, ForeignKey, Index, Object, Oid, Privileges, ReferentialAction, Rule, Source,
+    Table,
+};
 use syntax::ast::definition as ast;
 use value::signature::{Coercion, coercion};
 use value::{Expr, SqlError, SqlState};
@@ -25,6 +28,14 @@ impl Editor<'_> {
             return refuse(SqlState::INVALID_COLUMN_REFERENCE, message);
         }
         let (parent_columns, index) = referenced(&parent, &key.parent_columns)?;
+        for &position in &parent_columns {
+            let column = Extent::Column(parent.columns[position].number);
+            (self.rights()).require(
+                Privileges::REFERENCES,
+                &Object::Table(parent.clone()),
+                column,
+            )?;
+        }
         if columns.len() != parent_columns.len() {
             let message = "number of referencing and referenced columns for foreign key disagree";
             return refuse(SqlState::INVALID_FOREIGN_KEY, message);

@@ -16,6 +16,7 @@ const MAX_KEYS: usize = 32;
 impl Editor<'_> {
     pub fn create_index(&mut self, create: &CreateIndex, state: IndexState) -> Bound<()> {
         let table = self.table_named(&create.table)?;
+        self.require_ownership(table.oid)?;
         let mut keys = Vec::new();
         for key in &create.keys {
             let (value, ty) = self.index_key(&key.value, &table)?;

@@ -3,33 +3,42 @@
 //! Each statement edits a copy of the catalog, and says nothing of locks or rows. Those follow from
 //! the difference between the two catalogs: see [`Alteration`].
 
+mod access_change;
 mod alter;
 mod alter_column;
 mod alteration;
+mod authority;
 mod cluster;
 mod column;
 mod comment;
 mod constraint;
+mod default_acl;
 mod dependency;
 mod drop;
 mod editor;
 mod enumeration;
 mod expression;
 mod foreign_key;
+mod grant;
 mod index;
 mod naming;
 mod options;
+mod ownership;
 mod retype;
+mod role;
 mod sequence;
 mod storage;
 mod table;
 mod view;
 mod work;
 
-use schema::{IndexState, Namespace, Oid};
-use syntax::ast::definition::Command;
+use std::rc::Rc;
+
+use schema::{Catalog, IndexState, Namespace, Oid};
+use syntax::ast::definition::{Command, Kind};
 use value::{SqlError, SqlState};
 
+pub use access_change::AccessChange;
 pub use alteration::{Alteration, Claim, Hold};
 pub use work::Work;
 
@@ -44,7 +53,10 @@ pub type AcceptSetting<'a> = &'a dyn Fn(&str, &[String]) -> Bound<(String, Strin
 #[derive(Clone, Copy)]
 pub struct Circumstances<'a> {
     pub names: &'a Namespace,
-    pub user: &'a str,
+    /// The latest catalogs of all other databases, if the step [`spans_databases`](Step::spans_databases).
+    pub other_databases: &'a [Rc<Catalog>],
+    /// For a password that is given in plain text.
+    pub salt: [u8; 16],
     /// It may use this one and any that follow.
     pub first_free: Oid,
     pub accept_setting: AcceptSetting<'a>,
@@ -62,6 +74,13 @@ pub enum Step<'a> {
     Abandon(Oid),
 }
 
+impl Step<'_> {
+    /// Whether it depends on what other databases hold, as dropping a role does.
+    pub fn spans_databases(self) -> bool {
+        matches!(self, Self::Run(Command::Drop(drop)) if drop.kind == Kind::Role)
+    }
+}
+
 pub fn define(step: Step<'_>, circumstances: Circumstances<'_>) -> Bound<Alteration> {
     let mut editor = Editor::new(circumstances);
     let outcome = match step {
@@ -77,6 +96,8 @@ pub fn define(step: Step<'_>, circumstances: Circumstances<'_>) -> Bound<Alterat
         }
     };
     outcome.map_err(|error| name_enums(&editor.names, error))?;
+    editor.require_for_outcome()?;
+    editor.apply_default_acls();
     Ok(editor.finish())
 }
 
@@ -97,6 +118,12 @@ impl Editor<'_> {
             Command::Truncate(it) => self.truncate(it),
             Command::Reindex(kind, name) => self.reindex(*kind, name),
             Command::Lock(it) => self.lock(it),
+            Command::CreateRole(it) => self.create_role(it),
+            Command::AlterRole(role, options) => self.alter_role(role, options),
+            Command::GrantRole(it) => self.grant_role(it),
+            Command::Grant(it) => self.grant(it),
+            Command::DropOwned(roles, behavior) => self.drop_owned(roles, *behavior),
+            Command::ReassignOwned(roles, to) => self.reassign_owned(roles, to),
         }
     }
 }

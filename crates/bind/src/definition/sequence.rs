@@ -43,7 +43,7 @@ impl Editor<'_> {
         }
         self.check_relation_name(table.schema, &name)?;
         let sequence = Sequence {
-            owner: table.owner.clone(),
+            owner: table.owner,
             owned_by: Some(Owner {
                 table: table.oid,
                 column,
@@ -66,6 +66,8 @@ impl Editor<'_> {
             schema,
             name,
             id,
+            owner: self.user(),
+            acl: None,
             first: model.start,
             owned_by: Some(Owner { table, column }),
             comment: None,
@@ -90,7 +92,8 @@ impl Editor<'_> {
             oid: self.new_oid(),
             schema,
             name: name.to_owned(),
-            owner: self.given.user.to_owned(),
+            owner: self.user(),
+            acl: None,
             id: self.new_storage(),
             first: 1,
             ty,
@@ -177,6 +180,10 @@ impl Editor<'_> {
             return Ok(None);
         };
         let table = self.table_named(table)?;
+        if table.owner != sequence.owner {
+            let message = "sequence must have same owner as table it is linked to";
+            return refuse(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message);
+        }
         if table.schema != sequence.schema {
             let message = "sequence must be in same schema as table it is linked to";
             return refuse(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message);

@@ -1,6 +1,6 @@
 //! TRUNCATE, REINDEX and LOCK, which leave definitions as they are.
 
-use schema::{IndexState, Oid, Relation, Sequence, Table};
+use schema::{Extent, IndexState, Oid, Privileges, Relation, Sequence, Table};
 use syntax::ast::QualifiedName;
 use syntax::ast::definition::{Behavior, Kind, LockTables, TableLock, Truncate};
 use value::{SqlError, SqlState};
@@ -27,6 +27,7 @@ impl Editor<'_> {
         let mut next = 0;
         while let Some(&parent) = tables.get(next) {
             next += 1;
+            self.require(Privileges::TRUNCATE, parent)?;
             for (child, ..) in catalog.referrers(parent) {
                 if tables.contains(&child.oid) {
                     continue;
@@ -44,6 +45,7 @@ impl Editor<'_> {
         }
         for sequence in catalog.sequences().filter(|_| truncate.restarts_identity) {
             if (sequence.owned_by).is_some_and(|owner| tables.contains(&owner.table)) {
+                self.require_ownership(sequence.oid)?;
                 let mut sequence = Sequence::clone(sequence);
                 (sequence.id, sequence.first) = (self.new_storage(), sequence.start);
                 self.put(sequence);
@@ -54,6 +56,7 @@ impl Editor<'_> {
 
     pub fn reindex(&mut self, kind: Kind, name: &QualifiedName) -> Bound<()> {
         let oid = self.find(kind, name)?;
+        self.require_ownership(oid)?;
         let table = match self.catalog().relation(oid) {
             Some(Relation::Index(table, _)) => table.oid,
             _ => oid,
@@ -75,18 +78,32 @@ impl Editor<'_> {
             TableLock::Share | TableLock::ShareRowExclusive => Hold::ShutOut,
             TableLock::Exclusive | TableLock::AccessExclusive => Hold::Replace,
         };
+        let writes = Privileges::UPDATE | Privileges::DELETE | Privileges::TRUNCATE;
+        let any_of = match lock.mode {
+            TableLock::AccessShare => Privileges::SELECT,
+            TableLock::RowExclusive => writes | Privileges::INSERT,
+            _ => writes,
+        };
+        // Each relation goes with the role that must be allowed to lock it.
         let mut ahead = Vec::new();
         for name in &lock.tables {
             match self.relation(name)? {
-                it @ (Relation::Table(_) | Relation::View(_)) => ahead.push(it.oid()),
+                it @ (Relation::Table(_) | Relation::View(_)) => {
+                    ahead.push((it.oid(), self.user()))
+                }
                 _ => return Err(wrong_kind(&name.name, Kind::Table)),
             }
         }
-        while let Some(oid) = ahead.pop() {
+        while let Some((oid, role)) = ahead.pop() {
+            (self.before().rights(role)).require(any_of, &self.object(oid), Extent::Whole)?;
             if self.held.insert(oid, hold).is_none()
                 && let Some(view) = self.catalog().view(oid)
             {
-                ahead.extend(view.sources.iter().map(|source| source.relation));
+                ahead.extend(
+                    view.sources
+                        .iter()
+                        .map(|source| (source.relation, view.owner)),
+                );
             }
         }
         Ok(())

@@ -1,6 +1,6 @@
 //! CREATE TABLE.
 
-use schema::{Column, Constraint, Index, Oid, Relation, Rule, Source, Table};
+use schema::{Acl, Column, Constraint, Index, Oid, Privileges, Relation, Rule, Source, Table};
 use syntax::ast::Query;
 use syntax::ast::definition::{self as ast, ConstraintKind, CreateTable, Kind, Like, TableElement};
 use value::{Expr, SqlState};
@@ -20,7 +20,7 @@ impl Editor<'_> {
         }
         self.check_type_name(schema, name)?;
         let (oid, id) = (self.new_oid(), self.new_storage());
-        let mut table = Table::new(oid, schema, name, self.given.user, id);
+        let mut table = Table::new(oid, schema, name, self.user(), id);
         table.persistence = create.persistence;
         options::set(Kind::Table, &mut table.options, &create.options)?;
 
@@ -77,11 +77,16 @@ impl Editor<'_> {
 
     fn columns_like(&self, Like { table, including }: &Like) -> Bound<Vec<Column>> {
         let comment = |it: &Option<String>| it.clone().filter(|_| including.comments);
-        Ok(match self.relation(table)? {
+        let model = self.relation(table)?;
+        if !matches!(model, Relation::Index(..)) {
+            self.require(Privileges::SELECT, model.oid())?;
+        }
+        Ok(match model {
             Relation::Table(model) => (model.visible_columns())
                 .map(|(_, column)| Column {
                     source: Source::Null,
                     missing: None,
+                    acl: Acl::default(),
                     comment: comment(&column.comment),
                     ..column.clone()
                 })

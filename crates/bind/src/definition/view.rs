@@ -1,6 +1,6 @@
 //! CREATE VIEW.
 
-use schema::{Oid, Relation, View, ViewColumn};
+use schema::{Acl, Oid, Relation, View, ViewColumn};
 use syntax::ast::Statement;
 use syntax::ast::definition::{CreateView, Kind};
 use value::{SqlError, SqlState, Type};
@@ -21,7 +21,8 @@ impl Editor<'_> {
             oid: self.new_oid(),
             schema,
             name: name.clone(),
-            owner: self.given.user.to_owned(),
+            owner: self.user(),
+            acl: None,
             query: query.literals.settle_in(&create.query)?,
             columns: columns(&query.columns, &create.columns)?,
             sources: query.sources,
@@ -32,6 +33,7 @@ impl Editor<'_> {
         };
         match self.catalog().relation_in(schema, name) {
             Some(Relation::View(old)) if create.or_replace => {
+                self.require_ownership(old.oid)?;
                 succeed(old, &mut view)?;
                 if self.reads(&view, view.oid) {
                     let message =
@@ -86,6 +88,7 @@ fn columns(given: &[ResultColumn], names: &[String]) -> Bound<Vec<ViewColumn>> {
             ty: column.ty,
             modifier: column.modifier,
             base_column: column.origin.map(|(_, number)| number),
+            acl: Acl::default(),
             comment: None,
         });
     }
@@ -112,8 +115,9 @@ fn succeed(old: &View, new: &mut View) -> Bound<()> {
                 "cannot change data type of view column \"{name}\" from {from} to {to}"
             ));
         }
-        is.comment.clone_from(&was.comment);
+        (is.acl, is.comment) = (was.acl.clone(), was.comment.clone());
     }
-    (new.oid, new.owner, new.comment) = (old.oid, old.owner.clone(), old.comment.clone());
+    (new.oid, new.owner, new.comment) = (old.oid, old.owner, old.comment.clone());
+    new.acl.clone_from(&old.acl);
     Ok(())
 }

@@ -152,6 +152,8 @@ impl Scope<'_> {
             Some(source) => Named::with_oid(source.relation, &self.names)?,
             None => relation(name, &self.names)?,
         };
+        self.need_to_find(&found);
+        self.need_rows(&found, !self.locking_of(called).is_empty());
         let (relation, mut item) = match &found {
             Named::Table(table) => {
                 self.place_table(table, called, side);

@@ -117,7 +117,10 @@ impl Scope<'_> {
                 return Err(SqlError::new(SqlState::DUPLICATE_COLUMN, message));
             }
             let pair = [take(left, name, "left")?, take(right, name, "right")?];
-            pair.iter().for_each(|column| self.views.note_read(column));
+            for column in &pair {
+                self.views.note_read(column);
+                self.need_column(&column.description);
+            }
             merged.push(self.merge(kind, &pair)?);
             let operands = pair.iter().map(ItemColumn::typed).collect();
             tests.push(self.apply_operator("=", operands)?.expr);

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use schema::{Namespace, Oid, SearchPath, View, ViewSource};
+use schema::{Actor, Namespace, Needs, Oid, SearchPath, View, ViewSource};
 use syntax::ast::{self, QualifiedName, Statement};
 use value::{Expr, SqlError, SqlState};
 
@@ -31,6 +31,7 @@ pub struct ViewQuery {
     /// See [`View::base`].
     pub base: Option<Oid>,
     pub literals: Literals,
+    pub needs: Needs,
 }
 
 pub fn view_query(query: &ast::Query, names: &Namespace) -> Bound<ViewQuery> {
@@ -41,6 +42,7 @@ pub fn view_query(query: &ast::Query, names: &Namespace) -> Bound<ViewQuery> {
     let mentions = scope.mentions.take().into_iter().collect();
     let base = only_source(query).filter(|_| scope.level().keeps_rows);
     let literals = scope.literals;
+    let needs = scope.needs;
     let Views::Defining(sources) = scope.views else {
         unreachable!("expanding a view puts this back")
     };
@@ -55,6 +57,7 @@ pub fn view_query(query: &ast::Query, names: &Namespace) -> Bound<ViewQuery> {
         sources,
         mentions,
         literals,
+        needs,
     })
 }
 
@@ -185,9 +188,12 @@ impl Scope<'_> {
             std::mem::replace(&mut self.levels, vec![Level::new(Boundary::Open)]),
             std::mem::replace(&mut self.views, Views::Expanding(view.clone())),
             std::mem::replace(&mut self.names.path, path),
+            // Its maker was allowed to look up its names, and whoever reads it need not be.
+            std::mem::replace(&mut self.names.actor, Actor::new(schema::Role::POSTGRES)),
         );
         let bound = self.deeper(|scope| scope.settled(&query, around));
-        (self.levels, self.views, self.names.path) = outside;
+        (self.levels, self.views, self.names.path, self.names.actor) = outside;
+        self.need_view(view);
         let mut query = bound?;
         for ((column, own), number) in query.columns.iter_mut().zip(&view.columns).zip(1..) {
             column.name.clone_from(&own.name);

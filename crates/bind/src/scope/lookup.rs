@@ -84,6 +84,9 @@ impl Scope<'_> {
                 row.expr = Expr::record(columns.iter().map(part));
             }
             row.expr = item.unless_absent(row.expr);
+            for column in item.own_columns.clone().into_iter().flatten() {
+                scope.need_column(&column.description);
+            }
             Ok::<_, SqlError>(row)
         })?;
         row.expr = self.carry(depth, row.expr);
@@ -102,6 +105,7 @@ impl Scope<'_> {
         }
         self.levels[depth].references += 1;
         self.views.note_read(&column);
+        self.need_column(&column.description);
         let value = self.carry(depth, column.value);
         Ok((column.description.typed(value), column.description))
     }

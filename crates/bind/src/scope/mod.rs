@@ -11,7 +11,7 @@ use base::HashMap;
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 
-use schema::Namespace;
+use schema::{Namespace, Needs};
 use syntax::ast::Subquery;
 use value::{Expr, Modifier, SqlError, SqlState, Type};
 
@@ -97,6 +97,7 @@ pub struct Scope<'a> {
     pub usages: Vec<Usage>,
     pub budget: Budget,
     pub views: Views,
+    pub needs: Needs,
     pub mentions: RefCell<BTreeSet<schema::Oid>>,
     /// While a view is being defined: its quoted literals.
     pub literals: Literals,
@@ -118,6 +119,7 @@ impl<'a> Scope<'a> {
             usages: Vec::new(),
             budget: Budget::default(),
             views: Views::default(),
+            needs: Needs::default(),
             mentions: RefCell::default(),
             literals: Literals::default(),
             records: Vec::new(),

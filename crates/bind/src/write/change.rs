@@ -1,6 +1,6 @@
 //! UPDATE and DELETE, and the SET clause that ON CONFLICT shares.
 
-use schema::{Column, Identity, Source, Table};
+use schema::{Column, Identity, Privileges, Source, Table};
 use syntax::ast::{self, Expression, FromItem};
 use value::{Assignment, Expr, Operation, SqlError, SqlState, Type};
 
@@ -29,6 +29,7 @@ impl Scope<'_> {
             let subject = scope.subject(&delete.table.name, "delete from")?;
             let own_rows = scope.add_subject(&subject, delete.table.alias.as_deref());
             let choice = scope.choose(&subject, own_rows, &delete.using, &delete.filter)?;
+            scope.need_on(&subject, Privileges::DELETE, &[]);
             scope.returning(subject.table, WriteKind::Delete(choice), &delete.returning)
         })
     }
@@ -105,6 +106,8 @@ impl Scope<'_> {
                 }
             }
         }
+        let assigned = Vec::from_iter(assignments.iter().map(|it| it.column));
+        self.need_on(subject, Privileges::UPDATE, &assigned);
         Ok(assignments)
     }
 }

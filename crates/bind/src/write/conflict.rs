@@ -1,6 +1,6 @@
 //! ON CONFLICT: which unique indexes it means, and what it does to the row in the way.
 
-use schema::{Index, Oid, Table};
+use schema::{Index, Oid, Privileges, Table};
 use syntax::ast::{self, Arbiter, Expression};
 use value::{Expr, Operation, SqlError, SqlState};
 
@@ -34,7 +34,12 @@ impl Scope<'_> {
         let unique = (table.all_indexes()).filter(|it| it.is_unique() && it.is_complete());
         let arbiters = match &clause.arbiter {
             Arbiter::All => unique.map(|index| index.oid).collect(),
-            Arbiter::Constraint(name) => vec![index_of_constraint(table, name)?],
+            Arbiter::Constraint(name) => {
+                let index = index_of_constraint(table, name)?;
+                let keys = table.index(index).and_then(Index::columns);
+                self.need_on(subject, Privileges::SELECT, &keys.unwrap_or_default());
+                vec![index]
+            }
             Arbiter::Inferred(keys, predicate) => self.infer_arbiters(unique, keys, predicate)?,
         };
         let resolution = clause.resolution.as_ref();

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use schema::{Column, Identity, Source, Table};
+use schema::{Column, Identity, Privileges, Source, Table};
 use syntax::ast::{self, Expression, InsertSource, Overriding};
 use value::{Expr, Operation, Service, SqlError, SqlState};
 
@@ -43,6 +43,15 @@ impl Scope<'_> {
                 InsertSource::Values(rows) => scope.listed(insert, rows, &table, &targets)?,
                 InsertSource::Query(query) => scope.queried(insert, query, &table, &targets)?,
             };
+            let width = match &insert.source {
+                InsertSource::Values(rows) => rows.first().map_or(0, Vec::len),
+                InsertSource::Query(_) => given.width(),
+            };
+            scope.need_on(
+                &subject,
+                Privileges::INSERT,
+                &targets[..width.min(targets.len())],
+            );
             scope.add_subject(&subject, insert.table.alias.as_deref());
             let on_conflict = insert.on_conflict.as_ref();
             let completion = complete(&table, filled);
@@ -147,6 +156,8 @@ impl Scope<'_> {
                 ..ResultColumn::new(&column.name, column.ty)
             });
         }
+        let targets = Vec::from_iter(filled.iter().map(|(target, _)| *target));
+        self.need_on(&subject, Privileges::INSERT, &targets);
         let completion = complete(&table, filled);
         Ok(Load {
             draws_keys: draws_keys(&table, &completion),

@@ -1,5 +1,6 @@
 //! MERGE.
 
+use schema::Privileges;
 use syntax::ast::{self, JoinKind, MergeAction, MergeClause};
 use value::{Expr, Operation, SqlError, Value};
 
@@ -77,6 +78,9 @@ impl Scope<'_> {
                 let deed = clause.action.as_ref().map(|it| scope.deed(it, subject));
                 Bound::Ok((condition, deed.transpose()?))
             })?;
+            if deed.is_none() {
+                self.need_on(subject, Privileges::SELECT, &[]);
+            }
             let side = if clause.is_matched {
                 &matched
             } else {
@@ -103,6 +107,7 @@ impl Scope<'_> {
             } => {
                 let (targets, mut filled) = (subject.columns(columns)?, Vec::new());
                 check_width(columns, values.len(), &targets)?;
+                self.need_on(subject, Privileges::INSERT, &targets[..values.len()]);
                 self.enter(Clause::Plain("VALUES"));
                 for (written, target) in values.iter().zip(targets) {
                     let column = &subject.table.columns[target];
@@ -118,7 +123,10 @@ impl Scope<'_> {
                 let (columns, values) = assignments.map(|it| (it.column, it.value)).unzip();
                 Ok(Deed::Update(columns, values))
             }
-            MergeAction::Delete => Ok(Deed::Delete),
+            MergeAction::Delete => {
+                self.need_on(subject, Privileges::DELETE, &[]);
+                Ok(Deed::Delete)
+            }
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use schema::{Table, View};
+use schema::{Extent, Privileges, Table, View};
 use syntax::ast::QualifiedName;
 use value::{Expr, Operation, SqlError, SqlState};
 
@@ -19,6 +19,7 @@ pub struct Subject {
 
 /// A view, in terms of its table's stored row.
 struct Through {
+    oid: schema::Oid,
     name: String,
     columns: Vec<ItemColumn>,
     conditions: Vec<Expr>,
@@ -28,10 +29,21 @@ impl Scope<'_> {
     /// `verb` is what the statement does to it, such as "insert into".
     pub(super) fn subject(&mut self, name: &QualifiedName, verb: &str) -> Bound<Subject> {
         let refusal = |message| Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message));
-        match relation(name, &self.names)? {
+        let found = relation(name, &self.names)?;
+        self.need_to_find(&found);
+        match found {
             Named::Table(table) => Ok(Subject { table, view: None }),
             Named::View(view) => self.through(&view, verb),
             Named::Sequence(_) => refusal(format!("cannot change sequence \"{}\"", name.name)),
+            Named::System(it)
+                if !self
+                    .names
+                    .catalog
+                    .rights(self.names.actor.current)
+                    .is_superuser() =>
+            {
+                Err(schema::denied_for("table", it.name()))
+            }
             Named::System(_) => refusal(format!("\"{name}\" is not a table")),
         }
     }
@@ -57,11 +69,36 @@ impl Scope<'_> {
             source: None,
         };
         let view = Some(Through {
+            oid: view.oid,
             name,
             columns: query.columns.into_iter().zip(values).map(column).collect(),
             conditions,
         });
         Ok(Subject { table, view })
+    }
+
+    /// Notes the need of `privilege` on the stored columns at `positions`, or on any if there are none.
+    pub(super) fn need_on(
+        &mut self,
+        subject: &Subject,
+        privilege: Privileges,
+        positions: &[usize],
+    ) {
+        let extent = |&position: &usize| match &subject.view {
+            None => Extent::Column(subject.table.columns[position].number),
+            Some(view) => {
+                let mut numbered = view.columns.iter().zip(1..);
+                let found = numbered.find(|(it, _)| it.value == Expr::Column(position));
+                found.map_or(Extent::Whole, |(_, number)| Extent::Column(number))
+            }
+        };
+        let any = positions.is_empty().then_some(Extent::AnyColumn);
+        let named = subject.view.as_ref().map_or(subject.table.oid, |it| it.oid);
+        self.need_to_write(
+            privilege,
+            named,
+            positions.iter().map(extent).chain(any).collect(),
+        );
     }
 
     /// Puts the table's stored columns next in the level's row, under the subject's names.

@@ -151,7 +151,8 @@ impl Link {
         let values: Vec<_> = self.values.iter().map(Value::to_string).collect();
         let (names, values, other) = (names.join(", "), values.join(", "), &other.name);
         let detail = format!("Key ({names})=({values}) {complaint} table \"{other}\".");
-        self.reference.violation_at(self.end).with_detail(detail)
+        let error = self.reference.violation_at(self.end);
+        error.with_detail_from(detail, table.oid.0, Some(columns.clone()))
     }
 
     /// Brings together those of one foreign key and one end.

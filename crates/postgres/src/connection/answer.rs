@@ -56,6 +56,10 @@ impl<S: Shape> RowSink for Answer<'_, S> {
         Ok(())
     }
 
+    fn warning(&mut self, warning: &SqlError) {
+        self.tell(Severity::Warning, warning);
+    }
+
     fn notice(&mut self, message: String) {
         self.tell(
             Severity::Notice,

@@ -137,7 +137,7 @@ impl<'a> Connection<'a> {
                 Ok(()) => {}
                 Err(Error::Statement(failure)) => {
                     if !self.rerun(&mut attempt, failure.cause).await {
-                        self.fail(&failure.error);
+                        self.fail(failure.error);
                     }
                 }
                 Err(ending) => return Err(ending),
@@ -188,8 +188,9 @@ impl<'a> Connection<'a> {
         Ok(())
     }
 
-    fn fail(&mut self, error: &SqlError) {
-        self.output.replies.report(Severity::Error, error);
+    fn fail(&mut self, mut error: SqlError) {
+        self.session.review(&mut error);
+        self.output.replies.report(Severity::Error, &error);
         self.session.fail();
         self.progress.query = None;
         self.progress.has_failed = true;

@@ -20,6 +20,7 @@ mod hard_cases;
 mod history;
 mod leases;
 mod locks;
+mod privileges;
 mod reads;
 mod savepoints;
 mod serializable;

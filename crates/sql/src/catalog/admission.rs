@@ -3,16 +3,22 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::time::Duration;
 
 use base::Timestamp;
 use bind::definition::{Claim, Hold};
-use schema::{Catalog, Gate, Oid, Table, Version};
+use schema::{Catalog, Gate, Oid, Permit, Table, Version};
 use txn::{IfHeld, Isolation, Transaction, TxnError};
 
 use super::news::announce;
 use super::stored::Entry;
 use super::{Author, Catalogs, Draft};
 use crate::Failure;
+
+/// How long an open transaction may go on without asking whether any privilege has been revoked.
+pub const PRIVILEGE_LEASE: Duration = Duration::from_millis(100);
+/// How long a revocation waits before it is acknowledged. The excess allows for clocks that drift.
+const REVOCATION_WAIT: Duration = Duration::from_millis(110);
 
 #[derive(PartialEq, Eq)]
 pub enum Admission {
@@ -58,6 +64,13 @@ impl Draft {
         }
     }
 
+    /// Has the commit check that a statement which writes is still allowed.
+    pub fn rely_on(&mut self, permit: &Rc<Permit>) {
+        if !self.permits.iter().any(|it| it.is_like(permit)) {
+            self.permits.push(permit.clone());
+        }
+    }
+
     fn must_hold(&self, catalog: &Catalog, table: Oid, txn: &Transaction) -> bool {
         // The keeper is waiting for whoever has begun to write any of its tables.
         let is_awaited = |gate: Gate| {
@@ -78,15 +91,33 @@ impl Draft {
     /// Fails unless all that it has written may be committed under `catalog`.
     pub(super) fn check_admitted(
         &self,
-        catalog: &Catalog,
+        catalog: &Rc<Catalog>,
         isolation: Isolation,
     ) -> Result<(), Failure> {
         self.check_drawn(catalog)?;
         let mut admitted = self.admitted.iter();
         match admitted.find(|(oid, version)| !admits(catalog, *oid, *version, isolation)) {
-            None => Ok(()),
+            None => self.check_permits(catalog),
             Some((oid, _)) => Err(Failure::concurrent_definition(catalog.table(*oid))),
         }
+    }
+
+    fn check_permits(&self, catalog: &Rc<Catalog>) -> Result<(), Failure> {
+        if base::planted!("commit-after-a-revocation") {
+            return Ok(());
+        }
+        self.permits.iter().try_for_each(|permit| {
+            permit
+                .check(catalog)
+                .map_err(|refusal| match permit.needs().are_current(catalog) {
+                    true => refusal.into(),
+                    false => Failure::concurrent_definition(None),
+                })
+        })
+    }
+
+    fn has_written(&self) -> bool {
+        self.relied_on().next().is_some() || !self.permits.is_empty()
     }
 }
 
@@ -164,7 +195,7 @@ impl Catalogs {
     ) -> Result<Option<Timestamp>, Failure> {
         let (id, isolation) = (txn.id(), txn.isolation());
         let check = async |at_commit: &Transaction| {
-            if draft.relied_on().next().is_none() || base::planted!("commit-under-any-schema") {
+            if !draft.has_written() || base::planted!("commit-under-any-schema") {
                 return Ok(());
             }
             let catalog = self.committed(database, at_commit).await?;
@@ -179,7 +210,7 @@ impl Catalogs {
             }
             draft.check_admitted(&catalog, isolation)
         };
-        if txn.has_changed_catalog() && draft.relied_on().next().is_some() {
+        if txn.has_changed_catalog() && draft.has_written() {
             // Its locks keep its tables as they are now, which need not be as its snapshot has them.
             let (latest, _) = Box::pin(self.latest(database)).await?;
             draft.check_admitted(&draft.over(&latest), isolation)?;
@@ -190,12 +221,22 @@ impl Catalogs {
         }
         draft.leftovers().for_each(|it| it.note_committing());
         let check = async |at_commit: &Transaction| check(at_commit).await.map_err(Refusal::Check);
-        let committed = match txn.commit_checked(check).await {
+        let outcome = txn.commit_checked(check).await;
+        if let (Some(own), Err(Refusal::Txn(TxnError::OutcomeUnknown))) = (&draft.own, &outcome) {
+            own.log_access_changes("unknown");
+        }
+        let committed = match outcome {
             Ok(committed) => committed,
             Err(Refusal::Check(failure)) => return Err(failure),
             Err(Refusal::Txn(error)) => return Err(Box::pin(self.explain(database, error)).await),
         };
         draft.leftovers().for_each(|it| it.note_committed());
+        if let Some(own) = &draft.own {
+            own.log_access_changes("committed");
+            if own.has_revoked() && !base::planted!("acknowledge-a-revocation-at-once") {
+                self.host.sleep(REVOCATION_WAIT).await;
+            }
+        }
         Ok(committed)
     }
 

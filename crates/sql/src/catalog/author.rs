@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use base::Key;
 use bind::definition::{AcceptSetting, Alteration, Circumstances, Claim, Hold, Step, define};
-use schema::{Catalog, Namespace, Object, Oid, Relation, SearchPath, Table};
+use schema::{Actor, Catalog, Namespace, Object, Oid, Relation, SearchPath, Table};
 use txn::{Aim, Change, IfHeld, Isolation, Lock, Mode, Transaction};
 use value::time::Zone;
 
@@ -25,13 +25,25 @@ const MAX_BATCH: usize = 16;
 /// A step, and who takes it.
 pub struct Request<'a> {
     pub step: Step<'a>,
-    pub user: &'a str,
+    pub actor: Actor,
     pub path: SearchPath,
     pub zone: Zone,
     /// What the literal `'now'` means in it, for good.
     pub now: Option<value::time::Timestamp>,
     pub accept_setting: AcceptSetting<'a>,
     pub if_held: IfHeld,
+}
+
+impl Request<'_> {
+    fn names_in(&self, catalog: Rc<Catalog>) -> Namespace {
+        Namespace {
+            catalog,
+            path: self.path.clone(),
+            zone: self.zone.clone(),
+            now: self.now,
+            actor: self.actor,
+        }
+    }
 }
 
 pub struct Author<'a> {
@@ -45,6 +57,7 @@ pub struct Author<'a> {
 pub struct Settled {
     pub before: Rc<Catalog>,
     pub alteration: Alteration,
+    actor: Actor,
 }
 
 impl Settled {
@@ -72,20 +85,18 @@ impl<'a> Author<'a> {
 
     /// Afterwards, a fresh timestamp shows every row that the alteration's work must see.
     pub async fn settle(&mut self, request: &Request<'_>) -> Result<Settled, Failure> {
+        let salt = self.catalogs.salt();
         for _ in 0..MAX_ROUNDS {
             let (committed, _) = self.catalogs.latest(self.database).await?;
             let draft = self.draft.borrow().clone();
-            let names = Namespace {
-                catalog: draft.still_over(&committed, self.txn).await?,
-                path: request.path.clone(),
-                zone: request.zone.clone(),
-                now: request.now,
-            };
+            let names = request.names_in(draft.still_over(&committed, self.txn).await?);
             stored::check_exists(&names.catalog)?;
+            let other_databases = self.catalogs.others(request.step, &names.catalog).await?;
             let define_from = |first_free| {
                 let circumstances = Circumstances {
                     names: &names,
-                    user: request.user,
+                    other_databases: &other_databases,
+                    salt,
                     first_free,
                     accept_setting: request.accept_setting,
                 };
@@ -121,7 +132,11 @@ impl<'a> Author<'a> {
                 .await?;
             self.catch_up(&committed, &alteration).await?;
             let before = names.catalog;
-            return Ok(Settled { before, alteration });
+            return Ok(Settled {
+                before,
+                alteration,
+                actor: request.actor,
+            });
         }
         Err(Failure::concurrent_definition(None))
     }
@@ -210,7 +225,12 @@ impl<'a> Author<'a> {
         }
     }
 
-    pub async fn store(&mut self, Settled { before, alteration }: &Settled) -> Result<(), Failure> {
+    pub async fn store(&mut self, settled: &Settled) -> Result<(), Failure> {
+        let Settled {
+            before,
+            alteration,
+            actor,
+        } = settled;
         let (database, after) = (self.database, &alteration.catalog);
         if alteration.changed.is_empty() {
             return Ok(());
@@ -222,6 +242,18 @@ impl<'a> Author<'a> {
             .map(stored::grave)
             .collect();
         let mut draft = self.draft.borrow().clone();
+        // `settle` has checked its writes so far, and what it takes from itself must not fail them.
+        draft.permits.clear();
+        let user = before.cluster().role_name(actor.login);
+        let place = before
+            .cluster()
+            .database(database)
+            .map_or("", |it| &it.name);
+        let logged = alteration
+            .access_changes
+            .iter()
+            .map(|it| (it.clone(), user.clone(), place.to_owned()));
+        draft.own_mut().access_changes.extend(logged);
         for &oid in &alteration.changed {
             let (old, new) = (before.object(oid), after.object(oid));
             let object = new.as_ref().or(old.as_ref()).expect("it has changed");

@@ -68,7 +68,12 @@ impl Build {
 
 impl Catalogs {
     /// Builds the index that `settled` has declared, if any. If this is dropped, so is the index.
-    pub async fn build(&self, Settled { before, alteration }: &Settled) -> Result<(), Failure> {
+    pub async fn build(
+        &self,
+        Settled {
+            before, alteration, ..
+        }: &Settled,
+    ) -> Result<(), Failure> {
         let tables = alteration
             .changed
             .iter()
@@ -232,7 +237,7 @@ impl Catalogs {
     async fn step(&self, database: Oid, step: Step<'_>) -> Result<(), Failure> {
         let request = Request {
             step,
-            user: "",
+            actor: schema::Actor::default(),
             path: SearchPath::default(),
             zone: Zone::UTC,
             now: None,

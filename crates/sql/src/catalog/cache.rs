@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use base::{HashMap, Host};
+use bind::definition::Step;
 use schema::{Catalog, Database, Oid};
 use tokio::sync::OnceCell;
 use txn::{CatalogEpoch, Coordinator, Transaction};
@@ -89,24 +90,33 @@ impl Catalogs {
         }
     }
 
-    /// The database that a new connection names, and the variables that are set for it.
-    pub async fn log_in(
+    /// The latest catalog of each database but `catalog`'s own, if `step` needs them.
+    pub(super) async fn others(
         &self,
-        user: &str,
-        database: &str,
-    ) -> Result<(Oid, Vec<(String, String)>), SqlError> {
-        let catalog = self.for_login().await?;
-        let Some(found) = catalog.cluster().database_named(database) else {
-            let message = format!("database \"{database}\" does not exist");
-            return Err(SqlError::new(SqlState::INVALID_CATALOG_NAME, message));
-        };
-        let settings = catalog.cluster().settings_for(found.oid, user).into_iter();
-        Ok((
-            found.oid,
-            settings
-                .map(|it| (it.name.clone(), it.value.clone()))
-                .collect(),
-        ))
+        step: Step<'_>,
+        catalog: &Catalog,
+    ) -> Result<Vec<Rc<Catalog>>, Failure> {
+        if !step.spans_databases() {
+            return Ok(Vec::new());
+        }
+        let (now, mut others) = (self.coordinator.begin().await?, Vec::new());
+        for database in catalog
+            .cluster()
+            .databases()
+            .filter(|it| it.oid != catalog.database())
+        {
+            others.push(self.committed(database.oid, &now).await?);
+        }
+        Ok(others)
+    }
+
+    pub fn now(&self) -> base::Instant {
+        self.host.now()
+    }
+
+    /// A salt need not be secret, only unlike any other.
+    pub(super) fn salt(&self) -> [u8; 16] {
+        (u128::from(self.host.random()) << 64 | u128::from(self.host.random())).to_be_bytes()
     }
 
     async fn load(&self, database: Oid, txn: &Transaction) -> Result<Loaded, Failure> {

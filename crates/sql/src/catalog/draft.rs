@@ -4,9 +4,9 @@
 use std::rc::Rc;
 
 use base::TableId;
-use bind::definition::{Claim, Hold};
+use bind::definition::{AccessChange, Claim, Hold};
 use imbl::{OrdMap, OrdSet, Vector};
-use schema::{Catalog, IndexState, Object, Oid, Table, Version};
+use schema::{Catalog, IndexState, Object, Oid, Permit, Table, Version};
 use smallvec::SmallVec;
 use txn::{CatalogEpoch, Isolation, Transaction};
 
@@ -22,6 +22,8 @@ pub struct Draft {
     pub(super) admitted: SmallVec<[(Oid, Version); 4]>,
     /// The sequences that it has drawn from, each with the counter that gave the numbers.
     pub(super) drawn: SmallVec<[(Oid, TableId); 1]>,
+    /// Those of its statements that write or lock, unless it has changed the catalog since.
+    pub(super) permits: SmallVec<[Rc<Permit>; 4]>,
     /// Until it has, it can move to a later snapshot without anyone being the wiser.
     pub(super) has_read: bool,
     /// Most transactions have none.
@@ -36,14 +38,29 @@ pub struct Own {
     /// Every row of the catalog that it has written.
     pub entries: OrdSet<Entry>,
     pub leftovers: Vector<Rc<Leftover>>,
+    /// Each with the name of the role that had logged in, and that of the database.
+    pub access_changes: Vector<(AccessChange, String, String)>,
     /// What its statements see, and the epoch that that is based on.
     pub view: Option<(CatalogEpoch, Rc<Catalog>)>,
+}
+
+impl Own {
+    pub fn has_revoked(&self) -> bool {
+        self.access_changes.iter().any(|it| it.0.is_revocation)
+    }
+
+    pub fn log_access_changes(&self, outcome: &str) {
+        for (AccessChange { account, .. }, user, database) in &self.access_changes {
+            tracing::info!(target: "audit", ?user, ?database, change = ?account, outcome, "access changed");
+        }
+    }
 }
 
 impl Draft {
     /// What has been read cannot be unread, nor a number undrawn.
     pub fn go_back_to(&mut self, saved: &Self) {
         (self.admitted, self.own) = (saved.admitted.clone(), saved.own.clone());
+        self.permits.clone_from(&saved.permits);
     }
 
     pub(super) fn own_mut(&mut self) -> &mut Own {
@@ -66,7 +83,7 @@ impl Draft {
     }
 
     /// `committed`, with its own changes.
-    pub(super) fn over(&self, committed: &Rc<Catalog>) -> Rc<Catalog> {
+    pub fn over(&self, committed: &Rc<Catalog>) -> Rc<Catalog> {
         let mut catalog = committed.clone();
         for (oid, object) in self.own.iter().flat_map(|own| &own.objects) {
             match object {
@@ -87,6 +104,12 @@ impl Draft {
             Box::pin(txn.confirm_locks()).await?;
         }
         Ok(self.over(committed))
+    }
+
+    /// Whether `txn`'s statements see an older catalog than that of `epoch`.
+    pub fn is_behind(&self, epoch: CatalogEpoch, txn: &Transaction) -> bool {
+        snapshot_epoch(txn)
+            .is_none_or(|seen| seen < epoch && self.view().is_none_or(|it| it.0 < epoch))
     }
 
     fn view(&self) -> Option<&(CatalogEpoch, Rc<Catalog>)> {

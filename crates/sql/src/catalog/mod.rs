@@ -29,7 +29,7 @@ mod stored;
 
 use txn::{CatalogEpoch, Transaction};
 
-pub use admission::Admission;
+pub use admission::{Admission, PRIVILEGE_LEASE};
 pub use author::{Author, Request, Settled};
 pub use by_epoch::ByEpoch;
 pub use cache::Catalogs;

@@ -16,10 +16,12 @@ use value::row;
 
 use super::memory::Share;
 use super::{Context, Executor, Parameters, Row, Run, Stream};
+use crate::authorization::Planned;
 use crate::{Caller, Failure, RowSink};
 
 pub struct Reading {
     run: Run,
+    permit: Rc<schema::Permit>,
     rows: Rows,
 }
 
@@ -79,7 +81,11 @@ impl Executor {
             streams_bytes: run.kept.ahead_bytes.insert(Rc::default()).clone(),
             share: Share::default(),
         };
-        let mut reading = Reading { run, rows };
+        let mut reading = Reading {
+            run,
+            permit: plan.permit.clone(),
+            rows,
+        };
         let mut bodies = plan.annex.common_tables.iter().map(|table| &table.body);
         if bodies.any(|body| matches!(body, CommonBody::Write(_))) {
             self.read_to_end(&mut reading, caller, txn).await?;
@@ -90,11 +96,12 @@ impl Executor {
     /// Sends `sink` the next `wanted` rows, or as many as there are, and counts them.
     pub async fn fetch(
         &self,
-        Reading { run, rows }: &mut Reading,
+        Reading { run, permit, rows }: &mut Reading,
         wanted: u64,
         (caller, txn): (&Caller, &mut Transaction),
         sink: &mut impl RowSink,
     ) -> Result<u64, Failure> {
+        (caller.authorize(permit, Planned::Earlier, &self.catalogs, txn)).await?;
         let cx = Context::new(self, caller, run, txn);
         let mut sent = 0;
         while sent < wanted
@@ -128,7 +135,7 @@ impl Executor {
         caller: &Caller,
         txn: &mut Transaction,
     ) -> Result<(), Failure> {
-        let Reading { run, rows } = reading;
+        let Reading { run, rows, .. } = reading;
         let cx = Context::new(self, caller, run, txn);
         match rows.stream.read_up_to_lock(&cx).await? {
             true => Ok(()),
@@ -138,7 +145,7 @@ impl Executor {
 
     async fn read_to_end(
         &self,
-        Reading { run, rows }: &mut Reading,
+        Reading { run, rows, .. }: &mut Reading,
         caller: &Caller,
         txn: &mut Transaction,
     ) -> Result<(), Failure> {

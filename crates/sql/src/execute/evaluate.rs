@@ -249,7 +249,7 @@ fn calls_are_independent(exprs: &[Expr]) -> bool {
         };
         match (service, &operands[..]) {
             (ClockTime | Random | RandomUuid | RowKey, _) => {}
-            (NextValue, [Expr::Constant(sequence)]) if sequences.insert(sequence) => {}
+            (NextValue, [Expr::Constant(sequence), ..]) if sequences.insert(sequence) => {}
             _ => others += usize::from(service.volatility() == Volatility::Volatile),
         }
     }

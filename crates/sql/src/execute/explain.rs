@@ -56,11 +56,7 @@ impl Executor {
         txn: &mut Transaction,
         sink: &mut impl RowSink,
     ) -> Result<CommandTag, Failure> {
-        let (names, user) = (
-            invocation.caller.names_in(plan.annex.catalog.clone()),
-            &invocation.caller.user,
-        );
-        let mirror = self.mirrors.get(&names, user);
+        let mirror = (self.mirrors).get(&invocation.caller.names_in(plan.annex.catalog.clone()));
         let outline =
             Outliner::new(&plan.annex, &|table, expr| mirror.show(table, expr)).outline(subject);
         let outline = outline.ok_or_else(|| SqlError::internal("that has no plan to explain"))?;

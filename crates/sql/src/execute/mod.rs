@@ -29,6 +29,7 @@ pub use stream::Stream;
 pub use watch::{SavepointNumber, Watches};
 pub use write::{Deferred, Loader};
 
+use crate::authorization::Planned;
 use crate::catalog::{Admission, Catalogs};
 use crate::{Caller, CommandTag, Failure, Invocation, RowSink, Settings};
 use plan::{Plan, Root};
@@ -87,14 +88,21 @@ impl Executor {
         ))
     }
 
-    /// Sees to it that `txn` may write what `plan` writes, waiting for that if need be.
+    /// Sees to it that `caller` may run `plan`, and that `txn` may write what that writes, waiting
+    /// for the tables if need be. No plan is run without this.
     pub async fn admit(
         &self,
         plan: &Plan,
         caller: &Caller,
         txn: &mut Transaction,
     ) -> Result<Admission, Failure> {
+        caller
+            .authorize(&plan.permit, Planned::JustNow, &self.catalogs, txn)
+            .await?;
         let (draft, tables) = (&caller.draft, &plan.written);
+        if !tables.is_empty() {
+            draft.borrow_mut().rely_on(&plan.permit);
+        }
         if matches!(plan.root, Root::Utility)
             || draft
                 .borrow_mut()

@@ -3,6 +3,7 @@
 use value::{SqlError, SqlState, Type, Value};
 
 use super::course::not_blind;
+use super::identity::IdentityChange;
 use super::{Block, SavepointNumber, Session};
 use crate::variables::{self, DEFAULT_ISOLATION, DEFAULT_READ_ONLY, ISOLATION, Moment, READ_ONLY};
 use crate::{CommandTag, Failure, ResultColumn, RowSink};
@@ -72,7 +73,10 @@ impl Session {
             _ => {
                 self.refuse_if_failed()?;
                 self.open_implicit_block();
-                self.adjust(statement)?
+                match IdentityChange::of(statement) {
+                    Some(change) => Box::pin(self.assume(change)).await?,
+                    None => self.adjust(statement)?,
+                }
             }
         };
         let tag = CommandTag::Plain(tag);
@@ -123,7 +127,7 @@ impl Session {
                 Ok("RESET")
             }
             ResetAll => {
-                self.caller.variables.reset_all();
+                self.caller.variables.reset_all_but_identity()?;
                 Ok("RESET")
             }
             Deallocate(name) => {

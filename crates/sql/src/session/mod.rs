@@ -8,6 +8,7 @@ mod control;
 mod course;
 mod cursors;
 mod guess;
+mod identity;
 mod idle;
 mod savepoints;
 mod snapshot;
@@ -89,13 +90,12 @@ impl Session {
         database: &str,
         parameters: &[(String, String)],
     ) -> Result<Self, SqlError> {
-        let (database_oid, mut settings) =
-            engine.executor().catalogs.log_in(user, database).await?;
-        settings.extend_from_slice(parameters);
+        let shared = engine.executor().catalogs.for_login().await?;
+        let (database, variables) = identity::admit(&shared, user, database, parameters)?;
         let caller = Caller {
             user: user.to_owned(),
-            database: database.to_owned(),
-            database_oid,
+            database: database.name,
+            database_oid: database.oid,
             connection_id: 0,
             last_commit: None,
             locks: Default::default(),
@@ -108,7 +108,8 @@ impl Session {
             draft: Default::default(),
             block_time: engine.wall_time(),
             statement_time: engine.wall_time(),
-            variables: Variables::new(user, &settings)?,
+            clearance: Default::default(),
+            variables,
         };
         let state = State {
             block: Block::Idle,

@@ -18,6 +18,7 @@ impl Session {
         if self.transaction.is_some() {
             self.refresh_snapshot().await?;
         } else {
+            (self.caller.clearance.get_mut()).start(self.engine.host().now());
             let transaction = match self.predecessor.take() {
                 Some(failed) => self.engine.coordinator().begin_again(failed).await?,
                 None => self.engine.begin().await?,
@@ -87,6 +88,7 @@ impl Session {
         if snapshot > now {
             return Err(invalid(name).with_detail("It is in the future.").into());
         }
+        self.caller.clearance.get_mut().expire();
         self.adopt(transaction).import_snapshot(snapshot);
         Ok(())
     }

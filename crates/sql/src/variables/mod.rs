@@ -2,6 +2,7 @@
 //!
 //! A running statement may read and set them, so they are changed through a shared reference.
 
+mod identity;
 mod rule;
 mod table;
 
@@ -16,6 +17,7 @@ use system::Setting;
 use value::time::{IntervalStyle, Style};
 use value::{SqlError, SqlState};
 
+pub use identity::Identity;
 pub use table::{DEFAULT_ISOLATION, DEFAULT_READ_ONLY, ISOLATION, READ_ONLY};
 
 use crate::POSTGRES_VERSION;
@@ -47,6 +49,8 @@ struct Values {
     /// Those that have been set.
     texts: HashMap<Rc<str>, Rc<str>>,
     size_bytes: usize,
+    actor: schema::Actor,
+    are_superusers: [bool; 2],
     search_path: Rc<[String]>,
     style: Rc<Style>,
     style_name: Arc<str>,
@@ -64,6 +68,26 @@ pub struct Timeouts {
 }
 
 impl Values {
+    /// Of two `parameters` with the same name, the later wins.
+    fn new(parameters: &[(String, String)]) -> Result<Self, SqlError> {
+        let mut values = Self::default();
+        let release = env!("CARGO_PKG_VERSION");
+        let version = format!("{POSTGRES_VERSION} (Ledgerline {release})");
+        values.set(table::SERVER_VERSION.name, &version)?;
+        values.set(table::SEARCH_PATH.name, table::SEARCH_PATH.default)?;
+        values.set(table::TIME_ZONE.name, table::TIME_ZONE.default)?;
+        for (name, text) in parameters {
+            let (name, text) = accept(name, text)?;
+            if name == READ_ONLY.name || name == ISOLATION.name {
+                let feature = format!("setting \"{name}\" at login");
+                let hint = format!("Set default_{name}.");
+                return Err(SqlError::unsupported(feature).with_hint(hint));
+            }
+            values.set(&name, &text)?;
+        }
+        Ok(values)
+    }
+
     fn get(&self, variable: &Variable) -> &str {
         let text = self.texts.get(variable.name);
         text.map_or(variable.default, |text| text)
@@ -90,9 +114,11 @@ impl Values {
             rule::access(self.get(&DEFAULT_READ_ONLY)),
             rule::isolation(self.get(&DEFAULT_ISOLATION)),
         ));
-        if name == table::SEARCH_PATH.name {
-            let user = self.get(&table::USER);
-            let names = rule::names(text).into_iter().flatten();
+        if [table::SEARCH_PATH.name, table::ROLE.name].contains(&name) {
+            let user = self.role_name();
+            let names = rule::names(self.get(&table::SEARCH_PATH))
+                .into_iter()
+                .flatten();
             let expand = |name| if name == "$user" { user.into() } else { name };
             self.search_path = names.map(expand).collect();
         }
@@ -128,33 +154,16 @@ pub struct Variables {
 }
 
 impl Variables {
-    /// Of two `parameters` with the same name, the later wins.
-    pub fn new(user: &str, parameters: &[(String, String)]) -> Result<Self, SqlError> {
-        let mut values = Values::default();
-        let release = env!("CARGO_PKG_VERSION");
-        let version = format!("{POSTGRES_VERSION} (Ledgerline {release})");
-        values.set(table::SERVER_VERSION.name, &version)?;
-        values.set(table::USER.name, user)?;
-        values.set(table::SEARCH_PATH.name, table::SEARCH_PATH.default)?;
-        values.set(table::TIME_ZONE.name, table::TIME_ZONE.default)?;
-        for (name, text) in parameters {
-            let (name, text) = accept(name, text, user)?;
-            if name == READ_ONLY.name || name == ISOLATION.name {
-                let feature = format!("setting \"{name}\" at login");
-                let hint = format!("Set default_{name}.");
-                return Err(SqlError::unsupported(feature).with_hint(hint));
-            }
-            values.set(&name, &text)?;
-        }
+    fn starting_from(values: Values) -> Self {
         let values = Rc::new(values);
-        Ok(Self {
+        Self {
             initial: values.clone(),
             committed: values.clone(),
             lasting: values.clone().into(),
             current: values.into(),
             access: Access::ReadWrite.into(),
             isolation: IsolationLevel::RepeatableRead.into(),
-        })
+        }
     }
 
     /// States how many clients this coordinator takes. Nothing may have been set yet.
@@ -269,8 +278,7 @@ impl Variables {
             Some(variable) => self.initial.get(variable),
             None => (self.initial.texts.get(&*name.to_ascii_lowercase())).map_or("", |text| text),
         };
-        let user = self.initial.get(&table::USER);
-        let (name, text) = accept(name, text.unwrap_or(initial), user)?;
+        let (name, text) = accept(name, text.unwrap_or(initial))?;
         if name == READ_ONLY.name {
             return self.set_access(rule::access(&text), moment);
         }
@@ -345,10 +353,21 @@ impl Variables {
     }
 }
 
-/// A variable's name and value as they are kept, if `user` may give it that value.
-pub fn accept(name: &str, text: &str, user: &str) -> Result<(String, String), SqlError> {
+/// The name and the value to keep for `ALTER DATABASE` or `ALTER ROLE` with `SET`.
+pub fn accept_stored(name: &str, items: &[String]) -> Result<(String, String), SqlError> {
+    if name == table::ROLE.name {
+        return Ok((name.to_owned(), items.join(", ")));
+    }
+    let setting = accept(name, &join(name, items))?;
+    // A setting that a login refuses would lock everybody out.
+    Values::new(std::slice::from_ref(&setting))?;
+    Ok(setting)
+}
+
+/// A variable's name and value as they are kept, if it may have that value.
+fn accept(name: &str, text: &str) -> Result<(String, String), SqlError> {
     match table::find(name) {
-        Some(variable) => Ok((variable.name.to_owned(), variable.accept(text, user)?)),
+        Some(variable) => Ok((variable.name.to_owned(), variable.accept(text)?)),
         None if table::is_custom(name) => Ok((name.to_ascii_lowercase(), text.to_owned())),
         None => Err(table::unrecognized(name)),
     }

@@ -19,7 +19,7 @@ pub enum Rule {
     OneOf(&'static [&'static str]),
     /// PostgreSQL takes other values too, but only these can be honoured.
     Only(&'static [&'static str]),
-    /// The session's own user. There are no privileges, so it cannot pass for another.
+    /// The name of a role, which is set only by way of `identity`.
     User,
     /// A list of identifiers.
     Names,
@@ -72,7 +72,7 @@ impl Rule {
 
 impl Variable {
     /// `text` as SHOW is to print it, if it can be honoured in a session of `user`.
-    pub fn accept(&self, text: &str, user: &str) -> Result<String, SqlError> {
+    pub fn accept(&self, text: &str) -> Result<String, SqlError> {
         let name = self.name;
         let invalid = || {
             let message = format!("invalid value for parameter \"{name}\": \"{text}\"");
@@ -100,7 +100,6 @@ impl Variable {
             Rule::Text => text,
             Rule::Boolean => boolean()?,
             Rule::Fixed if boolean()? == self.default => self.default,
-            Rule::User if text == user || (text, self.default) == ("none", "none") => text,
             Rule::Fixed | Rule::User => return Err(unsupported()),
             Rule::OneOf(words) => among(words).ok_or_else(invalid)?,
             Rule::Only(words) => among(words).ok_or_else(unsupported)?,

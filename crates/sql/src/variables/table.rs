@@ -21,6 +21,8 @@ const fn variable(name: &'static str, default: &'static str, rule: Rule) -> Vari
 pub const SERVER_VERSION: Variable = variable("server_version", "", Rule::Fact);
 pub const MAX_CONNECTIONS: Variable = variable("max_connections", "", Rule::Fact);
 pub const USER: Variable = variable("session_authorization", "", Rule::User);
+pub const ROLE: Variable = variable("role", "none", Rule::User);
+pub const IS_SUPERUSER: Variable = variable("is_superuser", "off", Rule::Fact);
 pub const SEARCH_PATH: Variable = variable("search_path", "\"$user\", public", Rule::Names);
 pub const STATEMENT_TIMEOUT: Variable = variable("statement_timeout", "0", Rule::Span);
 pub const LOCK_TIMEOUT: Variable = variable("lock_timeout", "0", Rule::Span);
@@ -62,7 +64,7 @@ pub static REPORTED: &[Variable] = &[
     variable("integer_datetimes", "on", Rule::Fact),
     INTERVAL_STYLE,
     TIME_ZONE,
-    variable("is_superuser", "on", Rule::Fact),
+    IS_SUPERUSER,
     variable("server_encoding", "UTF8", Rule::Fact),
     SERVER_VERSION,
     USER,
@@ -93,7 +95,12 @@ static UNREPORTED: &[Variable] = &[
     variable("max_index_keys", "32", Rule::Fact),
     variable("max_prepared_transactions", "0", Rule::Fact),
     variable("quote_all_identifiers", "off", Rule::Fixed),
-    variable("role", "none", Rule::User),
+    variable(
+        "password_encryption",
+        "scram-sha-256",
+        Rule::Only(&["scram-sha-256"]),
+    ),
+    ROLE,
     SEARCH_PATH,
     variable("server_version_num", "150000", Rule::Fact),
     variable(
@@ -179,7 +186,6 @@ const TUNING: &[&str] = &[
     "ssl_",
     "_libraries",
     "constraint_exclusion",
-    "password_encryption",
     "text_search",
     "transaction_deferrable",
     "enable_",

@@ -45,7 +45,7 @@ type Parsed<T> = Result<T, SqlError>;
 /// Every statement in `text`, or the first reason why one cannot be run.
 pub fn parse(text: &str) -> Parsed<Vec<Statement>> {
     check_length(text)?;
-    let tree = run_grammar(text)?;
+    let tree = run_grammar(text).map_err(|error| hide_password(error, text))?;
     let statements = tree.protobuf.stmts.into_iter();
     let convert = |raw| {
         let pg::RawStmt {
@@ -123,6 +123,26 @@ fn grammar_error(error: pg_query::Error) -> SqlError {
         }
         other => syntax_error(other.to_string()),
     }
+}
+
+/// The grammar quotes the text at which it failed, which must not be a password.
+fn hide_password(mut error: SqlError, text: &str) -> SqlError {
+    let text = text.to_ascii_lowercase();
+    let names_a_role = ["role", "user", "group"]
+        .iter()
+        .any(|word| text.contains(word));
+    let changes_it = ["create", "alter"].iter().any(|word| text.contains(word));
+    let quotation = [" at or near ", " \""]
+        .iter()
+        .find_map(|it| error.message.find(it));
+    if let Some(quotation) = quotation
+        && names_a_role
+        && changes_it
+        && text.contains("password")
+    {
+        error.message.truncate(quotation);
+    }
+    error
 }
 
 fn statement(node: NodeEnum, text: &str) -> Parsed<Statement> {
@@ -248,6 +268,22 @@ mod tests {
         for (start, item, end) in lists {
             parse(&format!("{start}{}{end}", item.repeat(20_000))).unwrap();
         }
+    }
+
+    #[test]
+    fn no_error_and_no_tree_shows_a_password() {
+        for rest in [
+            "hunter2",
+            "'hunter2",
+            "'x' hunter2",
+            "'x' 'hunter2'",
+            "'hunter2' LOGIN LOGIN",
+        ] {
+            let error = refusal(&format!("ALTER ROLE teller PASSWORD {rest}"));
+            assert!(!format!("{error:?}").contains("hunter2"), "{error:?}");
+        }
+        let tree = parse("CREATE USER teller PASSWORD 'hunter2'").unwrap();
+        assert!(!format!("{tree:?}").contains("hunter2"));
     }
 
     #[test]

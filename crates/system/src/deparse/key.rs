@@ -13,12 +13,13 @@ use crate::Mirror;
 /// `(region, lower(name))=(north, ann)`, for a key in one of a table's indexes.
 pub fn show_key(catalog: &Rc<Catalog>, table: &Table, index: &Index, key: &Key) -> String {
     let names = Namespace {
+        actor: schema::Actor::default(),
         catalog: catalog.clone(),
         path: SearchPath::default(),
         zone: Zone::UTC,
         now: None,
     };
-    let mirror = Mirror::new(names, &table.owner);
+    let mirror = Mirror::new(names);
     let name = |key| mirror.index_key(table, key, Layout::Pretty);
     let values = key::decode(key).unwrap_or_default();
     let values = values.iter().take(index.keys.len());

@@ -64,9 +64,11 @@ impl Mirror {
             .filter_map(|it| self.schema_name(*it));
         let namespace = Namespace {
             path: std::rc::Rc::from_iter(schemas.map(str::to_owned)).into(),
+            // Its maker was allowed to look up its names, and whoever asks about it need not be.
+            actor: schema::Actor::new(schema::Role::POSTGRES),
             ..self.namespace.clone()
         };
-        Self::new(namespace, &self.user)
+        Self::new(namespace)
     }
 
     /// An item of FROM that gives the query what `name` gave it when the view was made.

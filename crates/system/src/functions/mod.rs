@@ -21,8 +21,7 @@ impl Mirror {
         let given = Given(operands);
         Ok(match inquiry {
             Inquiry::Find(ty) => self.find_reference(ty, given.text(0).unwrap_or_default())?,
-            Inquiry::Privilege(ty) => self.has_privilege(ty, operands)?,
-            Inquiry::ColumnPrivilege => self.has_column_privilege(operands)?,
+            Inquiry::Privilege(guarded) => self.has_privilege(guarded, operands)?.into(),
             Inquiry::SerialSequence => self.serial_sequence(given)?.into(),
             _ => self.describe(inquiry, given).into(),
         })
@@ -59,7 +58,7 @@ impl Mirror {
             }
             Inquiry::RoleName => {
                 let unknown = format!("unknown (OID={})", oid?);
-                self.roles().get(&oid?).cloned().unwrap_or(unknown).into()
+                self.role_name(oid?).unwrap_or(&unknown).into()
             }
             Inquiry::Comment => self.comment(oid?, given.text(1)).into(),
             Inquiry::ColumnComment => {
@@ -138,9 +137,13 @@ impl Mirror {
 
     /// That on the object with this OID, which must be listed in `catalog` if that is given.
     fn comment(&self, oid: Oid, catalog: Option<&str>) -> Option<&str> {
-        use pg_catalog::{PG_CLASS, PG_CONSTRAINT, PG_DATABASE, PG_NAMESPACE, PG_TYPE};
+        use pg_catalog::{PG_AUTHID, PG_CLASS, PG_CONSTRAINT, PG_DATABASE, PG_NAMESPACE, PG_TYPE};
         let all = self.catalog();
         let comments = [
+            (
+                PG_AUTHID,
+                all.cluster().role(oid).and_then(|it| it.comment.as_deref()),
+            ),
             (
                 PG_CLASS,
                 all.relation(oid).and_then(|it| Class::Made(it).comment()),
@@ -178,7 +181,14 @@ impl Mirror {
         use SqlState as State;
         match self.look_up(ty, name) {
             Ok(oid) => Ok(self.label(ty, oid.0.into()).into()),
-            Err(error) if [State::INVALID_NAME, State::SYNTAX_ERROR].contains(&error.state) => {
+            Err(error)
+                if [
+                    State::INVALID_NAME,
+                    State::SYNTAX_ERROR,
+                    State::INSUFFICIENT_PRIVILEGE,
+                ]
+                .contains(&error.state) =>
+            {
                 Err(error)
             }
             Err(_) => Ok(Value::Null),

@@ -1,70 +1,213 @@
-//! Privileges. Every role has them all, on whatever exists.
+//! `has_table_privilege` and its like, and how access control lists are shown.
 
-use schema::Oid;
-use value::{SqlError, SqlState, Type, Value};
+use schema::{Acl, Extent, Oid, Privileges, Protection, Rights, Role, Securable};
+use value::{Guarded, SqlError, SqlState, Type, Value};
 
 use super::references::absent;
 use crate::Mirror;
 use crate::cell::Cell;
+use crate::class::Class;
+use crate::pg_catalog::routines;
+
+/// Some privileges, and those of them that may be granted.
+type Held = (Privileges, Privileges);
 
 impl Mirror {
-    /// The object is named last but one. It is what `ty` refers to, or else a database.
+    /// The operands are a role, unless the current one is meant; the object, and perhaps a column;
+    /// and a list of privileges, of which any will do. `None` if an OID names nothing.
     pub(super) fn has_privilege(
         &self,
-        ty: Option<Type>,
+        guarded: Guarded,
         operands: &[Value],
-    ) -> Result<Value, SqlError> {
-        let cluster = self.catalog().cluster();
-        let exists = match (ty, operands) {
-            (Some(Type::RegNamespace), [.., Value::Text(name), _]) => {
-                self.schema_called(name).map(|_| true)?
+    ) -> Result<Option<bool>, SqlError> {
+        let (role, object, column, wanted) = match (guarded, operands) {
+            (Guarded::Column, [role @ .., object, column, Value::Text(wanted)]) => {
+                (role, object, Some(column), wanted)
             }
-            (Some(ty), [.., Value::Text(name), _]) => self.look_up(ty, name).map(|_| true)?,
-            (Some(ty), [.., Value::Integer(oid), _]) => {
-                *self.label(ty, *oid).name != oid.to_string()
-            }
-            (None, [.., Value::Text(name), _]) if cluster.database_named(name).is_none() => {
-                return Err(absent(SqlState::INVALID_CATALOG_NAME, "database", name));
-            }
-            (None, [.., Value::Integer(oid), _]) => cluster.database(Oid(*oid as u32)).is_some(),
-            _ => true,
+            (_, [role @ .., object, Value::Text(wanted)]) => (role, object, None, wanted),
+            _ => return Ok(None),
         };
-        Ok(exists.then_some(true).into())
+        let rights = match role {
+            [Value::Text(name)] if &**name == "public" && guarded != Guarded::Role => {
+                self.catalog().rights(Role::PUBLIC)
+            }
+            [role] => self.catalog().rights(self.oid_of(Guarded::Role, role)?),
+            _ => self.rights(),
+        };
+        let oid = self.oid_of(guarded, object)?;
+        let wanted = wanted.split(',').map(|it| it.trim().to_ascii_uppercase());
+        let answer = |word: String| match guarded {
+            Guarded::Role => has_role(&rights, oid, &word).map(Some),
+            _ => {
+                let (privilege, option) = privilege_named(&word, securable(guarded))?;
+                let held = self.held(&rights, guarded, oid, column)?;
+                Ok(held.map(|held| held.0.intersects(privilege) || held.1.intersects(option)))
+            }
+        };
+        let answers = wanted.map(answer).collect::<Result<Vec<_>, _>>()?;
+        Ok(answers.into_iter().max().flatten())
     }
 
-    pub(super) fn has_column_privilege(&self, operands: &[Value]) -> Result<Value, SqlError> {
-        let (class, column) = match operands {
-            [.., Value::Text(name), column, _] => (Some(self.class_written(name)?), column),
-            [.., Value::Integer(oid), column, _] => (self.class(Oid(*oid as u32)), column),
-            _ => return Ok(Value::Null),
+    fn oid_of(&self, guarded: Guarded, operand: &Value) -> Result<Oid, SqlError> {
+        let Value::Text(name) = operand else {
+            return Ok(Oid(operand.as_integer().unwrap_or(0) as u32));
         };
-        let mut attributes = class.into_iter().flat_map(|class| class.attributes());
-        let exists = attributes.any(|it| {
-            !it.is_dropped() && [(&*it.name).into(), i64::from(it.number).into()].contains(column)
-        });
-        match column {
-            Value::Text(name) if class.is_some() && !exists => {
-                Err(absent(SqlState::UNDEFINED_COLUMN, "column", name))
+        match guarded {
+            Guarded::Database => {
+                let found = self
+                    .catalog()
+                    .cluster()
+                    .database_named(name)
+                    .map(|it| it.oid);
+                found.ok_or_else(|| absent(SqlState::INVALID_CATALOG_NAME, "database", name))
             }
-            _ => Ok(exists.then_some(true).into()),
+            Guarded::Role => self.role_called(name),
+            Guarded::Schema => self.schema_called(name),
+            Guarded::Type => self.look_up(Type::RegType, name),
+            Guarded::Function => self.look_up(Type::RegProcedure, name),
+            _ => self.look_up(Type::RegClass, name),
         }
+    }
+
+    fn held(
+        &self,
+        rights: &Rights<'_>,
+        guarded: Guarded,
+        oid: Oid,
+        column: Option<&Value>,
+    ) -> Result<Option<Held>, SqlError> {
+        let kind = securable(guarded);
+        let of_built_in = |anyones: Privileges| {
+            let all = if rights.is_superuser() {
+                kind.privileges()
+            } else {
+                Privileges::empty()
+            };
+            (all | anyones, all)
+        };
+        let made = |oid| {
+            self.catalog()
+                .object(oid)
+                .and_then(|it| Some(rights.held(it.protection().filter(|it| it.kind == kind)?)))
+        };
+        let class = match (guarded, self.class(oid)) {
+            (Guarded::Database | Guarded::Role, _) => return Ok(made(oid)),
+            (Guarded::Schema, _) => {
+                return Ok(made(oid).or(self
+                    .schema_name(oid)
+                    .map(|_| of_built_in(Privileges::USAGE))));
+            }
+            (Guarded::Type, _) => {
+                return Ok(self.type_of(oid).map(|ty| {
+                    made(Oid(ty.scalar().oid())).unwrap_or(of_built_in(Privileges::USAGE))
+                }));
+            }
+            (Guarded::Function, _) => {
+                return Ok(routines::name(oid).map(|_| of_built_in(Privileges::EXECUTE)));
+            }
+            (_, None) => return Ok(None),
+            (Guarded::Sequence, Some(class)) if class.kind() != 'S' => {
+                let message = format!("\"{}\" is not a sequence", class.name());
+                return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message));
+            }
+            (_, Some(class)) => class,
+        };
+        let extent = match column {
+            Some(column) => column_extent(class, column)?,
+            None if guarded == Guarded::AnyColumn => Some(Extent::AnyColumn),
+            None => Some(Extent::Whole),
+        };
+        Ok(extent.map(|extent| self.held_on(rights, class, extent)))
+    }
+
+    /// What `rights` allow on some part of a class. An index has only what its owner has by default.
+    pub(crate) fn held_on(&self, rights: &Rights<'_>, class: Class<'_>, extent: Extent) -> Held {
+        let (kind, owner, acl) = (Securable::Table, class.owner(), None);
+        match (class, self.catalog().object(class.oid())) {
+            (Class::BuiltIn(relation), _) if !rights.is_superuser() => {
+                let is_open = relation
+                    .reserved_for()
+                    .is_none_or(|all| all.iter().any(|it| rights.acts_as(*it)));
+                (
+                    if is_open {
+                        Privileges::SELECT
+                    } else {
+                        Privileges::empty()
+                    },
+                    Privileges::empty(),
+                )
+            }
+            (_, Some(object)) => rights.held_on(&object, extent),
+            (_, None) => rights.held(Protection { kind, owner, acl }),
+        }
+    }
+
+    /// A list as the catalogs show it.
+    pub(crate) fn acl_items(&self, acl: Option<&Acl>) -> Option<Vec<String>> {
+        Some(self.catalog().cluster().show_acl(acl?))
     }
 
     /// The privileges that PostgreSQL's catalogs mean by null, for an object of this kind.
     pub(super) fn default_privileges(&self, kind: &str, owner: Oid) -> Option<Value> {
-        let owner = value::identifier::quote(self.roles().get(&owner)?);
-        let (anyones, owners) = match kind {
-            "r" => ("", "arwdDxt"),
-            "s" => ("", "rwU"),
-            "d" => ("Tc", "CTc"),
-            "n" => ("", "UC"),
-            "f" => ("X", "X"),
-            "l" | "T" => ("U", "U"),
+        let kind = match kind {
+            "c" => Securable::Column,
+            "r" => Securable::Table,
+            "s" => Securable::Sequence,
+            "d" => Securable::Database,
+            "n" => Securable::Schema,
+            "f" => Securable::Function,
+            "l" | "T" => Securable::Type,
             _ => return None,
         };
-        let grants = [("", anyones), (&owner, owners)].into_iter();
-        let grants = grants.filter(|(_, privileges)| !privileges.is_empty());
-        let grants = grants.map(|(role, privileges)| format!("{role}={privileges}/{owner}"));
-        Some(Vec::from_iter(grants).value(Type::Text.array()?))
+        Some(
+            self.acl_items(Some(&kind.default_acl(owner)))
+                .value(Type::Text.array()?),
+        )
+    }
+}
+
+fn securable(guarded: Guarded) -> Securable {
+    match guarded {
+        Guarded::Database | Guarded::Role => Securable::Database,
+        Guarded::Schema => Securable::Schema,
+        Guarded::Table => Securable::Table,
+        Guarded::Column | Guarded::AnyColumn => Securable::Column,
+        Guarded::Sequence => Securable::Sequence,
+        Guarded::Type => Securable::Type,
+        Guarded::Function => Securable::Function,
+    }
+}
+
+/// The privilege that `word` asks about, or else the grant option.
+fn privilege_named(word: &str, kind: Securable) -> Result<Held, SqlError> {
+    let option = word.strip_suffix(" WITH GRANT OPTION");
+    match Privileges::named(option.unwrap_or(word)).filter(|it| kind.privileges().contains(*it)) {
+        Some(privilege) if option.is_some() => Ok((Privileges::empty(), privilege)),
+        Some(privilege) => Ok((privilege, Privileges::empty())),
+        None => Err(unrecognized(word)),
+    }
+}
+
+fn has_role(rights: &Rights<'_>, role: Oid, word: &str) -> Result<bool, SqlError> {
+    match word.split_once(" WITH ") {
+        None if word == "USAGE" => Ok(rights.acts_as(role)),
+        None if word == "MEMBER" => Ok(rights.is_member_of(role)),
+        Some(("USAGE" | "MEMBER", "ADMIN OPTION" | "GRANT OPTION")) => Ok(rights.is_admin_of(role)),
+        _ => Err(unrecognized(word)),
+    }
+}
+
+fn unrecognized(word: &str) -> SqlError {
+    SqlError::invalid_parameter(format!("unrecognized privilege type: \"{word}\""))
+}
+
+/// The column that is named or numbered. `None` if a number means none.
+fn column_extent(class: Class<'_>, column: &Value) -> Result<Option<Extent>, SqlError> {
+    let mut attributes = class.attributes().into_iter().filter(|it| !it.is_dropped());
+    let found =
+        attributes.find(|it| [(&*it.name).into(), i64::from(it.number).into()].contains(column));
+    match (found, column) {
+        (None, Value::Text(name)) => Err(absent(SqlState::UNDEFINED_COLUMN, "column", name)),
+        (found, _) => Ok(found.map(|it| Extent::Column(it.number))),
     }
 }

@@ -30,7 +30,7 @@ impl Mirror {
             Type::RegClass => self.class(oid).map(|class| self.class_name(class)),
             Type::RegType => self.format_type(oid, None),
             Type::RegNamespace => self.schema_name(oid).map(|name| quote(name).into()),
-            Type::RegRole => self.roles().get(&oid).map(|name| quote(name).into()),
+            Type::RegRole => self.role_name(oid).map(|name| quote(name).into()),
             Type::RegProcedure => routines::name(oid).map(|name| {
                 let arguments = self.argument_names(oid).unwrap_or_default();
                 format!("{}({})", quote(name), arguments.join(","))
@@ -51,13 +51,7 @@ impl Mirror {
             Type::RegClass => Ok(self.class_written(text)?.oid()),
             Type::RegType => self.type_written(text),
             Type::RegNamespace => self.schema_called(&self.name_written(text)?.1),
-            Type::RegRole => {
-                let (_, name) = self.name_written(text)?;
-                let found = self.roles().iter().find(|(_, it)| **it == name);
-                Ok(*found
-                    .ok_or_else(|| absent(SqlState::UNDEFINED_OBJECT, "role", &name))?
-                    .0)
-            }
+            Type::RegRole => self.role_called(&self.name_written(text)?.1),
             Type::RegProcedure => self.routine_written(text),
             _ => match routines::named(&self.name_written(text)?.1)[..] {
                 [only] => Ok(only),
@@ -115,12 +109,17 @@ impl Mirror {
         oid.ok_or_else(|| absent(SqlState::UNDEFINED_OBJECT, "type", text))
     }
 
+    pub(super) fn role_called(&self, name: &str) -> Result<Oid, SqlError> {
+        let found = self.catalog().cluster().role_named(name).map(|it| it.oid);
+        found.ok_or_else(|| absent(SqlState::UNDEFINED_OBJECT, "role", name))
+    }
+
     pub(super) fn schema_called(&self, name: &str) -> Result<Oid, SqlError> {
         (self.schema_named(name))
             .ok_or_else(|| absent(SqlState::INVALID_SCHEMA_NAME, "schema", name))
     }
 
-    /// A name, and that of its schema, which exists.
+    /// A name, and that of its schema, which exists and may be used.
     fn name_written(&self, text: &str) -> Result<(Option<String>, String), SqlError> {
         let invalid = || SqlError::new(SqlState::INVALID_NAME, "invalid name syntax");
         let mut parts = identifier::split(text, '.').ok_or_else(invalid)?;
@@ -131,10 +130,11 @@ impl Mirror {
         {
             return Err(SqlError::unsupported("a reference to another database"));
         }
-        schema
-            .as_deref()
-            .map(|it| self.schema_called(it))
-            .transpose()?;
+        if let Some(schema) = &schema
+            && !self.may_search(self.schema_called(schema)?)
+        {
+            return Err(schema::denied_for("schema", schema));
+        }
         Ok((schema, name))
     }
 }

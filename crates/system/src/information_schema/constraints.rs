@@ -2,7 +2,10 @@
 
 use std::borrow::Cow;
 
-use schema::{Column, Constraint, Deferral, ForeignKey, Match, Rule, Table, Uniqueness};
+use schema::{
+    Column, Constraint, Deferral, Extent, ForeignKey, Match, Privileges, Rule, Securable, Table,
+    Uniqueness,
+};
 
 use crate::Mirror;
 use crate::deparse::{Layout, action_name};
@@ -11,7 +14,8 @@ use crate::relation::Definition;
 
 pub const RELATIONS: &[Definition] = &[
     relation! {
-        table_constraints 13411, Catalog |mirror| for (table, it) in restrictions(mirror) =>
+        table_constraints 13411, Catalog |mirror|
+        for (table, it) in restrictions(mirror).filter(|it| is_restricted_by(mirror, it.0)) =>
         constraint_catalog name = mirror.database(),
         constraint_schema name = mirror.schema_name(table.schema),
         constraint_name name = it.name(table),
@@ -31,7 +35,8 @@ pub const RELATIONS: &[Definition] = &[
     },
     relation! {
         check_constraints 13260, Catalog |mirror|
-        for (table, it) in restrictions(mirror).filter(|(_, it)| it.kind() == "CHECK") =>
+        for (table, it) in restrictions(mirror)
+            .filter(|(table, it)| it.kind() == "CHECK" && mirror.acts_as(table.owner)) =>
         constraint_catalog name = mirror.database(),
         constraint_schema name = mirror.schema_name(table.schema),
         constraint_name name = it.name(table),
@@ -43,7 +48,11 @@ pub const RELATIONS: &[Definition] = &[
         },
     },
     relation! {
-        key_column_usage 13329, Catalog |mirror| for (table, it, place, column) in keys(mirror) =>
+        key_column_usage 13329, Catalog |mirror| for (table, it, place, column) in
+            keys(mirror).filter(|(table, .., column)| {
+                let column = Extent::Column(table.columns[*column].number);
+                mirror.shows_oid(table.oid, column, Securable::Column.privileges())
+            }) =>
         constraint_catalog name = mirror.database(),
         constraint_schema name = mirror.schema_name(table.schema),
         constraint_name name = &it.name,
@@ -59,7 +68,7 @@ pub const RELATIONS: &[Definition] = &[
     },
     relation! {
         referential_constraints 13339, Catalog |mirror| for (table, it, key, unique) in
-            mirror.constraints().filter_map(|(table, it)| {
+            mirror.constraints().filter(|it| is_restricted_by(mirror, it.0)).filter_map(|(table, it)| {
                 Some((table, it, it.foreign_key()?, referenced(mirror, it.foreign_key()?)))
             }) =>
         constraint_catalog name = mirror.database(),
@@ -77,7 +86,7 @@ pub const RELATIONS: &[Definition] = &[
             mirror.constraints().flat_map(|(table, it)| {
                 let (used, columns) = usage(mirror, table, it);
                 columns.into_iter().map(move |column| (table, it, used, column))
-            }) =>
+            }).filter(|it| mirror.acts_as(it.2.owner)) =>
         table_catalog name = mirror.database(),
         table_schema name = mirror.schema_name(used.schema),
         table_name name = &used.name,
@@ -88,7 +97,8 @@ pub const RELATIONS: &[Definition] = &[
     },
     relation! {
         constraint_table_usage 13305, Catalog |mirror|
-        for (table, it) in mirror.constraints().filter(|(_, it)| !is_check(it)) =>
+        for (table, it) in mirror.constraints()
+            .filter(|(table, it)| !is_check(it) && mirror.acts_as(usage(mirror, table, it).0.owner)) =>
         table_catalog name = mirror.database(),
         table_schema name = mirror.schema_name(usage(mirror, table, it).0.schema),
         table_name name = &usage(mirror, table, it).0.name,
@@ -140,6 +150,15 @@ fn restrictions(mirror: &Mirror) -> impl Iterator<Item = (&Table, Restriction<'_
         let columns = table.visible_columns().filter(|(_, it)| it.is_not_null);
         columns.map(|(_, column)| (&**table, Restriction::NotNull(column)))
     }))
+}
+
+/// Whether the current role may do more than read the table, and so is shown its constraints.
+fn is_restricted_by(mirror: &Mirror, table: &Table) -> bool {
+    mirror.shows_oid(
+        table.oid,
+        Extent::AnyColumn,
+        Privileges::all() - Privileges::SELECT,
+    )
 }
 
 fn is_check(constraint: &Constraint) -> bool {

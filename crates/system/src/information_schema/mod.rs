@@ -1,11 +1,18 @@
 //! The schema `information_schema`, which the SQL standard defines.
 
 mod constraints;
+mod privileges;
 mod tables;
+mod visibility;
 
 use crate::relation::Definition;
 
-pub const RELATIONS: &[&[Definition]] = &[tables::RELATIONS, constraints::RELATIONS, ABSENT];
+pub const RELATIONS: &[&[Definition]] = &[
+    tables::RELATIONS,
+    constraints::RELATIONS,
+    privileges::RELATIONS,
+    ABSENT,
+];
 
 /// These list what users cannot create.
 const ABSENT: &[Definition] = &[

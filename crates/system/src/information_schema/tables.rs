@@ -1,6 +1,6 @@
 //! Schemas, tables, views, sequences and columns.
 
-use schema::{Identity, Sequence, Source};
+use schema::{Extent, Identity, Privileges, Securable, Sequence, Source};
 use value::Type;
 
 use crate::Mirror;
@@ -14,10 +14,11 @@ const STRING_BYTES: usize = 1 << 30;
 
 pub const RELATIONS: &[Definition] = &[
     relation! {
-        schemata 13382, Catalog |mirror| for (_, name, owner) in mirror.schemas() =>
+        schemata 13382, Catalog |mirror|
+        for (_, name, owner) in mirror.schemas().filter(|it| is_schema_shown(mirror, it.0, it.2)) =>
         catalog_name name = mirror.database(),
         schema_name name = name,
-        schema_owner name = owner,
+        schema_owner name = mirror.role_name(owner),
         default_character_set_catalog name, default_character_set_schema name,
         default_character_set_name name, sql_path varchar,
     },
@@ -35,7 +36,7 @@ pub const RELATIONS: &[Definition] = &[
     },
     relation! {
         columns 13295, Catalog |mirror|
-        for it in tables(mirror).flat_map(Class::attributes).filter(|it| !it.is_dropped()) =>
+        for it in tables(mirror).flat_map(Class::attributes).filter(|it| is_column_shown(mirror, it)) =>
         table_catalog name = mirror.database(),
         table_schema name = mirror.schema_name(it.class.schema()),
         table_name name = it.class.name(),
@@ -88,7 +89,7 @@ pub const RELATIONS: &[Definition] = &[
         table_catalog name = mirror.database(),
         table_schema name = mirror.schema_name(class.schema()),
         table_name name = class.name(),
-        view_definition varchar = mirror.view_definition(class.oid()),
+        view_definition varchar = mirror.view_definition(class.oid()).filter(|_| mirror.acts_as(class.owner())),
         check_option varchar = "NONE",
         is_updatable varchar = takes_values(mirror, class),
         is_insertable_into varchar = takes_values(mirror, class),
@@ -97,7 +98,8 @@ pub const RELATIONS: &[Definition] = &[
         is_trigger_insertable_into varchar = false,
     },
     relation! {
-        view_table_usage 13478, Catalog |mirror| for (view, class) in view_sources(mirror) =>
+        view_table_usage 13478, Catalog |mirror|
+        for (view, class) in view_sources(mirror).filter(|it| mirror.acts_as(it.1.owner())) =>
         view_catalog name = mirror.database(),
         view_schema name = mirror.schema_name(view.schema),
         view_name name = &view.name,
@@ -107,7 +109,9 @@ pub const RELATIONS: &[Definition] = &[
     },
     relation! {
         sequences 13386, Catalog |mirror|
-        for it in mirror.catalog().sequences().filter(|it| !is_of_identity(mirror, it)) =>
+        for it in mirror.catalog().sequences().filter(|it| {
+            !is_of_identity(mirror, it) && mirror.shows_oid(it.oid, Extent::Whole, Privileges::all())
+        }) =>
         sequence_catalog name = mirror.database(),
         sequence_schema name = mirror.schema_name(it.schema),
         sequence_name name = &it.name,
@@ -125,7 +129,22 @@ pub const RELATIONS: &[Definition] = &[
 
 /// The standard counts views as tables.
 fn tables(mirror: &Mirror) -> impl Iterator<Item = Class<'_>> {
-    mirror.classes().filter(|it| matches!(it.kind(), 'r' | 'v'))
+    let tables = mirror.classes().filter(|it| matches!(it.kind(), 'r' | 'v'));
+    tables.filter(|it| mirror.shows(*it, Extent::AnyColumn, Privileges::all()))
+}
+
+fn is_schema_shown(mirror: &Mirror, oid: schema::Oid, owner: schema::Oid) -> bool {
+    let (rights, made) = (mirror.rights(), mirror.catalog().object(oid));
+    rights.acts_as(owner) || made.is_none_or(|it| rights.has(Privileges::all(), &it, Extent::Whole))
+}
+
+fn is_column_shown(mirror: &Mirror, it: &Attribute<'_>) -> bool {
+    !it.is_dropped()
+        && mirror.shows(
+            it.class,
+            Extent::Column(it.number),
+            Securable::Column.privileges(),
+        )
 }
 
 /// Whether INSERT and UPDATE can name it.

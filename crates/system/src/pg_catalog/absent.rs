@@ -12,19 +12,12 @@ pub const RELATIONS: &[Definition] = &[
         amprocnum int2, amproc regproc
     },
     relation! {
-        pg_auth_members 1261: roleid oid, member oid, grantor oid, admin_option bool
-    },
-    relation! {
         pg_available_extensions 12081: name name, default_version text, installed_version text,
         comment text
     },
     relation! {
         pg_conversion 2607: oid oid, conname name, connamespace oid, conowner oid,
         conforencoding int4, contoencoding int4, conproc regproc, condefault bool
-    },
-    relation! {
-        pg_default_acl 826: oid oid, defaclrole oid, defaclnamespace oid, defaclobjtype char,
-        defaclacl _text
     },
     relation! {
         pg_event_trigger 3466: oid oid, evtname name, evtevent name, evtowner oid, evtfoid oid,

@@ -5,12 +5,12 @@ use schema::{Column, Identity, Oid, Persistence, Source};
 use value::{Expr, Modifier, Type};
 
 use super::{NO_OID, indexes, types};
+use crate::Mirror;
 use crate::cell::unless_empty;
 use crate::class::Class;
 use crate::deparse::Stored;
 use crate::relation::Definition;
 use crate::row_type::RowType;
-use crate::{Mirror, role};
 
 /// Defaults have no OIDs of their own, so each catalog counts them off from here.
 const FIRST_DEFAULT_OID: u32 = 2_000_000_000;
@@ -23,7 +23,7 @@ pub const RELATIONS: &[Definition] = &[
         relnamespace oid = class.schema(),
         reltype oid = RowType::of(class).map_or(NO_OID, RowType::oid),
         reloftype oid = NO_OID,
-        relowner oid = role::oid(class.owner()),
+        relowner oid = class.owner(),
         relam oid = match class {
             Class::Made(Index(_, index)) => indexes::method(index.method).0,
             _ if class.kind() == 'r' => indexes::HEAP.0,
@@ -53,7 +53,7 @@ pub const RELATIONS: &[Definition] = &[
         relrewrite oid = NO_OID,
         relfrozenxid oid = 0,
         relminmxid oid = 0,
-        relacl _text,
+        relacl _text = mirror.acl_items(class.acl()),
         reloptions _text = match class {
             Class::Made(Table(table)) => unless_empty(&table.options),
             Class::Made(Index(_, index)) => unless_empty(&index.options),
@@ -89,7 +89,8 @@ pub const RELATIONS: &[Definition] = &[
         attislocal bool = true,
         attinhcount int4 = 0,
         attcollation oid = types::collation(it.ty, it.column),
-        attacl _text, attoptions _text, attfdwoptions _text, attmissingval _text,
+        attacl _text = mirror.acl_items(it.acl()),
+        attoptions _text, attfdwoptions _text, attmissingval _text,
     },
     relation! {
         pg_attrdef 2604, Catalog |mirror| for default in defaults(mirror) =>

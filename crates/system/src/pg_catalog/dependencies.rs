@@ -39,12 +39,24 @@ pub const RELATIONS: &[Definition] = &[
     },
     relation! {
         pg_shdescription 2396, Catalog |mirror|
-        for it in mirror.catalog().cluster().databases().filter(|it| it.comment.is_some()) =>
-        objoid oid = it.oid,
-        classoid oid = PG_DATABASE,
-        description text = it.comment.as_ref(),
+        for (oid, catalog, comment) in shared_comments(mirror) =>
+        objoid oid = oid,
+        classoid oid = catalog,
+        description text = comment,
     },
 ];
+
+/// The comments on databases and roles, each with its subject and the catalog that lists that.
+fn shared_comments(mirror: &Mirror) -> impl Iterator<Item = (Oid, Oid, &String)> {
+    let cluster = mirror.catalog().cluster();
+    let databases = cluster
+        .databases()
+        .map(|it| (it.oid, PG_DATABASE, &it.comment));
+    let roles = cluster
+        .roles()
+        .map(|it| (it.oid, super::PG_AUTHID, &it.comment));
+    (databases.chain(roles)).filter_map(|(oid, catalog, it)| Some((oid, catalog, it.as_ref()?)))
+}
 
 fn comments(mirror: &Mirror) -> impl Iterator<Item = (Address, &str)> {
     let catalog = mirror.catalog();

@@ -10,7 +10,6 @@ use super::{FIRST_UNSUNG_OID, NO_OID, routines, types};
 use crate::cell::unless_empty;
 use crate::deparse::Stored;
 use crate::relation::{Definition, PG_CATALOG};
-use crate::role::FOUNDER_OID;
 
 /// The OID and the name of an access method.
 type Method = (Oid, &'static str);
@@ -102,7 +101,7 @@ pub const RELATIONS: &[Definition] = &[
         opcmethod oid = class.method,
         opcname name = &class.name,
         opcnamespace oid = PG_CATALOG,
-        opcowner oid = FOUNDER_OID,
+        opcowner oid = schema::Role::POSTGRES,
         opcfamily oid = class.oid,
         opcintype oid = class.ty.map_or(NO_OID.0, Type::oid),
         opcdefault bool = !class.name.contains("pattern"),
@@ -114,7 +113,7 @@ pub const RELATIONS: &[Definition] = &[
         opfmethod oid = class.method,
         opfname name = &class.name,
         opfnamespace oid = PG_CATALOG,
-        opfowner oid = FOUNDER_OID,
+        opfowner oid = schema::Role::POSTGRES,
     },
 ];
 

@@ -5,6 +5,7 @@ mod classes;
 mod databases;
 mod dependencies;
 pub mod indexes;
+mod roles;
 pub mod routines;
 pub mod types;
 mod views;
@@ -21,6 +22,7 @@ pub const RELATIONS: &[&[Definition]] = &[
     databases::RELATIONS,
     dependencies::RELATIONS,
     indexes::RELATIONS,
+    roles::RELATIONS,
     routines::RELATIONS,
     types::RELATIONS,
     views::RELATIONS,
@@ -30,6 +32,7 @@ pub const RELATIONS: &[&[Definition]] = &[
 
 // An object is named by its OID, and by that of the catalog which lists it.
 pub const PG_ATTRDEF: Oid = Oid(2604);
+pub const PG_AUTHID: Oid = Oid(1260);
 pub const PG_CLASS: Oid = Oid(1259);
 pub const PG_CONSTRAINT: Oid = Oid(2606);
 pub const PG_DATABASE: Oid = Oid(1262);

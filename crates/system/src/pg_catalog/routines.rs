@@ -9,7 +9,6 @@ use value::{Function, Label, Operation, Type, Volatility};
 
 use super::{FIRST_UNSUNG_OID, NO_OID};
 use crate::relation::{Definition, PG_CATALOG};
-use crate::role::FOUNDER_OID;
 
 const INTERNAL_LANGUAGE: Oid = Oid(12);
 
@@ -19,7 +18,7 @@ pub const RELATIONS: &[Definition] = &[
         oid oid = oid,
         proname name = name,
         pronamespace oid = PG_CATALOG,
-        proowner oid = FOUNDER_OID,
+        proowner oid = schema::Role::POSTGRES,
         prolang oid = INTERNAL_LANGUAGE,
         procost float4 = 1.0,
         prorows float4 = 0.0,
@@ -50,7 +49,7 @@ pub const RELATIONS: &[Definition] = &[
         oid oid = oid,
         oprname name = it.name(),
         oprnamespace oid = PG_CATALOG,
-        oprowner oid = FOUNDER_OID,
+        oprowner oid = schema::Role::POSTGRES,
         oprkind char = if argument_types(it).len() == 1 { 'l' } else { 'b' },
         oprcanmerge bool = false,
         oprcanhash bool = it.name() == "=",
@@ -67,7 +66,7 @@ pub const RELATIONS: &[Definition] = &[
         pg_language 2612, Catalog |_| for oid in [INTERNAL_LANGUAGE] =>
         oid oid = oid,
         lanname name = "internal",
-        lanowner oid = FOUNDER_OID,
+        lanowner oid = schema::Role::POSTGRES,
         lanispl bool = false,
         lanpltrusted bool = false,
         lanplcallfoid oid = NO_OID,

@@ -8,7 +8,6 @@ use super::{FIRST_UNSUNG_OID, NO_OID, UTF8, routines};
 use crate::Mirror;
 use crate::class::Class;
 use crate::relation::{Definition, PG_CATALOG};
-use crate::role::{self, FOUNDER_OID};
 use crate::row_type::RowType;
 
 const DEFAULT_COLLATION: Oid = Oid(100);
@@ -29,8 +28,8 @@ pub const RELATIONS: &[Definition] = &[
             row.map_or_else(|| mirror.catalog_name(ty), |it| mirror.row_type_catalog_name(it)),
         typnamespace oid = row.map_or(mirror.type_schema(ty), |it| it.relation.schema()),
         typowner oid = (row.map(|it| Class::Made(it.relation).owner()))
-            .or(mirror.enum_of(ty).map(|it| it.owner.as_str()))
-            .map_or(FOUNDER_OID, role::oid),
+            .or(mirror.enum_of(ty).map(|it| it.owner))
+            .unwrap_or(schema::Role::POSTGRES),
         typlen int2 = ty.size_bytes(),
         typbyval bool = is_by_value(ty),
         typtype char = match ty {
@@ -66,7 +65,8 @@ pub const RELATIONS: &[Definition] = &[
         typtypmod int4 = -1,
         typndims int4 = 0,
         typcollation oid = collation(ty, None),
-        typdefaultbin text, typdefault text, typacl _text,
+        typdefaultbin text, typdefault text,
+        typacl _text = mirror.acl_items(mirror.catalog().enumeration(Oid(ty.oid())).and_then(|it| it.acl.as_ref())),
     },
     relation! {
         pg_enum 3501, Catalog |mirror| for (ty, (label, place)) in (mirror.catalog().enums())
@@ -94,7 +94,7 @@ pub const RELATIONS: &[Definition] = &[
         oid oid = oid,
         collname name = name,
         collnamespace oid = PG_CATALOG,
-        collowner oid = FOUNDER_OID,
+        collowner oid = schema::Role::POSTGRES,
         collprovider char = if oid == DEFAULT_COLLATION { 'd' } else { 'c' },
         collisdeterministic bool = true,
         collencoding int4 = if name == "ucs_basic" { UTF8 } else { -1 },

@@ -12,7 +12,7 @@ pub const RELATIONS: &[Definition] = &[
         pg_tables 12033, Catalog |mirror| for it in mirror.classes().filter(|it| it.kind() == 'r') =>
         schemaname name = mirror.schema_name(it.schema()),
         tablename name = it.name(),
-        tableowner name = it.owner(),
+        tableowner name = mirror.role_name(it.owner()),
         tablespace name,
         hasindexes bool = it.table().is_some_and(|it| it.all_indexes().next().is_some()),
         hasrules bool = false,
@@ -43,7 +43,7 @@ pub const RELATIONS: &[Definition] = &[
         pg_views 12028, Catalog |mirror| for it in mirror.classes().filter(|it| it.kind() == 'v') =>
         schemaname name = mirror.schema_name(it.schema()),
         viewname name = it.name(),
-        viewowner name = it.owner(),
+        viewowner name = mirror.role_name(it.owner()),
         definition text = mirror.view_definition(it.oid()),
     },
     relation! {
@@ -58,7 +58,7 @@ pub const RELATIONS: &[Definition] = &[
         pg_sequences 12048, Sequences |(mirror, positions)| for it in mirror.catalog().sequences() =>
         schemaname name = mirror.schema_name(it.schema),
         sequencename name = &it.name,
-        sequenceowner name = &it.owner,
+        sequenceowner name = mirror.role_name(it.owner),
         data_type regtype = Label { number: it.ty.oid().into(), name: it.ty.to_string().into() },
         start_value int8 = it.start,
         min_value int8 = it.min,

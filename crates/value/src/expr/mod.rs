@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::arithmetic::Arithmetic;
 pub(crate) use self::cast::{cast, style};
-pub use self::service::{Advice, Advisory, Inquiry, Service, Sharing, Volatility};
+pub use self::service::{Advice, Advisory, Guarded, Inquiry, Service, Sharing, Volatility};
 use crate::{Function, Modifier, SqlError, Type, Value};
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -18,6 +18,7 @@ pub enum Service {
     ClockTime,
 
     User,
+    SessionUser,
     Database,
     /// A new timestamp from the oracle, the same throughout a statement.
     OracleTime,
@@ -71,7 +72,9 @@ impl Service {
             Self::TimeZone | Self::Now | Self::StatementTime => Volatility::Stable,
             Self::ClockTime => Volatility::Volatile,
 
-            Self::User | Self::Database | Self::OracleTime => Volatility::Stable,
+            Self::User | Self::SessionUser | Self::Database | Self::OracleTime => {
+                Volatility::Stable
+            }
             Self::Snapshot | Self::SnapshotName | Self::LastCommit => Volatility::Stable,
 
             Self::Reference(_) | Self::Catalog(_) => Volatility::Stable,
@@ -135,7 +138,20 @@ pub enum Inquiry {
     DefaultPrivileges,
     /// The `regclass` or its like that has a name, or else null.
     Find(Type),
-    /// On what this type refers to, or else on a database.
-    Privilege(Option<Type>),
-    ColumnPrivilege,
+    /// `has_table_privilege` and its like.
+    Privilege(Guarded),
+}
+
+/// What a question about privileges is asked of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Guarded {
+    Database,
+    Schema,
+    Table,
+    Column,
+    AnyColumn,
+    Sequence,
+    Type,
+    Function,
+    Role,
 }

@@ -3,7 +3,7 @@
 use super::{Answer, Library};
 use crate::identifier::{FOR_COLUMNS, FOR_FUNCTIONS, RESERVED};
 use crate::numeric::Rounding;
-use crate::{Inquiry, Modifier, Numeric, Service, SqlError, Type, Value};
+use crate::{Guarded, Inquiry, Modifier, Numeric, Service, SqlError, Type, Value};
 
 /// PostgreSQL's number for the one encoding that there is.
 const UTF8: i64 = 6;
@@ -103,21 +103,21 @@ fn inquiries(library: &mut Library) {
 }
 
 fn privileges(library: &mut Library) {
-    use Inquiry::{ColumnPrivilege, Privilege};
+    use Inquiry::Privilege;
     let privileges = [
-        (
-            "has_table_privilege has_sequence_privilege has_any_column_privilege",
-            Some(Type::RegClass),
-        ),
-        ("has_schema_privilege", Some(Type::RegNamespace)),
-        ("has_type_privilege", Some(Type::RegType)),
-        ("pg_has_role", Some(Type::RegRole)),
-        ("has_database_privilege", None),
+        ("has_database_privilege", Guarded::Database),
+        ("has_schema_privilege", Guarded::Schema),
+        ("has_table_privilege", Guarded::Table),
+        ("has_any_column_privilege", Guarded::AnyColumn),
+        ("has_sequence_privilege", Guarded::Sequence),
+        ("has_type_privilege", Guarded::Type),
+        ("has_function_privilege", Guarded::Function),
+        ("pg_has_role", Guarded::Role),
     ];
-    for (names, ty) in privileges {
+    for (names, guarded) in privileges {
         for role in ["", "name, ", "oid, "] {
             let declaration = format!("{names}({role}T, text) -> bool for text oid");
-            library.service(&declaration, Service::Catalog(Privilege(ty)));
+            library.service(&declaration, Service::Catalog(Privilege(guarded)));
         }
     }
     for (role, table) in ["", "name, ", "oid, "]
@@ -126,17 +126,15 @@ fn privileges(library: &mut Library) {
     {
         let declaration =
             format!("has_column_privilege({role}{table}, T, text) -> bool for text int2");
-        library.service(&declaration, Service::Catalog(ColumnPrivilege));
+        library.service(&declaration, Service::Catalog(Privilege(Guarded::Column)));
     }
 }
 
 fn session(library: &mut Library) {
     library.service("current_setting(text, bool?) -> text", Service::Variable);
     library.service("set_config(text, text, bool) -> text", Service::SetVariable);
-    library.service(
-        "current_user current_role session_user user() -> name",
-        Service::User,
-    );
+    library.service("current_user current_role user() -> name", Service::User);
+    library.service("session_user() -> name", Service::SessionUser);
     library.service(
         "current_database current_catalog() -> name",
         Service::Database,

@@ -3,7 +3,7 @@
 
 const FUNCTIONS: &str = "
     aclexplode acosd array_to_tsvector asind atan2d atand bit_count broadcast convert corr cosd
-    cotd covar_pop covar_samp current_query current_time daterange has_function_privilege
+    cotd covar_pop covar_samp current_query current_time daterange
     has_language_privilege has_tablespace_privilege hostmask inet_client_addr inet_client_port
     inet_merge inet_same_family inet_server_addr inet_server_port int4range int8range
     is_normalized isempty json_populate_record json_populate_recordset json_to_record

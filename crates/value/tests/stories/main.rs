@@ -78,6 +78,7 @@ fn audit() -> Selection {
 /// `SET balance = balance + $1`, where the balance is `NOT NULL CHECK (balance >= 0)`.
 fn credit() -> Mutation {
     let constraints = Constraints {
+        table_oid: 0,
         unseen: Vec::new(),
         table: "accounts".into(),
         not_null: vec![NotNull {

@@ -6,7 +6,7 @@ mod work;
 
 use std::rc::Rc;
 
-use bind::definition::{AcceptSetting, Step};
+use bind::definition::Step;
 use schema::Table;
 use syntax::ast::definition::{Command, Definition, Kind};
 use txn::{IfHeld, Transaction};
@@ -25,13 +25,16 @@ impl Executor {
         sink: &mut impl RowSink,
     ) -> Result<CommandTag, Failure> {
         let mut author = Author::new(&self.catalogs, caller.database_oid, &caller.draft, txn);
-        let accept = |name: &str, items: &[String]| accept_setting(caller, name, items);
-        let request = request(Step::Run(&definition.command), caller, &accept);
+        let request = request(Step::Run(&definition.command), caller);
         let mut settled = author.settle(&request).await?;
         refuse_if_checks_are_pending(definition, &settled, caller)?;
         let alteration = &mut settled.alteration;
         self.work_on_rows(alteration, caller, author.txn).await?;
         alteration.notices.drain(..).for_each(|it| sink.notice(it));
+        alteration
+            .warnings
+            .drain(..)
+            .for_each(|it| sink.warning(&it));
         author.store(&settled).await?;
         if let Command::CreateTable(create) = &definition.command
             && let Some(query) = &create.source
@@ -52,10 +55,11 @@ impl Executor {
         sink: &mut impl RowSink,
     ) -> Result<CommandTag, Failure> {
         let mut database = caller.database_oid;
+        let (catalog, _) = self.catalogs.latest(database).await?;
+        caller.variables.actor().check(&catalog)?;
         if let Command::Drop(drop) = &definition.command
             && drop.kind == Kind::Database
         {
-            let (catalog, _) = self.catalogs.latest(database).await?;
             match catalog.cluster().database_named(&drop.names[0].name) {
                 Some(doomed) if doomed.oid == database => {
                     let message = "cannot drop the currently open database";
@@ -65,8 +69,7 @@ impl Executor {
                 None => {}
             }
         }
-        let accept = |name: &str, items: &[String]| accept_setting(caller, name, items);
-        let request = request(Step::Begin(&definition.command), caller, &accept);
+        let request = request(Step::Begin(&definition.command), caller);
         let lock_timeout = caller.variables.timeouts().lock;
         let mut settled = (self.catalogs.alter_apart(database, &request, lock_timeout)).await?;
         self.catalogs.build(&settled).await?;
@@ -78,7 +81,9 @@ impl Executor {
 /// A deferred check could not find its rows again, or would hold them to a rule that has gone.
 fn refuse_if_checks_are_pending(
     definition: &Definition,
-    Settled { before, alteration }: &Settled,
+    Settled {
+        before, alteration, ..
+    }: &Settled,
     caller: &Caller,
 ) -> Result<(), SqlError> {
     for old in alteration
@@ -101,34 +106,19 @@ fn refuse_if_checks_are_pending(
     Ok(())
 }
 
-fn request<'a>(
-    step: Step<'a>,
-    caller: &'a Caller,
-    accept_setting: AcceptSetting<'a>,
-) -> Request<'a> {
+fn request<'a>(step: Step<'a>, caller: &'a Caller) -> Request<'a> {
     let is_nowait = matches!(step, Step::Run(Command::Lock(lock)) if lock.is_nowait);
     Request {
         step,
-        user: &caller.user,
+        actor: caller.variables.actor(),
         path: caller.variables.search_path().into(),
         zone: caller.variables.style().zone.clone(),
         now: Some(caller.block_time),
-        accept_setting,
+        accept_setting: &variables::accept_stored,
         if_held: if is_nowait {
             IfHeld::Fail
         } else {
             IfHeld::Wait
         },
     }
-}
-
-fn accept_setting(
-    caller: &Caller,
-    name: &str,
-    items: &[String],
-) -> Result<(String, String), SqlError> {
-    let setting = variables::accept(name, &variables::join(name, items), &caller.user)?;
-    // A setting that a login refuses would lock everybody out.
-    variables::Variables::new(&caller.user, std::slice::from_ref(&setting))?;
-    Ok(setting)
 }

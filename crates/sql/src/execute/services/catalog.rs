@@ -3,7 +3,7 @@
 use std::rc::{Rc, Weak};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use schema::{Oid, Sequence};
+use schema::{Oid, Privileges, Sequence};
 use syntax::ast::SetScope;
 use system::{Mirror, Positions, Relation, Rows, Source};
 use value::{Field, Record, SqlError, SqlState, Value};
@@ -11,7 +11,7 @@ use value::{Field, Record, SqlError, SqlState, Value};
 use super::Services;
 use crate::Failure;
 use crate::execute::{Context, Row};
-use crate::variables::Moment;
+use crate::variables::{Identity, Moment};
 
 /// How many sequences are asked at once where they stand.
 const MAX_SEQUENCES_ASKED: usize = 64;
@@ -19,7 +19,7 @@ const MAX_SEQUENCES_ASKED: usize = 64;
 impl Services<'_> {
     pub(super) fn mirror(&self) -> Rc<Mirror> {
         let names = self.caller.names_in(self.catalog.clone());
-        self.executor.mirrors.get(&names, &self.caller.user)
+        self.executor.mirrors.get(&names)
     }
 
     /// `current_setting(name, missing_ok)`
@@ -46,7 +46,13 @@ impl Services<'_> {
             _ => SetScope::Session,
         };
         let variables = &self.caller.variables;
-        variables.set(name, text.as_text(), scope, Moment::AfterQuery)?;
+        match (Identity::set_by(name), text.as_text()) {
+            (Some(identity), Some(role)) => {
+                variables.assume(identity, role, scope, &self.caller.judge_or(self.catalog))?
+            }
+            (Some(identity), None) => variables.reset_identity(identity, scope)?,
+            (None, text) => variables.set(name, text, scope, Moment::AfterQuery)?,
+        }
         variables.show(name).map(Value::from)
     }
 }
@@ -72,7 +78,9 @@ impl Context<'_> {
 
     async fn positions(&self) -> Result<Positions, Failure> {
         let ask = async |it: &Rc<Sequence>| Ok((it.oid, self.executor.position_of(it).await?));
-        let sequences = stream::iter(self.run.catalog.sequences());
+        let (catalog, any_of) = (&self.run.catalog, Privileges::SELECT | Privileges::USAGE);
+        let is_readable = |it: &&Rc<Sequence>| self.caller.require(any_of, it.oid, catalog).is_ok();
+        let sequences = stream::iter(catalog.sequences().filter(is_readable));
         sequences
             .map(ask)
             .buffered(MAX_SEQUENCES_ASKED)

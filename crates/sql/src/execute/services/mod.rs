@@ -44,7 +44,8 @@ impl Services<'_> {
             Service::StatementTime => Value::TimestampTz(self.caller.statement_time),
             Service::ClockTime => Value::TimestampTz(time::Timestamp::from_unix(host.wall_clock())),
 
-            Service::User => self.caller.user.as_str().into(),
+            Service::User => self.role_name(self.caller.variables.actor().current),
+            Service::SessionUser => self.role_name(self.caller.variables.actor().session),
             Service::Database => self.caller.database.as_str().into(),
             Service::LastCommit => self.caller.last_commit.map(bigint).into(),
 
@@ -65,6 +66,14 @@ impl Services<'_> {
 
             _ => return Ok(None),
         }))
+    }
+
+    /// An imported snapshot may be older than the role.
+    fn role_name(&self, role: schema::Oid) -> Value {
+        let known = self.catalog.cluster().role(role).map(|it| it.name.clone());
+        known
+            .unwrap_or_else(|| self.caller.variables.name_of(role))
+            .into()
     }
 
     /// Fails if the expression calls a subquery, or a service that must be waited for.

@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use base::HashMap;
 use futures_lite::future::zip;
-use schema::{Catalog, Oid, Sequence};
+use schema::{Catalog, Oid, Privileges, Sequence};
 use txn::Counter;
 use value::sequence::{Position, Run};
 use value::{Label, SqlError, SqlState, Value, key};
@@ -104,7 +104,13 @@ impl Services<'_> {
         let mut values = Vec::with_capacity(calls.len());
         for alike in calls.chunk_by(|a, b| a == b) {
             match self.sequence(&alike[0])? {
-                Some(sequence) => self.draw(sequence, alike.len(), &mut values).await?,
+                Some(sequence) => {
+                    // An identity column's call has a second operand, and needs no privilege.
+                    if alike[0].len() == 1 {
+                        self.require(Privileges::USAGE | Privileges::UPDATE, sequence.oid)?;
+                    }
+                    self.draw(sequence, alike.len(), &mut values).await?;
+                }
                 None => values.resize(values.len() + alike.len(), Value::Null),
             }
         }
@@ -144,6 +150,7 @@ impl Services<'_> {
         let Some(sequence) = self.sequence(operands)? else {
             return Ok(Value::Null);
         };
+        self.require(Privileges::UPDATE, sequence.oid)?;
         self.caller.refuse_if_read_only("setval()")?;
         let (number, position) = match operands[1..] {
             [Value::Integer(next), Value::Boolean(false)] => (next, Position::Before(next)),
@@ -175,6 +182,7 @@ impl Services<'_> {
         let Some(sequence) = self.sequence(operands)? else {
             return Ok(Value::Null);
         };
+        self.require(Privileges::SELECT | Privileges::USAGE, sequence.oid)?;
         let current = (self.caller.sequences.borrow().current.get(&sequence.oid)).copied();
         let undefined = || not_yet_defined(&format!("currval of sequence \"{}\"", sequence.name));
         current.map(Value::from).ok_or_else(undefined)
@@ -183,6 +191,8 @@ impl Services<'_> {
     pub(super) fn last_value(&self) -> Result<Value, SqlError> {
         let remembered = self.caller.sequences.borrow();
         let last = (remembered.last).filter(|oid| self.catalog.sequence(*oid).is_some());
+        last.map(|oid| self.require(Privileges::SELECT | Privileges::USAGE, oid))
+            .transpose()?;
         let number = last.and_then(|oid| remembered.current.get(&oid).copied());
         (number.map(Value::from)).ok_or_else(|| not_yet_defined("lastval"))
     }
@@ -195,6 +205,10 @@ impl Services<'_> {
         let fresh = host.wall_clock().as_micros() << 64 | u128::from(host.random());
         last_row_key.update(|last| fresh.max(last + 1));
         Value::Uuid(last_row_key.get().to_be_bytes())
+    }
+
+    fn require(&self, any_of: Privileges, sequence: Oid) -> Result<(), SqlError> {
+        self.caller.require(any_of, sequence, self.catalog)
     }
 
     fn remembered(&self) -> RefMut<'_, Sequences> {

@@ -1,8 +1,12 @@
 //! Statements that define things, as they were written.
 
+mod access;
 mod alter;
 mod table;
 
+pub use access::{
+    CreateRole, Grant, GrantRole, GrantTarget, NamedPrivilege, Password, RoleOptions, Verb,
+};
 pub use alter::{Action, Alter, ColumnAction, LabelPlace, SequenceOption};
 pub use table::{
     ColumnDefinition, ColumnSource, Constraint, ConstraintKind, CreateIndex, CreateTable,
@@ -36,12 +40,20 @@ pub enum Command {
     Truncate(Truncate),
     Reindex(Kind, QualifiedName),
     Lock(LockTables),
+    CreateRole(CreateRole),
+    AlterRole(Role, RoleOptions),
+    GrantRole(GrantRole),
+    Grant(Grant),
+    DropOwned(Vec<Role>, Behavior),
+    /// From these roles, to that one.
+    ReassignOwned(Vec<Role>, Role),
 }
 
 /// What a statement says that a name is the name of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
     Database,
+    Role,
     Schema,
     Table,
     Index,
@@ -54,6 +66,7 @@ impl Kind {
     pub fn word(self) -> &'static str {
         match self {
             Self::Database => "database",
+            Self::Role => "role",
             Self::Schema => "schema",
             Self::Table => "table",
             Self::Index => "index",
@@ -68,6 +81,7 @@ impl Kind {
 pub enum Role {
     Named(String),
     Current,
+    Session,
 }
 
 /// What a DROP does about whatever depends on its target.

@@ -191,7 +191,7 @@ pub fn rename(statement: pg::RenameStmt) -> Parsed<Command> {
             alone(Kind::Table, target(relation, object)?, action)
         }
         whole => match kind("ALTER", whole)? {
-            kind @ (Kind::Database | Kind::Schema) => {
+            kind @ (Kind::Database | Kind::Role | Kind::Schema) => {
                 alone(kind, bare(subname), Action::Rename(newname))
             }
             kind => alone(kind, target(relation, object)?, Action::Rename(newname)),

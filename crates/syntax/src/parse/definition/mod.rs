@@ -1,5 +1,6 @@
 //! Statements that define things.
 
+mod access;
 mod alter;
 mod cluster;
 mod column;
@@ -18,7 +19,9 @@ pub use table::select_into;
 
 use super::{Parsed, node, syntax_error};
 use crate::ast::QualifiedName;
-use crate::ast::definition::{Behavior, Command, Definition, Kind, Role, StorageOption};
+use crate::ast::definition::{
+    Behavior, Command, Definition, GrantTarget, Kind, Role, StorageOption,
+};
 
 /// Any statement that is of no other sort, so this refuses what nothing supports.
 pub fn definition(node: NodeEnum, text: &str) -> Parsed<Definition> {
@@ -45,6 +48,18 @@ pub fn definition(node: NodeEnum, text: &str) -> Parsed<Definition> {
         NodeEnum::CommentStmt(it) => object::comment(*it)?,
         NodeEnum::TruncateStmt(it) => table::truncate(it)?,
         NodeEnum::LockStmt(it) => table::lock(it)?,
+        NodeEnum::CreateRoleStmt(it) => access::create_role(it)?,
+        NodeEnum::AlterRoleStmt(it) => {
+            // It keeps this tag even if, as ALTER GROUP, it only grants or revokes membership.
+            let (tag, command) = ("ALTER ROLE", access::alter_role(it)?);
+            return Ok(Definition { tag, command });
+        }
+        NodeEnum::DropRoleStmt(it) => access::drop_role(it)?,
+        NodeEnum::GrantRoleStmt(it) => access::grant_role(it)?,
+        NodeEnum::GrantStmt(it) => Command::Grant(access::grant(it)?),
+        NodeEnum::AlterDefaultPrivilegesStmt(it) => access::default_privileges(it)?,
+        NodeEnum::DropOwnedStmt(it) => access::drop_owned(it)?,
+        NodeEnum::ReassignOwnedStmt(it) => access::reassign_owned(it)?,
         other => return Err(refusal(&other)),
     };
     Ok(command.into())
@@ -54,9 +69,6 @@ pub fn definition(node: NodeEnum, text: &str) -> Parsed<Definition> {
 fn refusal(statement: &NodeEnum) -> SqlError {
     use NodeEnum::*;
     let hint = match statement {
-        CreateRoleStmt(_) | AlterRoleStmt(_) | GrantStmt(_) | AlterDefaultPrivilegesStmt(_) => {
-            "There are no roles or privileges yet: any user name may do anything."
-        }
         CreateExtensionStmt(_) => {
             "There are no extensions. gen_random_uuid() and sha256() need none."
         }
@@ -74,6 +86,7 @@ impl From<Command> for Definition {
     fn from(command: Command) -> Self {
         let tags = |kind| match kind {
             Kind::Database => ("ALTER DATABASE", "DROP DATABASE"),
+            Kind::Role => ("ALTER ROLE", "DROP ROLE"),
             Kind::Schema => ("ALTER SCHEMA", "DROP SCHEMA"),
             Kind::Table => ("ALTER TABLE", "DROP TABLE"),
             Kind::Index => ("ALTER INDEX", "DROP INDEX"),
@@ -100,6 +113,17 @@ impl From<Command> for Definition {
             Command::Truncate(_) => "TRUNCATE TABLE",
             Command::Reindex(..) => "REINDEX",
             Command::Lock(_) => "LOCK TABLE",
+            Command::CreateRole(_) => "CREATE ROLE",
+            Command::AlterRole(..) => "ALTER ROLE",
+            Command::GrantRole(it) if it.verb.is_grant() => "GRANT ROLE",
+            Command::GrantRole(_) => "REVOKE ROLE",
+            Command::Grant(it) if matches!(it.target, GrantTarget::Future { .. }) => {
+                "ALTER DEFAULT PRIVILEGES"
+            }
+            Command::Grant(it) if it.verb.is_grant() => "GRANT",
+            Command::Grant(_) => "REVOKE",
+            Command::DropOwned(..) => "DROP OWNED",
+            Command::ReassignOwned(..) => "REASSIGN OWNED",
         };
         Self { tag, command }
     }
@@ -110,6 +134,7 @@ fn kind(verb: &str, object: pg::ObjectType) -> Parsed<Kind> {
     use pg::ObjectType as Object;
     Ok(match object {
         Object::ObjectDatabase => Kind::Database,
+        Object::ObjectRole => Kind::Role,
         Object::ObjectSchema => Kind::Schema,
         Object::ObjectTable => Kind::Table,
         Object::ObjectIndex => Kind::Index,
@@ -173,6 +198,7 @@ fn role(role: pg::RoleSpec) -> Parsed<Role> {
             value::SqlState::UNDEFINED_OBJECT,
             "role \"public\" does not exist",
         )),
+        pg::RoleSpecType::RolespecSessionUser => Ok(Role::Session),
         _ => Ok(Role::Current),
     }
 }

@@ -1,0 +1,161 @@
+//! How a change to one object bears on who may do what, worked out from the difference.
+
+use schema::{Acl, Catalog, Cluster, Object, Oid, Role};
+
+/// A change of roles, ownership or privileges.
+#[derive(Clone)]
+pub struct AccessChange {
+    /// The object as it now is, for the log. It shows no password.
+    pub account: String,
+    /// Whether some statement that was allowed before may now be refused.
+    pub is_revocation: bool,
+}
+
+impl AccessChange {
+    /// `None` if nobody's access changes with the object `oid`.
+    pub(super) fn between(before: &Catalog, after: &Catalog, oid: Oid) -> Option<Self> {
+        let (old, new, cluster) = (before.object(oid), after.object(oid), after.cluster());
+        let subject = new.as_ref().or(old.as_ref())?;
+        let (state, is_revocation) = match (&old, &new) {
+            (Some(Object::Role(_)), None) => ("dropped".to_owned(), true),
+            (Some(Object::DefaultAcl(_)), None) => (format!("{oid} dropped"), false),
+            (Some(Object::Role(old)), Some(Object::Role(new))) => {
+                (role(cluster, Some(old), new), is_demoted(old, new))
+            }
+            (None, Some(Object::Role(new))) => (role(cluster, None, new), false),
+            (_, Some(Object::DefaultAcl(it))) => {
+                let (role, acl) = (
+                    cluster.role_name(it.role),
+                    cluster.show_acl(&it.acl).join(","),
+                );
+                let schema = it
+                    .schema
+                    .and_then(|it| after.schema(it))
+                    .map_or("any", |it| &it.name);
+                (
+                    format!(
+                        "{oid} of {role}, kind {:?}, in schema {schema}: {{{acl}}}",
+                        it.kind
+                    ),
+                    false,
+                )
+            }
+            (None, Some(new)) if new.protection()?.acl.is_some() => {
+                (protection(cluster, new)?, false)
+            }
+            (Some(old), Some(new)) if old.owner() != new.owner() || lists(old) != lists(new) => {
+                (protection(cluster, new)?, is_narrowed(before, old, new))
+            }
+            _ => return None,
+        };
+        let schema = subject
+            .schema()
+            .and_then(|it| after.schema(it))
+            .filter(|_| !subject.name().is_empty());
+        let schema = schema.map_or(String::new(), |it| format!("{}.", it.name));
+        let account = format!(
+            "{} {schema}{}: {state}",
+            subject.kind_word(),
+            subject.name()
+        );
+        Some(Self {
+            account,
+            is_revocation,
+        })
+    }
+}
+
+fn role(cluster: &Cluster, old: Option<&Role>, new: &Role) -> String {
+    let attributes = [
+        (new.is_superuser, "SUPERUSER"),
+        (new.inherits, "INHERIT"),
+        (new.creates_roles, "CREATEROLE"),
+        (new.creates_databases, "CREATEDB"),
+        (new.can_log_in, "LOGIN"),
+        (new.replicates, "REPLICATION"),
+        (new.bypasses_row_security, "BYPASSRLS"),
+        (
+            old.and_then(|it| it.password.as_ref()) != new.password.as_ref(),
+            "password changed",
+        ),
+    ];
+    let attributes = attributes
+        .into_iter()
+        .filter(|it| it.0)
+        .map(|it| it.1.to_owned());
+    let limit = new
+        .connection_limit
+        .map(|it| format!("CONNECTION LIMIT {it}"));
+    let expiry = new
+        .valid_until
+        .map(|it| format!("VALID UNTIL {}", value::Value::TimestampTz(it)));
+    let former = old
+        .filter(|it| it.name != new.name)
+        .map(|it| format!("formerly {}", it.name));
+    let groups = new.member_of.iter().map(|it| {
+        let standing = if it.is_admin { "admin" } else { "member" };
+        format!("{standing} of {}", cluster.role_name(it.group))
+    });
+    Vec::from_iter(
+        attributes
+            .chain(limit)
+            .chain(expiry)
+            .chain(former)
+            .chain(groups),
+    )
+    .join(", ")
+}
+
+fn is_demoted(old: &Role, new: &Role) -> bool {
+    let stays_in = |group: Oid| new.member_of.iter().any(|it| it.group == group);
+    (old.is_superuser && !new.is_superuser)
+        || (old.inherits && !new.inherits)
+        || (old.can_log_in && !new.can_log_in)
+        || !old.member_of.iter().all(|it| stays_in(it.group))
+}
+
+/// The lists of an object that are not empty, by the number of their column. Its own is number 0.
+fn lists(object: &Object) -> Vec<(i16, Acl)> {
+    let own = object
+        .protection()
+        .map(|it| (0, it.effective_acl().into_owned()));
+    let columns = object
+        .column_acls()
+        .into_iter()
+        .map(|(number, _, acl)| (number, acl.clone()));
+    own.into_iter()
+        .chain(columns)
+        .filter(|it| !it.1.is_empty())
+        .collect()
+}
+
+fn protection(cluster: &Cluster, object: &Object) -> Option<String> {
+    let (protection, show) = (object.protection()?, |acl: &Acl| {
+        cluster.show_acl(acl).join(",")
+    });
+    let own = format!(
+        "owner {}, {{{}}}",
+        cluster.role_name(protection.owner),
+        show(&protection.effective_acl())
+    );
+    let columns = object
+        .column_acls()
+        .into_iter()
+        .filter(|it| !it.2.is_empty());
+    Some(columns.fold(own, |text, (_, name, acl)| {
+        format!("{text}, column {name} {{{}}}", show(acl))
+    }))
+}
+
+fn is_narrowed(before: &Catalog, old: &Object, new: &Object) -> bool {
+    let now = lists(new);
+    let loses = |number: i16, grant: &schema::Grant| {
+        let acl = now.iter().find(|it| it.0 == number);
+        let kept = acl.map(|it| it.1.held_by(|it| it == grant.grantee).0);
+        !kept.unwrap_or_default().contains(grant.privileges)
+            && !before.rights(grant.grantee).is_superuser()
+    };
+    // A view reads with its owner's privileges, and a database's owner has `pg_database_owner`'s.
+    (old.owner() != new.owner() && matches!(old, Object::View(_) | Object::Database(_)))
+        || (lists(old).iter()).any(|(number, acl)| acl.grants().iter().any(|it| loses(*number, it)))
+}

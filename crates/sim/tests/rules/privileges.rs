@@ -1,0 +1,176 @@
+//! A revocation holds on every coordinator from its commit, whatever was cached or already open.
+//!
+//! Privileges are revoked through the first coordinator, and used through the second.
+
+use crate::stage::*;
+
+const READ: &str = "SELECT balance FROM accounts WHERE id = alice";
+const REFUSED: &str = "42501";
+
+/// Each of these takes from `clerk` all that it could do to the accounts.
+const REVOCATIONS: [&str; 5] = [
+    "REVOKE ALL ON accounts FROM staff",
+    "REVOKE staff FROM clerk",
+    "ALTER ROLE clerk NOINHERIT",
+    "REVOKE USAGE ON SCHEMA public FROM PUBLIC",
+    "DROP ROLE clerk",
+];
+
+/// A client of the second coordinator whose plans are cached there, as a role that may transfer.
+async fn clerk(bank: &Bank<'_>) -> Teller {
+    let roles = "CREATE ROLE staff; CREATE ROLE clerk IN ROLE staff; \
+        GRANT SELECT, UPDATE ON accounts TO staff";
+    bank.teller().await.run(roles).await.unwrap();
+    let mut clerk = bank.reader().await;
+    clerk.run("COMMIT; SET ROLE clerk").await.unwrap();
+    for amount in [10, -10] {
+        let transfer = [(Alice, -amount), (Bob, amount)];
+        clerk.transfer(&transfer).await.unwrap();
+    }
+    clerk.run(READ).await.unwrap();
+    clerk
+}
+
+async fn revoke(bank: &Bank<'_>, revocation: &str) {
+    bank.teller().await.run(revocation).await.unwrap();
+}
+
+#[test]
+fn a_blind_transfer_is_refused_although_its_plans_were_cached() {
+    for revocation in &REVOCATIONS[..3] {
+        tell_catching(&["authorize-no-blind-write"], async |bank| {
+            let mut clerk = clerk(bank).await;
+            revoke(bank, revocation).await;
+            // The first finds its epoch out of date. The others find a plan that is refused.
+            for _ in 0..3 {
+                let refusal = clerk.transfer(&[(Alice, -10), (Bob, 10)]).await;
+                assert_eq!(state(refusal), REFUSED);
+                clerk.run("ROLLBACK").await.unwrap();
+            }
+            assert_eq!(bank.balances().await, [100, 100]);
+        });
+    }
+}
+
+#[test]
+fn a_write_from_before_a_revocation_cannot_commit_after_it() {
+    for revocation in REVOCATIONS {
+        tell_catching(&["commit-after-a-revocation"], async |bank| {
+            let mut clerk = clerk(bank).await;
+            clerk.run("BEGIN").await.unwrap();
+            clerk.add(Bob, 10).await.unwrap();
+            revoke(bank, revocation).await;
+            assert_eq!(state(clerk.run("COMMIT").await), REFUSED);
+            assert_eq!(bank.balances().await, [100, 100]);
+        });
+    }
+}
+
+#[test]
+fn an_open_transaction_reads_no_more_once_a_revocation_is_acknowledged() {
+    let bugs = [
+        "keep-the-snapshots-privileges",
+        "acknowledge-a-revocation-at-once",
+    ];
+    for revocation in REVOCATIONS {
+        tell_catching(&bugs, async |bank| {
+            let (mut clerk, mut owner) = (clerk(bank).await, bank.teller().await);
+            clerk.run(&format!("BEGIN; {READ}")).await.unwrap();
+            owner.run(revocation).await.unwrap();
+            assert_eq!(state(clerk.run(READ).await), REFUSED);
+        });
+    }
+}
+
+#[test]
+fn nor_does_its_cursor() {
+    for level in ["READ COMMITTED", "REPEATABLE READ"] {
+        tell_catching(&["keep-the-snapshots-privileges"], async |bank| {
+            let mut clerk = clerk(bank).await;
+            let open = format!(
+                "BEGIN ISOLATION LEVEL {level}; DECLARE c CURSOR FOR TABLE accounts; FETCH c"
+            );
+            clerk.run(&open).await.unwrap();
+            revoke(bank, REVOCATIONS[0]).await;
+            assert_eq!(state(clerk.run("FETCH c").await), REFUSED);
+        });
+    }
+}
+
+#[test]
+fn an_old_snapshot_is_read_with_todays_privileges() {
+    tell_catching(&["keep-the-snapshots-privileges"], async |bank| {
+        let mut clerk = clerk(bank).await;
+        let import = format!("BEGIN; SET TRANSACTION SNAPSHOT '{}'", bank.now().await);
+        revoke(bank, REVOCATIONS[0]).await;
+        assert_eq!(
+            state(clerk.run(&format!("{import}; {READ}")).await),
+            REFUSED
+        );
+
+        let auditor = "CREATE ROLE auditor IN ROLE pg_read_all_data; SET ROLE auditor";
+        let mut newcomer = bank.teller().await;
+        newcomer.run(auditor).await.unwrap();
+        newcomer.run(&format!("{import}; {READ}")).await.unwrap();
+    });
+}
+
+#[test]
+fn an_old_snapshot_does_not_show_what_a_view_or_a_dropped_table_once_did() {
+    tell(async |bank| {
+        let (mut clerk, mut owner) = (clerk(bank).await, bank.teller().await);
+        let made = "CREATE VIEW mine AS TABLE accounts; CREATE TABLE gone AS TABLE accounts; \
+            GRANT SELECT ON gone TO clerk";
+        owner.run(made).await.unwrap();
+        let import = format!("BEGIN; SET TRANSACTION SNAPSHOT '{}'", bank.now().await);
+        let narrowed = "CREATE OR REPLACE VIEW mine AS SELECT * FROM accounts WHERE id = bob; \
+            GRANT SELECT ON mine TO clerk; REVOKE ALL ON gone FROM clerk; DROP TABLE gone";
+        owner.run(narrowed).await.unwrap();
+        for relation in ["mine", "gone"] {
+            let read = clerk.run(&format!("{import}; TABLE {relation}")).await;
+            assert_eq!(state(read), REFUSED);
+            clerk.run("ROLLBACK").await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_grant_reaches_an_open_transaction_and_an_unrelated_revocation_spares_it() {
+    tell(async |bank| {
+        let mut clerk = clerk(bank).await;
+        clerk.run("BEGIN").await.unwrap();
+        clerk.add(Bob, 10).await.unwrap();
+        revoke(bank, "GRANT DELETE, TRUNCATE ON accounts TO clerk").await;
+        clerk
+            .run("DELETE FROM accounts WHERE id = carol")
+            .await
+            .unwrap();
+        revoke(bank, "REVOKE TRUNCATE ON accounts FROM clerk").await;
+        clerk.run("COMMIT").await.unwrap();
+        assert_eq!(bank.balances().await, [100, 110]);
+    });
+}
+
+#[test]
+fn a_role_is_not_dropped_while_another_transaction_is_giving_it_something() {
+    tell(async |bank| {
+        let mut owner = bank.teller().await;
+        owner.run("CREATE ROLE clerk").await.unwrap();
+        let mut grantor = bank.holder("GRANT SELECT ON accounts TO clerk").await;
+        let dropped = bank.stalled(SECOND, owner.run("DROP ROLE clerk")).await;
+        grantor.run("COMMIT").await.unwrap();
+        assert_eq!(state(dropped.await), "2BP01");
+    });
+}
+
+#[test]
+fn two_grants_cannot_close_a_circle_of_roles_between_them() {
+    tell(async |bank| {
+        let mut owner = bank.teller().await;
+        owner.run("CREATE ROLE hen; CREATE ROLE egg").await.unwrap();
+        let mut rival = bank.holder("GRANT hen TO egg").await;
+        let granted = bank.stalled(SECOND, owner.run("GRANT egg TO hen")).await;
+        rival.run("COMMIT").await.unwrap();
+        assert_eq!(state(granted.await), "0LP01");
+    });
+}

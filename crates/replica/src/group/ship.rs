@@ -91,12 +91,15 @@ impl Group {
 
     fn close_shipment(&mut self, peer: NodeId) {
         let lag_bytes = self.log().bytes_after(self.progress(peer).matched);
+        // A learner is throttled, so it may yet fall back after it has once come near.
+        let has_caught_up =
+            lag_bytes <= self.context.settings.log_tail_bytes && self.configuration.is_voter(peer);
         let Some(office) = &mut self.office else {
             return;
         };
         let follower = office.followers.get_mut(&peer).expect("it is a follower");
         let is_silent = follower.is_silent();
-        if is_silent || lag_bytes <= self.context.settings.log_tail_bytes {
+        if is_silent || has_caught_up {
             follower.grace_bytes = 0;
         }
         let is_over = |shipment: &mut Shipment| is_silent || shipment.end.get().is_some();

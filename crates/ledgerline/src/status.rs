@@ -55,10 +55,7 @@ fn verdict(status: &ClusterStatus) -> String {
         "being founded"
     } else if led < shards.len() || status.oracle.leader.is_none() {
         "unavailable"
-    } else if nodes
-        .iter()
-        .any(|it| it.state != NodeState::Up && !is_emptied(it))
-    {
+    } else if nodes.iter().any(|it| !is_well(it) && !is_emptied(it)) {
         "serving, with less to spare"
     } else {
         "healthy"
@@ -78,6 +75,10 @@ fn verdict(status: &ClusterStatus) -> String {
     )
 }
 
+fn is_well(node: &NodeStatus) -> bool {
+    node.state == NodeState::Up && node.sick.is_none() && node.cannot_reach.is_empty()
+}
+
 /// Whether the cluster has finished doing without this node.
 /// Only shards' replicas are counted, and an oracle that holds nothing is removed at once.
 fn is_emptied(node: &NodeStatus) -> bool {
@@ -86,6 +87,7 @@ fn is_emptied(node: &NodeStatus) -> bool {
 
 fn state(node: &NodeStatus) -> String {
     match node.standing {
+        Standing::Active if node.sick.is_some() => format!("{}, sick", node.state),
         Standing::Active => node.state.to_string(),
         Standing::Draining if is_emptied(node) => format!("{}, drained", node.state),
         standing => format!("{}, {standing}", node.state),
@@ -149,8 +151,7 @@ fn census(nodes: &[NodeStatus]) -> String {
 
 /// The oracles, and the nodes that are not as they should be.
 fn remarkable_nodes(nodes: &[NodeStatus]) -> String {
-    let is_ordinary =
-        |it: &NodeStatus| it.state == NodeState::Up && it.standing == Standing::Active;
+    let is_ordinary = |it: &NodeStatus| is_well(it) && it.standing == Standing::Active;
     let remarkable = nodes
         .iter()
         .filter(|it| it.role == Role::Oracle || !is_ordinary(it));
@@ -219,7 +220,9 @@ pub fn notes(status: &ClusterStatus, detail: Detail) -> Option<String> {
         let changes = shard.moving.iter().chain(&shard.splitting);
         changes.map(|change| format!("shard {} is {change}", shard.id))
     });
-    let kinds: [Vec<_>; 4] = [
+    let kinds: [Vec<_>; 6] = [
+        status.nodes.iter().filter_map(sickness).collect(),
+        status.nodes.iter().filter_map(cut_links).collect(),
         status
             .nodes
             .iter()
@@ -238,6 +241,16 @@ pub fn notes(status: &ClusterStatus, detail: Detail) -> Option<String> {
     });
     let text = kinds.collect::<Vec<_>>().join("\n");
     (!text.is_empty()).then_some(text)
+}
+
+fn sickness(node: &NodeStatus) -> Option<String> {
+    Some(format!("{} {}", node.name, node.sick.as_ref()?))
+}
+
+fn cut_links(node: &NodeStatus) -> Option<String> {
+    let (name, peers) = (&node.name, node.cannot_reach.join(", "));
+    (!peers.is_empty())
+        .then(|| format!("{name} cannot reach {peers}; check the network between them"))
 }
 
 fn departure(node: &NodeStatus) -> Option<String> {

@@ -13,7 +13,7 @@ use crate::charter::{Charter, Stance};
 use crate::follower::Follower;
 use crate::founding::Notary;
 use crate::identity::Identity;
-use crate::{Config, Front, StartError, council, stop};
+use crate::{Config, Front, StartError, council, cutoff, stop};
 
 /// A running node. It runs for as long as its host does, whether or not this is kept.
 #[derive(Clone)]
@@ -77,7 +77,7 @@ pub async fn start(host: &Host, config: Config, disk: Option<Disk>) -> Result<No
     })?;
     let assembly = Assembly {
         host: host.clone(),
-        reporter: Reporter::serve(host, &server, profile),
+        reporter: Reporter::serve(host, &server, links.outages(), profile),
         config,
         links,
         server,
@@ -184,6 +184,11 @@ impl Assembly {
         let replicas = self.replicas(id, disk);
         let router = Router::new(host, links, placement.clone());
         let oracle = council::oracle_client(host, links, &placement);
+        host.spawn(cutoff::watch(
+            host.clone(),
+            oracle.clone(),
+            replicas.clone(),
+        ));
         let settings = config.settings.shard.clone();
         let shards = Shards::start(host, &replicas, store, server, router, oracle, settings);
         let reported = shards.clone();

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use base::Host;
 use placement::Feed;
 use postgres::{Seats, Service};
-use rpc::Links;
+use rpc::{Links, Outages};
 use shard::Router;
 use txn::{Coordinator, Desk};
 
@@ -17,6 +17,7 @@ use crate::council::oracle_client;
 #[derive(Clone)]
 pub struct Front {
     map: Feed,
+    outages: Outages,
     settings: Settings,
     seats: Arc<Seats>,
     held_rows: sql::HeldRows,
@@ -34,6 +35,7 @@ impl Front {
         let coordinator = coordinator(host, links, &placement);
         let front = Self {
             map: Feed::open(host, &placement),
+            outages: links.outages(),
             settings,
             seats: Arc::default(),
             held_rows: sql::HeldRows::default(),
@@ -44,7 +46,7 @@ impl Front {
 
     /// Starts serving on `host`, which is a further thread.
     pub fn open(&self, host: &Host) -> Service {
-        let links = Links::new(host);
+        let links = Links::sharing(host, self.outages.clone());
         let placement = self.map.follow(host, &links);
         let coordinator = coordinator(host, &links, &placement);
         coordinator.use_desk(self.desk.clone());

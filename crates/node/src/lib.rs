@@ -17,6 +17,7 @@ mod budget;
 mod charter;
 mod config;
 mod council;
+mod cutoff;
 mod follower;
 mod founding;
 mod front;

@@ -61,13 +61,18 @@ impl Client {
     }
 
     pub(crate) fn of(host: &Host, links: &Links, id: NodeId, map: Rc<ClusterMap>) -> Self {
-        Self(Rc::new(State {
+        let state = Rc::new(State {
             id,
             host: host.clone(),
             links: links.clone(),
             edition: RefCell::new(Edition::new(map)),
             changed: Signal::default(),
-        }))
+        });
+        let client = Rc::downgrade(&state);
+        links.set_relays(move |peer| {
+            (client.upgrade()).map_or(Vec::new(), |it| Self(it).map().relays(id, peer))
+        });
+        Self(state)
     }
 
     pub fn membership(&self) -> Membership {

@@ -108,12 +108,21 @@ impl Survey {
             },
             standing: info.map_or(Standing::Active, |node| node.standing),
             waiting,
+            sick: report.and_then(|it| Some(it.sickness?.to_string())),
+            cannot_reach: report.map_or(Vec::new(), |it| self.cannot_reach(it)),
             primary: false,
             replicas: 0,
             leaders: 0,
             bytes: 0,
             requests_per_second: 0,
         }
+    }
+
+    /// That a node cannot reach one that is down says nothing of the link between them.
+    fn cannot_reach(&self, report: &Report) -> Vec<String> {
+        let running = |address: &Address| self.reports.keys().find(|it| it.address == *address);
+        let peers = report.unreachable.iter().filter_map(running);
+        peers.map(|peer| peer.name.clone()).collect()
     }
 
     /// That a replica is being filled, as part of a move or a split, is nothing amiss.

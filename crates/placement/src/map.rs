@@ -3,6 +3,7 @@
 mod change;
 mod council;
 mod node;
+mod relays;
 mod shard;
 
 use base::{ClusterId, NodeId, ShardId, Slot};

@@ -4,13 +4,16 @@ use std::cell::{OnceCell, RefCell};
 use std::fmt::Display;
 use std::rc::Rc;
 
-use base::{BootId, GroupId, Host};
-use replica::{ReplicaStatus, Replicas, VouchError};
-use rpc::Server;
+use base::{Address, BootId, GroupId, Host};
+use replica::{ReplicaStatus, Replicas, Sickness, VouchError};
+use rpc::{Outages, Server};
 use serde::{Deserialize, Serialize};
 
 use crate::messages::{AskReport, Vouch};
 use crate::{Profile, ShardReport};
+
+/// A node that is cut off from a whole cluster names only this many of its peers.
+const MAX_UNREACHABLE: usize = 16;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
@@ -20,6 +23,9 @@ pub struct Report {
     pub starting: Option<String>,
     pub replicas: Vec<ReplicaStatus>,
     pub shards: Vec<ShardReport>,
+    pub sickness: Option<Sickness>,
+    /// The peers that it has been trying, and failing, to reach directly.
+    pub unreachable: Vec<Address>,
 }
 
 impl Report {
@@ -34,16 +40,18 @@ pub struct Reporter(Rc<State>);
 struct State {
     profile: Profile,
     boot: BootId,
+    outages: Outages,
     starting: RefCell<Option<String>>,
     replicas: OnceCell<Replicas>,
     shards: RefCell<Box<dyn Fn() -> Vec<ShardReport>>>,
 }
 
 impl Reporter {
-    pub fn serve(host: &Host, server: &Server, profile: Profile) -> Self {
+    pub fn serve(host: &Host, server: &Server, outages: Outages, profile: Profile) -> Self {
         let reporter = Self(Rc::new(State {
             profile,
             boot: BootId(host.random()),
+            outages,
             starting: RefCell::new(Some("it is starting".into())),
             replicas: OnceCell::new(),
             shards: RefCell::new(Box::new(Vec::new)),
@@ -85,12 +93,16 @@ impl Reporter {
 
     pub fn report(&self) -> Report {
         let replicas = self.0.replicas.get();
+        let mut unreachable = self.0.outages.peers();
+        unreachable.truncate(MAX_UNREACHABLE);
         Report {
             profile: self.0.profile.clone(),
             boot: self.0.boot,
             starting: self.0.starting.borrow().clone(),
             replicas: replicas.map(Replicas::statuses).unwrap_or_default(),
             shards: self.0.shards.borrow()(),
+            sickness: replicas.and_then(Replicas::sickness),
+            unreachable,
         }
     }
 

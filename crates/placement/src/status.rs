@@ -35,6 +35,10 @@ pub struct NodeStatus {
     pub standing: Standing,
     /// What it waits for, in plain words.
     pub waiting: Option<String>,
+    /// Why it avoids leading though it is up, in plain words that follow its name.
+    pub sick: Option<String>,
+    /// The nodes that are running, and that it cannot reach directly, by name.
+    pub cannot_reach: Vec<String>,
     /// Whether it is the oracle that issues timestamps.
     pub primary: bool,
     /// How many shards it holds a replica of.

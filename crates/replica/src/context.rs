@@ -9,6 +9,7 @@ use rpc::Links;
 use storage::Disk;
 
 use crate::agenda::Agenda;
+use crate::health::Health;
 use crate::throttle::Throttle;
 
 /// The unit of all patience. Ticks are counted as they are run, and missed ones are never made up,
@@ -58,6 +59,7 @@ pub struct Context {
     pub settings: Settings,
     pub agenda: Rc<Agenda>,
     pub throttle: Throttle,
+    pub health: Rc<Health>,
     /// The node is about to stop, so it wants to lead nothing.
     pub is_leaving: Cell<bool>,
     /// For how long the store has had no room, if it has none in this turn.

@@ -184,6 +184,7 @@ impl Driver {
         let changes = mem::take(&mut self.writes.log);
         let write = self.context.disk.log.write(changes, durability);
         self.log_writes.push_back((write, waiting));
+        self.context.health.has_logged.set(true);
     }
 
     fn write_store(&mut self) {

@@ -16,7 +16,7 @@
 //! - The store holds a prefix of the committed commands and says which, or says that it is half
 //!   installed. It may also show later commands, which are applied again. The log is cut only up to
 //!   what the store has saved and flushed.
-//! - Clocks decide only how soon things happen.
+//! - Clocks decide only how soon things happen, and which member had best lead.
 //!
 //! This crate must not know what a command means, nor how groups are placed.
 
@@ -26,6 +26,7 @@ mod context;
 mod discard;
 mod driver;
 mod group;
+mod health;
 mod leadership;
 mod log;
 mod message;
@@ -39,4 +40,4 @@ pub use context::Settings;
 pub use leadership::{Deposed, Leadership};
 pub use replicas::Replicas;
 pub use spec::{Founding, GroupSpec, Member, Roster, StateMachine};
-pub use status::{ReplicaStatus, Role, VouchError, Wait};
+pub use status::{Delays, ReplicaStatus, Role, Sickness, VouchError, Wait};

@@ -143,6 +143,8 @@ pub enum Condition {
     NeedsSnapshot,
     /// Its node is stopping.
     Leaving,
+    /// It could lead at once, but its node is slow or cut off.
+    Sick,
 }
 
 /// A piece of a snapshot.

@@ -15,6 +15,7 @@ use crate::message::{Nonce, Report, Ticket};
 
 pub struct Peer {
     pub address: Address,
+    /// It takes no detour: a group needs only a majority, and a member that is cut off should not lead.
     pub link: Link,
     boot: Option<BootId>,
     /// What the peer must show us.
@@ -32,7 +33,7 @@ impl Peer {
     pub fn new(context: &Context, member: &Member) -> Self {
         Self {
             address: member.address.clone(),
-            link: context.links.to(&member.address),
+            link: context.links.to(&member.address).direct(),
             boot: None,
             issued: Ticket(context.host.random()),
             held: None,

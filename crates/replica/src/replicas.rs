@@ -14,9 +14,12 @@ use crate::context::Context;
 use crate::discard::{erase, groups_on_disk};
 use crate::driver::{Driver, Groups};
 use crate::group::Group;
+use crate::health::Health;
 use crate::message::Chunk;
 use crate::throttle::Throttle;
-use crate::{GroupSpec, Member, ReplicaStatus, Roster, Settings, StateMachine, VouchError};
+use crate::{
+    GroupSpec, Member, ReplicaStatus, Roster, Settings, Sickness, StateMachine, VouchError,
+};
 
 /// How long a request is held while the lead changes hands.
 const CHANGE_PATIENCE: Duration = Duration::from_millis(300);
@@ -49,6 +52,7 @@ impl Replicas {
         let context = Rc::new(Context {
             host: host.clone(),
             node,
+            health: Health::serve(host, links, server, disk.log.clone()),
             disk,
             links: links.clone(),
             throttle: Throttle::new(host, settings.copy_bytes_per_second),
@@ -74,11 +78,14 @@ impl Replicas {
         let groups = Rc::downgrade(&owned);
         host.spawn(Driver::new(&context).run(owned));
         let erasing = Rc::default();
-        Self {
+        let replicas = Self {
             context,
             groups,
             erasing,
-        }
+        };
+        let (health, this) = (replicas.context.health.clone(), replicas.clone());
+        host.spawn(health.watch(move || this.neighbours()));
+        replicas
     }
 
     /// Starts this node's replica of a group, from whatever the disk holds. Does nothing if the
@@ -184,6 +191,19 @@ impl Replicas {
         self.context.turn_ended.wait_until(is_done).await;
     }
 
+    /// Says whether this node lacks a direct link to the oracles, which its leaders depend on.
+    pub fn set_cut_off(&self, is_cut_off: bool) {
+        if self.context.health.is_cut_off.replace(is_cut_off) != is_cut_off && is_cut_off {
+            base::rare!("replica: a node finds itself cut off from the oracles");
+            tracing::warn!("this node {}", Sickness::CutOff);
+        }
+    }
+
+    /// Why this node avoids leading, if it does.
+    pub fn sickness(&self) -> Option<Sickness> {
+        self.context.health.sickness()
+    }
+
     /// One for each open group, in order of id.
     pub fn statuses(&self) -> Vec<ReplicaStatus> {
         self.with_groups(|groups| groups.values().map(Group::status).collect())
@@ -196,6 +216,16 @@ impl Replicas {
         vouched.unwrap_or(Err(VouchError::NoSuchReplica))?;
         self.context.agenda.add(group);
         Ok(())
+    }
+
+    /// The other members of this node's groups, each once.
+    fn neighbours(&self) -> Vec<Member> {
+        let mut members: Vec<_> =
+            self.with_groups(|groups| groups.values().flat_map(Group::members).cloned().collect());
+        members.retain(|member| member.node != self.context.node);
+        members.sort_by_key(|member| member.node);
+        members.dedup_by_key(|member| member.node);
+        members
     }
 
     /// A process that is ending has no groups.

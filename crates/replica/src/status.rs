@@ -1,6 +1,7 @@
 //! What a replica says about itself, for programs and in plain words.
 
 use std::fmt;
+use std::time::Duration;
 
 use base::{GroupId, NodeId, Term};
 use serde::{Deserialize, Serialize};
@@ -42,6 +43,31 @@ pub enum Wait {
     DataLost,
 }
 
+/// Why a node leads only those groups that no other member can.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Sickness {
+    /// It has no direct link to any oracle.
+    CutOff,
+    /// Its delays, and what the two usually come to at its neighbours.
+    Slow(Delays, Duration),
+    /// It was slow, and has yet to be quick for long enough.
+    Recovering,
+}
+
+/// How long a node waits for its network and its disk. A slow processor lengthens both.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delays {
+    /// To the neighbour that answers soonest.
+    pub round_trip: Duration,
+    pub sync: Duration,
+}
+
+impl Delays {
+    pub fn total(self) -> Duration {
+        self.round_trip + self.sync
+    }
+}
+
 /// Why an operator's word for a disk was not taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum VouchError {
@@ -75,6 +101,23 @@ impl fmt::Display for ReplicaStatus {
             (None, Role::Follower, None) => f.write_str("knows no leader")?,
         }
         write!(f, " in term {}, at entry {}", self.term, self.applied)
+    }
+}
+
+impl fmt::Display for Sickness {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::CutOff => f.write_str("is cut off from the oracles, and so avoids leading"),
+            Self::Slow(Delays { round_trip, sync }, usual) => write!(
+                f,
+                "is slow, and so avoids leading: a round trip takes {} ms and a sync {} ms, \
+                 where its neighbours take {} ms for both",
+                round_trip.as_millis(),
+                sync.as_millis(),
+                usual.as_millis(),
+            ),
+            Self::Recovering => f.write_str("was slow, and will lead again if it stays quick"),
+        }
     }
 }
 

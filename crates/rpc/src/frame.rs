@@ -48,11 +48,31 @@ pub fn seal(frame: &mut [u8], cluster: Option<ClusterId>) {
     frame[2..HEADER_BYTES].copy_from_slice(&cluster.map_or(0, |id| id.0).to_le_bytes());
 }
 
-pub fn append(frame: &mut Vec<u8>, label: Label, body: &impl Serialize) {
+/// What a parcel can carry: a value to be encoded, or [`Verbatim`] bytes.
+pub trait Body {
+    fn append_to(&self, frame: &mut Vec<u8>);
+}
+
+impl<T: Serialize> Body for T {
+    fn append_to(&self, frame: &mut Vec<u8>) {
+        codec::encode_into(self, frame);
+    }
+}
+
+/// A body that another node encoded, to be passed on unread.
+pub struct Verbatim<'a>(pub &'a [u8]);
+
+impl Body for Verbatim<'_> {
+    fn append_to(&self, frame: &mut Vec<u8>) {
+        frame.extend_from_slice(self.0);
+    }
+}
+
+pub fn append(frame: &mut Vec<u8>, label: Label, body: &impl Body) {
     codec::encode_into(&label, frame);
     frame.extend_from_slice(&[0; LENGTH_BYTES]);
     let start = frame.len();
-    codec::encode_into(body, frame);
+    body.append_to(frame);
     let length = u32::try_from(frame.len() - start).unwrap_or(u32::MAX);
     frame[start - LENGTH_BYTES..start].copy_from_slice(&length.to_le_bytes());
 }

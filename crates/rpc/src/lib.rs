@@ -4,14 +4,21 @@
 //! leaves as one frame. A message may be lost, repeated or overtaken, and a call that fails may
 //! still have been carried out: callers make their requests safe to repeat. Replies are matched by
 //! id, never by order. This crate knows nothing of what any message means.
+//!
+//! A [`Link`] is the way to one peer. Beneath it is a *wire*, the direct connection. While that is
+//! down, the link takes a *detour* through a *relay*: any other node that still reaches the peer.
 
+mod detour;
 mod frame;
 mod link;
 mod links;
 mod method;
+mod outages;
 mod outbox;
 mod pacer;
+mod relay;
 mod server;
+mod wire;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -20,6 +27,7 @@ pub use frame::{Label, labels};
 pub use link::Link;
 pub use links::Links;
 pub use method::Method;
+pub use outages::Outages;
 pub use server::{Responder, Server};
 
 /// Something that one node sends to another.

@@ -1,41 +1,60 @@
 //! A node's links to its peers, made when first needed.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::rc::Rc;
 
 use base::{Address, ClusterId, HashMap, Host};
 
-use crate::Link;
+use crate::detour::Detour;
 use crate::pacer::Pacer;
+use crate::relay::{Hop, Lane, Relayed};
+use crate::wire::{Endpoint, Wire};
+use crate::{Link, Outages};
 
 #[derive(Clone)]
-pub struct Links {
-    pub(crate) host: Host,
-    pub(crate) cluster: Rc<Cell<Option<ClusterId>>>,
+pub struct Links(Rc<State>);
+
+struct State {
+    endpoint: Endpoint,
     pacer: Rc<Pacer>,
-    links: Rc<RefCell<HashMap<(Address, Lane), Link>>>,
+    links: RefCell<HashMap<(Address, Lane), Link>>,
+    relays: RefCell<Box<Relays>>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum Lane {
-    Quick,
-    Paced,
-    Bulk,
-}
+/// Names the nodes that might relay to a peer.
+type Relays = dyn Fn(&Address) -> Vec<Address>;
 
 impl Links {
     pub fn new(host: &Host) -> Self {
-        Self {
-            host: host.clone(),
-            cluster: Rc::default(),
+        Self::sharing(host, Outages::default())
+    }
+
+    /// The links of a further thread, which add to its node's `outages`.
+    pub fn sharing(host: &Host, outages: Outages) -> Self {
+        Self(Rc::new(State {
+            endpoint: Endpoint {
+                host: host.clone(),
+                cluster: Rc::default(),
+                outages,
+            },
             pacer: Rc::default(),
-            links: Rc::default(),
-        }
+            links: RefCell::default(),
+            relays: RefCell::new(Box::new(|_| Vec::new())),
+        }))
     }
 
     /// From now on, this node's links and server speak for `cluster`, and refuse all others.
     pub fn set_cluster(&self, cluster: ClusterId) {
-        self.cluster.set(Some(cluster));
+        self.endpoint().cluster.set(Some(cluster));
+    }
+
+    /// Says through which nodes the link to a peer may take a detour. All are tried at once.
+    pub fn set_relays(&self, relays: impl Fn(&Address) -> Vec<Address> + 'static) {
+        *self.0.relays.borrow_mut() = Box::new(relays);
+    }
+
+    pub fn outages(&self) -> Outages {
+        self.endpoint().outages.clone()
     }
 
     pub fn to(&self, address: &Address) -> Link {
@@ -52,11 +71,41 @@ impl Links {
         self.link(address, Lane::Bulk)
     }
 
+    pub(crate) fn endpoint(&self) -> &Endpoint {
+        &self.0.endpoint
+    }
+
+    /// The wire on which a relay passes a parcel on. The sender's pacer has already gathered it.
+    pub(crate) fn onward_wire(&self, hop: &Hop) -> Wire {
+        match hop.lane {
+            Lane::Quick | Lane::Paced => self.to(&hop.to).wire,
+            Lane::Bulk => self.bulk_to(&hop.to).wire,
+        }
+    }
+
     fn link(&self, address: &Address, lane: Lane) -> Link {
-        let mut links = self.links.borrow_mut();
-        let pacer = || (lane == Lane::Paced).then(|| self.pacer.clone());
+        let mut links = self.0.links.borrow_mut();
         let link = links.entry((address.clone(), lane));
-        link.or_insert_with(|| Link::new(self, address, pacer()))
-            .clone()
+        link.or_insert_with(|| self.new_link(address, lane)).clone()
+    }
+
+    fn new_link(&self, address: &Address, lane: Lane) -> Link {
+        let pacer = (lane == Lane::Paced).then(|| self.0.pacer.clone());
+        let wire = Wire::new(self.endpoint(), address, pacer);
+        let (links, to) = (Rc::downgrade(&self.0), address.clone());
+        let candidates =
+            move || (links.upgrade()).map_or(Vec::new(), |it| Self(it).ways_to(&to, lane));
+        let detour = Some(Detour::around(&wire, &self.endpoint().host, candidates));
+        Link { wire, detour }
+    }
+
+    fn ways_to(&self, to: &Address, lane: Lane) -> Vec<Relayed> {
+        let relays = self.0.relays.borrow()(to);
+        let way = |relay| Relayed {
+            relay: self.link(relay, lane).wire,
+            to: to.clone(),
+            lane,
+        };
+        relays.iter().filter(|it| *it != to).map(way).collect()
     }
 }

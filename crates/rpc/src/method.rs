@@ -47,6 +47,13 @@ pub enum Method {
     Inherit,
     Advance,
     Holders,
+
+    // Answered by every node's server itself.
+    Relay,
+    Probe,
+
+    // Between nodes that share a group.
+    Pulse,
 }
 
 impl Method {

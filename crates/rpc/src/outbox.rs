@@ -6,10 +6,9 @@ use std::io;
 
 use base::network::Outgoing;
 use base::{ClusterId, Host, Limits, Phase, Signal};
-use serde::Serialize;
 
 use crate::CallError;
-use crate::frame::{self, HEADER_BYTES, Label};
+use crate::frame::{self, Body, HEADER_BYTES, Label};
 use crate::pacer::Pacer;
 
 /// A frame takes no more parcels once it is this fraction of the largest: 256 KiB.
@@ -35,7 +34,7 @@ impl Outbox {
         }
     }
 
-    pub fn push(&self, label: Label, body: &impl Serialize) -> Result<(), CallError> {
+    pub fn push(&self, label: Label, body: &impl Body) -> Result<(), CallError> {
         if self.queued_bytes.get() > MAX_QUEUED_BYTES {
             return Err(CallError::Overloaded);
         }

@@ -4,18 +4,22 @@ use std::cell::RefCell;
 use std::future::poll_fn;
 use std::io;
 use std::marker::PhantomData;
+use std::pin::pin;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use base::codec::{self, Malformed};
 use base::network::{Connection, Incoming, Listener};
+use base::waiting::Observer;
 use base::{Address, ClusterId, HashMap};
 use futures_lite::future::or;
 use serde::Serialize;
 use tokio::sync::oneshot;
 
-use crate::frame::{CallId, Label, Parcels};
+use crate::frame::{Body, CallId, Label, Parcels, Verbatim};
 use crate::outbox::Outbox;
+use crate::relay::{Hop, Probe};
+use crate::wire::Endpoint;
 use crate::{CallError, Links, Message, Method, Request};
 
 /// The pause after a failure to accept, such as having no file descriptor left.
@@ -51,24 +55,37 @@ pub struct Responder<Reply> {
 impl<Reply: Serialize> Responder<Reply> {
     /// Tells the caller's [`Observer`](base::waiting::Observer) that the reply may be long in coming.
     pub fn say_waiting(&self) {
-        if let Some(peer) = self.caller.peer.upgrade() {
-            let _lost = peer.outbox.push(Label::Waiting(self.caller.id), &());
-        }
+        self.caller.say_waiting();
     }
 
     pub fn reply(self, reply: &Reply) {
-        let Caller { peer, id } = self.caller;
-        if let Some(peer) = peer.upgrade()
-            && let Err(why) = peer.outbox.push(Label::Reply(id), reply)
-        {
-            let _lost = peer.outbox.push(Label::Refusal(id, why), &());
-        }
+        self.caller.answer(Ok(reply));
     }
 
     /// Runs `work`, unless the call is [cancelled](Request::IS_CANCELLABLE) or its connection ends.
     /// This must be polled before the handler first waits, or a cancellation could be missed.
     pub async fn unless_cancelled<T>(&self, work: impl Future<Output = T>) -> Option<T> {
-        let (Caller { peer, id }, (entry, dropped)) = (&self.caller, oneshot::channel());
+        self.caller.unless_cancelled(work).await
+    }
+}
+
+impl Caller {
+    fn say_waiting(&self) {
+        if let Some(peer) = self.peer.upgrade() {
+            let _lost = peer.outbox.push(Label::Waiting(self.id), &());
+        }
+    }
+
+    fn answer(self, reply: Result<&impl Body, CallError>) {
+        if let Some(peer) = self.peer.upgrade()
+            && let Err(why) = reply.and_then(|body| peer.outbox.push(Label::Reply(self.id), body))
+        {
+            let _lost = peer.outbox.push(Label::Refusal(self.id, why), &());
+        }
+    }
+
+    async fn unless_cancelled<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+        let (Self { peer, id }, (entry, dropped)) = (self, oneshot::channel());
         peer.upgrade()?.cancellable.borrow_mut().insert(*id, entry);
         let cancelled = async { dropped.await.ok().and(None) };
         let output = or(cancelled, async { Some(work.await) }).await;
@@ -79,12 +96,17 @@ impl<Reply: Serialize> Responder<Reply> {
 
 impl Server {
     pub fn listen(links: &Links, address: &Address) -> io::Result<Self> {
-        let listener = links.host.network().listen(address)?;
+        let listener = links.endpoint().host.network().listen(address)?;
         let server = Self {
             links: links.clone(),
             handlers: Rc::default(),
         };
-        links.host.spawn(server.clone().accept(listener));
+        server.on_request(|Probe, responder| responder.reply(&()));
+        let onward = links.clone();
+        server.on(Method::Relay, move |body, caller| {
+            pass_on(&onward, body, caller)
+        });
+        links.endpoint().host.spawn(server.clone().accept(listener));
         Ok(server)
     }
 
@@ -110,7 +132,7 @@ impl Server {
     where
         Work: Future<Output = R::Reply> + 'static,
     {
-        let host = self.links.host.clone();
+        let host = self.links.endpoint().host.clone();
         self.on_request(move |request: R, responder| {
             let work = answer(request);
             host.spawn(async move { responder.reply(&work.await) });
@@ -128,17 +150,21 @@ impl Server {
     async fn accept(self, mut listener: Box<dyn Listener>) {
         loop {
             match listener.accept().await {
-                Ok(connection) => self.links.host.spawn(self.clone().converse(connection)),
+                Ok(connection) => self
+                    .links
+                    .endpoint()
+                    .host
+                    .spawn(self.clone().converse(connection)),
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");
-                    self.links.host.sleep(ACCEPT_PAUSE).await;
+                    self.links.endpoint().host.sleep(ACCEPT_PAUSE).await;
                 }
             }
         }
     }
 
     async fn converse(self, connection: Connection) {
-        let Links { host, cluster, .. } = &self.links;
+        let Endpoint { host, cluster, .. } = self.links.endpoint();
         let peer = Rc::new(Peer {
             outbox: Outbox::new(host.limits()),
             cancellable: RefCell::default(),
@@ -194,7 +220,7 @@ impl Server {
     }
 
     fn handler(&self, sender: Option<ClusterId>, method: Method) -> Result<Rc<Handler>, CallError> {
-        match (sender, self.links.cluster.get()) {
+        match (sender, self.links.endpoint().cluster.get()) {
             (theirs, ours) if theirs == ours => {}
             (Some(_), Some(_)) => return Err(CallError::WrongCluster),
             _ if method.admits_strangers() => {}
@@ -203,4 +229,30 @@ impl Server {
         let handler = self.handlers.borrow().get(&method).cloned();
         handler.ok_or(CallError::NotServed)
     }
+}
+
+/// Acts as a relay: sends a parcel on to where its [`Hop`] says, and any reply back.
+fn pass_on(links: &Links, mut body: &[u8], caller: Option<Caller>) -> Result<(), Malformed> {
+    let hop: Hop = codec::take(&mut body)?;
+    let (wire, body) = (links.onward_wire(&hop), Verbatim(body));
+    let Some(caller) = caller else {
+        wire.send(hop.method, &body);
+        return Ok(());
+    };
+    let observer = Observer::default();
+    let reply = wire.call(hop.method, &body, hop.terms, Some(observer.clone()));
+    links.endpoint().host.start(async move {
+        // Dropping the reply passes a cancellation on.
+        let reply = async {
+            observer
+                .watch(pin!(reply.body()), || caller.say_waiting())
+                .await
+        };
+        match caller.unless_cancelled(reply).await {
+            Some(Ok(reply)) => caller.answer(Ok(&Verbatim(&reply))),
+            Some(Err(why)) => caller.answer(Err::<&(), _>(why)),
+            None => {}
+        }
+    });
+    Ok(())
 }

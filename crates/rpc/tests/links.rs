@@ -38,6 +38,14 @@ impl Request for Impostor {
     type Reply = u64;
 }
 
+/// Is only heard.
+#[derive(Serialize, Deserialize)]
+struct Note(u64);
+
+impl Message for Note {
+    const METHOD: Method = Method::Finish;
+}
+
 struct Peers<'a> {
     sim: &'a Sim,
     caller: Machine,
@@ -52,6 +60,8 @@ impl Peers<'_> {
         let links = Links::new(&host);
         links.set_cluster(OURS);
         let server = Server::listen(&links, &self.server.address()).unwrap();
+        let noted = heard.clone();
+        server.on_message(move |Note(number)| noted.borrow_mut().push(number));
         server.serve(move |Echo(number)| {
             heard.borrow_mut().push(number);
             let pause = host.sleep(Duration::from_millis(number));
@@ -183,5 +193,85 @@ fn garbage_closes_its_own_connection_and_no_other() {
             assert!(answer.await.is_err());
         }
         assert_eq!(reply.await, Ok(500));
+    });
+}
+
+impl Peers<'_> {
+    /// A link that knows of these relays, each of which is started.
+    fn link_by_way_of(&self, relays: &[&Machine]) -> (Link, Links) {
+        for relay in relays {
+            let links = Links::new(&relay.host());
+            links.set_cluster(OURS);
+            Server::listen(&links, &relay.address()).unwrap();
+        }
+        let addresses: Vec<_> = relays.iter().map(|relay| relay.address()).collect();
+        let links = Links::new(&self.caller.host());
+        links.set_cluster(OURS);
+        links.set_relays(move |_| addresses.clone());
+        (links.to(&self.server.address()), links)
+    }
+
+    /// Repeats a call, as every caller does, and returns how long it took to be answered.
+    async fn insist(&self, link: &Link) -> Duration {
+        let began = self.sim.now();
+        while link.call(&Echo(1), 10 * SECOND).await != Ok(1) {
+            self.sim.sleep(SECOND / 50).await;
+        }
+        self.sim.now() - began
+    }
+}
+
+#[test]
+fn a_cut_link_goes_by_way_of_a_relay_and_is_reported_until_it_is_mended() {
+    tell(async |peers, _| {
+        let (network, relay) = (peers.sim.network(), peers.sim.machine("relay"));
+        let (link, links) = peers.link_by_way_of(&[&relay]);
+        peers.insist(&link).await;
+        network.cut(&peers.caller, &peers.server);
+        assert!(peers.insist(&link).await < SECOND / 2);
+        link.send(&Note(7));
+        assert_eq!(
+            link.call(&Impostor, SECOND).await,
+            Err(CallError::Malformed)
+        );
+        assert!(link.clone().direct().call(&Echo(8), SECOND).await.is_err());
+        assert_eq!(*peers.heard.borrow(), [1, 1, 7]);
+        peers.sim.sleep(SECOND).await;
+        assert_eq!(links.outages().peers(), [peers.server.address()]);
+
+        network.heal();
+        peers.sim.sleep(2 * SECOND).await;
+        relay.cut_power();
+        assert_eq!(link.call(&Echo(2), SECOND).await, Ok(2));
+        assert_eq!(links.outages().peers(), []);
+    });
+}
+
+#[test]
+fn a_detour_whose_relay_dies_finds_another() {
+    tell(async |peers, _| {
+        let [first, second] = ["first", "second"].map(|name| peers.sim.machine(name));
+        let (link, _links) = peers.link_by_way_of(&[&first, &second]);
+        peers.sim.network().cut(&peers.caller, &peers.server);
+        second.pause();
+        peers.insist(&link).await;
+        second.resume();
+        first.cut_power();
+        assert!(peers.insist(&link).await < SECOND);
+    });
+}
+
+#[test]
+fn a_peer_that_is_gone_gets_no_detour_and_in_the_end_no_traffic() {
+    tell(async |peers, _| {
+        let (link, links) = peers.link_by_way_of(&[&peers.sim.machine("relay")]);
+        peers.insist(&link).await;
+        peers.server.cut_power();
+        assert_eq!(link.call(&Echo(1), SECOND).await, Err(CallError::Silent));
+        peers.sim.sleep(60 * SECOND).await;
+        assert!(!link.is_down() && links.outages().peers().is_empty());
+        let frames = peers.sim.network().frames_sent();
+        peers.sim.sleep(60 * SECOND).await;
+        assert_eq!(peers.sim.network().frames_sent(), frames);
     });
 }

@@ -273,12 +273,17 @@ impl<'a> Trial<'a> {
         let mourning = self.undisturbed(saboteur.see_off_the_dead());
         self.await_rebalancing("replace its dead", mourning).await?;
         let ending = async {
-            if faults.lasting {
+            if faults.lasting || faults.lasting_cut {
                 let rest = self.undisturbed(cluster.at_rest());
                 self.await_rebalancing("come to rest", rest).await?;
                 self.demand("catch up", cluster.caught_up()).await?;
+            }
+            if faults.lasting {
                 saboteur.disable_minority().await;
                 self.demand_progress().await?;
+            } else if faults.lasting_cut {
+                self.demand_service_despite(saboteur.cut_for_good().await)
+                    .await?;
             }
             self.conclude().await
         };
@@ -295,6 +300,20 @@ impl<'a> Trial<'a> {
         self.demand("answer its clients", async { _ = stop.await })
             .await?;
         self.demand("write every row", self.write_every_row(0))
+            .await
+    }
+
+    /// With links cut and every node up, each coordinator must serve, and one that is `cut_off` from
+    /// the oracles must stop leading.
+    async fn demand_service_despite(&self, cut_off: Option<Member>) -> Result<(), Violation> {
+        self.demand_progress().await?;
+        for coordinator in 1..self.cluster.coordinators.len() {
+            let writes = self.write_every_row(coordinator);
+            self.demand("write every row despite a cut", writes).await?;
+        }
+        let has_made_way = || !cut_off.as_ref().is_some_and(Member::leads);
+        let handovers = self.sim.wait_until(has_made_way);
+        self.demand("move leads off a node that is cut off", handovers)
             .await
     }
 

@@ -22,6 +22,10 @@ pub(crate) struct Hardware {
     pub drive: Drive,
     pub has_power: Cell<bool>,
     pub offload_delay: Cell<Duration>,
+    /// What is added to everything that the machine sends.
+    pub send_delay: Cell<Duration>,
+    /// The most that is added to its process's wait for each turn.
+    pub turn_delay: Cell<Duration>,
     pub halts: RefCell<Vec<String>>,
 }
 
@@ -43,6 +47,8 @@ impl Machine {
             drive: Drive::new(world, name),
             has_power: Cell::new(true),
             offload_delay: Cell::default(),
+            send_delay: Cell::default(),
+            turn_delay: Cell::default(),
             halts: RefCell::default(),
         });
         let process = Rc::new(RefCell::new(Process::start(&hardware)));
@@ -104,8 +110,24 @@ impl Machine {
 
     /// Has work that is moved off the main thread wait this much longer before it runs.
     pub fn delay_offloaded_work(&self, delay: Duration) {
-        self.record(Ailment::Slow, !delay.is_zero());
         self.hardware.offload_delay.set(delay);
+        self.record_slowness();
+    }
+
+    /// Has all that the machine sends to other machines arrive this much later.
+    pub fn slow_network(&self, delay: Duration) {
+        if self.hardware.send_delay.replace(delay) != delay {
+            tracing::info!("what {} sends is {delay:?} late", self.name());
+            self.record_slowness();
+        }
+    }
+
+    /// Has the process wait up to this much longer for each turn, as if starved of its processor.
+    pub fn slow_processor(&self, delay: Duration) {
+        if self.hardware.turn_delay.replace(delay) != delay {
+            tracing::info!("{} waits up to {delay:?} for each turn", self.name());
+            self.record_slowness();
+        }
     }
 
     pub fn is_paused(&self) -> bool {
@@ -174,6 +196,12 @@ impl Machine {
         tracing::info!("{}'s clocks run at {percent}%", self.name());
         self.record(Ailment::ClockDrift, percent != 100);
         self.hardware.clocks.set_rate(percent);
+    }
+
+    fn record_slowness(&self) {
+        let it = &self.hardware;
+        let delays = [&it.offload_delay, &it.send_delay, &it.turn_delay];
+        self.record(Ailment::Slow, delays.iter().any(|it| !it.get().is_zero()));
     }
 
     fn record(&self, ailment: Ailment, has_it: bool) {

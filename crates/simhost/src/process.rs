@@ -170,7 +170,8 @@ impl Process {
 
     fn ask_for_turn(&self) {
         if self.life() == Life::Running && !self.has_turn.replace(true) {
-            let delay = self.world().random.span(Duration::ZERO..=MAX_TURN_DELAY);
+            let longest = MAX_TURN_DELAY + self.hardware.turn_delay.get();
+            let delay = self.world().random.span(Duration::ZERO..=longest);
             let process = self.shared();
             self.world().after(delay, move || process.take_turn());
         }

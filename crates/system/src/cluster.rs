@@ -21,6 +21,8 @@ pub const RELATIONS: &[Definition] = &[
         bytes int8 = node.bytes,
         requests_per_second int8 = node.requests_per_second,
         waiting text = node.waiting.as_deref(),
+        sick text = node.sick.as_deref(),
+        cannot_reach text = node.cannot_reach.join(", "),
     },
     relation! {
         shards 15002, Cluster |cluster| for shard in &cluster.shards =>

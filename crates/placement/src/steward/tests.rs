@@ -65,6 +65,8 @@ impl Watch {
                     requests_per_second: self.requests_per_second,
                 });
                 Report {
+                    sickness: None,
+                    unreachable: Vec::new(),
                     profile: node.profile(),
                     boot: BootId(1),
                     starting: None,

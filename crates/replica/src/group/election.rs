@@ -19,6 +19,8 @@ const MAX_BACKOFFS: usize = 4;
 /// A replica that is stopping, or has no usable store, stands last: all it can do is pass on its
 /// log and hand over.
 const RELUCTANT_TICKS: usize = 30;
+/// A replica on a sick node stands as if this many others ranked before it.
+const SICK_RANK: usize = 3;
 
 #[derive(Default)]
 pub struct Ambition {
@@ -89,13 +91,17 @@ impl Group {
 
     fn patience(&self) -> usize {
         let is_vacant = self.ambition.vacant_term == Some(self.term());
+        let rank = match self.context.health.is_sick() {
+            true => self.rank() + SICK_RANK,
+            false => self.rank(),
+        };
         if self.contents.applied().is_none() || self.context.is_leaving.get() {
             RELUCTANT_TICKS
         } else if is_vacant {
-            1 + 2 * self.rank()
+            1 + 2 * rank
         } else {
             let backoffs = self.ambition.candidacies.min(MAX_BACKOFFS);
-            ELECTION_TICKS * (1 + backoffs) + self.rank() * 3 / 2
+            ELECTION_TICKS * (1 + backoffs) + rank * 3 / 2
         }
     }
 

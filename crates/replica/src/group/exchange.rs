@@ -82,7 +82,8 @@ impl Group {
             }
             Message::Append { .. } if is_copying => {
                 let link = self.context.links.bulk_to(&self.peers[&peer].address);
-                link.send(&self.envelope(Body::Ticketed(ticket, term, message)));
+                link.direct()
+                    .send(&self.envelope(Body::Ticketed(ticket, term, message)));
             }
             _ if is_promise => self.send_after_sync(peer, Body::Ticketed(ticket, term, message)),
             _ => self.send(peer, Body::Ticketed(ticket, term, message)),
@@ -147,10 +148,12 @@ impl Group {
             Condition::NeedsSnapshot
         } else if self.context.is_leaving.get() {
             Condition::Leaving
-        } else if self.recovery.is_over() && self.pace.is_keeping_up {
-            Condition::Fit
-        } else {
+        } else if !self.recovery.is_over() || !self.pace.is_keeping_up {
             Condition::Behind
+        } else if self.context.health.is_sick() {
+            Condition::Sick
+        } else {
+            Condition::Fit
         }
     }
 

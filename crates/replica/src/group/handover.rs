@@ -1,10 +1,10 @@
-//! Giving up the lead on purpose: to the preferred member, or because this node is stopping or
-//! is being removed from the group.
+//! Giving up the lead on purpose: to the preferred member, or because this node is stopping, is
+//! sick, or is being removed from the group.
 //!
 //! The leader waits until a successor has been fit for a while and is keeping up. Then its state
 //! machine makes its last proposals, and its leadership ends. Once all that was proposed has
 //! committed, the successor is asked to stand. If that comes to nothing, the leader stands again
-//! itself. Either way service resumes in a new term, so there is only one way to take it up.
+//! itself, unless it is sick. Either way service resumes in a new term, so there is only one way to take it up.
 
 use base::NodeId;
 use raft::{INVALID_ID, StateRole};
@@ -16,7 +16,7 @@ use crate::message::{Condition, Message};
 
 /// How long a member must have been fit before it is given the lead.
 const STEADY_TICKS: u32 = 30;
-/// A node that is stopping, or holds up a swap of voters, cannot wait as long as that.
+/// A node that is stopping or sick, or holds up a swap of voters, cannot wait as long as that.
 const HURRIED_TICKS: u32 = 2;
 /// How long a handover may go without committing anything before the leader gives it up.
 const HANDOVER_TICKS: u32 = 5;
@@ -49,9 +49,13 @@ impl Group {
             return;
         };
         for follower in office.followers.values_mut() {
-            let is_fit = follower.is_prompt() && follower.condition == Some(Condition::Fit);
+            let is_able = matches!(follower.condition, Some(Condition::Fit | Condition::Sick));
             let longer = follower.steady_ticks.saturating_add(1);
-            follower.steady_ticks = if is_fit { longer } else { 0 };
+            follower.steady_ticks = if is_able && follower.is_prompt() {
+                longer
+            } else {
+                0
+            };
         }
         let (handover, committed) = (&mut office.handover, self.raft.raft_log.committed);
         handover.last_index_at_tick = self.raft.raft_log.last_index();
@@ -136,9 +140,16 @@ impl Group {
     fn abandon_handover(&mut self) {
         base::rare!("replica: a leader gave up handing over");
         tracing::info!(group = %self.id, "gave up handing over the lead");
+        let is_sick = self.context.health.is_sick();
+        if is_sick {
+            // Its own slowness is the likely cause, so the others had better hold an election.
+            self.tell_voters(&Message::Resigned);
+        }
         self.raft.become_follower(self.raft.term, INVALID_ID);
         self.follow_raft();
-        self.take_over(self.term());
+        if !is_sick {
+            self.take_over(self.term());
+        }
     }
 
     fn find_successor(&self) -> Option<NodeId> {
@@ -147,6 +158,7 @@ impl Group {
             office.followers[&peer].steady_ticks >= steady_ticks
                 && self.progress(peer).matched >= office.handover.last_index_at_tick
         };
+        let is_well = |peer| office.followers[&peer].condition == Some(Condition::Fit);
         let outgoing = (self.configuration.joint_swap()).and_then(|swap| swap.outgoing);
         let voters = self.other_voters().into_iter();
         let mut staying = voters.filter(|&node| Some(node) != outgoing);
@@ -159,7 +171,14 @@ impl Group {
             if outgoing.is_some() && first.is_some_and(is_nearly_ready) {
                 return None;
             }
-            return staying.find(|&peer| is_ready(peer, HURRIED_TICKS));
+            let ready = staying.filter(|&peer| is_ready(peer, HURRIED_TICKS));
+            return ready.min_by_key(|&peer| !is_well(peer));
+        }
+        if office.is_serving && self.context.health.is_sick() {
+            // Seen from a slow leader, every follower is more than a tick behind.
+            let is_abreast = |peer| self.progress(peer).matched >= self.raft.raft_log.committed;
+            let is_steady = |peer| office.followers[&peer].steady_ticks >= HURRIED_TICKS;
+            return staying.find(|&peer| is_well(peer) && is_steady(peer) && is_abreast(peer));
         }
         if office.followers.values().any(|f| f.shipment.is_some()) {
             return None;
@@ -167,7 +186,7 @@ impl Group {
         let preferred = self.configuration.goal.members.first()?.node;
         let is_eligible = |peer| match self.contents.applied() {
             None => true,
-            Some(_) => office.is_serving && peer == preferred,
+            Some(_) => office.is_serving && peer == preferred && is_well(peer),
         };
         staying.find(|&peer| is_eligible(peer) && is_ready(peer, STEADY_TICKS))
     }

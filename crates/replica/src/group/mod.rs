@@ -179,6 +179,10 @@ impl Group {
         (id != INVALID_ID).then_some(NodeId(id as u32))
     }
 
+    pub fn members(&self) -> impl Iterator<Item = &Member> {
+        self.configuration.members()
+    }
+
     pub fn status(&self) -> ReplicaStatus {
         let role = match &self.office {
             Some(office) if office.is_serving => Role::Leader,

@@ -35,7 +35,7 @@ pub struct Office {
 #[derive(Default)]
 pub struct Follower {
     pub silent_ticks: u32,
-    /// For how long it has been fit without a break.
+    /// For how long it has been able to lead, in its present condition, without a break.
     pub steady_ticks: u32,
     pub condition: Option<Condition>,
     pub confirmed_round: u64,
@@ -59,7 +59,9 @@ impl Follower {
     pub fn hear(&mut self, message: &Message) {
         self.silent_ticks = 0;
         match *message {
-            Message::Alive(condition) => self.condition = Some(condition),
+            Message::Alive(condition) if self.condition != Some(condition) => {
+                (self.condition, self.steady_ticks) = (Some(condition), 0);
+            }
             Message::Confirmed { round } => self.confirmed_round = self.confirmed_round.max(round),
             _ => {}
         }

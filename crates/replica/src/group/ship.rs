@@ -72,7 +72,7 @@ impl Group {
         let end = Rc::default();
         let courier = Courier {
             context: self.context.clone(),
-            link: self.context.links.bulk_to(&to.address),
+            link: self.context.links.bulk_to(&to.address).direct(),
             view: self.context.disk.store.freeze().into(),
             label: Label {
                 group: self.id,

@@ -78,7 +78,11 @@ impl Group {
         let mut waiting = follower.lessons.waiting.borrow_mut();
         if waiting.is_none() {
             let lessons = follower.lessons.waiting.clone();
-            let link = self.context.links.bulk_to(&self.peers[&learner].address);
+            let link = self
+                .context
+                .links
+                .bulk_to(&self.peers[&learner].address)
+                .direct();
             self.context.host.spawn(async move {
                 let next = || lessons.borrow_mut().as_mut()?.pop_front();
                 while let Some((turn, envelope)) = next() {

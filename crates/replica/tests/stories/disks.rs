@@ -134,7 +134,7 @@ fn a_node_that_has_been_quiet_flushes_early_once_and_not_all_through_the_next_lo
         ..Settings::default()
     };
     tell(&settings, async |cluster| {
-        cluster.sim.sleep(A_LONG_TIME).await;
+        cluster.sim.sleep(2 * A_LONG_TIME).await;
         let drive = cluster.machines[A].drive();
         let before = drive.flushes();
         // These come to many times what a quiet node flushes, and to less than a busy one does.

@@ -117,6 +117,11 @@ impl Member {
         self.terminated.borrow().clone()
     }
 
+    /// Whether it thinks that it leads any group.
+    pub fn leads(&self) -> bool {
+        (self.replicas().iter()).any(|it| it.role == replica::Role::Leader)
+    }
+
     /// How many times it has been started.
     pub fn starts(&self) -> u64 {
         self.starts.get()

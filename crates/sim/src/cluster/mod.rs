@@ -11,7 +11,8 @@ use std::time::Duration;
 
 use base::{GroupId, Host};
 use node::{Admin, Config, InitOptions, Role, Settings, ShardStatus};
-use simhost::{Conditions, Machine, Network, Sim, Stream};
+use rpc::{Label, Method};
+use simhost::{Conditions, Fate, Machine, Network, Sim, Stream};
 
 pub use self::member::Member;
 use crate::client::{Client, Failure, Transcript};
@@ -227,6 +228,17 @@ impl Cluster {
         self.network.isolate(member, self.members().map(|it| &**it));
     }
 
+    /// Loses every frame that asks for a relay, so that a cut link has no way round it.
+    pub fn forbid_detours(&self) {
+        let is_relayed = |label| matches!(label, Label::Request(Method::Relay, _));
+        (self.network).intercept(
+            move |frame| match rpc::labels(frame.bytes).any(is_relayed) {
+                true => Fate::Lose,
+                false => Fate::Deliver,
+            },
+        );
+    }
+
     /// Ends every fault, and starts every node that is down. Wall clocks stay as they were set.
     pub fn heal(&self) {
         self.network.heal();
@@ -235,6 +247,8 @@ impl Cluster {
         for member in self.members().chain(&*self.data_nodes) {
             member.drive().mend();
             member.set_clock_rate(100);
+            member.slow_network(Duration::ZERO);
+            member.slow_processor(Duration::ZERO);
             member.resume();
             member.revive();
         }

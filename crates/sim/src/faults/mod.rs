@@ -5,6 +5,7 @@
 mod churn;
 mod disks;
 mod founding;
+mod grey;
 mod outages;
 mod splits;
 
@@ -66,6 +67,12 @@ pub enum Fault {
     ReplaceOracle,
     /// A shard is split, and either side is held up, crashed or deposed at one of the steps.
     HarrySplit,
+    /// One link is cut, one way or both.
+    CutLink,
+    /// A data node reaches all but the oracles.
+    CutOffFromOracles,
+    /// One machine's network, processor or disk is slow, for long enough that its leads move.
+    SlowMachine,
 }
 
 /// Which faults a run has.
@@ -81,6 +88,8 @@ pub struct Faults {
     pub at_founding: bool,
     /// Whether, after the rest, an oracle and a data node fail and the others must go on without them.
     pub lasting: bool,
+    /// Whether, failing that, links are cut for good, and every coordinator must go on regardless.
+    pub lasting_cut: bool,
     /// Whether an operator keeps splitting shards meanwhile.
     pub splitting: bool,
 }
@@ -110,6 +119,7 @@ impl Faults {
             longest_ms: random.pick(&[200, 1500, LONGEST_MS, LONGEST_MS]),
             at_founding: targets == Targets::Everything && random.chance(0.15),
             lasting: targets == Targets::Everything && random.chance(0.25),
+            lasting_cut: targets == Targets::Everything && random.chance(0.4),
             splitting: targets == Targets::Everything && random.chance(0.4),
         }
     }
@@ -123,6 +133,7 @@ impl Faults {
             longest_ms: 4000,
             at_founding: false,
             lasting: false,
+            lasting_cut: false,
             splitting: false,
         }
     }
@@ -219,6 +230,9 @@ impl Saboteur {
             Fault::Vouch => self.vouch().await,
             Fault::ReplaceOracle => self.replace_oracle().await,
             Fault::HarrySplit => self.harry_split().await,
+            Fault::CutLink => self.cut_link().await,
+            Fault::CutOffFromOracles => self.cut_off_from_oracles().await,
+            Fault::SlowMachine => self.slow_machine().await,
         }
     }
 

@@ -66,6 +66,7 @@ fn a_shard_that_cannot_reach_the_home_keeps_its_rows_prepared() {
         transfer.commit().await;
         let (home, participant) = (bank.leader(Alice), bank.leader(Bob));
         bank.cluster.network.cut(&home, &participant);
+        bank.cluster.forbid_detours();
         transfer.fall_silent();
         bank.sim.sleep(30 * SECOND).await;
         assert_eq!(bank.history(Bob).len(), 1);
@@ -126,6 +127,7 @@ fn a_coordinator_that_alone_cannot_reach_the_oracle_gives_up_its_locks() {
         let (cluster, began) = (&bank.cluster, bank.sim.now());
         let oracles = cluster.oracles.iter().map(|it| &**it);
         cluster.network.isolate(&cluster.coordinators[0], oracles);
+        cluster.forbid_detours();
         let (commit, write) = zip(stranded.run("COMMIT"), other.add(Bob, 1)).await;
         assert_eq!(
             (state(commit).as_str(), write.unwrap().count()),

@@ -15,6 +15,7 @@ mod definitions;
 mod drivers;
 mod flat;
 mod floors;
+mod grey;
 mod handovers;
 mod hard_cases;
 mod history;

@@ -227,7 +227,8 @@ impl Network {
     }
 
     fn send_in_order(&self, packet: Packet) {
-        let due = packet.queue_for(self.0.world.now() + self.latency());
+        let delay = self.latency() + packet.route().0.send_delay.get();
+        let due = packet.queue_for(self.0.world.now() + delay);
         let network = self.clone();
         self.0.world.at(due, move || network.arrive(packet));
     }

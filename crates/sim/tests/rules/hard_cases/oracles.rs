@@ -19,6 +19,7 @@ fn a_primary_is_frozen_replaced_and_woken_with_clients_on_both_sides() {
         for node in cluster.data_nodes.iter().chain([&cluster.coordinators[0]]) {
             cluster.network.cut(node, &old);
         }
+        cluster.forbid_detours();
         let resumed = host.timeout(2 * SECOND, trial.read_every_row(0)).await;
         resumed.expect("a standby takes over");
         let write = host.timeout(2 * SECOND, trial.write_every_row(0)).await;

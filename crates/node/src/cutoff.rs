@@ -1,0 +1,28 @@
+//! Notices that a data node is cut off from the oracles.
+//!
+//! A new leader needs a timestamp before it lets anything commit. A node that is cut off can get one
+//! only by a detour, so its shards are better led from elsewhere.
+
+use std::time::Duration;
+
+use base::Host;
+use replica::Replicas;
+use rpc::Link;
+
+const PAUSE: Duration = Duration::from_millis(200);
+
+/// Tells `replicas` for as long as no oracle answers directly, though one answers a relay. If the
+/// oracles are down for everyone, no other node would lead any better.
+pub(crate) async fn watch(host: Host, oracle: oracle::Client, replicas: Replicas) {
+    loop {
+        host.sleep(PAUSE).await;
+        let links = oracle.links();
+        // The node's heartbeats keep one link in use. The others are tried only on suspicion.
+        let is_suspect = links.iter().any(Link::is_detoured);
+        if is_suspect {
+            links.iter().for_each(Link::probe);
+        }
+        let is_cut_off = is_suspect && links.iter().all(Link::is_down);
+        replicas.set_cut_off(is_cut_off && !base::planted!("lead-while-cut-off"));
+    }
+}

@@ -1,0 +1,81 @@
+//! Sending a parcel by way of another node.
+//!
+//! ```text
+//! caller --[ Relay: Hop, body ]--> relay --[ method: body ]--> peer
+//! ```
+//!
+//! Every node's server is a relay. It passes the body on unread, over its own wire to the peer, so
+//! the parcels of many callers share its frames. It never uses a further relay, so nothing circles.
+//! The peer cannot tell a relayed parcel from any other.
+
+use std::time::Duration;
+
+use base::Address;
+use serde::{Deserialize, Serialize};
+
+use crate::wire::{Reply, Terms, Wire, observer_of};
+use crate::{Message, Method, Request};
+
+/// Which of a node's wires to a peer is meant.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Lane {
+    Quick,
+    Paced,
+    Bulk,
+}
+
+/// Tells a relay what to do with the body that follows.
+#[derive(Serialize, Deserialize)]
+pub struct Hop {
+    pub to: Address,
+    pub lane: Lane,
+    pub method: Method,
+    /// How the relay waits for the reply to a request.
+    pub terms: Terms,
+}
+
+/// The way to a peer through one relay.
+#[derive(Clone)]
+pub struct Relayed {
+    pub relay: Wire,
+    pub to: Address,
+    pub lane: Lane,
+}
+
+impl Relayed {
+    pub fn send<M: Message>(&self, message: &M) {
+        let hop = self.hop(M::METHOD, Terms::default());
+        self.relay.send(Method::Relay, &(hop, message));
+    }
+
+    pub fn call<R: Request>(&self, request: &R, timeout: Duration) -> Reply {
+        let hop = self.hop(R::METHOD, Terms::of::<R>(timeout));
+        self.relay.call(
+            Method::Relay,
+            &(&hop, request),
+            hop.terms,
+            observer_of::<R>(),
+        )
+    }
+
+    fn hop(&self, method: Method, terms: Terms) -> Hop {
+        Hop {
+            to: self.to.clone(),
+            lane: self.lane,
+            method,
+            terms,
+        }
+    }
+}
+
+/// Asks only whether a node of this cluster is there.
+#[derive(Serialize, Deserialize)]
+pub struct Probe;
+
+impl Message for Probe {
+    const METHOD: Method = Method::Probe;
+}
+
+impl Request for Probe {
+    type Reply = ();
+}

@@ -1,7 +1,9 @@
 //! Holds a record against the promises. Everything here is a pure function of the record.
 
+mod figure;
 mod isolation;
 mod lists;
+mod reaction;
 mod recovery;
 mod standoff;
 #[cfg(test)]
@@ -9,7 +11,9 @@ mod tests;
 mod timestamps;
 mod verdicts;
 
-pub use recovery::{Figure, Recovery};
+pub use figure::Figure;
+pub use reaction::BASELINE;
+pub use recovery::Recovery;
 pub use verdicts::{Standing, Verdict};
 
 use crate::record::{Did, Record, Span};

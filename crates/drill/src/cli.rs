@@ -33,10 +33,11 @@ pub struct Args {
 struct Drill {
     /// Schedules and faults, separated by commas
     ///
-    /// A schedule is short, recovery, partitions, disks, changes, overload, or tour (the last five).
-    /// A fault is random, or HARM:VICTIM. The harms are kill, freeze, cut, mute, deafen, split, wipe,
-    /// rollback, standoff, flip-log, flip-store, restart, grow, drain, lose, replace, kill-splitting
-    /// and kill-moving. The victims are coordinator, data, primary, standby and all.
+    /// A schedule is short, recovery, partitions, grey, disks, changes, overload, or tour (the last
+    /// six). A fault is random, or HARM:VICTIM. The harms are kill, freeze, cut, mute, deafen, split,
+    /// cut-link, cut-oracles, slow, starve, wipe, rollback, standoff, flip-log, flip-store, restart,
+    /// grow, drain, lose, replace, kill-splitting and kill-moving. The victims are coordinator, data,
+    /// primary, standby and all.
     #[arg(long, default_value = "tour")]
     schedule: Schedule,
     /// How many times to go through the schedule
@@ -45,7 +46,7 @@ struct Drill {
     /// Draws the victims and the random faults [default: a fresh one]
     #[arg(long)]
     seed: Option<u64>,
-    /// How many seconds each harm lasts
+    /// How many seconds each harm lasts. A grey failure lasts at least 10
     #[arg(long, default_value_t = 4, value_parser = value_parser!(u8).range(1..))]
     hold_seconds: u8,
     /// A new or empty folder, for the record, the page and the cluster

@@ -13,7 +13,7 @@ use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use workload::quillpay::WrongAnswers;
 
-pub use fault::{Fault, Harm, Standoff, Victim};
+pub use fault::{Fault, Harm, Reaction, Standoff, Victim};
 pub use lines::Lines;
 pub use time::{Clock, Moment, Span};
 

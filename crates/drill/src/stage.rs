@@ -8,6 +8,7 @@ mod changes;
 mod cluster;
 mod errand;
 mod folders;
+mod grey;
 mod harms;
 mod relay;
 mod schedule;
@@ -20,6 +21,7 @@ use placement::{ClusterStatus, GroupStatus, NodeState, Role, ShardStatus};
 
 pub use self::cluster::{Cluster, Shape};
 pub use self::schedule::Schedule;
+use crate::check::BASELINE;
 use crate::record::{Fault, Harm, Victim};
 use crate::recorder::Recording;
 use crate::stop::Stop;
@@ -43,6 +45,10 @@ impl Stage<'_> {
     /// Causes one fault and sees the cluster over it. If it does not get over it, the fault says so.
     pub fn perform(&mut self, harm: Harm, victim: Victim) -> anyhow::Result<Fault> {
         self.stop.sleep(REST)?;
+        if harm.is_grey() {
+            self.await_status(sickness)?;
+            self.stop.sleep(BASELINE + REST)?;
+        }
         let before = self.settle()?;
         let nodes = match (harm, victim) {
             (Harm::Restart, Victim::All) => holders(&before),
@@ -57,7 +63,13 @@ impl Stage<'_> {
         fault.nodes = nodes;
         let harmed = self.harm(&mut fault, &before);
         fault.ended = self.recording.clock().now();
-        fault.coordinators = self.cluster.sql_addresses(&fault.nodes);
+        if !harm.is_grey() {
+            fault.coordinators = self.cluster.sql_addresses(&fault.nodes);
+        }
+        let harmed = harmed.and_then(|()| match harm.is_grey() {
+            true => self.await_status(sickness).map(drop),
+            false => Ok(()),
+        });
         let settled = harmed.and_then(|()| self.settle()).and_then(|after| {
             spanning.map_or(Ok(()), |it| self.recording.end_spanning(it))?;
             Ok(after)
@@ -180,6 +192,11 @@ fn unplanned_elections(old: &GroupStatus, new: &GroupStatus) -> Option<u64> {
         && preferred == new.leader.as_ref();
     let rise = new.term?.0.saturating_sub(old.term?.0);
     is_unmoved.then(|| rise.saturating_sub(was_handed_over.into()))
+}
+
+fn sickness(status: &ClusterStatus) -> Option<String> {
+    let mut nodes = status.nodes.iter();
+    nodes.find_map(|node| Some(format!("{} {}", node.name, node.sick.as_ref()?)))
 }
 
 fn trouble(status: &ClusterStatus) -> Option<String> {

@@ -5,6 +5,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::figure::Figure;
+use super::reaction;
 use crate::record::{BROKEN, Did, Fault, Harm, INTERRUPTED, Record, SILENT, Victim};
 
 const MAX_READ: Duration = Duration::from_millis(100);
@@ -31,12 +33,8 @@ pub struct Recovery {
     pub elections: Figure<Option<u64>>,
     /// How often clients saw each error.
     pub errors: BTreeMap<String, Figure<u64>>,
-}
-
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Figure<T> {
-    pub value: T,
-    pub misses_target: bool,
+    /// How a grey failure was met, in words.
+    pub reaction: Vec<Figure<String>>,
 }
 
 impl Recovery {
@@ -58,16 +56,15 @@ impl Recovery {
         let gaps: Vec<_> = shards.map(|&shard| (shard, longest_gap(shard))).collect();
         let worst_gap = gaps.iter().map(|(_, gap)| *gap).max().unwrap_or_default();
 
-        let is_coordinator = fault.victim == Victim::Coordinator;
+        // A shard's gap could hide a coordinator that is cut from it, since others still commit there.
+        let (max_read, max_blocked) = match fault.victim {
+            _ if fault.harm.is_partial_partition() => (Some(MAX_GAP), Some(MAX_BLOCKED)),
+            Victim::Coordinator => (Some(MAX_READ), Some(MAX_BLOCKED)),
+            _ => (None, None),
+        };
         Self {
-            longest_read: within(
-                longest(|did| matches!(did, Did::Read { .. })),
-                is_coordinator.then_some(MAX_READ),
-            ),
-            longest_blocked: within(
-                longest(|did| did == Did::Contend),
-                is_coordinator.then_some(MAX_BLOCKED),
-            ),
+            longest_read: within(longest(|did| matches!(did, Did::Read { .. })), max_read),
+            longest_blocked: within(longest(|did| did == Did::Contend), max_blocked),
             longest_gap: within(worst_gap, (!must_stall(fault)).then_some(MAX_GAP)),
             gaps,
             elections: Figure {
@@ -75,6 +72,7 @@ impl Recovery {
                 misses_target: fault.harm == Harm::Overload && fault.elections > Some(0),
             },
             errors: errors(record, fault),
+            reaction: reaction::judge(record, fault),
         }
     }
 
@@ -83,6 +81,7 @@ impl Recovery {
         let misses = times.iter().map(|time| time.misses_target);
         let misses = misses.chain([self.elections.misses_target]);
         let misses = misses.chain(self.errors.values().map(|it| it.misses_target));
+        let misses = misses.chain(self.reaction.iter().map(|it| it.misses_target));
         misses.filter(|missed| *missed).count()
     }
 }

@@ -97,7 +97,9 @@ impl Court<'_> {
     fn forward(&self) -> Verdict {
         let timestamps = timestamps::all(self.record).len();
         let failovers = self.faults(|fault| {
-            matches!(fault.victim, Victim::Primary | Victim::All) && fault.harm != Harm::Overload
+            matches!(fault.victim, Victim::Primary | Victim::All)
+                && fault.harm != Harm::Overload
+                && fault.harm != Harm::CutLink
         });
         let evidence = format!(
             "{} compared, across {} of the primary",
@@ -137,8 +139,9 @@ impl Court<'_> {
     }
 
     fn no_stall(&self) -> Verdict {
-        let losses =
-            self.faults(|fault| fault.victim == Victim::Coordinator && !fault.harm.is_planned());
+        let losses = self.faults(|fault| {
+            fault.victim == Victim::Coordinator && !fault.harm.is_planned() && !fault.harm.is_grey()
+        });
         let (mut reads, mut longest, mut stalls) = (0, Duration::ZERO, Vec::new());
         for fault in &losses {
             let absence = fault.began.until(fault.ended);

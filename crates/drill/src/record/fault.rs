@@ -27,6 +27,8 @@ pub struct Fault {
     pub elections: Option<u64>,
     #[serde(default)]
     pub standoff: Option<Standoff>,
+    #[serde(default)]
+    pub reaction: Option<Reaction>,
     /// What came of it, in words.
     #[serde(default)]
     pub remark: Option<String>,
@@ -48,6 +50,14 @@ pub enum Harm {
     Deafen,
     /// It is cut off together with a coordinator, so that there are clients on both sides.
     Split,
+    /// Only its link to one other node is cut, one way or both.
+    CutLink,
+    /// It reaches all but the oracles.
+    CutOracles,
+    /// All that it sends arrives late.
+    Slow,
+    /// It is given a tenth of its time on the processor.
+    Starve,
     Wipe,
     /// An old copy of its disk is put back.
     Rollback,
@@ -100,6 +110,17 @@ pub struct Standoff {
     pub explanation: Option<String>,
 }
 
+/// What `ledgerline status` showed while a grey failure lasted.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Reaction {
+    /// Whether it named the links that were cut, or else called the victim sick.
+    pub is_named: bool,
+    /// When every group first had some other leader than the victim.
+    pub leads_left: Option<Moment>,
+    /// How far the terms rose after that.
+    pub later_elections: u64,
+}
+
 impl Fault {
     pub fn new(harm: Harm, victim: Victim, span: Span) -> Self {
         Self {
@@ -112,6 +133,7 @@ impl Fault {
             coordinators: Vec::new(),
             elections: None,
             standoff: None,
+            reaction: None,
             remark: None,
             failure: None,
         }
@@ -126,7 +148,20 @@ impl Fault {
 impl Harm {
     pub fn is_partition(self) -> bool {
         use Harm::{Cut, Deafen, Mute, Split, Standoff};
-        matches!(self, Cut | Mute | Deafen | Split | Standoff)
+        matches!(self, Cut | Mute | Deafen | Split | Standoff) || self.is_partial_partition()
+    }
+
+    pub fn is_partial_partition(self) -> bool {
+        matches!(self, Harm::CutLink | Harm::CutOracles)
+    }
+
+    pub fn is_slowness(self) -> bool {
+        matches!(self, Harm::Slow | Harm::Starve)
+    }
+
+    /// Whether every node stays up and within reach of some other, so that all should go on serving.
+    pub fn is_grey(self) -> bool {
+        self.is_partial_partition() || self.is_slowness()
     }
 
     /// Whether it is an operator's doing, which should fail no transaction.
@@ -162,6 +197,10 @@ impl fmt::Display for Fault {
             Harm::Mute => format!("mute {victim}"),
             Harm::Deafen => format!("deafen {victim}"),
             Harm::Split => format!("split off {victim}"),
+            Harm::CutLink => format!("cut a link of {victim}"),
+            Harm::CutOracles => format!("cut {victim} from the oracles"),
+            Harm::Slow => format!("slow {victim}'s network"),
+            Harm::Starve => format!("starve {victim}"),
             Harm::Wipe => format!("wipe {victim}"),
             Harm::Rollback => format!("roll back {victim}"),
             Harm::Standoff => format!("standoff on {victim}"),

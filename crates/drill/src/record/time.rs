@@ -1,6 +1,7 @@
 //! Time in a record. It reads as the wall clock, so that faults from elsewhere line up, but is
 //! measured by one monotonic clock, so that "before" is true whatever happens to the wall clock.
 
+use std::ops::{Add, Sub};
 use std::time::{Duration, Instant, SystemTime};
 
 use serde::{Deserialize, Serialize};
@@ -24,6 +25,22 @@ pub struct Clock {
 impl Moment {
     pub fn until(self, ended: Self) -> Span {
         Span { began: self, ended }
+    }
+}
+
+impl Add<Duration> for Moment {
+    type Output = Self;
+
+    fn add(self, span: Duration) -> Self {
+        Self(self.0.saturating_add(span.as_micros() as u64))
+    }
+}
+
+impl Sub<Duration> for Moment {
+    type Output = Self;
+
+    fn sub(self, span: Duration) -> Self {
+        Self(self.0.saturating_sub(span.as_micros() as u64))
     }
 }
 

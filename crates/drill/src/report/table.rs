@@ -24,7 +24,7 @@ pub const COLUMNS: [Column; 9] = [
     number("longest gap"),
     words("gap by shard, ms"),
     number("elections"),
-    words("errors"),
+    words("reaction and errors"),
 ];
 
 const fn number(title: &'static str) -> Column {
@@ -67,6 +67,8 @@ fn row(record: &Record, number: usize, fault: &Fault, recovery: &Recovery) -> Ro
         )
         .value
     });
+    let reaction = recovery.reaction.iter();
+    let remarks = reaction.map(|it| cell(it.value.clone(), it.misses_target).value);
     [
         plain(number.to_string()),
         plain(fault.to_string()),
@@ -80,8 +82,9 @@ fn row(record: &Record, number: usize, fault: &Fault, recovery: &Recovery) -> Ro
             recovery.elections.misses_target,
         ),
         Figure {
-            value: errors.collect::<Vec<_>>().join("; "),
-            misses_target: recovery.errors.values().any(|it| it.misses_target),
+            value: remarks.chain(errors).collect::<Vec<_>>().join("; "),
+            misses_target: recovery.errors.values().any(|it| it.misses_target)
+                || recovery.reaction.iter().any(|it| it.misses_target),
         },
     ]
 }

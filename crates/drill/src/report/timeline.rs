@@ -49,7 +49,7 @@ impl Drawing<'_> {
         let kind = match fault.harm {
             Harm::Overload => "load",
             harm if harm.is_to_disk() => "disk",
-            harm if harm.is_partition() => "network",
+            harm if harm.is_partition() || harm == Harm::Slow => "network",
             _ => "process",
         };
         let span = fault.began.until(fault.ended);

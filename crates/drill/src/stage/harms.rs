@@ -24,6 +24,10 @@ impl Stage<'_> {
                     .extend(self.choose(Victim::Coordinator, status)?);
                 self.cut(&fault.nodes, Direction::Both)
             }
+            Harm::CutLink => self.cut_link(fault, status),
+            Harm::CutOracles => self.cut_oracles(fault, status),
+            Harm::Slow => self.slow_down(fault),
+            Harm::Starve => self.starve(fault),
             Harm::Wipe => self.wipe(node),
             Harm::Rollback => self.roll_back(node),
             Harm::Standoff => self.stand_off(fault, status),
@@ -54,8 +58,7 @@ impl Stage<'_> {
     }
 
     fn cut(&mut self, nodes: &[String], direction: Direction) -> Result<()> {
-        let nodes = nodes.to_vec();
-        self.cluster.network().cut(Cut { nodes, direction });
+        self.cluster.network().cut(Cut::around(nodes, direction));
         self.stop.sleep(self.hold)?;
         self.cluster.network().heal();
         Ok(())
@@ -92,10 +95,7 @@ impl Stage<'_> {
         let [holder, forgetter, laggard] = &fault.nodes[..] else {
             anyhow::bail!("a group has three members, not {:?}", fault.nodes);
         };
-        let apart = |node: &str| Cut {
-            nodes: vec![node.into()],
-            direction: Direction::Both,
-        };
+        let apart = |node: &str| Cut::around(&[node.into()], Direction::Both);
 
         self.copy_disk(forgetter)?;
         self.settle()?;

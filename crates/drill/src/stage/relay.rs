@@ -12,11 +12,14 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
+use tokio::time::Instant;
 
 use super::caller;
 
 const BUFFER_BYTES: usize = 64 << 10;
+/// How many reads a slow link may have in flight.
+const MAX_IN_FLIGHT: usize = 4096;
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
 /// Some nodes, set apart from all else. The default sets none apart.
@@ -24,6 +27,10 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 pub struct Cut {
     pub nodes: Vec<String>,
     pub direction: Direction,
+    /// Sets them apart from these nodes alone.
+    pub only_from: Option<Vec<String>>,
+    /// Holds their traffic up for this long, rather than until the healing.
+    pub delay: Option<Duration>,
 }
 
 /// Which of their traffic is stopped.
@@ -131,25 +138,51 @@ impl Shared {
         mut to: WriteHalf<'_>,
         stops: impl Fn(&Cut) -> bool,
     ) {
-        let mut cut = self.cut.subscribe();
-        let mut buffer = vec![0; BUFFER_BYTES];
-        loop {
-            let length = from.read(&mut buffer).await.unwrap_or(0);
-            drop(cut.wait_for(|cut| !stops(cut)).await);
-            if length == 0 || to.write_all(&buffer[..length]).await.is_err() {
-                let _closed_already = to.shutdown().await;
-                return;
+        let (line, mut in_flight) = mpsc::channel(MAX_IN_FLIGHT);
+        let (mut cut, mut buffer) = (self.cut.subscribe(), vec![0; BUFFER_BYTES]);
+        let reading = async move {
+            loop {
+                let length = from.read(&mut buffer).await.unwrap_or(0);
+                let passable = cut.wait_for(|cut| cut.delay.is_some() || !stops(cut)).await;
+                let delay = passable
+                    .ok()
+                    .and_then(|cut| cut.delay.filter(|_| stops(&cut)));
+                let due = delay.map(|delay| Instant::now() + delay);
+                if length == 0 || line.send((due, buffer[..length].to_vec())).await.is_err() {
+                    return;
+                }
             }
-        }
+        };
+        let writing = async move {
+            while let Some((due, bytes)) = in_flight.recv().await {
+                if let Some(due) = due {
+                    tokio::time::sleep_until(due).await;
+                }
+                if to.write_all(&bytes).await.is_err() {
+                    break;
+                }
+            }
+            let _closed_already = to.shutdown().await;
+        };
+        tokio::join!(reading, writing);
     }
 }
 
 impl Cut {
+    pub fn around(nodes: &[String], direction: Direction) -> Self {
+        Self {
+            nodes: nodes.to_vec(),
+            direction,
+            ..Self::default()
+        }
+    }
+
     fn stops(&self, sender: Option<&str>, receiver: Option<&str>) -> bool {
-        let is_apart = |name| self.nodes.iter().any(|node| Some(node.as_str()) == name);
-        match (is_apart(sender), is_apart(receiver)) {
-            (true, false) => self.direction != Direction::Incoming,
-            (false, true) => self.direction != Direction::Outgoing,
+        let is_in = |nodes: &[String], name| nodes.iter().any(|it| Some(it.as_str()) == name);
+        let is_beyond = |name| self.only_from.as_ref().is_none_or(|it| is_in(it, name));
+        match (is_in(&self.nodes, sender), is_in(&self.nodes, receiver)) {
+            (true, false) => self.direction != Direction::Incoming && is_beyond(receiver),
+            (false, true) => self.direction != Direction::Outgoing && is_beyond(sender),
             _ => false,
         }
     }
@@ -180,10 +213,7 @@ mod tests {
     fn a_muted_caller_still_hears_and_is_heard_late_once_healed() {
         let network = Network::new(|| vec![("caller".into(), std::process::id())]).unwrap();
         let (mut caller, mut callee) = connect(&network);
-        network.cut(Cut {
-            nodes: vec!["caller".into()],
-            direction: Direction::Outgoing,
-        });
+        network.cut(Cut::around(&["caller".into()], Direction::Outgoing));
         caller.write_all(&[1]).unwrap();
         callee.write_all(&[2]).unwrap();
         assert_eq!(receive(&mut caller, None), Some(2));
@@ -195,9 +225,7 @@ mod tests {
 
     #[test]
     fn nodes_that_are_cut_off_together_still_reach_each_other() {
-        let nodes = vec!["a".into(), "b".into()];
-        let direction = Direction::Both;
-        let cut = Cut { nodes, direction };
+        let cut = Cut::around(&["a".into(), "b".into()], Direction::Both);
         assert!(!cut.stops(Some("a"), Some("b")) && !cut.stops(Some("c"), None));
         assert!(cut.stops(Some("a"), Some("c")) && cut.stops(None, Some("b")));
     }

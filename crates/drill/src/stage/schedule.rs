@@ -11,17 +11,20 @@ const RECOVERY: &str = "kill:coordinator,freeze:coordinator,kill:data,freeze:dat
                         kill:primary,freeze:primary,cut:primary";
 const PARTITIONS: &str = "cut:coordinator,mute:data,deafen:data,mute:primary,deafen:primary,\
                           split:primary,split:data";
+const GREY: &str = "cut-link:coordinator,cut-link:data,cut-link:primary,cut-link:standby,\
+                    cut-oracles:data,slow:data,starve:data,slow:primary";
 const DISKS: &str = "kill:all,wipe:data,wipe:primary,rollback:data,rollback:primary,standoff:data,\
                      standoff:primary,flip-log:data,flip-store:data,flip-log:primary";
 const CHANGES: &str = "restart:all,restart:coordinator,grow:data,kill-splitting:data,drain:data,\
                        kill-moving:data,lose:data,replace:primary";
-const NAMED: [(&str, &str); 6] = [
+const NAMED: [(&str, &str); 7] = [
     ("short", SHORT),
     ("recovery", RECOVERY),
     ("partitions", PARTITIONS),
+    ("grey", GREY),
     ("disks", DISKS),
     ("changes", CHANGES),
-    ("tour", "recovery,partitions,disks,changes,overload"),
+    ("tour", "recovery,partitions,grey,disks,changes,overload"),
 ];
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -79,6 +82,8 @@ fn is_possible(&(harm, victim): &(Harm, Victim)) -> bool {
         (Harm::Grow | Harm::Drain | Harm::Lose | Harm::KillSplitting | Harm::KillMoving, _) => {
             victim == Victim::Data
         }
+        (Harm::CutOracles, _) => victim == Victim::Data,
+        (Harm::Slow | Harm::Starve, _) => matches!(victim, Victim::Data | Victim::Primary),
         (Harm::Replace, _) => matches!(victim, Victim::Primary | Victim::Standby),
         (_, Victim::All) | (Harm::Overload, _) | (Harm::Standoff, Victim::Standby) => false,
         (_, Victim::Coordinator) => harm != Harm::Split && !harm.is_to_disk(),

@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use super::*;
+use crate::record::Reaction;
 
 /// Shard 0 commits every second, and a fault lasts from 10 s to 20 s.
 fn recover(harm: Harm, victim: Victim, doctor: impl FnOnce(&mut Record)) -> Recovery {
@@ -63,4 +64,43 @@ fn an_election_under_overload_is_needless() {
         1
     );
     assert_eq!(recover(Harm::Kill, Victim::Data, elect).missed_targets(), 0);
+}
+
+#[test]
+fn a_coordinator_with_one_link_cut_must_itself_go_on() {
+    let misses = |until| {
+        let recovery = recover(Harm::CutLink, Victim::Coordinator, |record| {
+            record.probes.push(probe(seconds(10, until), Did::Contend));
+        });
+        recovery.missed_targets()
+    };
+    assert_eq!((misses(11), misses(13)), (0, 1));
+}
+
+#[test]
+fn a_slow_node_must_be_named_lose_its_leads_for_good_and_leave_p99_as_it_was() {
+    let misses = |p99_ms, doctor: fn(&mut Reaction)| {
+        let recovery = recover(Harm::Slow, Victim::Data, |record| {
+            let tick = |at, p99_ms| Tick {
+                span: seconds(at, at + 1),
+                commits: 1,
+                p99_ms,
+                ..Tick::default()
+            };
+            record.ticks.splice(..0, [tick(8, 10.0), tick(16, p99_ms)]);
+            let mut reaction = Reaction {
+                is_named: true,
+                leads_left: Some(seconds(13, 13).began),
+                later_elections: 0,
+            };
+            doctor(&mut reaction);
+            record.faults[0].reaction = Some(reaction);
+        });
+        recovery.missed_targets()
+    };
+    assert_eq!(misses(19.0, |_| {}), 0);
+    assert_eq!(misses(21.0, |_| {}), 1);
+    assert_eq!(misses(10.0, |it| it.is_named = false), 1);
+    assert_eq!(misses(10.0, |it| it.leads_left = None), 1);
+    assert_eq!(misses(10.0, |it| it.later_elections = 1), 1);
 }

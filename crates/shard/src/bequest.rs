@@ -18,7 +18,7 @@ use crate::arrivals::Arrivals;
 use crate::footprint::row_cost;
 use crate::journal::Journal;
 use crate::leader::Leader;
-use crate::locks::{Locks, Pins, Want};
+use crate::locks::{Fingerprints, Locks, Pins, Want};
 use crate::machine::Command;
 use crate::participant::{LastWrite, Participant, Stage};
 use crate::protocol::{Mode, Stay};
@@ -43,6 +43,7 @@ struct Bequeathed {
     /// A lock with no write is one that a failed transaction keeps for its rerun.
     locks: Vec<(Key, Mode, Option<RowWrite>)>,
     pins: Pins,
+    fingerprints: Option<Fingerprints>,
     journal: Journal,
     additions: Vec<(Key, Increment)>,
 }
@@ -75,7 +76,9 @@ impl Leader {
         let mut participants: Vec<_> = locks.participants().collect();
         let bytes = |it: &Participant| {
             let echoed_bytes = it.last_write.borrow().echoed_bytes();
-            it.footprint.bytes() + it.notes_footprint.bytes() + echoed_bytes
+            let fingerprints = locks.fingerprints.get(&it.txn);
+            let hashed_bytes = fingerprints.map_or(0, Fingerprints::size_bytes);
+            it.footprint.bytes() + it.notes_footprint.bytes() + echoed_bytes + hashed_bytes
         };
         participants.sort_by_cached_key(|it| (bytes(it), it.txn));
         let mut size_bytes = 0;
@@ -115,6 +118,7 @@ impl Leader {
         participant.last_write.replace(bequeathed.last_write);
         participant.silent_sweeps.set(0);
         locks.inherit_pins(&participant, bequeathed.pins);
+        (locks.fingerprints).extend(bequeathed.fingerprints.map(|it| (bequeathed.txn, it)));
         for (key, mode, write) in bequeathed.locks {
             locks.seize(&participant, &key, Want::Write(mode));
             if let Some(write) = write {
@@ -162,6 +166,7 @@ fn describe(participant: &Participant, locks: &Locks) -> Option<Bequeathed> {
         } else {
             Pins::default()
         },
+        fingerprints: locks.fingerprints.get(&txn).filter(|_| has_pins).cloned(),
         journal: participant.journal.borrow().clone(),
         additions: unlogged.collect(),
         stage,

@@ -2,7 +2,7 @@
 
 use value::{Aggregate, Expr};
 
-use super::{FrameEdge, Relation, WindowCall, WindowFunction};
+use super::{FrameEdge, Recheck, Relation, WindowCall, WindowFunction};
 
 impl Relation {
     pub fn inputs_mut(&mut self) -> Vec<&mut Relation> {
@@ -54,17 +54,23 @@ impl Relation {
                 .flat_map(WindowCall::exprs_mut)
                 .collect(),
             Self::Limit(limit) => limit.offset.iter_mut().chain(&mut limit.count).collect(),
-            Self::Lock(lock) => (lock.recheck.outer_joins.iter_mut())
-                .flat_map(|join| &mut join.conditions)
-                .chain(&mut lock.recheck.conditions)
-                .chain(&mut lock.recheck.lateral)
-                .collect(),
+            Self::Lock(lock) => lock.recheck.exprs_mut().collect(),
         }
     }
 }
 
 pub(crate) fn aggregate_exprs(aggregate: &mut Aggregate) -> impl Iterator<Item = &mut Expr> {
     aggregate.arguments.iter_mut().chain(&mut aggregate.filter)
+}
+
+impl Recheck {
+    pub fn exprs_mut(&mut self) -> impl Iterator<Item = &mut Expr> {
+        let joining = self
+            .outer_joins
+            .iter_mut()
+            .flat_map(|it| &mut it.conditions);
+        joining.chain(&mut self.conditions).chain(&mut self.lateral)
+    }
 }
 
 impl WindowCall {

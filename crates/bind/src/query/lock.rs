@@ -3,7 +3,7 @@
 use syntax::ast::{self, Distinct, Locking};
 use value::{Expr, Operation, SqlError, SqlState};
 
-use super::rewrite::shifted_right;
+use super::rewrite::{fill_slots, shifted_right};
 use super::sets::holds_set;
 use super::{Deferred, Outputs};
 use crate::Bound;
@@ -166,12 +166,13 @@ impl Recheck {
         let [(preserved, preserved_at), (other, other_at)] = sides;
         self.gather(preserved, preserved_at);
         let own = self.conditions.len();
-        // The right side of a lateral join reads slots that are filled only below it.
-        if join.bindings.is_empty() {
-            self.gather(other, other_at);
-        }
+        self.gather(other, other_at);
         let shifted = |expr| shifted_right(expr, first);
-        (self.lateral).extend(join.bindings.iter().map(|(_, value)| shifted(value)));
+        let bindings = Vec::from_iter(join.bindings.iter().map(|(slot, it)| (*slot, shifted(it))));
+        if !bindings.is_empty() {
+            self.exprs_mut().for_each(|it| fill_slots(it, &bindings));
+        }
+        (self.lateral).extend(bindings.into_iter().map(|(_, value)| value));
         self.conditions.extend(join.condition.iter().map(shifted));
         if join.kind != JoinKind::Inner {
             self.outer_joins.push(OuterJoin {

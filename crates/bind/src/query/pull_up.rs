@@ -9,7 +9,7 @@ use std::mem;
 use value::{Expr, SqlError, SqlState};
 
 use super::inline::size;
-use super::rewrite::{columns_of, replace, shifted_right};
+use super::rewrite::{columns_of, fill_slots, replace, shifted_right};
 use crate::Bound;
 use crate::algebra::{Join, JoinKind, LockTarget, Relation};
 use crate::scope::Scope;
@@ -81,13 +81,13 @@ impl Scope<'_> {
         }
     }
 
-    /// The columns of a side that is nullable or lateral can be computed only below the join.
+    /// The columns of a side that is nullable can be computed only below the join.
     fn pull_up_join(&mut self, join: &mut Join) -> Bound<Option<PulledUp>> {
         let (mut left, mut right) = (None, None);
         if matches!(join.kind, JoinKind::Inner | JoinKind::Left) {
             left = self.pull_up(&mut join.left)?;
         }
-        if matches!(join.kind, JoinKind::Inner | JoinKind::Right) && join.bindings.is_empty() {
+        if matches!(join.kind, JoinKind::Inner | JoinKind::Right) {
             right = self.pull_up(&mut join.right)?;
         }
         if left.is_none() && right.is_none() {
@@ -100,14 +100,21 @@ impl Scope<'_> {
         let mut both = left.unwrap_or_else(|| unchanged(&join.left));
         let right = right.unwrap_or_else(|| unchanged(&join.right));
         let width = join.left.width();
-        (both.columns).extend(right.columns.iter().map(|it| shifted_right(it, width)));
+        for (_, value) in &mut join.bindings {
+            self.restate(value, &both.columns)?;
+        }
+        for column in &right.columns {
+            let mut column = shifted_right(column, width);
+            fill_slots(&mut column, &join.bindings);
+            self.inputs.count_expressions(size(&column) - 1)?;
+            both.columns.push(column);
+        }
         for mut target in right.targets {
             target.first_column += width;
             both.targets.push(target);
         }
-        let bound = join.bindings.iter_mut().map(|(_, value)| value);
-        for expr in bound.chain(&mut join.condition) {
-            self.restate(expr, &both.columns)?;
+        if let Some(condition) = &mut join.condition {
+            self.restate(condition, &both.columns)?;
         }
         Ok(Some(both))
     }

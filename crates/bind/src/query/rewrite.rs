@@ -37,6 +37,14 @@ pub fn shifted_right(expr: &Expr, count: usize) -> Expr {
     copy
 }
 
+/// Puts the values of a lateral join's slots in their places, so that `expr` can be computed above it.
+pub fn fill_slots(expr: &mut Expr, bindings: &[(usize, Expr)]) {
+    replace(expr, &mut |part| {
+        let bound = bindings.iter().find(|it| *part == Expr::Parameter(it.0));
+        bound.map(|(_, value)| value.clone())
+    });
+}
+
 /// Where `expr` is in `list`, at whose end it is put if need be.
 pub fn place(list: &mut Vec<Expr>, expr: Expr) -> usize {
     let known = list.iter().position(|known| identical(known, &expr));

@@ -19,7 +19,7 @@ use std::rc::{Rc, Weak};
 
 use base::{HashMap, Key, KeySpan, Signal, TxnId};
 
-use self::fingerprints::Fingerprints;
+pub use self::fingerprints::Fingerprints;
 use self::lock::Hold;
 pub use self::lock::{Held, Lock, Want};
 use self::pins::Blanket;
@@ -42,7 +42,7 @@ pub trait ReleaseWatcher {
 pub struct Locks {
     rows: BTreeMap<Key, Lock>,
     blankets: Vec<(TxnId, Blanket)>,
-    fingerprints: Fingerprints,
+    pub fingerprints: HashMap<TxnId, Fingerprints>,
     participants: HashMap<TxnId, Rc<Participant>>,
     last_stay: Stay,
     /// Tallies that may have something to fold.

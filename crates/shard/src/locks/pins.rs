@@ -2,7 +2,7 @@
 //!
 //! A pin has no row to spill. So once they take too much memory, those in each table give way to
 //! one *blanket* over the keys from the first to the last. A blanket keeps out newcomers, even from
-//! rows that were never pinned once its fingerprints are lost, and disturbs nobody who is there
+//! rows that were never pinned once they are too many for their fingerprints, and disturbs nobody who is there
 //! already. It grants nothing: its holder goes on pinning rows one by one.
 //!
 //! The log is told of blankets much sooner, to keep a prepare short. Only a leader that inherits the
@@ -118,7 +118,7 @@ impl Locks {
                 && (!asker.is_companion(*holder) || base::planted!("wait-behind-ones-own-blanket"))
                 && blanket.mode.conflicts_with(mode)
                 && blanket.spans.iter().any(|it| it.contains(key.as_bytes()))
-                && self.fingerprints.include(*holder, blanket.mode, key) != Some(false)
+                && self.was_pinned(*holder, blanket.mode, key) != Some(false)
                 && !base::planted!("ignore-a-blanket")
         };
         self.blankets.iter().find(bars).map(|(holder, _)| *holder)
@@ -130,23 +130,24 @@ impl Locks {
         own.map(|(_, blanket)| blanket).any(|blanket| {
             blanket.mode.conflicts_with(mode)
                 && blanket.spans.iter().any(|it| it.contains(key.as_bytes()))
-                && self
-                    .fingerprints
-                    .include(holder, blanket.mode, key)
-                    .is_none()
+                && self.was_pinned(holder, blanket.mode, key).is_none()
         })
     }
 
+    fn was_pinned(&self, holder: TxnId, mode: Mode, key: &Key) -> Option<bool> {
+        self.fingerprints.get(&holder)?.include(mode, key)
+    }
+
     fn take_fingerprints(&mut self, participant: &Participant) {
-        let txn = participant.txn;
+        let Pins { rows, blankets } = self.pins(participant);
+        let fingerprints = self.fingerprints.entry(participant.txn).or_default();
         for mode in Mode::ALL {
-            if !(self.blankets.iter()).any(|it| it.0 == txn && it.1.mode == mode) {
-                self.fingerprints.begin(txn, mode);
+            if blankets.iter().all(|blanket| blanket.mode != mode) {
+                fingerprints.begin(mode);
             }
         }
-        for (key, mode) in self.pins(participant).rows {
-            self.fingerprints.add(txn, mode, &key);
-        }
+        rows.iter()
+            .for_each(|(key, mode)| fingerprints.add(*mode, key));
     }
 
     pub fn blanketed_by(&self, txn: TxnId) -> impl Iterator<Item = &KeySpan> {
@@ -172,7 +173,7 @@ impl Locks {
     }
 
     pub(super) fn lift_blankets(&mut self, txn: TxnId) {
-        self.fingerprints.forget(txn);
+        self.fingerprints.remove(&txn);
         if self.blankets.iter().any(|(holder, _)| *holder == txn) {
             self.blankets.retain(|(holder, _)| *holder != txn);
             self.wake_behind(txn);

@@ -122,7 +122,8 @@ pub enum Mode {
 pub enum Aim {
     /// The row, on the transaction's footing. If there is none, no lock is kept.
     Row,
-    /// The same, but the newest version whatever the footing.
+    /// The same, but the newest version whatever the footing. On a snapshot's footing, that is a
+    /// conflict if the snapshot has no row at the key.
     NewestRow,
     /// The key, whether or not it has a row.
     Key,

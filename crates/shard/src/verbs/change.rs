@@ -177,6 +177,18 @@ impl Writer<'_> {
             };
         }
         Ok(match (change, target.row) {
+            // A child may not refer to a parent that its own snapshot lacks.
+            (
+                Change::Lock(Lock {
+                    aim: Aim::NewestRow,
+                    ..
+                }),
+                Some(_),
+            ) if (target.unseen)
+                .is_some_and(|it| self.row_in_snapshot(target.key, it).is_none()) =>
+            {
+                return Err(Refusal::Conflict(target.key.clone()).into());
+            }
             (Change::Lock(lock), Some(row)) if target.is_newer => {
                 (Mark::Pin(lock.mode), Written::LockedNewer(row.clone()))
             }

@@ -29,9 +29,9 @@ fn the_rows_between_those_that_were_locked_stay_free() {
 }
 
 #[test]
-fn a_leader_that_knows_only_the_range_refuses_to_skip() {
+fn they_stay_free_under_a_new_leader() {
     with_odd_rows_locked(async |pair| {
         pair.hand_over_every_shard().await;
-        assert_eq!(pair.second(FREE).await, "55P03");
+        assert_eq!(pair.second(FREE).await, "2 4 6");
     });
 }

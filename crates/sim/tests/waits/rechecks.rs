@@ -19,6 +19,8 @@ fn only_the_rows_that_come_out_of_a_view_or_a_subquery_are_locked() {
         "SELECT v.id FROM v JOIN owners o ON owner = o.id AND name = 'bob' FOR UPDATE OF v",
         "SELECT p.id FROM owners o, (TABLE pets) p WHERE owner = o.id AND name > 'b' FOR UPDATE",
         "SELECT id FROM (SELECT * FROM pets FOR UPDATE) p WHERE age = 2",
+        "SELECT p.id FROM owners o, LATERAL (SELECT id, age + o.id AS sum FROM pets \
+         WHERE owner >= o.id) p WHERE o.id + p.id = 4 AND sum = 4 AND o.id >= p.id FOR UPDATE OF p",
         "SELECT id FROM (SELECT * FROM pets ORDER BY age) p WHERE id = 2 FOR UPDATE",
     ];
     tell(SCHEMA, async |pair| {
@@ -84,5 +86,22 @@ fn a_row_that_has_not_changed_is_judged_once() {
         pair.first("CREATE SEQUENCE s").await;
         let update = "UPDATE pets SET owner = 0 WHERE id = 1 AND age = nextval('s')";
         assert_eq!(pair.first(update).await, "UPDATE 1");
+    });
+}
+
+#[test]
+fn a_child_may_refer_to_a_parent_that_has_changed_but_not_to_one_that_its_snapshot_lacks() {
+    tell(SCHEMA, async |pair| {
+        pair.first("CREATE TABLE cars (owner int REFERENCES owners)")
+            .await;
+        pair.second("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE cars")
+            .await;
+        pair.first("UPDATE owners SET name = 'x'; INSERT INTO owners VALUES (3)")
+            .await;
+        assert_eq!(
+            pair.second("INSERT INTO cars VALUES (1)").await,
+            "INSERT 0 1"
+        );
+        assert_eq!(pair.second("INSERT INTO cars VALUES (3)").await, "40001");
     });
 }

@@ -1,0 +1,87 @@
+# Wrong answers under locks
+
+## The problem
+
+Four defects had been reproduced against PostgreSQL 15, and `docs/compatibility.md` listed many more differences as if
+writing them down mended them. Each was put to one question: does an application get other rows, or leave other data,
+with no error? If so it was fixed, or made an error. The stories are in `crates/sim/tests/waits`.
+
+## A row whose primary key changes
+
+Rows are stored by primary key, so such an update is a deletion and an insertion, perhaps at two shards. A writer at
+READ COMMITTED that had waited for the row took it for deleted, and its update was lost. These were weighed on paper.
+
+1. **Fail whenever a row has gone.** Every queue that deletes its jobs would then see 40001. Rejected.
+2. **A forwarding address in the old version**, like PostgreSQL's `t_ctid`. After `SET id = id + 1` the old key holds
+   another row, so every version would need the field, and spills, savepoints and the log would carry it. Not built.
+3. **A tombstone at a companion key** (`move_marker`), written by the mover. Chosen. It commits, spills, splits, rolls
+   back and is collected like any deletion, and no format changed. A shard looks for it only at READ COMMITTED, and only
+   if the row is newer than the statement's snapshot or must be waited for.
+
+The marker says that a row left, not where it went. So the statement fails with 40001, and is run again unseen if its
+client has been told nothing. If its conditions hold the key to one value it passes the row over, as PostgreSQL does.
+
+## Judging a row again
+
+A lock now says whether its row is newer than the snapshot. That mended three things. KEY SHARE brought no row, and so
+never judged the one that it had waited for. Every other lock judged all rows twice, which is wrong for a volatile
+condition. And a cursor's locks were judged by its transaction's latest snapshot, not its own.
+
+FOR UPDATE used to be applied inside each view and subquery, and so locked all of their rows. The binder now pulls
+such locks up (`bind/src/query/pull_up.rs`), and conditions sink below those that must stay where they are.
+
+## Sequences
+
+PostgreSQL locks a sequence at a transaction's first draw. Here that would add the catalog's shard to the commit of
+every insert with a serial key. So only a block that has written nothing yet, or a transaction that changes the catalog,
+takes the lock. Any other notes its counter, which the commit checks along with its tables, at no cost unless the
+catalog has changed (`sql/src/catalog/draws.rs`). A restart first waits for the writers of the tables that it numbers.
+
+## Each difference, and its verdict
+
+| difference | verdict |
+|---|---|
+| a row whose key changed is passed over | **now an error**, 40001, unless it was wanted only at the old key |
+| a waited-for row keeps its partners in outer joins | **fixed**. If a lateral item read the changed column, **now an error** |
+| FOR UPDATE over a joined view locks rows that the join drops | **fixed** |
+| a cursor FOR UPDATE shows a row that its transaction has since changed | **fixed**, unless a subquery above the lock makes the cursor read all its rows before that write |
+| a range lock makes SKIP LOCKED and NOWAIT see free rows as held | **fixed** up to 900,000 rows at a shard, by keeping a hash of each key. Past that, **now an error** |
+| ON CONFLICT DO NOTHING keeps other rows | **fixed**: a winner yields to an earlier row that must try again |
+| `SET column = DEFAULT` through a view | **fixed**: it is null |
+| actions of foreign keys come before NO ACTION checks | **fixed** for one parent, and from one level of a cascade to the next. For several parents at once PostgreSQL goes by the order of its heap, and we keep the standard's order |
+| a foreign key is checked against the newest rows | a parent that the snapshot lacks is **now an error**. One that has gone was an error already, with another code |
+| draws do not wait for ALTER SEQUENCE, nor it for them | **fixed**, or 40001 for a drawer that a restart cannot see |
+| LOCK waits only for writers that hold a row | **fixed** for a writer that waits, which went on with its old snapshot. One that had begun and held no row is **now an error** at READ COMMITTED. EXCLUSIVE now bars ROW SHARE |
+| SHARE locks exclude each other; readers wait for no LOCK or definition | not a wrong answer: the first only waits, and a reader sees a whole committed snapshot |
+| a writer older than a change of definition gets 40001 | an error already |
+| locks die with a leader; the limits on savepoints and advisory locks; inserting a key deleted after the snapshot | errors already |
+| the victim of a deadlock; sharers deferring to a waiter; waiting for a holder that is committing; the delay of a cancel; a deferred key locking its parent at once; locking shard by shard, or at all shards at once | not wrong answers: they change who waits, or who gets an error |
+| a notice in place of a warning; which broken rule an error names; gaps in a sequence | not wrong answers: SQL defines none of them |
+| unique keys are checked once all rows have changed | not a wrong answer: it is what the standard says |
+| MATCH FULL fails at once; a CHECK may not be volatile; the size of an index key | errors already |
+| DDL while checks are deferred; `FREEZE` | not wrong answers: the checks are still made, and the rows are the same |
+| concurrent index builds; rewriting for a primary key; storage parameters | not wrong answers: no row differs |
+| `DROP DATABASE` is always `FORCE` | **still differs**: PostgreSQL refuses while others are connected, and no coordinator knows another's connections |
+
+These came to light meanwhile, and are left as they are.
+
+- **KEY SHARE may give a newer version than PostgreSQL does.** A shard does not remember in which mode a committed writer
+  held its row. The newest committed version is a right answer at READ COMMITTED, and the older one may not be.
+- **A row that is deleted and inserted again counts as updated.** The result is that of running the waiter afterwards.
+- **A foreign key to a unique column locks that index's entry, not the row.** So FOR UPDATE on the parent does not hold
+  back a new child. Locking both, in either order, would deadlock transactions that PostgreSQL lets through.
+- **Rolling back an ALTER SEQUENCE that does not restart** keeps the draws made under it, since the counter is the same.
+  If it had reversed the increment, numbers can repeat.
+
+## Evidence
+
+Forty-six of PostgreSQL 15's isolation specs were run against both servers, with triggers, functions and partitions
+taken out. One silent difference in final data was found and mended: the child of a parent that its snapshot lacks
+(`fk-snapshot`). The others are the version that KEY SHARE gives, a `nextval` that PostgreSQL calls twice, and a first
+statement that is run again where PostgreSQL gives 40001. `ADD FOREIGN KEY` and `VALIDATE` wait for more than they do there.
+
+Of 1,200 random queries that lock through views, subqueries and joins, all gave PostgreSQL's rows. At first 33 left other
+rows locked, all of them through lateral subqueries, which were not yet pulled up. Now none does.
+
+At first the hashes of a range lock's keys were not handed to a new leader, which then refused to skip. The simulator's
+seed 52 found no cause for that 55P03, rightly.

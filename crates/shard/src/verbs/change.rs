@@ -26,6 +26,14 @@ struct Target<'a> {
     is_newer: bool,
 }
 
+/// What has become of the row that a statement found at a key.
+#[derive(PartialEq, Eq)]
+enum Identity {
+    /// It is still there, or has been deleted.
+    InPlace,
+    Moved,
+}
+
 /// What a change leaves behind.
 enum Mark {
     Nothing,
@@ -162,33 +170,35 @@ impl Writer<'_> {
         Ok(written)
     }
 
+    /// Fails if the row at the key may be another than the one that the snapshot has there.
+    fn check_identity(&self, target: &Target, change: &Change) -> Result<Identity, Refusal> {
+        let has_moved = target.is_newer && self.has_moved(target.key);
+        if has_moved {
+            base::rare!("shard: a writer finds that its row has moved to another key");
+        }
+        let is_for_a_parent = matches!(change, Change::Lock(lock) if lock.aim == Aim::NewestRow);
+        let is_new = |latest| self.row_in_snapshot(target.key, latest).is_none();
+        match target.row {
+            None if has_moved => Ok(Identity::Moved),
+            // A marker does not say whether the row came back, or another took its place. And a
+            // child may not refer to a parent that its own snapshot lacks.
+            Some(_) if has_moved || is_for_a_parent && target.unseen.is_some_and(is_new) => {
+                Err(Refusal::Conflict(target.key.clone()))
+            }
+            _ => Ok(Identity::InPlace),
+        }
+    }
+
     fn judge(
         &self,
         target: &Target,
         change: Change,
         computed: Option<&Computed>,
     ) -> Result<(Mark, Written), Unjudged> {
-        if target.is_newer && self.has_moved(target.key) {
-            base::rare!("shard: a writer finds that its row has moved to another key");
-            return match target.row {
-                None => Ok((Mark::Nothing, Written::Moved)),
-                // Nothing says whether this is the same row come back, or another in its place.
-                Some(_) => Err(Refusal::Conflict(target.key.clone()).into()),
-            };
+        if self.check_identity(target, &change)? == Identity::Moved {
+            return Ok((Mark::Nothing, Written::Moved));
         }
         Ok(match (change, target.row) {
-            // A child may not refer to a parent that its own snapshot lacks.
-            (
-                Change::Lock(Lock {
-                    aim: Aim::NewestRow,
-                    ..
-                }),
-                Some(_),
-            ) if (target.unseen)
-                .is_some_and(|it| self.row_in_snapshot(target.key, it).is_none()) =>
-            {
-                return Err(Refusal::Conflict(target.key.clone()).into());
-            }
             (Change::Lock(lock), Some(row)) if target.is_newer => {
                 (Mark::Pin(lock.mode), Written::LockedNewer(row.clone()))
             }

@@ -109,6 +109,11 @@ impl Words {
         (self.0.iter()).any(|it| it.contains("advisory_") && it.contains("_lock"))
     }
 
+    /// Whether the statement gives rows a new primary key.
+    pub fn sets_id(&self) -> bool {
+        (self.0.array_windows()).any(|[word, column]| word == "set" && column == "id")
+    }
+
     fn tables(&self) -> Vec<String> {
         let is_index = self.has("index");
         let names_one = |word: &str| BEFORE_A_TABLE.contains(&word) || is_index && word == "on";
@@ -135,8 +140,7 @@ impl Words {
                 .map(|[_, first]| one(first))
                 .collect();
         }
-        let sets_id = after("set").is_some_and(|it| it.starts_with(&["id"]));
-        match after("where").filter(|_| !self.has("or") && !sets_id)? {
+        match after("where").filter(|_| !self.has("or") && !self.sets_id())? {
             ["id", "=", id, ..] => Some(vec![one(id)?]),
             ["id", "between", first, "and", last, ..] => {
                 Some(vec![first.parse().ok()?..=last.parse().ok()?])

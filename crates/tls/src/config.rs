@@ -1,0 +1,225 @@
+//! rustls's configurations, and the rule for who may be at each end of a connection.
+//!
+//! Between nodes a peer is known by its authority and its kind, not by a host name: any node may
+//! speak to any other, under whatever alias `--join` uses. SQL clients do check names.
+
+use std::sync::{Arc, LazyLock};
+
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::{Resumption, verify_server_cert_signed_by_trust_anchor};
+use rustls::crypto::{self, CryptoProvider};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::server::danger::ClientCertVerifier;
+use rustls::server::{NoServerSessionStorage, ParsedCertificate, WebPkiClientVerifier};
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
+use rustls::version::TLS13;
+use rustls::{
+    CertificateError, CipherSuite, ClientConfig, DigitallySignedStruct, RootCertStore,
+    ServerConfig, SignatureScheme,
+};
+
+use crate::Kind;
+use crate::certificate::Claims;
+
+/// ring's algorithms, with the cheapest cipher first.
+pub(crate) static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
+    #[expect(
+        deprecated,
+        reason = "ring lacks post-quantum key exchange, as docs/security.md says"
+    )]
+    let mut provider = crypto::ring::default_provider();
+    (provider.cipher_suites).sort_by_key(|it| it.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
+    Arc::new(provider)
+});
+
+/// Why one calls a node's internal port. It is agreed in the handshake, by ALPN.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// To exchange the cluster's messages.
+    Link,
+    /// To ask an oracle for a certificate.
+    Enrol,
+    /// To give a founding oracle its certificate and the authority.
+    Bootstrap,
+}
+
+impl Purpose {
+    pub(crate) const ALL: [Self; 3] = [Self::Link, Self::Enrol, Self::Bootstrap];
+
+    pub(crate) fn protocol(self) -> &'static [u8] {
+        match self {
+            Self::Link => b"ledgerline/1",
+            Self::Enrol => b"ledgerline-enrol/1",
+            Self::Bootstrap => b"ledgerline-bootstrap/1",
+        }
+    }
+
+    pub(crate) fn admits_caller(self, caller: Kind) -> bool {
+        match self {
+            Self::Link => matches!(caller, Kind::Node | Kind::Admin),
+            Self::Enrol => caller != Kind::Admin,
+            Self::Bootstrap => caller == Kind::Admin,
+        }
+    }
+
+    pub(crate) fn admits_callee(self, callee: Kind) -> bool {
+        match self {
+            Self::Link | Self::Enrol => callee == Kind::Node,
+            Self::Bootstrap => callee != Kind::Admin,
+        }
+    }
+}
+
+/// A chain of certificates, and the key of the first.
+pub(crate) struct Identity {
+    certified: Arc<CertifiedKey>,
+    pub claims: Claims,
+}
+
+impl Identity {
+    pub fn new(
+        chain: Vec<CertificateDer<'static>>,
+        key: PrivateKeyDer<'static>,
+    ) -> Result<Self, rustls::Error> {
+        let certified = CertifiedKey::from_der(chain, key, &PROVIDER)?;
+        let claims = Claims::of(certified.end_entity_cert()?);
+        Ok(Self {
+            claims: claims.ok_or(CertificateError::BadEncoding)?,
+            certified: Arc::new(certified),
+        })
+    }
+
+    /// Checks this as a peer that trusts `roots` would.
+    pub fn verify(&self, roots: &[CertificateDer<'static>]) -> Result<(), rustls::Error> {
+        let (own, intermediates) = self.certified.cert.split_at(1);
+        let verifier = caller_verifier(root_store(roots)?)?;
+        verifier.verify_client_cert(&own[0], intermediates, UnixTime::now())?;
+        Ok(())
+    }
+
+    fn resolver(&self) -> Arc<SingleCertAndKey> {
+        Arc::new(self.certified.clone().into())
+    }
+}
+
+/// How a coordinator answers a SQL client's handshake.
+#[derive(Clone)]
+pub struct SqlServer {
+    pub(crate) config: Arc<ServerConfig>,
+    /// The `tls-server-end-point` of the certificate that this shows, if it has one.
+    pub end_point: Option<Arc<[u8]>>,
+}
+
+/// Every configuration that follows from one set of certificates.
+pub(crate) struct Configs {
+    pub answering: Arc<ServerConfig>,
+    /// One for each [`Purpose`].
+    pub calling: [Arc<ClientConfig>; Purpose::ALL.len()],
+    pub sql: SqlServer,
+}
+
+impl Configs {
+    pub fn new(
+        roots: &[CertificateDer<'static>],
+        own: &Identity,
+        for_sql: &Identity,
+    ) -> Result<Self, rustls::Error> {
+        let roots = root_store(roots)?;
+        let server = || ServerConfig::builder_with_provider(PROVIDER.clone());
+        let answering = (server().with_protocol_versions(&[&TLS13])?)
+            .with_client_cert_verifier(caller_verifier(roots.clone())?)
+            .with_cert_resolver(own.resolver());
+        let sql = (server().with_safe_default_protocol_versions()?)
+            .with_no_client_auth()
+            .with_cert_resolver(for_sql.resolver());
+        let mut calling = ClientConfig::builder_with_provider(PROVIDER.clone())
+            .with_protocol_versions(&[&TLS13])?
+            .dangerous()
+            .with_custom_certificate_verifier(Arc::new(AnyHost(Some(roots))))
+            .with_client_cert_resolver(own.resolver());
+        calling.resumption = Resumption::disabled();
+        calling.enable_sni = false;
+        Ok(Self {
+            answering: finish(answering, &Purpose::ALL.map(Purpose::protocol)),
+            calling: Purpose::ALL.map(|purpose| {
+                let mut config = calling.clone();
+                config.alpn_protocols = vec![purpose.protocol().to_vec()];
+                Arc::new(config)
+            }),
+            sql: SqlServer {
+                config: finish(sql, &[b"postgresql"]),
+                end_point: for_sql.claims.end_point.as_deref().map(Arc::from),
+            },
+        })
+    }
+}
+
+fn finish(mut config: ServerConfig, protocols: &[&[u8]]) -> Arc<ServerConfig> {
+    config.alpn_protocols = protocols.iter().map(|it| it.to_vec()).collect();
+    config.ignore_client_order = true;
+    config.session_storage = Arc::new(NoServerSessionStorage {});
+    config.send_tls13_tickets = 0;
+    Arc::new(config)
+}
+
+pub(crate) fn root_store(
+    roots: &[CertificateDer<'static>],
+) -> Result<Arc<RootCertStore>, rustls::Error> {
+    let mut store = RootCertStore::empty();
+    roots.iter().try_for_each(|root| store.add(root.clone()))?;
+    Ok(Arc::new(store))
+}
+
+fn caller_verifier(
+    roots: Arc<RootCertStore>,
+) -> Result<Arc<dyn ClientCertVerifier>, rustls::Error> {
+    let verifier = WebPkiClientVerifier::builder_with_provider(roots, PROVIDER.clone()).build();
+    verifier.map_err(|error| rustls::Error::General(error.to_string()))
+}
+
+/// Accepts a server under any name, if one of these roots vouches for it. With no roots it accepts
+/// every server, as libpq's `sslmode=require` does.
+#[derive(Debug)]
+pub(crate) struct AnyHost(pub Option<Arc<RootCertStore>>);
+
+impl ServerCertVerifier for AnyHost {
+    fn verify_server_cert(
+        &self,
+        own: &CertificateDer,
+        intermediates: &[CertificateDer],
+        _name: &ServerName,
+        _ocsp: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        if let Some(roots) = &self.0 {
+            let own = ParsedCertificate::try_from(own)?;
+            let algorithms = PROVIDER.signature_verification_algorithms.all;
+            verify_server_cert_signed_by_trust_anchor(&own, roots, intermediates, now, algorithms)?;
+        }
+        Ok(ServerCertVerified::assertion())
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        let algorithms = &PROVIDER.signature_verification_algorithms;
+        crypto::verify_tls12_signature(message, certificate, signature, algorithms)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        let algorithms = &PROVIDER.signature_verification_algorithms;
+        crypto::verify_tls13_signature(message, certificate, signature, algorithms)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        (PROVIDER.signature_verification_algorithms).supported_schemes()
+    }
+}

@@ -1,0 +1,178 @@
+//! What one process shows to others, and whom it believes. A node's can change while it runs.
+
+use std::io::{self, ErrorKind};
+use std::net::Ipv4Addr;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use rustls::pki_types::{CertificateDer, ServerName};
+use tokio::io::{AsyncRead, AsyncWrite};
+
+use crate::certificate::Claims;
+use crate::config::{Configs, Identity};
+use crate::files::{self, Pair};
+use crate::session::Session;
+use crate::{Error, Kind, NODE_LIFETIME, Purpose, SqlServer, Stream};
+
+/// A handle that all of a process's threads share.
+#[derive(Clone)]
+pub struct Credentials(Arc<Shared>);
+
+struct Shared {
+    /// Where a node keeps its certificates.
+    folder: Option<PathBuf>,
+    /// How long the certificates last that this node issues, if it holds the authority.
+    issued_lifetime: Duration,
+    configs: Mutex<Arc<Configs>>,
+    last_failure: Mutex<Option<String>>,
+}
+
+/// A caller that has shown a certificate which allows its purpose.
+pub struct Caller {
+    pub purpose: Purpose,
+    pub kind: Kind,
+}
+
+impl Credentials {
+    /// A node's, from the files in `folder`.
+    pub fn of_node(folder: &Path, issued_lifetime: Duration) -> Result<Self, Error> {
+        let configs = load(folder, files::NODE, Kind::Node)?;
+        Ok(Self::new(Some(folder.to_owned()), issued_lifetime, configs))
+    }
+
+    pub(crate) fn fixed(configs: Configs) -> Self {
+        Self::new(None, NODE_LIFETIME, configs)
+    }
+
+    fn new(folder: Option<PathBuf>, issued_lifetime: Duration, configs: Configs) -> Self {
+        Self(Arc::new(Shared {
+            folder,
+            issued_lifetime,
+            configs: Mutex::new(Arc::new(configs)),
+            last_failure: Mutex::default(),
+        }))
+    }
+
+    /// Reads a node's files again, for new connections. If they are unfit, the old ones stay.
+    pub fn reload(&self) -> Result<(), Error> {
+        if let Some(folder) = &self.0.folder {
+            let configs = load(folder, files::NODE, Kind::Node)?;
+            *lock(&self.0.configs) = Arc::new(configs);
+        }
+        Ok(())
+    }
+
+    pub fn folder(&self) -> Option<&Path> {
+        self.0.folder.as_deref()
+    }
+
+    pub fn issued_lifetime(&self) -> Duration {
+        self.0.issued_lifetime
+    }
+
+    pub fn sql_server(&self) -> SqlServer {
+        lock(&self.0.configs).sql.clone()
+    }
+
+    /// Why a call last failed for want of trust. Links retry in silence, and this explains them.
+    pub fn last_failure(&self) -> Option<String> {
+        lock(&self.0.last_failure).clone()
+    }
+
+    /// Shakes hands with a node's internal port, and returns what kind of callee answered.
+    pub async fn call<S: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        socket: S,
+        purpose: Purpose,
+    ) -> io::Result<(Stream<S>, Kind)> {
+        let config = lock(&self.0.configs).calling[purpose as usize].clone();
+        let unchecked_name = ServerName::from(Ipv4Addr::UNSPECIFIED);
+        let session = Session::client(config, unchecked_name)?;
+        let called = Stream::handshake(socket, session).await.and_then(|stream| {
+            let callee = peer_kind(&stream).filter(|it| purpose.admits_callee(*it));
+            Ok((stream, callee.ok_or_else(|| unfit("a node's"))?))
+        });
+        if let Err(error) = &called
+            && error.kind() == ErrorKind::InvalidData
+        {
+            *lock(&self.0.last_failure) = Some(error.to_string());
+        }
+        called
+    }
+
+    /// Shakes hands with a caller of the internal port.
+    pub async fn answer<S: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        socket: S,
+    ) -> io::Result<(Stream<S>, Caller)> {
+        let config = lock(&self.0.configs).answering.clone();
+        let stream = Stream::handshake(socket, Session::server(config)?).await?;
+        let is_agreed = |it: &Purpose| stream.protocol() == Some(it.protocol());
+        let purpose = Purpose::ALL.into_iter().find(is_agreed);
+        match (purpose, peer_kind(&stream)) {
+            (Some(purpose), Some(kind)) if purpose.admits_caller(kind) => {
+                Ok((stream, Caller { purpose, kind }))
+            }
+            _ => Err(unfit("one that allows its request")),
+        }
+    }
+}
+
+impl SqlServer {
+    /// Shakes hands with a SQL client.
+    pub async fn answer<S: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        socket: S,
+    ) -> io::Result<Stream<S>> {
+        Stream::handshake(socket, Session::server(self.config.clone())?).await
+    }
+}
+
+fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
+    shared.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+fn peer_kind<S>(stream: &Stream<S>) -> Option<Kind> {
+    Claims::of(stream.peer_certificate()?)?.kind
+}
+
+fn unfit(wanted: &str) -> io::Error {
+    let message = format!("the peer's certificate is not {wanted}");
+    io::Error::new(ErrorKind::InvalidData, message)
+}
+
+/// Reads a folder's certificates, and refuses those that every peer would refuse.
+pub(crate) fn load(folder: &Path, pair: Pair, kind: Kind) -> Result<Configs, Error> {
+    let roots = files::read_certificates(&folder.join(files::ROOTS))?;
+    let own = read_identity(folder, pair)?;
+    check(&own, &roots, kind).map_err(|reason| Error::Unfit {
+        path: folder.join(pair.certificate),
+        reason,
+    })?;
+    let has_one_for_sql = folder.join(files::SQL.certificate).exists();
+    let for_sql = has_one_for_sql.then(|| read_identity(folder, files::SQL));
+    let for_sql = for_sql.transpose()?;
+    Ok(Configs::new(
+        &roots,
+        &own,
+        for_sql.as_ref().unwrap_or(&own),
+    )?)
+}
+
+fn check(own: &Identity, roots: &[CertificateDer<'static>], kind: Kind) -> Result<(), String> {
+    if own.claims.kind != Some(kind) {
+        return Err(format!("its subject must have OU={}", kind.unit()));
+    }
+    own.verify(roots).map_err(|error| error.to_string())
+}
+
+fn read_identity(folder: &Path, pair: Pair) -> Result<Identity, Error> {
+    let path = folder.join(pair.certificate);
+    let chain = files::read_certificates(&path)?;
+    let key = files::read_key(&folder.join(pair.key))?;
+    Identity::new(chain, key).map_err(|error| Error::Unfit {
+        path,
+        reason: error.to_string(),
+    })
+}

@@ -1,0 +1,239 @@
+//! How a node comes by its certificate, and renews it.
+//!
+//! There is one exchange, an [`Application`] answered by a grant, over mutual TLS:
+//!
+//! ```text
+//! applicant shows      it applies to                  and is granted
+//! a token              an oracle                      a certificate
+//! an oracle's token    an oracle                      a certificate, and the authority
+//! any token            `ledgerline init`, which       a certificate, and the authority
+//!                      calls the founding oracles
+//! its certificate      an oracle                      a fresh certificate
+//! ```
+//!
+//! A node keeps its key when it renews, so renewal replaces one file, and a crash cannot leave a
+//! certificate beside the wrong key.
+
+use std::io::{self, ErrorKind};
+use std::net::IpAddr;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use rcgen::{KeyPair, PublicKeyData, SubjectPublicKeyInfo};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+use crate::authority::Subject;
+use crate::certificate::Claims;
+use crate::{Authority, Credentials, Error, Kind, NODE_LIFETIME, OperatorFolder, Token, files};
+
+/// A node as its certificate will describe it, and the folder in which it will keep that.
+#[derive(Clone)]
+pub struct Applicant {
+    pub folder: PathBuf,
+    pub name: String,
+    /// The names and addresses by which SQL clients may reach it.
+    pub hosts: Vec<String>,
+    /// For an oracle, the addresses of the oracles that it was told to join.
+    pub as_oracle: Option<Vec<String>>,
+}
+
+/// What state an [`Applicant`]'s certificate is in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    Missing,
+    Expired,
+    /// It is half spent, lacks a host, or is from an authority that is being replaced.
+    Due,
+    Sound,
+    /// An operator's own authority issued it, and so must renew it.
+    Foreign,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Application {
+    name: String,
+    hosts: Vec<String>,
+    public_key: Vec<u8>,
+    /// Asks for the authority too.
+    as_oracle: Option<Vec<String>>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Grant {
+    certificate: String,
+    roots: String,
+    verifier: Option<String>,
+    authority: Option<String>,
+}
+
+/// A grant, or the reason for refusing one.
+type Verdict = Result<Grant, String>;
+
+impl Applicant {
+    /// Spells `hosts` as a certificate does. A loopback address brings `localhost` with it.
+    pub fn hosts_of<'a>(hosts: impl IntoIterator<Item = &'a str>) -> Vec<String> {
+        let spellings = |host: &str| match host.trim_matches(['[', ']']).parse::<IpAddr>() {
+            Ok(address) if address.is_loopback() => vec![address.to_string(), "localhost".into()],
+            Ok(address) => vec![address.to_string()],
+            Err(_) => vec![host.to_lowercase()],
+        };
+        let mut hosts: Vec<_> = hosts.into_iter().flat_map(spellings).collect();
+        hosts.sort();
+        hosts.dedup();
+        hosts
+    }
+
+    pub fn standing(&self) -> Result<Standing, Error> {
+        let path = self.folder.join(files::NODE.certificate);
+        let Some(chain) = files::if_present(files::read_certificates(&path))? else {
+            return Ok(Standing::Missing);
+        };
+        let claims = Claims::of(&chain[0]);
+        let claims = claims.ok_or_else(|| Error::malformed(&path, "an X.509 certificate"))?;
+        let roots = files::read_certificates(&self.folder.join(files::ROOTS))?;
+        let is_from_first_root = Claims::of(&roots[0]).is_some_and(|it| it.name == claims.issuer);
+        let has_every_host = self.hosts.iter().all(|it| claims.hosts.contains(it));
+        Ok(if !claims.is_cluster_issued {
+            Standing::Foreign
+        } else if claims.has_expired() {
+            Standing::Expired
+        } else if claims.is_half_spent() || !has_every_host || !is_from_first_root {
+            Standing::Due
+        } else {
+            Standing::Sound
+        })
+    }
+
+    /// Whether the folder belongs to a cluster other than the one that `token` is for.
+    pub fn distrusts(&self, token: &Token) -> Result<bool, Error> {
+        let roots = files::read_certificates(&self.folder.join(files::ROOTS));
+        Ok(files::if_present(roots)?.is_some_and(|roots| !roots.contains(&token.root())))
+    }
+
+    /// Applies to whoever is at the other end of `stream`, and keeps what is granted.
+    pub async fn apply(
+        &self,
+        stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    ) -> io::Result<()> {
+        send(stream, &self.application().map_err(io::Error::other)?).await?;
+        let verdict: Verdict = receive(stream).await?;
+        let grant = verdict.map_err(|why| io::Error::new(ErrorKind::PermissionDenied, why))?;
+        self.keep(&grant).map_err(io::Error::other)
+    }
+
+    /// Issues its certificate here and now, from the authority in the folder `source`.
+    pub fn help_itself(&self, source: &Path, lifetime: Duration) -> Result<(), Error> {
+        self.keep(&grant(source, &self.application()?, lifetime)?)
+    }
+
+    pub fn has_authority(&self) -> bool {
+        self.folder.join(files::AUTHORITY).exists()
+    }
+
+    fn application(&self) -> Result<Application, Error> {
+        let path = self.folder.join(files::NODE.key);
+        let key = match files::if_present(files::read_secret(&path))? {
+            Some(text) => KeyPair::from_pem(&text)?,
+            None => {
+                let key = KeyPair::generate()?;
+                files::write(&path, &key.serialize_pem())?;
+                key
+            }
+        };
+        Ok(Application {
+            name: self.name.clone(),
+            hosts: self.hosts.clone(),
+            public_key: key.subject_public_key_info(),
+            as_oracle: self.as_oracle.clone().filter(|_| !self.has_authority()),
+        })
+    }
+
+    /// The certificate is written last, since it is what says that the folder is complete.
+    fn keep(&self, grant: &Grant) -> Result<(), Error> {
+        let write = |name, text| files::write(&self.folder.join(name), text);
+        // Whom to trust is the operator's to change, once the node has enrolled.
+        if !self.folder.join(files::NODE.certificate).exists() {
+            write(files::ROOTS, &grant.roots)?;
+        }
+        if let Some(verifier) = &grant.verifier {
+            write(files::VERIFIER, verifier)?;
+        }
+        if let Some(authority) = &grant.authority {
+            write(files::AUTHORITY, authority)?;
+        }
+        write(files::NODE.certificate, &grant.certificate)
+    }
+}
+
+/// Answers, as a node, the application of a caller of the kind `caller`.
+pub async fn answer(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    caller: Kind,
+    own: &Credentials,
+) -> io::Result<()> {
+    let application: Application = receive(stream).await?;
+    let verdict = match own.folder() {
+        Some(folder) if !folder.join(files::AUTHORITY).exists() => {
+            Err("this node does not hold the cluster's authority".into())
+        }
+        None => Err("this node has yet to enrol itself".into()),
+        Some(_) if application.as_oracle.is_some() && caller != Kind::OracleJoiner => {
+            Err("this token does not admit an oracle; use `ledgerline token --oracle`".into())
+        }
+        Some(folder) => {
+            grant(folder, &application, own.issued_lifetime()).map_err(|it| it.to_string())
+        }
+    };
+    let name = &application.name;
+    match &verdict {
+        Ok(_) => tracing::info!(?name, ?caller, "issued a certificate"),
+        Err(reason) => tracing::warn!(?name, ?caller, reason, "refused a certificate"),
+    }
+    send(stream, &verdict).await
+}
+
+/// Answers, as `ledgerline init`, a founding oracle. Returns the oracles that it was told to join.
+pub async fn bootstrap(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    operator: &OperatorFolder,
+) -> io::Result<Vec<String>> {
+    let application: Application = receive(stream).await?;
+    let grant = grant(operator.path(), &application, NODE_LIFETIME).map_err(io::Error::other)?;
+    send(stream, &Verdict::Ok(grant)).await?;
+    Ok(application.as_oracle.unwrap_or_default())
+}
+
+fn grant(source: &Path, application: &Application, lifetime: Duration) -> Result<Grant, Error> {
+    let authority = Authority::load(source)?;
+    let authority = authority.ok_or_else(|| Error::NoCredentials(source.to_owned()))?;
+    let subject = Subject {
+        kind: Kind::Node,
+        name: &application.name,
+        hosts: &application.hosts,
+        lifetime,
+    };
+    let key = SubjectPublicKeyInfo::from_der(&application.public_key)?;
+    Ok(Grant {
+        certificate: authority.issue(&subject, &key)?.pem(),
+        roots: files::read(&source.join(files::ROOTS))?,
+        verifier: files::if_present(files::read_secret(&source.join(files::VERIFIER)))?,
+        authority: application.as_oracle.as_ref().map(|_| authority.to_pem()),
+    })
+}
+
+/// A message follows its length, which has 16 bits, and so bounds what a peer can make us hold.
+async fn send(stream: &mut (impl AsyncWrite + Unpin), message: &impl Serialize) -> io::Result<()> {
+    let bytes = postcard::to_stdvec(message).map_err(io::Error::other)?;
+    let length = u16::try_from(bytes.len()).map_err(io::Error::other)?;
+    let framed = [&length.to_be_bytes(), &bytes[..]].concat();
+    stream.write_all(&framed).await?;
+    stream.flush().await
+}
+
+async fn receive<T: DeserializeOwned>(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<T> {
+    let mut bytes = vec![0; stream.read_u16().await?.into()];
+    stream.read_exact(&mut bytes).await?;
+    postcard::from_bytes(&bytes).map_err(|error| io::Error::new(ErrorKind::InvalidData, error))
+}

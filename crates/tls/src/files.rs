@@ -1,0 +1,102 @@
+//! The names of the files that hold credentials, and how they are kept private.
+
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, ErrorKind, Read, Write};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
+use std::path::Path;
+
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+
+use crate::Error;
+
+/// The certificates of the authorities that are trusted. There are two while one replaces another.
+pub const ROOTS: &str = "ca.crt";
+/// The certificate and key of the cluster's own authority. Only operators and oracles have it.
+pub const AUTHORITY: &str = "authority.pem";
+/// What SCRAM checks the superuser's first password against.
+pub const VERIFIER: &str = "superuser.scram";
+
+/// A certificate's file, and its key's.
+#[derive(Clone, Copy)]
+pub struct Pair {
+    pub certificate: &'static str,
+    pub key: &'static str,
+}
+
+pub const NODE: Pair = Pair {
+    certificate: "node.crt",
+    key: "node.key",
+};
+/// What a coordinator shows to SQL clients, if not its own certificate.
+pub const SQL: Pair = Pair {
+    certificate: "sql.crt",
+    key: "sql.key",
+};
+/// What an operator shows, who does not hold the authority.
+pub const ADMIN: Pair = Pair {
+    certificate: "admin.crt",
+    key: "admin.key",
+};
+
+/// The files from which a node's connections are configured.
+pub const OF_A_NODE: [&str; 5] = [ROOTS, NODE.certificate, NODE.key, SQL.certificate, SQL.key];
+
+/// Creates a folder, and any that it lacks above it, for this user alone.
+pub fn create_private_folder(path: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(path)
+}
+
+/// Replaces a file at one stroke, durably, with one that only this user can read.
+pub fn write(path: &Path, text: &str) -> Result<(), Error> {
+    let replace = || {
+        let folder = path.parent().unwrap_or(path);
+        create_private_folder(folder)?;
+        let draft = path.with_added_extension(format!("draft-{}", std::process::id()));
+        let _there_was_none = fs::remove_file(&draft);
+        let mut options = File::options();
+        let mut file = (options.write(true).create_new(true).mode(0o600)).open(&draft)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()?;
+        fs::rename(draft, path)?;
+        File::open(folder)?.sync_all()
+    };
+    replace().map_err(Error::at(path))
+}
+
+/// Reads a file that anyone may see.
+pub(crate) fn read(path: &Path) -> Result<String, Error> {
+    fs::read_to_string(path).map_err(Error::at(path))
+}
+
+/// Reads a secret, and refuses one that every user can read. A group may share it.
+pub fn read_secret(path: &Path) -> Result<String, Error> {
+    let mut file = File::open(path).map_err(Error::at(path))?;
+    if file.metadata().map_err(Error::at(path))?.mode() & 0o007 != 0 {
+        return Err(Error::Exposed(path.to_owned()));
+    }
+    let mut text = String::new();
+    file.read_to_string(&mut text).map_err(Error::at(path))?;
+    Ok(text)
+}
+
+/// Takes a file that does not exist for `None`.
+pub(crate) fn if_present<T>(read: Result<T, Error>) -> Result<Option<T>, Error> {
+    match read {
+        Err(Error::File { error, .. }) if error.kind() == ErrorKind::NotFound => Ok(None),
+        other => other.map(Some),
+    }
+}
+
+/// At least one certificate.
+pub(crate) fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {
+    let certificates: Result<Vec<_>, _> =
+        CertificateDer::pem_slice_iter(read(path)?.as_bytes()).collect();
+    let certificates = certificates.ok().filter(|it| !it.is_empty());
+    certificates.ok_or_else(|| Error::malformed(path, "certificates in PEM"))
+}
+
+pub(crate) fn read_key(path: &Path) -> Result<PrivateKeyDer<'static>, Error> {
+    PrivateKeyDer::from_pem_slice(read_secret(path)?.as_bytes())
+        .map_err(|_| Error::malformed(path, "a private key in PEM"))
+}

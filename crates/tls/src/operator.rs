@@ -1,0 +1,107 @@
+//! The folder from which an operator administers one cluster.
+//!
+//! ```text
+//! ca.crt            what nodes and SQL clients trust
+//! authority.pem     the authority's key; or, under an operator's own, admin.crt and admin.key
+//! password          the superuser's first password
+//! superuser.scram   its verifier, which nodes are given with their certificates
+//! ```
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use rcgen::KeyPair;
+use rustls::pki_types::PrivatePkcs8KeyDer;
+
+use crate::authority::{Subject, random};
+use crate::config::{Configs, Identity};
+use crate::{Authority, Credentials, Error, Kind, Token, credentials, files};
+
+const PASSWORD: &str = "password";
+const PASSWORD_BYTES: usize = 18;
+/// A command's certificate lives in its memory alone, and must outlast the longest drain.
+const COMMAND_LIFETIME: Duration = Duration::from_hours(30 * 24);
+
+#[derive(Clone)]
+pub struct OperatorFolder(PathBuf);
+
+impl OperatorFolder {
+    pub fn at(path: &Path) -> Self {
+        Self(path.to_owned())
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
+    pub fn roots_path(&self) -> PathBuf {
+        self.0.join(files::ROOTS)
+    }
+
+    pub fn password_path(&self) -> PathBuf {
+        self.0.join(PASSWORD)
+    }
+
+    /// Makes whichever the folder lacks of an authority and a first password.
+    pub fn furnish(&self) -> Result<(), Error> {
+        if !self.0.join(files::VERIFIER).exists() {
+            let password = match files::if_present(self.password())? {
+                Some(chosen) => chosen,
+                None => BASE64_URL_SAFE_NO_PAD.encode(random::<PASSWORD_BYTES>()?),
+            };
+            let verifier = postgres_protocol::password::scram_sha_256(password.as_bytes());
+            files::write(&self.password_path(), &format!("{password}\n"))?;
+            files::write(&self.0.join(files::VERIFIER), &verifier)?;
+        }
+        if !self.roots_path().exists() {
+            let authority = Authority::load(&self.0)?.map_or_else(Authority::generate, Ok)?;
+            files::write(&self.0.join(files::AUTHORITY), &authority.to_pem())?;
+            files::write(&self.roots_path(), authority.certificate())?;
+        }
+        Ok(())
+    }
+
+    pub fn password(&self) -> Result<String, Error> {
+        let line = files::read_secret(&self.password_path())?;
+        Ok(line.trim_end_matches('\n').to_owned())
+    }
+
+    /// Whether this holds the cluster's own authority, and so can admit nodes.
+    pub fn has_authority(&self) -> bool {
+        self.0.join(files::AUTHORITY).exists()
+    }
+
+    pub fn token(&self, kind: Kind, lifetime: Duration) -> Result<Token, Error> {
+        Token::issue(&self.authority()?, kind, lifetime)
+    }
+
+    /// What a command shows to the cluster.
+    pub fn credentials(&self) -> Result<Credentials, Error> {
+        let configs = match self.0.join(files::ADMIN.certificate).exists() {
+            true => credentials::load(&self.0, files::ADMIN, Kind::Admin)?,
+            false => self.certify_command()?,
+        };
+        Ok(Credentials::fixed(configs))
+    }
+
+    fn certify_command(&self) -> Result<Configs, Error> {
+        let key = KeyPair::generate()?;
+        let subject = Subject {
+            kind: Kind::Admin,
+            name: "operator",
+            hosts: &[],
+            lifetime: COMMAND_LIFETIME,
+        };
+        let chain = vec![self.authority()?.issue(&subject, &key)?.into()];
+        let key = PrivatePkcs8KeyDer::from(key.serialize_der());
+        let own = Identity::new(chain, key.into())?;
+        let roots = files::read_certificates(&self.roots_path())?;
+        Ok(Configs::new(&roots, &own, &own)?)
+    }
+
+    fn authority(&self) -> Result<Authority, Error> {
+        Authority::load(&self.0)?.ok_or_else(|| Error::NoCredentials(self.0.clone()))
+    }
+}

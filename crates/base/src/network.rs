@@ -35,6 +35,11 @@ pub struct Connection {
 pub trait Incoming {
     /// The next frame. Any error, a plain close included, ends the connection.
     fn poll_receive(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Bytes>>;
+
+    /// Whether the peer may give an operator's orders. A network without credentials lets anyone.
+    fn may_administer(&self) -> bool {
+        true
+    }
 }
 
 pub trait Outgoing {

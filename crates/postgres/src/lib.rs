@@ -9,15 +9,19 @@
 //! - No input causes a panic, or an allocation beyond the bytes that really arrived.
 //!
 //! This crate knows nothing of shards, plans or sockets: whoever accepts a connection hands it to
-//! [`Service::serve`].
+//! [`Service::serve`], or after [`negotiate`] and a TLS handshake to [`Service::serve_secure`].
 
 mod admission;
+mod authentication;
 mod connection;
 mod copy;
 mod error;
+mod negotiation;
 mod service;
 mod socket;
 mod startup;
 mod wire;
 
+pub use authentication::{Authenticator, Caller};
+pub use negotiation::{Opening, negotiate};
 pub use service::{Seats, Service, Settings};

@@ -16,6 +16,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use value::{SqlError, SqlState};
 
 use crate::admission::Admission;
+use crate::authentication::Caller;
 use crate::socket;
 use crate::startup;
 
@@ -65,10 +66,30 @@ impl Service {
         }
     }
 
-    /// Serves one client, in a task of its own, until it leaves.
+    /// Serves one client, in a task of its own, until it leaves. It is asked for no password.
     pub fn serve(&self, stream: impl AsyncRead + AsyncWrite + Unpin + 'static) {
         let (input, output) = socket::split(Box::new(stream));
-        self.host.spawn(startup::serve(self.clone(), input, output));
+        self.host
+            .spawn(startup::serve(self.clone(), None, input, output));
+    }
+
+    /// Serves a client whose stream is encrypted, once it has proved that it knows its password.
+    pub fn serve_secure(
+        &self,
+        stream: impl AsyncRead + AsyncWrite + Unpin + 'static,
+        caller: Caller,
+    ) {
+        let (input, output) = socket::split(Box::new(stream));
+        self.host.spawn(startup::serve(
+            self.clone(),
+            Some(Box::new(caller)),
+            input,
+            output,
+        ));
+    }
+
+    pub fn seats(&self) -> Arc<Seats> {
+        self.seats.clone()
     }
 
     /// Admits no more clients, on any thread, and dismisses each once it is between transactions.
@@ -98,7 +119,7 @@ impl Service {
         }
         loop {
             // Clients take the first half for a process id, which is positive.
-            let key = CancelKey(self.host.random() >> 1);
+            let key = CancelKey(self.host.secret() >> 1);
             if let Entry::Vacant(entry) = taken.entry(key) {
                 let cancellation = Arc::<Cancellation>::default();
                 entry.insert(cancellation.clone());

@@ -58,6 +58,15 @@ impl Input {
         }
     }
 
+    pub async fn read_password_message(&mut self) -> Result<Bytes, Error> {
+        loop {
+            match self.framer.take_password_message().map_err(Error::Fatal)? {
+                Some(body) => return Ok(body),
+                None => self.read().await?,
+            }
+        }
+    }
+
     pub async fn read_batch(&mut self) -> Result<Batch, Error> {
         loop {
             match self.framer.take_batch().map_err(Error::Fatal)? {

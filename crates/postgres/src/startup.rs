@@ -1,29 +1,37 @@
 //! A connection's life outside its session: the opening packets, the login and the last words.
 
 use std::convert::Infallible;
+use std::future::pending;
 use std::time::Duration;
 
+use futures_lite::future::or;
 use sql::{Failure, Session, Severity};
 use value::{SqlError, SqlState};
 
+use crate::authentication::{Caller, authenticate};
 use crate::connection::Connection;
 use crate::error::Error;
 use crate::service::{CancelKey, Service};
 use crate::socket::{Input, Output};
-use crate::wire::{Fields, violation};
+use crate::wire::{CANCEL_REQUEST, Fields, GSS_REQUEST, SSL_REQUEST, violation};
 
 const VERSION_3_0: i32 = 3 << 16;
-const CANCEL_REQUEST: i32 = 1234 << 16 | 5678;
-const SSL_REQUEST: i32 = 1234 << 16 | 5679;
-const GSS_REQUEST: i32 = 1234 << 16 | 5680;
+/// As in PostgreSQL, a longer name of a role is cut short.
+const MAX_NAME_BYTES: usize = 63;
 
 /// A client that has not logged in by now is dropped.
 const LOGIN_PATIENCE: Duration = Duration::from_secs(60);
 /// How long a client has to take the error that ends its connection.
 const FAREWELL_PATIENCE: Duration = Duration::from_secs(10);
 
-pub async fn serve(service: Service, mut input: Input, mut output: Output) {
-    let Err(ending) = converse(&service, &mut input, &mut output).await;
+/// With no `caller`, the connection is not encrypted, and its user is taken on trust.
+pub async fn serve(
+    service: Service,
+    caller: Option<Box<Caller>>,
+    mut input: Input,
+    mut output: Output,
+) {
+    let Err(ending) = converse(&service, caller, &mut input, &mut output).await;
     if let Error::Statement(Failure { error, .. }) | Error::Fatal(error) = ending {
         output.replies.report(Severity::Fatal, &error);
         let _ = service
@@ -35,13 +43,12 @@ pub async fn serve(service: Service, mut input: Input, mut output: Output) {
 
 async fn converse(
     service: &Service,
+    caller: Option<Box<Caller>>,
     input: &mut Input,
     output: &mut Output,
 ) -> Result<Infallible, Error> {
-    let login = service
-        .host
-        .timeout(LOGIN_PATIENCE, log_in(service, input, output));
-    let mut session = login.await.map_err(|_| Error::Closed)??;
+    // Boxed, so that a connection does not carry the state of its login for life.
+    let mut session = Box::pin(log_in_promptly(service, caller, input, output)).await?;
     let seat = service.admit()?;
     session.set_connection((seat.key.0 >> 32) as i32, service.settings.max_connections)?;
     output.replies.authentication_ok();
@@ -51,9 +58,26 @@ async fn converse(
         .await
 }
 
-/// Every user is trusted.
+async fn log_in_promptly(
+    service: &Service,
+    mut caller: Option<Box<Caller>>,
+    input: &mut Input,
+    output: &mut Output,
+) -> Result<Session, Error> {
+    let eviction = match &mut caller {
+        Some(caller) => std::mem::replace(&mut caller.eviction, Box::pin(pending())),
+        None => service.host.sleep(LOGIN_PATIENCE),
+    };
+    let evicted = async {
+        eviction.await;
+        Err(Error::Closed)
+    };
+    or(log_in(service, caller.as_deref(), input, output), evicted).await
+}
+
 async fn log_in(
     service: &Service,
+    caller: Option<&Caller>,
     input: &mut Input,
     output: &mut Output,
 ) -> Result<Session, Error> {
@@ -61,7 +85,7 @@ async fn log_in(
         let packet = input.read_packet().await?;
         let mut fields = Fields(&packet);
         match fields.int32()? {
-            SSL_REQUEST | GSS_REQUEST => {
+            SSL_REQUEST | GSS_REQUEST if caller.is_none() => {
                 output.replies.decline_encryption();
                 output.flush().await?;
             }
@@ -78,7 +102,14 @@ async fn log_in(
                         .replies
                         .negotiate_version(VERSION_3_0, &login.protocol_options);
                 }
-                return Ok(login.open_session(service).await?);
+                login.check()?;
+                return match caller {
+                    Some(caller) => login.prove(service, caller, input, output).await,
+                    None => {
+                        let user = service.engine.trusted_user(login.user).await?;
+                        Ok(login.open_session(service, &user).await?)
+                    }
+                };
             }
             version => {
                 let (major, minor) = (version >> 16, version & 0xffff);
@@ -107,7 +138,7 @@ impl<'a> Login<'a> {
                 return fields.end().map(|()| login);
             }
             match (name, fields.string()?) {
-                ("user", user) => login.user = user,
+                ("user", user) => login.user = &user[..user.floor_char_boundary(MAX_NAME_BYTES)],
                 ("database", database) => login.database = database,
                 // These go first, so that a variable that is also named outright wins.
                 ("options", options) => drop(login.variables.splice(..0, switches(options)?)),
@@ -119,7 +150,7 @@ impl<'a> Login<'a> {
         }
     }
 
-    async fn open_session(&self, service: &Service) -> Result<Session, SqlError> {
+    fn check(&self) -> Result<(), SqlError> {
         if self.user.is_empty() {
             let message = "no user name specified in startup packet";
             return Err(SqlError::new(
@@ -127,13 +158,46 @@ impl<'a> Login<'a> {
                 message,
             ));
         }
+        Ok(())
+    }
+
+    /// Opens the session only for a caller that knows the password, and logs how that went.
+    async fn prove(
+        &self,
+        service: &Service,
+        caller: &Caller,
+        input: &mut Input,
+        output: &mut Output,
+    ) -> Result<Session, Error> {
+        let (role, from) = (self.user, caller.address);
+        let mut session = match authenticate(service, caller, role, input, output).await {
+            Ok(()) => self.open_session(service, role).await.map_err(Error::from),
+            Err(error) => Err(error),
+        };
+        match &mut session {
+            Ok(session) => {
+                session.set_encrypted()?;
+                tracing::info!(target: "audit", role, %from, "logged in");
+            }
+            // A wrong password is logged where it is found, with what the client is not told.
+            Err(Error::Statement(Failure { error, .. }) | Error::Fatal(error))
+                if error.state != SqlState::INVALID_PASSWORD =>
+            {
+                let reason = &*error.message;
+                tracing::warn!(target: "audit", role, %from, reason, "refused a login");
+            }
+            Err(_) => {}
+        }
+        session
+    }
+
+    async fn open_session(&self, service: &Service, user: &str) -> Result<Session, SqlError> {
         let database = if self.database.is_empty() {
             self.user
         } else {
             self.database
         };
-        let user = service.engine.trusted_user(self.user).await?;
-        Session::log_in(service.engine.clone(), &user, database, &self.variables).await
+        Session::log_in(service.engine.clone(), user, database, &self.variables).await
     }
 }
 

@@ -63,4 +63,6 @@ pub enum CallError {
     Malformed,
     #[error("the request or its reply is too large for a frame")]
     TooLarge,
+    #[error("only an operator's credentials allow this request")]
+    Forbidden,
 }

@@ -57,6 +57,14 @@ pub enum Method {
 }
 
 impl Method {
+    /// Whether this is an operator's order, which a node's own certificate does not allow.
+    pub fn is_administrative(self) -> bool {
+        matches!(
+            self,
+            Self::Found | Self::LayOut | Self::Vouch | Self::Stand | Self::Divide
+        )
+    }
+
     /// Whether this may pass between a node of a cluster and a process that has no cluster.
     pub fn admits_strangers(self) -> bool {
         matches!(

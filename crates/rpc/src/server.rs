@@ -94,6 +94,15 @@ impl Caller {
     }
 }
 
+/// The answer to an order from a peer that is no operator.
+fn forbid(order: Label) -> Option<Label> {
+    tracing::warn!(target: "audit", ?order, "refused an order from a node");
+    match order {
+        Label::Request(_, id) => Some(Label::Refusal(id, CallError::Forbidden)),
+        _ => None,
+    }
+}
+
 impl Server {
     pub fn listen(links: &Links, address: &Address) -> io::Result<Self> {
         let listener = links.endpoint().host.network().listen(address)?;
@@ -184,7 +193,15 @@ impl Server {
             let frame = poll_fn(|context| from.poll_receive(context)).await?;
             let mut parcels = Parcels::open(&frame)?;
             while let Some((label, body)) = parcels.take()? {
-                if let Some(answer) = self.deliver(parcels.cluster, label, body, peer) {
+                let answer = match label {
+                    Label::Message(method) | Label::Request(method, _)
+                        if method.is_administrative() && !from.may_administer() =>
+                    {
+                        forbid(label)
+                    }
+                    _ => self.deliver(parcels.cluster, label, body, peer),
+                };
+                if let Some(answer) = answer {
                     let _lost = peer.outbox.push(answer, &());
                 }
             }

@@ -13,7 +13,9 @@ const HEADER_BYTES: usize = 5;
 /// The longest message that may carry SQL or data. A longer one ends the connection.
 const MAX_FRAME_BYTES: usize = 16 << 20;
 /// The longest of any other message, the startup packet included. PostgreSQL's own limit.
-const MAX_SMALL_FRAME_BYTES: usize = 10_000;
+pub const MAX_SMALL_FRAME_BYTES: usize = 10_000;
+/// The longest message of SCRAM. This too is PostgreSQL's limit.
+const MAX_PASSWORD_FRAME_BYTES: usize = 1024;
 /// A pipeline longer than this is run in several batches, without waiting for its Sync.
 const FULL_BATCH_BYTES: usize = 1 << 20;
 
@@ -89,6 +91,20 @@ impl Framer {
         }
         let is_whole = self.buffer.len() >= length;
         Ok(is_whole.then(|| self.buffer.split_to(length).freeze().slice(4..)))
+    }
+
+    /// The body of a message of the exchange that proves a password. No other may come first.
+    pub fn take_password_message(&mut self) -> Result<Option<Bytes>, SqlError> {
+        let Some(&[tag, ref length @ ..]) = self.buffer.first_chunk::<HEADER_BYTES>() else {
+            return Ok(None);
+        };
+        let length = u32::from_be_bytes(*length) as usize;
+        if tag != b'p' || !(size_of::<u32>()..=MAX_PASSWORD_FRAME_BYTES).contains(&length) {
+            return Err(violation("expected SASL response"));
+        }
+        let is_whole = self.buffer.len() > length;
+        let frame = is_whole.then(|| self.buffer.split_to(length + 1).freeze());
+        Ok(frame.map(|frame| frame.slice(HEADER_BYTES..)))
     }
 
     pub fn take_batch(&mut self) -> Result<Option<Batch>, SqlError> {

@@ -61,6 +61,28 @@ impl Replies {
         self.message(b'R', |out| out.put_i32(0));
     }
 
+    pub fn offer_sasl(&mut self, mechanisms: &[&str]) {
+        self.message(b'R', |out| {
+            out.put_i32(10);
+            mechanisms.iter().for_each(|name| put_string(out, name));
+            out.push(0);
+        });
+    }
+
+    pub fn continue_sasl(&mut self, challenge: &str) {
+        self.message(b'R', |out| {
+            out.put_i32(11);
+            out.put_slice(challenge.as_bytes());
+        });
+    }
+
+    pub fn finish_sasl(&mut self, signature: &str) {
+        self.message(b'R', |out| {
+            out.put_i32(12);
+            out.put_slice(signature.as_bytes());
+        });
+    }
+
     pub fn backend_key(&mut self, key: u64) {
         self.message(b'K', |out| out.put_u64(key));
     }

@@ -136,6 +136,10 @@ impl Session {
         self.caller.variables.state_max_connections(max_connections)
     }
 
+    pub fn set_encrypted(&mut self) -> Result<(), SqlError> {
+        self.caller.variables.state_encrypted()
+    }
+
     pub fn block(&self) -> Block {
         self.state.block
     }

@@ -166,6 +166,14 @@ impl Variables {
         }
     }
 
+    /// States that the connection is encrypted. Nothing may have been set yet.
+    pub fn state_encrypted(&mut self) -> Result<(), SqlError> {
+        Rc::make_mut(&mut self.initial).set("ssl", "on")?;
+        self.reset_all();
+        self.commit();
+        Ok(())
+    }
+
     /// States how many clients this coordinator takes. Nothing may have been set yet.
     pub fn state_max_connections(&mut self, count: usize) -> Result<(), SqlError> {
         Rc::make_mut(&mut self.initial).set(table::MAX_CONNECTIONS.name, &count.to_string())?;

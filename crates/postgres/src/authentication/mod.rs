@@ -1,0 +1,162 @@
+//! Has a client prove that it knows its role's password.
+//!
+//! A role that does not exist, has no password or has an expired one goes through the same exchange
+//! as any other, and gets the same error as a wrong password. Only the log tells them apart.
+
+mod scram;
+mod throttle;
+
+use std::net::{IpAddr, SocketAddr};
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
+
+use base::LocalFuture;
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use sql::Verifier;
+use value::time::Timestamp;
+use value::{SqlError, SqlState};
+
+use self::scram::Greeting;
+use self::throttle::Throttle;
+use crate::error::Error;
+use crate::service::Service;
+use crate::socket::{Input, Output};
+use crate::wire::{Fields, violation};
+
+/// The superusers that every cluster starts with. Neither can be dropped or renamed.
+const BUILT_IN: [&str; 2] = ["ledgerline", "postgres"];
+/// The length of the salts that PostgreSQL and its clients choose.
+const SALT_BYTES: usize = 16;
+
+/// What all of a coordinator's threads share in order to check passwords.
+pub struct Authenticator {
+    /// Stands for the password that a built-in superuser lacks, until `ledgerline` is given one.
+    first_verifier: Option<Verifier>,
+    /// From this the salts of unknown roles are made.
+    decoy_key: Vec<u8>,
+    throttle: Mutex<Throttle>,
+}
+
+/// A client whose connection is encrypted, and who has yet to log in.
+pub struct Caller {
+    pub authenticator: Arc<Authenticator>,
+    pub address: SocketAddr,
+    /// Those with whom it shares the blame for wrong passwords.
+    pub source: IpAddr,
+    /// The `tls-server-end-point` of the certificate that it was shown.
+    pub end_point: Option<Arc<[u8]>>,
+    /// Resolves when it may stay no longer. It is dropped once the client has logged in.
+    pub eviction: LocalFuture<'static, ()>,
+}
+
+/// What a proof is checked against, and why it must fail if it must.
+struct Expectation {
+    verifier: Verifier,
+    objection: Option<&'static str>,
+}
+
+impl Authenticator {
+    /// `decoy_key` is a secret. It should be the same at every coordinator and after a restart, or
+    /// a changing salt would give away that a role does not exist.
+    pub fn new(first_verifier: Option<&str>, decoy_key: &[u8]) -> Self {
+        Self {
+            first_verifier: first_verifier.and_then(Verifier::parse),
+            decoy_key: decoy_key.to_vec(),
+            throttle: Mutex::default(),
+        }
+    }
+
+    async fn expect(&self, service: &Service, name: &str) -> Result<Expectation, SqlError> {
+        let role = service.engine.role_named(name).await?;
+        let mut verifier = role.as_ref().and_then(|role| role.password.clone());
+        if verifier.is_none() && BUILT_IN.contains(&name) {
+            let superuser = service.engine.role_named(BUILT_IN[0]).await?;
+            let is_first_in_force = superuser.is_some_and(|it| it.password.is_none());
+            verifier = self.first_verifier.clone().filter(|_| is_first_in_force);
+        }
+        let now = Timestamp::from_unix(service.host.wall_clock());
+        let objection = match role {
+            None => Some("there is no such role"),
+            Some(_) if verifier.is_none() => Some("the role has no password"),
+            Some(role) if role.valid_until.is_some_and(|end| now > end) => {
+                Some("the role's password has expired")
+            }
+            Some(_) => None,
+        };
+        let decoy = Verifier {
+            iterations: Verifier::ITERATIONS,
+            salt: scram::sign(&self.decoy_key, name)[..SALT_BYTES].to_vec(),
+            stored_key: [0; 32],
+            server_key: [0; 32],
+        };
+        Ok(Expectation {
+            verifier: verifier.unwrap_or(decoy),
+            objection,
+        })
+    }
+
+    /// Counts an attempt, and returns how long its verdict must wait.
+    fn count(&self, source: IpAddr, name: &str, has_passed: bool, now: Duration) -> Duration {
+        let mut throttle = self.throttle.lock().unwrap_or_else(PoisonError::into_inner);
+        let delay = throttle.delay(source, name, now);
+        match has_passed {
+            true => throttle.note_success(source, name, now),
+            false => throttle.note_failure(source, name, now),
+        }
+        delay
+    }
+}
+
+/// Runs the exchange. If it succeeds, the server's signature is among the replies yet to be sent.
+pub async fn authenticate(
+    service: &Service,
+    caller: &Caller,
+    name: &str,
+    input: &mut Input,
+    output: &mut Output,
+) -> Result<(), Error> {
+    let (host, end_point) = (&service.host, caller.end_point.as_deref());
+    output.replies.offer_sasl(scram::mechanisms(end_point));
+    output.flush().await?;
+    let message = input.read_password_message().await?;
+    let greeting = decode_greeting(Fields(&message), end_point)?;
+
+    let expected = caller.authenticator.expect(service, name).await?;
+    let nonce = [(); 3].map(|()| host.secret().to_le_bytes());
+    let nonce = BASE64_STANDARD.encode(nonce.as_flattened());
+    let challenge = greeting.challenge(&nonce, &expected.verifier);
+    output.replies.continue_sasl(&challenge.text);
+    output.flush().await?;
+
+    let signature = challenge.check(&input.read_password_message().await?, &expected.verifier)?;
+    let verdict = match expected.objection {
+        Some(objection) => Err(objection),
+        None => signature.ok_or("the password is wrong"),
+    };
+    if let Err(reason) = verdict {
+        let from = caller.address;
+        tracing::warn!(target: "audit", role = ?name, %from, reason, "refused a login");
+    }
+    let delay =
+        (caller.authenticator).count(caller.source, name, verdict.is_ok(), host.wall_clock());
+    if !delay.is_zero() {
+        host.sleep(delay).await;
+    }
+    let message = || format!("password authentication failed for user \"{name}\"");
+    let signature = verdict.map_err(|_| SqlError::new(SqlState::INVALID_PASSWORD, message()))?;
+    output.replies.finish_sasl(&signature);
+    Ok(())
+}
+
+/// Reads a SASLInitialResponse: a mechanism, a length, and the first message of SCRAM.
+fn decode_greeting<'a>(
+    mut fields: Fields<'a>,
+    end_point: Option<&[u8]>,
+) -> Result<Greeting<'a>, SqlError> {
+    let mechanism = fields.string()?;
+    if usize::try_from(fields.int32()?) != Ok(fields.0.len()) {
+        return Err(violation("invalid length of SASL response"));
+    }
+    Greeting::decode(mechanism, fields.0, end_point)
+}

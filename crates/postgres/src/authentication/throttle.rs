@@ -1,0 +1,111 @@
+//! Slows those who guess passwords, without letting them lock anyone out.
+//!
+//! Failures are counted for each role at each address, and more leniently for each address. Once
+//! there have been a few, every verdict waits, right or wrong, so a guesser gains nothing by giving
+//! up on a slow one. The wait is bounded, nobody queues behind another, and no role is ever locked.
+
+use std::hash::{BuildHasher, Hash, RandomState};
+use std::net::IpAddr;
+use std::time::Duration;
+
+const FREE_FAILURES_OF_A_ROLE: u32 = 3;
+const FREE_FAILURES_OF_AN_ADDRESS: u32 = 30;
+const FIRST_DELAY: Duration = Duration::from_millis(125);
+const MAX_DELAY: Duration = Duration::from_secs(1);
+/// Failures are forgotten once there has been none for this long.
+const MEMORY: Duration = Duration::from_mins(5);
+/// Counts are kept by hash, so memory is fixed. At worst a collision delays an innocent login.
+const BUCKETS: usize = 16 << 10;
+
+pub struct Throttle {
+    hasher: RandomState,
+    buckets: Vec<Failures>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Failures {
+    count: u32,
+    /// By the wall clock, which all threads share.
+    latest: Duration,
+}
+
+impl Default for Throttle {
+    fn default() -> Self {
+        Self {
+            hasher: RandomState::new(),
+            buckets: vec![Failures::default(); BUCKETS],
+        }
+    }
+}
+
+impl Throttle {
+    /// How long the verdict on an attempt must wait.
+    pub fn delay(&mut self, source: IpAddr, role: &str, now: Duration) -> Duration {
+        let of_role = self.failures((source, role), now).count;
+        let of_address = self.failures(source, now).count;
+        let excess = (of_role.checked_sub(FREE_FAILURES_OF_A_ROLE))
+            .max(of_address.checked_sub(FREE_FAILURES_OF_AN_ADDRESS));
+        let doubled = |times| FIRST_DELAY.saturating_mul(2_u32.saturating_pow(times));
+        excess.map_or(Duration::ZERO, doubled).min(MAX_DELAY)
+    }
+
+    pub fn note_failure(&mut self, source: IpAddr, role: &str, now: Duration) {
+        self.failures((source, role), now).add(now);
+        self.failures(source, now).add(now);
+    }
+
+    /// The address's own count stands, or one known password would buy guesses at the others.
+    pub fn note_success(&mut self, source: IpAddr, role: &str, now: Duration) {
+        self.failures((source, role), now).count = 0;
+    }
+
+    fn failures(&mut self, key: impl Hash, now: Duration) -> &mut Failures {
+        let failures = &mut self.buckets[self.hasher.hash_one(key) as usize % BUCKETS];
+        if now.abs_diff(failures.latest) > MEMORY {
+            failures.count = 0;
+        }
+        failures
+    }
+}
+
+impl Failures {
+    fn add(&mut self, now: Duration) {
+        (self.count, self.latest) = (self.count.saturating_add(1), now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::Ipv4Addr;
+
+    use super::*;
+
+    const GUESSER: IpAddr = IpAddr::V4(Ipv4Addr::new(10, 0, 0, 1));
+    const NOW: Duration = Duration::from_hours(1);
+
+    #[test]
+    fn guesses_at_one_role_wait_ever_longer_up_to_a_bound_and_are_forgotten() {
+        let mut throttle = Throttle::default();
+        let delays = [(); 9].map(|()| {
+            let delay = throttle.delay(GUESSER, "teller", NOW);
+            throttle.note_failure(GUESSER, "teller", NOW);
+            delay.as_millis()
+        });
+        assert_eq!(delays, [0, 0, 0, 125, 250, 500, 1000, 1000, 1000]);
+        assert!(
+            throttle
+                .delay(GUESSER, "teller", NOW + MEMORY * 2)
+                .is_zero()
+        );
+    }
+
+    #[test]
+    fn guesses_at_many_roles_slow_their_address_and_not_the_roles_owners_elsewhere() {
+        let mut throttle = Throttle::default();
+        (0..40).for_each(|role| throttle.note_failure(GUESSER, &role.to_string(), NOW));
+        assert_eq!(throttle.delay(GUESSER, "another", NOW), MAX_DELAY);
+        let elsewhere = (0..100).map(|last| IpAddr::from([10, 0, 1, last]));
+        let slowed = elsewhere.filter(|it| !throttle.delay(*it, "7", NOW).is_zero());
+        assert!(slowed.count() < 5, "only a collision may slow another");
+    }
+}

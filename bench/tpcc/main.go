@@ -40,7 +40,7 @@ func main() {
 	if len(actions) == 0 {
 		actions = []string{"prepare", "run", "check", "cleanup"}
 	}
-	connector, err := pq.NewConnector("sslmode=disable")
+	connector, err := pq.NewConnector("")
 	must(err)
 	load, err := tpcc.NewWorkloader(sql.OpenDB(translatingConnector{connector}), &tpcc.Config{
 		Threads: *threads, Warehouses: *warehouses, Parts: 1, Isolation: int(level),

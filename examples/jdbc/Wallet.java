@@ -20,6 +20,9 @@ import java.util.stream.IntStream;
  */
 public class Wallet {
   static final int ACCOUNTS = 20;
+  /** Unlike the other drivers, this one does not look in the environment by itself. */
+  static final String PASSWORD = System.getenv("PGPASSWORD");
+
   static final int TELLERS = 8;
   static final int TRANSFERS_EACH = 100;
   static final int MAX_ATTEMPTS = 50;
@@ -78,7 +81,7 @@ public class Wallet {
 
     void inTransaction(Work work) throws SQLException {
       if (isLost()) {
-        db = DriverManager.getConnection(urls[server++ % urls.length]);
+        db = DriverManager.getConnection(urls[server++ % urls.length], null, PASSWORD);
         db.setAutoCommit(false);
       }
       try {

@@ -58,8 +58,8 @@ crash() {
 
 # Runs a wallet program, giving it a URL for each port, and takes connections from it in mid-flight.
 survives() {
-  local port urls=()
-  for port in "${PORTS[@]}"; do urls+=("postgresql://$PGHOST:$port/$PGDATABASE?user=$PGUSER"); done
+  local port urls=() login="user=$PGUSER&sslmode=$PGSSLMODE&sslrootcert=$PGSSLROOTCERT"
+  for port in "${PORTS[@]}"; do urls+=("postgresql://$PGHOST:$port/$PGDATABASE?$login"); done
   sql -f "$ROOT/examples/wallet.sql"
   "$@" "${urls[@]}" &
   local wallet=$!

@@ -13,8 +13,10 @@ const FORMAT_FILE: &str = "FORMAT";
 const FORMAT_DRAFT_FILE: &str = "FORMAT.draft";
 /// Locked by the process that uses the folder, and holds its pid.
 const LOCK_FILE: &str = "LOCK";
+/// Where a node keeps its certificates, unless it is told otherwise. An operator may put them there.
+pub const CERTIFICATES: &str = "certs";
 /// What a folder may hold and still count as empty.
-const HARMLESS_FILES: [&str; 3] = [LOCK_FILE, FORMAT_DRAFT_FILE, "lost+found"];
+const HARMLESS_FILES: [&str; 4] = [LOCK_FILE, FORMAT_DRAFT_FILE, CERTIFICATES, "lost+found"];
 
 #[derive(Debug, thiserror::Error)]
 pub enum FolderError {

@@ -12,7 +12,7 @@ mod worker;
 
 use std::rc::Rc;
 
-pub use folder::{Folder, FolderError};
+pub use folder::{CERTIFICATES, Folder, FolderError};
 use storage::{Disk, DiskError};
 
 /// Opens, or creates, the log and the store in `folder`. The store keeps its write buffers and its

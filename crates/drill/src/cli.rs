@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::value_parser;
+use workload::{Login, Target};
 
 use crate::record::{FAULTS_FILE, Lines, Record};
 use crate::recorder::{Load, Recording};
@@ -116,7 +117,11 @@ pub fn main(args: Args) -> Result<()> {
 
 fn record(coordinators: Vec<String>, load: Load, seconds: Option<u32>, dir: &Path) -> Result<()> {
     claim(dir)?;
-    let recording = Recording::start(coordinators, load, dir)?;
+    let recording = Recording::start(
+        Target::new(coordinators, Login::from_environment()?),
+        load,
+        dir,
+    )?;
     let stop = Stop::catch()?;
     eprintln!("Recording...");
     let _ends_either_way = stop.sleep(Duration::from_secs(seconds.unwrap_or(u32::MAX).into()));
@@ -135,7 +140,7 @@ impl Drill {
         eprintln!("Starting a cluster...");
         let cluster_folder = self.dir.join(CLUSTER_FOLDER);
         let cluster = Cluster::start(&cluster_folder, &self.shape)?;
-        let mut recording = Recording::start(cluster.coordinators(), self.load.clone(), &self.dir)?;
+        let mut recording = Recording::start(cluster.target()?, self.load.clone(), &self.dir)?;
         let performed = self.perform(&cluster, &mut recording, &stop);
         cluster.restore();
         let finished = recording.finish();

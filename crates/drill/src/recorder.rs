@@ -21,7 +21,7 @@ use std::time::Duration;
 use anyhow::Context;
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::LocalSet;
-use workload::connection::{Error, Login};
+use workload::connection::Error;
 use workload::quillpay::{self, Report, Run};
 use workload::{Failure, Session, Target, TcpConnection};
 
@@ -59,9 +59,9 @@ struct Scene {
 
 impl Recording {
     /// Loads the tables and sets the clients going.
-    pub fn start(coordinators: Vec<String>, load: Load, folder: &Path) -> anyhow::Result<Self> {
+    pub fn start(target: Target, load: Load, folder: &Path) -> anyhow::Result<Self> {
         let runtime = crate::threads::runtime()?;
-        let target = Target::new(coordinators.clone(), Login::default());
+        let coordinators = target.coordinators().to_vec();
         runtime.block_on(load.open_accounts(&target))?;
         let layout = runtime.block_on(tables::create(&target));
         let layout = layout.context("creating the drill's tables")?;

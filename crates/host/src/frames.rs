@@ -1,4 +1,4 @@
-//! Frames on a TCP stream: `length ++ checksum ++ payload`, the first two as little-endian `u32`s.
+//! Frames on a byte stream: `length ++ checksum ++ payload`, the first two as little-endian `u32`s.
 //!
 //! The checksum covers the length too, so that a run of zeros is not a valid frame.
 
@@ -12,8 +12,7 @@ use std::task::{Context, Poll, ready};
 use base::LocalFuture;
 use base::network::{Connection, Incoming, MAX_FRAME_BYTES, Outgoing};
 use bytes::{Buf, Bytes, BytesMut};
-use tokio::io::{AsyncReadExt, AsyncWrite};
-use tokio::net::TcpStream;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 
 const HEADER_BYTES: usize = 8;
 /// What one read may bring in, unless a larger frame is arriving.
@@ -23,12 +22,16 @@ const MIN_READ_BYTES: usize = 4 << 10;
 /// A buffer that grew past this for one frame is not kept for the next.
 const MAX_KEPT_BUFFER_BYTES: usize = 1 << 20;
 
-pub fn connection(stream: TcpStream) -> Connection {
+pub fn connection<S: AsyncRead + AsyncWrite + Unpin + 'static>(
+    stream: S,
+    may_administer: bool,
+) -> Connection {
     let stream = Rc::new(RefCell::new(stream));
     Connection {
         incoming: Box::new(Reader {
             stream: stream.clone(),
             buffer: BytesMut::new(),
+            may_administer,
         }),
         outgoing: Box::new(Writer {
             stream,
@@ -45,12 +48,13 @@ fn header(payload: &[u8]) -> [u8; HEADER_BYTES] {
     (u64::from(length) | u64::from(checksum.finalize()) << 32).to_le_bytes()
 }
 
-struct Reader {
-    stream: Rc<RefCell<TcpStream>>,
+struct Reader<S> {
+    stream: Rc<RefCell<S>>,
     buffer: BytesMut,
+    may_administer: bool,
 }
 
-impl Reader {
+impl<S> Reader<S> {
     fn take_frame(&mut self) -> io::Result<Option<Bytes>> {
         let Some(&claimed) = self.buffer.first_chunk::<HEADER_BYTES>() else {
             return Ok(None);
@@ -74,7 +78,11 @@ impl Reader {
     }
 }
 
-impl Incoming for Reader {
+impl<S: AsyncRead + Unpin> Incoming for Reader<S> {
+    fn may_administer(&self) -> bool {
+        self.may_administer
+    }
+
     fn poll_receive(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Bytes>> {
         loop {
             if let Some(frame) = self.take_frame()? {
@@ -92,13 +100,13 @@ impl Incoming for Reader {
     }
 }
 
-struct Writer {
-    stream: Rc<RefCell<TcpStream>>,
+struct Writer<S> {
+    stream: Rc<RefCell<S>>,
     /// Still set at the next send if the last was dropped or failed with its frame half written.
     mid_frame: bool,
 }
 
-impl Writer {
+impl<S: AsyncWrite + Unpin> Writer<S> {
     async fn write(&mut self, payload: &[u8]) -> io::Result<()> {
         if payload.len() > MAX_FRAME_BYTES {
             return Err(io::Error::new(ErrorKind::InvalidInput, "oversized frame"));
@@ -116,11 +124,11 @@ impl Writer {
             IoSlice::advance_slices(&mut unsent, sent);
             self.mid_frame = !unsent.is_empty();
         }
-        Ok(())
+        poll_fn(|context| Pin::new(&mut *self.stream.borrow_mut()).poll_flush(context)).await
     }
 }
 
-impl Outgoing for Writer {
+impl<S: AsyncWrite + Unpin> Outgoing for Writer<S> {
     fn send<'a>(&'a mut self, frame: &'a [u8]) -> LocalFuture<'a, io::Result<()>> {
         Box::pin(self.write(frame))
     }

@@ -2,16 +2,24 @@
 //! threads of lower priority for offloaded jobs.
 //!
 //! A frame is delivered only if its checksum holds, and bad bytes end only their own connection.
+//! With credentials, every connection is mutual TLS, and its handshake runs on another thread.
 //! The process is crash-only: it has no orderly shutdown to get wrong. This crate knows nothing
 //! of what the frames say, nor of the disk.
 
 mod cores;
+mod door;
+pub mod enrolment;
 mod frames;
+mod handshakes;
+mod lobby;
 mod machine;
 pub mod process;
+mod secure;
 mod sockets;
 mod turn;
 
 pub use cores::avoid_interrupted_core;
+pub use door::Door;
+pub use lobby::Ticket;
 pub use machine::run;
 pub use sockets::Acceptor;

@@ -9,11 +9,12 @@ use std::{io, panic, thread};
 use base::host::{Clock, Entropy, Pool, Scheduler};
 use base::network::{Connection, Listener, Network};
 use base::{Address, Host, Instant, LocalFuture, Phase};
+use tls::Credentials;
 use tokio::runtime::{self, LocalOptions, LocalRuntime, Runtime};
 use tokio::task;
 
 use crate::turn::Turns;
-use crate::{Acceptor, process, sockets};
+use crate::{Acceptor, process, secure, sockets};
 
 /// Parsing and evaluating SQL recurse. Only the pages that are touched cost memory.
 const STACK_BYTES: usize = 64 << 20;
@@ -39,15 +40,24 @@ static COSTLY_POOL: LazyLock<Runtime> = LazyLock::new(|| {
 });
 
 /// Runs `main`, and the tasks that it spawns, on a thread of their own until `main` returns.
-pub fn run<T: Send + 'static>(main: impl AsyncFnOnce(Host) -> T + Send + 'static) -> io::Result<T> {
+/// With no `credentials`, its network is plain TCP that admits anyone.
+pub fn run<T: Send + 'static>(
+    credentials: Option<Credentials>,
+    main: impl AsyncFnOnce(Host) -> T + Send + 'static,
+) -> io::Result<T> {
     let thread = thread::Builder::new().name("node".into());
-    let thread = thread.stack_size(STACK_BYTES).spawn(|| run_here(main))?;
+    let thread = thread
+        .stack_size(STACK_BYTES)
+        .spawn(|| run_here(credentials, main))?;
     thread
         .join()
         .unwrap_or_else(|reason| panic::resume_unwind(reason))
 }
 
-fn run_here<T: 'static>(main: impl AsyncFnOnce(Host) -> T + 'static) -> io::Result<T> {
+fn run_here<T: 'static>(
+    credentials: Option<Credentials>,
+    main: impl AsyncFnOnce(Host) -> T + 'static,
+) -> io::Result<T> {
     let runtime = runtime()?;
     let turns = Rc::new(Turns::default());
     let host = Host::new(Rc::new(Machine {
@@ -56,6 +66,7 @@ fn run_here<T: 'static>(main: impl AsyncFnOnce(Host) -> T + 'static) -> io::Resu
             getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?,
         )),
         turns: turns.clone(),
+        credentials,
     }));
     runtime.spawn_local(turns.clone().keep());
     let main = runtime.spawn_local(turns.watch(Box::pin(main(host))));
@@ -80,6 +91,7 @@ struct Machine {
     started: std::time::Instant,
     random: RefCell<fastrand::Rng>,
     turns: Rc<Turns>,
+    credentials: Option<Credentials>,
 }
 
 impl Clock for Machine {
@@ -126,14 +138,24 @@ impl Entropy for Machine {
     fn random(&self) -> u64 {
         self.random.borrow_mut().u64(..)
     }
+
+    fn secret(&self) -> u64 {
+        getrandom::u64().expect("the generator that seeded this host still works")
+    }
 }
 
 impl Network for Machine {
     fn listen(&self, address: &Address) -> io::Result<Box<dyn Listener>> {
-        Ok(Box::new(Acceptor::bind(address)?))
+        Ok(match &self.credentials {
+            Some(credentials) => Box::new(secure::listen(address, credentials.clone())?),
+            None => Box::new(Acceptor::bind(address)?),
+        })
     }
 
     fn connect(&self, address: &Address) -> LocalFuture<'static, io::Result<Connection>> {
-        Box::pin(sockets::connect(address.clone()))
+        match &self.credentials {
+            Some(credentials) => Box::pin(secure::connect(address.clone(), credentials.clone())),
+            None => Box::pin(sockets::connect(address.clone())),
+        }
     }
 }

@@ -51,6 +51,11 @@ pub fn raise_open_file_limit() {
     }
 }
 
+/// Keeps every file that this process creates from other users.
+pub fn keep_files_private() {
+    process::umask(rustix::fs::Mode::from_raw_mode(0o077));
+}
+
 /// From now on SIGTERM does not end the process, but resolves the future.
 pub fn catch_termination() -> io::Result<impl Future<Output = ()>> {
     let mut requests = signal(SignalKind::terminate())?;

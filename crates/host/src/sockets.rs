@@ -55,13 +55,16 @@ impl Acceptor {
 
 impl Listener for Acceptor {
     fn accept(&mut self) -> LocalFuture<'_, io::Result<Connection>> {
-        Box::pin(async { Ok(frames::connection(self.next().await)) })
+        Box::pin(async { Ok(frames::connection(self.next().await, true)) })
     }
 }
 
 pub async fn connect(address: Address) -> io::Result<Connection> {
-    let stream = TcpStream::connect(address.as_str()).await?;
-    tune(stream).map(frames::connection)
+    Ok(frames::connection(dial(&address).await?, true))
+}
+
+pub async fn dial(address: &Address) -> io::Result<TcpStream> {
+    tune(TcpStream::connect(address.as_str()).await?)
 }
 
 fn tune(stream: TcpStream) -> io::Result<TcpStream> {

@@ -48,7 +48,7 @@ fn frames_of_every_size_arrive_whole_and_in_order() {
         let closed = receive(&mut far).await.unwrap_err();
         assert_eq!(closed.kind(), ErrorKind::UnexpectedEof);
     };
-    host::run(story).unwrap();
+    host::run(None, story).unwrap();
 }
 
 #[test]
@@ -66,7 +66,7 @@ fn garbage_ends_its_own_connection_and_no_other() {
         near.outgoing.send(b"still here").await.unwrap();
         assert_eq!(receive(&mut far).await.unwrap(), "still here");
     };
-    host::run(story).unwrap();
+    host::run(None, story).unwrap();
 }
 
 #[test]
@@ -80,7 +80,7 @@ fn a_turn_ends_after_every_ready_task_however_many() {
         host.end_of_turn(Phase::Act).await;
         assert_eq!(ran.get(), 10_000);
     };
-    host::run(story).unwrap();
+    host::run(None, story).unwrap();
 }
 
 /// Handles a request by way of a chain of tasks, each spawned by the one before.
@@ -109,7 +109,7 @@ fn a_turn_sends_only_after_all_that_its_arrivals_and_its_acts_set_off() {
         host.end_of_turn(Phase::Send).await;
         assert_eq!(handled.get(), 2);
     };
-    host::run(story).unwrap();
+    host::run(None, story).unwrap();
 }
 
 #[test]
@@ -126,7 +126,7 @@ fn sockets_are_read_between_turns_that_follow_without_rest() {
         }
         assert!(has_arrived.get());
     };
-    host::run(story).unwrap();
+    host::run(None, story).unwrap();
 }
 
 #[test]
@@ -138,7 +138,7 @@ fn a_task_that_never_rests_cannot_hold_a_turn_open() {
         }));
         host.end_of_turn(Phase::Act).await;
     };
-    host::run(story).unwrap();
+    host::run(None, story).unwrap();
 }
 
 #[test]
@@ -150,5 +150,5 @@ fn an_offloaded_job_does_not_hold_up_the_thread() {
         release.send(7).unwrap();
         assert_eq!(job.await, 7);
     };
-    host::run(story).unwrap();
+    host::run(None, story).unwrap();
 }

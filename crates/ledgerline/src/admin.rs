@@ -1,11 +1,12 @@
-//! `ledgerline init`, `status`, `split` and `vouch`: an operator's requests to a running cluster.
+//! `ledgerline status`, `split` and `vouch`: an operator's requests to a running cluster.
 
 use std::path::PathBuf;
-use std::time::Duration;
 
 use base::{Address, ShardId, Slot};
-use node::{Admin, InitOptions, SplitOrder};
+use node::{Admin, SplitOrder, Unavailable};
+use tls::{Credentials, OperatorFolder};
 
+use crate::credentials::FolderArgs;
 use crate::output::say;
 use crate::status::Detail;
 use crate::{address, status};
@@ -19,44 +20,46 @@ pub struct Target {
     /// The folder of a local cluster, instead of --join
     #[arg(long)]
     pub dir: Option<PathBuf>,
+    #[command(flatten)]
+    credentials: FolderArgs,
+    /// Use no credentials and no encryption, for a cluster that was started so
+    #[arg(long, env = "LEDGERLINE_CLUSTER_IS_INSECURE")]
+    insecure: bool,
 }
 
 impl Target {
+    /// The oracles, and the operator's folder unless the cluster is insecure.
+    pub fn resolve(&self) -> anyhow::Result<(Vec<Address>, Option<OperatorFolder>)> {
+        if let Some(dir) = &self.dir {
+            let cluster = crate::local::open(dir)?;
+            let operator = cluster.operator().filter(|_| !self.insecure);
+            return Ok((cluster.oracle_addresses(), operator));
+        }
+        let operator = (!self.insecure).then(|| self.credentials.folder());
+        Ok((self.join.clone(), operator.transpose()?))
+    }
+
     pub fn ask<T: Send + 'static>(
         self,
         request: impl AsyncFnOnce(Admin) -> anyhow::Result<T> + Send + 'static,
     ) -> anyhow::Result<T> {
-        let oracles = match &self.dir {
-            Some(dir) => crate::local::open(dir)?.oracle_addresses(),
-            None => self.join,
-        };
-        host::run(async move |host| request(Admin::new(&host, &oracles)).await)?
+        let (oracles, operator) = self.resolve()?;
+        let credentials = operator.map(|it| it.credentials()).transpose()?;
+        let ask = async move |host| request(Admin::new(&host, &oracles)).await;
+        host::run(credentials.clone(), ask)?.map_err(|error| explain(error, credentials.as_ref()))
     }
 }
 
-#[derive(clap::Args)]
-pub struct InitArgs {
-    #[command(flatten)]
-    target: Target,
-    /// Wait for this many data nodes [default: those that are asking to join]
-    #[arg(long, value_name = "N")]
-    data_nodes: Option<usize>,
-    /// How many shards to spread over them [default: one for each]
-    #[arg(long, value_name = "N")]
-    shards: Option<usize>,
-    /// How long to wait for the nodes
-    #[arg(long, value_name = "SECONDS", default_value_t = 60)]
-    wait: u32,
-}
-
-pub fn init(args: InitArgs) -> anyhow::Result<()> {
-    let options = InitOptions {
-        data_nodes: args.data_nodes,
-        shards: args.shards,
-        patience: Duration::from_secs(args.wait.into()),
+/// Adds what credentials may have to do with a failure.
+fn explain(error: anyhow::Error, credentials: Option<&Credentials>) -> anyhow::Error {
+    let is_unanswered = error.to_string() == Unavailable.to_string();
+    let hint = match credentials.map(Credentials::last_failure) {
+        Some(Some(failure)) => format!("a node and these credentials do not agree: {failure}"),
+        Some(None) if is_unanswered => "a cluster that runs with --insecure needs it here".into(),
+        None if is_unanswered => "a secure cluster does not answer --insecure".into(),
+        _ => return error,
     };
-    let founded = (args.target).ask(async move |admin| Ok(admin.init(options).await?))?;
-    say(status::render(&founded, Detail::Brief))
+    anyhow::anyhow!("{error:#}\nnote: {hint}")
 }
 
 #[derive(clap::Args)]

@@ -10,7 +10,7 @@ use local::{Cluster, Shape};
 use tempfile::TempDir;
 use tokio::sync::oneshot;
 use workload::quillpay::{self, LoadOptions, Run, RunOptions};
-use workload::{Interrupt, Interrupts, Target};
+use workload::{Interrupt, Interrupts, Login, Target};
 
 use crate::output::say;
 
@@ -57,7 +57,7 @@ async fn present(
             Interrupt::Termination => return Ok(()),
         },
     }
-    let closed = interrupts.race(close(&cluster.target(), run)).await;
+    let closed = interrupts.race(close(&cluster.target()?, run)).await;
     closed.unwrap_or(Ok(()))
 }
 
@@ -75,7 +75,7 @@ async fn open(cluster: &mut Throwaway, cores: usize, seconds: Option<u32>) -> an
     ))?;
     cluster.start().await?;
 
-    let target = cluster.target();
+    let target = cluster.target()?;
     let load = LoadOptions {
         accounts: MAX_ACCOUNTS.min(cores * ACCOUNTS_PER_CORE) as i64,
         replace: false,
@@ -90,13 +90,14 @@ async fn open(cluster: &mut Throwaway, cores: usize, seconds: Option<u32>) -> an
     say(format_args!(
         "Loaded {accounts} accounts, each kept in three copies.\n\n\
          Join in from another terminal:\n\n  \
-         psql -h 127.0.0.1 -p {port} -U ledgerline\n  \
+         eval \"$({program} local env --dir {dir})\" && psql\n  \
          SELECT * FROM accounts ORDER BY balance DESC LIMIT 5;\n  \
          SELECT * FROM ledgerline.shards;\n\n\
          {clients} clients are sending transfers, and an audit adds up every balance each second.\n\
          Ctrl-C ends the demo.\n",
         accounts = HumanCount(load.accounts as u64),
-        port = shape.sql_port.context("the cluster has no SQL port")?,
+        program = std::env::current_exe()?.display(),
+        dir = dir.display(),
         clients = options.clients,
     ))?;
     Run::start(&target, options, None).await
@@ -143,8 +144,9 @@ impl Throwaway {
         Ok(outcome.await??)
     }
 
-    fn target(&self) -> Target {
-        Target::new(self.nodes.sql_addresses(), Default::default())
+    fn target(&self) -> anyhow::Result<Target> {
+        let login = Login::superuser(self.nodes.operator().as_ref())?;
+        Ok(Target::new(self.nodes.sql_addresses(), login))
     }
 }
 

@@ -4,7 +4,7 @@ use std::env;
 use std::path::{Path, PathBuf};
 
 use anyhow::bail;
-use local::{Cluster, LocalNode, Shape};
+use local::{Cluster, LocalNode, Security, Shape};
 use node::{ClusterStatus, NodeStatus, Role};
 use serde_json::json;
 
@@ -43,7 +43,7 @@ pub enum Command {
         /// The node, such as data-2
         name: String,
     },
-    /// Print the settings with which psql reaches the cluster, for `eval`
+    /// Print the settings with which psql and these commands reach the cluster, for `eval`
     Env(Place),
     /// End every node, keeping its folder
     Stop(Place),
@@ -69,6 +69,9 @@ pub struct StartArgs {
     /// The first coordinator's SQL port. The others' follow it [default: 5433]
     #[arg(long, value_name = "P")]
     port: Option<u16>,
+    /// Use no certificates, passwords or encryption, so that anyone on this machine may do anything
+    #[arg(long)]
+    insecure: bool,
 }
 
 impl StartArgs {
@@ -78,6 +81,10 @@ impl StartArgs {
             coordinators: self.coordinators.unwrap_or(default.coordinators),
             sql_port: self.port.or(default.sql_port).or(Some(DEFAULT_SQL_PORT)),
             wiring: default.wiring,
+            security: match self.insecure {
+                true => Security::Off,
+                false => default.security,
+            },
         }
     }
 }
@@ -94,7 +101,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
                 "{name} is running, and waits for now\n{reason}"
             )),
         },
-        Command::Env(place) => say(exports(&open(&place.dir)?)),
+        Command::Env(place) => say(exports(&open(&place.dir)?)?),
         Command::Stop(place) => {
             open(&place.dir)?.shut_down()?;
             say("stopped")
@@ -117,6 +124,9 @@ fn start(args: &StartArgs) -> anyhow::Result<()> {
         existing => existing?,
     };
     let (dir, shape) = (dir.display(), cluster.shape());
+    if args.insecure && shape.security == Security::On {
+        bail!("{dir} holds a secure cluster\nhint: leave out --insecure, or give another --dir");
+    }
     if args.shape(shape) != shape {
         bail!(
             "{dir} holds a cluster with --data-nodes {} --coordinators {} --port {}\n\
@@ -128,11 +138,15 @@ fn start(args: &StartArgs) -> anyhow::Result<()> {
     }
     cluster.start()?;
     say(format_args!(
-        "serving SQL on {}\n\n  \
+        "serving SQL on {}{}\n\n  \
          connect:  eval \"$(ledgerline local env --dir {dir})\" && psql\n  \
          inspect:  ledgerline status --dir {dir}\n  \
          stop:     ledgerline local stop --dir {dir}",
         cluster.sql_addresses().join(" and "),
+        match shape.security {
+            Security::On => "",
+            Security::Off => ", to anyone, with no password and no encryption",
+        },
     ))
 }
 
@@ -157,16 +171,18 @@ fn add(dir: &Path, role: Role) -> anyhow::Result<()> {
     })
 }
 
-fn exports(cluster: &Cluster) -> String {
-    let port = cell(cluster.shape().sql_port);
-    let settings = [
-        ("PGHOST", "127.0.0.1"),
-        ("PGPORT", &port),
-        ("PGUSER", "ledgerline"),
-        ("PGDATABASE", "ledgerline"),
-    ];
-    let lines = settings.map(|(name, value)| format!("export {name}={value}"));
-    lines.join("\n")
+fn exports(cluster: &Cluster) -> anyhow::Result<String> {
+    let export = |(name, value): (_, String)| format!("export {name}={}", shell_word(&value));
+    let lines: Vec<_> = cluster.environment()?.into_iter().map(export).collect();
+    Ok(lines.join("\n"))
+}
+
+fn shell_word(text: &str) -> String {
+    let is_plain = |it: char| it.is_ascii_alphanumeric() || "_-.,:/".contains(it);
+    match !text.is_empty() && text.chars().all(is_plain) {
+        true => text.to_owned(),
+        false => format!("'{}'", text.replace('\'', r"'\''")),
+    }
 }
 
 /// One node, as the machine and as the oracles see it.

@@ -5,14 +5,20 @@
 
 mod address;
 mod admin;
+mod credentials;
 mod demo;
+mod enrolment;
+mod init;
 mod local;
 mod nodes;
 mod output;
+mod period;
 mod serve;
+mod sql_port;
 mod start;
 mod status;
 mod timestamps;
+mod token;
 
 use std::io::{self, Write};
 use std::process::ExitCode;
@@ -33,8 +39,10 @@ enum Command {
     /// On SIGTERM, an oracle or a data node first hands over all that it leads, and a coordinator
     /// lets open transactions end, for up to 10 seconds.
     Start(start::Args),
-    /// Found a cluster, once, when its oracles and data nodes are running
-    Init(admin::InitArgs),
+    /// Make a cluster's authority and a join token, and found it once its nodes are running
+    Init(init::Args),
+    /// Print a fresh join token, with which machines can be added until it expires
+    Token(token::Args),
     /// Show a cluster's nodes and shards, and what any of them is waiting for
     Status(admin::StatusArgs),
     /// List, drain and remove nodes. To add one, `ledgerline start --join` is enough
@@ -75,7 +83,8 @@ fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Demo(args) => demo::run(args),
         Command::Start(args) => start::run(args),
-        Command::Init(args) => admin::init(args),
+        Command::Init(args) => init::run(args),
+        Command::Token(args) => token::run(args),
         Command::Status(args) => admin::status(args),
         Command::Node(command) => nodes::run(command),
         Command::Split(args) => admin::split(args),

@@ -1,8 +1,10 @@
 //! `ledgerline start`: one node, on the real host and a real folder.
 
+use std::cell::OnceCell;
 use std::convert::Infallible;
 use std::io::{self, ErrorKind};
 use std::path::PathBuf;
+use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{anyhow, bail};
@@ -18,7 +20,10 @@ use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
 use crate::address::{self, DEFAULT_SQL_PORT};
+use crate::enrolment::{self, Enrolled};
+use crate::period;
 use crate::serve::deal_clients;
+use crate::sql_port::SqlPort;
 
 const MIN_MEMORY: ByteSize = ByteSize::b(Budget::MIN_BYTES as u64);
 
@@ -27,7 +32,7 @@ pub struct Args {
     /// What this node does
     #[arg(long, value_parser = role_parser(&["oracle", "data", "coordinator"]))]
     role: Role,
-    /// The node's own folder. A coordinator keeps nothing, and needs none
+    /// The node's own folder. A coordinator keeps only its certificate, and needs none
     #[arg(long, required_if_eq_any([("role", "oracle"), ("role", "data")]))]
     dir: Option<PathBuf>,
     /// Where to listen for other nodes
@@ -37,7 +42,7 @@ pub struct Args {
     #[arg(long, value_name = "HOST:PORT", value_parser = address::parse)]
     advertise: Option<Address>,
     /// The oracles, separated by commas. An oracle needs all three, itself included
-    #[arg(long, value_name = "HOST:PORT", required = true, value_delimiter = ',', num_args = 1.., value_parser = address::parse)]
+    #[arg(long, value_name = "HOST:PORT", env = "LEDGERLINE_JOIN", required = true, value_delimiter = ',', num_args = 1.., value_parser = address::parse)]
     join: Vec<Address>,
     /// A name that no other node of the cluster has [default: ROLE-HOST:PORT]
     #[arg(long)]
@@ -55,13 +60,13 @@ pub struct Args {
     #[arg(long, value_name = "N", env = "LEDGERLINE_THREADS", value_parser = clap::value_parser!(u8).range(1..))]
     threads: Option<u8>,
     /// For oracles: how long old versions stay readable [default: 5m]
-    #[arg(long, value_name = "TIME", env = "LEDGERLINE_RETENTION", value_parser = parse_period)]
+    #[arg(long, value_name = "TIME", env = "LEDGERLINE_RETENTION", value_parser = period::parse)]
     retention: Option<Duration>,
     /// For oracles: the age at which an open transaction stops keeping old versions [default: 6h]
-    #[arg(long, value_name = "TIME", env = "LEDGERLINE_LONGEST_SNAPSHOT", value_parser = parse_period)]
+    #[arg(long, value_name = "TIME", env = "LEDGERLINE_LONGEST_SNAPSHOT", value_parser = period::parse)]
     longest_snapshot: Option<Duration>,
     /// For oracles: how long a data node may be silent before its copies are made again [default: 1m]
-    #[arg(long, value_name = "TIME", env = "LEDGERLINE_REPLACE_AFTER", value_parser = parse_period)]
+    #[arg(long, value_name = "TIME", env = "LEDGERLINE_REPLACE_AFTER", value_parser = period::parse)]
     replace_after: Option<Duration>,
     /// How much to log: error, warn, info, debug or trace
     #[arg(
@@ -71,6 +76,8 @@ pub struct Args {
         default_value = "info"
     )]
     log_level: LevelFilter,
+    #[command(flatten)]
+    security: enrolment::Args,
 }
 
 pub fn role_parser(names: &'static [&'static str]) -> impl TypedValueParser<Value = Role> {
@@ -89,13 +96,6 @@ fn parse_memory(text: &str) -> Result<usize, String> {
             "expected a size of at least {MIN_MEMORY}, such as 4GiB"
         )),
     }
-}
-
-fn parse_period(text: &str) -> Result<Duration, String> {
-    let period = text.parse::<jiff::SignedDuration>().ok();
-    let period = period.filter(|period| period.as_secs() >= 1);
-    let hint = || "expected a time of at least a second, such as 90s, 10m or 24h".to_owned();
-    period.map(|period| period.unsigned_abs()).ok_or_else(hint)
 }
 
 impl Args {
@@ -159,20 +159,44 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     config.check()?;
     log_to_stderr(args.log_level);
     host::avoid_interrupted_core();
-    host::run(async move |host| {
-        let Err(error) = serve(&host, config, &args).await;
+    host::process::keep_files_private();
+    let (name, role) = (&config.name, config.role);
+    tracing::info!(%name, %role, listen = %config.listen, pid = std::process::id(), "starting");
+    let folder = args.dir.as_deref().map(Folder::claim).transpose()?;
+    try_ports(config.listen.clone(), args.sql_listen())?;
+    let enrolled = args.security.enrol(&config, args.dir.as_deref())?;
+    let credentials = enrolled.as_ref().map(|it| it.credentials.clone());
+    host::run(credentials, async move |host| {
+        let Err(error) = serve(&host, config, &args, folder.as_ref(), enrolled).await;
         host.halt(format_args!("{error:#}"))
     })?
 }
 
-async fn serve(host: &Host, config: Config, args: &Args) -> anyhow::Result<Infallible> {
-    let (name, role) = (config.name.clone(), config.role);
-    tracing::info!(%name, %role, listen = %config.listen, pid = std::process::id(), "starting");
-    let folder = args.dir.as_deref().map(Folder::claim).transpose()?;
-    // Try the port now, but refuse clients rather than keep them waiting until the node serves.
-    drop(args.sql_listen().map(bind_sql).transpose()?);
-    let disk = match &folder {
-        Some(folder) if role != Role::Coordinator => {
+/// Tries the ports now, but refuses callers rather than keep them waiting until the node serves.
+fn try_ports(listen: Address, sql_listen: Option<Address>) -> anyhow::Result<()> {
+    host::run(None, async move |_| {
+        for (address, flag) in [(sql_listen, "--sql-listen"), (Some(listen), "--listen")] {
+            if let Some(address) = address {
+                Acceptor::bind(&address).map_err(|error| cannot_listen(&address, &error, flag))?;
+            }
+        }
+        Ok(())
+    })?
+}
+
+async fn serve(
+    host: &Host,
+    config: Config,
+    args: &Args,
+    folder: Option<&Folder>,
+    enrolled: Option<Enrolled>,
+) -> anyhow::Result<Infallible> {
+    let started = Rc::new(OnceCell::new());
+    if let Some(enrolled) = &enrolled {
+        host.spawn(enrolled.keep_fresh(config.join.clone(), started.clone()));
+    }
+    let disk = match folder {
+        Some(folder) if config.role != Role::Coordinator => {
             Some(disk::open(folder, Budget::of(args.memory).store_bytes)?)
         }
         _ => None,
@@ -181,14 +205,15 @@ async fn serve(host: &Host, config: Config, args: &Args) -> anyhow::Result<Infal
         Err(StartError::Listen { address, error }) => {
             return Err(cannot_listen(&address, &error, "--listen"));
         }
-        started => started?,
+        node => node?,
     };
+    let node = started.get_or_init(|| node);
     let termination = host::process::catch_termination()?;
     let terminated = async {
         termination.await;
         Ok(())
     };
-    or(terminated, take_clients(&node, args)).await?;
+    or(terminated, take_clients(node, args, enrolled)).await?;
     tracing::info!("stopping");
     node.wind_down().await;
     tracing::info!("stopped");
@@ -196,18 +221,15 @@ async fn serve(host: &Host, config: Config, args: &Args) -> anyhow::Result<Infal
 }
 
 /// Ends only in failure. Dropping it closes the port, and leaves its clients connected.
-async fn take_clients(node: &Node, args: &Args) -> anyhow::Result<()> {
+async fn take_clients(node: &Node, args: &Args, enrolled: Option<Enrolled>) -> anyhow::Result<()> {
     let (Some(service), Some(front), Some(address)) = (node.sql(), node.front(), args.sql_listen())
     else {
         return std::future::pending().await;
     };
-    let clients = bind_sql(address.clone())?;
+    let port = SqlPort::open(&address, enrolled, &service);
+    let port = port.map_err(|error| cannot_listen(&address, &error, "--sql-listen"))?;
     tracing::info!(%address, "serving SQL");
-    match deal_clients(clients, service, front, args.threads()).await? {}
-}
-
-fn bind_sql(address: Address) -> anyhow::Result<Acceptor> {
-    Acceptor::bind(&address).map_err(|error| cannot_listen(&address, &error, "--sql-listen"))
+    match deal_clients(port, service, front, args.threads()).await? {}
 }
 
 fn cannot_listen(address: &Address, error: &io::Error, flag: &str) -> anyhow::Error {

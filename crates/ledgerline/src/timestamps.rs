@@ -70,7 +70,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         end: started + Duration::from_secs(args.seconds.into()),
         highest: AtomicU64::new(0),
     });
-    let start = |trial| thread::spawn(|| host::run(async |host| client(host, trial).await)?);
+    let credentials = cluster.credentials()?;
+    let start = |trial| {
+        let credentials = credentials.clone();
+        thread::spawn(|| host::run(credentials, async |host| client(host, trial).await)?)
+    };
     let clients: Vec<_> = (0..args.clients).map(|_| start(trial.clone())).collect();
     let mut runs = Vec::new();
     for client in clients {

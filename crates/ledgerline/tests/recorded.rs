@@ -1,5 +1,7 @@
 //! The scripts in `tests/sql`, on the PostgreSQL 15 at `PGPORT`. `./dev compat recorded` starts one.
 
+#[path = "cluster/login.rs"]
+mod login;
 #[path = "cluster/scripts.rs"]
 mod scripts;
 

@@ -10,6 +10,7 @@ use std::{env, thread};
 use base::{Address, Host};
 use node::{Admin, ClusterStatus, Role};
 use rustix::process::Signal;
+use tls::OperatorFolder;
 
 use crate::plan::Plan;
 use crate::ports::Reservation;
@@ -47,10 +48,16 @@ impl Cluster {
             return Err(Error::Occupied(dir.to_owned()));
         }
         plan.save(dir)?;
-        Ok(Self {
+        let cluster = Self {
             reservations: vec![Arc::new(reservation)],
             ..Self::open(binary, dir)?
-        })
+        };
+        cluster
+            .operator()
+            .as_ref()
+            .map(OperatorFolder::furnish)
+            .transpose()?;
+        Ok(cluster)
     }
 
     pub fn open(binary: &Path, dir: &Path) -> Result<Self, Error> {
@@ -159,7 +166,9 @@ impl Cluster {
         }
         let log = File::options().create(true).append(true).open(&node.log);
         let log = log.map_err(Error::at(&node.log))?;
-        Process::spawn(self.command(node), log, &record).map_err(Error::at(&self.binary))?;
+        let mut command = self.command(node);
+        self.equip(node, &mut command)?;
+        Process::spawn(command, log, &record).map_err(Error::at(&self.binary))?;
         Ok(())
     }
 
@@ -219,7 +228,7 @@ impl Cluster {
         work: impl AsyncFnOnce(&Self, &Host, &Admin) -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
         let cluster = self.clone();
-        host::run(async move |host| {
+        host::run(self.credentials()?, async move |host| {
             let admin = Admin::new(&host, &cluster.oracle_addresses());
             work(&cluster, &host, &admin).await
         })?
@@ -273,7 +282,7 @@ impl Cluster {
 }
 
 /// Waits for, and then keeps out, anyone else who is planning this cluster or launching a node.
-fn lock(dir: &Path) -> Result<File, Error> {
+pub(crate) fn lock(dir: &Path) -> Result<File, Error> {
     let locked = File::open(dir).and_then(|folder| folder.lock().map(|()| folder));
     locked.map_err(Error::at(dir))
 }

@@ -38,6 +38,8 @@ pub enum Error {
     )]
     NotServing { reason: String, dir: PathBuf },
     #[error(transparent)]
+    Credentials(#[from] tls::Error),
+    #[error(transparent)]
     Init(#[from] node::InitError),
     #[error(transparent)]
     Unavailable(#[from] node::Unavailable),

@@ -5,6 +5,7 @@
 //! cluster.json    the plan: each node's name, role and ports
 //! logs/NAME.log   what each node has printed, in all its lives
 //! pids/NAME       its latest process
+//! secrets/        the authority and the superuser's password, and in NAME/ each node's certificate
 //! NAME/           its own folder, which may be emptied or replaced while it is down
 //! ```
 //!
@@ -16,10 +17,11 @@ mod error;
 mod plan;
 mod ports;
 mod process;
+mod secrets;
 mod startup;
 
 pub use cluster::Cluster;
 pub use error::Error;
 pub use node::{ClusterStatus, Role};
-pub use plan::{LocalNode, Shape, Wiring};
+pub use plan::{LocalNode, Security, Shape, Wiring};
 pub use rustix::process::Signal;

@@ -23,6 +23,7 @@ pub struct Shape {
     /// The first of the coordinators' consecutive SQL ports, or `None` for any that are free.
     pub sql_port: Option<u16>,
     pub wiring: Wiring,
+    pub security: Security,
 }
 
 impl Default for Shape {
@@ -32,8 +33,18 @@ impl Default for Shape {
             coordinators: 1,
             sql_port: None,
             wiring: Wiring::Direct,
+            security: Security::On,
         }
     }
+}
+
+/// Whether the cluster asks for certificates and passwords.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Security {
+    #[default]
+    On,
+    Off,
 }
 
 /// How the nodes reach each other.
@@ -85,6 +96,8 @@ fn loopback(port: u16) -> Address {
 pub struct Plan {
     seats: Vec<Seat>,
     wiring: Wiring,
+    #[serde(default)]
+    security: Security,
     /// Once set, `init` is never run again: emptied folders must not become a new cluster.
     pub founded: bool,
 }
@@ -115,6 +128,7 @@ impl Plan {
         let mut plan = Self {
             seats: Vec::new(),
             wiring: shape.wiring,
+            security: shape.security,
             founded: false,
         };
         let node_ports = plan.ports_for(ORACLES + shape.data_nodes + shape.coordinators);
@@ -181,6 +195,7 @@ impl Plan {
             coordinators: count(Role::Coordinator),
             sql_port: self.present().find_map(|seat| seat.sql_port),
             wiring: self.wiring,
+            security: self.security,
         }
     }
 

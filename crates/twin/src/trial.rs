@@ -1,9 +1,13 @@
 //! Playing a round on two databases, and judging each pair of answers.
 
+use std::env;
 use std::fmt;
+use std::path::PathBuf;
 
 use anyhow::Context;
-use tokio_postgres::{Client, NoTls};
+use tls::sql_client::{SqlClient, SslMode};
+use tokio_postgres::{Client, Config};
+use tokio_postgres_rustls::MakeRustlsConnect;
 
 use crate::answer::Answer;
 use crate::{Question, Risk, Round};
@@ -84,9 +88,17 @@ impl Pair {
     }
 }
 
+/// Uses TLS if the server offers it, and like libpq heeds PGPASSWORD and PGSSLROOTCERT.
 async fn connect(address: &str) -> anyhow::Result<Client> {
-    let connected = tokio_postgres::connect(address, NoTls).await;
-    let (client, connection) = connected.with_context(|| format!("cannot reach {address}"))?;
+    let mut config: Config = address.parse()?;
+    if let (None, Ok(password)) = (config.get_password(), env::var("PGPASSWORD")) {
+        config.password(password);
+    }
+    let roots = env::var_os("PGSSLROOTCERT").map(PathBuf::from);
+    let tls = SqlClient::new(SslMode::Prefer, roots.as_deref().filter(|it| it.exists()))?;
+    let tls = MakeRustlsConnect::new((*tls.config).clone());
+    let unreachable = || format!("cannot reach the server on port {:?}", config.get_ports());
+    let (client, connection) = config.connect(tls).await.with_context(unreachable)?;
     tokio::spawn(connection);
     Ok(client)
 }

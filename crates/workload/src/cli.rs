@@ -66,7 +66,9 @@ pub enum Command {
 }
 
 #[derive(Debug, clap::Args)]
-#[command(next_help_heading = "Connection (a password is taken from PGPASSWORD)")]
+#[command(
+    next_help_heading = "Connection (PGPASSWORD, PGSSLMODE and PGSSLROOTCERT are heeded too)"
+)]
 pub struct Database {
     /// The coordinators, as HOST or HOST:PORT, separated by commas
     #[arg(
@@ -199,7 +201,7 @@ impl Database {
         let login = Login {
             database: self.database.unwrap_or_else(|| self.user.clone()),
             user: self.user,
-            password: std::env::var("PGPASSWORD").ok(),
+            ..Login::from_environment()?
         };
         Ok(Target::new(coordinators, login))
     }

@@ -45,13 +45,22 @@ pub struct Connection<S> {
 impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
     /// Logs in, by trust, password or SCRAM.
     pub async fn open(stream: S, login: &Login) -> Result<Self, Error> {
+        Self::open_bound(stream, login, None).await
+    }
+
+    /// Logs in, binding SCRAM to the server's certificate if `end_point` is the hash of that.
+    pub async fn open_bound(
+        stream: S,
+        login: &Login,
+        end_point: Option<Vec<u8>>,
+    ) -> Result<Self, Error> {
         let mut connection = Self {
             stream,
             outgoing: BytesMut::new(),
             incoming: BytesMut::new(),
             status: STATUS_IDLE,
         };
-        connection.authenticate(login).await?;
+        connection.authenticate(login, end_point).await?;
         connection.reply().await?;
         Ok(connection)
     }

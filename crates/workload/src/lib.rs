@@ -21,6 +21,7 @@ mod target;
 mod threads;
 
 pub use cli::{Workload, main};
+pub use connection::Login;
 pub use histogram::{Histogram, Percentiles};
 pub use interrupts::{Interrupt, Interrupts};
 pub use session::{Failure, Session};

@@ -5,18 +5,28 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::anyhow;
+use postgres_protocol::message::frontend;
+use tls::sql_client::{self, SslMode};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::sync::Semaphore;
+use tokio_util::either::Either;
 
 use crate::connection::{Connection, Error, Login, Statement};
 
 const CONNECT_PATIENCE: Duration = Duration::from_secs(3);
+/// Logins under way at one coordinator. Each hashes its password for milliseconds, so thousands
+/// that started together would all run out of time together.
+const MAX_LOGINS: usize = 64;
 
-pub type TcpConnection = Connection<TcpStream>;
+pub type TcpConnection = Connection<Either<TcpStream, tls::Stream<TcpStream>>>;
 type Watcher = dyn Fn(&str, &Error) + Send + Sync;
 
 #[derive(Clone)]
 pub struct Target {
     coordinators: Vec<String>,
+    /// One for each coordinator.
+    logins: Vec<Arc<Semaphore>>,
     login: Login,
     watcher: Option<Arc<Watcher>>,
 }
@@ -25,7 +35,11 @@ impl Target {
     /// Takes at least one `host:port`.
     pub fn new(coordinators: Vec<String>, login: Login) -> Self {
         assert!(!coordinators.is_empty(), "a target needs a coordinator");
+        let logins = coordinators
+            .iter()
+            .map(|_| Semaphore::new(MAX_LOGINS).into());
         Self {
+            logins: logins.collect(),
             coordinators,
             login,
             watcher: None,
@@ -42,6 +56,7 @@ impl Target {
     pub fn only(&self, coordinator: usize) -> Self {
         Self {
             coordinators: vec![self.coordinators[coordinator].clone()],
+            logins: vec![self.logins[coordinator].clone()],
             ..self.clone()
         }
     }
@@ -62,14 +77,37 @@ impl Target {
         statements: &[Statement],
     ) -> Result<TcpConnection, Error> {
         let connect = async {
-            let stream = TcpStream::connect(&self.coordinators[coordinator]).await?;
-            stream.set_nodelay(true)?;
-            let mut connection = Connection::open(stream, &self.login).await?;
+            let _turn = self.logins[coordinator].acquire().await;
+            let mut connection = self.log_in(&self.coordinators[coordinator]).await?;
             connection.prepare(statements).await?;
             Ok(connection)
         };
         let connected = tokio::time::timeout(CONNECT_PATIENCE, connect).await;
         connected.map_err(io::Error::from)?
+    }
+
+    async fn log_in(&self, address: &str) -> Result<TcpConnection, Error> {
+        let mut socket = TcpStream::connect(address).await?;
+        socket.set_nodelay(true)?;
+        if let Some(tls) = self
+            .login
+            .tls
+            .as_ref()
+            .filter(|it| it.mode != SslMode::Disable)
+        {
+            let mut request = bytes::BytesMut::new();
+            frontend::ssl_request(&mut request);
+            socket.write_all(&request).await?;
+            if socket.read_u8().await? == b'S' {
+                let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
+                let stream = tls.call(socket, host).await?;
+                let end_point = sql_client::end_point(&stream);
+                return Connection::open_bound(Either::Right(stream), &self.login, end_point).await;
+            } else if tls.mode >= SslMode::Require {
+                return Err(Error::Unexpected("that it has no TLS".to_owned()));
+            }
+        }
+        Connection::open(Either::Left(socket), &self.login).await
     }
 
     /// Fails at once if nobody answers, so that a mistyped address is not retried as a fault.

@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use anyhow::{Result, bail};
 use local::{ClusterStatus, LocalNode, Signal, Wiring};
 use placement::Role;
+use workload::{Login, Target};
 
 use super::errand::Errand;
 use super::relay::Network;
@@ -45,6 +46,7 @@ impl Cluster {
             coordinators: shape.coordinators.into(),
             sql_port: shape.port,
             wiring: Wiring::Relayed,
+            ..local::Shape::default()
         };
         let mut local = local::Cluster::create(&std::env::current_exe()?, folder, shape)?;
         for (variable, value) in HASTE {
@@ -99,6 +101,11 @@ impl Cluster {
 
     pub fn coordinators(&self) -> Vec<String> {
         self.local().sql_addresses()
+    }
+
+    pub fn target(&self) -> Result<Target> {
+        let login = Login::superuser(self.local().operator().as_ref())?;
+        Ok(Target::new(self.coordinators(), login))
     }
 
     /// Of the coordinators among `names`.

@@ -100,7 +100,8 @@ fn a_folder_of_other_files_is_left_alone() {
 
 #[test]
 fn a_command_that_reaches_no_oracle_says_so() {
-    assert_refused(ledgerline("status --join 127.0.0.1:1"), "no oracle answers");
+    let status = ledgerline("status --insecure --join 127.0.0.1:1");
+    assert_refused(status, "no oracle answers");
 }
 
 #[tokio::test]

@@ -19,7 +19,10 @@ pub struct Bank {
 impl Bank {
     /// Opens the accounts, and returns once transfers and audits are under way.
     pub async fn open(cluster: &TestCluster) -> Self {
-        let target = Target::new(cluster.sql_addresses(), Default::default());
+        Self::open_at(cluster.target()).await
+    }
+
+    pub async fn open_at(target: Target) -> Self {
         let options = LoadOptions {
             accounts: ACCOUNTS,
             replace: false,

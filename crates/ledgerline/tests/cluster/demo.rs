@@ -61,7 +61,7 @@ impl Demo {
 #[tokio::test]
 async fn a_timed_demo_verifies_its_transfers_and_leaves_nothing_behind() {
     let mut demo = Demo::start(&["--seconds", "2"]).await;
-    demo.expect_line("psql -h 127.0.0.1");
+    demo.expect_line("&& psql");
     demo.expect_line("commits/s");
     demo.expect_line("found unaltered");
     demo.expect_clean_end();
@@ -78,7 +78,7 @@ async fn ctrl_c_while_the_cluster_starts_leaves_nothing_behind() {
 #[tokio::test]
 async fn termination_once_the_accounts_are_loaded_leaves_nothing_behind() {
     let mut demo = Demo::start(&[]).await;
-    let psql = demo.expect_line("psql -h") + " -X -c 'SELECT * FROM accounts LIMIT 1'";
+    let psql = demo.expect_line("&& psql") + " -X -c 'SELECT * FROM accounts LIMIT 1'";
     let mut joining = Command::new("sh");
     joining.args(["-c", &psql]).env_remove("PGDATABASE");
     assert!(joining.output().unwrap().status.success(), "{psql}");

@@ -4,7 +4,8 @@ use std::fs;
 
 use tempfile::TempDir;
 
-use crate::fixture::{TestCluster, ledgerline, room};
+use crate::commands::printed;
+use crate::fixture::{BINARY, TestCluster, ledgerline, room};
 
 const LIGHT_LOAD: &str = "--accounts 1000 --clients 8 --rate 100";
 
@@ -46,9 +47,9 @@ async fn a_drill_of_changes_breaks_no_promise_and_fails_no_open_transaction() {
 async fn a_record_of_any_cluster_can_be_checked_later_and_a_doctored_one_fails() {
     let (cluster, folder) = (TestCluster::start().await, TempDir::new().unwrap());
     let (addresses, dir) = (cluster.sql_addresses().join(" "), folder.path().display());
-    succeed(&format!(
-        "drill record {addresses} --seconds 2 {LIGHT_LOAD} --dir {dir}"
-    ));
+    let words = format!("drill record {addresses} --seconds 2 {LIGHT_LOAD} --dir {dir}");
+    let mut recorder = cluster.with_environment(BINARY);
+    printed(recorder.args(words.split(' ')).output().unwrap());
     assert!(succeed(&format!("drill check {dir}")).contains("not tested"));
 
     let path = folder.path().join("clients.jsonl");

@@ -8,11 +8,14 @@ use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use local::{Cluster, Shape};
+use local::{Cluster, Security, Shape};
 use node::NodeState;
 use tempfile::TempDir;
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio_postgres::{Client, NoTls};
+use tokio_postgres::Client;
+use workload::{Login, Target};
+
+use crate::login::{self, PASSWORD};
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_ledgerline");
 /// Reached only by a test that is failing.
@@ -43,11 +46,21 @@ impl TestCluster {
 
     /// A cluster with two coordinators, none of whose nodes has been started.
     pub async fn plan(data_nodes: usize) -> Self {
+        let cluster = Self::plan_with(data_nodes, Security::On).await;
+        let operator = cluster.operator().unwrap();
+        tls::files::write(&operator.password_path(), PASSWORD).unwrap();
+        fs::remove_file(operator.path().join(tls::files::VERIFIER)).unwrap();
+        operator.furnish().unwrap();
+        cluster
+    }
+
+    pub async fn plan_with(data_nodes: usize, security: Security) -> Self {
         let room = room().await;
         let folder = TempDir::new().unwrap();
         let shape = Shape {
             data_nodes,
             coordinators: 2,
+            security,
             ..Shape::default()
         };
         Self {
@@ -68,9 +81,20 @@ impl TestCluster {
 
     pub async fn connect_to(port: u16) -> Client {
         let settings = format!("host=127.0.0.1 port={port} user=ledgerline");
-        let (client, connection) = tokio_postgres::connect(&settings, NoTls).await.unwrap();
-        tokio::spawn(connection);
-        client
+        login::open(&settings).await.unwrap().0
+    }
+
+    /// Every coordinator, for a workload.
+    pub fn target(&self) -> Target {
+        let login = Login::superuser(self.operator().as_ref());
+        Target::new(self.sql_addresses(), login.unwrap())
+    }
+
+    /// A command for `program`, in a shell that has evaluated `ledgerline local env`.
+    pub fn with_environment(&self, program: &str) -> Command {
+        let mut command = Command::new(program);
+        command.envs(self.environment().unwrap());
+        command
     }
 
     /// Runs `ledgerline WORDS --dir` on this cluster.

@@ -1,7 +1,7 @@
 //! Growing and shrinking a cluster under load, with the commands of `docs/operations.md`.
 
 use std::fs;
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Stdio};
 
 use local::Role;
 use node::NodeStatus;
@@ -9,7 +9,7 @@ use node::NodeStatus;
 use crate::bad_input::assert_refused;
 use crate::bank::Bank;
 use crate::commands::printed;
-use crate::fixture::{BINARY, TestCluster, eventually, ledgerline};
+use crate::fixture::{BINARY, TestCluster, eventually};
 
 /// A node that was started by hand, and ends with its test.
 struct ByHand(Child);
@@ -33,7 +33,9 @@ async fn given_a_share(cluster: &TestCluster, name: &str) -> NodeStatus {
 
 /// Runs `ledgerline WORDS --join`, as on a machine that knows nothing of the cluster's folder.
 fn from_afar(cluster: &TestCluster, words: &str) -> std::process::Output {
-    ledgerline(&format!("{words} --join {}", cluster.oracle_addresses()[0]))
+    let words = format!("{words} --join {}", cluster.oracle_addresses()[0]);
+    let mut command = cluster.with_environment(BINARY);
+    command.args(words.split(' ')).output().unwrap()
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -103,7 +105,7 @@ async fn a_removed_node_says_so_and_a_new_one_takes_its_name_and_address() {
     let start = format!("start --role data --name data-1 --listen {address} --dir {folder}");
     assert_refused(from_afar(&cluster, &start), "start it on an empty folder");
     fs::remove_dir_all(&old.dir).unwrap();
-    let mut command = Command::new(BINARY);
+    let mut command = cluster.with_environment(BINARY);
     command
         .args(start.split(' '))
         .args(["--zone", "east", "--join"]);
@@ -125,7 +127,8 @@ async fn each_thread_of_an_added_coordinator_finds_shards_that_moved_while_it_wa
     let (address, sql) = (added.address(), added.sql_address().unwrap());
     let start =
         format!("start --role coordinator --threads 3 --listen {address} --sql-listen {sql}");
-    let mut command = Command::new(BINARY);
+    let mut command = cluster.with_environment(BINARY);
+    command.env("HOME", cluster.dir());
     command.args(start.split(' ')).arg("--join");
     command.arg(cluster.oracle_addresses()[0].as_str());
     let _added = ByHand(command.stderr(Stdio::null()).spawn().unwrap());

@@ -2,13 +2,17 @@
 
 use serde_json::Value;
 
-use crate::fixture::{TestCluster, ledgerline};
+use crate::fixture::{BINARY, TestCluster};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_workload_passes_honest_books_and_fails_doctored_ones() {
     let cluster = TestCluster::start().await;
     let hosts = cluster.sql_addresses().join(",");
-    let quillpay = |words: &str| ledgerline(&format!("workload quillpay {words} --host {hosts}"));
+    let quillpay = |words: &str| {
+        let words = format!("workload quillpay {words} --host {hosts}");
+        let mut command = cluster.with_environment(BINARY);
+        command.args(words.split(' ')).output().unwrap()
+    };
     let judge = |words: &str| {
         let records = cluster.dir().join("records");
         let output = quillpay(&format!("{words} --json --records {}", records.display()));

@@ -2,11 +2,12 @@
 
 use local::Signal;
 use node::Role;
+use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
-use tokio_postgres::{Client, NoTls};
 
 use crate::bank::Bank;
 use crate::fixture::{TestCluster, eventually};
+use crate::login;
 
 const ROWS: i64 = 60;
 
@@ -67,12 +68,12 @@ async fn a_stopping_coordinator_dismisses_the_idle_and_lets_a_transaction_commit
         "host=127.0.0.1 port={} user=ledgerline",
         cluster.sql_port(0)
     );
-    let (_idle, connection) = tokio_postgres::connect(&settings, NoTls).await.unwrap();
+    let (_idle, connection) = login::open(&settings).await.unwrap();
 
     cluster.signal("coordinator-1", Signal::TERM).unwrap();
-    let farewell = connection.await.unwrap_err();
+    let farewell = connection.await.unwrap().unwrap_err();
     assert_eq!(farewell.code(), Some(&SqlState::ADMIN_SHUTDOWN));
-    assert!(tokio_postgres::connect(&settings, NoTls).await.is_err());
+    assert!(login::open(&settings).await.is_err());
     open.batch_execute("COMMIT").await.unwrap();
     let has_ended = || cluster.pid("coordinator-1").is_none().then_some(());
     eventually("the coordinator ends", has_ended).await;

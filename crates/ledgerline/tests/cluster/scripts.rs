@@ -5,7 +5,7 @@ use std::path::Path;
 
 use sqllogictest::{AsyncDB, ColumnType, DBOutput, Runner, strict_column_validator};
 use tokio_postgres::types::Type;
-use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
+use tokio_postgres::{Client, SimpleQueryMessage};
 
 /// A script's connections go to each of `ports` in turn, and put `preamble` before each query.
 pub async fn run_scripts(folder: &str, ports: &[u16], preamble: &'static str) {
@@ -28,8 +28,7 @@ struct Connection {
 impl Connection {
     async fn open(port: u16, preamble: &'static str) -> Result<Self, tokio_postgres::Error> {
         let settings = format!("host=127.0.0.1 port={port} user=postgres dbname=postgres");
-        let (client, connection) = tokio_postgres::connect(&settings, NoTls).await?;
-        tokio::spawn(connection);
+        let (client, _) = crate::login::open(&settings).await?;
         Ok(Self { client, preamble })
     }
 }

@@ -85,14 +85,12 @@ fn assert_same_lines(actual: &str, expected: &str) {
 
 fn tool(cluster: &TestCluster, coordinator: usize, words: &str) -> Command {
     let mut words = words.split(' ');
-    let mut command = Command::new(words.next().unwrap());
+    let mut command = cluster.with_environment(words.next().unwrap());
     command.args(words).stdin(Stdio::null());
     command.env("PGPORT", cluster.sql_port(coordinator).to_string());
-    command.envs([
-        ("PGHOST", "127.0.0.1"),
-        ("PGUSER", "postgres"),
-        ("LC_ALL", "C.UTF-8"),
-    ]);
+    command
+        .env_remove("PGDATABASE")
+        .envs([("PGUSER", "postgres"), ("LC_ALL", "C.UTF-8")]);
     command
 }
 

@@ -4,6 +4,7 @@
 use twin::{Pair, Round};
 
 use crate::fixture::TestCluster;
+use crate::login::PASSWORD;
 
 async fn two_databases(cluster: &TestCluster) -> Pair {
     let client = cluster.connect(0).await;
@@ -13,7 +14,7 @@ async fn two_databases(cluster: &TestCluster) -> Pair {
     }
     let [one, other] = [(0, "one"), (1, "other")].map(|(coordinator, name)| {
         let port = cluster.sql_port(coordinator);
-        format!("host=127.0.0.1 port={port} user=postgres dbname={name}")
+        format!("host=127.0.0.1 port={port} user=postgres password={PASSWORD} dbname={name}")
     });
     Pair::connect(&one, &other).await.unwrap()
 }

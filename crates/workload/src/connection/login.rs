@@ -1,9 +1,16 @@
 //! The start of a connection: who we are, and the proof of it.
 
+use std::path::PathBuf;
+
+use fallible_iterator::FallibleIterator;
 use postgres_protocol::authentication::md5_hash;
-use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, ScramSha256};
+use postgres_protocol::authentication::sasl::{
+    ChannelBinding, SCRAM_SHA_256, SCRAM_SHA_256_PLUS, ScramSha256,
+};
 use postgres_protocol::message::backend::Message;
 use postgres_protocol::message::frontend;
+use tls::OperatorFolder;
+use tls::sql_client::{SqlClient, SslMode};
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use super::{Connection, Error};
@@ -13,6 +20,8 @@ pub struct Login {
     pub user: String,
     pub database: String,
     pub password: Option<String>,
+    /// `None` never asks for encryption.
+    pub tls: Option<SqlClient>,
 }
 
 impl Default for Login {
@@ -21,11 +30,39 @@ impl Default for Login {
             user: "ledgerline".to_owned(),
             database: "ledgerline".to_owned(),
             password: None,
+            tls: None,
         }
     }
 }
 
 impl Login {
+    /// As the superuser of the cluster whose secrets `operator` holds, if it has any.
+    pub fn superuser(operator: Option<&OperatorFolder>) -> Result<Self, tls::Error> {
+        let Some(operator) = operator else {
+            return Ok(Self::default());
+        };
+        let tls = SqlClient::new(SslMode::VerifyFull, Some(&operator.roots_path()))?;
+        Ok(Self {
+            password: Some(operator.password()?),
+            tls: Some(tls),
+            ..Self::default()
+        })
+    }
+
+    /// As libpq's variables say: PGUSER, PGDATABASE, PGPASSWORD, PGSSLMODE and PGSSLROOTCERT.
+    pub fn from_environment() -> anyhow::Result<Self> {
+        let (variable, default) = (|name| std::env::var(name).ok(), Self::default());
+        let mode = variable("PGSSLMODE").map_or(Ok(SslMode::Prefer), |it| it.parse());
+        let roots = variable("PGSSLROOTCERT").map(PathBuf::from);
+        let mode = mode.map_err(|error| anyhow::anyhow!("PGSSLMODE: {error}"))?;
+        Ok(Self {
+            user: variable("PGUSER").unwrap_or(default.user),
+            database: variable("PGDATABASE").unwrap_or(default.database),
+            password: variable("PGPASSWORD"),
+            tls: Some(SqlClient::new(mode, roots.as_deref())?),
+        })
+    }
+
     fn password(&self) -> Result<&[u8], Error> {
         let missing = || Error::Unexpected("that it needs a password: set PGPASSWORD".to_owned());
         Ok(self.password.as_ref().ok_or_else(missing)?.as_bytes())
@@ -33,7 +70,11 @@ impl Login {
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
-    pub(super) async fn authenticate(&mut self, login: &Login) -> Result<(), Error> {
+    pub(super) async fn authenticate(
+        &mut self,
+        login: &Login,
+        end_point: Option<Vec<u8>>,
+    ) -> Result<(), Error> {
         let parameters = [("user", &*login.user), ("database", &*login.database)];
         frontend::startup_message(parameters, &mut self.outgoing)?;
         loop {
@@ -46,15 +87,26 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
                     let hash = md5_hash(login.user.as_bytes(), login.password()?, body.salt());
                     frontend::password_message(hash.as_bytes(), &mut self.outgoing)?;
                 }
-                Message::AuthenticationSasl(_) => self.scram(login.password()?).await?,
+                Message::AuthenticationSasl(offer) => {
+                    let may_bind = offer.mechanisms().any(|it| Ok(it == SCRAM_SHA_256_PLUS))?;
+                    let (mechanism, binding) = match end_point.clone() {
+                        Some(end_point) if may_bind => (
+                            SCRAM_SHA_256_PLUS,
+                            ChannelBinding::tls_server_end_point(end_point),
+                        ),
+                        Some(_) => (SCRAM_SHA_256, ChannelBinding::unrequested()),
+                        None => (SCRAM_SHA_256, ChannelBinding::unsupported()),
+                    };
+                    let scram = ScramSha256::new(login.password()?, binding);
+                    self.scram(mechanism, scram).await?;
+                }
                 other => return Err(refusal(&other)),
             }
         }
     }
 
-    async fn scram(&mut self, password: &[u8]) -> Result<(), Error> {
-        let mut scram = ScramSha256::new(password, ChannelBinding::unsupported());
-        frontend::sasl_initial_response(SCRAM_SHA_256, scram.message(), &mut self.outgoing)?;
+    async fn scram(&mut self, mechanism: &str, mut scram: ScramSha256) -> Result<(), Error> {
+        frontend::sasl_initial_response(mechanism, scram.message(), &mut self.outgoing)?;
         match self.exchange().await? {
             Message::AuthenticationSaslContinue(challenge) => scram.update(challenge.data())?,
             other => return Err(refusal(&other)),

@@ -1,20 +1,32 @@
 //! A client that sends exactly the messages it is told to, and puts the replies into words.
 
 use std::ffi::CStr;
+use std::io::ErrorKind::{ConnectionReset, UnexpectedEof};
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut};
+use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, ScramSha256};
+use rustls::{ClientConnection, StreamOwned};
+
+use crate::login::{PASSWORD, any_server};
 
 pub const VERSION_3_0: u32 = 3 << 16;
 const CANCEL_REQUEST: u32 = 1234 << 16 | 5678;
 pub const SSL_REQUEST: u32 = 1234 << 16 | 5679;
+const SASL_OFFER: [u8; 4] = 10_u32.to_be_bytes();
 /// Only so that a broken server fails its test instead of hanging it.
 const PATIENCE: Duration = Duration::from_secs(60);
 
+trait Stream: Read + Write + Send {}
+
+impl<T: Read + Write + Send> Stream for T {}
+
 pub struct Client {
-    stream: BufReader<TcpStream>,
+    /// The socket, with or without TLS.
+    stream: BufReader<Box<dyn Stream>>,
+    socket: TcpStream,
     /// Sent in one write, when a reply is next wanted.
     unsent: Vec<u8>,
     key: Vec<u8>,
@@ -23,17 +35,30 @@ pub struct Client {
 impl Client {
     /// Opens a socket, and says nothing.
     pub fn dial(address: &str) -> Self {
-        let stream = TcpStream::connect(address).unwrap();
-        stream.set_read_timeout(Some(PATIENCE)).unwrap();
+        let socket = TcpStream::connect(address).unwrap();
+        socket.set_read_timeout(Some(PATIENCE)).unwrap();
+        socket.set_nodelay(true).unwrap();
         Self {
-            stream: BufReader::new(stream),
+            stream: BufReader::new(Box::new(socket.try_clone().unwrap())),
+            socket,
             unsent: Vec::new(),
             key: Vec::new(),
         }
     }
 
-    pub fn connect(address: &str) -> Self {
+    /// Opens a socket, and encrypts it if the server will.
+    pub fn open(address: &str) -> Self {
         let mut client = Self::dial(address);
+        if client.packet(SSL_REQUEST, b"").byte() == Some(b'S') {
+            let session = ClientConnection::new(any_server().config, "any".try_into().unwrap());
+            let stream = StreamOwned::new(session.unwrap(), client.socket.try_clone().unwrap());
+            client.stream = BufReader::new(Box::new(stream));
+        }
+        client
+    }
+
+    pub fn connect(address: &str) -> Self {
+        let mut client = Self::open(address);
         let isolation = ["default_transaction_isolation", "repeatable read"];
         let greeting = client.log_in(VERSION_3_0, &isolation).replies();
         assert!(greeting.ends_with("idle"), "{greeting}");
@@ -163,10 +188,37 @@ impl Client {
             .replace("bound, ", "")
     }
 
+    /// If a password is asked for, this gives it, and returns the reply that follows.
     pub fn reply(&mut self) -> String {
-        let Some(tag) = self.byte() else {
-            return "closed".to_owned();
-        };
+        match self.next_message() {
+            None => "closed".to_owned(),
+            Some((b'R', body)) if body.starts_with(&SASL_OFFER) => self.prove_password(),
+            Some((tag, body)) => in_words(tag, &body),
+        }
+    }
+
+    fn prove_password(&mut self) -> String {
+        let mut scram = ScramSha256::new(PASSWORD.as_bytes(), ChannelBinding::unsupported());
+        let challenge = self.begin_scram(scram.message());
+        scram.update(challenge.as_bytes()).unwrap();
+        match self.message(b'p', scram.message()).next_message().unwrap() {
+            (b'R', signature) => scram.finish(&signature[4..]).unwrap(),
+            (tag, body) => return in_words(tag, &body),
+        }
+        self.reply()
+    }
+
+    /// Answers an offer of SCRAM with the message `first`, and returns the server's challenge.
+    pub fn begin_scram(&mut self, first: &[u8]) -> String {
+        let mut body = strings(&[SCRAM_SHA_256]);
+        body.put_u32(first.len() as u32);
+        body.put_slice(first);
+        let (_, challenge) = self.message(b'p', &body).next_message().unwrap();
+        String::from_utf8_lossy(&challenge[4..]).into_owned()
+    }
+
+    pub fn next_message(&mut self) -> Option<(u8, Vec<u8>)> {
+        let tag = self.byte()?;
         let mut length = [0; 4];
         self.stream.read_exact(&mut length).unwrap();
         let mut body = vec![0; u32::from_be_bytes(length) as usize - 4];
@@ -174,21 +226,21 @@ impl Client {
         if tag == b'K' {
             self.key.clone_from(&body);
         }
-        in_words(tag, &body)
+        Some((tag, body))
     }
 
     /// `None` if the server has hung up.
     pub fn byte(&mut self) -> Option<u8> {
         self.send();
         match self.stream.by_ref().bytes().next()? {
-            Err(error) if error.kind() == std::io::ErrorKind::ConnectionReset => None,
+            Err(error) if [ConnectionReset, UnexpectedEof].contains(&error.kind()) => None,
             byte => Some(byte.unwrap()),
         }
     }
 
     /// Asks to cancel, and waits until the server has heard.
     pub fn cancel(&self) {
-        let address = self.stream.get_ref().peer_addr().unwrap().to_string();
+        let address = self.socket.peer_addr().unwrap().to_string();
         let heard = Self::dial(&address)
             .packet(CANCEL_REQUEST, &self.key)
             .reply();
@@ -198,11 +250,11 @@ impl Client {
     /// Cancels until there is a reply, since a request that overtakes its statement is ignored.
     pub fn cancel_until_answered(&mut self) -> String {
         self.send();
-        self.stream.get_ref().set_nonblocking(true).unwrap();
+        self.socket.set_nonblocking(true).unwrap();
         while self.stream.fill_buf().is_err() {
             self.cancel();
         }
-        self.stream.get_ref().set_nonblocking(false).unwrap();
+        self.socket.set_nonblocking(false).unwrap();
         self.outcomes()
     }
 }

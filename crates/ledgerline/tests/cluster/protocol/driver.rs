@@ -3,17 +3,16 @@
 use std::pin::pin;
 
 use futures_util::TryStreamExt;
+use tokio_postgres::Client;
 use tokio_postgres::binary_copy::{BinaryCopyInWriter, BinaryCopyOutStream};
 use tokio_postgres::types::Type;
-use tokio_postgres::{Client, NoTls};
 
 use super::server::Server;
+use crate::login;
 
 pub async fn connect(server: &Server) -> Client {
     let url = format!("postgresql://postgres@{}", server.address);
-    let (client, connection) = tokio_postgres::connect(&url, NoTls).await.unwrap();
-    tokio::spawn(connection);
-    client
+    login::open(&url).await.unwrap().0
 }
 
 #[tokio::test]

@@ -1,13 +1,12 @@
 //! Logging in, and what becomes of a client that does not speak the protocol.
 
-use super::client::{Client, SSL_REQUEST, VERSION_3_0};
+use super::client::{Client, VERSION_3_0};
 use super::server::Server;
 
 #[test]
-fn encryption_is_declined_and_the_login_goes_on() {
+fn the_greeting_reports_the_sessions_variables() {
     let server = Server::shared();
-    let mut client = Client::dial(&server.address);
-    assert_eq!(client.packet(SSL_REQUEST, b"").byte(), Some(b'N'));
+    let mut client = Client::open(&server.address);
     let greeting = client
         .log_in(VERSION_3_0, &["application_name", "till"])
         .replies();
@@ -23,18 +22,18 @@ fn encryption_is_declined_and_the_login_goes_on() {
 #[test]
 fn a_newer_minor_version_is_negotiated_down_and_another_major_refused() {
     let server = Server::shared();
-    let greeting = Client::dial(&server.address)
+    let greeting = Client::open(&server.address)
         .log_in(VERSION_3_0 + 2, &[])
         .replies();
     assert!(greeting.starts_with("version 3.0, welcome") && greeting.ends_with("idle"));
-    let refusal = Client::dial(&server.address).log_in(4 << 16, &[]).replies();
+    let refusal = Client::open(&server.address).log_in(4 << 16, &[]).replies();
     assert_eq!(refusal, "FATAL 0A000, closed");
 }
 
 #[test]
 fn variables_set_at_login_are_honoured_or_refused() {
     let server = Server::shared();
-    let mut client = Client::dial(&server.address);
+    let mut client = Client::open(&server.address);
     let options = [
         "options",
         r"-c application_name=a\ b --statement-timeout=60000",
@@ -43,7 +42,7 @@ fn variables_set_at_login_are_honoured_or_refused() {
     client.run("RESET ALL");
     assert!(client.query("SHOW application_name").contains("(a b)"));
     assert!(client.query("SHOW statement_timeout").contains("(1min)"));
-    let refusal = Client::dial(&server.address)
+    let refusal = Client::open(&server.address)
         .log_in(VERSION_3_0, &["nonsense", "1"])
         .replies();
     assert!(refusal.ends_with("FATAL 42704, closed"), "{refusal}");

@@ -1,0 +1,142 @@
+//! `ledgerline init`: makes a cluster's secrets, enrols its first oracles, and founds it.
+//!
+//! The authority exists before any node does, and a node believes only that authority, so there is
+//! no moment at which a stranger could found the cluster instead.
+
+use std::fs;
+use std::time::{Duration, Instant};
+
+use anyhow::bail;
+use base::{Address, Host};
+use node::InitOptions;
+use tls::{Credentials, Kind, OperatorFolder, TOKEN_LIFETIME, files};
+
+use crate::admin::Target;
+use crate::output::say;
+use crate::status::{self, Detail};
+
+const DEFAULT_WAIT: Duration = Duration::from_secs(60);
+const BOOTSTRAP_PAUSE: Duration = Duration::from_millis(200);
+const TOKEN_FILE: &str = "token";
+/// Names the oracles for which the folder's authority was made, one to a line.
+const FOUNDERS_FILE: &str = "founders";
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    target: Target,
+    /// Wait for this many data nodes [default: those that are asking to join]
+    #[arg(long, value_name = "N")]
+    data_nodes: Option<usize>,
+    /// How many shards to spread over them [default: one for each]
+    #[arg(long, value_name = "N")]
+    shards: Option<usize>,
+    /// How long to wait for the nodes [default: 60, or a day if it has just made the token]
+    #[arg(long, value_name = "SECONDS")]
+    wait: Option<u32>,
+    /// Only make the secrets. Run it again without this, once the nodes have been started
+    #[arg(long, conflicts_with = "insecure")]
+    secrets_only: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let (oracles, operator) = args.target.resolve()?;
+    let mut wait = DEFAULT_WAIT;
+    if let Some(operator) = &operator {
+        if !operator.roots_path().exists() {
+            make_secrets(operator, &oracles)?;
+            wait = TOKEN_LIFETIME;
+        }
+        check_founders(operator, &oracles)?;
+        operator.furnish()?;
+    }
+    if args.secrets_only {
+        return Ok(());
+    }
+    let wait = args.wait.map_or(wait, |it| Duration::from_secs(it.into()));
+    let deadline = Instant::now() + wait;
+    if let Some(operator) = operator.clone().filter(OperatorFolder::has_authority) {
+        let credentials = operator.credentials()?;
+        let enrol = async move |host| {
+            enrol_founders(&host, oracles, &operator, &credentials, deadline).await
+        };
+        host::run(None, enrol)??;
+    }
+    let options = InitOptions {
+        data_nodes: args.data_nodes,
+        shards: args.shards,
+        patience: deadline.saturating_duration_since(Instant::now()),
+    };
+    let founded = (args.target).ask(async move |admin| Ok(admin.init(options).await?))?;
+    say(status::render(&founded, Detail::Brief))?;
+    operator.map_or(Ok(()), |operator| {
+        say(format_args!(
+            "\nconnect: PGPASSWORD=$(cat {}) PGSSLMODE=verify-full PGSSLROOTCERT={} \
+             psql -h COORDINATOR -p 5433 -U ledgerline",
+            operator.password_path().display(),
+            operator.roots_path().display(),
+        ))
+    })
+}
+
+fn make_secrets(operator: &OperatorFolder, oracles: &[Address]) -> anyhow::Result<()> {
+    let founders: Vec<_> = oracles.iter().map(Address::as_str).collect();
+    files::write(&operator.path().join(FOUNDERS_FILE), &founders.join("\n"))?;
+    operator.furnish()?;
+    let path = operator.path().join(TOKEN_FILE);
+    let token = operator.token(Kind::Joiner, TOKEN_LIFETIME)?;
+    files::write(&path, &format!("{}\n", token.expose()))?;
+    say(format_args!(
+        "made the cluster's authority in {}: back it up, and keep it secret\n\
+         made a join token, good for a day: copy {} to each machine, and start its node with \
+         --token-file",
+        operator.path().display(),
+        path.display(),
+    ))
+}
+
+/// Two clusters under one authority would each accept the other's nodes and operators.
+fn check_founders(operator: &OperatorFolder, oracles: &[Address]) -> anyhow::Result<()> {
+    let path = operator.path().join(FOUNDERS_FILE);
+    let is_named = |founder: &str| oracles.iter().any(|it| it.as_str() == founder);
+    match fs::read_to_string(&path) {
+        Ok(founders) if !founders.lines().any(is_named) => bail!(
+            "{} was made for the cluster at {}\n\
+             hint: give each cluster its own --credentials; if this is the same one, delete {}",
+            operator.path().display(),
+            founders.replace('\n', ","),
+            path.display(),
+        ),
+        _ => Ok(()),
+    }
+}
+
+/// Visits each of `waiting`, and each oracle that those name, until all have certificates.
+async fn enrol_founders(
+    host: &Host,
+    mut waiting: Vec<Address>,
+    operator: &OperatorFolder,
+    credentials: &Credentials,
+    deadline: Instant,
+) -> anyhow::Result<()> {
+    let mut known = waiting.clone();
+    while !waiting.is_empty() {
+        let oracle = waiting.remove(0);
+        match host::enrolment::bootstrap(&oracle, operator, credentials).await {
+            Ok(mut named) => {
+                named.retain(|it| !known.contains(it));
+                known.extend_from_slice(&named);
+                waiting.extend(named);
+            }
+            Err(error) if Instant::now() >= deadline => bail!(
+                "gave up waiting: the oracle at {oracle} does not answer: {error}; \
+                 it is safe to run init again"
+            ),
+            Err(_) => {
+                waiting.push(oracle);
+                host.sleep(BOOTSTRAP_PAUSE).await;
+            }
+        }
+    }
+    Ok(())
+}

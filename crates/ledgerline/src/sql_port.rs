@@ -1,0 +1,119 @@
+//! A coordinator's port for SQL clients. If it is secure, a client reaches a thread that serves only
+//! once its handshake is done.
+
+use std::io;
+use std::net::{self, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use base::Address;
+use host::{Acceptor, Door, Ticket};
+use postgres::{Authenticator, Caller, Opening, Seats, Service};
+use tls::Credentials;
+use tokio::net::TcpStream;
+
+use crate::enrolment::Enrolled;
+
+/// How long a client is sure of its place during a flood: for its handshake, and then for its
+/// login, of which a delay for earlier failures can take a second.
+const HANDSHAKE_GRACE: Duration = Duration::from_millis(500);
+const LOGIN_GRACE: Duration = Duration::from_millis(1500);
+
+pub enum SqlPort {
+    Insecure(Acceptor),
+    Secure {
+        door: Door<Encrypted>,
+        credentials: Credentials,
+        authenticator: Arc<Authenticator>,
+    },
+}
+
+/// A connection on its way to the thread that will serve it.
+pub enum Client {
+    Insecure(net::TcpStream),
+    Secure(Box<Encrypted>, Ticket, Arc<Authenticator>),
+}
+
+pub struct Encrypted {
+    stream: tls::Stream<net::TcpStream>,
+    address: SocketAddr,
+    end_point: Option<Arc<[u8]>>,
+}
+
+impl SqlPort {
+    pub fn open(address: &Address, node: Option<Enrolled>, service: &Service) -> io::Result<Self> {
+        let Some(node) = node else {
+            return Acceptor::bind(address).map(Self::Insecure);
+        };
+        let (credentials, seats) = (node.credentials.clone(), service.seats());
+        let greet = move |socket, from| greet(socket, from, credentials.clone(), seats.clone());
+        Ok(Self::Secure {
+            door: Door::open(address, HANDSHAKE_GRACE, greet)?,
+            authenticator: Arc::new(node.authenticator()),
+            credentials: node.credentials,
+        })
+    }
+
+    pub fn credentials(&self) -> Option<Credentials> {
+        match self {
+            Self::Insecure(_) => None,
+            Self::Secure { credentials, .. } => Some(credentials.clone()),
+        }
+    }
+
+    pub async fn next(&mut self) -> io::Result<Client> {
+        Ok(match self {
+            Self::Insecure(acceptor) => Client::Insecure(acceptor.next().await.into_std()?),
+            Self::Secure {
+                door,
+                authenticator,
+                ..
+            } => {
+                let (client, mut ticket) = door.next().await;
+                ticket.extend(LOGIN_GRACE);
+                Client::Secure(Box::new(client), ticket, authenticator.clone())
+            }
+        })
+    }
+}
+
+async fn greet(
+    mut socket: TcpStream,
+    address: SocketAddr,
+    credentials: Credentials,
+    seats: Arc<Seats>,
+) -> io::Result<Option<Encrypted>> {
+    if postgres::negotiate(&mut socket, &seats).await? != Opening::Tls {
+        return Ok(None);
+    }
+    let server = credentials.sql_server();
+    let stream = server.answer(socket).await?;
+    Ok(Some(Encrypted {
+        stream: stream.map_socket(TcpStream::into_std)?,
+        address,
+        end_point: server.end_point,
+    }))
+}
+
+impl Client {
+    /// Must be called on the thread of `service`.
+    pub fn hand_to(self, service: &Service) {
+        let served = match self {
+            Self::Insecure(socket) => TcpStream::from_std(socket).map(|it| service.serve(it)),
+            Self::Secure(client, mut ticket, authenticator) => {
+                let caller = Caller {
+                    authenticator,
+                    address: client.address,
+                    source: ticket.source(),
+                    end_point: client.end_point,
+                    eviction: Box::pin(async move { ticket.revoked().await }),
+                };
+                let stream = client.stream.map_socket(TcpStream::from_std);
+                stream.map(|it| service.serve_secure(it, caller))
+            }
+        };
+        if let Err(error) = served {
+            tracing::warn!("cannot take on a client: {error}");
+        }
+    }
+}

@@ -1,0 +1,133 @@
+//! Crowds of callers who never show who they are.
+
+use std::fs;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::task::JoinSet;
+
+use crate::bank::Bank;
+use crate::fixture::{TestCluster, eventually};
+use crate::login::any_server;
+
+/// More than a port lets wait.
+const CROWD: usize = 3000;
+/// What a coordinator needs for itself and its clients, and what one port's strangers may hold.
+const MAX_DESCRIPTORS: usize = 500 + 2048;
+const SSL_REQUEST: [u8; 8] = [0, 0, 0, 8, 4, 210, 22, 47];
+/// The start of a TLS record of 16 KiB.
+const HALF_A_RECORD: [u8; 9] = [22, 3, 3, 64, 0, 1, 0, 63, 0];
+
+#[derive(Clone, Copy)]
+enum Manner {
+    Silent,
+    StopsInItsHandshake,
+    StopsAfterItsHandshake,
+}
+
+const MANNERS: [Manner; 3] = [
+    Manner::Silent,
+    Manner::StopsInItsHandshake,
+    Manner::StopsAfterItsHandshake,
+];
+
+async fn until_closed(mut stream: impl AsyncRead + Unpin) -> std::io::Result<()> {
+    stream.read_to_end(&mut Vec::new()).await.map(drop)
+}
+
+async fn loiter(address: &str, is_sql: bool, manner: Manner) -> std::io::Result<()> {
+    let mut socket = TcpStream::connect(address).await?;
+    if is_sql && !matches!(manner, Manner::Silent) {
+        socket.write_all(&SSL_REQUEST).await?;
+        socket.read_u8().await?;
+    }
+    match manner {
+        Manner::Silent => {}
+        Manner::StopsInItsHandshake => socket.write_all(&HALF_A_RECORD).await?,
+        Manner::StopsAfterItsHandshake => {
+            return until_closed(any_server().call(socket, "any").await?).await;
+        }
+    }
+    until_closed(socket).await
+}
+
+/// Keeps a crowd at `address`, each of whom comes back at once, and returns when as many again have
+/// been sent away.
+async fn flood(address: String, is_sql: bool, manners: &[Manner]) -> JoinSet<()> {
+    let (mut crowd, dropped) = (JoinSet::new(), Arc::new(AtomicUsize::new(0)));
+    for &manner in manners.iter().cycle().take(CROWD) {
+        let (address, dropped) = (address.clone(), dropped.clone());
+        crowd.spawn(async move {
+            loop {
+                drop(loiter(&address, is_sql, manner).await);
+                dropped.fetch_add(1, Ordering::Relaxed);
+            }
+        });
+    }
+    let has_turned_over = || (dropped.load(Ordering::Relaxed) > CROWD).then_some(());
+    eventually("the crowd is sent away", has_turned_over).await;
+    crowd
+}
+
+fn descriptors(cluster: &TestCluster, name: &str) -> usize {
+    let pid = cluster.pid(name).unwrap();
+    fs::read_dir(format!("/proc/{pid}/fd")).unwrap().count()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn during_a_flood_of_the_sql_port_transfers_go_on_and_new_clients_get_in() {
+    host::process::raise_open_file_limit();
+    let cluster = TestCluster::start().await;
+    let bank = Bank::open(&cluster).await;
+    for manner in MANNERS {
+        let _crowd = flood(cluster.sql_addresses().remove(0), true, &[manner]).await;
+        for _ in 0..3 {
+            let newcomer = cluster.connect(0).await;
+            newcomer.batch_execute("SELECT 1").await.unwrap();
+            assert!(descriptors(&cluster, "coordinator-1") < MAX_DESCRIPTORS);
+        }
+        bank.carries_on().await;
+    }
+    bank.close().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn during_a_flood_of_an_oracles_port_transfers_go_on_and_an_operator_gets_in() {
+    host::process::raise_open_file_limit();
+    let cluster = TestCluster::start().await;
+    let bank = Bank::open(&cluster).await;
+    let primary = cluster.primary().await;
+    let address = cluster.node(&primary).unwrap().address();
+    let crowd = flood(address.to_string(), false, &MANNERS).await;
+    let mut status = cluster.with_environment(crate::fixture::BINARY);
+    status.args(["status", "--join", address.as_str()]);
+    eventually("it answers", || {
+        status.output().unwrap().status.success().then_some(())
+    })
+    .await;
+    assert!(descriptors(&cluster, &primary) < MAX_DESCRIPTORS);
+    bank.carries_on().await;
+    drop(crowd);
+    bank.close().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lone_loiterer_is_sent_away_from_every_port() {
+    let cluster = TestCluster::start().await;
+    let coordinator = cluster.node("coordinator-1").unwrap();
+    let (internal, sql) = (coordinator.address(), coordinator.sql_address().unwrap());
+    let mut loiterers = JoinSet::new();
+    for (address, is_sql) in [(internal, false), (sql, true)] {
+        for manner in MANNERS {
+            let address = address.clone();
+            loiterers.spawn(async move { loiter(address.as_str(), is_sql, manner).await });
+        }
+    }
+    let all_gone = || {
+        while loiterers.try_join_next().is_some() {}
+        loiterers.is_empty().then_some(())
+    };
+    eventually("all are sent away", all_gone).await;
+}

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Accumulator, Aggregate, Columns, Held, SqlError, Value};
+use crate::{Accumulator, Aggregate, Columns, Held, SqlError, Value, row};
 
 /// Ordered by key, so that an answer does not depend on which shard replied first.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -63,6 +63,7 @@ impl Groups {
         aggregates: &[Aggregate],
         change: impl FnOnce(&mut [Accumulator]) -> Result<usize, SqlError>,
     ) -> Result<(), SqlError> {
+        base::effort::progress(row::held_bytes(key) + size_of::<Accumulator>() * aggregates.len());
         loop {
             if let Some(partials) = self.partials.get_mut(key) {
                 self.size_bytes -= size_bytes(partials);
@@ -81,6 +82,7 @@ impl Groups {
     pub(crate) fn finish(self, aggregates: &[Aggregate]) -> Result<Vec<Vec<Value>>, SqlError> {
         let finish = |(mut row, partials): (Vec<Value>, Vec<Accumulator>)| {
             for (partial, aggregate) in partials.iter().zip(aggregates) {
+                base::effort::progress(partial.size_bytes());
                 row.push(partial.finish(aggregate)?);
             }
             Ok(row)

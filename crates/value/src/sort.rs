@@ -36,6 +36,7 @@ impl SortKey {
 pub fn compare_rows(order: &[SortKey], left: &[Value], right: &[Value]) -> Ordering {
     let by = |key: &SortKey| {
         let [left, right] = [left, right].map(|row| row.get(key.column).unwrap_or(&Value::Null));
+        base::effort::progress(left.size_bytes().min(right.size_bytes()) / 2);
         key.compare(left, right)
     };
     let decisive = order.iter().map(by).find(|ordering| ordering.is_ne());

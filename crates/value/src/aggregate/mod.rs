@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 
 use self::spread::Moments;
 pub use self::spread::Spread;
+use crate::effort::BYTE;
 use crate::{
     Arithmetic, Columns, Expr, Function, Numeric, SortKey, SqlError, Type, Value, compare_rows, row,
 };
@@ -131,6 +132,7 @@ impl Accumulator {
     pub fn add(&mut self, arguments: &[Value]) -> Result<(), SqlError> {
         match (&mut self.0, arguments) {
             (State::Distinct(rows, size_bytes), _) => {
+                base::effort::progress(BYTE * row::held_bytes(arguments));
                 if !rows.contains(arguments) {
                     *size_bytes += row::held_bytes(arguments);
                     rows.insert(arguments.to_vec());
@@ -200,7 +202,13 @@ impl Accumulator {
             State::Count(count) => Type::BigInt.narrow((*count).into()),
             State::Sum(sum) => sum.finish(aggregate.function),
             State::Moments(moments) => match aggregate.function {
-                AggregateFunction::Spread(spread) => moments.finish(spread),
+                AggregateFunction::Spread(spread) => {
+                    let owned = || {
+                        let moments = moments.clone();
+                        move || moments.finish(spread)
+                    };
+                    base::effort::isolate(|| moments.finish(spread), owned)
+                }
                 _ => Err(SqlError::ill_typed()),
             },
             State::Least(value) | State::Greatest(value) | State::Fold(_, value) => {

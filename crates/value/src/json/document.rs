@@ -2,9 +2,14 @@
 
 use std::sync::Arc;
 
+use base::effort::spend;
+
 use super::jsonb::{Jsonb, Node, Quoted};
 use super::scan::{self, Outline};
+use crate::effort::BYTE;
 use crate::{SqlError, Type, Value};
+
+const EFFORT_FOR_A_PART: usize = 32;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Document<'a> {
@@ -235,7 +240,10 @@ impl Jsonb {
     pub(crate) fn has(&self, text: &str) -> bool {
         let is_text = |it: &Self| matches!(it.node(), Node::String(it) if **it == *text);
         match self.node() {
-            Node::Array(elements) => elements.iter().any(is_text),
+            Node::Array(elements) => {
+                spend(elements.len() * (BYTE + text.len() / 16));
+                elements.iter().any(is_text)
+            }
             _ => is_text(self) || self.member(text).is_some(),
         }
     }
@@ -249,10 +257,12 @@ impl Jsonb {
     }
 
     fn covers(&self, other: &Self) -> bool {
+        spend(EFFORT_FOR_A_PART);
         match (self.node(), other.node()) {
             (Node::Object(_), Node::Object(wanted)) => (wanted.iter())
                 .all(|(key, wanted)| self.member(key).is_some_and(|it| it.covers(wanted))),
             (Node::Array(elements), Node::Array(wanted)) => {
+                spend(EFFORT_FOR_A_PART * elements.len());
                 // Sorted, so that two long lists of scalars do not take the product of their lengths.
                 let (mut scalars, others): (Vec<_>, Vec<_>) =
                     elements.iter().partition(|it| it.is_scalar());

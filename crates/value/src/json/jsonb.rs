@@ -5,9 +5,8 @@ use std::fmt::{self, Write};
 use std::str::FromStr;
 use std::sync::Arc;
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-
 use super::{MAX_BYTES, MAX_DEPTH, Writer, scan, too_deep, too_large};
+use crate::effort::BYTE;
 use crate::time::Style;
 use crate::{Numeric, SqlError, Value};
 
@@ -111,7 +110,15 @@ impl Jsonb {
 
     /// The form in rows and messages, which is the text.
     pub fn to_bytes(&self) -> Vec<u8> {
-        self.to_string().into_bytes()
+        let print = |jsonb: &Self| {
+            base::effort::spend(BYTE * jsonb.heap_bytes());
+            jsonb.to_string().into_bytes()
+        };
+        let owned = || {
+            let jsonb = self.clone();
+            move || print(&jsonb)
+        };
+        base::effort::isolate(|| print(self), owned)
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
@@ -200,6 +207,7 @@ impl Jsonb {
 
     /// The order below the top. Longer arrays and objects come after shorter ones.
     fn compare(&self, other: &Self) -> Ordering {
+        base::effort::spend(self.heap_bytes().min(other.heap_bytes()) / 8);
         let first_difference = match (self.node(), other.node()) {
             (Node::String(left), Node::String(right)) => return left.cmp(right),
             (Node::Number(left), Node::Number(right)) => return left.cmp(right),
@@ -324,16 +332,3 @@ impl PartialEq for Jsonb {
 }
 
 impl Eq for Jsonb {}
-
-impl Serialize for Jsonb {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_str(&self.to_string())
-    }
-}
-
-impl<'de> Deserialize<'de> for Jsonb {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let text = String::deserialize(deserializer)?;
-        text.parse().map_err(de::Error::custom)
-    }
-}

@@ -10,6 +10,7 @@ mod document;
 mod edit;
 mod jsonb;
 mod scan;
+mod transport;
 
 pub(crate) use self::build::{Punctuation, Writer};
 pub(crate) use self::document::Document;

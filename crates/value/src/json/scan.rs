@@ -6,6 +6,8 @@ use super::jsonb::{Jsonb, Node};
 use super::{MAX_BYTES, MAX_DEPTH, too_deep, too_large};
 use crate::{SqlError, SqlState};
 
+const EFFORT_FOR_A_BYTE: usize = 16;
+
 /// Checks the input of a `json`.
 pub(crate) fn check(text: &str) -> Result<(), SqlError> {
     let mut scanner = Scanner::new(text);
@@ -55,6 +57,7 @@ struct Scanner<'a> {
 
 impl<'a> Scanner<'a> {
     fn new(text: &'a str) -> Self {
+        base::effort::spend(EFFORT_FOR_A_BYTE * text.len());
         Self {
             rest: text,
             depth: 0,

@@ -297,6 +297,8 @@ fn to_string(a: &Arguments<'_>) -> Answer<Option<String>> {
 /// The pieces of `(text, delimiter, null)`. With no delimiter, each character is one.
 pub(super) fn split(a: &Arguments<'_>) -> Answer<Vec<Value>> {
     let (text, null) = (a.text(0)?, a.optional(2, Arguments::text)?);
+    // The pieces are listed before they can be counted.
+    base::effort::spend(size_of::<Value>() * text.len());
     let pieces: Vec<&str> = match a.optional(1, Arguments::text)? {
         _ if text.is_empty() => Vec::new(),
         None => text.split_inclusive(|_| true).collect(),

@@ -13,7 +13,7 @@ use crate::{AggregateFunction, Array, Field, Operation, Record, SqlError, Type, 
 pub struct Function(u16);
 
 /// What a set-returning function gives, made as it is asked for.
-pub type Rows = Box<dyn Iterator<Item = Result<Vec<Value>, SqlError>>>;
+pub type Rows = Box<dyn Iterator<Item = Result<Vec<Value>, SqlError>> + Send>;
 
 impl Function {
     pub(super) fn at(index: usize) -> Self {
@@ -90,7 +90,9 @@ impl Function {
     /// Calls a function that [returns a set](Self::returns_set).
     pub fn rows(self, returns: Type, operands: &[Value]) -> Answer<Rows> {
         match self.body() {
-            Body::Rows(body) => body(&self.arguments(returns, operands)?),
+            Body::Rows(body) => effort::call(operands, move |operands| {
+                body(&self.arguments(returns, operands)?)
+            }),
             _ => Err(SqlError::ill_typed()),
         }
     }
@@ -122,6 +124,18 @@ impl Function {
     }
 
     pub(crate) fn collect(self, returns: Type, rows: &[&[Value]]) -> Answer {
+        let owned = || {
+            let copy = |row: &&[Value]| {
+                base::effort::progress(size_of_val(*row));
+                row.to_vec()
+            };
+            let rows = Vec::from_iter(rows.iter().map(copy));
+            move || self.collect_here(returns, &Vec::from_iter(rows.iter().map(Vec::as_slice)))
+        };
+        base::effort::isolate(|| self.collect_here(returns, rows), owned)
+    }
+
+    fn collect_here(self, returns: Type, rows: &[&[Value]]) -> Answer {
         let rows = rows.iter().map(|row| self.arguments(returns, row));
         match (self.body(), &rows.collect::<Answer<Vec<_>>>()?[..]) {
             (Body::Collect(_), []) => Ok(Value::Null),

@@ -3,8 +3,7 @@
 use super::{Arguments, Library};
 use crate::{SqlError, SqlState};
 
-/// A match that takes more steps is refused, rather than left to hold up a shard.
-const MAX_STEPS: usize = 1 << 26;
+const EFFORT_FOR_A_STEP: usize = 4;
 
 pub(super) fn define(library: &mut Library) {
     let plain = |a: &Arguments<'_>| matches(a.text(0)?, a.text(1)?);
@@ -35,7 +34,8 @@ pub(super) fn define(library: &mut Library) {
 fn matches(text: &str, pattern: &str) -> Result<bool, SqlError> {
     let (mut text, mut pattern) = (text.chars(), pattern.chars());
     let mut latest_wildcard = None;
-    for _ in 0..MAX_STEPS {
+    loop {
+        base::effort::spend(EFFORT_FOR_A_STEP);
         let before = text.clone();
         let Some(character) = text.next() else {
             return Ok(pattern.all(|wanted| wanted == '%'));
@@ -60,8 +60,6 @@ fn matches(text: &str, pattern: &str) -> Result<bool, SqlError> {
             (text, pattern) = (text_after.clone(), pattern_after.clone());
         }
     }
-    let message = "LIKE pattern is too costly to match";
-    Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message))
 }
 
 fn matches_ignoring_case(text: &str, pattern: &str) -> Result<bool, SqlError> {

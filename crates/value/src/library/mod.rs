@@ -121,7 +121,7 @@ impl Library {
 
     /// A function that returns a set, which is empty if an argument is null. Each item is a row
     /// with the declared columns.
-    pub fn rows<I: IntoIterator<Item = Answer<Vec<Value>>> + 'static>(
+    pub fn rows<I: IntoIterator<Item = Answer<Vec<Value>>, IntoIter: Send> + Send + 'static>(
         &mut self,
         declaration: &str,
         body: impl Fn(&Arguments<'_>) -> Answer<I> + Send + Sync + 'static,
@@ -134,7 +134,9 @@ impl Library {
     }
 
     /// A function that returns a set, and is called with nulls too.
-    pub fn lenient_rows<I: IntoIterator<Item = Answer<Vec<Value>>> + 'static>(
+    pub fn lenient_rows<
+        I: IntoIterator<Item = Answer<Vec<Value>>, IntoIter: Send> + Send + 'static,
+    >(
         &mut self,
         declaration: &str,
         body: impl Fn(&Arguments<'_>) -> Answer<I> + Send + Sync + 'static,

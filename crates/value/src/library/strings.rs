@@ -8,6 +8,8 @@ use std::ops::Range;
 use super::{Answer, Arguments, Library, check_size};
 use crate::{SqlError, SqlState, Value};
 
+const EFFORT_FOR_A_LOOKUP: usize = 32;
+
 pub(super) fn define(library: &mut Library) {
     define_measures(library);
     define_cuts(library);
@@ -182,6 +184,7 @@ pub(super) fn around(a: &Arguments<'_>, inset_length: i64) -> Answer<(Range<i64>
 
 fn is_trimmed(a: &Arguments<'_>) -> Answer<impl Fn(char) -> bool + use<>> {
     let characters = a.optional(1, Arguments::text)?.unwrap_or(" ");
+    base::effort::spend(EFFORT_FOR_A_LOOKUP * characters.len());
     let characters: BTreeSet<char> = characters.chars().collect();
     Ok(move |character| characters.contains(&character))
 }
@@ -272,6 +275,7 @@ fn character(code: i64) -> Answer<char> {
 pub(super) fn join(pieces: impl IntoIterator<Item: AsRef<str>>) -> Answer<String> {
     let mut joined = String::new();
     for piece in pieces {
+        base::effort::spend(piece.as_ref().len());
         joined += piece.as_ref();
         check_size(joined.len())?;
     }

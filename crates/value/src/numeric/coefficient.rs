@@ -1,12 +1,33 @@
 //! Integers of any size, which stay off the heap while they fit in 128 bits.
+//!
+//! Work on larger ones is charged before it is done, by their lengths in 64-bit words.
 
 use std::borrow::Cow;
 use std::cmp::Ordering;
+use std::f64::consts::LOG10_2;
 use std::fmt;
 use std::sync::Arc;
 
+use base::effort::spend;
 use num_bigint::{BigInt, Sign};
 use smallvec::SmallVec;
+
+const DIGITS_IN_A_WORD: usize = 19;
+/// What any operation on the heap costs, however short its operands.
+const EFFORT_FOR_A_RESULT: usize = 128;
+
+/// Charges for multiplying numbers of these many words, or for a division with such a quotient and divisor.
+pub(super) fn charge_product(left: usize, right: usize) {
+    spend(EFFORT_FOR_A_RESULT + 2 * (left + 1) * (right + 1));
+}
+
+pub(super) fn words_for(digits: usize) -> usize {
+    digits.div_ceil(DIGITS_IN_A_WORD)
+}
+
+fn words(big: &BigInt) -> usize {
+    big.bits().div_ceil(u64::BITS.into()) as usize
+}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum Coefficient {
@@ -31,15 +52,22 @@ impl From<BigInt> for Coefficient {
 impl Coefficient {
     pub(super) fn power_of_ten(exponent: u32) -> Self {
         let small = 10_i128.checked_pow(exponent);
-        small.map_or_else(|| BigInt::from(10).pow(exponent).into(), Self::from)
+        small.map_or_else(|| Self::from(10).power(exponent), Self::from)
+    }
+
+    pub(super) fn power(&self, exponent: u32) -> Self {
+        let half = (self.big().bits() * u64::from(exponent) / 128) as usize;
+        charge_product(half, half);
+        self.big().pow(exponent).into()
     }
 
     /// Reads one or more decimal digits.
     pub(super) fn from_digits(digits: &str) -> Option<Self> {
-        let small = digits.parse::<i128>().map(Self::from);
-        small
-            .or_else(|_| digits.parse::<BigInt>().map(Self::from))
-            .ok()
+        if let Ok(small) = digits.parse::<i128>() {
+            return Some(small.into());
+        }
+        charge_product(words_for(digits.len()), words_for(digits.len()) / 2);
+        digits.parse::<BigInt>().map(Self::from).ok()
     }
 
     /// Reads little-endian two's complement.
@@ -98,8 +126,21 @@ impl Coefficient {
                 .unsigned_abs()
                 .checked_ilog10()
                 .map_or(0, |log| log as i32 + 1),
-            None => self.big().magnitude().to_string().len() as i32,
+            None => {
+                let most = self.most_digits();
+                let least_with_most = Self::power_of_ten(most as u32 - 1);
+                most - i32::from(self.abs().compare(&least_with_most).is_lt())
+            }
         }
+    }
+
+    /// Its number of digits, or one more. This takes no time.
+    pub(super) fn most_digits(&self) -> i32 {
+        let bits = match self.small() {
+            Some(small) => (u128::BITS - small.unsigned_abs().leading_zeros()).into(),
+            None => self.big().bits(),
+        };
+        (bits as f64 * LOG10_2) as i32 + 1
     }
 
     fn combine(
@@ -116,21 +157,33 @@ impl Coefficient {
     }
 
     pub(super) fn add(&self, other: &Self) -> Self {
-        self.combine(other, i128::checked_add, |left, right| left + right)
+        self.combine(other, i128::checked_add, |left, right| {
+            charge_product(words(left).max(words(right)), 0);
+            left + right
+        })
     }
 
     pub(super) fn multiply(&self, other: &Self) -> Self {
-        self.combine(other, i128::checked_mul, |left, right| left * right)
+        self.combine(other, i128::checked_mul, |left, right| {
+            charge_product(words(left), words(right));
+            left * right
+        })
     }
 
     /// Rounds toward zero. The divisor must not be zero.
     pub(super) fn divide(&self, divisor: &Self) -> Self {
-        self.combine(divisor, i128::checked_div, |left, right| left / right)
+        self.combine(divisor, i128::checked_div, |left, right| {
+            charge_product(words(left).saturating_sub(words(right)), words(right));
+            left / right
+        })
     }
 
     /// What [`Self::divide`] leaves over.
     pub(super) fn remainder(&self, divisor: &Self) -> Self {
-        self.combine(divisor, i128::checked_rem, |left, right| left % right)
+        self.combine(divisor, i128::checked_rem, |left, right| {
+            charge_product(words(left).saturating_sub(words(right)), words(right));
+            left % right
+        })
     }
 
     pub(super) fn negate(&self) -> Self {
@@ -160,7 +213,11 @@ impl fmt::Display for Coefficient {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.small() {
             Some(small) => small.fmt(f),
-            None => self.big().fmt(f),
+            None => {
+                let big = self.big();
+                charge_product(words(&big), words(&big));
+                big.fmt(f)
+            }
         }
     }
 }

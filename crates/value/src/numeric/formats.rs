@@ -9,6 +9,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use smallvec::SmallVec;
 
 use super::{Coefficient, GROUP_DIGITS, MAX_SCALE, MAX_WHOLE_DIGITS, Numeric, Rounding, overflow};
+use crate::effort::BYTE;
 use crate::wire::{split_digits, take, trim};
 use crate::{SqlError, SqlState, Type};
 
@@ -80,7 +81,10 @@ impl fmt::Display for Numeric {
         if scale == 0 {
             return self.coefficient.fmt(f);
         }
-        let digits = format!("{:01$}", self.coefficient.abs(), scale + 1);
+        base::effort::spend(BYTE * scale);
+        // A width in a format string may not exceed 65,535, and a scale in mid-calculation can.
+        let mut digits = self.coefficient.abs().to_string();
+        digits.insert_str(0, &"0".repeat((scale + 1).saturating_sub(digits.len())));
         let (whole, fraction) = digits.split_at(digits.len() - scale);
         let sign = if self.sign().is_lt() { "-" } else { "" };
         write!(f, "{sign}{whole}.{fraction}")
@@ -140,11 +144,11 @@ impl Numeric {
         if coefficient.len() > MAX_DIGITS {
             return None;
         }
-        Self::new(
-            Coefficient::from_bytes(coefficient),
-            u16::from_le_bytes(*scale).into(),
-        )
-        .ok()
+        let coefficient = Coefficient::from_bytes(coefficient);
+        let scale = i32::from(u16::from_le_bytes(*scale));
+        // It was checked exactly when it was made, which is slow at the very limit.
+        let fits = coefficient.most_digits() <= MAX_WHOLE_DIGITS + scale + 1;
+        (fits && scale <= MAX_SCALE).then_some(Self { coefficient, scale })
     }
 
     /// PostgreSQL's binary format: the number of groups, the weight of the first, the sign, the

@@ -45,9 +45,8 @@ impl Numeric {
     /// Checks the limits. A negative `scale` stands for zeros before the point.
     fn new(coefficient: Coefficient, scale: i32) -> Result<Self, SqlError> {
         // Counting digits is slow, so first ask whether there is room for too many.
-        let most_digits = 3 * (size_of::<i128>() + coefficient.heap_bytes()) as i64;
         let allowed_digits = i64::from(MAX_WHOLE_DIGITS) + i64::from(scale);
-        let is_too_large = most_digits > allowed_digits
+        let is_too_large = i64::from(coefficient.most_digits()) > allowed_digits
             && coefficient.sign().is_ne()
             && i64::from(coefficient.digit_count()) > allowed_digits;
         if is_too_large || scale > MAX_SCALE {
@@ -240,6 +239,17 @@ impl From<i128> for Numeric {
 
 impl Ord for Numeric {
     fn cmp(&self, other: &Self) -> Ordering {
+        if self.scale == other.scale {
+            return self.coefficient.compare(&other.coefficient);
+        }
+        // Aligning is slow when the scales lie far apart, and then the sizes mostly decide.
+        let whole_digits = |it: &Self| it.coefficient.most_digits() - it.scale;
+        let lead = whole_digits(self) - whole_digits(other);
+        if self.sign() != other.sign() || self.sign().is_eq() {
+            return self.sign().cmp(&other.sign());
+        } else if lead.abs() > 1 {
+            return (lead * self.sign() as i32).cmp(&0);
+        }
         let (left, right, _) = self.align(other);
         left.compare(&right)
     }

@@ -7,8 +7,8 @@ use std::cmp::Ordering;
 use std::f64::consts::{LN_10, LOG10_E};
 
 use num_bigint::BigInt;
-use num_integer::Integer;
 
+use super::coefficient::{Coefficient, charge_product, words_for};
 use super::{
     GROUP_DIGITS, MAX_QUOTIENT_SCALE, MAX_WHOLE_DIGITS, Numeric, QUOTIENT_DIGITS, Rounding,
     overflow,
@@ -31,7 +31,9 @@ impl Numeric {
                 "cannot take square root of a negative number",
             ));
         }
-        Fixed(scale + 1).rounded(Fixed(2 * (scale + 1)).of(self).sqrt(), scale)
+        let square = Fixed(2 * (scale + 1));
+        Fixed(square.0 + self.whole_digits().max(0)).charge(4);
+        Fixed(scale + 1).rounded(square.of(self).sqrt(), scale)
     }
 
     pub(crate) fn exp(&self) -> Result<Self, SqlError> {
@@ -65,7 +67,7 @@ impl Numeric {
         };
         if let Some(count) = small.filter(|it| exact_digits(it) <= MAX_WHOLE_DIGITS.into()) {
             let exact = Self {
-                coefficient: self.coefficient.big().pow(count.unsigned_abs()).into(),
+                coefficient: self.coefficient.power(count.unsigned_abs()),
                 scale: self.scale * count.saturating_abs(),
             };
             return match count {
@@ -81,8 +83,7 @@ impl Numeric {
             let finer = Fixed(fixed.0 + extra);
             finer.ln(&self.abs()) * fixed.of(exponent) / finer.one()
         };
-        let rough = Fixed(SPARE_PLACES);
-        let estimate = rough.rounded(product(rough), SPARE_PLACES)?.to_double();
+        let estimate = self.abs().rough_ln_times(exponent)?;
         let least = Self::from(0).round(small.map_or(0, |_| whole_scale), Rounding::TowardZero)?;
         let mut magnitude = exp(estimate, &[self, exponent, &least], product)?;
         if small.is_some() {
@@ -98,16 +99,35 @@ impl Numeric {
 
     pub(crate) fn gcd(&self, other: &Self) -> Result<Self, SqlError> {
         let (left, right, scale) = self.align(other);
-        Self::new(left.big().gcd(&right.big()).into(), scale)
+        Self::new(gcd(&left, &right), scale)
     }
 
     pub(crate) fn lcm(&self, other: &Self) -> Result<Self, SqlError> {
         let (left, right, scale) = self.align(other);
-        Self::new(left.big().lcm(&right.big()).into(), scale)
+        if left.sign().is_eq() || right.sign().is_eq() {
+            return Self::new(0.into(), scale);
+        }
+        Self::new(
+            left.divide(&gcd(&left, &right)).multiply(&right).abs(),
+            scale,
+        )
     }
 
     pub(crate) fn factorial(count: u64) -> Result<Self, SqlError> {
-        Self::new((1..=count).product::<BigInt>().into(), 0)
+        let times = |product: Coefficient, factor| product.multiply(&i128::from(factor).into());
+        Self::new((1..=count).fold(1.into(), times), 0)
+    }
+
+    /// PostgreSQL's estimate of the logarithm of a power, which decides how many places that gets.
+    fn rough_ln_times(&self, exponent: &Self) -> Result<f64, SqlError> {
+        const DIGITS: i32 = 8;
+        let scale = (DIGITS - self.ln_digits()?).max(0);
+        let fixed = Fixed(scale + SPARE_PLACES);
+        let ln = fixed.rounded(fixed.ln(self), scale)?;
+        let product =
+            (ln.multiply(exponent)).and_then(|it| it.round(scale, Rounding::HalfAwayFromZero));
+        let overflowed = || f64::from(ln.sign() as i8 * exponent.sign() as i8) * f64::INFINITY;
+        Ok(product.map_or_else(|_| overflowed(), |it| it.to_double()))
     }
 
     /// Infinite if it is too large.
@@ -144,6 +164,15 @@ impl Numeric {
     }
 }
 
+/// Euclid's algorithm, which unlike the library's can be stopped between its steps.
+fn gcd(left: &Coefficient, right: &Coefficient) -> Coefficient {
+    let (mut left, mut right) = (left.abs(), right.abs());
+    while right.sign().is_ne() {
+        (right, left) = (left.remainder(&right), right);
+    }
+    left
+}
+
 fn scale_for(whole_digits: i32, operands: &[&Numeric]) -> i32 {
     let scales = operands.iter().map(|operand| operand.scale);
     scales
@@ -176,7 +205,14 @@ fn exp(
 struct Fixed(i32);
 
 impl Fixed {
+    /// Charges for that many multiplications or divisions.
+    fn charge(self, count: usize) {
+        let words = words_for(self.0.unsigned_abs() as usize);
+        (0..count).for_each(|_| charge_product(words, words));
+    }
+
     fn one(self) -> BigInt {
+        self.charge(1);
         BigInt::from(10).pow(self.0.unsigned_abs())
     }
 
@@ -201,10 +237,12 @@ impl Fixed {
         let (one, fraction) = (self.one(), exponent >> HALVINGS);
         let (mut sum, mut term, mut index) = (BigInt::ZERO, one.clone(), 0_u32);
         while term != BigInt::ZERO {
+            self.charge(3);
             index += 1;
             sum += &term;
             term = term * &fraction / &one / index;
         }
+        self.charge(2 * HALVINGS as usize);
         (0..HALVINGS).fold(sum, |root, _| &root * &root / &one)
     }
 
@@ -217,10 +255,12 @@ impl Fixed {
     fn ln_of_small(self, number: BigInt) -> BigInt {
         const ROOTS: u32 = 12;
         let one = self.one();
+        self.charge(16 * ROOTS as usize);
         let near_one = (0..ROOTS).fold(number, |it, _| (it * &one).sqrt());
         let mut power = (&near_one - &one) * &one / (&near_one + &one);
         let (square, mut sum, mut index) = (&power * &power / &one, BigInt::ZERO, 1_u32);
         while power != BigInt::ZERO {
+            self.charge(3);
             sum += &power / index;
             (power, index) = (power * &square / &one, index + 2);
         }

@@ -11,10 +11,12 @@
 
 mod rare;
 
+use base::effort;
 use bytes::Bytes;
 use smallvec::SmallVec;
 
 use crate::composite::MAX_NESTING;
+use crate::effort::BYTE;
 use crate::{Columns, Numeric, SqlError, Value};
 
 const WIDEST_INTEGER: u8 = 8;
@@ -69,6 +71,9 @@ fn malformed() -> SqlError {
     SqlError::internal("a row is malformed, or lacks a column")
 }
 
+/// Reading a field up to this long is part of what any operation is charged.
+const MAX_SHORT_FIELD_BYTES: usize = 256;
+
 /// One column, still encoded.
 #[derive(Clone, Copy)]
 pub(crate) struct Field<'a> {
@@ -91,7 +96,38 @@ impl<'a> Field<'a> {
 
     #[inline]
     pub(crate) fn value(self) -> Result<Value, SqlError> {
+        if self.payload.len() > MAX_SHORT_FIELD_BYTES {
+            return self.long_value().ok_or_else(malformed);
+        }
         self.value_within(MAX_LEVELS).ok_or_else(malformed)
+    }
+
+    /// As [`value`](Self::value), for a caller that must not pause.
+    pub(crate) fn value_in_place(self) -> Option<Value> {
+        self.value_within(MAX_LEVELS)
+    }
+
+    /// Charges for a long field, and reads it on another thread if that proves costly.
+    #[cold]
+    fn long_value(self) -> Option<Value> {
+        if self.tag == TEXT || self.tag == rare::BYTES {
+            effort::spend(self.payload.len());
+            return self.value_within(MAX_LEVELS);
+        }
+        let read = |field: Field<'_>| {
+            effort::spend(BYTE * field.payload.len());
+            field.value_within(MAX_LEVELS)
+        };
+        let owned = || {
+            let (tag, payload) = (self.tag, self.payload.to_vec());
+            move || {
+                read(Field {
+                    tag,
+                    payload: &payload,
+                })
+            }
+        };
+        effort::isolate(|| read(self), owned)
     }
 
     /// `levels` is how deep its parts may go.

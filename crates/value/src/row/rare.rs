@@ -15,7 +15,7 @@ use crate::{Array, Dimension, Float, Inet, Label, Padded, Record, Type, Value};
 const REAL: u8 = 14;
 const DOUBLE: u8 = 15;
 const PADDED: u8 = 16;
-const BYTES: u8 = 17;
+pub(super) const BYTES: u8 = 17;
 const UUID: u8 = 18;
 const DATE: u8 = 19;
 const TIME: u8 = 20;

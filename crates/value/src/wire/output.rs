@@ -5,6 +5,10 @@ use std::fmt;
 use crate::time::Style;
 use crate::{Float, Padded, Value, float};
 
+/// The text of an array or a record can be far larger than the value. At this price, the budget of
+/// effort also keeps it within 128 MiB.
+const EFFORT_FOR_A_QUOTED_BYTE: usize = 32;
+
 impl Value {
     /// As a session with this style shows it.
     pub fn styled(&self, style: &Style) -> impl fmt::Display {
@@ -12,7 +16,11 @@ impl Value {
     }
 
     fn write(&self, style: &Style, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let part = |part: &Value| part.styled(style).to_string();
+        let part = |part: &Value| {
+            let text = part.styled(style).to_string();
+            base::effort::spend(EFFORT_FOR_A_QUOTED_BYTE * text.len());
+            text
+        };
         match self {
             Self::Null => f.write_str("null"),
             Self::Boolean(truth) => f.write_str(if *truth { "t" } else { "f" }),

@@ -1,5 +1,6 @@
 //! Laziness, limits and input: what a list of questions and answers cannot show.
 
+use base::effort;
 use value::time::Style;
 use value::wire::{self, Format};
 use value::{Arithmetic, Expr, Function, Operation, SqlError, SqlState, Type, Value, signature};
@@ -92,9 +93,10 @@ fn a_short_query_cannot_build_huge_text_or_match_for_ever() {
     let huge = call("repeat", vec![constant("ab"), constant(1 << 30)]);
     assert_eq!(state(huge), SqlState::PROGRAM_LIMIT_EXCEEDED);
     let (text, pattern) = ("a".repeat(1 << 20), format!("%{}b", "a".repeat(1 << 19)));
-    let slow = call("~~", vec![constant(text), constant(pattern)]);
+    let budgeted = |name, operands| effort::within(1 << 28, || call(name, operands))?;
+    let slow = budgeted("~~", vec![constant(text), constant(pattern)]);
     assert_eq!(state(slow), SqlState::PROGRAM_LIMIT_EXCEEDED);
-    let rescans = call(
+    let rescans = budgeted(
         "regexp_count",
         vec![constant("a".repeat(1 << 20)), constant("a|a.*b")],
     );

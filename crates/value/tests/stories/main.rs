@@ -1,6 +1,7 @@
 //! What this crate promises besides PostgreSQL's answers, which `tests/postgres` checks.
 
 mod allocations;
+mod costs;
 mod encodings;
 mod expressions;
 mod hostile;

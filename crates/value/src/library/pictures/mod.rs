@@ -58,6 +58,7 @@ const KEYWORDS: [(&str, Part); 13] = [
 ];
 
 const MAX_PICTURE_BYTES: usize = 4096;
+const EFFORT_FOR_A_PART: usize = 512;
 
 struct Picture {
     parts: Vec<Part>,
@@ -113,6 +114,7 @@ impl Picture {
                 "number format is too long",
             ));
         }
+        base::effort::spend(EFFORT_FOR_A_PART * text.len());
         let parts = Part::all_in(text)?;
         let signs = parts
             .iter()

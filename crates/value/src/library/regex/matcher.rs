@@ -1,31 +1,35 @@
 //! Finding matches as POSIX has them.
 //!
 //! Of the matches that start earliest, PostgreSQL takes the longest, or the shortest if the pattern
-//! starts with a lazy quantifier. Libraries take the first that their alternatives reach. So a fast
-//! search finds the start, and an anchored one that sees every match finds the end.
+//! starts with a lazy quantifier. So one pass backward finds where matches start, and an anchored
+//! search that sees every match finds the end.
 //!
-//! Lookaround and back references need backtracking, which cannot see every match. They may be
-//! used only to ask whether there is one.
+//! A pattern with lookaround or back references may be used only to ask whether there is a match.
 
 use std::cell::{OnceCell, RefCell};
+use std::ops::ControlFlow::{Break, Continue};
 use std::ops::Range;
 use std::rc::Rc;
 
-use regex_automata::hybrid::dfa::{self, DFA};
-use regex_automata::nfa::thompson::pikevm::{self, PikeVM};
-use regex_automata::{Anchored, Input, MatchKind, meta};
+use base::effort::spend;
+use regex_automata::nfa::thompson::pikevm::PikeVM;
+use regex_automata::nfa::thompson::{self, NFA, WhichCaptures};
+use regex_automata::{Anchored, Input, MatchKind};
 
+use super::automaton::{Automaton, EFFORT_FOR_A_STATE, compile, too_complex};
 use super::flags::Flags;
-use super::translate::{Length, Translation, invalid, translate};
+use super::simulation::Simulation;
+use super::translate::{Length, Translation, translate};
+use crate::SqlError;
 use crate::composite::check_count;
 use crate::library::{Answer, check_size};
-use crate::{SqlError, SqlState};
 
-/// How many compiled patterns each thread keeps.
+/// How many compiled patterns each thread keeps, and how large they may be between them.
 const MAX_REMEMBERED: usize = 32;
-const MAX_COMPILED_BYTES: usize = 1 << 20;
-/// A call that looks at more bytes is refused, rather than left to hold up a shard.
-const MAX_STEPS: usize = 1 << 26;
+const MAX_REMEMBERED_BYTES: usize = 4 << 20;
+/// Sharing a match out among its groups takes a table with a slot for each group at each state.
+const MAX_SLOTS: usize = 1 << 20;
+const EFFORT_FOR_A_MATCH: usize = 256;
 
 thread_local! {
     /// The latest used is last.
@@ -37,12 +41,17 @@ pub(super) struct Matcher {
     flags: Flags,
     translation: Translation,
     engine: Engine,
-    measurer: OnceCell<Answer<RefCell<Measurer>>>,
 }
 
 enum Engine {
-    Linear(meta::Regex),
-    Backtracking(fancy_regex::Regex),
+    Regular(Box<Regular>),
+    Simulated(Simulation),
+}
+
+struct Regular {
+    nfa: NFA,
+    forward: RefCell<Automaton>,
+    backward: OnceCell<Answer<RefCell<Automaton>>>,
 }
 
 /// Byte offsets.
@@ -54,51 +63,56 @@ pub(super) struct Groups {
 impl Matcher {
     pub fn get(pattern: &str, flags: Flags) -> Answer<Rc<Self>> {
         REMEMBERED.with_borrow_mut(|remembered| {
-            let place = remembered
-                .iter()
-                .rposition(|it| it.pattern == pattern && it.flags == flags);
-            let matcher = match place {
-                Some(place) => remembered.remove(place),
-                None => Rc::new(Self::compile(pattern, flags)?),
-            };
-            if remembered.len() == MAX_REMEMBERED {
-                remembered.remove(0);
+            let is_wanted = |it: &Rc<Self>| it.pattern == pattern && it.flags == flags;
+            if let Some(place) = remembered.iter().rposition(is_wanted) {
+                remembered[place..].rotate_left(1);
+            } else {
+                let matcher = Self::compile(pattern, flags)?;
+                while remembered.len() >= MAX_REMEMBERED
+                    || remembered.iter().map(|it| it.size_bytes()).sum::<usize>()
+                        > MAX_REMEMBERED_BYTES
+                {
+                    remembered.remove(0);
+                }
+                remembered.push(matcher.into());
             }
-            remembered.push(matcher.clone());
-            Ok(matcher)
+            Ok(remembered[remembered.len() - 1].clone())
         })
     }
 
     fn compile(pattern: &str, flags: Flags) -> Answer<Self> {
         let translation = translate(pattern, flags)?;
-        let engine = if translation.backtracks {
-            let mut builder = fancy_regex::RegexBuilder::new(&translation.pattern);
-            let built = builder.delegate_size_limit(MAX_COMPILED_BYTES).build();
-            Engine::Backtracking(built.map_err(|error| {
-                SqlError::unsupported("this regular expression").with_detail(error.to_string())
-            })?)
+        let engine = if translation.is_regular() {
+            let nfa = compile(&translation.pattern, thompson::Config::new())?;
+            Engine::Regular(Box::new(Regular {
+                forward: Automaton::new(nfa.clone())?.into(),
+                backward: OnceCell::new(),
+                nfa,
+            }))
         } else {
-            let config = meta::Config::new().nfa_size_limit(Some(MAX_COMPILED_BYTES));
-            Engine::Linear(
-                meta::Builder::new()
-                    .configure(config)
-                    .build(&translation.pattern)
-                    .map_err(too_complex)?,
-            )
+            Engine::Simulated(Simulation::new(&translation)?)
         };
         Ok(Self {
             pattern: pattern.to_owned(),
             flags,
             translation,
             engine,
-            measurer: OnceCell::new(),
         })
+    }
+
+    fn size_bytes(&self) -> usize {
+        match &self.engine {
+            Engine::Regular(regular) => regular.nfa.memory_usage(),
+            Engine::Simulated(simulation) => simulation.size_bytes(),
+        }
     }
 
     pub fn is_match(&self, text: &str) -> Answer<bool> {
         match &self.engine {
-            Engine::Linear(regex) => Ok(regex.is_match(text)),
-            Engine::Backtracking(regex) => regex.is_match(text).map_err(|_| too_costly()),
+            Engine::Regular(regular) => {
+                Ok((regular.end(text, 0, Anchored::No, Length::Shortest)?).is_some())
+            }
+            Engine::Simulated(simulation) => simulation.is_match(text),
         }
     }
 
@@ -106,129 +120,83 @@ impl Matcher {
         Ok(self.find_all(text, 0, 1)?.pop())
     }
 
-    fn find_from(&self, text: &str, from: usize, steps: &mut usize) -> Answer<Option<Groups>> {
-        let Engine::Linear(regex) = &self.engine else {
+    /// The first `count` matches that do not overlap.
+    pub fn find_all(&self, text: &str, mut from: usize, count: usize) -> Answer<Vec<Groups>> {
+        let Engine::Regular(regular) = &self.engine else {
             let error =
                 SqlError::unsupported("extracting a match with lookaround or a back reference");
             return Err(error.with_hint("Such a pattern can be tested, with ~ or regexp_like."));
         };
-        let Some(first) = regex.find(Input::new(text).range(from..)) else {
-            return Ok(None);
-        };
-        let measurer = self
-            .measurer
-            .get_or_init(|| Measurer::new(&self.translation.pattern).map(RefCell::new));
-        let mut measurer = measurer.as_ref().map_err(Clone::clone)?.borrow_mut();
-        let whole =
-            first.start()..measurer.end(text, first.start(), self.translation.length, steps)?;
-        let parts = measurer.parts(text, whole.clone());
-        check_size(parts.iter().skip(1).flatten().map(Range::len).sum())?;
-        Ok(Some(Groups { whole, parts }))
-    }
-
-    /// The first `count` matches that do not overlap.
-    pub fn find_all(&self, text: &str, mut from: usize, count: usize) -> Answer<Vec<Groups>> {
-        let (mut all, mut steps) = (Vec::new(), 0);
+        let starts = regular.starts(&self.translation, text, from)?;
+        let mut all = Vec::new();
         while all.len() < count
-            && from <= text.len()
-            && let Some(groups) = self.find_from(text, from, &mut steps)?
+            && let Some(start) = (from..starts.len()).find(|offset| starts[*offset])
+            && let Some(end) = regular.end(text, start, Anchored::Yes, self.translation.length)?
         {
-            from = groups.whole.end;
-            if groups.whole.is_empty() {
-                from += text[from..].chars().next().map_or(1, char::len_utf8);
-            }
-            check_count(all.len() * (1 + groups.parts.len()))?;
-            all.push(groups);
+            spend(EFFORT_FOR_A_MATCH);
+            let (whole, parts) = (start..end, regular.parts(text, start..end)?);
+            check_size(parts.iter().skip(1).flatten().map(Range::len).sum())?;
+            check_count(all.len() * (1 + parts.len()))?;
+            from = end.max(start + 1);
+            all.push(Groups { whole, parts });
         }
         Ok(all)
     }
 }
 
-/// Looks at every match that starts in one place.
-struct Measurer {
-    ends: (DFA, dfa::Cache),
-    groups: (PikeVM, pikevm::Cache),
-}
-
-impl Measurer {
-    fn new(pattern: &str) -> Answer<Self> {
-        let config = DFA::config()
-            .match_kind(MatchKind::All)
-            .skip_cache_capacity_check(true);
-        let ends = DFA::builder()
-            .configure(config)
-            .build(pattern)
-            .map_err(too_complex)?;
-        let config = PikeVM::config().match_kind(MatchKind::All);
-        let groups = PikeVM::builder()
-            .configure(config)
-            .build(pattern)
-            .map_err(too_complex)?;
-        let (ends_cache, groups_cache) = (ends.create_cache(), groups.create_cache());
-        Ok(Self {
-            ends: (ends, ends_cache),
-            groups: (groups, groups_cache),
-        })
+impl Regular {
+    /// For each offset, whether a match starts there. None does before `from`.
+    fn starts(&self, translation: &Translation, text: &str, from: usize) -> Answer<Vec<bool>> {
+        let backward = self.backward.get_or_init(|| {
+            let config = thompson::Config::new().reverse(true);
+            let config = config.which_captures(WhichCaptures::None);
+            Ok(Automaton::new(compile(&translation.pattern, config)?)?.into())
+        });
+        let backward = backward.as_ref().map_err(Clone::clone)?;
+        backward.borrow_mut().starts(text, from)
     }
 
-    /// Where the preferred match ends, given that some match starts at `start`.
+    /// Where the preferred match ends, if there is any.
     fn end(
-        &mut self,
+        &self,
         text: &str,
         start: usize,
+        anchored: Anchored,
         length: Length,
-        steps: &mut usize,
-    ) -> Answer<usize> {
-        let ((machine, cache), mut end) = (&mut self.ends, start);
-        let input = Input::new(text).range(start..).anchored(Anchored::Yes);
-        let mut state = machine
-            .start_state_forward(cache, &input)
-            .map_err(too_complex)?;
-        for offset in start..=text.len() {
-            // The machine reports a match one byte late.
-            let next = match text.as_bytes().get(offset) {
-                Some(byte) => machine.next_state(cache, state, *byte),
-                None => machine.next_eoi_state(cache, state),
-            };
-            (state, *steps) = (next.map_err(too_complex)?, *steps + 1);
-            end = if state.is_match() { offset } else { end };
-            if state.is_dead() || (state.is_match() && length == Length::Shortest) {
-                break;
-            }
-        }
-        if *steps > MAX_STEPS {
-            Err(too_costly())
-        } else {
-            Ok(end)
-        }
+    ) -> Answer<Option<usize>> {
+        let mut end = None;
+        self.forward
+            .borrow_mut()
+            .ends(text, start, anchored, |offset| {
+                end = Some(offset);
+                match length {
+                    Length::Shortest => Break(()),
+                    Length::Either | Length::Longest => Continue(()),
+                }
+            })?;
+        Ok(end)
     }
 
-    fn parts(&mut self, text: &str, whole: Range<usize>) -> Vec<Option<Range<usize>>> {
-        let (machine, cache) = &mut self.groups;
-        if machine.get_nfa().group_info().all_group_len() == 1 {
-            return Vec::new();
-        }
-        let mut captures = machine.create_captures();
-        machine.search(
-            cache,
-            &Input::new(text).range(whole).anchored(Anchored::Yes),
-            &mut captures,
+    /// What each group matches of `whole`. This cannot be stopped, so its worst case is paid first.
+    fn parts(&self, text: &str, whole: Range<usize>) -> Answer<Vec<Option<Range<usize>>>> {
+        let (states, groups) = (
+            self.nfa.states().len(),
+            self.nfa.group_info().all_group_len(),
         );
-        captures
-            .iter()
-            .skip(1)
-            .map(|span| span.map(|it| it.range()))
-            .collect()
+        if groups == 1 {
+            return Ok(Vec::new());
+        }
+        if states * groups > MAX_SLOTS {
+            return Err(too_complex());
+        }
+        spend((whole.len() + 2) * states * (EFFORT_FOR_A_STATE + groups) / 2);
+        let config = PikeVM::config().match_kind(MatchKind::All);
+        let built = (PikeVM::builder().configure(config)).build_from_nfa(self.nfa.clone());
+        let machine = built.map_err(|_| too_complex())?;
+        let (mut cache, mut captures) = (machine.create_cache(), machine.create_captures());
+        let input = Input::new(text).range(whole).anchored(Anchored::Yes);
+        machine.search(&mut cache, &input, &mut captures);
+        let spans = captures.iter().skip(1);
+        Ok(spans.map(|span| span.map(|it| it.range())).collect())
     }
-}
-
-fn too_costly() -> SqlError {
-    SqlError::new(
-        SqlState::PROGRAM_LIMIT_EXCEEDED,
-        "regular expression is too costly to match",
-    )
-}
-
-fn too_complex(_: impl std::error::Error) -> SqlError {
-    invalid("regular expression is too complex")
 }

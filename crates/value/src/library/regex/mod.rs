@@ -1,8 +1,10 @@
 //! The operators and functions that take a regular expression, `SIMILAR TO` among them.
 
+mod automaton;
 mod flags;
 mod matcher;
 mod similar;
+mod simulation;
 mod translate;
 
 use std::ops::{Range, RangeInclusive};
@@ -13,6 +15,7 @@ use self::matcher::{Groups, Matcher};
 use super::sets::singly;
 use super::{Answer, Arguments, Library, check_size, strings};
 use crate::composite::check_count;
+use crate::effort::BYTE;
 use crate::{Array, SqlError, Type, Value};
 
 pub(super) fn define(library: &mut Library) {
@@ -203,6 +206,7 @@ fn substring(text: &str, pattern: &str) -> Answer {
 fn replace(a: &Arguments<'_>, matches: Vec<Groups>) -> Answer<String> {
     let (text, mut output, mut copied) = (a.text(0)?, String::new(), 0);
     for groups in matches {
+        base::effort::spend(BYTE * a.text(2)?.len());
         output += &text[copied..groups.whole.start];
         copied = groups.whole.end;
         let mut replacement = a.text(2)?.chars().peekable();

@@ -5,6 +5,7 @@
 
 use std::fmt::Write;
 use std::iter::Peekable;
+use std::mem;
 use std::str::Chars;
 
 use super::flags::Flags;
@@ -13,6 +14,7 @@ use crate::wire::is_space;
 use crate::{SqlError, SqlState};
 
 const MAX_PATTERN_BYTES: usize = 32 << 10;
+const EFFORT_FOR_A_BYTE: usize = 128;
 const MAX_REPEATS: u32 = 255;
 const CLASSES: [&str; 14] = [
     "alnum", "alpha", "ascii", "blank", "cntrl", "digit", "graph", "lower", "print", "punct",
@@ -32,7 +34,46 @@ pub(super) enum Length {
 pub(super) struct Translation {
     pub pattern: String,
     pub length: Length,
-    pub backtracks: bool,
+    /// What each capturing group of `pattern` stands for, in order.
+    pub groups: Vec<Group>,
+}
+
+/// The library has neither lookaround nor back references, so a group marks the place of each.
+pub(super) enum Group {
+    /// One that was written, with the number that it has there.
+    Numbered(u32),
+    /// It holds one byte that no text has, since the library would not repeat an empty group.
+    BackReference { to: u32, ignores_case: bool },
+    /// It is empty.
+    Lookaround(Lookaround<Translation>),
+}
+
+pub(super) struct Lookaround<Body> {
+    pub body: Body,
+    pub side: Side,
+    pub is_negated: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Side {
+    Ahead,
+    Behind,
+}
+
+impl Translation {
+    /// Whether the library can run it unaided.
+    pub fn is_regular(&self) -> bool {
+        (self.groups.iter()).all(|group| matches!(group, Group::Numbered(_)))
+    }
+}
+
+impl Group {
+    pub fn refers_to(&self) -> Option<u32> {
+        match self {
+            Self::BackReference { to, .. } => Some(*to),
+            Self::Numbered(_) | Self::Lookaround(_) => None,
+        }
+    }
 }
 
 pub(super) fn invalid(reason: &str) -> SqlError {
@@ -46,6 +87,7 @@ pub(super) fn translate(mut pattern: &str, mut flags: Flags) -> Answer<Translati
     if pattern.len() > MAX_PATTERN_BYTES {
         return Err(invalid("regular expression is too complex"));
     }
+    base::effort::spend(EFFORT_FOR_A_BYTE * pattern.len());
     if let Some(rest) = pattern.strip_prefix("***=").filter(|_| !flags.is_literal) {
         (pattern, flags.is_literal) = (rest, true);
     }
@@ -67,6 +109,8 @@ pub(super) fn translate(mut pattern: &str, mut flags: Flags) -> Answer<Translati
         rest: pattern.chars().peekable(),
         flags,
         groups: 0,
+        open_groups: Vec::new(),
+        is_in_lookaround: false,
         output: Translation::default(),
     };
     if flags.is_literal {
@@ -86,6 +130,10 @@ struct Translator<'a> {
     rest: Peekable<Chars<'a>>,
     flags: Flags,
     groups: u32,
+    /// Those that have yet to end, and so cannot be referred to.
+    open_groups: Vec<u32>,
+    /// There, parentheses do not capture, and nothing may be referred to.
+    is_in_lookaround: bool,
     output: Translation,
 }
 
@@ -167,13 +215,14 @@ impl Translator<'_> {
             }),
             '[' => self.brackets()?,
             '\\' if self.rest.peek().is_some_and(|it| matches!(it, '1'..='9')) => {
-                let group = self.number(10, 1).filter(|it| *it <= self.groups);
-                let group = group.ok_or_else(|| invalid("invalid backreference number"))?;
-                self.emit(&format!(
-                    "(?{}:\\{group})",
-                    if self.flags.ignores_case { "i" } else { "" }
-                ));
-                self.output.backtracks = true;
+                let to = self.number(10, 1);
+                let has_ended = |it: &u32| *it <= self.groups && !self.open_groups.contains(it);
+                let to = to.filter(|it| has_ended(it) && !self.is_in_lookaround);
+                self.output.groups.push(Group::BackReference {
+                    to: to.ok_or_else(|| invalid("invalid backreference number"))?,
+                    ignores_case: self.flags.ignores_case,
+                });
+                self.emit(r"((?-u:\xff))");
             }
             '\\' => match self.escape()? {
                 Escape::Character(character) => self.literal(character),
@@ -194,20 +243,48 @@ impl Translator<'_> {
             opening += if self.takes('<') { "?<" } else { "?" };
             opening.extend(self.rest.next());
         }
-        let is_lookaround = match opening.as_str() {
-            "(" | "(?:" => false,
-            "(?=" | "(?!" | "(?<=" | "(?<!" => true,
-            _ => return Err(invalid("quantifier operand invalid")),
-        };
-        self.groups += u32::from(opening == "(");
-        self.output.backtracks |= is_lookaround;
-        self.emit(&opening);
+        match opening.as_str() {
+            "(" if !self.is_in_lookaround => {
+                self.groups += 1;
+                self.output.groups.push(Group::Numbered(self.groups));
+                self.open_groups.push(self.groups);
+                let length = self.enclosed("(", depth)?;
+                self.open_groups.pop();
+                Ok(Some(length))
+            }
+            "(" | "(?:" => self.enclosed("(?:", depth).map(Some),
+            "(?=" | "(?!" | "(?<=" | "(?<!" => self.lookaround(&opening, depth).map(|()| None),
+            _ => Err(invalid("quantifier operand invalid")),
+        }
+    }
+
+    fn enclosed(&mut self, opening: &str, depth: usize) -> Answer<Length> {
+        self.emit(opening);
         let length = self.alternatives(depth + 1)?;
         if !self.takes(')') {
             return Err(invalid("parentheses () not balanced"));
         }
         self.emit(")");
-        Ok((!is_lookaround).then_some(length))
+        Ok(length)
+    }
+
+    fn lookaround(&mut self, opening: &str, depth: usize) -> Answer<()> {
+        let outer = mem::take(&mut self.output);
+        let was_in_lookaround = mem::replace(&mut self.is_in_lookaround, true);
+        self.enclosed("(?:", depth)?;
+        self.is_in_lookaround = was_in_lookaround;
+        let look = Lookaround {
+            body: mem::replace(&mut self.output, outer),
+            side: if opening.contains('<') {
+                Side::Behind
+            } else {
+                Side::Ahead
+            },
+            is_negated: opening.ends_with('!'),
+        };
+        self.output.groups.push(Group::Lookaround(look));
+        self.emit("()");
+        Ok(())
     }
 
     /// The preference of an atom whose own is `own`, once any quantifier is applied.

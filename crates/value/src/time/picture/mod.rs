@@ -141,6 +141,8 @@ enum Piece<'a> {
 }
 
 fn pieces(mut picture: &str) -> Vec<Piece<'_>> {
+    const EFFORT_FOR_A_PIECE: usize = 256;
+    base::effort::spend(EFFORT_FOR_A_PIECE * picture.len());
     let (mut pieces, mut is_quoted) = (Vec::new(), false);
     loop {
         if !is_quoted {

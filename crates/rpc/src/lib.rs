@@ -65,4 +65,6 @@ pub enum CallError {
     TooLarge,
     #[error("only an operator's credentials allow this request")]
     Forbidden,
+    #[error("the connection broke while the node had the request")]
+    Severed,
 }

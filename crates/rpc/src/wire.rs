@@ -272,7 +272,11 @@ impl State {
         let outgoing = connection.outgoing;
         let pacer = self.pacer.as_deref();
         let sending = (self.outbox).pour_into(outgoing, &self.host, &self.cluster, pacer);
-        or(self.receive(connection.incoming), sending).await
+        let ending = or(self.receive(connection.incoming), sending).await;
+        for (_, call) in self.calls.take() {
+            let _caller_left = call.caller.send(Err(CallError::Severed));
+        }
+        ending
     }
 
     async fn receive(&self, mut connection: Box<dyn Incoming>) -> io::Result<()> {

@@ -149,7 +149,7 @@ fn a_call_to_a_peer_that_has_crashed_fails_and_the_next_finds_it_restarted() {
             .await;
         peers.server.restart();
         peers.serve();
-        assert_eq!(reply.await, Err(CallError::Unreachable));
+        assert_eq!(reply.await, Err(CallError::Severed));
         assert_eq!(link.call(&Echo(1), SECOND).await, Ok(1));
         assert_eq!(*peers.heard.borrow(), [500, 1]);
     });

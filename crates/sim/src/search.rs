@@ -25,6 +25,7 @@ const STACK_BYTES: usize = 16 << 20;
 const STAGED_BUGS: &[&str] = &[
     "acknowledge-a-revocation-at-once",
     "add-without-bound",
+    "adopt-for-ever",
     "authorize-no-blind-write",
     "commit-after-a-revocation",
     "discard-on-stale-word",
@@ -36,6 +37,7 @@ const STAGED_BUGS: &[&str] = &[
     "overtake-the-queue",
     "panic-in-a-function",
     "scan-a-checked-span-again",
+    "resend-to-every-leader",
     "spill-again-after-a-commit",
     "swap-for-a-learner-with-no-copy",
     "swap-voters-unannounced",

@@ -31,6 +31,8 @@ pub trait Verb: Serialize + DeserializeOwned + 'static {
     const PATIENCE: Duration = Duration::from_secs(2);
     /// Whether a healthy leader may take any time over it.
     const WAITS_FOR_LOCKS: bool = false;
+    /// Whether it carries expressions that a client wrote.
+    const EVALUATES: bool = false;
     /// Whether its work is dropped once its caller has stopped waiting. It must change nothing.
     const IS_CANCELLABLE: bool = false;
 }
@@ -231,6 +233,7 @@ pub enum PageEnd {
 impl Verb for Scan {
     type Answer = Page;
     const METHOD: Method = Method::Scan;
+    const EVALUATES: bool = true;
     const IS_CANCELLABLE: bool = true;
     const PATIENCE: Duration = Duration::from_secs(8);
 }

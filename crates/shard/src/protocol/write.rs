@@ -175,6 +175,7 @@ pub fn move_marker(key: &Key) -> Key {
 impl Verb for Write {
     type Answer = (Progress, Vec<Written>);
     const METHOD: Method = Method::Write;
+    const EVALUATES: bool = true;
     const WAITS_FOR_LOCKS: bool = true;
 }
 

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use base::{Address, HashMap, Host, ShardId, Slot, SlotRange};
 use rpc::{CallError, Link, Links};
+use value::{SqlError, SqlState};
 
 use self::atlas::Atlas;
 use crate::protocol::{Heir, Refusal, Route, ToShard, Verb, too_large};
@@ -122,7 +123,7 @@ impl Router {
     /// After [`Refusal::Ceded`] this router has narrower routes for the request's slots.
     pub async fn call<V: Verb>(&self, request: &ToShard<V>) -> Result<V::Answer, Refusal> {
         let (host, route) = (&self.0.host, request.route);
-        let mut deadline = None;
+        let (mut deadline, mut lost) = (None, None);
         while let Some(link) = self.guess(route.shard) {
             match link.call(request, V::PATIENCE).await {
                 Ok(Err(Refusal::NotLeader(hint))) => self.redirect(route.shard, &link, hint),
@@ -141,6 +142,13 @@ impl Router {
                 Err(CallError::TimedOut) if V::WAITS_FOR_LOCKS => deadline = None,
                 // The node is alive. If it has stopped leading, it will say so.
                 Err(CallError::TimedOut | CallError::Overloaded) => {}
+                Err(CallError::Severed) if V::EVALUATES => {
+                    self.redirect(route.shard, &link, None);
+                    let first = lost.get_or_insert_with(|| link.address().clone());
+                    if first != link.address() && !base::planted!("resend-to-every-leader") {
+                        return Err(suspected_of_harm().into());
+                    }
+                }
                 Err(_) => self.redirect(route.shard, &link, None),
             }
             match deadline {
@@ -188,4 +196,12 @@ impl Router {
     fn replicas(&self, shard: ShardId) -> Vec<Address> {
         (self.0.atlas.borrow()).replicas(&self.0.placement.map(), shard)
     }
+}
+
+/// One node that dies while it has a request is a failover. After two, the request may be the cause,
+/// so it goes no further, and its statement is not run again unless the client asks.
+fn suspected_of_harm() -> SqlError {
+    let message = "two data nodes were lost while they were running this statement";
+    SqlError::new(SqlState::SERIALIZATION_FAILURE, message)
+        .with_hint("Nothing was committed. Look at their logs before you run it again.")
 }

@@ -2,10 +2,15 @@
 //!
 //! These stories count effort, and delay offloaded work, so none depends on the machine's speed.
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use base::effort::{Effort, SLICE};
 use base::probe;
+use futures_lite::future::or;
+use rpc::{Label, Method};
+use simhost::Fate;
 
 use crate::stage::{Alice, Bob, Carol, MILLISECOND, SECOND, state, tell, tell_catching};
 
@@ -99,5 +104,57 @@ fn a_query_that_never_waits_can_be_cancelled_and_lets_transfers_pass() {
         let transfer = bystander.transfer(&[(Alice, -1), (Bob, 1)]);
         bank.promptly(transfer).await.unwrap();
         assert_eq!(state(query.await), "57014");
+    });
+}
+
+#[test]
+fn a_statement_that_kills_its_leaders_is_not_sent_to_them_all() {
+    tell_catching(&["resend-to-every-leader"], async |bank| {
+        let (mut teller, victims) = (bank.teller().await, Rc::new(RefCell::new(Vec::new())));
+        let (group, doomed) = (bank.group(Bob), victims.clone());
+        let cluster = bank.cluster.clone();
+        bank.cluster.network.intercept(move |frame| {
+            let is_write = |it| matches!(it, Label::Request(Method::Write, _));
+            let leader = cluster.leader(group).filter(|it| it.name() == frame.to);
+            match leader.filter(|_| rpc::labels(frame.bytes).any(is_write)) {
+                Some(leader) => {
+                    doomed.borrow_mut().push(leader);
+                    Fate::Lose
+                }
+                None => Fate::Deliver,
+            }
+        });
+        let killing = async {
+            for count in 0..3 {
+                bank.sim.wait_until(|| victims.borrow().len() > count).await;
+                let victim = victims.borrow()[count].clone();
+                victim.crash();
+                bank.sim.sleep(2 * SECOND).await;
+                victim.start();
+            }
+            panic!("it was sent to a third leader");
+        };
+        let update = teller.run("UPDATE accounts SET balance = 0 WHERE id = bob RETURNING id");
+        assert_eq!(state(or(update, killing).await), "40001");
+    });
+}
+
+#[test]
+fn a_build_that_kills_its_coordinators_is_abandoned() {
+    tell_catching(&["adopt-for-ever"], async |bank| {
+        let coordinators = &bank.cluster.coordinators;
+        let mut owner = bank.teller().await;
+        // No coordinator lives long enough to work out one entry of the index.
+        (coordinators.iter()).for_each(|it| it.delay_offloaded_work(60 * SECOND));
+        let build = "CREATE INDEX ON accounts (length(repeat('x', 2000000 + balance::int)))";
+        let _never_answered = bank.stalled(SECOND, owner.run(build)).await;
+        for _ in 0..5 {
+            coordinators.iter().for_each(|it| it.crash());
+            coordinators.iter().for_each(|it| it.start());
+            bank.sim.sleep(8 * SECOND).await;
+        }
+        let unfinished = "SELECT count(*) FROM pg_index WHERE NOT indisvalid";
+        let unfinished = bank.teller().await.run(unfinished).await.unwrap();
+        assert_eq!(unfinished.integers(), [[0]]);
     });
 }

@@ -4,6 +4,9 @@
 //! the writers that the step would fail. A row for each build says how far its backfill has got.
 //! Every step can be repeated, or taken by two at once, so a build whose coordinator has died is
 //! simply carried on by another. A lock keeps them from all doing so.
+//!
+//! The build may be what killed its coordinator. So each adoption is counted in a row, before any
+//! work is done, and a build that is adopted too often without getting further is abandoned.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -25,6 +28,8 @@ const LOOK_FOR_ORPHANS_EVERY: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// After this many failures in a row, a builder leaves the build to whoever can do better.
 const MAX_FAILURES: u32 = 50;
+/// How many times in a row a build may be adopted, if none of those takes its backfill further.
+const MAX_ADOPTIONS: i64 = 3;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Build {
@@ -50,7 +55,7 @@ pub fn declared(before: &Catalog, table: &Table) -> Vec<(Key, Change)> {
 }
 
 impl Build {
-    /// `kind` tells its row from its lock.
+    /// `kind` tells its row from its lock, and from its count of adoptions.
     fn key(self, kind: &str) -> Key {
         key::encode(
             TableId::INDEX_BUILDS,
@@ -63,6 +68,10 @@ impl Build {
         let [database, index] = [self.database, self.index].map(|it| i64::from(it.0).into());
         let row = row::encode(&[database, index, Value::Bytes(next.into())]);
         (self.key("build"), Change::Put(Some(row)))
+    }
+
+    fn forget_adoptions(self) -> (Key, Change) {
+        (self.key("adoptions"), Change::Put(None))
     }
 }
 
@@ -136,6 +145,9 @@ impl Catalogs {
                     if txn.write(vec![lock]).await? == [Written::Skipped] {
                         return Ok(None);
                     }
+                    if if_held == IfHeld::Skip {
+                        self.adopt(build).await?;
+                    }
                     lease = Some(txn);
                 }
                 let step = self.host.contain(self.take_step(build, &mut failures));
@@ -169,12 +181,39 @@ impl Catalogs {
         }
     }
 
+    /// Counts one more adoption, and removes the index if that is too many. The caller has the lock.
+    async fn adopt(&self, build: Build) -> Result<(), Failure> {
+        let (key, reader) = (
+            build.key("adoptions"),
+            self.coordinator.begin().await?.reader(),
+        );
+        let counted = reader
+            .get(std::slice::from_ref(&key))
+            .await?
+            .pop()
+            .flatten();
+        let earlier = match counted.map(|row| row::decode(&row)).transpose()?.as_deref() {
+            Some(&[Value::Integer(count)]) => count,
+            _ => 0,
+        };
+        if earlier < MAX_ADOPTIONS || base::planted!("adopt-for-ever") {
+            let count = row::encode(&[(earlier + 1).into()]);
+            return self.note(vec![(key, Change::Put(Some(count)))]).await;
+        }
+        tracing::warn!(
+            index = build.index.0,
+            "abandoned the build of an index: no coordinator could finish it"
+        );
+        self.abandon(build.database, build.index).await
+    }
+
     async fn take_step(&self, build: Build, failures: &mut u32) -> Result<Progress, Failure> {
         let (catalog, _) = self.latest(build.database).await?;
         let (table, index) = match catalog.relation(build.index) {
             Some(Relation::Index(table, index)) if !index.is_complete() => (table, index),
             ended => {
-                self.note(build.key("build"), Change::Put(None)).await?;
+                let removal = (build.key("build"), Change::Put(None));
+                self.note(vec![removal, build.forget_adoptions()]).await?;
                 return Ok(ended.map_or(Progress::Void, |_| Progress::Complete));
             }
         };
@@ -223,8 +262,8 @@ impl Catalogs {
                 let Some(last) = waiting.drain(..).next_back().filter(|_| !is_last) else {
                     return Ok(());
                 };
-                let (key, record) = build.record(table.key_of(&last).as_bytes());
-                self.note(key, record).await?;
+                let record = build.record(table.key_of(&last).as_bytes());
+                self.note(vec![record, build.forget_adoptions()]).await?;
                 *failures = 0;
             }
         }
@@ -247,9 +286,9 @@ impl Catalogs {
         self.alter_apart(database, &request, None).await.map(drop)
     }
 
-    async fn note(&self, key: Key, change: Change) -> Result<(), Failure> {
+    async fn note(&self, changes: Vec<(Key, Change)>) -> Result<(), Failure> {
         let mut txn = self.coordinator.begin().await?;
-        txn.write(vec![(key, change)]).await?;
+        txn.write(changes).await?;
         txn.commit()
             .await
             .map(drop)

@@ -6,6 +6,7 @@ use std::io::{self, ErrorKind, Write};
 use std::net::{TcpListener, TcpStream};
 use std::rc::Rc;
 
+use base::effort::{self, Fault, SLICE};
 use base::network::{Connection, Listener};
 use base::{Address, Host, Phase};
 use bytes::Bytes;
@@ -151,4 +152,88 @@ fn an_offloaded_job_does_not_hold_up_the_thread() {
         assert_eq!(job.await, 7);
     };
     host::run(None, story).unwrap();
+}
+
+/// Runs itself in a process of its own, which the second panic must end.
+#[test]
+fn a_panic_is_logged_inside_a_boundary_and_ends_the_process_outside() {
+    const NAME: &str = "a_panic_is_logged_inside_a_boundary_and_ends_the_process_outside";
+    if std::env::var_os(NAME).is_none() {
+        let mut child = std::process::Command::new(std::env::current_exe().unwrap());
+        let child = child.args([NAME, "--nocapture"]).env(NAME, "");
+        let ended = child.output().unwrap();
+        let log = String::from_utf8_lossy(&ended.stderr);
+        assert_eq!(ended.status.code(), Some(1), "{log}");
+        let (contained, fatal) = log.split_once("error: internal error").expect(&log);
+        assert!(contained.contains("in a statement") && contained.contains(NAME));
+        assert!(fatal.contains("in the log"), "{log}");
+        return;
+    }
+    let (logged, heard) = std::sync::mpsc::channel();
+    tracing_subscriber::fmt()
+        .with_writer(move || Noticed(logged.clone()))
+        .init();
+    host::process::halt_on_panic();
+    let never = host::run(None, async move |host| {
+        let failed = host.contain(async { panic!("in a statement") }).await;
+        assert_eq!(failed, Err::<(), _>(Fault::Bug("in a statement".into())));
+        heard.recv().unwrap();
+        let failed = host.compute(SLICE, || panic!("in a job")).await;
+        assert_eq!(failed, Err::<(), _>(Fault::Bug("in a job".into())));
+        host.spawn(async { panic!("in the log") });
+        std::future::pending::<()>().await;
+    });
+    never.unwrap();
+}
+
+/// Standard error, which says when it has been written to.
+struct Noticed(std::sync::mpsc::Sender<()>);
+
+impl std::io::Write for Noticed {
+    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+        std::io::stderr().write_all(bytes)?;
+        let _unheard = self.0.send(());
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        Ok(())
+    }
+}
+
+#[test]
+fn costly_jobs_do_not_delay_a_brief_one_and_stop_when_they_are_dropped() {
+    host::run(None, async |host| {
+        let (running, ended) = std::sync::mpsc::channel::<()>();
+        let endless = |_| {
+            let running = running.clone();
+            host.compute(u64::MAX, move || {
+                let _until_it_unwinds = running;
+                loop {
+                    effort::spend(SLICE as usize);
+                    std::thread::yield_now();
+                }
+            })
+        };
+        let costly = Vec::from_iter((0..40).map(endless));
+        assert_eq!(host.offload(|| 7).await, 7);
+        drop((costly, running));
+        assert!(ended.recv().is_err());
+    })
+    .unwrap();
+}
+
+#[test]
+fn recursion_that_is_too_deep_fails_before_the_stack_overflows() {
+    fn descend(depth: u64) -> u64 {
+        effort::pause();
+        let frame = std::hint::black_box([depth; 64]);
+        if depth == u64::MAX {
+            0
+        } else {
+            descend(depth + 1) ^ frame[63]
+        }
+    }
+    let outcome = host::run(None, async |host| host.contain(async { descend(0) }).await);
+    assert_eq!(outcome.unwrap(), Err(Fault::TooDeep));
 }

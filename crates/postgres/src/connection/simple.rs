@@ -2,11 +2,12 @@
 
 use std::rc::Rc;
 
+use futures_lite::future::or;
 use sql::SimpleStatement;
 
 use super::Connection;
 use super::answer::Rows;
-use super::statement::{Call, contained};
+use super::statement::{Call, contained, interruption};
 use crate::error::Error;
 use crate::wire::{Bare, Formats};
 
@@ -20,7 +21,9 @@ impl Connection<'_> {
     pub(super) async fn start_query(&mut self, text: &str) -> Result<(), Error> {
         self.session.close_statement("");
         self.progress.portals.close("");
-        let statements = contained(&self.service.host, self.session.parse(text)).await?;
+        let host = &self.service.host;
+        let stop = interruption(host, &self.seat, self.session.statement_timeout());
+        let statements = or(contained(host, self.session.parse(text)), stop).await?;
         if statements.is_empty() {
             self.commit_implicit_block().await?;
             self.output.replies.bare(Bare::EmptyQuery);

@@ -133,6 +133,7 @@ impl Writer<'_> {
             // A client cannot cancel a blind commit, so the statement must be run the ordinary way.
             return Err(Refusal::Unmatched);
         }
+        base::rare!("shard: a costly mutation is worked out off the thread");
         let computing = self.leader.node.host.compute(BUDGET, || job.run());
         let computing = async { Ok(computing.await.map_err(SqlError::from)?) };
         or(self.participant.while_writing(|| None), computing).await

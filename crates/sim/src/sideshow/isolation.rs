@@ -12,7 +12,7 @@ use adya::{History, Opts, Workload};
 use async_trait::async_trait;
 use simhost::Random;
 
-use super::{Bill, Halt, Sideshow, Stage, demand};
+use super::{Bill, Halt, Sideshow, Stage, and_perhaps_costly, demand};
 use crate::client::Reply;
 
 pub const READ_COMMITTED: Bill = Bill {
@@ -104,6 +104,7 @@ impl Lists {
                 let element = self.next_number();
                 note(&|it| it.steps.push(Step::Append(list, element)));
                 let append = format!("UPDATE lists SET items = items || ' {element}' WHERE {row}");
+                let append = append + &and_perhaps_costly("length(items)", stage.random);
                 let count = stage.client.execute(&append).await?.count();
                 demand(count == 1, || format!("{append} changed {count} rows"))?;
                 appended.push((list, element));

@@ -22,6 +22,8 @@ use crate::client::{Client, Failure};
 /// The chance that a seed has a sideshow.
 const CHANCE: f64 = 0.4;
 
+const COSTLY_CHANCE: f64 = 0.15;
+
 /// Every sideshow.
 pub const BILLS: &[Bill] = &[
     constraints::CONSTRAINTS,
@@ -92,6 +94,15 @@ enum Halt {
 impl From<Failure> for Halt {
     fn from(failure: Failure) -> Self {
         Self::Failed(failure)
+    }
+}
+
+/// Now and then, a further condition on `column` that is always true, and that is priced so high that
+/// it must be worked out on another thread.
+fn and_perhaps_costly(column: &str, random: &Random) -> String {
+    match random.chance(COSTLY_CHANCE) {
+        true => format!(" AND octet_length(repeat('x', 600000 + 0 * {column}::int)) > 0"),
+        false => String::new(),
     }
 }
 

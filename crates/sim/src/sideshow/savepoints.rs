@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use async_trait::async_trait;
 use simhost::Random;
 
-use super::{Bill, Halt, Sideshow, Stage, demand};
+use super::{Bill, Halt, Sideshow, Stage, and_perhaps_costly, demand};
 use crate::check::is_transient;
 use crate::client::Failure;
 
@@ -137,6 +137,7 @@ fn draw_change(random: &Random, nest: i64, work: &mut Work) -> (String, Option<&
             work.shared += 1;
             add(work, &ids, 1);
             let sql = format!("UPDATE nests SET value = value + 1 WHERE id IN ({shared}, {list})");
+            let sql = sql + &and_perhaps_costly("value", random);
             (sql, None)
         }
         _ => {

@@ -4,7 +4,7 @@
 //! pattern's size. So the lazy DFA is stepped by hand: a known transition is cheap, and a new one is
 //! charged for every state of the pattern.
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 
 use base::HashSet;
 use base::effort::spend;
@@ -72,18 +72,22 @@ impl Automaton {
         })
     }
 
-    /// Reads on from `start`, and shows `visit` each offset at which a match ends.
+    pub fn size_bytes(&self) -> usize {
+        self.dfa.get_nfa().memory_usage() + self.cache.memory_usage()
+    }
+
+    /// Reads `span`, and shows `visit` each offset at which a match ends.
     pub fn ends(
         &mut self,
         text: &str,
-        start: usize,
+        span: Range<usize>,
         anchored: Anchored,
         mut visit: impl FnMut(usize) -> ControlFlow<()>,
     ) -> Answer<()> {
-        let input = Input::new(text).range(start..).anchored(anchored);
+        let input = Input::new(text).range(span.clone()).anchored(anchored);
         let state = self.dfa.start_state_forward(&mut self.cache, &input);
         let mut state = state.map_err(|_| too_complex())?;
-        for offset in start..=text.len() {
+        for offset in span.start..=span.end {
             // The machine reports a match one byte late.
             state = self.step(state, text.as_bytes().get(offset))?;
             let is_match = state.is_match() && text.is_char_boundary(offset);
@@ -94,15 +98,21 @@ impl Automaton {
         Ok(())
     }
 
-    /// Reads a reversed pattern back to `start`, and says for each offset whether a match starts there.
-    pub fn starts(&mut self, text: &str, start: usize) -> Answer<Vec<bool>> {
-        let input = Input::new(text).range(start..);
+    /// Reads `span` backward with a reversed pattern, and says for each of its offsets, from the first
+    /// to its end, whether a match starts there.
+    pub fn starts(
+        &mut self,
+        text: &str,
+        span: Range<usize>,
+        anchored: Anchored,
+    ) -> Answer<Vec<bool>> {
+        let input = Input::new(text).range(span.clone()).anchored(anchored);
         let state = self.dfa.start_state_reverse(&mut self.cache, &input);
         let mut state = state.map_err(|_| too_complex())?;
-        let mut starts = vec![false; text.len() + 1];
-        for offset in (start..=text.len()).rev() {
+        let mut starts = vec![false; span.len() + 1];
+        for offset in (span.start..=span.end).rev() {
             state = self.step(state, text.as_bytes()[..offset].last())?;
-            starts[offset] = state.is_match() && text.is_char_boundary(offset);
+            starts[offset - span.start] = state.is_match() && text.is_char_boundary(offset);
             if state.is_dead() {
                 break;
             }

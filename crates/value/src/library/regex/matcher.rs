@@ -12,14 +12,15 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use base::effort::spend;
-use regex_automata::nfa::thompson::pikevm::PikeVM;
+use regex_automata::Anchored;
 use regex_automata::nfa::thompson::{self, NFA, WhichCaptures};
-use regex_automata::{Anchored, Input, MatchKind};
 
-use super::automaton::{Automaton, EFFORT_FOR_A_STATE, compile, too_complex};
+use super::automaton::{Automaton, compile};
+use super::dissect::Parts;
 use super::flags::Flags;
 use super::simulation::Simulation;
-use super::translate::{Length, Translation, translate};
+use super::translate::{Translation, translate};
+use super::tree::{Length, Node};
 use crate::SqlError;
 use crate::composite::check_count;
 use crate::library::{Answer, check_size};
@@ -27,8 +28,6 @@ use crate::library::{Answer, check_size};
 /// How many compiled patterns each thread keeps, and how large they may be between them.
 const MAX_REMEMBERED: usize = 32;
 const MAX_REMEMBERED_BYTES: usize = 4 << 20;
-/// Sharing a match out among its groups takes a table with a slot for each group at each state.
-const MAX_SLOTS: usize = 1 << 20;
 const EFFORT_FOR_A_MATCH: usize = 256;
 
 thread_local! {
@@ -50,6 +49,8 @@ enum Engine {
 
 struct Regular {
     nfa: NFA,
+    tree: Node,
+    parts: RefCell<Parts>,
     forward: RefCell<Automaton>,
     backward: OnceCell<Answer<RefCell<Automaton>>>,
 }
@@ -87,6 +88,8 @@ impl Matcher {
             Engine::Regular(Box::new(Regular {
                 forward: Automaton::new(nfa.clone())?.into(),
                 backward: OnceCell::new(),
+                tree: Node::parse(&translation.pattern)?,
+                parts: RefCell::default(),
                 nfa,
             }))
         } else {
@@ -127,14 +130,19 @@ impl Matcher {
                 SqlError::unsupported("extracting a match with lookaround or a back reference");
             return Err(error.with_hint("Such a pattern can be tested, with ~ or regexp_like."));
         };
-        let starts = regular.starts(&self.translation, text, from)?;
+        let (first, starts) = (from, regular.starts(&self.translation, text, from)?);
         let mut all = Vec::new();
         while all.len() < count
-            && let Some(start) = (from..starts.len()).find(|offset| starts[*offset])
-            && let Some(end) = regular.end(text, start, Anchored::Yes, self.translation.length)?
+            && let Some(start) = (from..=text.len()).find(|offset| starts[offset - first])
+            && let Some(end) = regular.end(text, start, Anchored::Yes, regular.tree.length)?
         {
             spend(EFFORT_FOR_A_MATCH);
-            let (whole, parts) = (start..end, regular.parts(text, start..end)?);
+            let (whole, translation) = (start..end, &self.translation);
+            let parts = (regular.parts.borrow_mut()).groups(
+                translation,
+                &regular.tree,
+                (text, start..end),
+            )?;
             check_size(parts.iter().skip(1).flatten().map(Range::len).sum())?;
             check_count(all.len() * (1 + parts.len()))?;
             from = end.max(start + 1);
@@ -145,7 +153,7 @@ impl Matcher {
 }
 
 impl Regular {
-    /// For each offset, whether a match starts there. None does before `from`.
+    /// For each offset from `from` on, whether a match starts there.
     fn starts(&self, translation: &Translation, text: &str, from: usize) -> Answer<Vec<bool>> {
         let backward = self.backward.get_or_init(|| {
             let config = thompson::Config::new().reverse(true);
@@ -153,7 +161,9 @@ impl Regular {
             Ok(Automaton::new(compile(&translation.pattern, config)?)?.into())
         });
         let backward = backward.as_ref().map_err(Clone::clone)?;
-        backward.borrow_mut().starts(text, from)
+        backward
+            .borrow_mut()
+            .starts(text, from..text.len(), Anchored::No)
     }
 
     /// Where the preferred match ends, if there is any.
@@ -167,7 +177,7 @@ impl Regular {
         let mut end = None;
         self.forward
             .borrow_mut()
-            .ends(text, start, anchored, |offset| {
+            .ends(text, start..text.len(), anchored, |offset| {
                 end = Some(offset);
                 match length {
                     Length::Shortest => Break(()),
@@ -175,28 +185,5 @@ impl Regular {
                 }
             })?;
         Ok(end)
-    }
-
-    /// What each group matches of `whole`. This cannot be stopped, so its worst case is paid first.
-    fn parts(&self, text: &str, whole: Range<usize>) -> Answer<Vec<Option<Range<usize>>>> {
-        let (states, groups) = (
-            self.nfa.states().len(),
-            self.nfa.group_info().all_group_len(),
-        );
-        if groups == 1 {
-            return Ok(Vec::new());
-        }
-        if states * groups > MAX_SLOTS {
-            return Err(too_complex());
-        }
-        spend((whole.len() + 2) * states * (EFFORT_FOR_A_STATE + groups) / 2);
-        let config = PikeVM::config().match_kind(MatchKind::All);
-        let built = (PikeVM::builder().configure(config)).build_from_nfa(self.nfa.clone());
-        let machine = built.map_err(|_| too_complex())?;
-        let (mut cache, mut captures) = (machine.create_cache(), machine.create_captures());
-        let input = Input::new(text).range(whole).anchored(Anchored::Yes);
-        machine.search(&mut cache, &input, &mut captures);
-        let spans = captures.iter().skip(1);
-        Ok(spans.map(|span| span.map(|it| it.range())).collect())
     }
 }

@@ -1,11 +1,13 @@
 //! The operators and functions that take a regular expression, `SIMILAR TO` among them.
 
 mod automaton;
+mod dissect;
 mod flags;
 mod matcher;
 mod similar;
 mod simulation;
 mod translate;
+mod tree;
 
 use std::ops::{Range, RangeInclusive};
 use std::rc::Rc;

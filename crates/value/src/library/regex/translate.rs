@@ -21,19 +21,9 @@ const CLASSES: [&str; 14] = [
     "space", "upper", "word", "xdigit",
 ];
 
-/// Which match a pattern prefers. Its first quantifier or alternation decides.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(super) enum Length {
-    #[default]
-    Either,
-    Longest,
-    Shortest,
-}
-
 #[derive(Default)]
 pub(super) struct Translation {
     pub pattern: String,
-    pub length: Length,
     /// What each capturing group of `pattern` stands for, in order.
     pub groups: Vec<Group>,
 }
@@ -110,6 +100,7 @@ pub(super) fn translate(mut pattern: &str, mut flags: Flags) -> Answer<Translati
         flags,
         groups: 0,
         open_groups: Vec::new(),
+        rivals: Vec::new(),
         is_in_lookaround: false,
         output: Translation::default(),
     };
@@ -119,7 +110,7 @@ pub(super) fn translate(mut pattern: &str, mut flags: Flags) -> Answer<Translati
             .for_each(|character| translator.literal(character));
         return Ok(translator.output);
     }
-    translator.output.length = translator.alternatives(0)?;
+    translator.alternatives(0)?;
     match translator.rest.next() {
         None => Ok(translator.output),
         Some(_) => Err(invalid("parentheses () not balanced")),
@@ -132,9 +123,18 @@ struct Translator<'a> {
     groups: u32,
     /// Those that have yet to end, and so cannot be referred to.
     open_groups: Vec<u32>,
+    /// The groups in the earlier branches of each alternation that is being read.
+    rivals: Vec<u32>,
     /// There, parentheses do not capture, and nothing may be referred to.
     is_in_lookaround: bool,
     output: Translation,
+}
+
+#[derive(PartialEq, Eq)]
+enum Piece {
+    Atom,
+    /// It matches no text, and cannot be repeated.
+    Constraint,
 }
 
 /// What a backslash and what follows it stand for, inside brackets or out.
@@ -156,31 +156,29 @@ impl Translator<'_> {
     }
 
     /// Reads up to a closing parenthesis, or the end.
-    fn alternatives(&mut self, depth: usize) -> Answer<Length> {
+    fn alternatives(&mut self, depth: usize) -> Answer<()> {
         if depth > Self::MAX_DEPTH {
             return Err(invalid("regular expression is too complex"));
         }
-        let mut length = Length::Either;
+        let (mut passed, outer_rivals) = (self.groups, self.rivals.len());
         loop {
             self.skip_blanks();
             match self.rest.next_if(|it| *it != ')') {
-                None => return Ok(length),
+                None => break,
                 Some('|') => {
                     self.emit("|");
-                    length = Length::Longest;
+                    (self.rivals).extend(mem::replace(&mut passed, self.groups) + 1..=self.groups);
                 }
                 Some(first) => {
-                    let atom = self.atom(first, depth)?;
-                    self.skip_blanks();
-                    let piece = atom.map_or(Ok(Length::Either), |own| self.quantifier(own))?;
-                    length = if length == Length::Either {
-                        piece
-                    } else {
-                        length
-                    };
+                    if self.atom(first, depth)? == Piece::Atom {
+                        self.skip_blanks();
+                        self.quantifier()?;
+                    }
                 }
             }
         }
+        self.rivals.truncate(outer_rivals);
+        Ok(())
     }
 
     fn skip_blanks(&mut self) {
@@ -191,8 +189,7 @@ impl Translator<'_> {
         }
     }
 
-    /// `None` for a constraint, which cannot be repeated.
-    fn atom(&mut self, first: char, depth: usize) -> Answer<Option<Length>> {
+    fn atom(&mut self, first: char, depth: usize) -> Answer<Piece> {
         let is_bound = first == '{' && self.rest.peek().is_some_and(char::is_ascii_digit);
         match first {
             _ if is_bound || matches!(first, '*' | '+' | '?') => {
@@ -206,7 +203,7 @@ impl Translator<'_> {
                     ""
                 };
                 self.emit(&format!("(?{mode}:{first})"));
-                return Ok(None);
+                return Ok(Piece::Constraint);
             }
             '.' => self.emit(if self.flags.stops_at_newline {
                 "."
@@ -218,6 +215,11 @@ impl Translator<'_> {
                 let to = self.number(10, 1);
                 let has_ended = |it: &u32| *it <= self.groups && !self.open_groups.contains(it);
                 let to = to.filter(|it| has_ended(it) && !self.is_in_lookaround);
+                // It can never match, and PostgreSQL may then miss a match of the other branch.
+                if to.is_some_and(|it| self.rivals.contains(&it)) {
+                    let feature = "a back reference to a group in another alternative";
+                    return Err(SqlError::unsupported(feature));
+                }
                 self.output.groups.push(Group::BackReference {
                     to: to.ok_or_else(|| invalid("invalid backreference number"))?,
                     ignores_case: self.flags.ignores_case,
@@ -229,15 +231,15 @@ impl Translator<'_> {
                 Escape::Class(class) => self.emit(&format!("[{class}]")),
                 Escape::Constraint(constraint) => {
                     self.emit(constraint);
-                    return Ok(None);
+                    return Ok(Piece::Constraint);
                 }
             },
             _ => self.literal(first),
         }
-        Ok(Some(Length::Either))
+        Ok(Piece::Atom)
     }
 
-    fn group(&mut self, depth: usize) -> Answer<Option<Length>> {
+    fn group(&mut self, depth: usize) -> Answer<Piece> {
         let mut opening = "(".to_owned();
         if self.takes('?') {
             opening += if self.takes('<') { "?<" } else { "?" };
@@ -248,24 +250,26 @@ impl Translator<'_> {
                 self.groups += 1;
                 self.output.groups.push(Group::Numbered(self.groups));
                 self.open_groups.push(self.groups);
-                let length = self.enclosed("(", depth)?;
+                self.enclosed("(", depth)?;
                 self.open_groups.pop();
-                Ok(Some(length))
+                Ok(Piece::Atom)
             }
-            "(" | "(?:" => self.enclosed("(?:", depth).map(Some),
-            "(?=" | "(?!" | "(?<=" | "(?<!" => self.lookaround(&opening, depth).map(|()| None),
+            "(" | "(?:" => self.enclosed("(?:", depth).map(|()| Piece::Atom),
+            "(?=" | "(?!" | "(?<=" | "(?<!" => {
+                self.lookaround(&opening, depth).map(|()| Piece::Constraint)
+            }
             _ => Err(invalid("quantifier operand invalid")),
         }
     }
 
-    fn enclosed(&mut self, opening: &str, depth: usize) -> Answer<Length> {
+    fn enclosed(&mut self, opening: &str, depth: usize) -> Answer<()> {
         self.emit(opening);
-        let length = self.alternatives(depth + 1)?;
+        self.alternatives(depth + 1)?;
         if !self.takes(')') {
             return Err(invalid("parentheses () not balanced"));
         }
         self.emit(")");
-        Ok(length)
+        Ok(())
     }
 
     fn lookaround(&mut self, opening: &str, depth: usize) -> Answer<()> {
@@ -287,22 +291,20 @@ impl Translator<'_> {
         Ok(())
     }
 
-    /// The preference of an atom whose own is `own`, once any quantifier is applied.
-    fn quantifier(&mut self, own: Length) -> Answer<Length> {
+    fn quantifier(&mut self) -> Answer<()> {
         let is_bound = self
             .rest
             .clone()
             .nth(1)
             .is_some_and(|it| it.is_ascii_digit());
-        let mut is_exact = false;
         match self
             .rest
             .next_if(|it| matches!(it, '*' | '+' | '?') || (*it == '{' && is_bound))
         {
-            None => return Ok(own),
+            None => return Ok(()),
             Some('{') => {
                 let least = self.number(10, 4).unwrap_or(0);
-                is_exact = !self.takes(',');
+                let is_exact = !self.takes(',');
                 let most = if is_exact {
                     Some(least)
                 } else {
@@ -314,20 +316,18 @@ impl Translator<'_> {
                 if !self.takes('}') || !(least..=MAX_REPEATS).contains(&most.unwrap_or(least)) {
                     return Err(invalid("invalid repetition count(s)"));
                 }
-                self.emit(&format!(
-                    "{{{least},{}}}",
-                    most.map_or(String::new(), |it| it.to_string())
-                ));
+                // Unlike `{2,2}`, `{2}` prefers whatever its atom does.
+                self.emit(&match most {
+                    _ if is_exact => format!("{{{least}}}"),
+                    Some(most) => format!("{{{least},{most}}}"),
+                    None => format!("{{{least},}}"),
+                });
             }
             Some(symbol) => self.output.pattern.push(symbol),
         }
         let is_lazy = self.takes('?');
         self.emit(if is_lazy { "?" } else { "" });
-        Ok(match (is_exact, is_lazy) {
-            (true, _) => own,
-            (false, true) => Length::Shortest,
-            (false, false) => Length::Longest,
-        })
+        Ok(())
     }
 
     fn number(&mut self, radix: u32, most_digits: usize) -> Option<u32> {

@@ -20,7 +20,8 @@ statement. The same goes for `now()`. An expression with no such operand is then
 immutable, which is what an index needs.
 
 A literal is read when its statement is bound, so plans are cached for each zone. Only `'now'`,
-`'today'` and their like are left as casts, since a cached plan outlives its transaction.
+`'today'` and their like are left as casts, since a cached plan outlives its transaction. Defaults, views
+and named statements settle them instead: see `wrong-answers-in-expressions.md`.
 
 ## `now()` is the coordinator's wall clock
 

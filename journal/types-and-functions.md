@@ -29,7 +29,7 @@ Rust's engines take the first alternative that matches, and PostgreSQL the longe
 `substring('abcd' FROM 'a|ab|abc')` is `abc`. So one search finds where a match starts, and an anchored
 one that sees every match finds where it ends. Patterns are translated, since the two syntaxes give
 `\b`, `[[]` and `&&` different meanings. In 12,000 random calls, 6 differed from PostgreSQL, all in what
-a repeated group captured. The second search was at first a simulation of the NFA, and took 6 s to replace
+a repeated group captured (since mended: see `wrong-answers-in-expressions.md`). The second search was at first a simulation of the NFA, and took 6 s to replace
 `a|a.*b` throughout 20,000 letters; it is now a lazy DFA whose steps are counted and bounded.
 Lookaround and back references need a
 backtracking engine, which cannot find the longest match, so they are allowed only in tests such as `~`.

@@ -91,8 +91,18 @@ impl Mirror {
             self.row_type_in(schema, name).is_some()
                 || self.catalog().enum_in(schema, name).is_some()
         };
-        while ty.is_array && is_taken(&name) {
-            name.insert(0, '_');
+        if ty.is_array {
+            let stem = name.trim_start_matches('_');
+            let spell = |underscores| "_".repeat(underscores) + stem;
+            let mut chosen = 0;
+            // The arrays of `t` and of `_t` want the same names, and that of `t` chooses first.
+            for own in (0..=name.len() - stem.len()).filter(|&it| is_taken(&spell(it))) {
+                chosen = chosen.max(own) + 1;
+                while is_taken(&spell(chosen)) {
+                    chosen += 1;
+                }
+            }
+            name = spell(chosen);
         }
         name.truncate(name.floor_char_boundary(MAX_NAME_BYTES));
         name

@@ -25,7 +25,7 @@ cluster map, which does not exist when the first oracles need it, and proving it
 
 So a token is a short-lived certificate, its key, and the authority's certificate. Joining is then ordinary mutual TLS: rustls
 checks the expiry and the pin, nothing is stored, and `ledgerline token` needs no running node. Its holder can also be the
-*server* of a handshake, which is how `init` recognises the founding oracles. The costs: it is about 1,400 characters long, and
+*server* of a handshake, which is how `init` recognises the founding oracles. The costs: it is about 1,750 characters long, and
 it cannot be withdrawn before it expires.
 
 Only oracles hold the authority's key, since something that is always running must renew certificates. A token that yields that

@@ -16,7 +16,7 @@ use crate::{Door, handshakes, secure, sockets};
 /// How long one exchange may take.
 const TIMEOUT: Duration = Duration::from_secs(5);
 /// The pause before the oracles are asked again, and between looks at a node's files.
-const PAUSE: Duration = Duration::from_millis(500);
+pub const PAUSE: Duration = Duration::from_millis(500);
 /// The pause after a renewal has failed. A certificate that is due has half its life left.
 const RENEWAL_PAUSE: Duration = Duration::from_secs(5);
 
@@ -103,10 +103,12 @@ pub async fn bootstrap(
 
 /// Renews the node's certificate whenever it is due, and takes up its files whenever they change.
 pub async fn keep_fresh(
-    applicant: Applicant,
+    mut applicant: Applicant,
     credentials: Credentials,
     oracles: impl Fn() -> Vec<Address>,
 ) {
+    // An oracle that lacks the authority would be refused it, and its certificate with it.
+    applicant.as_oracle = None;
     let reloading = handshakes::call(reload_on_change(applicant.clone(), credentials.clone()));
     let renewing = async {
         loop {

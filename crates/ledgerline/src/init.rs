@@ -35,7 +35,7 @@ pub struct Args {
     #[arg(long, value_name = "SECONDS")]
     wait: Option<u32>,
     /// Only make the secrets. Run it again without this, once the nodes have been started
-    #[arg(long, conflicts_with = "insecure")]
+    #[arg(long)]
     secrets_only: bool,
 }
 
@@ -119,11 +119,12 @@ async fn enrol_founders(
     credentials: &Credentials,
     deadline: Instant,
 ) -> anyhow::Result<()> {
-    let mut known = waiting.clone();
+    let (mut known, mut has_enrolled_one) = (waiting.clone(), false);
     while !waiting.is_empty() {
         let oracle = waiting.remove(0);
         match host::enrolment::bootstrap(&oracle, operator, credentials).await {
             Ok(mut named) => {
+                has_enrolled_one |= !named.is_empty();
                 named.retain(|it| !known.contains(it));
                 known.extend_from_slice(&named);
                 waiting.extend(named);
@@ -137,6 +138,10 @@ async fn enrol_founders(
                 host.sleep(BOOTSTRAP_PAUSE).await;
             }
         }
+    }
+    if has_enrolled_one {
+        // The data nodes that are waiting for certificates must be among those that are counted.
+        host.sleep(3 * host::enrolment::PAUSE).await;
     }
     Ok(())
 }

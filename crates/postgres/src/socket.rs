@@ -16,6 +16,8 @@ use crate::wire::{Batch, Framer, Replies};
 
 /// The most that one read takes.
 const READ_BYTES: usize = 32 << 10;
+/// The same before the login, so that a stranger cannot make us keep what follows its message.
+const LOGIN_READ_BYTES: usize = 1 << 10;
 /// How far ahead we read while a statement runs, to learn whether its client has gone.
 const READ_AHEAD_BYTES: usize = 256 << 10;
 /// Replies beyond this much are sent without waiting for the end of their batch.
@@ -53,7 +55,7 @@ impl Input {
         loop {
             match self.framer.take_packet().map_err(Error::Fatal)? {
                 Some(packet) => return Ok(packet),
-                None => self.read().await?,
+                None => self.read(LOGIN_READ_BYTES).await?,
             }
         }
     }
@@ -62,7 +64,7 @@ impl Input {
         loop {
             match self.framer.take_password_message().map_err(Error::Fatal)? {
                 Some(body) => return Ok(body),
-                None => self.read().await?,
+                None => self.read(LOGIN_READ_BYTES).await?,
             }
         }
     }
@@ -71,7 +73,7 @@ impl Input {
         loop {
             match self.framer.take_batch().map_err(Error::Fatal)? {
                 Some(batch) => return Ok(batch),
-                None => self.read().await?,
+                None => self.read(READ_BYTES).await?,
             }
         }
     }
@@ -79,7 +81,7 @@ impl Input {
     /// Resolves if the client goes away. What it sends meanwhile is kept.
     pub async fn closed(&mut self) -> Error {
         while self.framer.buffered_bytes() < READ_AHEAD_BYTES {
-            if let Err(error) = self.read().await {
+            if let Err(error) = self.read(READ_BYTES).await {
                 return error;
             }
         }
@@ -92,10 +94,10 @@ impl Input {
     }
 
     /// Reads through the stack, so that a connection needs no buffer while it waits.
-    async fn read(&mut self) -> Result<(), Error> {
+    async fn read(&mut self, most_bytes: usize) -> Result<(), Error> {
         poll_fn(|context| {
             let mut space = [MaybeUninit::uninit(); READ_BYTES];
-            let mut space = ReadBuf::uninit(&mut space);
+            let mut space = ReadBuf::uninit(&mut space[..most_bytes]);
             ready!(Pin::new(&mut self.reader).poll_read(context, &mut space))?;
             if space.filled().is_empty() {
                 return Poll::Ready(Err(Error::Closed));

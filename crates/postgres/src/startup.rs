@@ -96,20 +96,28 @@ async fn log_in(
                 return Err(Error::Closed);
             }
             version if version >> 16 == VERSION_3_0 >> 16 => {
+                let parameters = fields.0;
                 let login = Login::decode(fields)?;
                 if version != VERSION_3_0 || !login.protocol_options.is_empty() {
                     output
                         .replies
                         .negotiate_version(VERSION_3_0, &login.protocol_options);
                 }
-                login.check()?;
-                return match caller {
-                    Some(caller) => login.prove(service, caller, input, output).await,
-                    None => {
-                        let user = service.engine.trusted_user(login.user).await?;
-                        Ok(login.open_session(service, &user).await?)
-                    }
+                let user = login.into_user()?;
+                let Some(caller) = caller else {
+                    let user = service.engine.trusted_user(user).await?;
+                    return Ok(open_session(service, &user, parameters).await?);
                 };
+                let proof = authenticate(service, caller, user, input, output);
+                let session = async {
+                    proof.await?;
+                    let mut session = open_session(service, user, parameters).await?;
+                    session.set_encrypted()?;
+                    Ok(session)
+                };
+                let session = session.await;
+                audit(user, caller, &session);
+                return session;
             }
             version => {
                 let (major, minor) = (version >> 16, version & 0xffff);
@@ -150,7 +158,8 @@ impl<'a> Login<'a> {
         }
     }
 
-    fn check(&self) -> Result<(), SqlError> {
+    /// Drops the variables, which take twenty times the packet's memory, until the user is known.
+    fn into_user(self) -> Result<&'a str, SqlError> {
         if self.user.is_empty() {
             let message = "no user name specified in startup packet";
             return Err(SqlError::new(
@@ -158,46 +167,35 @@ impl<'a> Login<'a> {
                 message,
             ));
         }
-        Ok(())
+        Ok(self.user)
     }
+}
 
-    /// Opens the session only for a caller that knows the password, and logs how that went.
-    async fn prove(
-        &self,
-        service: &Service,
-        caller: &Caller,
-        input: &mut Input,
-        output: &mut Output,
-    ) -> Result<Session, Error> {
-        let (role, from) = (self.user, caller.address);
-        let mut session = match authenticate(service, caller, role, input, output).await {
-            Ok(()) => self.open_session(service, role).await.map_err(Error::from),
-            Err(error) => Err(error),
-        };
-        match &mut session {
-            Ok(session) => {
-                session.set_encrypted()?;
-                tracing::info!(target: "audit", role, %from, "logged in");
-            }
-            // A wrong password is logged where it is found, with what the client is not told.
-            Err(Error::Statement(Failure { error, .. }) | Error::Fatal(error))
-                if error.state != SqlState::INVALID_PASSWORD =>
-            {
-                let reason = &*error.message;
-                tracing::warn!(target: "audit", role, %from, reason, "refused a login");
-            }
-            Err(_) => {}
+async fn open_session(
+    service: &Service,
+    user: &str,
+    parameters: &[u8],
+) -> Result<Session, SqlError> {
+    let login = Login::decode(Fields(parameters))?;
+    let database = match login.database {
+        "" => login.user,
+        named => named,
+    };
+    Session::log_in(service.engine.clone(), user, database, &login.variables).await
+}
+
+fn audit(role: &str, caller: &Caller, outcome: &Result<Session, Error>) {
+    let from = caller.address;
+    match outcome {
+        Ok(_) => tracing::info!(target: "audit", role, %from, "logged in"),
+        // A wrong password is logged where it is found, with what the client is not told.
+        Err(Error::Statement(Failure { error, .. }) | Error::Fatal(error))
+            if error.state != SqlState::INVALID_PASSWORD =>
+        {
+            let reason = &*error.message;
+            tracing::warn!(target: "audit", role, %from, reason, "refused a login");
         }
-        session
-    }
-
-    async fn open_session(&self, service: &Service, user: &str) -> Result<Session, SqlError> {
-        let database = if self.database.is_empty() {
-            self.user
-        } else {
-            self.database
-        };
-        Session::log_in(service.engine.clone(), user, database, &self.variables).await
+        Err(_) => {}
     }
 }
 

@@ -1,6 +1,7 @@
 //! What one process shows to others, and whom it believes. A node's can change while it runs.
 
 use std::io::{self, ErrorKind};
+use std::mem;
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -96,7 +97,10 @@ impl Credentials {
         if let Err(error) = &called
             && error.kind() == ErrorKind::InvalidData
         {
-            *lock(&self.0.last_failure) = Some(error.to_string());
+            let reason = Some(error.to_string());
+            if mem::replace(&mut *lock(&self.0.last_failure), reason.clone()) != reason {
+                tracing::warn!(%error, "a node and these credentials do not agree");
+            }
         }
         called
     }

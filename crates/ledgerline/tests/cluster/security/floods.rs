@@ -11,6 +11,7 @@ use tokio::task::JoinSet;
 use crate::bank::Bank;
 use crate::fixture::{TestCluster, eventually};
 use crate::login::any_server;
+use crate::protocol::client::{Client, VERSION_3_0};
 
 /// More than a port lets wait.
 const CROWD: usize = 3000;
@@ -111,6 +112,33 @@ async fn during_a_flood_of_an_oracles_port_transfers_go_on_and_an_operator_gets_
     bank.carries_on().await;
     drop(crowd);
     bank.close().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_caller_that_does_its_worst_before_the_login_holds_little_memory() {
+    const CALLERS: usize = 800;
+    const MAX_KIB_EACH: usize = 100;
+    host::process::raise_open_file_limit();
+    let cluster = TestCluster::start().await;
+    let status = format!("/proc/{}/status", cluster.pid("coordinator-1").unwrap());
+    let resident_kib = || {
+        let status = fs::read_to_string(&status).unwrap();
+        let mut words = status.split_whitespace().skip_while(|it| *it != "RssAnon:");
+        words.nth(1).unwrap().parse::<usize>().unwrap()
+    };
+    let variables = ["a", ""].repeat(3200);
+    let before = resident_kib();
+    let callers = [(); CALLERS].map(|()| {
+        let mut caller = Client::open(&cluster.sql_addresses()[0]);
+        caller
+            .log_in(VERSION_3_0, &variables)
+            .next_message()
+            .unwrap();
+        caller.raw(b"p\0\0\x03\0half a message").send();
+        caller
+    });
+    let kib_each = resident_kib().saturating_sub(before) / callers.len();
+    assert!(kib_each < MAX_KIB_EACH, "{kib_each} KiB each");
 }
 
 #[tokio::test(flavor = "multi_thread")]

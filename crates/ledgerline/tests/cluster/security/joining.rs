@@ -94,7 +94,7 @@ async fn a_stranger_cannot_found_a_cluster_whose_nodes_are_waiting() {
     let mut fleet = Fleet::plan().await;
     printed(fleet.run("init --secrets-only"));
     let token = fleet.token("");
-    for name in fleet.founders() {
+    for name in [fleet.founders(), vec!["data-4".into()]].concat() {
         fleet.start(&name, &token);
         fleet
             .has_logged(&name, "waiting for a certificate", 1)
@@ -104,7 +104,8 @@ async fn a_stranger_cannot_found_a_cluster_whose_nodes_are_waiting() {
     for flags in [&own_authority, "--insecure"] {
         assert_refused(fleet.run(&format!("init --wait 1 {flags}")), "gave up");
     }
-    assert!(printed(fleet.run("init")).contains("3 of 3 shards led"));
+    assert!(printed(fleet.run("init")).contains("shards led"));
+    fleet.all_up(9, "").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

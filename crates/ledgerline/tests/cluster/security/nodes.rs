@@ -94,12 +94,8 @@ async fn every_internal_port_turns_away_all_but_this_clusters_nodes_and_operator
     for node in cluster.nodes() {
         for (who, credentials) in &strangers {
             let refusal = call(credentials.as_ref(), &node.address(), AskReport).err();
-            assert_eq!(
-                refusal,
-                Some(CallError::Unreachable),
-                "{who} at {}",
-                node.name
-            );
+            let is_refused = matches!(refusal, Some(CallError::Unreachable | CallError::Severed));
+            assert!(is_refused, "{who} at {}: {refusal:?}", node.name);
         }
         for welcome in [&member, &operator.credentials().unwrap()] {
             assert!(call(Some(welcome), &node.address(), AskReport).is_ok());

@@ -73,6 +73,9 @@ impl Scope<'_> {
         {
             return Ok(Typed::new(self.convert(arguments.remove(0), to)?, to));
         }
+        if name == "aclexplode" && arguments.len() == 1 {
+            arguments = vec![self.plain_call("_pg_acl_lines", arguments, &[])?];
+        }
         let signature = signature::function(name, &types_of(&arguments))?;
         let arguments = self.convert_arguments(arguments, &signature)?;
         self.result_of(&signature, arguments)

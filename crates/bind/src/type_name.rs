@@ -17,6 +17,13 @@ pub fn named_type(names: &Namespace, written: &TypeName) -> Bound<(Type, Option<
         modifiers,
         is_array,
     } = written;
+    if let Some(schema) = schema
+        .as_ref()
+        .and_then(|it| names.catalog.schema_named(it))
+        && !names.may_search(schema)
+    {
+        return Err(schema::denied_for("schema", &schema.name));
+    }
     let is_built_in = matches!(schema.as_deref(), None | Some("pg_catalog"));
     let built_in = Type::from_catalog_name(name).filter(|_| is_built_in);
     let made = |name| {

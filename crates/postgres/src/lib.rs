@@ -17,6 +17,7 @@ mod connection;
 mod copy;
 mod error;
 mod negotiation;
+mod quota;
 mod service;
 mod socket;
 mod startup;

@@ -144,6 +144,7 @@ pub struct Seats {
     taken: Mutex<HashMap<CancelKey, Arc<Cancellation>>>,
     is_draining: AtomicBool,
     is_closed: AtomicBool,
+    pub(crate) quotas: crate::quota::Quotas,
 }
 
 impl Seats {

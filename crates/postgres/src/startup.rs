@@ -51,6 +51,7 @@ async fn converse(
     let mut session = Box::pin(log_in_promptly(service, caller, input, output)).await?;
     let seat = service.admit()?;
     session.set_connection((seat.key.0 >> 32) as i32, service.settings.max_connections)?;
+    let _counted = service.seats.quotas.count(session.login_role())?;
     output.replies.authentication_ok();
     output.replies.backend_key(seat.key.0);
     Connection::new(service, seat, session, input, output)

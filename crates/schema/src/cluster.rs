@@ -5,7 +5,7 @@ use std::rc::Rc;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use crate::{Acl, Grant, Oid, Role};
+use crate::{Acl, Oid, Role};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Database {
@@ -95,29 +95,6 @@ impl Cluster {
     pub fn role_name(&self, oid: Oid) -> String {
         self.role(oid)
             .map_or_else(|| oid.to_string(), |it| it.name.clone())
-    }
-
-    /// Each grant as an `aclitem` is written, such as `teller=ar*/ledgerline`.
-    pub fn show_acl(&self, acl: &Acl) -> Vec<String> {
-        let name = |role| match self.role_name(role) {
-            _ if role == Role::PUBLIC => String::new(),
-            name if name
-                .chars()
-                .all(|it| it.is_ascii_alphanumeric() || it == '_') =>
-            {
-                name
-            }
-            name => format!("\"{}\"", name.replace('"', "\"\"")),
-        };
-        let show = |grant: &Grant| {
-            let mut text = name(grant.grantee) + "=";
-            for (letter, privilege) in grant.privileges.letters() {
-                text.push(letter);
-                text.extend(grant.options.contains(privilege).then_some('*'));
-            }
-            text + "/" + &name(grant.grantor)
-        };
-        acl.grants().iter().map(show).collect()
     }
 
     pub fn settings(&self) -> impl Iterator<Item = &Rc<Setting>> {

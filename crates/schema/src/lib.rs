@@ -13,6 +13,7 @@
 //! This crate knows nothing of SQL's syntax, of transactions, or of how a catalog is stored.
 
 mod acl;
+mod acl_item;
 mod catalog;
 mod cluster;
 mod column;

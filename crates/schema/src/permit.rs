@@ -21,6 +21,7 @@ pub struct Actor {
     pub current: Oid,
 }
 
+/// The superuser `ledgerline`, which cannot be demoted.
 impl Default for Actor {
     fn default() -> Self {
         Self::new(Role::LEDGERLINE)
@@ -85,7 +86,7 @@ pub struct Need {
 pub enum Use {
     /// A privilege on some part of an object in the catalog.
     Object(Oid, Privileges, Extent),
-    /// Reading the system relation of this name, which is reserved to the members of these roles.
+    /// Reading the system relation of this name, which is reserved to superusers and these roles.
     Reserved(&'static str, &'static [Oid]),
 }
 
@@ -102,7 +103,7 @@ impl Needs {
         let own = catalog.rights(role);
         if !self.are_current(catalog) && !own.acts_as(Role::READ_ALL_DATA) {
             return Err(denied(
-                "permission denied for a relation that has been dropped or replaced",
+                "permission denied for a relation or a column that has been dropped or replaced",
             ));
         }
         let uses = Vec::from_iter(&self.uses);
@@ -118,7 +119,7 @@ impl Needs {
                             .contains(privilege) => {}
                         None => return Err(denied("permission denied for a dropped relation")),
                     },
-                    Use::Reserved(_, groups) if groups.iter().any(|it| rights.acts_as(*it)) => {}
+                    Use::Reserved(_, groups) if rights.acts_as_any(groups) => {}
                     Use::Reserved(name, _) => return Err(denied_for("table", name)),
                 }
             }
@@ -126,10 +127,13 @@ impl Needs {
         Ok(())
     }
 
-    /// Whether `catalog` still has every object that is named, and each view as it was bound. A
+    /// Whether `catalog` still has every object and column that is named, and each view as it was bound. A
     /// privilege on a view that has been narrowed must not open up what the view used to show.
     pub fn are_current(&self, catalog: &Catalog) -> bool {
         let exists = |need: &Need| match need.what {
+            Use::Object(oid, _, Extent::Column(number)) if let Some(table) = catalog.table(oid) => {
+                table.visible_columns().any(|(_, it)| it.number == number)
+            }
             Use::Object(oid, ..) => catalog.object(oid).is_some(),
             Use::Reserved(..) => true,
         };

@@ -78,6 +78,11 @@ impl Rights<'_> {
         self.is_superuser || self.inherited.contains(&role)
     }
 
+    /// Whether it is a superuser, or has the privileges of one of `roles`.
+    pub fn acts_as_any(&self, roles: &[Oid]) -> bool {
+        self.is_superuser || roles.iter().any(|it| self.acts_as(*it))
+    }
+
     /// Whether it may `SET ROLE` to `role`.
     pub fn is_member_of(&self, role: Oid) -> bool {
         self.is_superuser || self.catalog.memberships(self.role).contains(&role)

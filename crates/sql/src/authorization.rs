@@ -143,7 +143,7 @@ impl Caller {
     pub(crate) fn review(&self, error: &mut SqlError) {
         if error.state == SqlState::INSUFFICIENT_PRIVILEGE {
             let role = self.variables.name_of(self.variables.actor().current);
-            let (user, database) = (&self.user, &self.database);
+            let (user, database) = (&self.login.name, &self.database);
             let (connection, reason) = (self.connection_id, &error.message);
             tracing::warn!(target: "audit", ?user, ?role, ?database, connection, ?reason, "refused");
         }

@@ -38,8 +38,8 @@ pub enum Origin<'a> {
 
 /// What SQL can ask about its own connection.
 pub struct Caller {
-    /// The name under which it logged in.
-    pub user: String,
+    /// The role that logged in, as it then was.
+    pub login: Rc<schema::Role>,
     pub database: String,
     pub database_oid: Oid,
     /// What its client knows as its process ID.

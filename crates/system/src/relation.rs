@@ -133,11 +133,11 @@ impl Relation {
         (self.definition.columns.iter()).map(|&(name, ty)| (name, crate::cell::type_named(ty)))
     }
 
-    /// The roles whose members alone may read this, unless anyone may.
+    /// The roles that may read this besides superusers, unless anyone may.
     pub fn reserved_for(self) -> Option<&'static [Oid]> {
         match self.name() {
             // These show the verifiers of passwords.
-            "pg_authid" | "pg_shadow" => Some(&[Role::POSTGRES]),
+            "pg_authid" | "pg_shadow" => Some(&[]),
             _ if self.schema.oid == LEDGERLINE.oid => {
                 Some(&[Role::READ_ALL_STATS, Role::READ_ALL_DATA])
             }

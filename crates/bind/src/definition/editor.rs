@@ -14,7 +14,7 @@ use super::{Circumstances, Hold, refuse};
 use crate::Bound;
 
 /// Schemas that are in no catalog, and that nothing can be made in.
-const SYSTEM_SCHEMAS: [&str; 3] = ["pg_catalog", "information_schema", "ledgerline"];
+pub const SYSTEM_SCHEMAS: [&str; 3] = ["pg_catalog", "information_schema", "ledgerline"];
 
 pub struct Editor<'a> {
     pub given: Circumstances<'a>,

@@ -7,7 +7,7 @@ use syntax::ast::QualifiedName;
 use syntax::ast::definition::{Behavior, Grant, GrantTarget, Kind, NamedPrivilege, Verb};
 use value::{SqlError, SqlState};
 
-use super::editor::{Editor, wrong_kind};
+use super::editor::{Editor, SYSTEM_SCHEMAS, wrong_kind};
 use super::refuse;
 use crate::Bound;
 
@@ -32,6 +32,7 @@ impl Editor<'_> {
                 "grantor must be current user",
             );
         }
+        check_not_built_in(grant)?;
         let targets = match &grant.target {
             GrantTarget::Named(names) => names
                 .iter()
@@ -298,6 +299,24 @@ impl Editor<'_> {
             true => Privileges::all(),
             false => acl.held_by(|it| rights.acts_as(it)).1,
         }
+    }
+}
+
+/// What is built in has no list to change.
+fn check_not_built_in(grant: &Grant) -> Bound<()> {
+    let schemas: Vec<&String> = match &grant.target {
+        GrantTarget::Named(names) if grant.kind == Securable::Schema => {
+            names.iter().map(|it| &it.name).collect()
+        }
+        GrantTarget::Named(names) => names.iter().flat_map(|it| &it.schema).collect(),
+        GrantTarget::AllInSchemas(schemas) | GrantTarget::Future { schemas, .. } => {
+            schemas.iter().collect()
+        }
+    };
+    match schemas.into_iter().find(|it| SYSTEM_SCHEMAS.contains(&it.as_str())) {
+        None => Ok(()),
+        Some(schema) => Err(SqlError::unsupported(format!("changing the privileges of schema {schema}"))
+            .with_hint("Every role may read the catalogs. Grant pg_monitor for the views in schema ledgerline.")),
     }
 }
 

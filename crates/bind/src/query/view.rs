@@ -189,7 +189,7 @@ impl Scope<'_> {
             std::mem::replace(&mut self.views, Views::Expanding(view.clone())),
             std::mem::replace(&mut self.names.path, path),
             // Its maker was allowed to look up its names, and whoever reads it need not be.
-            std::mem::replace(&mut self.names.actor, Actor::new(schema::Role::POSTGRES)),
+            std::mem::replace(&mut self.names.actor, Actor::new(schema::Role::LEDGERLINE)),
         );
         let bound = self.deeper(|scope| scope.settled(&query, around));
         (self.levels, self.views, self.names.path, self.names.actor) = outside;

@@ -14,6 +14,7 @@ mod large;
 mod login;
 mod operating;
 mod oracles;
+mod privileges;
 mod protocol;
 mod quillpay;
 mod rolling;

@@ -51,6 +51,37 @@ async fn an_archive_is_made_and_restored_by_several_connections_at_once() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn roles_and_privileges_are_described_and_dumped_as_in_postgres() {
+    // One cluster is given the statements, and another the dump that PostgreSQL made after them.
+    for script in ["access.sql", "access.dump"] {
+        let cluster = TestCluster::start().await;
+        create_database(&cluster, "till");
+        let statements = cluster.dir().join(script);
+        fs::write(
+            &statements,
+            recorded(script).replace("CREATE ROLE postgres;", ""),
+        )
+        .unwrap();
+        output(tool(&cluster, 0, "psql -X -v ON_ERROR_STOP=1 till -f").arg(statements));
+
+        let programs = ["pg_dumpall --roles-only", "pg_dump till"];
+        let dump = programs
+            .map(|it| output(&mut tool(&cluster, 1, it)))
+            .concat();
+        let dump = Vec::from_iter(dump.lines().filter(|it| !it.contains("ROLE ledgerline")));
+        assert_same_lines(
+            &essence(&dump.join("\n")),
+            &essence(&recorded("access.dump")),
+        );
+        if script == "access.sql" {
+            let mut psql = tool(&cluster, 1, "psql -X -e -q till");
+            psql.stdin(File::open(file("access.psql")).unwrap());
+            assert_same_lines(&output(&mut psql), &recorded("access.out"));
+        }
+    }
+}
+
 fn create_database(cluster: &TestCluster, name: &str) {
     output(tool(cluster, 0, "createdb").arg(name));
 }
@@ -83,7 +114,7 @@ fn assert_same_lines(actual: &str, expected: &str) {
     assert_eq!(actual.lines().count(), expected.lines().count());
 }
 
-fn tool(cluster: &TestCluster, coordinator: usize, words: &str) -> Command {
+pub fn tool(cluster: &TestCluster, coordinator: usize, words: &str) -> Command {
     let mut words = words.split(' ');
     let mut command = cluster.with_environment(words.next().unwrap());
     command.args(words).stdin(Stdio::null());

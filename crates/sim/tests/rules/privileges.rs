@@ -116,17 +116,18 @@ fn an_old_snapshot_is_read_with_todays_privileges() {
 }
 
 #[test]
-fn an_old_snapshot_does_not_show_what_a_view_or_a_dropped_table_once_did() {
+fn an_old_snapshot_does_not_show_what_has_since_been_dropped_or_narrowed() {
     tell(async |bank| {
         let (mut clerk, mut owner) = (clerk(bank).await, bank.teller().await);
         let made = "CREATE VIEW mine AS TABLE accounts; CREATE TABLE gone AS TABLE accounts; \
-            GRANT SELECT ON gone TO clerk";
+            GRANT SELECT ON gone TO clerk; CREATE TABLE cut AS TABLE accounts";
         owner.run(made).await.unwrap();
         let import = format!("BEGIN; SET TRANSACTION SNAPSHOT '{}'", bank.now().await);
         let narrowed = "CREATE OR REPLACE VIEW mine AS SELECT * FROM accounts WHERE id = bob; \
-            GRANT SELECT ON mine TO clerk; REVOKE ALL ON gone FROM clerk; DROP TABLE gone";
+            GRANT SELECT ON mine TO clerk; REVOKE ALL ON gone FROM clerk; DROP TABLE gone; \
+            ALTER TABLE cut DROP balance; GRANT SELECT ON cut TO clerk";
         owner.run(narrowed).await.unwrap();
-        for relation in ["mine", "gone"] {
+        for relation in ["mine", "gone", "cut"] {
             let read = clerk.run(&format!("{import}; TABLE {relation}")).await;
             assert_eq!(state(read), REFUSED);
             clerk.run("ROLLBACK").await.unwrap();

@@ -1,5 +1,7 @@
 //! Who a session is: the role that it logs in as, `SET ROLE` and `SET SESSION AUTHORIZATION`.
 
+use std::rc::Rc;
+
 use schema::{Actor, Catalog, Database, Role};
 use syntax::ast::{SessionStatement, SetScope};
 use value::{SqlError, SqlState};
@@ -23,13 +25,13 @@ impl Engine {
     }
 }
 
-/// The database of a new session, and its variables, if `user` may connect to it.
+/// The role and the database of a new session, and its variables, if `user` may connect to it.
 pub fn admit(
     shared: &Catalog,
     user: &str,
     database: &str,
     parameters: &[(String, String)],
-) -> Result<(Database, Variables), SqlError> {
+) -> Result<(Rc<Role>, Database, Variables), SqlError> {
     let refusal = |problem| {
         SqlError::new(
             SqlState::INVALID_AUTHORIZATION_SPECIFICATION,
@@ -52,7 +54,7 @@ pub fn admit(
     let stored = cluster.settings_for(database.oid, role.oid).into_iter();
     let stored = Vec::from_iter(stored.map(|it| (it.name.clone(), it.value.clone())));
     let variables = Variables::log_in(role, &stored, parameters, &catalog)?;
-    Ok((Database::clone(database), variables))
+    Ok((role.clone(), Database::clone(database), variables))
 }
 
 /// `SET ROLE`, `SET SESSION AUTHORIZATION`, or the `RESET` of either.
@@ -85,6 +87,11 @@ impl<'a> IdentityChange<'a> {
 }
 
 impl Session {
+    /// The role that logged in, as it then was.
+    pub fn login_role(&self) -> &Role {
+        &self.caller.login
+    }
+
     /// Takes another role, by today's memberships, and returns the statement's tag.
     pub(super) async fn assume(
         &mut self,

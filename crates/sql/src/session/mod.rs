@@ -91,9 +91,9 @@ impl Session {
         parameters: &[(String, String)],
     ) -> Result<Self, SqlError> {
         let shared = engine.executor().catalogs.for_login().await?;
-        let (database, variables) = identity::admit(&shared, user, database, parameters)?;
+        let (login, database, variables) = identity::admit(&shared, user, database, parameters)?;
         let caller = Caller {
-            user: user.to_owned(),
+            login,
             database: database.name,
             database_oid: database.oid,
             connection_id: 0,

@@ -65,7 +65,7 @@ impl Mirror {
         let namespace = Namespace {
             path: std::rc::Rc::from_iter(schemas.map(str::to_owned)).into(),
             // Its maker was allowed to look up its names, and whoever asks about it need not be.
-            actor: schema::Actor::new(schema::Role::POSTGRES),
+            actor: schema::Actor::default(),
             ..self.namespace.clone()
         };
         Self::new(namespace)

@@ -22,6 +22,7 @@ impl Mirror {
         Ok(match inquiry {
             Inquiry::Find(ty) => self.find_reference(ty, given.text(0).unwrap_or_default())?,
             Inquiry::Privilege(guarded) => self.has_privilege(guarded, operands)?.into(),
+            Inquiry::AclLines => self.acl_lines(operands.first())?,
             Inquiry::SerialSequence => self.serial_sequence(given)?.into(),
             _ => self.describe(inquiry, given).into(),
         })

@@ -1,6 +1,6 @@
 //! `has_table_privilege` and its like, and how access control lists are shown.
 
-use schema::{Acl, Extent, Oid, Privileges, Protection, Rights, Role, Securable};
+use schema::{Acl, Extent, Grant, Oid, Privileges, Protection, Rights, Role, Securable};
 use value::{Guarded, SqlError, SqlState, Type, Value};
 
 use super::references::absent;
@@ -127,7 +127,7 @@ impl Mirror {
             (Class::BuiltIn(relation), _) if !rights.is_superuser() => {
                 let is_open = relation
                     .reserved_for()
-                    .is_none_or(|all| all.iter().any(|it| rights.acts_as(*it)));
+                    .is_none_or(|all| rights.acts_as_any(all));
                 (
                     if is_open {
                         Privileges::SELECT
@@ -145,6 +145,31 @@ impl Mirror {
     /// A list as the catalogs show it.
     pub(crate) fn acl_items(&self, acl: Option<&Acl>) -> Option<Vec<String>> {
         Some(self.catalog().cluster().show_acl(acl?))
+    }
+
+    /// For each privilege in a list of `aclitem`s: its grantor, grantee, name and grant option.
+    pub(super) fn acl_lines(&self, items: Option<&Value>) -> Result<Value, SqlError> {
+        let items = items
+            .and_then(Value::as_array)
+            .map_or(&[][..], |it| it.elements());
+        let mut lines = Vec::new();
+        for item in items.iter().filter_map(Value::as_text) {
+            let Grant {
+                grantor,
+                grantee,
+                privileges,
+                options,
+            } = self.catalog().cluster().read_grant(item).ok_or_else(|| {
+                let message = format!("\"{item}\" is not a grant between roles that exist");
+                SqlError::new(SqlState::INVALID_TEXT_REPRESENTATION, message)
+            })?;
+            lines.extend(
+                privileges.iter_names().map(|(name, it)| {
+                    format!("{grantor} {grantee} {name} {}", options.contains(it))
+                }),
+            );
+        }
+        Ok(lines.value(Type::Text.array().expect("text has arrays")))
     }
 
     /// The privileges that PostgreSQL's catalogs mean by null, for an object of this kind.

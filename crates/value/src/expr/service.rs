@@ -136,6 +136,8 @@ pub enum Inquiry {
     CurrentSchema,
     CurrentSchemas,
     DefaultPrivileges,
+    /// The rows of `aclexplode`, each as one text. Only the catalog can tell a role's OID.
+    AclLines,
     /// The `regclass` or its like that has a name, or else null.
     Find(Type),
     /// `has_table_privilege` and its like.

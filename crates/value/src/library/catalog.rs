@@ -91,6 +91,7 @@ fn inquiries(library: &mut Library) {
         ("pg_type_is_visible(oid) -> bool", IsTypeVisible),
         ("current_schema() -> name", CurrentSchema),
         ("current_schemas(bool) -> name[]", CurrentSchemas),
+        ("_pg_acl_lines(text[]) -> text[]", AclLines),
         ("acldefault(char, oid) -> text[]", DefaultPrivileges),
     ];
     for (declaration, inquiry) in inquiries {
@@ -104,6 +105,26 @@ fn inquiries(library: &mut Library) {
 
 fn privileges(library: &mut Library) {
     use Inquiry::Privilege;
+    // The binder passes its argument through `_pg_acl_lines`.
+    library.rows(
+        "aclexplode(text[]) -> (grantor oid, grantee oid, privilege_type text, is_grantable bool)",
+        |a| {
+            let types = [Type::Oid, Type::Oid, Type::Text, Type::Boolean];
+            let row = |line: &str| {
+                line.split(' ')
+                    .zip(types)
+                    .map(|(it, ty)| crate::wire::parse(ty, it))
+                    .collect::<Answer<Vec<_>>>()
+            };
+            Ok(Vec::from_iter(
+                a.array(0)?
+                    .elements()
+                    .iter()
+                    .filter_map(Value::as_text)
+                    .map(row),
+            ))
+        },
+    );
     let privileges = [
         ("has_database_privilege", Guarded::Database),
         ("has_schema_privilege", Guarded::Schema),

@@ -10,6 +10,7 @@ mod errand;
 mod folders;
 mod grey;
 mod harms;
+mod losses;
 mod relay;
 mod schedule;
 

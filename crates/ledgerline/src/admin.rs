@@ -117,11 +117,21 @@ pub struct VouchArgs {
     #[command(flatten)]
     target: Target,
     /// The node, as `ledgerline status` names it
-    name: String,
+    #[arg(required_unless_present = "all")]
+    name: Option<String>,
+    /// Every node that is running now, as after a power cut from which one machine did not return
+    #[arg(long, conflicts_with = "name")]
+    all: bool,
 }
 
-pub fn vouch(VouchArgs { target, name }: VouchArgs) -> anyhow::Result<()> {
+pub fn vouch(VouchArgs { target, name, .. }: VouchArgs) -> anyhow::Result<()> {
     say(target.ask(async move |admin| {
+        let Some(name) = name else {
+            return Ok(match &admin.vouch_for_all().await?[..] {
+                [] => "every group has a leader, and no node needed vouching for".to_owned(),
+                names => format!("vouched for {}: every group has a leader", names.join(", ")),
+            });
+        };
         let freed = admin.vouch(&name).await?;
         Ok(format!(
             "vouched for {name}: {freed} of its replicas may go on"

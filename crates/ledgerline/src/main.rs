@@ -13,6 +13,7 @@ mod local;
 mod nodes;
 mod output;
 mod period;
+mod recover;
 mod serve;
 mod sql_port;
 mod start;
@@ -59,6 +60,11 @@ enum Command {
     /// disk has been rolled back. If one of them is gone for good, this lets it go on. If the disk
     /// is in fact old, acknowledged transactions may be lost.
     Vouch(admin::VouchArgs),
+    /// Go on from the last copy of each shard, or of the oracles, whose other copies are gone for good
+    ///
+    /// This may lose the latest commits, and shuts the lost nodes out for ever. It says what it will
+    /// do, and asks first. If a lost node can be brought back, do that instead.
+    Recover(recover::Args),
     /// Run a whole cluster on this machine, in the background
     #[command(subcommand)]
     Local(local::Command),
@@ -89,6 +95,7 @@ fn main() -> ExitCode {
         Command::Node(command) => nodes::run(command),
         Command::Split(args) => admin::split(args),
         Command::Vouch(args) => admin::vouch(args),
+        Command::Recover(args) => recover::run(args),
         Command::Local(command) => local::run(command),
         Command::Workload(Workload::Sql(workload)) => workload::main(workload),
         Command::Workload(Workload::Oracle(args)) => timestamps::run(args),

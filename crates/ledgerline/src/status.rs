@@ -261,6 +261,11 @@ fn departure(node: &NodeStatus) -> Option<String> {
         _ if node.role == Role::Oracle => format!(
             "{name} is being replaced; `ledgerline node remove {name}` says what it waits for"
         ),
+        (Standing::Evicted, _) => format!(
+            "{name} is evicted, and what it held has too few copies until another {} node takes its \
+             place; start one, under a new name and address",
+            node.role
+        ),
         (Standing::Draining, false) => format!("{name} is being drained, with {left} to go"),
         (Standing::Draining, true) => format!("{name} is drained; {next}"),
         (Standing::Lost, false) => {

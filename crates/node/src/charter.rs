@@ -146,14 +146,19 @@ pub(crate) fn next_step(own: &Stance, others: &[Stance]) -> Step {
     }
 }
 
+/// The charter with which `own` may open its replicas though no other oracle shares it, because the
+/// others may be gone for good. Its replicas then wait, and an operator can see why.
+pub(crate) fn charter_of_a_survivor(own: &Stance, others: &[Stance]) -> Option<Charter> {
+    let is_alone = others.iter().all(|it| it.charter.is_none());
+    own.charter.clone().filter(|it| it.established && is_alone)
+}
+
 /// Two oracles must agree on the cluster, and none dissent. Any other that `--join` names may have
-/// been replaced long ago, so it is not waited for.
+/// been replaced long ago, so it is not waited for. One is enough if it has had to go on alone.
 fn step_into_running_cluster(own: &Profile, theirs: &[&Charter]) -> Option<Step> {
-    let [first, _, ..] = theirs else {
-        return None;
-    };
-    let charter = merged(first, theirs);
-    let is_agreed = theirs.iter().all(|it| it.cluster == charter.cluster);
+    let charter = merged(theirs.first()?, theirs);
+    let is_agreed = (theirs.len() > 1 || charter.council.is_short())
+        && theirs.iter().all(|it| it.cluster == charter.cluster);
     (is_agreed && charter.established).then(|| match charter.council.recognise(own, None) {
         Ok(_) => Step::Copy(charter),
         Err(_) => Step::Enrol(charter.council.addresses()),

@@ -14,13 +14,15 @@ use serde::{Deserialize, Serialize};
 use storage::Log;
 
 use crate::StartError;
-use crate::charter::{Charter, Stance, Step, next_step};
+use crate::charter::{Charter, Stance, Step, charter_of_a_survivor, next_step};
 use crate::identity::Identity;
 
 /// The pause between rounds of asking the other oracles.
 const PAUSE: Duration = Duration::from_millis(100);
 /// The same, once this one has started.
 const GOSSIP_PAUSE: Duration = Duration::from_millis(500);
+/// How long an oracle of an established cluster waits for another to confirm its charter.
+const LONELY_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Asks an oracle where it stands.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,13 +94,14 @@ impl Notary {
         Ok(notary)
     }
 
-    /// Waits until this oracle has a charter on its disk that another oracle shares.
+    /// Waits until this oracle has a charter on its disk that another oracle shares, or that no other
+    /// is left to share.
     pub async fn settle(
         &self,
         links: &Links,
         reporter: &Reporter,
     ) -> Result<Membership, StartError> {
-        let mut heard = Vec::new();
+        let (mut heard, began) = (Vec::new(), self.host.now());
         loop {
             let purpose = match self.is_asked_to_found.take() {
                 true => AskStance::ToFound,
@@ -132,7 +135,12 @@ impl Notary {
                     self.keep(Charter::new(cluster, oracles)).await?;
                 }
                 Step::MayFound(_) => reporter.waiting(Setback::NotFounded),
-                Step::Wait(obstacle) => reporter.waiting(obstacle),
+                Step::Wait(obstacle) => match charter_of_a_survivor(&own, &heard) {
+                    Some(charter) if self.host.now() - began > LONELY_PATIENCE => {
+                        return self.keep(charter).await;
+                    }
+                    _ => reporter.waiting(obstacle),
+                },
             }
             self.host.sleep(PAUSE).await;
         }

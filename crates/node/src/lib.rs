@@ -25,8 +25,8 @@ mod identity;
 mod stop;
 
 pub use admin::{
-    Admin, Drain, InitError, InitOptions, Objection, Progress, SpareError, SplitError, SplitOrder,
-    Spread, VouchError,
+    Admin, Drain, InitError, InitOptions, LastCopy, Objection, Progress, RecoverError,
+    RecoveryPlan, SpareError, SplitError, SplitOrder, Spread, VouchError,
 };
 pub use assembly::{Node, start};
 pub use budget::Budget;

@@ -21,7 +21,7 @@ use base::Timestamp;
 use serde::{Deserialize, Serialize};
 
 pub use client::{Client, Unavailable};
-pub use machine::serve;
+pub use machine::{salvage_commands, serve};
 
 /// A timestamp, and the state of the schema at that time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use base::{GroupId, Host, Timestamp, codec};
 use replica::{Deposed, GroupSpec, Leadership, Replicas, StateMachine};
@@ -14,6 +15,10 @@ use crate::protocol::{ChangeCatalog, NotPrimary, Reply, Timestamps};
 use crate::{CatalogEpoch, Settings, Stamp};
 
 const LIMITS_KEY: &[u8] = b"limits";
+/// Allows for timestamps that were issued and that no shard had yet seen.
+const SALVAGE_MARGIN: Duration = Duration::from_secs(60);
+/// Far more changes to the catalog than the last copy can have missed.
+const EPOCHS_LEAPT: u64 = 1_000_000_000;
 
 /// No primary has issued anything above these.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -28,6 +33,15 @@ pub enum Command {
     ChangeCatalog,
     /// The last command of a primary that hands over, with the last timestamp that it issued.
     Retire(Timestamp),
+    /// The last copy goes on alone, and may have missed any of the above.
+    Salvage {
+        last_used: Timestamp,
+    },
+}
+
+/// What the last copy of the oracle must apply, given the latest timestamp that any shard has used.
+pub fn salvage_commands(last_used: Timestamp) -> Vec<Vec<u8>> {
+    vec![codec::encode(&Command::Salvage { last_used })]
 }
 
 /// Runs this node's replica of the oracle, and answers clients whenever it is the primary.
@@ -111,6 +125,11 @@ impl StateMachine for Machine {
             Command::Reserve(ceiling) => self.limits.ceiling = self.limits.ceiling.max(ceiling),
             Command::ChangeCatalog => self.limits.catalog.0 += 1,
             Command::Retire(issued) => self.limits.ceiling = issued,
+            Command::Salvage { .. } if base::planted!("salvage-the-oracle-as-it-was") => {}
+            Command::Salvage { last_used } => {
+                self.limits.ceiling = self.limits.ceiling.max(last_used) + SALVAGE_MARGIN;
+                self.limits.catalog.0 += EPOCHS_LEAPT;
+            }
         }
     }
 

@@ -6,7 +6,7 @@
 use base::{Address, ClusterId, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterMap, NodeInfo, Profile, Role};
+use crate::{ClusterMap, NodeInfo, Profile, Role, Standing};
 
 /// The most nodes that a map lists, or that a keeper keeps track of.
 pub(crate) const MAX_NODES: usize = 4096;
@@ -58,9 +58,25 @@ pub enum Refusal {
     Removed,
     #[error("the cluster already has {MAX_NODES} nodes")]
     Full,
+    #[error(
+        "this node was given up as lost by `ledgerline recover`, and the cluster went on without \
+         what its folder holds\n\
+         hint: keep the folder, which may have commits that were lost. To use this machine again, \
+         start a node on an empty folder, under a new name and address"
+    )]
+    Evicted,
 }
 
 impl Refusal {
+    /// Why `node` may take no further part, if that is so.
+    pub(crate) fn of(node: &NodeInfo) -> Option<Self> {
+        match node.standing {
+            Standing::Removed => Some(Self::Removed),
+            Standing::Evicted => Some(Self::Evicted),
+            Standing::Active | Standing::Draining | Standing::Lost => None,
+        }
+    }
+
     /// Refuses `applicant` something that is `owner`'s.
     pub(crate) fn taken(applicant: &Profile, owner: Profile) -> Self {
         let (name, role, address) = (owner.name, owner.role, owner.address);
@@ -111,8 +127,8 @@ impl ClusterMap {
                 oracles: self.cluster(),
             });
         }
-        if membership.is_some_and(|it| self.has_removed(it.node)) {
-            return Err(Refusal::Removed);
+        if let Some(refusal) = membership.and_then(|it| Refusal::of(self.find_node(it.node)?)) {
+            return Err(refusal);
         }
         let rivals = self.members();
         let rivals =
@@ -122,7 +138,7 @@ impl ClusterMap {
             if rival.profile() == *applicant {
                 return match membership {
                     Some(membership) if membership.node != rival.id => Err(Refusal::Unknown),
-                    _ => Ok(Verdict::Known(rival.id)),
+                    _ => Refusal::of(rival).map_or(Ok(Verdict::Known(rival.id)), Err),
                 };
             }
             if rival.role != Role::Coordinator {

@@ -8,7 +8,7 @@ use base::{Address, Host, NodeId, Signal};
 use rpc::{Links, Server};
 
 use crate::edition::{Edition, Update};
-use crate::messages::{Heartbeat, JOIN_PATIENCE, Join, News, PATIENCE, Setback};
+use crate::messages::{AskMap, Heartbeat, JOIN_PATIENCE, Join, News, PATIENCE, Setback};
 use crate::{ClusterMap, ClusterStatus, Membership, Refusal, Reporter, Survey, Unavailable};
 
 pub(crate) const HEARTBEAT: Duration = Duration::from_millis(500);
@@ -55,6 +55,11 @@ impl Client {
         server.on_request(move |News { steps }, responder| {
             this.absorb(Update::Steps(steps));
             responder.reply(&this.map().version());
+        });
+        let this = client.clone();
+        server.on_request(move |AskMap { above }, responder| {
+            let map = this.map();
+            responder.reply(&(map.version() > above).then(|| ClusterMap::clone(&map)));
         });
         host.spawn(client.clone().beat(reporter.clone()));
         Ok(client)
@@ -103,8 +108,8 @@ impl Client {
         if let Err(error) = self.0.edition.borrow_mut().absorb(update) {
             tracing::warn!(%error, "cannot follow a change to the cluster map");
         }
-        if self.map().has_removed(self.0.id) {
-            self.0.host.halt(Refusal::Removed);
+        if let Some(refusal) = self.map().find_node(self.0.id).and_then(Refusal::of) {
+            self.0.host.halt(refusal);
         }
         if self.map().version() > before {
             self.0.changed.notify();

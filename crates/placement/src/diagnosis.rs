@@ -1,13 +1,15 @@
 //! Turns a survey into a status.
 
+mod prognosis;
 mod words;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use base::{Address, GroupId};
 use replica::{ReplicaStatus, Wait};
 
-use self::words::{describe, explain, list};
+pub use self::prognosis::{Finding, Prognosis};
+use self::words::{advise, describe, explain, list};
 use crate::messages::Setback;
 use crate::{
     ClusterMap, ClusterStatus, GroupStatus, NodeInfo, NodeState, NodeStatus, Profile, Report, Role,
@@ -38,7 +40,39 @@ impl Survey {
             shards: shards.collect(),
         };
         status.add_up_shares();
+        self.add_advice(map, &mut status);
         status
+    }
+
+    /// Tells each group that has no leader what to do if the nodes that it waits for are gone.
+    fn add_advice(&self, map: &ClusterMap, status: &mut ClusterStatus) {
+        let own = [
+            (GroupId::MAP, &mut status.map),
+            (GroupId::ORACLE, &mut status.oracle),
+        ];
+        let shards = status
+            .shards
+            .iter_mut()
+            .map(|it| (it.id.into(), &mut it.group));
+        let groups = own.into_iter().chain(shards);
+        let waiting = groups.filter_map(|(id, group)| Some((id, group.waiting.as_mut()?)));
+        let mut waiting: BTreeMap<GroupId, _> = waiting.collect();
+        if waiting.is_empty() {
+            return;
+        }
+        let findings = self.findings(map);
+        let doubted: BTreeSet<_> = findings
+            .iter()
+            .flat_map(|it| &it.doubted)
+            .map(|it| it.id)
+            .collect();
+        let is_starting = |it: &Report| it.profile.role == Role::Data && it.starting.is_some();
+        let is_widespread = doubted.len() > 1 || self.reports.values().any(is_starting);
+        for finding in &findings {
+            if let Some(why) = waiting.get_mut(&finding.group) {
+                why.push_str(&advise(finding, is_widespread, map));
+            }
+        }
     }
 
     fn status_before_founding(&self) -> ClusterStatus {

@@ -178,13 +178,14 @@ impl State {
     }
 
     fn heartbeat(&self, beat: Heartbeat) -> Result<HeartbeatReply, Setback> {
+        // Even a keeper that does not lead notes it, so that an operator can find the node with no
+        // map to go by. But a node that has been removed may have a namesake by now.
+        if !self.map()?.has_removed(beat.node) {
+            self.roll.borrow_mut().note(beat.report, self.host.now());
+        }
         // A node that has missed a change of oracles may never have heard of the one that leads.
         if self.map()?.council_version() <= beat.version {
             self.leader()?;
-        }
-        // A node that has been removed may have a namesake by now.
-        if !self.map()?.has_removed(beat.node) {
-            self.roll.borrow_mut().note(beat.report, self.host.now());
         }
         self.news.notify();
         self.audience.note(beat.node, beat.version);

@@ -6,7 +6,7 @@ mod node;
 mod relays;
 mod shard;
 
-use base::{ClusterId, NodeId, ShardId, Slot};
+use base::{ClusterId, GroupId, NodeId, ShardId, Slot};
 use replica::{Founding, GroupSpec, Member, Roster};
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +15,7 @@ pub use self::council::Council;
 use self::council::Seating;
 pub use self::node::{NodeInfo, Profile, Role, Standing};
 pub use self::shard::{ShardInfo, Split, Stage};
+use crate::Refusal;
 
 /// One version of the map.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,9 +90,9 @@ impl ClusterMap {
         place.ok().map(|place| &self.nodes[place])
     }
 
+    /// Whether the node has been removed or evicted, and so may take no further part.
     pub fn has_removed(&self, id: NodeId) -> bool {
-        let node = self.find_node(id);
-        node.is_some_and(|node| node.standing == Standing::Removed)
+        self.find_node(id).and_then(Refusal::of).is_some()
     }
 
     /// The shards in slot order. There are none until the cluster is laid out.
@@ -181,9 +182,29 @@ impl ClusterMap {
         }
     }
 
+    /// The version of the latest roster that `group` is known to have reached.
+    pub fn reached_roster(&self, group: GroupId) -> u64 {
+        match group.shard() {
+            Some(id) => self.group_of(id).map_or(0, |shard| shard.reached),
+            None => self.seating.reached,
+        }
+    }
+
     /// What the group of `shard` should become.
     pub fn roster(&self, shard: &ShardInfo) -> Roster {
-        self.roster_of(shard.roster, shard.replicas.iter().copied())
+        self.roster_of(
+            shard.roster,
+            self.without_evicted(shard.replicas.iter().copied()),
+        )
+    }
+
+    /// Leaves out those that are evicted, unless that would leave nobody.
+    pub fn without_evicted(
+        &self,
+        nodes: impl Iterator<Item = NodeId> + Clone,
+    ) -> impl Iterator<Item = NodeId> {
+        let are_all = nodes.clone().all(|id| self.has_removed(id));
+        nodes.filter(move |id| are_all || !self.has_removed(*id))
     }
 
     fn roster_of(&self, version: u64, nodes: impl Iterator<Item = NodeId>) -> Roster {

@@ -3,8 +3,8 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{Address, BootId, NodeId, ShardId, SlotRange};
-use replica::VouchError;
+use base::{Address, BootId, GroupId, NodeId, ShardId, SlotRange};
+use replica::{Salvage, VouchError};
 use rpc::{Message, Method, Request};
 use serde::{Deserialize, Serialize};
 
@@ -130,6 +130,20 @@ pub struct Vouch {
     pub boot: BootId,
 }
 
+/// Has one boot of a node go on from its copy of `group` alone. The reply says whether it will.
+#[derive(Serialize, Deserialize)]
+pub struct Recover {
+    pub boot: BootId,
+    pub group: GroupId,
+    pub order: Salvage,
+}
+
+/// Asks a data node or coordinator for its copy of the map, if its version is above this.
+#[derive(Serialize, Deserialize)]
+pub struct AskMap {
+    pub above: u64,
+}
+
 macro_rules! request {
     ($name:ident, $method:ident, $reply:ty) => {
         impl Message for $name {
@@ -151,3 +165,5 @@ request!(Divide, Divide, Result<Option<ShardId>, Setback>);
 request!(AskReport, Report, Report);
 request!(AskView, View, View);
 request!(Vouch, Vouch, Option<Vec<Result<(), VouchError>>>);
+request!(Recover, Recover, bool);
+request!(AskMap, Map, Option<ClusterMap>);

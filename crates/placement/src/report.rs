@@ -9,7 +9,7 @@ use replica::{ReplicaStatus, Replicas, Sickness, VouchError};
 use rpc::{Outages, Server};
 use serde::{Deserialize, Serialize};
 
-use crate::messages::{AskReport, Vouch};
+use crate::messages::{AskReport, Recover, Vouch};
 use crate::{Profile, ShardReport};
 
 /// A node that is cut off from a whole cluster names only this many of its peers.
@@ -61,6 +61,11 @@ impl Reporter {
         let this = reporter.clone();
         server.on_request(move |Vouch { boot }, responder| {
             responder.reply(&(boot == this.0.boot).then(|| this.vouch()));
+        });
+        let this = reporter.clone();
+        server.on_request(move |Recover { boot, group, order }, responder| {
+            let replicas = this.0.replicas.get().filter(|_| boot == this.0.boot);
+            responder.reply(&replicas.is_some_and(|it| it.salvage(group, order)));
         });
         reporter
     }

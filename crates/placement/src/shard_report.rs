@@ -1,6 +1,6 @@
 //! What a replica of a shard tells the map about the shard.
 
-use base::{ShardId, SlotRange};
+use base::{ShardId, SlotRange, Timestamp};
 use serde::{Deserialize, Serialize};
 
 /// All but the load is from the shard's committed log, so any replica's word is good, if perhaps old.
@@ -14,6 +14,8 @@ pub struct ShardReport {
     pub last_heir: Option<ShardId>,
     /// About how much its rows' newest versions take.
     pub bytes: u64,
+    /// The latest of its commits and leases. No snapshot above this has been served.
+    pub last_used: Timestamp,
     /// Zero unless this replica leads.
     pub requests_per_second: u32,
 }

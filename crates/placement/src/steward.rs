@@ -18,7 +18,7 @@ use self::gauge::Gauge;
 pub(crate) use self::hearing::Hearing;
 use crate::balancer::Load;
 use crate::map::Change;
-use crate::{ClusterMap, Role, Settings, Split, Stage, Standing};
+use crate::{ClusterMap, NodeInfo, Role, Settings, Split, Stage, Standing};
 
 /// If more than one in this many nodes are silent, and more than one, the likely cause is a
 /// partition or a power cut. That will end by itself, and copying all they hold would swamp the rest.
@@ -45,6 +45,7 @@ impl Steward {
     /// The changes that record what has happened, having watched for `span` since the last review.
     pub fn review(&mut self, map: &ClusterMap, heard: &Hearing, span: Duration) -> Vec<Change> {
         let mut changes = self.standings(map, heard, span);
+        changes.extend(map.members().filter_map(|node| succeed(map, node)));
         let moving = map.shards().iter().filter(|shard| shard.is_moving());
         let arrived = moving.filter(|shard| heard.has_reached(shard));
         changes.extend(arrived.map(|shard| Change::Arrive {
@@ -89,6 +90,19 @@ impl Steward {
         let found = found.map(|node| stand(node, Standing::Lost, Standing::Active));
         lost.chain(found).collect()
     }
+}
+
+/// The next step towards doing without `node`, if it is evicted. The balancer moves a data node's shards.
+fn succeed(map: &ClusterMap, node: &NodeInfo) -> Option<Change> {
+    let (node, from, to) = (node.id, node.standing, Standing::Removed);
+    if from != Standing::Evicted {
+        return None;
+    }
+    if map.is_seated(node) {
+        return map.council().spare().map(|_| Change::ReplaceOracle(node));
+    }
+    let is_holder = map.council().is_holder(node) || map.groups().any(|it| it.is_held_by(node));
+    (!is_holder).then_some(Change::Stand { node, from, to })
 }
 
 /// A split's next stage, if it is time for it.

@@ -68,6 +68,16 @@ impl Configuration {
         }
     }
 
+    /// This configuration with `survivor` as its only member. The goal's others will join it as learners.
+    pub fn with_only(&self, survivor: Member, reached: u64) -> Self {
+        Self {
+            number: self.number,
+            reached: self.reached.max(reached),
+            voters: vec![survivor],
+            ..Self::stand_in(&self.goal)
+        }
+    }
+
     pub fn is_in(entry: &[u8]) -> bool {
         entry.starts_with(&TAG)
     }
@@ -123,6 +133,16 @@ impl Configuration {
     pub fn is_quorum(&self, agrees: impl Fn(NodeId) -> bool) -> bool {
         let is_new_majority = |swap| is_majority(self.voters_after(swap), &agrees);
         is_majority(self.voters.iter(), &agrees) && self.joint_swap().is_none_or(is_new_majority)
+    }
+
+    /// The sets of voters of which [a quorum](Self::is_quorum) has a majority.
+    pub fn electorates(&self) -> Vec<Vec<NodeId>> {
+        let old = self.voters.iter().map(|it| it.node).collect();
+        let new = |swap| self.voters_after(swap).map(|it| it.node).collect();
+        [old]
+            .into_iter()
+            .chain(self.joint_swap().map(new))
+            .collect()
     }
 
     /// Those who may vote under this configuration, under the next, or under any rival for its

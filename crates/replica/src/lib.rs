@@ -17,6 +17,7 @@
 //!   installed. It may also show later commands, which are applied again. The log is cut only up to
 //!   what the store has saved and flushed.
 //! - Clocks decide only how soon things happen, and which member had best lead.
+//! - Only an operator's [`Salvage`] breaks these rules, and no older copy can then be added to.
 //!
 //! This crate must not know what a command means, nor how groups are placed.
 
@@ -37,6 +38,7 @@ mod status;
 mod throttle;
 
 pub use context::Settings;
+pub use group::{Remnant, Salvage};
 pub use leadership::{Deposed, Leadership};
 pub use replicas::Replicas;
 pub use spec::{Founding, GroupSpec, Member, Roster, StateMachine};

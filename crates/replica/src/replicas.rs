@@ -18,7 +18,7 @@ use crate::health::Health;
 use crate::message::Chunk;
 use crate::throttle::Throttle;
 use crate::{
-    GroupSpec, Member, ReplicaStatus, Roster, Settings, Sickness, StateMachine, VouchError,
+    GroupSpec, Member, ReplicaStatus, Roster, Salvage, Settings, Sickness, StateMachine, VouchError,
 };
 
 /// How long a request is held while the lead changes hands.
@@ -226,6 +226,13 @@ impl Replicas {
         members.sort_by_key(|member| member.node);
         members.dedup_by_key(|member| member.node);
         members
+    }
+
+    /// Makes this replica the whole of its group, whose other members must be gone for good. What
+    /// only they held is lost. Returns false if it has no whole copy, or follows a leader.
+    pub fn salvage(&self, group: GroupId, order: Salvage) -> bool {
+        self.context.agenda.add(group);
+        self.with_groups(|groups| groups.get_mut(&group).is_some_and(|it| it.salvage(order)))
     }
 
     /// A process that is ending has no groups.

@@ -6,6 +6,8 @@ use std::time::Duration;
 use base::{GroupId, NodeId, Term};
 use serde::{Deserialize, Serialize};
 
+use crate::Remnant;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaStatus {
     pub group: GroupId,
@@ -18,6 +20,8 @@ pub struct ReplicaStatus {
     pub established: bool,
     /// The version of the latest roster that this replica knows the group to have wholly reached.
     pub roster: u64,
+    /// Present if it has a whole copy and knows no leader.
+    pub remnant: Option<Remnant>,
     /// Why the replica does not yet play its full part.
     pub waiting: Option<Wait>,
 }
@@ -73,9 +77,13 @@ impl Delays {
 pub enum VouchError {
     #[error("this node holds no replica of that group")]
     NoSuchReplica,
-    #[error("the replica started empty, so it cannot be up to date; bring back another member")]
+    #[error(
+        "the replica started empty, so it cannot be up to date; bring back another member, or see `ledgerline recover`"
+    )]
     Empty,
-    #[error("the replica holds only part of its data; bring back another member")]
+    #[error(
+        "the replica holds only part of its data; bring back another member, or see `ledgerline recover`"
+    )]
     Incomplete,
 }
 

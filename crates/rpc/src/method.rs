@@ -54,6 +54,10 @@ pub enum Method {
 
     // Between nodes that share a group.
     Pulse,
+
+    // From an operator, once a group has lost its majority.
+    Recover,
+    Map,
 }
 
 impl Method {
@@ -61,7 +65,7 @@ impl Method {
     pub fn is_administrative(self) -> bool {
         matches!(
             self,
-            Self::Found | Self::LayOut | Self::Vouch | Self::Stand | Self::Divide
+            Self::Found | Self::LayOut | Self::Vouch | Self::Stand | Self::Divide | Self::Recover
         )
     }
 
@@ -78,6 +82,8 @@ impl Method {
                 | Self::Vouch
                 | Self::Stand
                 | Self::Divide
+                | Self::Recover
+                | Self::Map
         )
     }
 }

@@ -28,6 +28,7 @@ use crate::versions::RowWrite;
 const BOUNDS: u8 = b'b';
 const DECISION: u8 = b'd';
 const HOLDING: u8 = b's';
+const LAST_COMMIT: u8 = b'c';
 const LEASE: u8 = b'l';
 const PART: u8 = b'p';
 pub const SPILL: u8 = b'x';
@@ -102,6 +103,8 @@ pub struct Replicated {
     group: GroupId,
     pub holding: Holding,
     pub lease: Timestamp,
+    /// The latest that it has decided or finished. Only the recovery of a lost oracle needs this.
+    pub last_commit: Timestamp,
     pub bounds: Bounds,
     /// Whether more has become a leftover since the store was last given a sieve.
     pub is_sieve_stale: bool,
@@ -147,6 +150,7 @@ impl Replicated {
             group,
             holding: Holding::default(),
             lease: Timestamp::ZERO,
+            last_commit: Timestamp::ZERO,
             bounds: Bounds::default(),
             is_sieve_stale: false,
             has_changed: true,
@@ -161,6 +165,9 @@ impl Replicated {
         *self = Self::new(self.group);
         if let Some(lease) = store.get(self.group, Space::State, &[LEASE])? {
             self.lease = codec::decode(&lease)?;
+        }
+        if let Some(at) = store.get(self.group, Space::State, &[LAST_COMMIT])? {
+            self.last_commit = codec::decode(&at)?;
         }
         if let Some(holding) = store.get(self.group, Space::State, &[HOLDING])? {
             self.holding = codec::decode(&holding)?;
@@ -187,6 +194,8 @@ impl Replicated {
     pub fn save(&mut self, batch: &mut Batch) {
         let (group, lease) = (self.group, codec::encode(&self.lease));
         batch.put(group, Space::State, &[&[LEASE]], &[&lease]);
+        let last_commit = codec::encode(&self.last_commit);
+        batch.put(group, Space::State, &[&[LAST_COMMIT]], &[&last_commit]);
         let holding = codec::encode(&self.holding);
         batch.put(group, Space::State, &[&[HOLDING]], &[&holding]);
         let bounds = codec::encode(&self.bounds);
@@ -204,7 +213,7 @@ impl Replicated {
     pub fn apply(&mut self, mut command: &[u8], batch: &mut Batch) -> Result<(), Misfit> {
         let group = self.group;
         let head = codec::take(&mut command)?;
-        self.has_changed |= !matches!(head, Command::Advance(_));
+        self.take_note_of(&head);
         match head {
             Command::Lease(until) => {
                 self.lease = self.lease.max(until);
@@ -261,6 +270,15 @@ impl Replicated {
             Command::Split(step) => self.apply_step(step, batch)?,
         }
         Ok(())
+    }
+
+    fn take_note_of(&mut self, command: &Command) {
+        self.has_changed |= !matches!(command, Command::Advance(_));
+        if let Command::Decide(_, outcome) | Command::Finish(_, outcome) = command
+            && let Outcome::Committed(at) = outcome
+        {
+            self.last_commit = self.last_commit.max(*at);
+        }
     }
 
     fn commit(&mut self, key: &Key, write: &RowWrite<&[u8]>, at: Timestamp, batch: &mut Batch) {

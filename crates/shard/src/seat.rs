@@ -119,12 +119,14 @@ impl Seat {
     }
 
     pub fn report(&self) -> ShardReport {
-        let (holding, now) = (&self.state.borrow().holding, self.node.host.now());
+        let (state, now) = (self.state.borrow(), self.node.host.now());
+        let holding = &state.holding;
         ShardReport {
             shard: self.shard,
             slots: holding.slots(),
             last_heir: holding.last_heir,
             bytes: holding.sizes.total_bytes(),
+            last_used: state.last_commit.max(state.lease),
             requests_per_second: self.leader().map_or(0, |it| it.meter.per_second(now)),
         }
     }

@@ -3,16 +3,29 @@
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
-use base::{HashMap, Host, ShardId, SlotRange};
-use placement::{ShardInfo, ShardReport};
+use base::{HashMap, Host, ShardId, SlotRange, codec};
+use placement::{ClusterMap, ShardInfo, ShardReport};
 use replica::{GroupSpec, Replicas};
 use rpc::Server;
 use storage::Store;
 
 use crate::history::{self, Graves};
+use crate::machine::Command;
+use crate::protocol::{Heir, Route};
 use crate::seat::{Machine, Seat};
 use crate::spill::BulkLane;
+use crate::split::Step;
 use crate::{Router, Settings};
+
+/// What the last copy of a shard must apply, given the shard that holds the slots just above its own.
+pub fn salvage_command(map: &ClusterMap, next: &ShardInfo) -> Vec<u8> {
+    let (shard, slots) = (next.id, next.slots);
+    let replicas = next.holders().map(|id| map.node(id).address.clone());
+    codec::encode(&Command::Split(Step::Relinquish(Heir {
+        route: Route { shard, slots },
+        replicas: replicas.collect(),
+    })))
+}
 
 /// What all the leaders on a data node share.
 pub struct DataNode {

@@ -84,6 +84,10 @@ pub enum Harm {
     KillSplitting,
     /// It is drained, and a replica of a shard that is moving is killed meanwhile.
     KillMoving,
+    /// Every node dies at once, and an oracle and a data node never come back.
+    Blackout,
+    /// Two members of a group that it leads die for good, and an operator recovers the third.
+    LastCopy,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
@@ -171,8 +175,11 @@ impl Harm {
     }
 
     pub fn is_kill(self) -> bool {
-        use Harm::{Kill, KillMoving, KillSplitting, Lose};
-        matches!(self, Kill | Lose | KillSplitting | KillMoving)
+        use Harm::{Blackout, Kill, KillMoving, KillSplitting, LastCopy, Lose};
+        matches!(
+            self,
+            Blackout | LastCopy | Kill | Lose | KillSplitting | KillMoving
+        )
     }
 
     pub fn is_to_disk(self) -> bool {
@@ -215,6 +222,8 @@ impl fmt::Display for Fault {
             Harm::Lose => format!("lose {victim} for good"),
             Harm::Replace => format!("replace {victim}"),
             Harm::KillSplitting => format!("kill {victim} in a split"),
+            Harm::Blackout => "power cut, less one machine".into(),
+            Harm::LastCopy => format!("last copy of {victim}"),
             Harm::KillMoving => format!("kill {victim} in a move"),
         })
     }

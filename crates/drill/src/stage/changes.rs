@@ -58,6 +58,11 @@ impl Stage<'_> {
     }
 
     pub(super) fn replace_oracle(&mut self, node: &str) -> Result<()> {
+        self.add_spare_oracle()?;
+        self.remove(node)
+    }
+
+    pub(super) fn add_spare_oracle(&mut self) -> Result<()> {
         let spare = self.cluster.add(Role::Oracle)?;
         self.await_status(|status| {
             let has_joined = status
@@ -66,7 +71,7 @@ impl Stage<'_> {
                 .any(|it| it.name == spare && it.id.is_some());
             (!has_joined).then(|| format!("{spare} has not joined"))
         })?;
-        self.remove(node)
+        Ok(())
     }
 
     pub(super) fn kill_splitting(
@@ -128,7 +133,7 @@ impl Stage<'_> {
     }
 
     /// Returns its name once it has been given its share.
-    fn add_data_node(&mut self) -> Result<String> {
+    pub(super) fn add_data_node(&mut self) -> Result<String> {
         let name = self.cluster.add(Role::Data)?;
         self.await_status(|status| {
             let is_used = status
@@ -141,12 +146,12 @@ impl Stage<'_> {
         Ok(name)
     }
 
-    fn remove(&mut self, node: &str) -> Result<()> {
+    pub(super) fn remove(&mut self, node: &str) -> Result<()> {
         self.operate(&format!("node remove {node}"))?;
         self.cluster.bury(node)
     }
 
-    fn operate(&mut self, words: &str) -> Result<()> {
+    pub(super) fn operate(&mut self, words: &str) -> Result<()> {
         self.finish(self.cluster.errand(words)?)
     }
 

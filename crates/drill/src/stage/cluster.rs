@@ -37,6 +37,8 @@ pub struct Cluster {
     /// Shared with the network, which must know of nodes that join.
     local: Arc<Mutex<local::Cluster>>,
     network: Network,
+    /// The nodes that are not expected to run, though they may yet be launched.
+    aside: Mutex<Vec<String>>,
 }
 
 impl Cluster {
@@ -59,7 +61,12 @@ impl Cluster {
             let named = |node: &LocalNode| Some((node.name.clone(), known.pid(&node.name)?));
             known.nodes().iter().filter_map(named).collect()
         })?;
-        let cluster = Self { local, network };
+        let aside = Mutex::default();
+        let cluster = Self {
+            local,
+            network,
+            aside,
+        };
         let local = cluster.local();
         local.nodes().iter().try_for_each(|it| cluster.relay(it))?;
         local.start()?;
@@ -77,6 +84,12 @@ impl Cluster {
     /// Kills a node, never to be started again.
     pub fn bury(&self, name: &str) -> Result<()> {
         Ok(lock(&self.local).forget(name)?)
+    }
+
+    /// Kills a node, and no longer minds whether it runs.
+    pub fn set_aside(&self, name: &str) -> Result<()> {
+        lock(&self.aside).push(name.into());
+        self.kill(&[name])
     }
 
     /// Runs `ledgerline WORDS` on this cluster.
@@ -170,7 +183,9 @@ impl Cluster {
 
     pub fn expect_running(&self) -> Result<()> {
         for LocalNode { name, .. } in self.local().nodes() {
-            if let Some(words) = self.last_words(name) {
+            if let Some(words) = self.last_words(name)
+                && !lock(&self.aside).contains(name)
+            {
                 bail!("{name} stopped, saying: {words}");
             }
         }
@@ -186,8 +201,8 @@ impl Cluster {
     }
 }
 
-fn lock(local: &Mutex<local::Cluster>) -> MutexGuard<'_, local::Cluster> {
-    local.lock().expect("no relay panicked")
+fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
+    shared.lock().expect("no relay panicked")
 }
 
 impl Drop for Cluster {

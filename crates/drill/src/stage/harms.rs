@@ -41,6 +41,8 @@ impl Stage<'_> {
             Harm::Replace => self.replace_oracle(node),
             Harm::KillSplitting => self.kill_splitting(fault, status),
             Harm::KillMoving => self.kill_moving(fault),
+            Harm::Blackout => self.black_out(fault, status),
+            Harm::LastCopy => self.leave_one_copy(fault, status),
             Harm::Clock => unreachable!("no schedule names it"),
         }
     }

@@ -17,14 +17,19 @@ const DISKS: &str = "kill:all,wipe:data,wipe:primary,rollback:data,rollback:prim
                      standoff:primary,flip-log:data,flip-store:data,flip-log:primary";
 const CHANGES: &str = "restart:all,restart:coordinator,grow:data,kill-splitting:data,drain:data,\
                        kill-moving:data,lose:data,replace:primary";
-const NAMED: [(&str, &str); 7] = [
+const LOSSES: &str = "blackout:all,last-copy:data,last-copy:primary";
+const NAMED: [(&str, &str); 8] = [
     ("short", SHORT),
     ("recovery", RECOVERY),
     ("partitions", PARTITIONS),
     ("grey", GREY),
     ("disks", DISKS),
     ("changes", CHANGES),
-    ("tour", "recovery,partitions,grey,disks,changes,overload"),
+    ("losses", LOSSES),
+    (
+        "tour",
+        "recovery,partitions,grey,disks,changes,losses,overload",
+    ),
 ];
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -84,6 +89,8 @@ fn is_possible(&(harm, victim): &(Harm, Victim)) -> bool {
         }
         (Harm::CutOracles, _) => victim == Victim::Data,
         (Harm::Slow | Harm::Starve, _) => matches!(victim, Victim::Data | Victim::Primary),
+        (Harm::Blackout, _) => victim == Victim::All,
+        (Harm::LastCopy, _) => matches!(victim, Victim::Data | Victim::Primary),
         (Harm::Replace, _) => matches!(victim, Victim::Primary | Victim::Standby),
         (_, Victim::All) | (Harm::Overload, _) | (Harm::Standoff, Victim::Standby) => false,
         (_, Victim::Coordinator) => harm != Harm::Split && !harm.is_to_disk(),

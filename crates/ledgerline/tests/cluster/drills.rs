@@ -60,3 +60,12 @@ async fn a_record_of_any_cluster_can_be_checked_later_and_a_doctored_one_fails()
     assert!(!output.status.success());
     assert!(String::from_utf8_lossy(&output.stdout).contains("7 was issued twice"));
 }
+
+#[tokio::test]
+async fn one_command_gets_over_a_power_cut_less_a_machine_and_one_over_a_last_copy() {
+    let (_room, folder) = (room().await, TempDir::new().unwrap());
+    let dir = folder.path().display();
+    succeed(&format!(
+        "drill --schedule losses --hold-seconds 1 --coordinators 2 {LIGHT_LOAD} --dir {dir}"
+    ));
+}

@@ -91,10 +91,18 @@ impl Admin {
         let map = map.ok_or(Objection::NotFounded)?;
         let node = map.members().find(|node| node.name == name).cloned();
         let node = node.ok_or_else(|| Objection::NoSuchNode(name.into()))?;
+        if node.standing == Standing::Evicted {
+            return Err(Objection::Evicted(node.name));
+        }
         Ok((survey, map, node))
     }
 
-    async fn stand(&self, survey: &Survey, node: &NodeInfo, to: Standing) -> Result<(), Objection> {
+    pub(super) async fn stand(
+        &self,
+        survey: &Survey,
+        node: &NodeInfo,
+        to: Standing,
+    ) -> Result<(), Objection> {
         let request = Stand {
             node: node.id,
             from: node.standing,

@@ -97,6 +97,11 @@ pub enum Objection {
         shard: ShardId,
         why: String,
     },
+    #[error(
+        "{0} is evicted, and is removed as soon as another node has taken its place\n\
+         hint: start one, under a new name and address"
+    )]
+    Evicted(String),
     #[error("{0} is not being drained")]
     NotDraining(String),
     #[error("someone has called off the drain of {0}")]

@@ -133,7 +133,7 @@ fn a_node_is_not_drained_while_one_of_its_shards_has_no_leader() {
         cluster.settled().await;
         let refusal = remove(cluster, "data-1").await.unwrap_err().to_string();
         assert!(
-            refusal.ends_with("Bring back data-1 and data-2."),
+            refusal.contains("Bring back data-1 and data-2."),
             "{refusal}"
         );
     });

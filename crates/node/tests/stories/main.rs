@@ -4,6 +4,7 @@ mod cluster;
 mod disks;
 mod founding;
 mod joining;
+mod last_copy;
 mod leaving;
 mod oracles;
 mod scale;

@@ -33,7 +33,7 @@ fn a_shard_with_no_majority_names_the_nodes_to_bring_back() {
         let status = cluster.settled().await;
         assert_eq!(node(&status, "data-1").state, NodeState::Down);
         let why = status.shards[0].group.waiting.as_ref().unwrap();
-        assert!(why.ends_with("Bring back data-1 and data-3."), "{why}");
+        assert!(why.contains("Bring back data-1 and data-3."), "{why}");
     });
 }
 

@@ -3,7 +3,7 @@
 use base::{NodeId, SlotRange};
 use replica::Wait;
 
-use super::Member;
+use super::{Finding, Member, Prognosis};
 use crate::{ClusterMap, ShardInfo, Split, Stage};
 
 impl Member<'_> {
@@ -33,7 +33,6 @@ pub fn explain(members: &[Member], map: &ClusterMap) -> String {
         members.iter().filter(chosen).map(|it| it.name).collect()
     };
     let down = names(|member| member.report.is_none());
-    let doubted = names(|member| member.replica.is_some_and(|it| it.is_doubted()));
     let lost = names(|member| member.wait() == Some(&Wait::DataLost));
 
     let mut text = troubles.join("; ") + ".";
@@ -43,15 +42,33 @@ pub fn explain(members: &[Member], map: &ClusterMap) -> String {
     if !down.is_empty() {
         text += &format!(" Bring back {}.", list(down.iter().copied()));
     }
-    if let [gone] = down[..] {
-        for name in doubted {
-            text += &format!(
-                " If {gone} is gone for good, and you are sure that the disk of {name} is not an \
-                 old copy, run `ledgerline vouch {name}`."
-            );
-        }
-    }
     text
+}
+
+/// What to do if the members that are down stay so. `is_widespread` says that several nodes wait.
+pub fn advise(finding: &Finding<'_>, is_widespread: bool, map: &ClusterMap) -> String {
+    let gone = list(finding.down.iter().map(|it| it.name.as_str()));
+    let if_gone = match finding.down.len() {
+        1 => format!(" If {gone} is gone for good"),
+        _ => format!(" If {gone} are gone for good"),
+    };
+    match (finding.prognosis, &finding.doubted[..]) {
+        (Prognosis::LastCopy(survivor), _) => format!(
+            "{if_gone}, run `ledgerline recover` to go on from the one whole copy, on {}. \
+             That may lose the latest commits, and asks first.",
+            map.node(survivor).name
+        ),
+        (Prognosis::Viable, [only]) if !is_widespread => format!(
+            "{if_gone}, and you are sure that the disk of {0} is not an old copy, \
+             run `ledgerline vouch {0}`.",
+            only.name
+        ),
+        (Prognosis::Viable, [_, ..]) => format!(
+            "{if_gone}, and you are sure that no running node's disk is an old copy, \
+             run `ledgerline vouch --all`."
+        ),
+        _ => String::new(),
+    }
 }
 
 /// What a replica waits for, with nodes by name.

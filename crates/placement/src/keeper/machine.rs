@@ -75,7 +75,7 @@ impl StateMachine for Machine {
         if version == from {
             return;
         }
-        match from.is_multiple_of(STORED_STEPS) {
+        match from.is_multiple_of(STORED_STEPS) || version > from + 1 {
             true => self
                 .unsaved
                 .insert(Key::Whole, codec::encode(edition.map())),

@@ -3,12 +3,15 @@
 //! A change may be applied long after it was thought of, by a leader that knew less. So each says
 //! what it took for granted, and does nothing if that no longer holds.
 
-use base::{NodeId, ShardId, SlotRange};
+use base::{NodeId, ShardId, SlotRange, codec};
 use serde::{Deserialize, Serialize};
 
 use super::{ClusterMap, NodeInfo, Profile, Role, ShardInfo, Split, Stage, Standing};
 use crate::admission::Verdict;
 use crate::{MAX_SHARDS, REPLICAS};
+
+/// Far more versions than the last copy of the map can have missed.
+const VERSIONS_LEAPT: u64 = 1_000_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Change {
@@ -51,9 +54,22 @@ pub(crate) enum Change {
     Inherit(ShardId),
     /// Both of the oracles' groups have reached this version of their roster.
     SeatOracles(u64),
+    /// Gives the seat of this evicted oracle to a spare.
+    ReplaceOracle(NodeId),
+    /// The map goes on from its last copy, or from this version if that is newer. Its number leaps,
+    /// so that every node takes it in place of any that was lost.
+    Restore(Box<ClusterMap>),
 }
 
 impl ClusterMap {
+    /// What the last copy of the map must apply, given that this is the newest version to be found.
+    pub fn salvage_commands(self, lost: impl Iterator<Item = NodeId>) -> Vec<Vec<u8>> {
+        let (from, to) = (Standing::Active, Standing::Evicted);
+        let evictions = lost.map(|node| Change::Stand { node, from, to });
+        let changes = [Change::Restore(self.into())].into_iter().chain(evictions);
+        changes.map(|change| codec::encode(&change)).collect()
+    }
+
     /// Makes `change`, unless an earlier one has overtaken it. Of two that race, the first stands.
     pub(crate) fn apply(&mut self, change: Change) {
         let made = match change {
@@ -77,8 +93,31 @@ impl ClusterMap {
             Change::AbandonHeir { heir, stage } => self.abandon(heir, stage),
             Change::Inherit(heir) => self.inherit(heir),
             Change::SeatOracles(roster) => self.seat_oracles(roster),
+            Change::ReplaceOracle(evicted) => self.replace_evicted_oracle(evicted),
+            Change::Restore(found) => self.restore(*found),
         };
         self.version += u64::from(made.is_some());
+    }
+
+    fn restore(&mut self, found: Self) -> Option<()> {
+        (found.cluster == self.cluster).then(|| {
+            if found.version > self.version {
+                *self = found;
+            }
+            self.version += VERSIONS_LEAPT;
+            self.revise_council();
+        })
+    }
+
+    /// Whatever its standing was, since the operator may have seen an old one.
+    fn evict(&mut self, place: usize) -> Option<()> {
+        let NodeInfo { id, role, .. } = self.nodes[place];
+        (role != Role::Coordinator && !self.has_removed(id)).then(|| {
+            self.nodes[place].standing = Standing::Evicted;
+            if role == Role::Oracle {
+                self.revise_council();
+            }
+        })
     }
 
     fn admit(&mut self, applicant: Profile) -> Option<()> {
@@ -106,6 +145,7 @@ impl ClusterMap {
         let others = self.nodes_of(Role::Data).filter(|it| it.id != node);
         let active = others.filter(|it| it.standing == Standing::Active).count();
         let is_allowed = match (from, to) {
+            (_, Standing::Evicted) => return self.evict(place),
             _ if self.nodes[place].role == Role::Oracle => {
                 return self.stand_oracle(node, from, to);
             }
@@ -113,7 +153,7 @@ impl ClusterMap {
                 to == Standing::Removed && from != to
             }
             (Standing::Active | Standing::Lost, Standing::Draining) => active >= REPLICAS,
-            (Standing::Draining | Standing::Lost, Standing::Removed) => {
+            (Standing::Draining | Standing::Lost | Standing::Evicted, Standing::Removed) => {
                 !self.groups().any(|shard| shard.is_held_by(node))
             }
             (Standing::Draining | Standing::Lost, Standing::Active) => true,

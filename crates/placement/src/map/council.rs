@@ -18,7 +18,7 @@ pub(super) struct Seating {
     seats: Vec<NodeId>,
     roster: u64,
     /// The latest roster that both groups are known to have reached.
-    reached: u64,
+    pub reached: u64,
     /// Until then, the last to be seated and all who have lost their seats.
     newcomer: Option<NodeId>,
     leaving: Vec<NodeId>,
@@ -64,8 +64,15 @@ impl Council {
         self.seating.is_holder(node)
     }
 
+    /// Those of the holders that may still be asked.
     pub fn addresses(&self) -> Vec<Address> {
-        self.holders().map(|it| it.address.clone()).collect()
+        let heeded = self.holders().filter(|it| it.standing != Standing::Evicted);
+        heeded.map(|it| it.address.clone()).collect()
+    }
+
+    /// Whether an oracle that was given up has yet to be replaced.
+    pub fn is_short(&self) -> bool {
+        self.holders().any(|it| it.standing == Standing::Evicted)
     }
 
     /// The roster that the groups are moving to, if they are.
@@ -102,10 +109,11 @@ impl Council {
             Some(id) => it.id == id,
             None => it.standing != Standing::Removed && it.profile() == *profile,
         });
-        match found.ok_or(Refusal::Unknown)? {
-            it if it.standing == Standing::Removed => Err(Refusal::Removed),
-            it if it.profile() != *profile => Err(Refusal::taken(profile, it.profile())),
-            it => Ok(it.id),
+        let found = found.ok_or(Refusal::Unknown)?;
+        match Refusal::of(found) {
+            Some(refusal) => Err(refusal),
+            None if found.profile() != *profile => Err(Refusal::taken(profile, found.profile())),
+            None => Ok(found.id),
         }
     }
 
@@ -123,7 +131,11 @@ impl Council {
     pub fn roster(&self, group: GroupId) -> Roster {
         let oracle = |id: &NodeId| self.oracles.iter().find(|it| it.id == *id);
         let seated = self.seating.seats.iter().filter_map(oracle);
-        self.roster_of(group, self.seating.roster, seated)
+        let mut seated: Vec<_> = seated.collect();
+        if seated.iter().any(|it| it.standing != Standing::Evicted) {
+            seated.retain(|it| it.standing != Standing::Evicted);
+        }
+        self.roster_of(group, self.seating.roster, seated.into_iter())
     }
 
     /// The groups rank the oracles in opposite orders. So even with one oracle down, the map's
@@ -179,13 +191,26 @@ impl ClusterMap {
                 self.reseat(id, council.spare()?.id);
             }
             (Standing::Draining, Standing::Active) => self.reseat(self.seating.newcomer?, id),
-            (Standing::Active, Standing::Removed) if !council.is_holder(id) => {
+            (Standing::Active | Standing::Evicted, Standing::Removed) if !council.is_holder(id) => {
                 self.set_standing(id, to);
             }
             _ => return None,
         }
         self.revise_council();
         Some(())
+    }
+
+    /// Two may be replaced at once, since the groups have too few copies until both are.
+    pub(super) fn replace_evicted_oracle(&mut self, id: NodeId) -> Option<()> {
+        let spare = self.council().spare()?.id;
+        (self.node(id).standing == Standing::Evicted && self.is_seated(id)).then(|| {
+            self.reseat(id, spare);
+            self.revise_council();
+        })
+    }
+
+    pub(crate) fn is_seated(&self, id: NodeId) -> bool {
+        self.seating.seats.contains(&id)
     }
 
     pub(super) fn seat_oracles(&mut self, roster: u64) -> Option<()> {
@@ -210,7 +235,9 @@ impl ClusterMap {
     }
 
     fn set_standing(&mut self, id: NodeId, standing: Standing) {
-        let nodes = self.nodes.iter_mut().filter(|node| node.id == id);
+        let may_change =
+            |it: &NodeInfo| it.standing != Standing::Evicted || standing == Standing::Removed;
+        let nodes = (self.nodes.iter_mut()).filter(|node| node.id == id && may_change(node));
         nodes.for_each(|node| node.standing = standing);
     }
 }

@@ -48,6 +48,9 @@ pub enum Standing {
     Lost,
     /// Gone for good. Its id is never used again, but its name and address may be.
     Removed,
+    /// An operator gave it up, and its groups went on from their last copies. It may never come
+    /// back, and is removed once other nodes have taken its places.
+    Evicted,
 }
 
 impl fmt::Display for Standing {
@@ -57,6 +60,7 @@ impl fmt::Display for Standing {
             Self::Draining => "draining",
             Self::Lost => "lost",
             Self::Removed => "removed",
+            Self::Evicted => "evicted",
         })
     }
 }

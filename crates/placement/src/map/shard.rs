@@ -36,7 +36,7 @@ impl ShardInfo {
     }
 
     /// Every node that is or may become a member, the preferred leader first.
-    pub fn holders(&self) -> impl Iterator<Item = NodeId> {
+    pub fn holders(&self) -> impl Iterator<Item = NodeId> + Clone {
         self.replicas.iter().chain(&self.leaving).copied()
     }
 

@@ -45,6 +45,7 @@ impl Watch {
             .map(|node| {
                 let held = || self.map.shards().iter().filter(|it| it.is_held_by(node.id));
                 let replicas = held().map(|shard| ReplicaStatus {
+                    remnant: None,
                     group: shard.id.into(),
                     role: match shard.replicas[0] == node.id {
                         true => replica::Role::Leader,
@@ -58,6 +59,7 @@ impl Watch {
                     waiting: None,
                 });
                 let shards = held().map(|shard| ShardReport {
+                    last_used: base::Timestamp::ZERO,
                     shard: shard.id,
                     slots: Some(shard.slots),
                     last_heir: None,

@@ -107,6 +107,7 @@ impl Group {
 
     /// Applies a turn's share of the committed entries.
     pub fn apply(&mut self, writes: &mut Writes) {
+        self.leap_if_due(writes);
         let Some(indexes) = self.appliable() else {
             return;
         };

@@ -50,6 +50,7 @@ impl Group {
         self.raft.raft_log.applied = position.index;
         let loaded = self.machine.load(&*self.context.disk.store);
         self.context.host.or_halt(loaded);
+        self.end_salvage();
     }
 
     fn is_from_leader(&self, label: &Label) -> bool {

@@ -13,6 +13,7 @@ mod members;
 mod office;
 mod persist;
 mod restart;
+mod salvage;
 mod ship;
 mod teach;
 mod truncate;
@@ -29,6 +30,7 @@ use self::election::Ambition;
 use self::office::Office;
 use self::persist::Syncs;
 use self::restart::Recovery;
+pub use self::salvage::{Remnant, Salvage};
 use self::truncate::Retention;
 use crate::configuration::Configuration;
 use crate::context::Context;
@@ -61,6 +63,8 @@ pub struct Group {
     ambition: Ambition,
     syncs: Syncs,
     retention: Retention,
+    /// Present from an order to go on alone until the leap is flushed.
+    salvage: Option<Salvage>,
     /// Present exactly while `raft` leads.
     office: Option<Office>,
 }
@@ -107,6 +111,7 @@ impl Group {
             ambition: Ambition::default(),
             syncs: Syncs::default(),
             retention: Retention::default(),
+            salvage: None,
             office: None,
         };
         group.adopt_configuration();
@@ -122,6 +127,9 @@ impl Group {
     }
 
     pub fn receive(&mut self, envelope: Envelope) {
+        if self.salvage.is_some() {
+            return;
+        }
         let peer = envelope.from;
         if let Body::Question(.., Some(address)) = &envelope.body {
             let (node, address) = (peer, address.clone());
@@ -149,6 +157,9 @@ impl Group {
     }
 
     pub fn tick(&mut self) {
+        if self.salvage.is_some() {
+            return;
+        }
         self.tick_recovery();
         self.tick_pace();
         self.tick_syncs();
@@ -200,6 +211,7 @@ impl Group {
             applied: applied.map_or(0, |position| position.index),
             established: committed.number > 0 || applied.is_none(),
             roster: committed.reached,
+            remnant: self.remnant(),
             waiting: self
                 .wait_for_answers()
                 .or(lacks_store)

@@ -67,6 +67,11 @@ impl Recovery {
         self.stage == Stage::Recovered
     }
 
+    /// Whether its log may be all that it once had, as that of a disk which began empty is not.
+    pub fn is_complete(&self) -> bool {
+        self.is_over() || !self.began_empty
+    }
+
     pub fn may_vote_for(&self, last: Position) -> bool {
         match self.stage {
             Stage::Asking => false,
@@ -297,7 +302,7 @@ impl Group {
         peers.filter_map(|(&node, peer)| Some((node, peer.report.as_ref()?)))
     }
 
-    fn finish_recovery(&mut self) {
+    pub(super) fn finish_recovery(&mut self) {
         tracing::debug!(group = %self.id, "recovered");
         self.recovery.stage = Stage::Recovered;
         self.hurry();

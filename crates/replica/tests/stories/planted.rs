@@ -6,7 +6,7 @@ use base::probe;
 
 use crate::{disks, moves, restarts, snapshots};
 
-const CATCHERS: [(&str, fn()); 13] = [
+const CATCHERS: [(&str, fn()); 14] = [
     (
         "acknowledge-before-fsync",
         disks::a_follower_acknowledges_only_what_it_has_synced,
@@ -30,6 +30,10 @@ const CATCHERS: [(&str, fn()); 13] = [
     (
         "remember-what-an-earlier-boot-held",
         restarts::a_leader_forgets_what_an_earlier_boot_acknowledged,
+    ),
+    (
+        "salvage-without-a-leap",
+        restarts::a_copy_that_is_ahead_of_a_salvaged_one_is_replaced_whole,
     ),
     (
         "serve-once-elected",
@@ -64,8 +68,8 @@ const CATCHERS: [(&str, fn()); 13] = [
 #[test]
 fn each_planted_bug_fails_the_story_that_is_about_it() {
     let mut bugs = probe::plantable_bugs();
-    // This one is the host's, and a story of the simulator catches it.
-    bugs.retain(|bug| *bug != "finish-unwanted-jobs");
+    // These need a whole node, and stories of whole clusters catch them.
+    bugs.retain(|bug| !["finish-unwanted-jobs", "salvage-and-await-the-lost"].contains(bug));
     assert_eq!(bugs, CATCHERS.map(|(bug, _)| bug));
     for (bug, story) in CATCHERS {
         probe::plant(Some(bug));

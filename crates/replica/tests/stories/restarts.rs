@@ -253,3 +253,28 @@ fn nobody_can_vouch_for_a_disk_that_began_empty_and_has_caught_up_only_in_part()
         assert_eq!(cluster.replicas(B).vouch(GROUP), Err(VouchError::Empty));
     });
 }
+
+#[test]
+pub fn a_copy_that_is_ahead_of_a_salvaged_one_is_replaced_whole() {
+    tell(&Settings::default(), async |cluster| {
+        cluster.commit(3).await;
+        cluster.settle().await;
+        cluster.isolate(C);
+        let shared = cluster.witnesses[0].borrow().commands.len();
+        cluster.commit_among(&[A, B], 20).await;
+        cluster.sim.sleep(A_LONG_TIME).await;
+
+        cluster.witnesses[0].borrow_mut().commands.truncate(shared);
+        let order = replica::Salvage {
+            seen_term: cluster.status(A).term,
+            reached: 0,
+            lost: Vec::new(),
+            commands: Vec::new(),
+        };
+        assert!(cluster.replicas(C).salvage(GROUP, order));
+        cluster.commit_among(&[C], 3).await;
+        cluster.sim.network().heal();
+        cluster.sim.sleep(A_LONG_TIME).await;
+        cluster.settle().await;
+    });
+}

@@ -33,6 +33,8 @@ impl Replicated {
             bounds,
             parts,
             group: _,
+            // The source goes on reporting it.
+            last_commit: _,
             holding,
             is_sieve_stale: _,
             has_changed: _,
@@ -72,12 +74,12 @@ impl Replicated {
                 bytes,
             } => {
                 if let Some(kept) = self.holding.cede(heir, handed, bytes) {
-                    for (id, part) in self.take_parts() {
-                        if let Some(share) = share(&part, kept)? {
-                            self.keep_part(id, &share);
-                        }
-                    }
-                    self.is_sieve_stale = true;
+                    self.keep_only(kept)?;
+                }
+            }
+            Step::Relinquish(heir) => {
+                if let Some(kept) = self.holding.relinquish(heir) {
+                    self.keep_only(kept)?;
                 }
             }
             Step::CallOff(heir) => {
@@ -90,6 +92,16 @@ impl Replicated {
                 self.is_sieve_stale = true;
             }
         }
+        Ok(())
+    }
+
+    fn keep_only(&mut self, kept: SlotRange) -> Result<(), Malformed> {
+        for (id, part) in self.take_parts() {
+            if let Some(share) = share(&part, kept)? {
+                self.keep_part(id, &share);
+            }
+        }
+        self.is_sieve_stale = true;
         Ok(())
     }
 

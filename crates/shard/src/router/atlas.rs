@@ -57,7 +57,8 @@ impl Atlas {
         let Some(mapped) = map.group_of(shard) else {
             return self.birthplaces.get(&shard).cloned().unwrap_or_default();
         };
-        let nodes = mapped.holders().filter_map(|id| map.find_node(id));
+        let nodes = map.without_evicted(mapped.holders());
+        let nodes = nodes.filter_map(|id| map.find_node(id));
         nodes.map(|node| node.address.clone()).collect()
     }
 

@@ -46,6 +46,9 @@ pub enum Step {
     Receive(Parcel),
     /// An heir takes up its slots, if it has received exactly what was handed.
     Inherit(SlotRange, Position),
+    /// A last copy gives up whatever it holds from this shard's first slot on. It had ceded those
+    /// slots, in entries that were lost.
+    Relinquish(Heir),
 }
 
 impl Holding {
@@ -88,6 +91,21 @@ impl Holding {
         self.handed = Some(handed);
         self.sizes = (self.sizes).scaled_to(self.sizes.total_bytes().saturating_sub(bytes));
         Some(kept)
+    }
+
+    /// Returns the slots that are left, if it held any of the heir's.
+    pub fn relinquish(&mut self, mut heir: Heir) -> Option<SlotRange> {
+        let (SlotRange { first, last }, cut) = (self.slots()?, heir.route.slots.first);
+        if cut <= first || last < cut || base::planted!("salvage-with-ceded-slots") {
+            return None;
+        }
+        heir.route.slots.last = last;
+        let last = Slot(cut.0 - 1);
+        self.title = Title::Holds(SlotRange { first, last });
+        self.close(heir.route.shard);
+        self.heirs.push(heir);
+        self.handed = None;
+        self.slots()
     }
 
     pub fn close(&mut self, heir: ShardId) {

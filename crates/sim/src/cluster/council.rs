@@ -20,6 +20,11 @@ impl Cluster {
         self.oracles.iter().chain(&*self.spare_oracles)
     }
 
+    /// Starts every spare. Each waits until a seat is free.
+    pub fn enlist_spare_oracles(&self) {
+        self.spare_oracles.iter().for_each(Member::enlist);
+    }
+
     /// Starts a spare, and has it replace `old`, which is then buried. That goes on in the
     /// background, whatever happens, and [`Cluster::caught_up`] waits for it.
     ///

@@ -4,6 +4,7 @@ mod coordinators;
 mod disks;
 mod final_read;
 mod growth;
+mod last_copy;
 mod oracles;
 mod rolling;
 

@@ -1,0 +1,258 @@
+//! Machines are lost for good, and one command brings the cluster back.
+
+use base::{GroupId, ShardId};
+use futures_util::future::join;
+use node::{RecoverError, RecoveryPlan, Refusal, SplitOrder, StartError};
+
+use crate::cluster::{A_WHILE, Cluster, DATA, ORACLES, everyone, has_leaders, integers, tell};
+
+const COUNT: &str = "SELECT count(*), sum(n) FROM t";
+
+/// Founds the cluster, with twenty rows of one each.
+async fn fill(cluster: &Cluster<'_>) {
+    cluster.found().await;
+    let fill = "CREATE TABLE t (id int PRIMARY KEY, n int); \
+                INSERT INTO t SELECT id, 1 FROM generate_series(1, 20) id";
+    cluster.connect().await.query(fill).await.unwrap();
+    cluster.healthy().await;
+}
+
+async fn count(cluster: &Cluster<'_>) -> [i64; 2] {
+    integers(&mut cluster.connect().await, COUNT).await
+}
+
+async fn add_to_every_row(cluster: &Cluster<'_>) {
+    let mut connection = cluster.connect().await;
+    connection.query("UPDATE t SET n = n + 1").await.unwrap();
+}
+
+fn cut_power_but_for_good(cluster: &Cluster<'_>, gone: &[&str]) {
+    let mut back = everyone();
+    (back.iter()).for_each(|name| cluster.machine(name).cut_power());
+    back.retain(|name| !gone.contains(name));
+    cluster.start(&back);
+}
+
+/// Has the others go on without `name`, which stays up and misses all that follows.
+fn leave_behind(cluster: &Cluster<'_>, name: &str, others: [&str; 3]) {
+    let others = others.map(|other| cluster.machine(other));
+    (cluster.sim.network()).isolate(&cluster.machine(name), &others);
+}
+
+/// Every command that the status names.
+async fn advice(cluster: &Cluster<'_>) -> Vec<String> {
+    let status = cluster.settled().await;
+    let shards = status.shards.into_iter().map(|shard| shard.group);
+    let groups = shards.chain([status.oracle, status.map]);
+    let texts = Vec::from_iter(groups.filter_map(|group| group.waiting));
+    let quoted = texts.iter().flat_map(|it| it.split('`').skip(1).step_by(2));
+    let mut commands = Vec::from_iter(quoted.map(str::to_owned));
+    commands.dedup();
+    commands
+}
+
+async fn recover(cluster: &Cluster<'_>) -> RecoveryPlan {
+    cluster.sim.network().heal();
+    assert_eq!(advice(cluster).await, ["ledgerline recover"]);
+    cluster.admin().recover(|_| true).await.unwrap()
+}
+
+/// Starts `new` nodes, and waits until they have taken the places of the evicted.
+async fn replace(cluster: &Cluster<'_>, new: &[&str]) {
+    cluster.start(new);
+    cluster.sim.sleep(A_WHILE).await;
+    let status = cluster.healthy().await;
+    let shards = status.shards.iter().map(|shard| &shard.group);
+    let mut groups = shards.chain([&status.oracle, &status.map]);
+    assert!(groups.all(|it| it.replicas.len() == 3), "{status:#?}");
+}
+
+/// The story must pass, and must fail with `bug` planted.
+fn tell_catching(bug: &'static str, story: impl AsyncFn(&Cluster) + Copy + std::panic::UnwindSafe) {
+    tell(story);
+    base::probe::plant(Some(bug));
+    let outcome = std::panic::catch_unwind(move || tell(story));
+    base::probe::plant(None);
+    assert!(outcome.is_err(), "{bug} went unnoticed");
+}
+
+#[test]
+fn a_power_cut_from_which_one_machine_does_not_return_takes_one_command() {
+    tell(async |cluster| {
+        fill(cluster).await;
+        cut_power_but_for_good(cluster, &["oracle-1", "data-1"]);
+        assert_eq!(advice(cluster).await, ["ledgerline vouch --all"]);
+        let refused = cluster.admin().recover(|_| panic!("nothing is lost")).await;
+        assert!(matches!(refused, Err(RecoverError::NotNeeded(_))));
+        let vouched = cluster.admin().vouch_for_all().await.unwrap();
+        assert_eq!(vouched, ["oracle-2", "oracle-3", "data-2", "data-3"]);
+        assert_eq!(count(cluster).await, [20, 20]);
+    });
+}
+
+#[test]
+fn shards_go_on_from_their_last_copies_once_that_is_confirmed_and_the_lost_stay_out() {
+    tell(async |cluster| {
+        fill(cluster).await;
+        cluster.crash(&["data-1", "data-3"]);
+        cluster.settled().await;
+        let declined = cluster.admin().recover(|_| false).await;
+        assert_eq!(declined, Err(RecoverError::Declined));
+
+        let plan = recover(cluster).await;
+        assert_eq!(Vec::from_iter(plan.evicted), ["data-1", "data-3"]);
+        assert!(plan.groups.iter().all(|it| it.survivor == "data-2"));
+        add_to_every_row(cluster).await;
+        cluster.wipe(&["data-3"]);
+        for name in ["data-1", "data-3"] {
+            let refusal = cluster.refusal(name, cluster.config(name)).await;
+            assert!(matches!(refusal, StartError::Refused(Refusal::Evicted)));
+            cluster.crash(&[name]);
+        }
+        cluster.start(&["data-2"]);
+        replace(cluster, &["data-4", "data-5"]).await;
+        cluster.crash(&["data-2"]);
+        cluster.settled().await;
+        assert_eq!(count(cluster).await, [20, 40]);
+    });
+}
+
+#[test]
+fn a_replica_that_restarted_empty_is_refilled_from_the_last_copy() {
+    tell(async |cluster| {
+        fill(cluster).await;
+        cluster.wipe(&["data-1", "data-2"]);
+        cluster.start(&["data-2"]);
+        assert_eq!(Vec::from_iter(recover(cluster).await.evicted), ["data-1"]);
+        replace(cluster, &["data-4"]).await;
+        cluster.crash(&["data-3"]);
+        cluster.settled().await;
+        assert_eq!(count(cluster).await, [20, 20]);
+    });
+}
+
+#[test]
+fn one_machine_of_three_is_enough_after_a_power_cut() {
+    tell(async |cluster| {
+        fill(cluster).await;
+        cut_power_but_for_good(cluster, &["oracle-1", "oracle-3", "data-1", "data-3"]);
+        assert_eq!(recover(cluster).await.groups.len(), 5);
+        add_to_every_row(cluster).await;
+        cut_power_but_for_good(cluster, &["oracle-1", "oracle-3", "data-1", "data-3"]);
+        cluster.status_when(has_leaders).await;
+        replace(cluster, &["oracle-4", "oracle-5", "data-4", "data-5"]).await;
+        assert_eq!(count(cluster).await, [20, 40]);
+    });
+}
+
+#[test]
+fn two_lost_oracles_that_come_back_together_are_turned_away() {
+    tell(async |cluster| {
+        fill(cluster).await;
+        cluster.crash(&ORACLES[1..]);
+        recover(cluster).await;
+        let (one, other) = ("oracle-2", "oracle-3");
+        drop(cluster.launch(one, cluster.config(one)));
+        let refusal = cluster.refusal(other, cluster.config(other)).await;
+        assert!(matches!(refusal, StartError::Refused(Refusal::Evicted)));
+        assert_eq!(count(cluster).await, [20, 20]);
+    });
+}
+
+#[test]
+fn a_stale_oracle_issues_no_timestamp_twice_and_its_map_forgets_no_node() {
+    tell_catching("salvage-the-oracle-as-it-was", async |cluster| {
+        fill(cluster).await;
+        leave_behind(cluster, "oracle-1", ORACLES);
+        // So that its wall clock cannot make up for what it misses.
+        cluster
+            .machine("oracle-1")
+            .set_wall_clock_back(10 * A_WHILE);
+        cluster.start(&["data-4"]);
+        cluster.sim.sleep(2 * A_WHILE).await;
+        add_to_every_row(cluster).await;
+        cluster.crash(&ORACLES[1..]);
+        let plan = recover(cluster).await;
+        let groups = Vec::from_iter(plan.groups.iter().map(|it| it.group));
+        assert_eq!(groups, [GroupId::MAP, GroupId::ORACLE]);
+        assert_eq!(count(cluster).await, [20, 40]);
+        let status = cluster.settled().await;
+        assert!(crate::cluster::node(&status, "data-4").id.is_some());
+    });
+}
+
+/// The lost copies had committed more than the last one has, and come back without restarting.
+#[test]
+fn copies_that_were_only_frozen_cannot_add_to_the_new_history() {
+    tell_catching("salvage-and-await-the-lost", async |cluster| {
+        fill(cluster).await;
+        leave_behind(cluster, "data-2", DATA);
+        cluster.settled().await;
+        add_to_every_row(cluster).await;
+        let lost = ["data-1", "data-3"].map(|name| cluster.machine(name));
+        lost.iter().for_each(|machine| machine.pause());
+        recover(cluster).await;
+        assert_eq!(count(cluster).await, [20, 20]);
+
+        // Until they can hear of their eviction, they reach only the survivor and each other.
+        let oracles = ORACLES.map(|name| cluster.machine(name));
+        for machine in &lost {
+            cluster.sim.network().isolate(machine, &oracles);
+            machine.resume();
+        }
+        cluster.settled().await;
+        assert_eq!(count(cluster).await, [20, 20]);
+        cluster.sim.network().heal();
+        cluster.settled().await;
+        for machine in &lost {
+            assert_eq!(machine.halts(), [Refusal::Evicted.to_string()]);
+        }
+        add_to_every_row(cluster).await;
+    });
+}
+
+#[test]
+fn a_last_copy_that_missed_a_split_lets_go_of_what_the_heir_serves() {
+    tell_catching("salvage-with-ceded-slots", async |cluster| {
+        fill(cluster).await;
+        let newcomers = ["data-4", "data-5", "data-6"];
+        cluster.start(&newcomers);
+        leave_behind(cluster, "data-2", DATA);
+        cluster.sim.sleep(A_WHILE / 5).await;
+        let order = SplitOrder {
+            shard: ShardId(0),
+            at: None,
+            onto: newcomers.map(str::to_owned).into(),
+        };
+        let heir = cluster.admin().split(&order).await.unwrap();
+        cluster.admin().await_heir(heir).await.unwrap();
+        cluster.crash(&["data-1", "data-3"]);
+        recover(cluster).await;
+        add_to_every_row(cluster).await;
+        assert_eq!(count(cluster).await, [20, 40]);
+        let report = cluster
+            .admin()
+            .report(&cluster.machine("data-2").address())
+            .await;
+        let held = report.unwrap().shards[0].slots;
+        assert_eq!(
+            held,
+            Some(cluster.admin().status().await.unwrap().shards[0].slots)
+        );
+    });
+}
+
+#[test]
+fn a_node_that_is_only_just_starting_is_vouched_for_too() {
+    tell(async |cluster| {
+        fill(cluster).await;
+        cut_power_but_for_good(cluster, &["oracle-1", "data-1", "data-2"]);
+        cluster.settled().await;
+        let start_late = async {
+            cluster.sim.sleep(A_WHILE / 10).await;
+            cluster.start(&["data-2"]);
+        };
+        let (vouched, ()) = join(cluster.admin().vouch_for_all(), start_late).await;
+        assert_eq!(vouched.unwrap().len(), 4);
+    });
+}

@@ -1,0 +1,95 @@
+//! Whether a group can have a leader again if the nodes that are down never come back.
+
+use base::{GroupId, NodeId, Term};
+use replica::{Remnant, ReplicaStatus, Role};
+
+use crate::{ClusterMap, NodeInfo, Survey};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Prognosis {
+    Led,
+    /// A member has yet to start, or has only just lost its leader.
+    Unclear,
+    /// A majority of whole copies is left. Those that have restarted may need vouching for.
+    Viable,
+    /// No majority is left, and this node has the best copy.
+    LastCopy(NodeId),
+    /// No running node has a whole copy.
+    NoCopy,
+}
+
+/// One Raft group, as a survey found it.
+pub struct Finding<'a> {
+    pub group: GroupId,
+    pub prognosis: Prognosis,
+    /// The members that are down or out of reach.
+    pub down: Vec<&'a NodeInfo>,
+    /// The members that wait to be shown that their disks are not old, and can be vouched for.
+    pub doubted: Vec<&'a NodeInfo>,
+    /// The highest that any member reports.
+    pub term: Term,
+}
+
+impl Survey {
+    /// The map's group, the oracle's, and then those of the shards and heirs.
+    pub fn findings<'a>(&self, map: &'a ClusterMap) -> Vec<Finding<'a>> {
+        let council = map.council();
+        let oracles = || council.holders().map(|it| map.node(it.id)).collect();
+        let own = [GroupId::MAP, GroupId::ORACLE].map(|group| (group, oracles()));
+        let shards = map.groups().map(|shard| {
+            let holders = shard.holders().map(|id| map.node(id));
+            (shard.id.into(), holders.collect())
+        });
+        let groups = own.into_iter().chain(shards);
+        (groups.map(|(group, members)| self.finding(group, members))).collect()
+    }
+
+    fn finding<'a>(&self, group: GroupId, members: Vec<&'a NodeInfo>) -> Finding<'a> {
+        let (up, down): (Vec<_>, Vec<_>) =
+            members.into_iter().partition(|it| self.of(it).is_some());
+        let replica = |node: &&'a NodeInfo| Some((*node, self.of(node)?.replica(group)?));
+        let replicas: Vec<_> = up.iter().filter_map(replica).collect();
+        let term = replicas.iter().map(|(_, it)| it.term).max();
+        let leads = |it: &ReplicaStatus| it.role == Role::Leader && Some(it.term) == term;
+        let prognosis = if replicas.iter().any(|(_, it)| leads(it)) {
+            Prognosis::Led
+        } else if replicas.len() < up.len() || replicas.iter().any(|(_, it)| it.leader.is_some()) {
+            Prognosis::Unclear
+        } else if down.is_empty() {
+            // With every member's answer, the restart rule finds the best copy by itself.
+            Prognosis::Viable
+        } else {
+            weigh(&replicas)
+        };
+        let is_complete = |it: &ReplicaStatus| it.remnant.as_ref().is_some_and(|it| it.is_complete);
+        let doubted = replicas.iter();
+        let doubted =
+            doubted.filter(|(_, it)| it.is_doubted() && is_complete(it) && !down.is_empty());
+        Finding {
+            group,
+            prognosis,
+            doubted: doubted.map(|(node, _)| *node).collect(),
+            down,
+            term: term.unwrap_or(Term(0)),
+        }
+    }
+}
+
+fn weigh(replicas: &[(&NodeInfo, &ReplicaStatus)]) -> Prognosis {
+    let remnants: Vec<(NodeId, &Remnant)> = (replicas.iter())
+        .filter_map(|(node, replica)| Some((node.id, replica.remnant.as_ref()?)))
+        .collect();
+    let Some(&(survivor, best)) = remnants.iter().max_by_key(|(_, it)| it.last) else {
+        return Prognosis::NoCopy;
+    };
+    let can_vote = |voter: &&NodeId| {
+        remnants
+            .iter()
+            .any(|(id, it)| id == *voter && it.is_complete)
+    };
+    let has_majority = |voters: &Vec<_>| 2 * voters.iter().filter(can_vote).count() > voters.len();
+    match best.electorates.iter().all(has_majority) {
+        true => Prognosis::Viable,
+        false => Prognosis::LastCopy(survivor),
+    }
+}

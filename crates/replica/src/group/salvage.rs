@@ -1,0 +1,116 @@
+//! Making a group anew from the one copy that is left of it, on an operator's order.
+//!
+//! The replica takes its whole log as committed, and then *leaps*: it gives its store a position, a
+//! term and a configuration far beyond any that the group can have reached, with itself as the only
+//! voter. To every other replica that looks like a leader whose log was cut long ago. So whatever
+//! another holds, even entries that were committed and are lost here, it can only be replaced whole
+//! by a snapshot, and never mixed with the new history.
+//!
+//! The leap is one batch of the store, and takes effect as a snapshot does, once that is flushed.
+
+use std::rc::Rc;
+
+use base::{NodeId, Term};
+use raft::INVALID_ID;
+use serde::{Deserialize, Serialize};
+
+use super::apply::{Contents, Mark};
+use super::{Group, Writes};
+use crate::Member;
+use crate::message::{MAX_COUNT, Position};
+
+/// Far more elections, changes of members and entries than any replica can have missed.
+const TERMS_LEAPT: u64 = 1_000_000;
+const CONFIGURATIONS_LEAPT: u64 = 1_000_000;
+const ENTRIES_LEAPT: u64 = 1_000_000_000_000;
+
+/// What a replica that knows no leader could offer as its group's last copy.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Remnant {
+    /// The term and index of its last entry. Of two remnants, the greater has lost less.
+    pub last: (Term, u64),
+    /// False if it started empty, and has yet to catch up.
+    pub is_complete: bool,
+    /// The sets of voters of which an election needs a majority: one, or during a swap two.
+    pub electorates: Vec<Vec<NodeId>>,
+}
+
+/// An order to go on from this replica alone.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Salvage {
+    /// The highest term that any replica reported. It keeps a repeated order from acting twice.
+    pub seen_term: Term,
+    /// The version of a roster that the group is known to have reached.
+    pub reached: u64,
+    /// The members that are gone for good. Should one still run, it is not taught or made a voter.
+    pub lost: Vec<NodeId>,
+    /// Applied after the log, to make up for what it may lack.
+    pub commands: Vec<Vec<u8>>,
+}
+
+impl Group {
+    pub(super) fn remnant(&self) -> Option<Remnant> {
+        let has_store = self.contents.applied().is_some() || self.salvage.is_some();
+        let last = self.last_position();
+        (has_store && self.configuration.number > 0 && self.leader().is_none()).then(|| Remnant {
+            last: (last.term, last.index),
+            is_complete: self.recovery.is_complete(),
+            electorates: self.configuration.electorates(),
+        })
+    }
+
+    /// Returns whether the order is taken, now or earlier. From now on no peer is heeded until the leap.
+    pub fn salvage(&mut self, order: Salvage) -> bool {
+        let term = order.seen_term.0.saturating_add(TERMS_LEAPT);
+        if self.raft.term >= term {
+            return true;
+        }
+        if self.remnant().is_none() || self.own_member().is_none() || term >= MAX_COUNT {
+            return false;
+        }
+        tracing::warn!(group = %self.id, "an operator has made this replica the only copy");
+        self.raft.become_follower(term, INVALID_ID);
+        self.follow_raft();
+        let last = self.log().last();
+        self.raft.raft_log.commit_to(last);
+        self.salvage = Some(order);
+        true
+    }
+
+    /// Leaps once the whole log is applied.
+    pub(super) fn leap_if_due(&mut self, writes: &mut Writes) {
+        let last = self.log().last();
+        let is_applied = self.contents.applied().is_some_and(|it| it.index == last);
+        let Some(order) = self.salvage.as_ref().filter(|_| is_applied) else {
+            return;
+        };
+        base::rare!("replica: a last copy starts its group anew");
+        for command in &order.commands {
+            self.machine.apply(command, &mut writes.store);
+        }
+        self.machine.save(&mut writes.store);
+        let survivor = self.own_member().expect("the order was taken").clone();
+        let mut configuration = self.configuration.with_only(survivor, order.reached);
+        let is_lost = |it: &Member| order.lost.contains(&it.node);
+        if !base::planted!("salvage-and-await-the-lost") {
+            configuration.goal.members.retain(|it| !is_lost(it));
+            self.aim.members.retain(|it| !is_lost(it));
+        }
+        configuration.number += CONFIGURATIONS_LEAPT;
+        let leap = match base::planted!("salvage-without-a-leap") {
+            true => 1,
+            false => ENTRIES_LEAPT,
+        };
+        let position = Position::new(self.raft.term, last + leap);
+        Mark::Applied(position, Rc::new(configuration)).write(self.id, &mut writes.store);
+        self.contents = Contents::Received(position);
+        writes.snapshot_awaits_flush = true;
+    }
+
+    /// The store that was flushed may be that of a leap.
+    pub(super) fn end_salvage(&mut self) {
+        if self.salvage.take().is_some() {
+            self.finish_recovery();
+        }
+    }
+}

@@ -57,7 +57,7 @@ Refusing outright would stop a newcomer's bare `psql`. So an unknown name means 
 
 ## How it was checked
 
-Each statement of three scripts in `tests/sql/postgres` was recorded from PostgreSQL 15. That found one mistake: the binder had
+Each statement of the scripts on roles and privileges in `tests/sql/postgres` was recorded from PostgreSQL 15. That found one mistake: the binder had
 its own walk of the search path, which did not pass over closed schemas. It also met a bug in PostgreSQL, where `DROP OWNED BY` two
 roles that share a default privilege fails with XX000.
 

@@ -20,4 +20,4 @@ operation would have said the same through a great many signatures.
 They now share one turn.
 
 **What is left.** Nothing interrupts one row. Arithmetic on very long numerics, and regular expressions, count only as
-much as their operands' sizes.
+much as their operands' sizes. [Containment](containment.md) later mended both, and replaced these pauses.

@@ -37,11 +37,13 @@ impl Phase {
     pub const ALL: [Self; 2] = [Self::Act, Self::Send];
 }
 
-/// The threads on which an offloaded job runs. Neither pool's jobs wait for the other's.
+/// The threads on which an offloaded job runs. No pool's jobs wait for another's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Pool {
     /// For jobs that take some milliseconds, such as a page of a scan.
     Brief,
+    /// For jobs that take up to a tenth of a second or so.
+    Moderate,
     /// For jobs that may take seconds. They share what processor time is left over.
     Costly,
 }
@@ -145,21 +147,26 @@ impl Host {
         effort::contain(self, work)
     }
 
-    /// Runs a costly `job` off this thread. It is abandoned if it panics, if it would spend more
-    /// than `budget`, or if the future is dropped.
-    pub fn compute<T, Job>(
-        &self,
-        budget: u64,
-        job: Job,
-    ) -> impl Future<Output = Result<T, Fault>> + use<T, Job>
+    /// Runs a pure `job` of unknown cost off this thread, as [`compute_in`](Self::compute_in) does.
+    /// It is tried among the moderate jobs first, so that those never wait for costly ones.
+    pub async fn compute<T, Job>(&self, budget: u64, job: Job) -> Result<T, Fault>
     where
         T: Send + 'static,
-        Job: FnOnce() -> T + Send + 'static,
+        Job: Fn() -> T + Send + Sync + 'static,
     {
-        self.compute_in(Pool::Costly, budget, job)
+        let job = Arc::new(job);
+        let run_in = |pool, budget| {
+            let job = job.clone();
+            self.compute_in(pool, budget, move || job())
+        };
+        match run_in(Pool::Moderate, budget.min(effort::MODERATE_BUDGET)).await {
+            Err(Fault::TooCostly) => run_in(Pool::Costly, budget).await,
+            outcome => outcome,
+        }
     }
 
-    /// As [`compute`](Self::compute), in either pool.
+    /// Runs `job` off this thread. It is abandoned if it panics, if it would spend more than
+    /// `budget`, or if the future is dropped.
     pub fn compute_in<T, Job>(
         &self,
         pool: Pool,

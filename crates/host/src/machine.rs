@@ -19,25 +19,30 @@ use crate::{Acceptor, process, secure, sockets};
 /// Parsing and evaluating SQL recurse. Only the pages that are touched cost memory.
 const STACK_BYTES: usize = 64 << 20;
 const MAX_OFFLOAD_THREADS: usize = 4;
-/// The system shares the processors among this many costly jobs. Further ones wait for a thread.
-const MAX_COSTLY_THREADS: usize = 16;
-/// How much lower than the node's own thread each pool runs. All the costly threads together weigh
-/// about as much as it does.
+/// The system shares the processors among this many moderate jobs, and as many costly ones. Further
+/// ones wait for a thread.
+const MAX_COMPUTING_THREADS: usize = 16;
+/// How much lower than the node's own thread each pool runs. At 15, sixteen threads together weigh
+/// about half as much as it does.
 const BRIEF_NICENESS: i32 = 5;
-const COSTLY_NICENESS: i32 = 12;
+const MODERATE_NICENESS: i32 = 12;
+const COSTLY_NICENESS: i32 = 15;
 /// The most tasks that run before sockets and timers are looked at, which costs a system call.
 const MAX_TASKS_BETWEEN_POLLS: u32 = 1024;
 
-/// All of a process's hosts share one pool for costly jobs.
-static COSTLY_POOL: LazyLock<Runtime> = LazyLock::new(|| {
+/// All of a process's hosts share these pools. Their threads end when they have been idle a while.
+static MODERATE_POOL: LazyLock<Runtime> = LazyLock::new(|| pool("moderate", MODERATE_NICENESS));
+static COSTLY_POOL: LazyLock<Runtime> = LazyLock::new(|| pool("costly", COSTLY_NICENESS));
+
+fn pool(name: &str, niceness: i32) -> Runtime {
     runtime::Builder::new_current_thread()
-        .max_blocking_threads(MAX_COSTLY_THREADS)
-        .thread_name("costly")
+        .max_blocking_threads(MAX_COMPUTING_THREADS)
+        .thread_name(name)
         .thread_stack_size(STACK_BYTES)
-        .on_thread_start(|| process::lower_thread_priority(COSTLY_NICENESS))
+        .on_thread_start(move || process::lower_thread_priority(niceness))
         .build()
         .expect("a runtime without I/O needs nothing from the system")
-});
+}
 
 /// Runs `main`, and the tasks that it spawns, on a thread of their own until `main` returns.
 /// With no `credentials`, its network is plain TCP that admits anyone.
@@ -125,6 +130,7 @@ impl Scheduler for Machine {
     fn offload(&self, pool: Pool, job: Box<dyn FnOnce() + Send>) {
         match pool {
             Pool::Brief => task::spawn_blocking(job),
+            Pool::Moderate => MODERATE_POOL.spawn_blocking(job),
             Pool::Costly => COSTLY_POOL.spawn_blocking(job),
         };
     }

@@ -7,6 +7,7 @@ use std::net::{TcpListener, TcpStream};
 use std::rc::Rc;
 
 use base::effort::{self, Fault, SLICE};
+use base::host::Pool;
 use base::network::{Connection, Listener};
 use base::{Address, Host, Phase};
 use bytes::Bytes;
@@ -202,12 +203,12 @@ impl std::io::Write for Noticed {
 }
 
 #[test]
-fn costly_jobs_do_not_delay_a_brief_one_and_stop_when_they_are_dropped() {
+fn costly_jobs_do_not_delay_cheaper_ones_and_stop_when_they_are_dropped() {
     host::run(None, async |host| {
         let (running, ended) = std::sync::mpsc::channel::<()>();
         let endless = |_| {
             let running = running.clone();
-            host.compute(u64::MAX, move || {
+            host.compute_in(Pool::Costly, u64::MAX, move || {
                 let _until_it_unwinds = running;
                 loop {
                     effort::spend(SLICE as usize);
@@ -217,6 +218,7 @@ fn costly_jobs_do_not_delay_a_brief_one_and_stop_when_they_are_dropped() {
         };
         let costly = Vec::from_iter((0..40).map(endless));
         assert_eq!(host.offload(|| 7).await, 7);
+        assert_eq!(host.compute(u64::MAX, || 8).await, Ok(8));
         drop((costly, running));
         assert!(ended.recv().is_err());
     })

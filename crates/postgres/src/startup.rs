@@ -182,7 +182,8 @@ async fn open_session(
         "" => login.user,
         named => named,
     };
-    Session::log_in(service.engine.clone(), user, database, &login.variables).await
+    let logging_in = Session::log_in(service.engine.clone(), user, database, &login.variables);
+    service.host.contain(logging_in).await?
 }
 
 fn audit(role: &str, caller: &Caller, outcome: &Result<Session, Error>) {

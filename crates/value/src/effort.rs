@@ -17,7 +17,7 @@ const MAX_HELD_BYTES: usize = 160 << 20;
 #[inline]
 pub(crate) fn call<T: Send + 'static>(
     operands: &[Value],
-    function: impl Fn(&[Value]) -> T + Copy + Send + 'static,
+    function: impl Fn(&[Value]) -> T + Copy + Send + Sync + 'static,
 ) -> T {
     effort::isolate(
         || function(operands),

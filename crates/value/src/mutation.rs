@@ -61,10 +61,12 @@ impl Mutation {
             return Ok(None);
         };
         let row = &*self.padding.fill(row)?;
+        base::effort::spend(row.len() / 2);
         let (mut new_row, mut held) = (RowWriter::default(), Held::default());
         let mut unused_assignments = assignments.len();
         for (column, field) in row::fields(row).enumerate() {
             let field = field?;
+            base::effort::spend(row::EFFORT_FOR_A_SKIP + assignments.len());
             match assignments.iter().find(|it| it.column == column) {
                 Some(assignment) => {
                     let value = assignment.value.evaluate(row, parameters)?;

@@ -106,7 +106,7 @@ fn give_way(fiber: Handle) {
 pub fn isolate<T, Job>(work: impl FnOnce() -> T, owned: impl FnOnce() -> Job) -> T
 where
     T: Send + 'static,
-    Job: FnOnce() -> T + Send + 'static,
+    Job: Fn() -> T + Send + Sync + 'static,
 {
     let Some(fiber) = BOUNDARY.get().fiber else {
         return work();
@@ -122,7 +122,7 @@ where
 #[cold]
 fn await_job<T: Send + 'static>(
     fiber: Handle,
-    job: Box<dyn FnOnce() -> T + Send>,
+    job: Box<dyn Fn() -> T + Send + Sync>,
 ) -> Result<T, Fault> {
     let outcome = Rc::new(RefCell::new(None));
     let slot = outcome.clone();

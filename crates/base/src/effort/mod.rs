@@ -24,6 +24,8 @@ pub use fiber::{isolate, on_thread_stack, pause, progress};
 
 /// About a millisecond: what one task may spend before others get the thread.
 pub const SLICE: u64 = 1 << 20;
+/// What a job may cost in [`Pool::Moderate`](crate::host::Pool::Moderate).
+pub const MODERATE_BUDGET: u64 = 1 << 27;
 /// Some seconds: what one row, or one call of a function, may cost.
 pub const BUDGET: u64 = 1 << 32;
 /// An estimate can be absurd, and the count must not overflow.

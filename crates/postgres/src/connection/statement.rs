@@ -94,7 +94,11 @@ impl Connection<'_> {
             Box::pin(self.check_deferred()).await?;
         }
         let mut answer = Answer::new(self.output, self.session.least_severity(), rows);
-        let completion = self.session.control(statement, &mut answer).await?;
+        let work = self.session.control(statement, &mut answer);
+        let completion = match statement {
+            SessionStatement::Commit(_) => work.await?,
+            _ => contained(&self.service.host, work).await?,
+        };
         if let Some(warning) = completion.warning {
             answer.tell(Severity::Warning, &warning);
         }

@@ -112,14 +112,14 @@ impl Job {
         Change::Mutate(self.mutation.clone(), self.parameters.clone())
     }
 
-    fn run(self) -> Computed {
+    fn run(&self) -> Computed {
         let matches = self.mutation.matches(&self.row, &self.parameters);
         let new_row = match matches {
             Ok(true) => self.mutation.apply(&self.row, &self.parameters),
             _ => Ok(None),
         };
         Computed {
-            row: self.row,
+            row: self.row.clone(),
             matches,
             new_row,
         }
@@ -134,7 +134,7 @@ impl Writer<'_> {
             return Err(Refusal::Unmatched);
         }
         base::rare!("shard: a costly mutation is worked out off the thread");
-        let computing = self.leader.node.host.compute(BUDGET, || job.run());
+        let computing = self.leader.node.host.compute(BUDGET, move || job.run());
         let computing = async { Ok(computing.await.map_err(SqlError::from)?) };
         or(self.participant.while_writing(|| None), computing).await
     }

@@ -80,7 +80,7 @@ struct Capture {
 
 type Reading = Result<Result<Page, SqlError>, DiskError>;
 
-/// A page that proves costly is begun again among the costly jobs, where it delays no audit.
+/// A page that proves costly is begun again in another pool, where it delays no audit.
 async fn read_page(host: &Host, capture: Arc<Capture>) -> Result<Reading, Fault> {
     let first = capture.clone();
     match (host.compute_in(Pool::Brief, BRIEF_EFFORT, move || first.read())).await {

@@ -53,6 +53,9 @@ pub fn decode(row: &[u8]) -> Result<Vec<Value>, SqlError> {
 impl Columns for [u8] {
     #[inline]
     fn column(&self, index: usize) -> Result<Value, SqlError> {
+        if index > MAX_FREE_SKIPS {
+            effort::spend(EFFORT_FOR_A_SKIP * index);
+        }
         let mut rest = self;
         for _ in 0..index {
             Field::take(&mut rest).ok_or_else(malformed)?;
@@ -71,6 +74,9 @@ fn malformed() -> SqlError {
     SqlError::internal("a row is malformed, or lacks a column")
 }
 
+/// Passing over this many fields is part of what any operation is charged.
+const MAX_FREE_SKIPS: usize = 16;
+pub(crate) const EFFORT_FOR_A_SKIP: usize = 4;
 /// Reading a field up to this long is part of what any operation is charged.
 const MAX_SHORT_FIELD_BYTES: usize = 256;
 

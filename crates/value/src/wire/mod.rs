@@ -54,8 +54,9 @@ pub fn write(value: &Value, ty: Type, format: Format, style: &Style, out: &mut V
     }
     let start = out.len();
     let owned = || {
-        let (value, style, mut out) = (value.clone(), style.clone(), Vec::new());
+        let (value, style) = (value.clone(), style.clone());
         move || {
+            let mut out = Vec::new();
             put(&value, ty, format, &style, &mut out);
             Some(out)
         }

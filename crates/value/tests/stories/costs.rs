@@ -3,7 +3,7 @@
 use base::effort::{BUDGET, Effort, Fault, SLICE, within};
 use proptest::prelude::*;
 use value::signature::{self, Pattern};
-use value::{Expr, Function, SqlError, Type, Value, wire};
+use value::{Action, Assignment, Expr, Function, SqlError, Type, Value, row, wire};
 
 use crate::numeric;
 
@@ -87,11 +87,46 @@ fn small_operands_that_cost_much_are_stopped_within_a_slice() {
 }
 
 #[test]
+fn a_mutation_pays_for_the_width_of_its_row() {
+    let assign = |column| Assignment {
+        column,
+        value: Expr::Column(1499),
+        target: (Type::Integer, None),
+    };
+    let mut mutation = crate::credit();
+    if let Action::Update { assignments, .. } = &mut mutation.action {
+        *assignments = (0..1500).map(assign).collect();
+    }
+    let row = row::encode(&vec![Value::from(1); 1500]);
+    let outcome = within(SLICE, || mutation.apply(&row, &[]));
+    assert_eq!(outcome.err(), Some(Fault::TooCostly));
+}
+
+#[test]
 fn lookaround_and_back_references_take_polynomial_effort() {
     let run = "a".repeat(60);
     for pattern in ["^(a*)*(?=b)", r"^(a*)*\1b", "^(a|aa)+(?<!a)"] {
         let found = within(BUDGET / 100, || on_texts("~", &[&run, pattern]));
         assert_eq!(found, Ok(Ok(false.into())), "{pattern}");
+    }
+}
+
+/// The answers are PostgreSQL's.
+#[test]
+fn lookaround_and_back_references_match_as_in_postgresql() {
+    for (text, pattern, answer) in [
+        ("éaéaéa", r"^(é.)\1{2}$", true),
+        ("éaéa", r"^(é.)\1{2}$", false),
+        ("aA", r"(?i)(a)\1", true),
+        ("b", r"(a)?b\1?", false),
+        ("xaab", "(?<=^xa+)b", true),
+        ("ab", "a(?!b(?<=ab))", false),
+    ] {
+        assert_eq!(
+            on_texts("~", &[text, pattern]),
+            Ok(answer.into()),
+            "{pattern}"
+        );
     }
 }
 

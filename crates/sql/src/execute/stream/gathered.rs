@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::vec;
 
 use async_trait::async_trait;
+use base::host::Pool;
 use plan::{Aggregate, Sort};
 use value::{Merger, Selected, Selection, Selector, SqlError};
 
@@ -15,6 +16,7 @@ use crate::execute::{Context, Parameters, Row};
 
 /// More than this is finished on another thread, so that other connections are not held up.
 const MAX_INLINE_BYTES: usize = 1 << 20;
+const MAX_MODERATE_BYTES: usize = 32 << 20;
 
 /// Rows that are ready to go.
 pub struct Finished {
@@ -38,6 +40,10 @@ pub async fn finish(
     let rows = if merger.size_bytes() <= MAX_INLINE_BYTES {
         merger.finish()?
     } else {
+        let pool = match merger.size_bytes() {
+            ..=MAX_MODERATE_BYTES => Pool::Moderate,
+            _ => Pool::Costly,
+        };
         let (all, selection) = (merger.unfinished(), selection.clone());
         let parameters = parameters.clone();
         let finish = move || {
@@ -45,7 +51,7 @@ pub async fn finish(
             merger.absorb(all)?;
             merger.finish()
         };
-        let finishing = cx.executor.host.compute(u64::MAX, finish);
+        let finishing = cx.executor.host.compute_in(pool, u64::MAX, finish);
         finishing.await.map_err(SqlError::from)??
     };
     Ok(Finished {

@@ -36,6 +36,7 @@ enum Role {
     Nothing,
     /// Keeps what it matches at this place among a thread's spans.
     Remember(usize),
+    Demand(usize),
     Repeat {
         place: usize,
         ignores_case: bool,
@@ -60,6 +61,7 @@ impl Simulation {
         for group in &translation.groups {
             roles.push(match group {
                 Group::Numbered(number) => place(number).map_or(Role::Nothing, Role::Remember),
+                Group::Demand(to) => Role::Demand(place(to).ok_or_else(too_complex)?),
                 Group::BackReference { to, ignores_case } => Role::Repeat {
                     place: place(to).ok_or_else(too_complex)?,
                     ignores_case: *ignores_case,
@@ -208,6 +210,7 @@ impl<'a> Run<'a> {
         match (&simulation.roles[group], slot % 2) {
             (Role::Remember(place), 0) => thread.spans[*place] = [offset as u32, UNSET],
             (Role::Remember(place), _) => thread.spans[*place][1] = offset as u32,
+            (Role::Demand(place), 0) if thread.spans[*place][1] == UNSET => return Ok(None),
             (Role::Look(look), 0) if !self.looks(group, look, offset)? => return Ok(None),
             (
                 &Role::Repeat {

@@ -34,6 +34,8 @@ pub(super) enum Group {
     Numbered(u32),
     /// It holds one byte that no text has, since the library would not repeat an empty group.
     BackReference { to: u32, ignores_case: bool },
+    /// It is empty, and demands that this group has matched. A reference does so even if it is optional.
+    Demand(u32),
     /// It is empty.
     Lookaround(Lookaround<Translation>),
 }
@@ -61,7 +63,7 @@ impl Group {
     pub fn refers_to(&self) -> Option<u32> {
         match self {
             Self::BackReference { to, .. } => Some(*to),
-            Self::Numbered(_) | Self::Lookaround(_) => None,
+            Self::Numbered(_) | Self::Demand(_) | Self::Lookaround(_) => None,
         }
     }
 }
@@ -220,11 +222,11 @@ impl Translator<'_> {
                     let feature = "a back reference to a group in another alternative";
                     return Err(SqlError::unsupported(feature));
                 }
-                self.output.groups.push(Group::BackReference {
-                    to: to.ok_or_else(|| invalid("invalid backreference number"))?,
-                    ignores_case: self.flags.ignores_case,
-                });
-                self.emit(r"((?-u:\xff))");
+                let to = to.ok_or_else(|| invalid("invalid backreference number"))?;
+                let ignores_case = self.flags.ignores_case;
+                let groups = [Group::Demand(to), Group::BackReference { to, ignores_case }];
+                self.output.groups.extend(groups);
+                self.emit(r"()((?-u:\xff))");
             }
             '\\' => match self.escape()? {
                 Escape::Character(character) => self.literal(character),

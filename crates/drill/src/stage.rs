@@ -32,6 +32,8 @@ const REST: Duration = Duration::from_secs(1);
 const POLL_PAUSE: Duration = Duration::from_millis(100);
 /// For anything that must happen sooner or later, on however slow a machine.
 const PATIENCE: Duration = Duration::from_secs(120);
+/// A node that has been slow again and again stays on probation for over ten minutes.
+const LONGEST_PROBATION: Duration = Duration::from_secs(900);
 
 pub struct Stage<'a> {
     pub cluster: &'a Cluster,
@@ -47,7 +49,7 @@ impl Stage<'_> {
     pub fn perform(&mut self, harm: Harm, victim: Victim) -> anyhow::Result<Fault> {
         self.stop.sleep(REST)?;
         if harm.is_grey() {
-            self.await_status(sickness)?;
+            self.await_health()?;
             self.stop.sleep(BASELINE + REST)?;
         }
         let before = self.settle()?;
@@ -68,7 +70,7 @@ impl Stage<'_> {
             fault.coordinators = self.cluster.sql_addresses(&fault.nodes);
         }
         let harmed = harmed.and_then(|()| match harm.is_grey() {
-            true => self.await_status(sickness).map(drop),
+            true => self.await_health(),
             false => Ok(()),
         });
         let settled = harmed.and_then(|()| self.settle()).and_then(|after| {
@@ -111,6 +113,13 @@ impl Stage<'_> {
         self.await_status(trouble)
     }
 
+    fn await_health(&mut self) -> anyhow::Result<()> {
+        self.poll_for(LONGEST_PROBATION, |stage| {
+            let status = stage.cluster.status().map_err(|it| it.to_string())?;
+            sickness(&status).map_or(Ok(()), Err)
+        })
+    }
+
     fn await_commits(&mut self) -> anyhow::Result<()> {
         let before = self.recording.commits();
         self.poll(|stage| {
@@ -137,9 +146,14 @@ impl Stage<'_> {
         })
     }
 
+    fn poll<T>(&mut self, look: impl FnMut(&mut Self) -> Result<T, String>) -> anyhow::Result<T> {
+        self.poll_for(PATIENCE, look)
+    }
+
     /// Gives up at once if a node that should be running has stopped.
-    fn poll<T>(
+    fn poll_for<T>(
         &mut self,
+        timeout: Duration,
         mut look: impl FnMut(&mut Self) -> Result<T, String>,
     ) -> anyhow::Result<T> {
         let began = Instant::now();
@@ -147,7 +161,7 @@ impl Stage<'_> {
             self.cluster.expect_running()?;
             match look(self) {
                 Ok(found) => return Ok(found),
-                Err(why) if began.elapsed() > PATIENCE => bail!("after {PATIENCE:?}, {why}"),
+                Err(why) if began.elapsed() > timeout => bail!("after {timeout:?}, {why}"),
                 Err(_) => self.stop.sleep(POLL_PAUSE)?,
             }
         }

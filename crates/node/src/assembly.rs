@@ -56,6 +56,11 @@ impl Node {
         }
     }
 
+    /// Whether it avoids leading, being slow or cut off.
+    pub fn is_sick(&self) -> bool {
+        self.reporter.report().sickness.is_some()
+    }
+
     pub fn replica_statuses(&self) -> Vec<ReplicaStatus> {
         self.reporter.report().replicas
     }

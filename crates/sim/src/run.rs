@@ -304,14 +304,16 @@ impl<'a> Trial<'a> {
     }
 
     /// With links cut and every node up, each coordinator must serve, and one that is `cut_off` from
-    /// the oracles must stop leading.
+    /// the oracles must stop leading, unless an earlier fault has left another sick too.
     async fn demand_service_despite(&self, cut_off: Option<Member>) -> Result<(), Violation> {
         self.demand_progress().await?;
         for coordinator in 1..self.cluster.coordinators.len() {
             let writes = self.write_every_row(coordinator);
             self.demand("write every row despite a cut", writes).await?;
         }
-        let has_made_way = || !cut_off.as_ref().is_some_and(Member::leads);
+        let is_sick = |member: &&Member| member.node().is_some_and(|node| node.is_sick());
+        let are_several_sick = || self.cluster.living_data_nodes().filter(is_sick).count() > 1;
+        let has_made_way = || !cut_off.as_ref().is_some_and(Member::leads) || are_several_sick();
         let handovers = self.sim.wait_until(has_made_way);
         self.demand("move leads off a node that is cut off", handovers)
             .await

@@ -108,7 +108,7 @@ impl Health {
             self.due.set(due);
             self.host.sleep_until(due).await;
             let is_busy = self.has_logged.take();
-            let is_well = is_calm && !self.verdict.borrow().vitals().is_slow;
+            let is_well = is_calm && !self.verdict.borrow().vitals().is_sick;
             if is_well && !is_busy && due - last_at < IDLE_PAUSE {
                 continue;
             }
@@ -143,6 +143,7 @@ impl Health {
     fn vitals(&self) -> Vitals {
         let mut vitals = self.verdict.borrow().vitals();
         vitals.delay = vitals.delay.max(self.host.now() - self.due.get());
+        vitals.is_sick = self.is_sick();
         vitals
     }
 

@@ -2,7 +2,7 @@
 //!
 //! - Slowness is relative. If all are slow alike, as in an overload, nobody is.
 //! - It must last. One stall, however long, is a single sample, and a median ignores it.
-//! - It must not spread. A slow node's leads load its neighbours, so a node that has a slow
+//! - It must not spread. A sick node's leads load its neighbours, so a node that has a sick
 //!   neighbour needs far stronger evidence against itself.
 //! - It is not soon forgotten. A node that is slow only while it leads would otherwise take its
 //!   leads back and lose them for ever, so each relapse doubles the wait.
@@ -25,16 +25,17 @@ const SUSTAINED: Duration = Duration::from_millis(1500);
 /// The most that one sample counts for, so that a node that was frozen is not judged on waking.
 const LONGEST_STEP: Duration = Duration::from_millis(500);
 /// How long a node must be as quick as the others before it may lead again: at first, and at most.
-const FIRST_PROBATION: Duration = Duration::from_secs(10);
-const LAST_PROBATION: Duration = Duration::from_secs(80);
+const FIRST_PROBATION: Duration = Duration::from_secs(20);
+const LAST_PROBATION: Duration = Duration::from_secs(640);
 /// A node that has been well for this long starts again from the first probation.
-const FORGIVEN_AFTER: Duration = Duration::from_secs(120);
+const FORGIVEN_AFTER: Duration = Duration::from_secs(600);
 
 /// What a node tells its neighbours of itself.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Vitals {
     pub delay: Duration,
-    pub is_slow: bool,
+    /// Whether it avoids leading, for this reason or any other.
+    pub is_sick: bool,
 }
 
 #[derive(Default)]
@@ -58,14 +59,14 @@ impl Verdict {
             self.samples.pop_front();
         }
         self.samples.push_back(sample);
-        let well = neighbours.iter().filter(|it| !it.is_slow);
+        let well = neighbours.iter().filter(|it| !it.is_sick);
         let usual = median(well.map(|it| it.delay));
         // With no neighbour that is well, there is nobody to be slower than.
         self.usual = usual.unwrap_or(self.delays().total());
         let step = step.min(LONGEST_STEP);
         match self.is_slow {
             true => self.convalesce(step),
-            false => self.suspect(step, neighbours.iter().any(|it| it.is_slow)),
+            false => self.suspect(step, neighbours.iter().any(|it| it.is_sick)),
         }
     }
 
@@ -82,7 +83,7 @@ impl Verdict {
         let latest = self.samples.back().copied().unwrap_or_default();
         Vitals {
             delay: self.delays().total().max(latest.total()),
-            is_slow: self.is_slow,
+            is_sick: self.is_slow,
         }
     }
 
@@ -93,8 +94,8 @@ impl Verdict {
         })
     }
 
-    fn suspect(&mut self, step: Duration, has_slow_neighbour: bool) {
-        let limit = match has_slow_neighbour {
+    fn suspect(&mut self, step: Duration, has_sick_neighbour: bool) {
+        let limit = match has_sick_neighbour {
             false => self.usual.saturating_mul(RATIO).saturating_add(MARGIN),
             true => (self.usual.saturating_mul(2 * RATIO)).saturating_add(4 * MARGIN),
         };
@@ -143,14 +144,14 @@ mod tests {
     const STEP: Duration = Duration::from_millis(100);
 
     fn well(ms: u64) -> Vitals {
-        let (delay, is_slow) = (Duration::from_millis(ms), false);
-        Vitals { delay, is_slow }
+        let (delay, is_sick) = (Duration::from_millis(ms), false);
+        Vitals { delay, is_sick }
     }
 
     fn slow(ms: u64) -> Vitals {
-        let is_slow = true;
+        let is_sick = true;
         Vitals {
-            is_slow,
+            is_sick,
             ..well(ms)
         }
     }
@@ -160,10 +161,10 @@ mod tests {
         Delays { round_trip, sync }
     }
 
-    /// After how many whole seconds of such samples the verdict changes, if within ten minutes.
+    /// After how many whole seconds of such samples the verdict changes, if within a quarter of an hour.
     fn changes_after(verdict: &mut Verdict, ms: u64, neighbours: &[Vitals]) -> Option<u32> {
         let was_slow = verdict.is_slow;
-        let step = (1..6000).find(|_| {
+        let step = (1..9000).find(|_| {
             verdict.observe(sample(ms), STEP, neighbours);
             verdict.is_slow != was_slow
         });
@@ -207,11 +208,11 @@ mod tests {
             changes_after(verdict, 1, &neighbours).unwrap()
         };
         assert_eq!(
-            [(); 5].map(|()| relapse(&mut verdict)),
-            [10, 20, 40, 80, 80]
+            [(); 7].map(|()| relapse(&mut verdict)),
+            [20, 40, 80, 160, 320, 640, 640]
         );
         assert_eq!(changes_after(&mut verdict, 1, &neighbours), None);
-        assert_eq!(relapse(&mut verdict), 10);
+        assert_eq!(relapse(&mut verdict), 20);
     }
 
     #[test]

@@ -127,7 +127,7 @@ fn a_node_that_is_slow_only_while_it_leads_takes_its_leads_back_ever_more_seldom
             scene.sim.wait_until(|| victim.leads()).await;
             absences.push((scene.sim.now() - left).as_secs() / 10 * 10);
         }
-        assert_eq!(absences, [10, 20, 40]);
+        assert_eq!(absences, [20, 40, 80]);
     });
 }
 

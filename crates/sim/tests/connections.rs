@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use base::GroupId;
 use futures_lite::future::zip;
+use rpc::{Label, Method};
 use sim::{Cluster, Layout};
-use simhost::Sim;
+use simhost::{Fate, Frame, Sim};
 
 #[test]
 fn a_client_beyond_the_limit_is_refused_until_another_leaves() {
@@ -62,8 +63,12 @@ fn an_overload_waits_its_turn_and_is_then_refused_while_begun_transactions_go_on
         begun.execute("BEGIN; SELECT n FROM t").await.unwrap();
 
         // The one turn goes to a statement for which the cluster is too slow.
-        let oracles = cluster.oracles.iter().map(|it| &**it);
-        cluster.network.isolate(&cluster.coordinators[0], oracles);
+        let is_write = |label| matches!(label, Label::Request(Method::Write, _));
+        let hold_writes = move |frame: &Frame<'_>| match rpc::labels(frame.bytes).any(is_write) {
+            true => Fate::Hold,
+            false => Fate::Deliver,
+        };
+        cluster.network.intercept(hold_writes);
         let occupy = slow.execute("UPDATE t SET n = n + 2");
         let crowd = async {
             sim.sleep(patience / 10).await;

@@ -42,7 +42,9 @@ fn targets(findings: &Findings) -> String {
     format!(
         "Targets: commits on every shard within 2 s; with a coordinator lost, reads within 100 ms \
          and blocked writers within 2 s; no errors but 40001 and 40003, and under a planned \
-         change none but conflicts; no elections under overload. {missed}"
+         change none but conflicts; no elections under overload; with a link cut, reads and \
+         writers through every coordinator within 2 s; leads off a node that is cut from the \
+         oracles within 2 s; leads off a slow node, and p99 at most doubled, within 5 s. {missed}"
     )
 }
 

@@ -55,7 +55,7 @@ fn explain(error: anyhow::Error, credentials: Option<&Credentials>) -> anyhow::E
     let is_unanswered = error.to_string() == Unavailable.to_string();
     let hint = match credentials.map(Credentials::last_failure) {
         Some(Some(failure)) => format!("a node and these credentials do not agree: {failure}"),
-        Some(None) if is_unanswered => "a cluster that runs with --insecure needs it here".into(),
+        Some(None) if is_unanswered => "an oracle answers only once `init` has enrolled it, and an insecure one only to --insecure".into(),
         None if is_unanswered => "a secure cluster does not answer --insecure".into(),
         _ => return error,
     };

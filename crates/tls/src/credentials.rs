@@ -91,8 +91,13 @@ impl Credentials {
         let unchecked_name = ServerName::from(Ipv4Addr::UNSPECIFIED);
         let session = Session::client(config, unchecked_name)?;
         let called = Stream::handshake(socket, session).await.and_then(|stream| {
-            let callee = peer_kind(&stream).filter(|it| purpose.admits_callee(*it));
-            Ok((stream, callee.ok_or_else(|| unfit("a node's"))?))
+            match peer_kind(&stream) {
+                Some(callee) if purpose.admits_callee(callee) => Ok((stream, callee)),
+                Some(Kind::Joiner | Kind::OracleJoiner) => Err(io::Error::other(
+                    "it has no certificate yet; a founding oracle gets one from `ledgerline init`",
+                )),
+                _ => Err(unfit("a node's")),
+            }
         });
         if let Err(error) = &called
             && error.kind() == ErrorKind::InvalidData

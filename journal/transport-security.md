@@ -49,6 +49,17 @@ connection cost 3.4 KiB in all, and a link reads up to 64 KiB at once. So `tls::
 that belong to the thread. This was decided from rustls's source; the two were not raced. A frame and its header are gathered into one record, which
 is one copy more than plain TCP makes, and rustls makes two of its own in each direction.
 
+On a busy machine, with the debug build, 3 data nodes and 256 clients, two runs each:
+
+| | with security | `--insecure` |
+|---|---|---|
+| the nodes' CPU for a pipelined transfer, µs | 201, 200 | 183, 178 |
+| for one sent a statement at a time | 500, 483 | 512, 494 |
+| an idle connection, KiB | 11.2 | 7.1 |
+
+In a profile of the first row, rustls, ring and `tls` had 3.2% of the samples, copies aside. The rest of the difference is not
+explained, and throughput was too noisy to compare. `bench/compare --security on,off` is the measure to trust, on a quiet machine.
+
 ## Floods
 
 - **A fixed number of places, with newcomers refused,** lets a few thousand idle sockets shut everyone out.
@@ -56,5 +67,8 @@ is one copy more than plain TCP makes, and rustls makes two of its own in each d
 - **Displacing the oldest, but only after a grace,** makes newcomers wait in the kernel's queue, in order. That is what stands.
   The victim comes from the address with the most callers, so a flood from elsewhere never displaces an honest client.
 
-For the same reason wrong passwords do not queue or lock: either would let a guesser keep the owner out. The delay falls on right
+Bounding the callers was not enough. A startup packet of 10 KB, full of one-letter variables, held 239 KiB while its password
+was awaited, because the variables had been decoded. They are now decoded again after the proof.
+
+Wrong passwords neither queue nor lock, since either would let a guesser keep the owner out. The delay falls on right
 answers too, or a guesser would simply hang up on any answer that was slow.

@@ -89,14 +89,22 @@ impl Client {
 
     /// A timestamp that nobody else has, issued not long ago. Under load it costs no round trip.
     pub async fn recent(&self) -> Result<Timestamp, Unavailable> {
+        match self.spare() {
+            Some(spare) => Ok(spare.timestamp),
+            None => Ok(self.now().await?.timestamp),
+        }
+    }
+
+    /// The same, if one is at hand.
+    pub fn spare(&self) -> Option<Stamp> {
         let mut spares = self.0.spares.get();
         if spares.count == 0 || self.0.host.now() > spares.expiry {
-            return Ok(self.now().await?.timestamp);
+            return None;
         }
-        let name = spares.next.timestamp;
-        (spares.next, spares.count) = (spares.next.plus(1), spares.count - 1);
+        let spare = spares.next;
+        (spares.next, spares.count) = (spare.plus(1), spares.count - 1);
         self.0.spares.set(spares);
-        Ok(name)
+        Some(spare)
     }
 
     /// The latest epoch that this node has heard of. There may be a later one.

@@ -18,6 +18,7 @@ mod expr;
 mod node;
 mod outline;
 mod planner;
+mod shortcut;
 mod tag;
 mod tree;
 mod write;
@@ -32,6 +33,7 @@ pub use access::{Access, Reach, Span};
 pub use node::*;
 pub use outline::{Outline, Outliner};
 pub use planner::{Annex, CommonBody, CommonTable, Planner, Subquery};
+pub use shortcut::{Keyed, Shortcuts};
 pub use tag::CommandTag;
 pub use write::*;
 
@@ -44,6 +46,7 @@ pub struct Plan {
     /// The tables whose rows it may write or lock, or look into for a foreign key.
     pub written: Vec<Rc<Table>>,
     pub permit: Rc<Permit>,
+    pub shortcuts: Shortcuts,
 }
 
 pub enum Root {
@@ -68,13 +71,16 @@ pub fn plan(mut statement: BoundStatement, catalog: &Rc<Catalog>) -> Planned<Pla
         Work::Utility => Root::Utility,
     };
     let annex = planner.finish()?;
+    let written = written_by(&root, &annex);
+    let root = match statement.is_explained {
+        true => Root::Explain(root.into()),
+        false => root,
+    };
     Ok(Plan {
         description: Rc::new(statement.description),
-        written: written_by(&root, &annex),
-        root: match statement.is_explained {
-            true => Root::Explain(root.into()),
-            false => root,
-        },
+        written,
+        shortcuts: Shortcuts::of(&root, &annex),
+        root,
         annex: Rc::new(annex),
         permit: statement.permit,
     })

@@ -4,12 +4,13 @@
 
 use std::future::{pending, poll_fn};
 use std::io;
-use std::mem::MaybeUninit;
+use std::mem::{self, MaybeUninit};
 use std::pin::Pin;
 use std::task::{Poll, ready};
 
 use bytes::Bytes;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf, ReadHalf, WriteHalf};
+use value::{SqlError, SqlState};
 
 use crate::error::Error;
 use crate::wire::{Batch, Framer, Replies};
@@ -40,6 +41,7 @@ pub fn split(stream: Box<dyn Stream>) -> (Input, Output) {
         replies: Replies::default(),
         sent_bytes: 0,
         flushes: 0,
+        gaps: Vec::new(),
     };
     (input, output)
 }
@@ -115,7 +117,12 @@ pub struct Output {
     /// How much of the replies an unfinished flush has sent.
     sent_bytes: usize,
     flushes: u64,
+    /// The places at which rows are missing, in order. Nothing is flushed until they are filled.
+    gaps: Vec<(usize, Gap)>,
 }
+
+/// Writes some rows of a blind transaction, given all that its commit has brought back.
+pub type Gap = Box<dyn FnOnce(&[Bytes], &mut Replies) -> Result<(), SqlError>>;
 
 /// A place in the output.
 #[derive(Clone, Copy)]
@@ -144,6 +151,34 @@ impl Output {
             "a reply that was sent cannot be taken back"
         );
         self.replies.bytes.truncate(mark.length);
+        self.gaps.retain(|(place, _)| *place < mark.length);
+    }
+
+    pub fn leave_gap(&mut self, gap: Gap) {
+        self.gaps.push((self.replies.bytes.len(), gap));
+    }
+
+    /// Without `echoes`, or if they will not do, it takes back all from the first gap on, and fails.
+    pub fn fill_gaps(&mut self, echoes: Option<&[Bytes]>) -> Result<(), SqlError> {
+        let Some(&(first, _)) = self.gaps.first() else {
+            return Ok(());
+        };
+        let (gaps, rest) = (
+            mem::take(&mut self.gaps),
+            self.replies.bytes.split_off(first),
+        );
+        let echoes = echoes.ok_or_else(|| {
+            let message = "the commit was asked for, but its outcome is unknown";
+            SqlError::new(SqlState::STATEMENT_COMPLETION_UNKNOWN, message)
+        })?;
+        let mut copied = 0;
+        for (place, gap) in gaps {
+            (self.replies.bytes).extend_from_slice(&rest[copied..place - first]);
+            copied = place - first;
+            gap(echoes, &mut self.replies)?;
+        }
+        self.replies.bytes.extend_from_slice(&rest[copied..]);
+        Ok(())
     }
 
     pub async fn flush(&mut self) -> io::Result<()> {

@@ -58,6 +58,9 @@ pub enum Method {
     // From an operator, once a group has lost its majority.
     Recover,
     Map,
+
+    // To the leader of a shard.
+    ReadNewest,
 }
 
 impl Method {

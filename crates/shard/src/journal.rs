@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::locks::Held;
-use crate::protocol::{Savepoint, Savepoints};
+use crate::protocol::{ALWAYS_UNDOABLE, Savepoint, Savepoints};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Journal {
@@ -67,7 +67,11 @@ impl Journal {
         self.bytes
     }
 
+    /// Drops the notes for want of room, unless they are very few.
     pub fn forget(&mut self) {
+        if self.notes.len() <= ALWAYS_UNDOABLE && !base::planted!("forget-a-short-journal") {
+            return;
+        }
         base::rare!("shard: a journal outgrows its room");
         let noted = self.notes.iter().map(|note| note.under);
         self.forgotten = noted.fold(self.forgotten, Ord::max);

@@ -44,6 +44,14 @@ impl Lease {
         self.served.get()
     }
 
+    /// The timestamp at or below which no later leader will commit anything.
+    pub fn until(&self) -> Timestamp {
+        match base::planted!("overstate-the-lease") {
+            true => Timestamp(u64::MAX),
+            false => self.logged.get(),
+        }
+    }
+
     /// Waits until every timestamp still to be issued is above every earlier leader's lease.
     /// Returns one that is above all the snapshots and commits that they can have seen.
     pub async fn outlast_earlier_leaders(&self) -> Timestamp {

@@ -38,6 +38,8 @@ const STATEMENT_FORMS: &str = "UPDATE t SET s = _ ~ UPDATE t SET s = (_) WHERE i
     ~ UPDATE t SET n = n + _ WHERE id = _ ~ UPDATE t SET d=_ RETURNING _ ~ DELETE FROM t WHERE _ \
     ~ INSERT INTO t (id, d) VALUES (_, _) ~ INSERT INTO t (id, s) VALUES (7, _); SELECT _ \
     ~ SELECT id FROM t WHERE id >= _ ORDER BY 1 LIMIT _ ~ SELECT 1 WHERE true LIMIT _ OFFSET _ \
+    ~ WITH w AS (UPDATE t SET n = n + _ WHERE id = _ RETURNING id) SELECT id, _ FROM w ORDER BY 1 \
+    ~ WITH w AS (SELECT id FROM t WHERE id < _) SELECT max(_), id + 1 FROM w GROUP BY id + 1 ORDER BY 2 \
     ~ SELECT count(*) FILTER (WHERE n > _), id + 1 FROM t GROUP BY id + 1 ORDER BY 2";
 
 fn words(text: &'static str) -> impl Strategy<Value = String> {

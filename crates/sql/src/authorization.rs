@@ -54,8 +54,7 @@ impl Clearance {
 }
 
 impl Caller {
-    /// Fails with 42501 unless a statement may run in `txn`. Every statement passes through here,
-    /// but for those of a blind transaction, which commits only in the epoch of its plans.
+    /// Fails with 42501 unless a statement may run in `txn`. Every statement passes through here.
     pub(crate) async fn authorize(
         &self,
         permit: &Permit,
@@ -64,7 +63,13 @@ impl Caller {
         txn: &Transaction,
     ) -> Result<(), Failure> {
         let confirmed_at = self.clearance.borrow().confirmed_at;
-        let is_fresh = (planned, txn.isolation()) == (Planned::JustNow, Isolation::ReadCommitted)
+        if txn.is_speculative() && base::planted!("authorize-no-blind-write") {
+            return Ok(());
+        }
+        // A write that needs no shard does not wait for its snapshot either.
+        let has_own_snapshot =
+            txn.isolation() == Isolation::ReadCommitted && !txn.knows_locked_rows();
+        let is_fresh = planned == Planned::JustNow && has_own_snapshot
             || confirmed_at.is_some_and(|then| catalogs.now() < then + PRIVILEGE_LEASE)
             || base::planted!("keep-the-snapshots-privileges");
         if is_fresh && self.judge(permit, planned, txn).is_ok() {
@@ -102,13 +107,6 @@ impl Caller {
             _ => permit.catalog().clone(),
         };
         permit.check(clearance.judge.insert(catalog))
-    }
-
-    /// Whether a statement may join a blind transaction.
-    pub(crate) fn authorize_blind(&self, permit: &Permit) -> bool {
-        let mut clearance = self.clearance.borrow_mut();
-        let catalog = clearance.judge.insert(permit.catalog().clone());
-        permit.check(catalog).is_ok() || base::planted!("authorize-no-blind-write")
     }
 
     /// The catalog by which the running statement was judged, which may be newer than its `own`.

@@ -5,24 +5,22 @@ use std::rc::Rc;
 use std::slice::from_ref;
 use std::sync::Arc;
 
-use base::effort::{self, SLICE};
 use base::{Host, Timestamp};
-use txn::{Blind, Coordinator, Transaction};
+use txn::{Buffering, CatalogEpoch, Coordinator, Transaction};
 use value::time::Style;
 use value::wire::Format;
 use value::{Array, SqlError, SqlState, Type, Value, wire};
 
 use crate::catalog::{Admission, Catalogs, Table, shared_epoch};
-use crate::execute::{Executor, HeldRows, Reading, Run, Services};
+use crate::execute::{Executor, HeldRows, Reading, Run};
 use crate::lift::lift;
 use crate::prepared::{StatementCache, script};
-use crate::session::Step;
 use crate::{
     Caller, Cause, CommandTag, Description, Failure, Invocation, Loader, Origin, Prepared,
     ResultColumn, RowSink, SimpleStatement,
 };
 use bind::Inference;
-use plan::{Plan, Root, plan};
+use plan::{Keyed, Plan, Root, plan};
 use schema::Namespace;
 use syntax::parse;
 
@@ -161,7 +159,12 @@ impl Engine {
             parameters: &parameters,
             ..invocation
         };
-        self.executor.run(&plan, invocation, txn, sink).await
+        if plan.shortcuts.keyed == Some(Keyed::Writes) {
+            txn.set_buffering(Buffering::Allowed);
+        }
+        let outcome = self.executor.run(&plan, invocation, txn, sink).await;
+        txn.set_buffering(Buffering::Forbidden);
+        outcome
     }
 
     /// Starts a query whose rows are to be fetched later.
@@ -190,6 +193,14 @@ impl Engine {
     ) -> Result<(Rc<Plan>, Arc<[Value]>), Failure> {
         loop {
             let (plan, parameters) = self.plan_for(invocation, txn).await?;
+            let may_read_buffered = match plan.shortcuts.keyed {
+                Some(Keyed::Writes) => false,
+                Some(Keyed::OneRow) => txn.has_buffered(&plan.annex.read),
+                None => txn.knows_locked_rows(),
+            };
+            if may_read_buffered {
+                txn.flush().await?;
+            }
             if self.executor.admit(&plan, invocation.caller, txn).await? == Admission::Granted {
                 return Ok((plan, parameters));
             }
@@ -215,41 +226,17 @@ impl Engine {
         }
     }
 
-    /// Adds the statement's changes to `blind`, if it can be run so and has a plan already, and
-    /// returns the tag that it will have earned if it finds all its rows.
-    pub(crate) fn gather(
+    /// The plan that the statement has had in this epoch, unless it would wait at a table's gate.
+    pub(crate) fn ready_plan(
         &self,
-        invocation: Invocation<'_>,
-        blind: &mut Blind,
-        steps: &mut Vec<Step>,
-    ) -> Option<CommandTag> {
-        let plans = invocation.prepared.plans.borrow();
-        let plan = plans.get(blind.catalog_epoch(), &invocation.caller.outlook())?;
-        let Root::Write(write) = &plan.root else {
-            return None;
-        };
+        prepared: &Prepared,
+        caller: &Caller,
+        epoch: CatalogEpoch,
+    ) -> Option<Rc<Plan>> {
+        let plans = prepared.plans.borrow();
+        let plan = plans.get(epoch, &caller.outlook())?;
         let is_gated = |table: &Rc<Table>| plan.annex.catalog.gate(table.oid).is_some();
-        if !(write.is_blind() && plan.annex.common_tables.is_empty())
-            || plan.written.iter().any(is_gated)
-            || !invocation.caller.authorize_blind(&plan.permit)
-        {
-            return None;
-        }
-        let services = Services {
-            executor: &self.executor,
-            caller: invocation.caller,
-            catalog: &plan.annex.catalog,
-        };
-        // What is gathered can be neither cancelled nor counted against memory, so it must be cheap.
-        let gather = || services.gather(write, &parameters_for(plan, invocation)?);
-        let (batch, tag) = effort::within(4 * SLICE, gather).ok()??;
-        for round in batch.into_rounds().0 {
-            blind
-                .push(round)
-                .then(|| steps.push((plan.clone(), None)))?;
-        }
-        steps.last_mut()?.1 = Some(tag);
-        Some(tag)
+        (!plan.written.iter().any(is_gated)).then(|| plan.clone())
     }
 
     /// The tables whose rows the statement may change. If it has no plan that says, that is all.
@@ -289,6 +276,7 @@ impl Engine {
         caller: &'a Caller,
         txn: &mut Transaction,
     ) -> Result<Loader<'a>, Failure> {
+        txn.flush().await?;
         let mut plan = self.plan(prepared, caller, txn).await?;
         while self.executor.admit(&plan, caller, txn).await? == Admission::PlanAgain {
             plan = self.plan(prepared, caller, txn).await?;

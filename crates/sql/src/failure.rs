@@ -183,6 +183,11 @@ impl Failure {
         Self { error, cause }
     }
 
+    /// A statement was run ahead of its snapshot, and must be run again with one.
+    pub(crate) fn needs_snapshot() -> Self {
+        TxnError::Interrupted(Interruption::NeedsSnapshot).into()
+    }
+
     /// `None` if the table is gone, or which it was is not known.
     pub(crate) fn concurrent_definition(table: Option<&Rc<Table>>) -> Self {
         let error = match table.map(|table| &table.name) {

@@ -12,7 +12,7 @@ use value::{SqlError, SqlState, Value};
 
 use crate::authorization::Clearance;
 use crate::catalog::Draft;
-use crate::execute::{Deferred, Sequences, Watches};
+use crate::execute::{Deferred, Draws, LateRows, Sequences, Watches};
 use crate::variables::Variables;
 use crate::{Description, Prepared, ResultColumn};
 
@@ -53,6 +53,7 @@ pub struct Caller {
     /// Whether its transaction was opened by BEGIN, and so may stay open for long.
     pub(crate) is_in_block: bool,
     pub(crate) sequences: RefCell<Rc<Sequences>>,
+    pub(crate) draws: RefCell<Draws>,
     pub(crate) deferred: RefCell<Deferred>,
     pub(crate) watches: RefCell<Watches>,
     /// The cursors that it has declared, of which those that are open live.
@@ -122,6 +123,17 @@ pub trait RowSink {
     fn rows(&mut self, rows: Vec<Vec<Value>>) -> impl Future<Output = Result<(), SqlError>>;
 
     fn notice(&mut self, message: String);
+
+    /// Leaves room for rows that the commit will bring, or fails if it cannot.
+    fn rows_later(&mut self, _: LateRows) -> Result<(), SqlError> {
+        Err(SqlError::internal("these rows are wanted at once"))
+    }
+
+    /// Says that nothing may reach the client yet. Rows that cannot be held fail the statement.
+    fn withhold(&mut self) {}
+
+    /// Takes back the columns, before any rows have been given.
+    fn retract(&mut self) {}
 
     /// Says that the statement has done less than it was asked to.
     fn warning(&mut self, warning: &SqlError) {

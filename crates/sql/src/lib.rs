@@ -32,13 +32,15 @@ mod variables;
 
 pub use bind::{Description, ResultColumn};
 pub use engine::{Engine, Settings};
-pub use execute::{HeldRows, Loader};
+pub use execute::{HeldRows, LateRows, Loader};
 pub use failure::{Cause, Failure};
 pub use interface::{Caller, Invocation, Origin, Outlook, RowSink};
 pub use plan::CommandTag;
 pub use prepared::{Prepared, SimpleStatement};
 pub use schema::POSTGRES_VERSION;
 pub use schema::{Role, Verifier};
-pub use session::{Block, Checkpoint, Completion, Cursor, Described, SavepointNumber, Session};
+pub use session::{
+    Block, Checkpoint, Completion, Cursor, Described, Lookahead, SavepointNumber, Session,
+};
 pub use syntax::ast;
 pub use variables::{Reported, Severity};

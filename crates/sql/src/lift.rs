@@ -15,7 +15,7 @@ use value::{Type, Value};
 /// The rest of a statement's literals stay in its shape. Parameters travel with every key.
 const MAX_LITERALS: usize = 128;
 
-const VERBS: [&str; 4] = ["select", "insert", "update", "delete"];
+const VERBS: [&str; 5] = ["select", "insert", "update", "delete", "with"];
 /// Lifting starts here, so that a select list still matches its GROUP BY or ORDER BY.
 const OPENERS: [&str; 3] = ["where", "set", "values"];
 /// It ends here, where a number may be the position of a column.

@@ -11,6 +11,7 @@ use value::{SqlError, Type, Value};
 
 use crate::catalog::ByEpoch;
 use crate::lift::Lifted;
+use crate::session::TrackRecord;
 use crate::{Origin, Outlook};
 use bind::Inference;
 use plan::Plan;
@@ -30,6 +31,7 @@ pub struct Prepared {
     pub(crate) declared: Vec<Option<Type>>,
     pub(crate) inference: Inference,
     pub(crate) plans: RefCell<Plans>,
+    pub(crate) track_record: Rc<TrackRecord>,
 }
 
 impl Prepared {
@@ -160,6 +162,7 @@ pub fn script(
             declared: declared.to_vec(),
             inference,
             plans: RefCell::default(),
+            track_record: Rc::default(),
         })
     };
     statements.into_iter().map(prepared).collect()

@@ -62,6 +62,7 @@ impl Transaction {
                 txn: self.id,
                 progress,
                 home,
+                buffered: self.buffer.dirty_rows(slots),
             };
             tell_all(&self.shared.router, slots, prepare)
         });

@@ -6,13 +6,12 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use base::Timestamp;
 use base::waiting::{Observer, observed_by};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::{Blind, BlindError, Coordinator};
+use crate::{Blind, BlindCommit, BlindError, Coordinator};
 
-type Outcome = Result<Timestamp, BlindError>;
+type Outcome = Result<BlindCommit, BlindError>;
 
 /// A transaction that has been handed in.
 struct Job {
@@ -35,7 +34,9 @@ impl Desk {
             observer: Observer::current(),
             answer,
         });
-        outcome.await.unwrap_or(Err(BlindError::OutcomeUnknown))
+        outcome
+            .await
+            .unwrap_or(Err(BlindError::OutcomeUnknown(None)))
     }
 }
 

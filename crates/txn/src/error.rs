@@ -45,7 +45,7 @@ pub enum Interruption {
     #[error("the oracle has no primary that this coordinator can reach")]
     OracleUnavailable,
     #[error("the transaction cannot be run without a snapshot")]
-    NotBlind,
+    NeedsSnapshot,
     #[error("a read took so long that the fate of a row that it met was forgotten")]
     Forgotten,
 }
@@ -58,7 +58,7 @@ impl From<Refusal> for TxnError {
             }
             Refusal::Overtaken => Self::Overtaken,
             Refusal::LocksLost => Self::Interrupted(Interruption::LocksLost),
-            Refusal::Busy | Refusal::Unmatched => Self::Interrupted(Interruption::NotBlind),
+            Refusal::Busy | Refusal::Unmatched => Self::Interrupted(Interruption::NeedsSnapshot),
             Refusal::Conflict(key) => Self::Conflict(key),
             Refusal::Duplicate(key) => Self::Duplicate(key),
             Refusal::Deadlock => Self::Deadlock,

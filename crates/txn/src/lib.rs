@@ -14,6 +14,7 @@
 //! Nothing here is durable. This crate knows nothing of SQL or tables, and never reruns anything.
 
 mod blind;
+mod buffer;
 mod commit;
 mod coordinator;
 mod deal;
@@ -21,6 +22,7 @@ mod desk;
 mod doubts;
 mod error;
 mod footholds;
+mod guess;
 mod holds;
 mod notes;
 mod outwait;
@@ -34,10 +36,12 @@ mod snapshot;
 mod traffic;
 mod transaction;
 
-pub use blind::{Blind, BlindError};
+pub use blind::{Blind, BlindCommit, BlindError};
+pub use buffer::Buffering;
 pub use coordinator::Coordinator;
 pub use desk::Desk;
 pub use error::{Interruption, TxnError};
+pub use guess::Verdict;
 pub use oracle::CatalogEpoch;
 pub use reader::Reader;
 pub use scan::{Order, OwnWrites, Pages, Scan};

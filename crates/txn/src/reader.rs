@@ -12,6 +12,7 @@ use crate::coordinator::Shared;
 use crate::deal::{across_splits, deal, in_order};
 use crate::doubts::{Verdicts, rereading};
 use crate::footholds::Footholds;
+use crate::guess::Guess;
 use crate::pieces::piece_length;
 use crate::snapshot::Snapshot;
 use crate::traffic::Meter;
@@ -43,6 +44,11 @@ impl Reader {
         self.snapshot.timestamp
     }
 
+    /// Whether it was made before its statement had a snapshot.
+    pub fn is_guess(&self) -> bool {
+        self.snapshot.guess.is_some()
+    }
+
     /// What this one reads is not checked at a serializable commit.
     #[must_use]
     pub fn unnoted(mut self) -> Self {
@@ -54,11 +60,15 @@ impl Reader {
     #[must_use]
     pub fn detached(mut self) -> Self {
         self.written_tables.clear();
+        self.snapshot.guess = self.snapshot.guess.and_then(|_| Guess::lost());
         self.unnoted()
     }
 
     /// The row at each key, if there is one.
     pub async fn get(&self, keys: &[Key]) -> Result<Vec<Option<Bytes>>, TxnError> {
+        if let Some(guess) = &self.snapshot.guess {
+            return Ok(vec![Box::pin(self.get_on_a_guess(guess, keys)).await?]);
+        }
         let mut rows = Vec::with_capacity(keys.len());
         for keys in keys.chunks(MAX_READ_KEYS) {
             self.snapshot.note_keys(keys);

@@ -14,9 +14,10 @@ use base::{Key, KeySpan, SlotRange, Timestamp};
 use oracle::{CatalogEpoch, Stamp};
 
 use crate::coordinator::Shared;
+use crate::guess::Guess;
 use crate::holds::Held;
 use crate::notes::Notes;
-use crate::{Transaction, TxnError};
+use crate::{Interruption, Transaction, TxnError};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Isolation {
@@ -33,6 +34,8 @@ pub struct Snapshot {
     pub is_imported: bool,
     held: Option<Rc<Held>>,
     pub notes: Option<Rc<RefCell<Notes>>>,
+    /// Present while the timestamp only stands in for a snapshot, and must not be read at.
+    pub guess: Option<Rc<Guess>>,
 }
 
 impl Snapshot {
@@ -44,6 +47,7 @@ impl Snapshot {
             is_imported: false,
             held: None,
             notes: None,
+            guess: None,
         }
     }
 
@@ -52,6 +56,21 @@ impl Snapshot {
         Self {
             held,
             ..Self::unheld(stamp)
+        }
+    }
+
+    /// Becomes a later snapshot, with the same notes.
+    pub fn move_to(&mut self, shared: &Shared, stamp: Stamp) {
+        let notes = self.notes.take();
+        *self = Self::held(shared, stamp);
+        self.notes = notes;
+    }
+
+    /// Fails if it is only a guess.
+    pub fn check_readable(&self) -> Result<(), TxnError> {
+        match self.guess {
+            None => Ok(()),
+            Some(_) => Err(TxnError::Interrupted(Interruption::NeedsSnapshot)),
         }
     }
 
@@ -123,6 +142,7 @@ impl Transaction {
     /// meanwhile is not checked at the commit, so whatever depends on it needs a lock. Above READ
     /// COMMITTED, to change a row that only the peek shows as it is now is still a conflict.
     pub async fn peek(&mut self) -> Result<(), TxnError> {
+        self.flush().await?;
         let fresh = self.fresh_snapshot().await?;
         self.set_aside.push(mem::replace(&mut self.snapshot, fresh));
         Ok(())
@@ -140,6 +160,9 @@ impl Transaction {
     }
 
     async fn fresh_snapshot(&self) -> Result<Snapshot, TxnError> {
+        if self.is_speculative() {
+            self.snapshot.check_readable()?;
+        }
         let shared = &self.shared;
         let stamp = shared.while_holding_locks(shared.oracle.now()).await?;
         Ok(Snapshot::held(shared, stamp))

@@ -17,6 +17,7 @@ use smallvec::SmallVec;
 use tokio::sync::oneshot;
 use value::{SqlError, SqlState};
 
+use crate::buffer::Buffer;
 use crate::coordinator::Shared;
 use crate::deal::{deal, in_order, tell_all};
 use crate::footholds::Footholds;
@@ -25,7 +26,7 @@ use crate::savepoints::{Activity, Savepoints};
 use crate::session_locks::Company;
 use crate::snapshot::Snapshot;
 use crate::traffic::{Meter, Traffic};
-use crate::{Isolation, OwnWrites, Pages, Reader, Scan, TxnError};
+use crate::{Blind, Isolation, OwnWrites, Pages, Reader, Scan, TxnError};
 
 /// A shard logs a span of keys for each table in which a large transaction has rows or locks.
 const MAX_WRITTEN_TABLES: usize = 16_384;
@@ -51,6 +52,11 @@ pub struct Transaction {
     pub(crate) has_pins: bool,
     pub(crate) footing: Footing,
     pub(crate) progress: Footholds,
+    pub(crate) buffer: Buffer,
+    /// While it is speculative, its changes are only gathered here.
+    pub(crate) gathered: Option<Blind>,
+    /// The shortest lease that a shard has answered a write under, since this was last reset.
+    pub(crate) least_lease: Timestamp,
     meter: Meter,
     /// Where its decision will be logged: with the first row that it changed.
     pub(crate) home: Option<Slot>,
@@ -84,6 +90,9 @@ impl Transaction {
             has_pins: false,
             footing,
             progress: Footholds::default(),
+            buffer: Buffer::default(),
+            gathered: None,
+            least_lease: Timestamp::ZERO,
             meter: Meter::default(),
             home: None,
             reach: Reach::Rows,
@@ -166,14 +175,37 @@ impl Transaction {
         self.write_as_of(self.snapshot(), changes)
     }
 
-    /// Writes rows that were found as of `snapshot`. A cursor at READ COMMITTED keeps an older
-    /// snapshot than its transaction has by now.
-    pub async fn write_as_of(
+    /// Writes rows that a reader has found. A cursor at READ COMMITTED keeps an older snapshot than
+    /// its transaction has by now.
+    pub fn write_found(
+        &mut self,
+        found_by: &Reader,
+        changes: Vec<(Key, Change)>,
+    ) -> impl Future<Output = Result<Vec<Written>, TxnError>> {
+        let snapshot = match found_by.is_guess() {
+            true => self.snapshot(),
+            false => found_by.snapshot(),
+        };
+        self.write_as_of(snapshot, changes)
+    }
+
+    async fn write_as_of(
         &mut self,
         snapshot: Timestamp,
         changes: Vec<(Key, Change)>,
     ) -> Result<Vec<Written>, TxnError> {
         self.check_settled()?;
+        match &mut self.gathered {
+            Some(blind) => blind.gather(changes),
+            None => self.write_through_buffer(snapshot, changes).await,
+        }
+    }
+
+    pub(crate) async fn write_at_shards(
+        &mut self,
+        snapshot: Timestamp,
+        changes: Vec<(Key, Change)>,
+    ) -> Result<Vec<Written>, TxnError> {
         self.savepoints.activity = Activity::Writing;
         let slots: Vec<_> = changes.iter().map(|(key, _)| key.slot()).collect();
         for (key, _) in &changes {
@@ -201,7 +233,7 @@ impl Transaction {
     /// order demands. That takes a round trip for each run of keys that share a shard.
     pub async fn write_in_order(
         &mut self,
-        snapshot: Timestamp,
+        found_by: &Reader,
         changes: Vec<(Key, Change)>,
     ) -> Result<Vec<Written>, TxnError> {
         let (mut changes, mut written) = (changes.into_iter(), Vec::new());
@@ -209,10 +241,8 @@ impl Transaction {
             let slots = self.shared.router.route(first.slot()).slots;
             let is_there = |(key, _): &&(Key, Change)| slots.contains(key.slot());
             let run = changes.as_slice().iter().take_while(is_there).count();
-            written.extend(
-                self.write_as_of(snapshot, changes.by_ref().take(run).collect())
-                    .await?,
-            );
+            let run = changes.by_ref().take(run).collect();
+            written.extend(self.write_found(found_by, run).await?);
         }
         Ok(written)
     }
@@ -283,10 +313,10 @@ impl Transaction {
             match try_join_all(writes.iter().map(|write| router.call(write))).await {
                 Err(Refusal::Ceded(_)) => {}
                 answers => {
-                    let fates = writes.into_iter().zip(answers?).map(|(write, answer)| {
-                        let (progress, written) = answer;
-                        self.progress.set(write.route.slots, progress);
-                        Fate::of_share(write.verb.changes, written)
+                    let fates = writes.into_iter().zip(answers?).map(|(write, wrote)| {
+                        self.progress.set(write.route.slots, wrote.progress);
+                        self.least_lease = self.least_lease.min(wrote.lease);
+                        Fate::of_share(write.verb.changes, wrote.written)
                     });
                     return Ok(in_order(fates, &order));
                 }

@@ -51,6 +51,11 @@ impl Batch {
         self.bytes += other.bytes;
     }
 
+    /// The keys of the first round.
+    pub fn keys(&self) -> impl Iterator<Item = &Key> {
+        self.first.iter().map(|(key, _)| key)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.bytes == 0
     }

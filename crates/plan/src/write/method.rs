@@ -10,7 +10,7 @@ use value::{
 
 use super::target::reads;
 use super::{Given, Insert, Keys, Method, Mutate, Overlap, Rewrite, Target, Upsert, Write};
-use crate::expr::fixes_columns;
+use crate::expr::{all_of, conjuncts, fixes_columns};
 use crate::{Access, CommandTag, IfMoved, Planned, Planner};
 
 impl Planner {
@@ -48,7 +48,7 @@ impl Planner {
         Ok(Write {
             target,
             method,
-            returning,
+            returning: returning.map(Into::into),
             tag,
             overlap,
         })
@@ -68,8 +68,8 @@ impl Planner {
     }
 
     fn change(&mut self, changing: Changing<'_>, overlap: Overlap) -> Planned<Method> {
-        if !(overlap.is_read || overlap.is_written)
-            && let Some(mutate) = self.mutate(&changing)?
+        if !overlap.is_read
+            && let Some(mutate) = self.mutate(&changing, overlap)?
         {
             return Ok(Method::Mutate(mutate));
         }
@@ -77,14 +77,18 @@ impl Planner {
     }
 
     /// `None` if it takes more than a shard can do.
-    fn mutate(&mut self, changing: &Changing<'_>) -> Planned<Option<Mutate>> {
+    fn mutate(&mut self, changing: &Changing<'_>, overlap: Overlap) -> Planned<Option<Mutate>> {
         let (target, table) = (changing.target, &changing.target.table);
-        let (mut filter, mut assignments) =
-            (changing.choice.filter.clone(), changing.assignments.clone());
+        let conditions = changing.choice.filter.iter().flat_map(conjuncts).cloned();
+        let is_guard = |it: &Expr| has_subquery(it) && !it.reads_columns() && !self.is_volatile(it);
+        let (guards, conditions): (Vec<_>, Vec<_>) = conditions.partition(is_guard);
+        let is_joined = !matches!(changing.choice.rows, Relation::Scan(_))
+            || conditions.iter().any(has_subquery);
+        let (guard, mut filter) = (all_of(guards), all_of(conditions));
+        let mut assignments = changing.assignments.clone();
         let is_structural = |it: &Assignment| target.is_structural(it.column);
         let needs_session = assignments.is_some() && !table.row_rules.are_pure();
-        if changing.is_joined() || needs_session || assignments.iter().flatten().any(is_structural)
-        {
+        if is_joined || needs_session || assignments.iter().flatten().any(is_structural) {
             return Ok(None);
         }
         let mut hoisted = Vec::new();
@@ -97,6 +101,7 @@ impl Planner {
         }
         let (keys, filter) = match Access::naming_whole_keys(table, filter.as_ref()) {
             Some((access, rest)) => (Keys::Named(access), rest),
+            None if guard.is_some() || overlap.is_written => return Ok(None),
             None => (Keys::Found(self.query(&changing.keys())?), filter),
         };
         let mutation = Mutation {
@@ -110,6 +115,7 @@ impl Planner {
         };
         Ok(Some(Mutate {
             keys,
+            guard,
             if_moved: if_moved(table, changing.choice.filter.as_slice()),
             hoisted,
             mutation_bytes: codec::encode(&mutation).len(),
@@ -166,6 +172,10 @@ fn if_moved(table: &Table, conditions: &[Expr]) -> IfMoved {
     }
 }
 
+fn has_subquery(expr: &Expr) -> bool {
+    expr.contains(&|it| matches!(it, Operation::Subquery(_)))
+}
+
 /// An UPDATE, or with no assignments a DELETE.
 struct Changing<'a> {
     target: &'a Target,
@@ -177,7 +187,6 @@ struct Changing<'a> {
 impl Changing<'_> {
     /// Whether other rows than its own have a say in which are chosen.
     fn is_joined(&self) -> bool {
-        let has_subquery = |it: &Expr| it.contains(&|it| matches!(it, Operation::Subquery(_)));
         !matches!(self.choice.rows, Relation::Scan(_))
             || self.choice.filter.iter().any(has_subquery)
     }
@@ -204,10 +213,11 @@ impl Changing<'_> {
             Some(assignments) => assignments.iter().any(|it| self.target.minds(it.column)),
             None => self.target.minds_deletion(),
         };
-        match (has_effects, self.returning) {
+        let mut returning = self.returning.into_iter().flatten();
+        match (has_effects, returning.any(Expr::reads_columns)) {
             (true, _) => Echo::Before,
-            (false, Some(_)) => Echo::Row,
-            (false, None) => Echo::Nothing,
+            (false, true) => Echo::Row,
+            (false, false) => Echo::Nothing,
         }
     }
 }

@@ -35,7 +35,7 @@ pub struct Write {
     pub method: Method,
     /// These read each row as it was written, or as it was before being deleted, followed by the
     /// rows of other tables that it was joined to.
-    pub returning: Option<Vec<Expr>>,
+    pub returning: Option<Rc<[Expr]>>,
     pub tag: fn(u64) -> CommandTag,
     pub overlap: Overlap,
 }
@@ -62,6 +62,8 @@ pub enum Given {
 /// Has the shards change each row, on its newest version if need be.
 pub struct Mutate {
     pub keys: Keys,
+    /// Nothing is changed unless this holds. It reads no columns.
+    pub guard: Option<Expr>,
     pub if_moved: IfMoved,
     /// What the shards cannot work out, and so are told.
     pub hoisted: Vec<Binding>,
@@ -106,18 +108,6 @@ impl Load {
 }
 
 impl Write {
-    /// Whether all that it sends follows from its parameters, and it needs nothing back.
-    pub fn is_blind(&self) -> bool {
-        let needs_no_reading = match &self.method {
-            Method::Insert(it) => matches!(it.given, Given::Listed(_)) && it.upsert.is_none(),
-            Method::Mutate(it) => {
-                matches!(it.keys, Keys::Named(_)) && it.mutation.echo == Echo::Nothing
-            }
-            Method::Rewrite(_) | Method::Merge(..) => false,
-        };
-        needs_no_reading && self.returning.is_none()
-    }
-
     /// Its table, and every other that it may write, lock or look into for a foreign key.
     pub fn reach(&self, catalog: &Catalog) -> Vec<Rc<Table>> {
         match &self.method {

@@ -3,18 +3,23 @@
 use std::rc::Rc;
 
 use smallvec::SmallVec;
-use sql::{ResultColumn, RowSink, Severity};
+use sql::{LateRows, ResultColumn, RowSink, Severity};
 use value::time::Style;
 use value::{SqlError, SqlState, Type, Value};
 
 use crate::copy::Encoder;
-use crate::socket::Output;
+use crate::socket::{Gap, Mark, Output};
 use crate::wire::{Formats, Replies};
 
 /// The messages that rows become.
 pub trait Shape {
     fn columns(&mut self, columns: &[ResultColumn], replies: &mut Replies);
     fn row(&mut self, row: &[Value], replies: &mut Replies) -> Result<(), SqlError>;
+
+    /// How to write rows that will only come later, if they can be.
+    fn gap(&mut self, _: LateRows) -> Option<Gap> {
+        None
+    }
 }
 
 /// Sends rows as they come, so that a slow client slows its own statement and fills no memory.
@@ -22,11 +27,15 @@ pub struct Answer<'a, S> {
     output: &'a mut Output,
     least_severity: Severity,
     shape: &'a mut S,
+    start: Mark,
+    is_withheld: bool,
 }
 
 impl<'a, S> Answer<'a, S> {
     pub fn new(output: &'a mut Output, least_severity: Severity, shape: &'a mut S) -> Self {
         Self {
+            start: output.mark(),
+            is_withheld: false,
             output,
             least_severity,
             shape,
@@ -48,6 +57,9 @@ impl<S: Shape> RowSink for Answer<'_, S> {
     async fn rows(&mut self, rows: Vec<Vec<Value>>) -> Result<(), SqlError> {
         for row in rows {
             self.shape.row(&row, &mut self.output.replies)?;
+            if self.is_withheld && self.output.is_full() {
+                return Err(cannot_wait());
+            }
             self.output.flush_if_full().await.map_err(|error| {
                 let message = format!("could not send data to client: {error}");
                 SqlError::new(SqlState::CONNECTION_FAILURE, message)
@@ -60,12 +72,31 @@ impl<S: Shape> RowSink for Answer<'_, S> {
         self.tell(Severity::Warning, warning);
     }
 
+    fn rows_later(&mut self, rows: LateRows) -> Result<(), SqlError> {
+        let gap = self.shape.gap(rows).ok_or_else(cannot_wait)?;
+        self.output.leave_gap(gap);
+        Ok(())
+    }
+
+    fn withhold(&mut self) {
+        self.is_withheld = true;
+    }
+
+    fn retract(&mut self) {
+        self.output.rewind(self.start);
+    }
+
     fn notice(&mut self, message: String) {
         self.tell(
             Severity::Notice,
             &SqlError::new(SqlState::SUCCESSFUL_COMPLETION, message),
         );
     }
+}
+
+/// Makes the connection take its provisional answers back. No client sees it.
+fn cannot_wait() -> SqlError {
+    SqlError::internal("these rows cannot wait for the commit")
 }
 
 impl Shape for Encoder {
@@ -139,6 +170,20 @@ impl<'a> Rows<'a> {
 }
 
 impl Shape for Rows<'_> {
+    fn gap(&mut self, rows: LateRows) -> Option<Gap> {
+        if let Destination::Portal { wanted, .. } = &mut self.destination {
+            *wanted = wanted.checked_sub(rows.count())?;
+        }
+        let (types, formats, style) =
+            (self.types.clone(), self.formats.clone(), self.style.clone());
+        Some(Box::new(move |echoes, replies| {
+            for row in rows.resolve(echoes)? {
+                replies.data_row(&row, &types, &formats, &style);
+            }
+            Ok(())
+        }))
+    }
+
     fn columns(&mut self, columns: &[ResultColumn], replies: &mut Replies) {
         self.types = columns.iter().map(|column| column.ty).collect();
         if let Destination::Undescribed = self.destination {

@@ -18,7 +18,7 @@ use std::rc::Rc;
 use base::effort;
 use base::waiting::Observer;
 use futures_lite::future::{or, poll_once};
-use sql::{Block, Reported, Session, Severity};
+use sql::{Block, Lookahead, Reported, Session, Severity};
 use value::SqlError;
 
 use crate::admission::Turn;
@@ -62,6 +62,17 @@ struct Progress {
 impl Progress {
     fn has_steps(&self) -> bool {
         !self.batch.is_empty() || self.query.is_some()
+    }
+
+    fn lookahead(&self) -> Lookahead {
+        let next = (self.batch.tags()).find(|tag| matches!(tag, b'E' | b'Q' | b'S'));
+        match next {
+            _ if self.query.is_some() => Lookahead::Statements,
+            Some(b'S') => Lookahead::Sync,
+            Some(_) => Lookahead::Statements,
+            None if self.owes_ready => Lookahead::Sync,
+            None => Lookahead::Flush,
+        }
     }
 }
 
@@ -122,6 +133,10 @@ impl<'a> Connection<'a> {
             }
             self.note_start(&mut attempt);
             let outcome = self.step().await;
+            if !self.session.is_provisional() {
+                let echoes = self.session.take_echoes();
+                (self.output.fill_gaps(echoes.as_deref())).map_err(Error::Fatal)?;
+            }
             let must_answer =
                 outcome.is_err() || !self.progress.has_steps() || self.output.is_full();
             match outcome {

@@ -41,7 +41,11 @@ impl Connection<'_> {
         if statements.len() > 1 {
             self.session.open_implicit_block();
         }
-        let statement = &statements[next];
+        let (statement, next) = (&statements[next], next + 1);
+        self.progress.query = (next < statements.len()).then(|| Query {
+            statements: statements.clone(),
+            next,
+        });
         let call = Call {
             prepared: &statement.prepared,
             origin: statement.origin(),
@@ -53,10 +57,7 @@ impl Connection<'_> {
                 &mut Rows::undescribed(&Formats::default(), self.session.output_style()),
             )
             .await?;
-        let next = next + 1;
-        if next < statements.len() {
-            self.progress.query = Some(Query { statements, next });
-        } else {
+        if self.progress.query.is_none() {
             // First, so that the last statement is answered by its tag or an error, never both.
             self.commit_implicit_block().await?;
         }

@@ -157,7 +157,13 @@ impl Connection<'_> {
             self.session.statement_timeout(),
         );
         let mut answer = Answer::new(self.output, self.session.least_severity(), shape);
-        let work = (self.session).execute(call.prepared, call.origin, call.parameters, &mut answer);
+        let Call {
+            prepared,
+            origin,
+            parameters,
+        } = call;
+        let lookahead = self.progress.lookahead();
+        let work = (self.session).execute(prepared, origin, parameters, lookahead, &mut answer);
         interruptible(&self.service.host, work, stop, self.input).await
     }
 

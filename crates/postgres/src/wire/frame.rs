@@ -50,6 +50,17 @@ impl Batch {
     pub fn is_empty(&self) -> bool {
         self.frames.is_empty()
     }
+
+    /// The tag of each message that is left.
+    pub fn tags(&self) -> impl Iterator<Item = u8> {
+        let mut frames = &self.frames[..];
+        std::iter::from_fn(move || {
+            let tag = frames.try_get_u8().ok()?;
+            let length = frames.get_u32() as usize;
+            frames.advance(length - size_of::<u32>());
+            Some(tag)
+        })
+    }
 }
 
 impl Iterator for Batch {

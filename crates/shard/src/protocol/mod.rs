@@ -16,8 +16,8 @@ use value::{Increment, Selected, Selection, SqlError, SqlState, Value};
 
 pub use self::sequence::{Advance, Motion};
 pub use self::write::{
-    Aim, Attest, Change, Footing, IfHeld, Lock, Mode, OnConflict, Rewind, Savepoint, Savepoints,
-    Write, Written, move_marker,
+    ALWAYS_UNDOABLE, Aim, Attest, Change, Footing, IfHeld, Lock, Mode, OnConflict, Rewind,
+    Savepoint, Savepoints, Write, Written, Wrote, move_marker,
 };
 
 /// How often a coordinator says which of its transactions are still running.
@@ -88,7 +88,8 @@ pub enum Refusal {
     LockTimeout(Key),
     /// A [`Fused`] request would have had to wait for a lock, or a blind transaction to spill.
     Busy,
-    /// A blind write found no row to change, which is a thing that only a snapshot can vouch for.
+    /// A blind write found no row to change, or found one where it would insert unless there was.
+    /// Only a snapshot can vouch for that.
     /// Or it is too costly for a commit that cannot be cancelled.
     Unmatched,
     /// The snapshot is below the horizon, or the writer below the cutoff.
@@ -200,6 +201,20 @@ impl Verb for Read {
     const METHOD: Method = Method::Read;
 }
 
+/// Reads the newest version of one row, for a reader that is still waiting for its snapshot. The
+/// caller gives some recent timestamp in place of that, so that the lease is renewed.
+#[derive(Serialize, Deserialize)]
+pub struct ReadNewest {
+    pub caller: Caller,
+    pub key: Key,
+}
+
+impl Verb for ReadNewest {
+    /// With the lease, as in [`Wrote`].
+    type Answer = (Found, Timestamp);
+    const METHOD: Method = Method::ReadNewest;
+}
+
 /// Runs a selection over the first page of a span.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Scan {
@@ -251,12 +266,15 @@ impl Verb for Ask {
 }
 
 /// Logs a transaction's writes, so that it can commit whatever happens to this leader.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Prepare {
     pub txn: TxnId,
     pub progress: Progress,
     /// A slot rather than a shard, since shards split.
     pub home: Slot,
+    /// What the coordinator has made of rows that the transaction had locked. These are written
+    /// first. Any that belong to another shard are ignored.
+    pub buffered: Vec<(Key, Bytes)>,
 }
 
 /// What a transaction must commit above, for the sake of one shard: every snapshot and commit that
@@ -279,7 +297,7 @@ pub struct Fused {
 }
 
 impl Verb for Fused {
-    type Answer = Floor;
+    type Answer = (Floor, Vec<Written>);
     const METHOD: Method = Method::Fused;
 }
 

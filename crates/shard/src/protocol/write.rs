@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use base::{Key, TableId, TxnId};
+use base::{Key, TableId, Timestamp, TxnId};
 use bytes::Bytes;
 use rpc::Method;
 use serde::{Deserialize, Serialize};
@@ -35,6 +35,9 @@ pub struct Write {
 /// A transaction numbers its savepoints in the order in which it sets them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Savepoint(pub u64);
+
+/// A shard can always take back this many changes, however short of memory it is.
+pub const ALWAYS_UNDOABLE: usize = 8;
 
 /// The first and last of those that are in force.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -172,8 +175,17 @@ pub fn move_marker(key: &Key) -> Key {
     Key::new(TableId::MOVE_MARKERS, key.as_bytes(), key.slot())
 }
 
+/// The answer to a [`Write`].
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Wrote {
+    pub progress: Progress,
+    pub written: Vec<Written>,
+    /// No later leader commits anything at or below this, so up to it the rows were the newest.
+    pub lease: Timestamp,
+}
+
 impl Verb for Write {
-    type Answer = (Progress, Vec<Written>);
+    type Answer = Wrote;
     const METHOD: Method = Method::Write;
     const EVALUATES: bool = true;
     const WAITS_FOR_LOCKS: bool = true;

@@ -211,6 +211,11 @@ impl Writer<'_> {
             (Change::Insert(new) | Change::InsertOrFind(new, _), None) => {
                 (Mark::Row(Some(new)), Written::Inserted)
             }
+            (Change::InsertOrFind(..), Some(_))
+                if self.footing == Footing::Blind && !base::planted!("take-a-repeat-for-new") =>
+            {
+                return Err(Refusal::Unmatched.into());
+            }
             (Change::InsertOrFind(_, mode), Some(row)) => {
                 let mark = mode.map_or(Mark::Nothing, Mark::Pin);
                 (mark, Written::Existing(row.clone()))

@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use crate::leader::Leader;
 use crate::protocol::{
-    Caller, Floor, Footing, Fused, OnConflict, Prepare, Progress, Refusal, Write,
+    Caller, Floor, Footing, Fused, OnConflict, Prepare, Progress, Refusal, Write, Written,
 };
 use crate::verbs::prepare;
 use crate::verbs::write::{IfLocked, write_rows};
@@ -12,7 +12,7 @@ use crate::verbs::write::{IfLocked, write_rows};
 pub async fn fused(
     leader: Rc<Leader>,
     Fused { txn, home, changes }: Fused,
-) -> Result<Floor, Refusal> {
+) -> Result<(Floor, Vec<Written>), Refusal> {
     let write = Write {
         caller: Caller {
             txn,
@@ -29,21 +29,20 @@ pub async fn fused(
         changes,
     };
     let earlier = leader.locks.borrow().participant(txn).cloned();
-    let progress = match earlier.filter(|earlier| earlier.has_completed(1)) {
+    let (progress, written) = match earlier.filter(|earlier| earlier.has_completed(1)) {
         // An earlier copy has made the changes, perhaps at the leader that handed over to this one.
-        Some(earlier) => Progress {
-            stay: earlier.stay.get(),
-            writes: 1,
-        },
-        None => write_rows(&leader, write, IfLocked::Refuse).await?.0,
+        Some(earlier) => {
+            let (stay, writes) = (earlier.stay.get(), 1);
+            let written = earlier.last_write.borrow().written();
+            (Progress { stay, writes }, written)
+        }
+        None => write_rows(&leader, write, IfLocked::Refuse).await?,
     };
-    prepare(
-        leader,
-        Prepare {
-            txn,
-            progress,
-            home,
-        },
-    )
-    .await
+    let request = Prepare {
+        txn,
+        progress,
+        home,
+        buffered: Vec::new(),
+    };
+    Ok((prepare(leader, request).await?, written))
 }

@@ -8,10 +8,11 @@ use std::rc::Rc;
 
 use base::{Key, Slot, codec};
 
+use super::write::put_rows;
 use crate::leader::Leader;
 use crate::machine::{Changes, Command, Part, PartId};
 use crate::participant::{Participant, Stage};
-use crate::protocol::{Floor, Prepare, Refusal};
+use crate::protocol::{Caller, Floor, Prepare, Refusal};
 use crate::versions::RowWrite;
 
 pub async fn prepare(leader: Rc<Leader>, request: Prepare) -> Result<Floor, Refusal> {
@@ -19,6 +20,14 @@ pub async fn prepare(leader: Rc<Leader>, request: Prepare) -> Result<Floor, Refu
         Err(_) if base::planted!("prepare-without-locks") => return Ok(leader.floor.get()),
         resumed => resumed?,
     };
+    if !request.buffered.is_empty() && !base::planted!("prepare-without-buffered-rows") {
+        let caller = Caller {
+            txn: request.txn,
+            snapshot: request.txn.start(),
+            progress: Some(request.progress),
+        };
+        Box::pin(put_rows(&leader, &participant, caller, request.buffered)).await?;
+    }
     // Later readers will meet its rows, and later commits queue behind them.
     let floor = leader.floor.get();
     if let Stage::Writing = participant.stage() {

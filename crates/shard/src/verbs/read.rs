@@ -1,11 +1,11 @@
-//! Reads rows by key, at the caller's snapshot.
+//! Reads rows by key, at the caller's snapshot or as they are now.
 
 use std::rc::Rc;
 
-use base::Key;
+use base::{Key, Timestamp};
 
 use crate::leader::Leader;
-use crate::protocol::{Caller, Found, Read, Refusal};
+use crate::protocol::{Caller, Found, Read, ReadNewest, Refusal};
 use crate::spill::Sight;
 use crate::versions::Version;
 
@@ -25,6 +25,19 @@ pub async fn read(leader: Rc<Leader>, Read { caller, keys }: Read) -> Result<Vec
         }
     }
     Ok(page)
+}
+
+/// A prepared row is in doubt however young its writer is, since that may have been acknowledged.
+pub async fn read_newest(
+    leader: Rc<Leader>,
+    ReadNewest { mut caller, key }: ReadNewest,
+) -> Result<(Found, Timestamp), Refusal> {
+    leader.admit(caller).await?;
+    if !base::planted!("read-the-newest-as-of-a-guess") {
+        caller.snapshot = Timestamp(u64::MAX - 1);
+    }
+    let found = leader.find(caller, &leader.sight(caller), &key)?;
+    Ok((found, leader.lease.until()))
 }
 
 impl Leader {

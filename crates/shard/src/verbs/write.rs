@@ -9,12 +9,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use base::{Key, Phase, TxnId, effort};
+use bytes::Bytes;
 use futures_lite::future::or;
 
 use crate::leader::Leader;
 use crate::participant::{Course, Participant, Stage};
 use crate::protocol::{
-    Caller, Change, Footing, OnConflict, Progress, Refusal, Savepoint, Write, Written,
+    Caller, Change, Footing, OnConflict, Progress, Refusal, Savepoint, Write, Written, Wrote,
 };
 
 /// A large request lets the node's other work go on after this many rows, or fewer costly ones.
@@ -40,12 +41,39 @@ pub(super) struct Writer<'a> {
     pub noted_under: Option<Savepoint>,
 }
 
-pub async fn write(
-    leader: Rc<Leader>,
-    request: Write,
-) -> Result<(Progress, Vec<Written>), Refusal> {
+pub async fn write(leader: Rc<Leader>, request: Write) -> Result<Wrote, Refusal> {
     let if_locked = IfLocked::Wait(request.on_conflict);
-    write_rows(&leader, request, if_locked).await
+    let (progress, written) = write_rows(&leader, request, if_locked).await?;
+    Ok(Wrote {
+        progress,
+        written,
+        lease: leader.lease.until(),
+    })
+}
+
+/// Writes rows that the transaction has locked, and so need not wait for. Doing so twice is harmless.
+pub async fn put_rows(
+    leader: &Rc<Leader>,
+    participant: &Rc<Participant>,
+    caller: Caller,
+    rows: Vec<(Key, Bytes)>,
+) -> Result<(), Refusal> {
+    let writer = Writer {
+        leader,
+        participant,
+        caller,
+        footing: Footing::Newest,
+        if_locked: IfLocked::Refuse,
+        lock_timeout: None,
+        predecessor: None,
+        noted_under: None,
+    };
+    for (key, row) in rows {
+        if leader.slots.contains(key.slot()) && participant.check_writing().is_ok() {
+            writer.change(&key, Change::Put(Some(row)), || None).await?;
+        }
+    }
+    Ok(())
 }
 
 pub async fn write_rows(

@@ -219,3 +219,62 @@ fn an_error_never_comes_from_a_stale_schema() {
         assert_eq!(bank.balances().await, [600, 600]);
     });
 }
+
+/// A transfer of `amount` that is recorded under `id`, and moves nothing if that has been used.
+fn idempotent(id: i64, amount: i64) -> String {
+    format!(
+        "WITH request AS (INSERT INTO transfers VALUES ({id}) ON CONFLICT DO NOTHING RETURNING id), \
+         debit AS (UPDATE accounts SET balance = balance - {amount} \
+         WHERE id = alice AND balance >= {amount} AND EXISTS (SELECT FROM request) RETURNING id) \
+         UPDATE accounts SET balance = balance + {amount} \
+         WHERE id = bob AND EXISTS (SELECT FROM debit) RETURNING balance"
+    )
+}
+
+#[test]
+fn a_whole_transaction_returns_its_rows_and_heeds_a_repeated_id_or_a_guard() {
+    tell_catching(&["take-a-repeat-for-new"], async |bank| {
+        let mut teller = bank.teller().await;
+        let table = "CREATE TABLE transfers (id int PRIMARY KEY)";
+        teller.run(table).await.unwrap();
+        let mut transfer = async |id, amount| {
+            let reply = teller.run(&idempotent(id, amount)).await.unwrap();
+            reply.integers().concat()
+        };
+        assert_eq!(transfer(1, 10).await, [110]);
+        assert_eq!(transfer(2, 10).await, [120]);
+        assert!(transfer(2, 10).await.is_empty());
+        assert!(transfer(3, 500).await.is_empty());
+        assert_eq!(transfer(4, 5).await, [125]);
+        assert_eq!(bank.balances().await, [75, 125]);
+    });
+}
+
+#[test]
+fn a_returned_value_that_another_write_needs_is_never_made_up() {
+    tell(async |bank| {
+        let mut teller = bank.teller().await;
+        let copy = "WITH first AS (UPDATE accounts SET balance = balance + 1 WHERE id = alice \
+                    RETURNING balance) UPDATE accounts \
+                    SET balance = coalesce((SELECT * FROM first), 0) WHERE id = bob";
+        for expected in [101, 102] {
+            teller.run(copy).await.unwrap();
+            assert_eq!(bank.balances().await, [expected; 2]);
+        }
+    });
+}
+
+#[test]
+fn one_statement_changes_a_row_only_once() {
+    tell(async |bank| {
+        let mut teller = bank.teller().await;
+        let add = "UPDATE accounts SET balance = balance + 1 WHERE id = bob RETURNING 1";
+        for _ in 0..2 {
+            teller
+                .run(&format!("WITH one AS ({add}) {add}"))
+                .await
+                .unwrap();
+        }
+        assert_eq!(bank.balances().await, [100, 102]);
+    });
+}

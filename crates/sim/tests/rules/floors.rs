@@ -9,7 +9,7 @@ fn a_timestamp_taken_before_the_prepare_serves_if_the_shard_has_seen_none_later(
     tell(async |bank| {
         let (transfer, early) = (bank.begin_blind().await, bank.now().await);
         let _later_name = bank.prepared_addition(1).await.unwrap();
-        let floor = bank.call(Alice, transfer.fused(Alice, 5)).await.unwrap();
+        let (floor, _) = bank.call(Alice, transfer.fused(Alice, 5)).await.unwrap();
         assert!(floor < Floor(early));
     });
 }
@@ -31,7 +31,7 @@ fn a_commit_is_in_the_floor_of_the_rows_next_writer() {
         let committed = first.commit().await;
         first.finish(Outcome::Committed(committed)).await;
         bank.settled().await;
-        let floor = bank.call(Bob, second.fused(Bob, 5)).await.unwrap();
+        let (floor, _) = bank.call(Bob, second.fused(Bob, 5)).await.unwrap();
         assert!(floor >= Floor(committed));
     });
 }

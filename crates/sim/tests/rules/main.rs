@@ -8,6 +8,7 @@
 mod additions;
 mod advisory;
 mod blind;
+mod buffers;
 mod containment;
 mod crowds;
 mod decisions;
@@ -16,6 +17,7 @@ mod drivers;
 mod flat;
 mod floors;
 mod grey;
+mod guesses;
 mod handovers;
 mod hard_cases;
 mod history;

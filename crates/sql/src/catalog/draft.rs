@@ -68,7 +68,7 @@ impl Draft {
     }
 
     /// The tables and sequences that must not be changed under it before it commits.
-    pub(super) fn relied_on(&self) -> impl Iterator<Item = Oid> {
+    pub fn relied_on(&self) -> impl Iterator<Item = Oid> {
         let tables = self.admitted.iter().map(|(oid, _)| *oid);
         tables.chain(self.drawn.iter().map(|(oid, _)| *oid))
     }

@@ -24,10 +24,10 @@ use value::SqlError;
 pub use context::{Context, Parameters, Row, Run};
 pub use cursor::{Held, Reading};
 pub use memory::HeldRows;
-pub use services::{Sequences, Services};
+pub use services::{Draws, Sequences, Services};
 pub use stream::Stream;
 pub use watch::{SavepointNumber, Watches};
-pub use write::{Deferred, Loader};
+pub use write::{Deferred, LateRows, Loader};
 
 use crate::authorization::Planned;
 use crate::catalog::{Admission, Catalogs};

@@ -2,7 +2,6 @@
 
 use value::{SqlError, SqlState, Type, Value};
 
-use super::course::not_blind;
 use super::identity::IdentityChange;
 use super::{Block, SavepointNumber, Session};
 use crate::variables::{self, DEFAULT_ISOLATION, DEFAULT_READ_ONLY, ISOLATION, Moment, READ_ONLY};
@@ -28,7 +27,7 @@ impl Session {
         sink: &mut impl RowSink,
     ) -> Result<Completion, Failure> {
         if !matches!(statement, SessionStatement::Commit(_)) && self.is_provisional() {
-            return Err(not_blind());
+            return Err(Failure::needs_snapshot());
         }
         match statement {
             SessionStatement::Commit(Sequel::Chain) => self.check_chain("COMMIT AND CHAIN")?,
@@ -50,7 +49,7 @@ impl Session {
                 }
                 "ROLLBACK"
             }
-            SessionStatement::Savepoint(name) => self.set_savepoint(name).map(|()| "SAVEPOINT")?,
+            SessionStatement::Savepoint(name) => Box::pin(self.set_savepoint(name)).await?,
             SessionStatement::Release(name) => self.release_savepoint(name).map(|()| "RELEASE")?,
             SessionStatement::RollbackTo(name) => {
                 rolled_back_to = Some(Box::pin(self.roll_back_to(name)).await?);

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use system::OpenCursor;
 use value::{SqlError, SqlState, Value};
 
-use super::course::not_blind;
 use super::{Block, Session};
 use crate::execute::{Held, Reading};
 use crate::interface::Nowhere;
@@ -162,7 +161,7 @@ impl Session {
         if cursor.has_outlasted_transaction() {
             // No rewinding of the present transaction would put its rows back.
             if self.is_provisional() {
-                return Err(not_blind());
+                return Err(Failure::needs_snapshot());
             }
             if self.has_transaction() {
                 self.caller.has_lasting_effect.set(true);

@@ -7,7 +7,6 @@
 
 use txn::{CatalogEpoch, Transaction};
 
-use super::course::not_blind;
 use crate::Failure;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -25,10 +24,15 @@ impl Guess {
         matches!(self, Self::Made(_))
     }
 
+    /// Whether a statement that is planned for `epoch` would confirm the guess, if there is one.
+    pub fn agrees_with(self, epoch: CatalogEpoch) -> bool {
+        !matches!(self, Self::Made(guessed) if guessed != epoch)
+    }
+
     /// Holds the guess against the epoch of a timestamp that is taken after it was made.
     pub fn check(&mut self, epoch: Option<CatalogEpoch>) -> Result<(), Failure> {
         match *self {
-            Self::Made(guessed) if Some(guessed) != epoch => Err(not_blind()),
+            Self::Made(guessed) if Some(guessed) != epoch => Err(Failure::needs_snapshot()),
             _ => {
                 *self = Self::Allowed;
                 Ok(())

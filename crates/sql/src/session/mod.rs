@@ -4,6 +4,7 @@
 //! statement that touches data. Until then the session can be saved in a [`Checkpoint`], from which
 //! that transaction may be run afresh. Nothing here knows how the client speaks.
 
+mod ahead;
 mod control;
 mod course;
 mod cursors;
@@ -18,13 +19,15 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use txn::Transaction;
 use value::time::Style;
 use value::{SqlError, SqlState, Value};
 
 pub use crate::execute::SavepointNumber;
+pub use ahead::Lookahead;
 pub use control::Completion;
-pub(crate) use course::Step;
+pub(crate) use course::TrackRecord;
 pub use cursors::Cursor;
 pub use statements::Described;
 
@@ -65,6 +68,8 @@ pub struct Session {
     is_snapshot_unused: bool,
     cursors: Cursors,
     course: Course,
+    /// The rows that a blind commit has brought back, until the connection takes them.
+    echoes: Option<Vec<Bytes>>,
     guess: Guess,
     /// A transaction that has met a conflict or a deadlock, until its rerun begins.
     predecessor: Option<Transaction>,
@@ -101,6 +106,7 @@ impl Session {
             locks: Default::default(),
             has_lasting_effect: Default::default(),
             sequences: Default::default(),
+            draws: Default::default(),
             deferred: Default::default(),
             is_in_block: false,
             watches: Default::default(),
@@ -125,6 +131,7 @@ impl Session {
             is_snapshot_unused: false,
             cursors: Cursors::default(),
             course: Course::Open,
+            echoes: None,
             guess: Guess::Allowed,
             predecessor: None,
         })
@@ -217,6 +224,7 @@ impl Session {
     /// The client is being answered, so there is no going back to any checkpoint.
     pub fn note_answered(&mut self) {
         self.is_snapshot_unused = false;
+        self.caller.draws.take();
         self.transaction
             .iter_mut()
             .for_each(Transaction::forgo_rerun);
@@ -243,6 +251,7 @@ impl Session {
         self.caller.watches.take();
         self.caller.variables = variables;
         self.caller.sequences.replace(sequences);
+        self.caller.draws.get_mut().take_back();
         self.caller.draft.take();
         self.caller.deferred.take();
     }
@@ -268,6 +277,7 @@ impl Session {
         prepared: &Prepared,
         origin: Origin<'_>,
         parameters: &Arc<[Value]>,
+        lookahead: Lookahead,
         sink: &mut impl RowSink,
     ) -> Result<CommandTag, Failure> {
         let is_alone = self.state.block == Block::Idle;
@@ -284,14 +294,26 @@ impl Session {
         if self.has_cursors() {
             Box::pin(self.shield_cursors(prepared)).await?;
         }
+        if self.may_arrive_whole(lookahead)
+            && !matches!(prepared.statement(), Statement::CopyOut(_))
+        {
+            self.course.consider(&self.engine, prepared, &self.caller);
+        }
         let invocation = Invocation {
             prepared,
             origin,
             parameters,
             caller: &self.caller,
         };
-        if let Some(tag) = self.course.answer(&self.engine, invocation)? {
+        if let Some(tag) = self.course.answer(&self.engine, invocation, sink).await? {
             return Ok(tag);
+        }
+        self.caller.draws.get_mut().keep();
+        let (is_first, call) = (self.transaction.is_none(), (prepared, origin, parameters));
+        if self.guess_snapshot(prepared, lookahead)
+            && let Some(outcome) = self.execute_on_a_guess(call, is_first, sink).await
+        {
+            return outcome;
         }
         self.take_snapshot().await?;
         let transaction = self.transaction.as_mut().expect("it has a snapshot");
@@ -302,6 +324,12 @@ impl Session {
             caller: &self.caller,
         };
         self.engine.execute(invocation, transaction, sink).await
+    }
+
+    /// The rows that the last blind commit brought back, for the [`LateRows`](crate::LateRows) of its
+    /// statements.
+    pub fn take_echoes(&mut self) -> Option<Vec<Bytes>> {
+        self.echoes.take()
     }
 
     /// Leaves the session between transactions, so that no rerun can take it in.
@@ -422,12 +450,17 @@ impl Session {
         }
         self.caller.deferred.take();
         let patience = self.blind_patience();
-        let mut timestamp = self.course.commit(&self.engine, patience).await?;
+        let (engine, caller) = (&self.engine, &self.caller);
+        let mut timestamp = (self
+            .course
+            .commit(engine, caller, patience, &mut self.echoes))
+        .await?;
         if let Some(transaction) = self.transaction.take() {
             self.cursors.stop_streaming();
             timestamp = self.engine.commit(&self.caller, transaction).await?;
             self.cursors.keep_held();
         }
+        self.caller.draws.take();
         self.caller.last_commit = timestamp.or(self.caller.last_commit);
         self.caller.variables.commit();
         Ok(())
@@ -449,6 +482,7 @@ impl Session {
         self.predecessor = None;
         self.course = Course::Open;
         self.guess = Guess::Allowed;
+        self.caller.draws.take();
         self.caller.variables.roll_back();
         self.caller.draft.take();
         self.caller.deferred.take();

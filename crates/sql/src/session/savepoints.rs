@@ -69,10 +69,13 @@ impl Session {
         self.state.savepoints.last_set
     }
 
-    pub(super) fn set_savepoint(&mut self, name: &str) -> Result<(), Failure> {
+    pub(super) async fn set_savepoint(&mut self, name: &str) -> Result<&'static str, Failure> {
         self.refuse_if_failed()?;
         self.refuse_outside_block("SAVEPOINT")?;
         self.course.turn_ordinary()?;
+        if let Some(transaction) = &mut self.transaction {
+            transaction.flush().await?;
+        }
         let savepoints = &mut self.state.savepoints;
         if savepoints.len() >= MAX_SAVEPOINTS {
             let message =
@@ -90,7 +93,7 @@ impl Session {
             draft: self.caller.draft.get_mut().clone(),
         });
         (self.transaction.iter_mut()).for_each(Transaction::set_savepoint);
-        Ok(())
+        Ok("SAVEPOINT")
     }
 
     pub(super) fn release_savepoint(&mut self, name: &str) -> Result<(), SqlError> {

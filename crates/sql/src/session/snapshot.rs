@@ -32,7 +32,7 @@ impl Session {
         self.guess.check_snapshot(transaction)
     }
 
-    fn adopt(&mut self, mut transaction: Transaction) -> &mut Transaction {
+    pub(super) fn adopt(&mut self, mut transaction: Transaction) -> &mut Transaction {
         transaction.isolate(self.isolation());
         transaction.join(&self.caller.locks);
         (0..self.state.savepoints.len()).for_each(|_| transaction.set_savepoint());
@@ -52,7 +52,7 @@ impl Session {
         Ok(())
     }
 
-    fn isolation(&self) -> Isolation {
+    pub(super) fn isolation(&self) -> Isolation {
         match self.caller.variables.isolation() {
             IsolationLevel::ReadUncommitted | IsolationLevel::ReadCommitted => {
                 Isolation::ReadCommitted

@@ -145,6 +145,7 @@ async fn fetch(
     (snapshot, slots): (Snapshot, SlotRange),
     mut request: Request,
 ) -> Result<Fetched, TxnError> {
+    snapshot.check_readable()?;
     let Page {
         selected,
         doubts,

@@ -141,7 +141,7 @@ impl<'a> Puppet<'a> {
     }
 
     pub async fn send(&self, account: Account, write: Write) -> Result<(), Refusal> {
-        let (progress, _) = self.bank.call(account, write).await?;
+        let progress = self.bank.call(account, write).await?.progress;
         (self.progress.borrow_mut()).insert(first_of_shard(account), progress);
         Ok(())
     }
@@ -160,6 +160,7 @@ impl<'a> Puppet<'a> {
             txn: self.id,
             progress: self.caller(account).progress.unwrap(),
             home: self.bank.key(Alice).slot(),
+            buffered: Vec::new(),
         };
         self.bank.call(account, prepare).await
     }

@@ -3,20 +3,21 @@
 
 mod advisory;
 mod catalog;
+mod draws;
 mod sequence;
 
 use std::rc::Rc;
 use std::time::Duration;
 
 use base::{Host, Timestamp};
-use plan::{Binding, NewRow, Target};
+use plan::{NewRow, Target};
 use schema::Catalog;
-use value::{Columns, Expr, Operation, Service, SqlError, Value, time};
+use value::{Columns, Expr, Held, Operation, Service, SqlError, Value, time};
 
+pub use draws::Draws;
 pub use sequence::Sequences;
 
-use super::evaluate::with_slots;
-use super::{Context, Executor, Parameters, Row};
+use super::{Context, Executor, Row};
 use crate::{Caller, Failure};
 
 /// A year, which no clock overflows on.
@@ -87,21 +88,25 @@ impl Services<'_> {
         expr.evaluate(&Served { services, row }, parameters)
     }
 
+    /// The same of a row of expressions.
+    pub fn row_at_once(
+        &self,
+        exprs: &[Expr],
+        row: &[Value],
+        parameters: &[Value],
+    ) -> Result<Row, SqlError> {
+        let (mut values, mut held) = (Row::with_capacity(exprs.len()), Held::default());
+        for expr in exprs {
+            let value = self.evaluate_at_once(expr, row, parameters)?;
+            held.add(value.size_bytes())?;
+            values.push(value);
+        }
+        Ok(values)
+    }
+
     /// See [`Target::admit`].
     pub fn admit(&self, target: &Target, values: Row) -> Result<NewRow, SqlError> {
         target.admit(values, |check, row| self.evaluate_at_once(check, row, &[]))
-    }
-
-    /// As [`Context::bind`], but it fails where that would wait.
-    pub fn bind_at_once(
-        &self,
-        bindings: &[Binding],
-        parameters: &Parameters,
-    ) -> Result<Parameters, SqlError> {
-        let values = (bindings.iter()).map(|(_, it)| self.evaluate_at_once(it, &[], parameters));
-        let values = values.collect::<Result<Vec<_>, _>>()?;
-        let slots = bindings.iter().map(|(slot, _)| *slot);
-        Ok(with_slots(parameters, slots, values))
     }
 }
 
@@ -112,6 +117,9 @@ impl Context<'_> {
         service: Service,
         calls: Vec<Row>,
     ) -> Result<Vec<Value>, Failure> {
+        if self.run.reader.is_guess() && service != Service::NextValue {
+            return Err(Failure::needs_snapshot());
+        }
         let for_all = |value: Value| Ok(vec![value; calls.len()]);
         match service {
             Service::Snapshot => for_all(bigint(self.run.reader.snapshot())),

@@ -141,8 +141,13 @@ impl Services<'_> {
                 return Ok(());
             }
             let wanted = lacking.next_multiple_of(sequence.cache.unsigned_abs());
-            let drawn = (self.executor.coordinator.draw(counter(sequence), wanted)).await?;
-            run = Some(drawn.ok_or_else(|| exhausted(sequence))?);
+            let mut drawn = self.caller.draws.borrow_mut().repeat(sequence, wanted);
+            if drawn.is_none() {
+                drawn = (self.executor.coordinator.draw(counter(sequence), wanted)).await?;
+            }
+            let drawn = drawn.ok_or_else(|| exhausted(sequence))?;
+            (self.caller.draws.borrow_mut()).note(sequence, wanted, drawn);
+            run = Some(drawn);
         }
     }
 

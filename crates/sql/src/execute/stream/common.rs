@@ -12,7 +12,7 @@ use super::{Pulled, Source, Stream, pick};
 use crate::execute::evaluate::with_slots;
 use crate::execute::memory::Hoard;
 use crate::execute::{Context, Parameters, Row};
-use crate::{Failure, ResultColumn, RowSink};
+use crate::{Failure, LateRows, ResultColumn, RowSink};
 
 /// The rows of a common table, as far as its most eager reader has got.
 #[derive(Default)]
@@ -20,6 +20,8 @@ pub struct Spool {
     has_started: bool,
     rest: Option<Stream>,
     rows: Vec<Row>,
+    /// Whether the rows only stand in for some that are yet to come, so that no column can be read.
+    are_late: bool,
     hoard: Hoard,
 }
 
@@ -59,6 +61,12 @@ impl RowSink for Filling<'_, '_> {
 
     async fn rows(&mut self, rows: Vec<Row>) -> Result<(), SqlError> {
         self.0.add(self.1, rows)
+    }
+
+    fn rows_later(&mut self, rows: LateRows) -> Result<(), SqlError> {
+        self.0.are_late = true;
+        let blanks = vec![vec![Value::Null; rows.width()]; rows.count()];
+        self.0.add(self.1, blanks)
     }
 
     fn notice(&mut self, message: String) {
@@ -111,6 +119,9 @@ impl Source for Sharing {
             }
         };
         let spool = &mut *spool.lock().await;
+        if spool.are_late && !common.columns.is_empty() {
+            return Err(Failure::needs_snapshot());
+        }
         if self.given == spool.rows.len() {
             let Some(rest) = &mut spool.rest else {
                 return Ok(None);

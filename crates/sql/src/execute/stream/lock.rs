@@ -166,10 +166,10 @@ async fn lock_keys(
     RowLock { request, if_moved }: RowLock,
 ) -> Result<Vec<Written>, Failure> {
     let changes = Vec::from_iter(keys.iter().map(|key| (key.clone(), Change::Lock(request))));
-    let (mut txn, snapshot) = (cx.txn().await, cx.run.reader.snapshot());
+    let (mut txn, reader) = (cx.txn().await, &cx.run.reader);
     let written = match request.if_held {
-        IfHeld::Wait => txn.write_in_order(snapshot, changes).await,
-        IfHeld::Fail | IfHeld::Skip => txn.write_as_of(snapshot, changes).await,
+        IfHeld::Wait => txn.write_in_order(reader, changes).await,
+        IfHeld::Fail | IfHeld::Skip => txn.write_found(reader, changes).await,
     };
     let mut written = written.map_err(|error| cx.failure_in(table, error))?;
     if let Some(watch) = &cx.run.kept.watch {

@@ -4,15 +4,20 @@ use std::mem;
 
 use bytes::Bytes;
 use plan::{Batch, Keys, Mutate, Node, Rewrite};
-use txn::Written;
+use txn::{Blind, Written};
 use value::{Echo, SqlError, Value, key};
 
-use super::Writer;
+use super::{LateRows, Writer};
 use crate::execute::{Parameters, Row, Stream};
 use crate::{Failure, RowSink};
 
 impl<S: RowSink> Writer<'_, '_, S> {
     pub(super) async fn mutate(&mut self, mutate: &Mutate) -> Result<(), Failure> {
+        if let Some(guard) = &mutate.guard
+            && !Box::pin(self.cx.holds(guard, self.parameters)).await?
+        {
+            return Ok(());
+        }
         let parameters = match mutate.hoisted.is_empty() {
             true => self.parameters.clone(),
             false => Box::pin(self.cx.bind(&mutate.hoisted, self.parameters)).await?,
@@ -21,6 +26,9 @@ impl<S: RowSink> Writer<'_, '_, S> {
         match &mutate.keys {
             Keys::Named(access) => {
                 for key in access.keys(&parameters)? {
+                    if self.write.overlap.is_written && self.cx.has_touched(&key) {
+                        continue;
+                    }
                     mutate.add(key, &parameters, &mut batch);
                     if self.is_enough(mutate, &batch) {
                         Box::pin(self.apply(mutate, &parameters, mem::take(&mut batch))).await?;
@@ -70,7 +78,17 @@ impl<S: RowSink> Writer<'_, '_, S> {
         parameters: &[Value],
         batch: Batch,
     ) -> Result<(), Failure> {
+        let is_shared = self.write.overlap.is_written;
+        let keys = Vec::from_iter(batch.keys().filter(|_| is_shared).cloned());
         let answers = self.cx.send(self.table(), batch).await?;
+        for (key, written) in keys.iter().zip(&answers) {
+            if written.has_changed_row() {
+                self.cx.touch(key)?;
+            }
+        }
+        if mutate.mutation.echo == Echo::Row && self.promise(answers.len()).await? {
+            return Ok(());
+        }
         (self.cx).refuse_moved(self.table(), mutate.if_moved, &answers)?;
         (self.pace).observe(answers.iter().filter_map(Written::row).map(Bytes::len));
         for written in answers {
@@ -83,6 +101,21 @@ impl<S: RowSink> Writer<'_, '_, S> {
         Ok(())
     }
 
+    /// In a speculative transaction, says that the rows of the last `count` changes will come later.
+    async fn promise(&mut self, count: usize) -> Result<bool, Failure> {
+        let echoes = self.cx.txn().await.gathered().map(Blind::echoes);
+        let (Some(end), Some(outputs)) = (echoes, &self.write.returning) else {
+            return Ok(false);
+        };
+        self.count += count as u64;
+        self.sink.rows_later(LateRows {
+            table: self.table().clone(),
+            outputs: outputs.clone(),
+            places: end - count..end,
+        })?;
+        Ok(true)
+    }
+
     /// Sees to all that follows from what a shard did to a row.
     fn follow(
         &mut self,
@@ -92,7 +125,7 @@ impl<S: RowSink> Writer<'_, '_, S> {
     ) -> Result<(), SqlError> {
         let (target, table) = (&self.write.target, self.table());
         match written {
-            Written::Mutated => self.count += 1,
+            Written::Mutated => self.count(Row::new()),
             Written::Updated(new) => self.count(table.decode(&new)?),
             Written::Deleted(old) => {
                 let old = table.decode(&old)?;

@@ -5,10 +5,10 @@
 //! *held back* until it has read everything.
 
 mod aftermath;
-mod blind;
 mod change;
 mod deferred;
 mod insert;
+mod late;
 mod load;
 mod merge;
 mod pace;
@@ -25,6 +25,7 @@ use value::row;
 
 pub use aftermath::Aftermath;
 pub use deferred::Deferred;
+pub use late::LateRows;
 pub use load::Loader;
 
 use self::pace::Pace;

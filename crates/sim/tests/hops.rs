@@ -1,0 +1,156 @@
+//! How many one-way hops, in sequence, each form of transaction takes. The client's are included.
+//!
+//! Every link is given the same delay and the disks none, so a transaction's latency is its count.
+
+use std::time::Duration;
+
+use sim::{Client, Cluster, Layout, Protocol, Request};
+use simhost::{Conditions, Sim};
+
+const HOP: Duration = Duration::from_millis(4);
+const RUNS: i64 = 9;
+const SCHEMA: [&str; 3] = [
+    include_str!("../../../bench/quillpay/schema.sql"),
+    include_str!("../../../bench/quillpay/ledger.sql"),
+    "INSERT INTO accounts SELECT generate_series(1, 1000), 1000000",
+];
+
+// In these, `$1` and `$2` are accounts, and `$3` is a new id.
+const BEGIN: &str = "BEGIN";
+const BEGIN_READ_COMMITTED: &str = "BEGIN ISOLATION LEVEL READ COMMITTED";
+const READ: &str = "SELECT balance FROM accounts WHERE id = $1";
+const DEBIT: &str = "UPDATE accounts SET balance = balance - 5 WHERE id = $1";
+const CREDIT: &str = "UPDATE accounts SET balance = balance + 5 WHERE id = $2";
+const RECORD: &str = "INSERT INTO transfers VALUES ($3, $1, $2, 5)";
+const COMMIT: &str = "COMMIT";
+const GUARDED: [&str; 5] = [
+    BEGIN_READ_COMMITTED,
+    "INSERT INTO transfers VALUES ($3, $1, $2, 5) ON CONFLICT (id) DO NOTHING",
+    "UPDATE accounts SET balance = balance - 5 WHERE id = $1 AND balance >= 5 RETURNING balance",
+    "UPDATE accounts SET balance = balance + 5 WHERE id = $2 RETURNING *",
+    COMMIT,
+];
+const IDEMPOTENT: &str = "WITH request AS (
+        INSERT INTO transfers VALUES ($3, $1, $2, 5) ON CONFLICT DO NOTHING RETURNING id
+    ), debit AS (
+        UPDATE accounts SET balance = balance - 5 WHERE id = $1 AND EXISTS (SELECT FROM request)
+        RETURNING balance
+    )
+    UPDATE accounts SET balance = balance + 5 WHERE id = $2 AND EXISTS (SELECT FROM debit)
+    RETURNING balance";
+const ENTRIES: &str = "INSERT INTO entries (transfer, account, amount) \
+                       VALUES ($3, $1, -5), ($3, $2, 5) RETURNING id";
+const ORM: [&str; 7] = [
+    BEGIN_READ_COMMITTED,
+    "SELECT balance FROM accounts WHERE id = $1 FOR UPDATE",
+    "SELECT balance FROM accounts WHERE id = $2 FOR UPDATE",
+    "UPDATE accounts SET balance = 7000 WHERE id = $1",
+    "UPDATE accounts SET balance = 9000 WHERE id = $2",
+    RECORD,
+    COMMIT,
+];
+
+#[derive(Clone, Copy)]
+enum Pace {
+    Whole,
+    OneAtATime,
+}
+
+/// Each form, with its hops.
+const TABLE: [(&str, &[&str], Pace, u32); 9] = [
+    ("point read", &[READ], Pace::Whole, 6),
+    ("one update", &[DEBIT], Pace::Whole, 10),
+    (
+        "pipelined",
+        &[BEGIN, DEBIT, CREDIT, RECORD, COMMIT],
+        Pace::Whole,
+        10,
+    ),
+    ("guarded", &GUARDED, Pace::Whole, 10),
+    ("idempotent", &[IDEMPOTENT], Pace::Whole, 10),
+    (
+        "ledger",
+        &[BEGIN, DEBIT, CREDIT, RECORD, ENTRIES, COMMIT],
+        Pace::Whole,
+        14,
+    ),
+    (
+        "interactive",
+        &[BEGIN, DEBIT, CREDIT, RECORD, COMMIT],
+        Pace::OneAtATime,
+        26,
+    ),
+    (
+        "interactive at READ COMMITTED",
+        &[BEGIN_READ_COMMITTED, DEBIT, CREDIT, RECORD, COMMIT],
+        Pace::OneAtATime,
+        30,
+    ),
+    ("orm", &ORM, Pace::OneAtATime, 34),
+];
+
+/// The statement with only the parameters that it uses, renumbered.
+fn request(sql: &str, values: [i64; 3]) -> Request {
+    let (mut sql, mut used) = (sql.to_owned(), Vec::new());
+    for (number, value) in (1..).zip(values) {
+        if sql.contains(&format!("${number}")) {
+            used.push(value);
+            sql = sql.replace(&format!("${number}"), &format!("${}", used.len()));
+        }
+    }
+    Request::new(sql, used)
+}
+
+async fn run(client: &mut Client, requests: &[Request], pace: Pace, protocol: Protocol) {
+    let length = match pace {
+        Pace::Whole => requests.len(),
+        Pace::OneAtATime => 1,
+    };
+    for batch in requests.chunks(length) {
+        client.send(batch, protocol).await.last().unwrap();
+    }
+}
+
+/// The least of several runs. The first also makes the plans, and others may renew a lease.
+fn hops(statements: &[&str], pace: Pace, protocol: Protocol) -> u32 {
+    let sim = Sim::new(0);
+    sim.run(async {
+        let layout = Layout {
+            shards: 6,
+            ..Layout::default()
+        };
+        let cluster = Cluster::start(&sim, &layout).await;
+        let mut client = cluster.connect(0).await.unwrap();
+        client.execute(&SCHEMA.join(";")).await.unwrap();
+        cluster.network.set_conditions(Conditions {
+            latency: HOP..=HOP,
+            ..Conditions::default()
+        });
+        for member in cluster.members() {
+            member.drive().set_latency(Duration::ZERO..=Duration::ZERO);
+        }
+        let mut counts = Vec::new();
+        for id in 1..=RUNS {
+            let requests = statements.iter().map(|it| request(it, [id, 500 + id, id]));
+            sim.sleep(20 * HOP).await;
+            let began = sim.now();
+            run(&mut client, &Vec::from_iter(requests), pace, protocol).await;
+            counts.push((sim.now() - began).div_duration_f64(HOP) as u32);
+        }
+        counts.into_iter().min().unwrap()
+    })
+}
+
+#[test]
+fn each_form_takes_its_hops_however_a_driver_sends_it() {
+    let mut wrong = Vec::new();
+    for (name, statements, pace, expected) in TABLE {
+        for protocol in [Protocol::Prepared, Protocol::Extended, Protocol::Simple] {
+            let found = hops(statements, pace, protocol);
+            if found != expected {
+                wrong.push(format!("{name}, {protocol:?}: {found}, not {expected}"));
+            }
+        }
+    }
+    assert!(wrong.is_empty(), "{wrong:#?}");
+}

@@ -14,7 +14,7 @@ use super::objection::{check_dismissal, check_drain, check_newcomer, check_repla
 use super::{Admin, Objection, Spread};
 
 const PAUSE: Duration = Duration::from_millis(250);
-/// How long the map may be without a leader: time enough for a failover.
+/// How long the map or a shard may be without a leader: time enough for a failover.
 const LEADER_PATIENCE: Duration = Duration::from_secs(5);
 
 /// A node that is being emptied, whether or not this is kept.
@@ -35,6 +35,18 @@ pub struct Progress {
 impl Admin {
     /// Has the cluster move everything off the data node `name`, and give it nothing more.
     pub async fn drain(&self, name: &str, spread: Spread) -> Result<Drain, Objection> {
+        // A shard is seen without a leader for a moment whenever its lead changes hands.
+        let deadline = self.host.now() + LEADER_PATIENCE;
+        loop {
+            match self.try_drain(name, spread).await {
+                Err(Objection::Leaderless { .. }) if self.host.now() < deadline => {}
+                outcome => return outcome,
+            }
+            self.host.sleep(PAUSE).await;
+        }
+    }
+
+    async fn try_drain(&self, name: &str, spread: Spread) -> Result<Drain, Objection> {
         let (survey, map, node) = self.find(name).await?;
         match (node.role, node.standing) {
             (Role::Oracle, _) => return Err(Objection::Oracle(node.name)),

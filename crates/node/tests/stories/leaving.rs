@@ -70,6 +70,28 @@ fn a_dead_node_is_removed_through_a_failover_of_the_map() {
 }
 
 #[test]
+fn a_drain_that_is_asked_for_during_an_election_waits_for_it() {
+    tell(async |cluster| {
+        with_a_spare(cluster).await;
+        let leader = cluster
+            .healthy()
+            .await
+            .shards
+            .remove(0)
+            .group
+            .leader
+            .unwrap();
+        cluster.crash(&[&leader]);
+        cluster.start(&[&leader]);
+        cluster
+            .status_when(|it| it.shards[0].group.waiting.is_some())
+            .await;
+        let admin = cluster.admin();
+        admin.drain(&leader, Spread::Keep).await.unwrap();
+    });
+}
+
+#[test]
 fn a_drain_that_is_called_off_tells_whoever_waits_for_it() {
     tell(async |cluster| {
         with_a_spare(cluster).await;

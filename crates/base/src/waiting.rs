@@ -17,7 +17,7 @@ use tokio::sync::Notify;
 use crate::Host;
 
 /// A shorter wait is part of ordinary work, and is not worth a message.
-const BRIEF_WAIT: Duration = Duration::from_millis(20);
+pub const BRIEF_WAIT: Duration = Duration::from_millis(20);
 
 thread_local! {
     static CURRENT: RefCell<Option<Observer>> = const { RefCell::new(None) };

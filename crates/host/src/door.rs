@@ -6,19 +6,14 @@ use std::time::{Duration, Instant};
 use std::{future, io, mem};
 
 use base::Address;
-use rustix::process::{Resource, getrlimit};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
-use crate::Acceptor;
 use crate::handshakes::ANSWERING;
 use crate::lobby::{Lobby, Ticket};
+use crate::{Acceptor, descriptors};
 
-/// The most callers of one port who have yet to show who they are.
-const MAX_STRANGERS: u64 = 2048;
-/// Nor may they hold more than this part of the process's file descriptors.
-const DESCRIPTORS_PER_STRANGER: u64 = 8;
 /// Refusals cost a stranger nothing, so no more than this many a second are logged one by one.
 const MAX_LOGGED_REFUSALS: u32 = 10;
 
@@ -39,10 +34,22 @@ impl<T: Send + 'static> Door<T> {
     where
         Greeting: Future<Output = io::Result<Option<T>>> + Send + 'static,
     {
+        Self::open_with(Acceptor::bind, address, grace, greet)
+    }
+
+    /// The same, on the socket that `bind` makes.
+    pub fn open_with<Greeting>(
+        bind: impl FnOnce(&Address) -> io::Result<Acceptor>,
+        address: &Address,
+        grace: Duration,
+        greet: impl Fn(TcpStream, SocketAddr) -> Greeting + Send + 'static,
+    ) -> io::Result<Self>
+    where
+        Greeting: Future<Output = io::Result<Option<T>>> + Send + 'static,
+    {
         let _there = ANSWERING.enter();
-        let acceptor = Acceptor::bind(address)?;
-        let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        let capacity = (descriptors / DESCRIPTORS_PER_STRANGER).clamp(1, MAX_STRANGERS) as usize;
+        let acceptor = bind(address)?;
+        let capacity = descriptors::max_strangers();
         let (lobby, (owner, greeted)) = (Lobby::new(capacity), mpsc::channel(capacity));
         let refusals = Arc::new(Refusals::at(address));
         let mut accepting = JoinSet::new();

@@ -7,6 +7,7 @@
 //! of what the frames say, nor of the disk.
 
 mod cores;
+pub mod descriptors;
 mod door;
 pub mod enrolment;
 mod frames;

@@ -130,13 +130,24 @@ impl Scheduler for Machine {
     fn offload(&self, pool: Pool, job: Box<dyn FnOnce() + Send>) {
         match pool {
             Pool::Brief => task::spawn_blocking(job),
-            Pool::Moderate => MODERATE_POOL.spawn_blocking(job),
-            Pool::Costly => COSTLY_POOL.spawn_blocking(job),
+            Pool::Moderate => MODERATE_POOL.spawn_blocking(|| run_costly(job)),
+            Pool::Costly => COSTLY_POOL.spawn_blocking(|| run_costly(job)),
         };
     }
 
     fn halt(&self, reason: &str) -> ! {
         process::halt(reason)
+    }
+}
+
+/// The allocator keeps what a thread frees, for some seconds and for that thread alone. Long jobs
+/// that took turns at a node's memory would otherwise each keep theirs.
+fn run_costly(job: Box<dyn FnOnce() + Send>) {
+    const LONG_JOB: Duration = Duration::from_millis(50);
+    let began = std::time::Instant::now();
+    job();
+    if began.elapsed() >= LONG_JOB {
+        process::release_freed_memory();
     }
 }
 

@@ -1,15 +1,19 @@
 //! Opening TCP connections, from either end.
 
-use std::io::{self, ErrorKind};
+use std::fs::File;
+use std::io::{self, ErrorKind, Read, Write};
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
 use base::network::{Connection, Listener};
 use base::{Address, LocalFuture};
+use futures_lite::future::poll_once;
+use rustix::io::Errno;
 use rustix::net::sockopt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
-use crate::frames;
+use crate::{descriptors, frames};
 
 /// Connections that may wait to be accepted. Client pools open thousands at once.
 const BACKLOG: u32 = 4096;
@@ -20,7 +24,36 @@ const KEEPALIVE_AFTER: Duration = Duration::from_secs(30);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 
 /// A listening socket that outlasts failed accepts.
-pub struct Acceptor(TcpListener);
+pub struct Acceptor {
+    listener: TcpListener,
+    refusal: Option<Refusal>,
+}
+
+/// The means to turn clients away when file descriptors are short, and not leave them waiting.
+struct Refusal {
+    last_words: Vec<u8>,
+    /// Closing this frees a descriptor with which to accept, when there is no other.
+    spare: Mutex<Option<File>>,
+}
+
+impl Refusal {
+    fn send(&self, stream: TcpStream) {
+        let send = |mut stream: std::net::TcpStream| {
+            // Closing a socket with unread bytes resets it, which could overtake the last words.
+            let _unread = stream.read(&mut [0; 1024]);
+            stream.write_all(&self.last_words)
+        };
+        let _client_left = stream.into_std().and_then(send);
+    }
+
+    fn open_spare(&self) {
+        *self.spare.lock().unwrap_or_else(PoisonError::into_inner) = File::open("/dev/null").ok();
+    }
+
+    fn close_spare(&self) {
+        *self.spare.lock().unwrap_or_else(PoisonError::into_inner) = None;
+    }
+}
 
 impl Acceptor {
     /// Must be called on a host's thread.
@@ -35,22 +68,61 @@ impl Acceptor {
         // A restarted node must not have to wait out its last life's closed connections.
         socket.set_reuseaddr(true)?;
         socket.bind(resolved)?;
-        socket.listen(BACKLOG).map(Self)
+        let (listener, refusal) = (socket.listen(BACKLOG)?, None);
+        Ok(Self { listener, refusal })
+    }
+
+    /// From now on, a caller that would take one of the last file descriptors is sent these bytes
+    /// and dropped.
+    #[must_use]
+    pub fn refusing_with(mut self, last_words: Vec<u8>) -> Self {
+        let spare = Mutex::default();
+        self.refusal
+            .insert(Refusal { last_words, spare })
+            .open_spare();
+        self
     }
 
     /// The next connection, as plain bytes.
     pub async fn next(&self) -> TcpStream {
         loop {
-            match self.0.accept().await.and_then(|(stream, _)| tune(stream)) {
-                Ok(stream) => return stream,
-                Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
-                Err(error) => {
+            let accepted = self.listener.accept().await;
+            match (accepted.and_then(|(stream, _)| tune(stream)), &self.refusal) {
+                (Ok(stream), Some(refusal)) if descriptors::is_among_the_last(&stream) => {
+                    refusal.send(stream);
+                }
+                (Ok(stream), _) => return stream,
+                (Err(error), _) if error.kind() == ErrorKind::ConnectionAborted => {}
+                (Err(error), Some(refusal)) if is_out_of_descriptors(&error) => {
+                    self.refuse_with_spare(refusal).await;
+                }
+                (Err(error), _) => {
                     tracing::warn!("cannot accept a connection: {error}");
                     tokio::time::sleep(ACCEPT_PAUSE).await;
                 }
             }
         }
     }
+
+    async fn refuse_with_spare(&self, refusal: &Refusal) {
+        refusal.close_spare();
+        let accepted = poll_once(self.listener.accept()).await;
+        let has_failed = matches!(accepted, Some(Err(_)));
+        if let Some(Ok((stream, _))) = accepted {
+            refusal.send(stream);
+        }
+        refusal.open_spare();
+        if has_failed {
+            tokio::time::sleep(ACCEPT_PAUSE).await;
+        }
+    }
+}
+
+fn is_out_of_descriptors(error: &io::Error) -> bool {
+    matches!(
+        Errno::from_io_error(error),
+        Some(Errno::MFILE | Errno::NFILE)
+    )
 }
 
 impl Listener for Acceptor {

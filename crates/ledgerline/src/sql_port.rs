@@ -43,12 +43,12 @@ pub struct Encrypted {
 impl SqlPort {
     pub fn open(address: &Address, node: Option<Enrolled>, service: &Service) -> io::Result<Self> {
         let Some(node) = node else {
-            return Acceptor::bind(address).map(Self::Insecure);
+            return bind(address).map(Self::Insecure);
         };
         let (credentials, seats) = (node.credentials.clone(), service.seats());
         let greet = move |socket, from| greet(socket, from, credentials.clone(), seats.clone());
         Ok(Self::Secure {
-            door: Door::open(address, HANDSHAKE_GRACE, greet)?,
+            door: Door::open_with(bind, address, HANDSHAKE_GRACE, greet)?,
             authenticator: Arc::new(node.authenticator()),
             credentials: node.credentials,
         })
@@ -75,6 +75,10 @@ impl SqlPort {
             }
         })
     }
+}
+
+fn bind(address: &Address) -> io::Result<Acceptor> {
+    Ok(Acceptor::bind(address)?.refusing_with(postgres::refusal_for_lack_of_room()))
 }
 
 async fn greet(

@@ -104,6 +104,8 @@ impl Args {
         let history = &mut settings.history;
         history.retention = self.retention.unwrap_or(history.retention);
         history.longest_snapshot = self.longest_snapshot.unwrap_or(history.longest_snapshot);
+        let max_connections = &mut settings.postgres.max_connections;
+        *max_connections = host::descriptors::max_sessions().min(*max_connections);
         let placement = &mut settings.placement;
         placement.replace_after = self.replace_after.unwrap_or(placement.replace_after);
         settings

@@ -27,7 +27,7 @@ impl Budget {
         let replica = &mut settings.replica;
         replica.cache_bytes = replica.cache_bytes.min(memory_bytes / 256);
         replica.max_unapplied_bytes = replica.max_unapplied_bytes.min(memory_bytes / 64);
-        // A coordinator has neither store nor locks.
+        // A coordinator has neither store nor locks. Small needs may take a quarter more than this.
         settings.sql.max_held_bytes = spare_bytes / 2;
         settings.sql.max_all_held_bytes = spare_bytes / 3 * 2;
         Self {

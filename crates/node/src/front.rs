@@ -20,7 +20,7 @@ pub struct Front {
     outages: Outages,
     settings: Settings,
     seats: Arc<Seats>,
-    held_rows: sql::HeldRows,
+    memory: sql::Memory,
     desk: Desk,
 }
 
@@ -33,12 +33,13 @@ impl Front {
         settings: Settings,
     ) -> (Service, Self) {
         let coordinator = coordinator(host, links, &placement);
+        let memory = sql::Memory::new(settings.sql.max_all_held_bytes);
         let front = Self {
             map: Feed::open(host, &placement),
             outages: links.outages(),
             settings,
             seats: Arc::default(),
-            held_rows: sql::HeldRows::default(),
+            memory,
             desk: coordinator.open_desk(),
         };
         (front.service(host, coordinator, placement), front)
@@ -55,7 +56,7 @@ impl Front {
 
     fn service(&self, host: &Host, coordinator: Coordinator, map: placement::Client) -> Service {
         let settings = self.settings.clone();
-        let engine = sql::Engine::new(host, coordinator, map, self.held_rows.clone(), settings.sql);
+        let engine = sql::Engine::new(host, coordinator, map, self.memory.clone(), settings.sql);
         Service::new(host, engine, settings.postgres, self.seats.clone())
     }
 }

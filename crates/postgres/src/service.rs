@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use base::{HashMap, Host};
 use futures_util::task::AtomicWaker;
-use sql::{Block, Engine};
+use sql::{Block, Engine, Severity};
 use tokio::io::{AsyncRead, AsyncWrite};
 use value::{SqlError, SqlState};
 
@@ -19,6 +19,7 @@ use crate::admission::Admission;
 use crate::authentication::Caller;
 use crate::socket;
 use crate::startup;
+use crate::wire::Replies;
 
 const DRAIN_POLL: Duration = Duration::from_millis(10);
 
@@ -114,8 +115,7 @@ impl Service {
             return Err(SqlError::new(SqlState::CANNOT_CONNECT_NOW, message));
         }
         if taken.len() >= self.settings.max_connections {
-            let message = "sorry, too many clients already";
-            return Err(SqlError::new(SqlState::TOO_MANY_CONNECTIONS, message));
+            return Err(too_many_clients());
         }
         loop {
             // Clients take the first half for a process id, which is positive.
@@ -132,6 +132,18 @@ impl Service {
             }
         }
     }
+}
+
+fn too_many_clients() -> SqlError {
+    let message = "sorry, too many clients already";
+    SqlError::new(SqlState::TOO_MANY_CONNECTIONS, message)
+}
+
+/// What to send, whatever it has said, to a client for whose socket there is no room.
+pub fn refusal_for_lack_of_room() -> Vec<u8> {
+    let mut replies = Replies::default();
+    replies.report(Severity::Fatal, &too_many_clients());
+    replies.bytes
 }
 
 /// The secret with which a client cancels its statement, from another connection.

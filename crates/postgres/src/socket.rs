@@ -1,6 +1,8 @@
 //! The two halves of a client's byte stream: batches of messages in, buffered replies out.
 //!
 //! Any read or write here may be dropped half-way and started again, with nothing lost.
+//!
+//! Once its client has logged in, each half is charged for its buffer, unless that is small.
 
 use std::future::{pending, poll_fn};
 use std::io;
@@ -9,6 +11,7 @@ use std::pin::Pin;
 use std::task::{Poll, ready};
 
 use bytes::Bytes;
+use sql::{Charge, Memory};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf, ReadHalf, WriteHalf};
 use value::{SqlError, SqlState};
 
@@ -35,6 +38,7 @@ pub fn split(stream: Box<dyn Stream>) -> (Input, Output) {
     let input = Input {
         reader,
         framer: Framer::default(),
+        charge: Charge::default(),
     };
     let output = Output {
         writer,
@@ -42,16 +46,27 @@ pub fn split(stream: Box<dyn Stream>) -> (Input, Output) {
         sent_bytes: 0,
         flushes: 0,
         gaps: Vec::new(),
+        charge: Charge::default(),
     };
     (input, output)
+}
+
+/// Small buffers are left out, so that ordinary messages never touch the count that threads share.
+pub fn chargeable(bytes: usize) -> usize {
+    if bytes > Memory::FREE_BYTES { bytes } else { 0 }
 }
 
 pub struct Input {
     reader: ReadHalf<Box<dyn Stream>>,
     framer: Framer,
+    charge: Charge,
 }
 
 impl Input {
+    pub fn charge_to(&mut self, memory: &Memory) {
+        self.charge = memory.charge();
+    }
+
     /// One of the untagged packets that open a connection.
     pub async fn read_packet(&mut self) -> Result<Bytes, Error> {
         loop {
@@ -71,9 +86,16 @@ impl Input {
         }
     }
 
+    /// The batch is charged for until the next is asked for.
     pub async fn read_batch(&mut self) -> Result<Batch, Error> {
+        self.framer.shrink(IDLE_BUFFER_BYTES);
         loop {
-            match self.framer.take_batch().map_err(Error::Fatal)? {
+            let mut batch = self.framer.take_batch().map_err(Error::Fatal)?;
+            if batch.is_none() && !self.may_grow() {
+                batch = self.framer.shed();
+            }
+            self.charge.set(chargeable(self.framer.held_bytes()));
+            match batch {
                 Some(batch) => return Ok(batch),
                 None => self.read(READ_BYTES).await?,
             }
@@ -82,7 +104,7 @@ impl Input {
 
     /// Resolves if the client goes away. What it sends meanwhile is kept.
     pub async fn closed(&mut self) -> Error {
-        while self.framer.buffered_bytes() < READ_AHEAD_BYTES {
+        while self.framer.buffered_bytes() < READ_AHEAD_BYTES && self.may_grow() {
             if let Err(error) = self.read(READ_BYTES).await {
                 return error;
             }
@@ -90,9 +112,9 @@ impl Input {
         pending().await
     }
 
-    /// Gives back the memory that a large request took.
-    pub fn shrink(&mut self) {
-        self.framer.shrink(IDLE_BUFFER_BYTES);
+    fn may_grow(&mut self) -> bool {
+        let bytes = chargeable(self.framer.held_bytes());
+        self.charge.try_set(bytes).is_ok()
     }
 
     /// Reads through the stack, so that a connection needs no buffer while it waits.
@@ -119,6 +141,7 @@ pub struct Output {
     flushes: u64,
     /// The places at which rows are missing, in order. Nothing is flushed until they are filled.
     gaps: Vec<(usize, Gap)>,
+    charge: Charge,
 }
 
 /// Writes some rows of a blind transaction, given all that its commit has brought back.
@@ -132,6 +155,19 @@ pub struct Mark {
 }
 
 impl Output {
+    pub fn charge_to(&mut self, memory: &Memory) {
+        self.charge = memory.charge();
+    }
+
+    /// Takes back what follows `mark`, and fails, if there is no memory to hold it until it is sent.
+    pub fn make_room_since(&mut self, mark: Mark) -> Result<(), SqlError> {
+        let bytes = chargeable(self.replies.bytes.len()).max(self.charge.bytes());
+        self.charge.try_set(bytes).inspect_err(|_| {
+            self.replies.bytes.truncate(mark.length);
+            self.replies.bytes.shrink_to_fit();
+        })
+    }
+
     pub fn mark(&self) -> Mark {
         Mark {
             flushes: self.flushes,
@@ -183,6 +219,7 @@ impl Output {
 
     pub async fn flush(&mut self) -> io::Result<()> {
         self.flushes += 1;
+        (self.charge).set(chargeable(self.replies.bytes.len()).max(self.charge.bytes()));
         while self.sent_bytes < self.replies.bytes.len() {
             match self
                 .writer
@@ -202,15 +239,9 @@ impl Output {
         self.replies.bytes.len() >= FULL_OUTPUT_BYTES
     }
 
-    pub async fn flush_if_full(&mut self) -> io::Result<()> {
-        if self.is_full() {
-            self.flush().await?;
-        }
-        Ok(())
-    }
-
     /// Gives back the memory that a large answer took.
     pub fn shrink(&mut self) {
         self.replies.bytes.shrink_to(IDLE_BUFFER_BYTES);
+        self.charge.set(0);
     }
 }

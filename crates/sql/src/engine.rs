@@ -12,17 +12,17 @@ use value::wire::Format;
 use value::{Array, SqlError, SqlState, Type, Value, wire};
 
 use crate::catalog::{Admission, Catalogs, Table, shared_epoch};
-use crate::execute::{Executor, HeldRows, Reading, Run};
+use crate::execute::{Executor, Reading, Run};
 use crate::lift::lift;
-use crate::prepared::{StatementCache, script};
+use crate::prepared::{StatementCache, kept_bytes, script};
 use crate::{
-    Caller, Cause, CommandTag, Description, Failure, Invocation, Loader, Origin, Prepared,
+    Caller, Cause, CommandTag, Description, Failure, Invocation, Loader, Memory, Origin, Prepared,
     ResultColumn, RowSink, SimpleStatement,
 };
 use bind::Inference;
 use plan::{Keyed, Plan, Root, plan};
 use schema::Namespace;
-use syntax::parse;
+use syntax::{Census, parse};
 
 /// A longer text is mostly data. It seldom comes twice, so it is not cached, and parsing it could
 /// hold up every other connection, so that is done on another thread.
@@ -34,7 +34,7 @@ pub struct Settings {
     pub max_batch_rows: usize,
     /// The most that one sort, grouping or cursor may hold, or one UPDATE of primary keys.
     pub max_held_bytes: usize,
-    /// The most that all of those on one coordinator may hold.
+    /// The limit of the coordinator's [`Memory`], which holds all of those and more.
     pub max_all_held_bytes: usize,
 }
 
@@ -61,15 +61,16 @@ impl Engine {
         host: &Host,
         coordinator: Coordinator,
         placement: placement::Client,
-        held_rows: HeldRows,
+        memory: Memory,
         settings: Settings,
     ) -> Self {
         let catalogs = Catalogs::new(host, &coordinator, settings.max_batch_rows);
+        let statements = StatementCache::new(memory.clone());
         Self {
             host: host.clone(),
             executor: Rc::new(Executor {
                 host: host.clone(),
-                held_rows,
+                memory,
                 coordinator,
                 placement,
                 catalogs,
@@ -77,7 +78,7 @@ impl Engine {
                 settings,
                 last_row_key: Default::default(),
             }),
-            statements: Rc::default(),
+            statements: Rc::new(statements.into()),
         }
     }
 
@@ -91,9 +92,34 @@ impl Engine {
         if text.len() <= MAX_SHORT_TEXT_BYTES {
             return self.statements.borrow_mut().prepare(text, declared);
         }
-        let text = text.to_owned();
-        let statements = self.host.compute(u64::MAX, move || parse(&text)).await??;
-        Ok(script(statements, declared, Inference::FirstUse))
+        Box::pin(self.prepare_long(text.into(), declared)).await
+    }
+
+    async fn prepare_long(
+        &self,
+        text: Arc<str>,
+        declared: &[Option<Type>],
+    ) -> Result<Rc<[Rc<Prepared>]>, SqlError> {
+        let (mut room, copy) = (self.memory().charge(), text.clone());
+        room.try_set(text.len())?;
+        let census = (self.host.compute(u64::MAX, move || Census::of(&copy))).await?;
+        room.await_room(&self.host, census.parsing_bytes).await?;
+        // The job shares the room, since the grammar runs on even if its caller has gone.
+        let (room, copy) = (Arc::new(room), text.clone());
+        let shared = room.clone();
+        let parsing = (self.host).compute(u64::MAX, move || (parse(&copy), shared.clone()));
+        let statements = parsing.await?.0?;
+        let bytes = kept_bytes(&text, census, &statements, declared);
+        // What it keeps comes out of the room that it had, so it cannot lose that to another.
+        let mut charge = self.memory().charge();
+        charge.set(bytes.min(room.bytes()));
+        drop(room);
+        charge.try_set(bytes)?;
+        Ok(script(statements, declared, Inference::FirstUse, charge))
+    }
+
+    pub fn memory(&self) -> &Memory {
+        &self.executor.memory
     }
 
     /// The statements of a simple query, with their literals lifted out if that can be done.

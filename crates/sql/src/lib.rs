@@ -26,15 +26,17 @@ mod execute;
 mod failure;
 mod interface;
 mod lift;
+mod memory;
 mod prepared;
 mod session;
 mod variables;
 
 pub use bind::{Description, ResultColumn};
 pub use engine::{Engine, Settings};
-pub use execute::{HeldRows, LateRows, Loader};
+pub use execute::{LateRows, Loader};
 pub use failure::{Cause, Failure};
 pub use interface::{Caller, Invocation, Origin, Outlook, RowSink};
+pub use memory::{Charge, Memory};
 pub use plan::CommandTag;
 pub use prepared::{Prepared, SimpleStatement};
 pub use schema::POSTGRES_VERSION;

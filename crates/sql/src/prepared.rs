@@ -12,16 +12,20 @@ use value::{SqlError, Type, Value};
 use crate::catalog::ByEpoch;
 use crate::lift::Lifted;
 use crate::session::TrackRecord;
-use crate::{Origin, Outlook};
+use crate::{Charge, Memory, Origin, Outlook};
 use bind::Inference;
 use plan::Plan;
 use syntax::ast::Statement;
-use syntax::parse;
+use syntax::{Census, parse};
 
-/// The cache holds two generations, each of about this much text.
-const GENERATION_BYTES: usize = 512 << 10;
-/// What an entry counts for besides its text, which also bounds the number of entries.
-const ENTRY_BYTES: usize = 128;
+/// The cache holds two generations, each of about this fraction of the coordinator's memory.
+const GENERATIONS_IN_MEMORY: usize = 32;
+/// What an entry counts for besides its statements, which also bounds the number of entries.
+const ENTRY_BYTES: usize = 256;
+/// What a statement that is kept is taken to cost. `journal/size-limits.md` has the measurements.
+const BYTES_FOR_A_STATEMENT: usize = 1024;
+const BYTES_FOR_A_TOKEN: usize = 350;
+const COPIES_OF_TEXT: usize = 3;
 /// For how many databases, roles and search paths one statement keeps a plan.
 const MAX_OUTLOOKS: usize = 16;
 
@@ -32,11 +36,31 @@ pub struct Prepared {
     pub(crate) inference: Inference,
     pub(crate) plans: RefCell<Plans>,
     pub(crate) track_record: Rc<TrackRecord>,
+    /// For all the statements of its text.
+    charge: Rc<Charge>,
+}
+
+/// About how much memory a text's trees and their plans take, for as long as they are kept.
+pub fn kept_bytes(
+    text: &str,
+    census: Census,
+    statements: &[Statement],
+    declared: &[Option<Type>],
+) -> usize {
+    let statement_bytes = BYTES_FOR_A_STATEMENT + size_of_val(declared);
+    COPIES_OF_TEXT * text.len()
+        + BYTES_FOR_A_TOKEN * census.tokens
+        + statement_bytes * statements.len()
 }
 
 impl Prepared {
     pub fn statement(&self) -> &Statement {
         &self.statement
+    }
+
+    /// About how much memory it takes, with any others of its text.
+    pub(crate) fn size_bytes(&self) -> usize {
+        self.charge.bytes()
     }
 }
 
@@ -88,14 +112,23 @@ type Key = (String, Vec<Option<Type>>, Inference);
 
 /// The statements used lately. When the young generation fills it becomes the old one, and
 /// whatever is not used again before that next happens is forgotten.
-#[derive(Default)]
 pub struct StatementCache {
+    memory: Memory,
     young: Generation,
     young_bytes: usize,
     old: Generation,
 }
 
 impl StatementCache {
+    pub fn new(memory: Memory) -> Self {
+        Self {
+            memory,
+            young: Generation::default(),
+            young_bytes: 0,
+            old: Generation::default(),
+        }
+    }
+
     pub fn prepare(&mut self, text: &str, declared: &[Option<Type>]) -> Result<Script, SqlError> {
         let key = (text.to_owned(), declared.to_vec(), Inference::FirstUse);
         self.get_or_parse(key, parse)
@@ -139,13 +172,18 @@ impl StatementCache {
         let (text, declared, inference) = &key;
         let script = match self.old.remove(&key) {
             Some(script) => script,
-            None => script(parse(text)?, declared, *inference),
+            None => {
+                let (statements, mut charge) = (parse(text)?, self.memory.charge());
+                charge.try_set(kept_bytes(text, Census::of(text), &statements, declared))?;
+                script(statements, declared, *inference, charge)
+            }
         };
-        if self.young_bytes >= GENERATION_BYTES {
+        if self.young_bytes >= self.memory.limit_bytes() / GENERATIONS_IN_MEMORY {
             self.old = std::mem::take(&mut self.young);
             self.young_bytes = 0;
         }
-        self.young_bytes += ENTRY_BYTES + text.len() + declared.len();
+        let script_bytes = script.first().map_or(0, |first| first.size_bytes());
+        self.young_bytes += ENTRY_BYTES + text.len() + size_of_val(&declared[..]) + script_bytes;
         self.young.insert(key, script.clone());
         Ok(script)
     }
@@ -155,7 +193,9 @@ pub fn script(
     statements: Vec<Statement>,
     declared: &[Option<Type>],
     inference: Inference,
+    charge: Charge,
 ) -> Script {
+    let charge = Rc::new(charge);
     let prepared = |statement| {
         Rc::new(Prepared {
             statement,
@@ -163,6 +203,7 @@ pub fn script(
             inference,
             plans: RefCell::default(),
             track_record: Rc::default(),
+            charge: charge.clone(),
         })
     };
     statements.into_iter().map(prepared).collect()
@@ -172,12 +213,18 @@ pub fn script(
 mod tests {
     use super::*;
 
+    const MEMORY_BYTES: usize = 16 << 20;
+
+    fn cache() -> StatementCache {
+        StatementCache::new(Memory::new(MEMORY_BYTES))
+    }
+
     #[test]
     fn a_statement_in_use_outlives_a_flood_of_others() {
-        let mut cache = StatementCache::default();
+        let mut cache = cache();
         let often = cache.prepare("SELECT 'often'", &[]).unwrap();
         let once = cache.prepare("SELECT 'once'", &[]).unwrap();
-        for number in 0..3 * GENERATION_BYTES / ENTRY_BYTES {
+        for number in 0..3 * MEMORY_BYTES / GENERATIONS_IN_MEMORY / ENTRY_BYTES {
             cache.prepare(&format!("SELECT {number}"), &[]).unwrap();
             assert!(Rc::ptr_eq(
                 &often,
@@ -192,12 +239,12 @@ mod tests {
         let text = "SELECT a FROM t WHERE extract(1 FROM a) = 1";
         let lifted = crate::lift::lift(text).unwrap().remove(0);
         assert!(parse(&lifted.shape).is_ok() && parse(text).is_err());
-        assert!(StatementCache::default().prepare_lifted(lifted).is_none());
+        assert!(cache().prepare_lifted(lifted).is_none());
     }
 
     #[test]
     fn declared_types_make_a_statement_another_one() {
-        let mut cache = StatementCache::default();
+        let mut cache = cache();
         let text = cache.prepare("SELECT $1", &[Some(Type::Text)]).unwrap();
         let number = cache.prepare("SELECT $1", &[Some(Type::BigInt)]).unwrap();
         assert!(!Rc::ptr_eq(&text, &number));

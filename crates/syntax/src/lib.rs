@@ -8,6 +8,8 @@
 
 pub mod ast;
 mod parse;
+mod tokens;
 
 pub use parse::spelling::{Mention, Spelling, quoted_literals, spelling};
 pub use parse::{MAX_NESTING, parse, parse_expression, parse_type_name};
+pub use tokens::Census;

@@ -44,6 +44,16 @@ impl TestCluster {
         cluster
     }
 
+    /// The same, but open to bare sockets, and with these variables in each node's environment.
+    pub async fn start_insecure(variables: &[(&str, &str)]) -> Self {
+        let mut cluster = Self::plan_with(3, Security::Off).await;
+        for (variable, value) in variables {
+            cluster.cluster.set_default(variable, value);
+        }
+        cluster.cluster.start().unwrap();
+        cluster
+    }
+
     /// A cluster with two coordinators, none of whose nodes has been started.
     pub async fn plan(data_nodes: usize) -> Self {
         let cluster = Self::plan_with(data_nodes, Security::On).await;

@@ -3,6 +3,7 @@
 mod bad_input;
 mod bank;
 mod commands;
+mod contained;
 mod crashes;
 mod damage;
 mod demo;

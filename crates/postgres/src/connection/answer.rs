@@ -1,15 +1,22 @@
 //! Carries a running statement's rows and notices to its client.
 
+use std::pin::pin;
 use std::rc::Rc;
 
+use base::waiting;
 use smallvec::SmallVec;
-use sql::{LateRows, ResultColumn, RowSink, Severity};
+use sql::{Charge, LateRows, ResultColumn, RowSink, Severity};
 use value::time::Style;
-use value::{SqlError, SqlState, Type, Value};
+use value::{SqlError, SqlState, Type, Value, row};
 
 use crate::copy::Encoder;
-use crate::socket::{Gap, Mark, Output};
+use crate::service::Service;
+use crate::socket::{Gap, Mark, Output, chargeable};
 use crate::wire::{Formats, Replies};
+
+/// About what a running statement has read ahead from the shards. That is counted only while its
+/// client keeps it waiting, since admission bounds the statements that are at work.
+const READ_AHEAD_BYTES: usize = 4 << 20;
 
 /// The messages that rows become.
 pub trait Shape {
@@ -24,6 +31,7 @@ pub trait Shape {
 
 /// Sends rows as they come, so that a slow client slows its own statement and fills no memory.
 pub struct Answer<'a, S> {
+    service: &'a Service,
     output: &'a mut Output,
     least_severity: Severity,
     shape: &'a mut S,
@@ -32,10 +40,16 @@ pub struct Answer<'a, S> {
 }
 
 impl<'a, S> Answer<'a, S> {
-    pub fn new(output: &'a mut Output, least_severity: Severity, shape: &'a mut S) -> Self {
+    pub fn new(
+        service: &'a Service,
+        output: &'a mut Output,
+        least_severity: Severity,
+        shape: &'a mut S,
+    ) -> Self {
         Self {
             start: output.mark(),
             is_withheld: false,
+            service,
             output,
             least_severity,
             shape,
@@ -47,6 +61,25 @@ impl<'a, S> Answer<'a, S> {
             self.output.replies.report(severity, notice);
         }
     }
+
+    /// A client that is slow to read costs its statement its turn, and is charged for what it holds.
+    async fn flush(&mut self, rows: &[Vec<Value>]) -> Result<(), SqlError> {
+        let (host, mut flush) = (&self.service.host, pin!(self.output.flush()));
+        let sent = match host.timeout(waiting::BRIEF_WAIT, &mut flush).await {
+            Ok(sent) => sent,
+            Err(_) => {
+                waiting::announce();
+                let row_bytes: usize = rows.iter().map(|it| row::held_bytes(it)).sum();
+                let mut charge = self.service.engine.memory().charge();
+                charge.try_set(row_bytes + READ_AHEAD_BYTES)?;
+                flush.await
+            }
+        };
+        sent.map_err(|error| {
+            let message = format!("could not send data to client: {error}");
+            SqlError::new(SqlState::CONNECTION_FAILURE, message)
+        })
+    }
 }
 
 impl<S: Shape> RowSink for Answer<'_, S> {
@@ -55,15 +88,16 @@ impl<S: Shape> RowSink for Answer<'_, S> {
     }
 
     async fn rows(&mut self, rows: Vec<Vec<Value>>) -> Result<(), SqlError> {
-        for row in rows {
-            self.shape.row(&row, &mut self.output.replies)?;
+        for row in &rows {
+            let mark = self.output.mark();
+            self.shape.row(row, &mut self.output.replies)?;
+            self.output.make_room_since(mark)?;
             if self.is_withheld && self.output.is_full() {
                 return Err(cannot_wait());
             }
-            self.output.flush_if_full().await.map_err(|error| {
-                let message = format!("could not send data to client: {error}");
-                SqlError::new(SqlState::CONNECTION_FAILURE, message)
-            })?;
+            if self.output.is_full() {
+                Box::pin(self.flush(&rows)).await?;
+            }
         }
         Ok(())
     }
@@ -125,6 +159,7 @@ enum Destination {
         wanted: usize,
         held: Replies,
         room_bytes: usize,
+        charge: Charge,
     },
 }
 
@@ -144,11 +179,13 @@ impl<'a> Rows<'a> {
         style: Rc<Style>,
         wanted: usize,
         room_bytes: usize,
+        charge: Charge,
     ) -> Self {
         let destination = Destination::Portal {
             wanted,
             held: Replies::default(),
             room_bytes,
+            charge,
         };
         Self {
             formats,
@@ -202,8 +239,14 @@ impl Shape for Rows<'_> {
                 replies
             }
             Destination::Portal {
-                held, room_bytes, ..
-            } if held.bytes.len() < *room_bytes => held,
+                held,
+                room_bytes,
+                charge,
+                ..
+            } if held.bytes.len() < *room_bytes => {
+                charge.try_set(chargeable(held.bytes.len()))?;
+                held
+            }
             Destination::Portal { .. } => {
                 let message = "the rows beyond the row limit are too many to hold";
                 return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)

@@ -67,7 +67,13 @@ impl Connection<'_> {
         row_limit: usize,
     ) -> Result<(), Error> {
         let (cursor, wanted) = (self.cursor(name).await?, row_limit as u64);
-        let mut rows = Rows::of_portal(formats, self.session.output_style(), row_limit, 0);
+        let mut rows = Rows::of_portal(
+            formats,
+            self.session.output_style(),
+            row_limit,
+            0,
+            sql::Charge::default(),
+        );
         match (self.fetch(&cursor, Motion::Forward(wanted), &mut rows)).await? {
             count if count == wanted => self.output.replies.bare(Bare::PortalSuspended),
             count => (self.output.replies).command_complete(CommandTag::Select(count)),
@@ -117,7 +123,12 @@ impl Connection<'_> {
     ) -> Result<u64, Error> {
         let timeout = self.session.statement_timeout();
         let stop = interruption(&self.service.host, &self.seat, timeout);
-        let mut answer = Answer::new(self.output, self.session.least_severity(), rows);
+        let mut answer = Answer::new(
+            self.service,
+            self.output,
+            self.session.least_severity(),
+            rows,
+        );
         let work = self.session.fetch(cursor, motion, &mut answer);
         interruptible(&self.service.host, work, stop, self.input).await
     }

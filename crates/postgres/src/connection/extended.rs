@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures_lite::future::or;
 use schema::Oid;
 use sql::ast::Statement;
-use sql::{CommandTag, Described, Origin, Prepared, ResultColumn};
+use sql::{Charge, CommandTag, Described, Origin, Prepared, ResultColumn};
 use value::time::Style;
 use value::{SqlError, SqlState, Type, Value, wire};
 
@@ -16,6 +16,7 @@ use super::answer::Rows;
 use super::portal::{Portal, Stage};
 use super::statement::{Call, contained, interruption};
 use crate::error::Error;
+use crate::socket::chargeable;
 use crate::wire::{Bare, Bind, Formats, Parse, Replies, Target, split_messages, violation};
 
 const UNKNOWN_OID: u32 = 705;
@@ -41,6 +42,11 @@ impl Connection<'_> {
             &statement.description.parameters,
             self.session.input_style(),
         );
+        let mut room = Charge::default();
+        if let bytes @ 1.. = chargeable(reading_bytes(&bind, types)) {
+            room = self.service.engine.memory().charge();
+            Box::pin(room.await_room(&self.service.host, bytes)).await?;
+        }
         let reading = async { read_parameters(&bind, types, &style) };
         let parameters = contained(&self.service.host, reading).await?;
         let formats = bind.result_formats;
@@ -53,6 +59,11 @@ impl Connection<'_> {
             opened_after: self.session.last_savepoint(),
         };
         self.progress.portals.open(bind.portal, portal)?;
+        drop(room);
+        if let Err(error) = self.charge.try_set(self.held_bytes()) {
+            self.progress.portals.close(bind.portal);
+            return Err(error.into());
+        }
         self.output.replies.bare(Bare::BindComplete);
         Ok(())
     }
@@ -86,9 +97,7 @@ impl Connection<'_> {
                     origin: Origin::Bound(&statement.description),
                     parameters: &parameters,
                 };
-                let room_bytes = self.progress.portals.room_bytes();
-                let mut rows =
-                    Rows::of_portal(&formats, self.session.output_style(), row_limit, room_bytes);
+                let mut rows = self.rows_of_portal(&formats, row_limit);
                 let tag = self.run(call, &mut rows).await?;
                 match rows.into_held() {
                     Some(held) => (statement, Bytes::from(held.bytes), tag, true),
@@ -133,6 +142,19 @@ impl Connection<'_> {
         Ok(())
     }
 
+    fn rows_of_portal<'f>(&self, formats: &'f Formats, row_limit: usize) -> Rows<'f> {
+        // Without a limit no row is held back.
+        let charge = match row_limit {
+            usize::MAX => Charge::default(),
+            _ => self.service.engine.memory().charge(),
+        };
+        let (style, room_bytes) = (
+            self.session.output_style(),
+            self.progress.portals.room_bytes(),
+        );
+        Rows::of_portal(formats, style, row_limit, room_bytes, charge)
+    }
+
     pub(super) fn close(&mut self, target: &Target<'_>) {
         match target {
             Target::Statement(name) => self.session.close_statement(name),
@@ -156,6 +178,21 @@ fn declared_type(oid: u32) -> Result<Option<Type>, SqlError> {
             .map(Some)
             .ok_or_else(|| SqlError::unsupported(format_args!("the type with OID {oid}"))),
     }
+}
+
+/// The most memory that reading the parameters can take. An element of an array or of a document may
+/// be sent in two bytes.
+fn reading_bytes(bind: &Bind<'_>, types: &[Type]) -> usize {
+    let cost = |(ty, bytes): (&Type, &Option<&[u8]>)| {
+        let has_elements = ty.scalar() != *ty || *ty == Type::Jsonb;
+        bytes.map_or(0, <[u8]>::len)
+            * if has_elements {
+                size_of::<Value>() / 2
+            } else {
+                1
+            }
+    };
+    types.iter().zip(&bind.parameters).map(cost).sum()
 }
 
 fn read_parameters(

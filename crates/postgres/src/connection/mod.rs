@@ -16,15 +16,15 @@ use std::convert::Infallible;
 use std::rc::Rc;
 
 use base::effort;
-use base::waiting::Observer;
+use base::waiting::{Observer, announced};
 use futures_lite::future::{or, poll_once};
-use sql::{Block, Lookahead, Reported, Session, Severity};
+use sql::{Block, Charge, Lookahead, Reported, Session, Severity};
 use value::SqlError;
 
 use crate::admission::Turn;
 use crate::error::Error;
 use crate::service::{Seat, Service};
-use crate::socket::{Input, Output};
+use crate::socket::{Input, Output, chargeable};
 use crate::wire::{Batch, Frame, Request};
 use portal::Portals;
 use rerun::Attempt;
@@ -43,6 +43,8 @@ pub struct Connection<'a> {
     session: Session,
     reported: Reported,
     progress: Progress,
+    /// For its variables, savepoints and portals.
+    charge: Charge,
 }
 
 /// All that a step can change besides the session and the output. Cheap to clone.
@@ -85,6 +87,9 @@ impl<'a> Connection<'a> {
         output: &'a mut Output,
     ) -> Self {
         let (reported, progress) = Default::default();
+        let memory = service.engine.memory();
+        input.charge_to(memory);
+        output.charge_to(memory);
         Self {
             service,
             seat,
@@ -95,6 +100,7 @@ impl<'a> Connection<'a> {
             session,
             reported,
             progress,
+            charge: memory.charge(),
         }
     }
 
@@ -105,7 +111,6 @@ impl<'a> Connection<'a> {
         loop {
             self.output.flush().await?;
             self.output.shrink();
-            self.input.shrink();
             let dismissal = self.seat.dismissed(self.session.block());
             let expiry = self.session.expiry();
             let dismissal = async {
@@ -125,7 +130,9 @@ impl<'a> Connection<'a> {
     async fn run_batch(&mut self) -> Result<(), Error> {
         let mut attempt = Attempt::default();
         while self.progress.has_steps() {
-            self.output.flush_if_full().await?;
+            if self.output.is_full() {
+                Box::pin(announced(&self.service.host, self.output.flush())).await?;
+            }
             // A long pipeline may never have to wait for anything.
             effort::spend(EFFORT_FOR_A_STEP);
             if effort::is_slice_spent() {
@@ -166,7 +173,12 @@ impl<'a> Connection<'a> {
         if self.progress.owes_ready {
             self.say_ready();
         }
+        self.charge.set(self.held_bytes());
         Ok(())
+    }
+
+    fn held_bytes(&self) -> usize {
+        chargeable(self.session.held_bytes() + self.progress.portals.held_bytes())
     }
 
     async fn step(&mut self) -> Result<(), Error> {
@@ -183,6 +195,10 @@ impl<'a> Connection<'a> {
 
     async fn answer(&mut self, frame: &Frame) -> Result<(), Error> {
         self.progress.owes_ready |= frame.awaits_ready();
+        // Data that is sent outside a COPY is ignored anyway.
+        if frame.is_dropped && frame.tag != b'd' {
+            return Err(self.service.engine.memory().exhausted().into());
+        }
         match Request::decode(frame)? {
             Request::Query(text) => self.start_query(text).await?,
             Request::Parse(parse) => self.parse(&parse).await?,

@@ -44,8 +44,8 @@ impl Portal {
     fn size_bytes(&self) -> usize {
         match &self.stage {
             Stage::Ready(_, parameters) => parameters.iter().map(Value::size_bytes).sum(),
-            // The engine counts what a cursor holds.
-            Stage::Open(_) => 0,
+            // The engine counts the rows that a cursor holds.
+            Stage::Open(cursor) => cursor.parameter_bytes,
             Stage::Ran { rows, .. } => rows.len(),
         }
     }
@@ -56,6 +56,7 @@ impl Portal {
 pub struct Portals {
     unnamed: Option<Portal>,
     named: Rc<HashMap<Rc<str>, Portal>>,
+    named_bytes: usize,
 }
 
 impl Portals {
@@ -73,7 +74,7 @@ impl Portals {
             return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
                 .with_hint("Close those that are no longer needed."));
         }
-        Rc::make_mut(&mut self.named).insert(name.into(), portal);
+        self.edit_named(|named| drop(named.insert(name.into(), portal)));
         Ok(())
     }
 
@@ -123,45 +124,53 @@ impl Portals {
 
     /// Moves a portal on, unless its own statement has closed it by ending the transaction.
     pub fn advance(&mut self, name: &str, stage: Stage) {
-        let portal = match name {
-            "" => self.unnamed.as_mut(),
-            _ => Rc::make_mut(&mut self.named).get_mut(name),
+        let advance = |portal: Option<&mut Portal>| {
+            if let Some(portal) = portal {
+                portal.stage = stage;
+            }
         };
-        if let Some(portal) = portal {
-            portal.stage = stage;
+        match name {
+            "" => advance(self.unnamed.as_mut()),
+            _ => self.edit_named(|named| advance(named.get_mut(name))),
         }
     }
 
-    /// How much more may be held.
+    /// How much more may be held under names.
     pub fn room_bytes(&self) -> usize {
-        let sizes = self
-            .named
-            .iter()
-            .map(|(name, portal)| name.len() + portal.size_bytes());
-        MAX_HELD_BYTES.saturating_sub(sizes.sum())
+        MAX_HELD_BYTES.saturating_sub(self.named_bytes)
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.named_bytes + self.unnamed.as_ref().map_or(0, Portal::size_bytes)
+    }
+
+    /// Changes the named portals, and keeps count of their size.
+    fn edit_named(&mut self, edit: impl FnOnce(&mut HashMap<Rc<str>, Portal>)) {
+        edit(Rc::make_mut(&mut self.named));
+        let sizes = (self.named.iter()).map(|(name, portal)| name.len() + portal.size_bytes());
+        self.named_bytes = sizes.sum();
     }
 
     pub fn close(&mut self, name: &str) {
         match name {
             "" => self.unnamed = None,
-            _ => drop(Rc::make_mut(&mut self.named).remove(name)),
+            _ => self.edit_named(|named| drop(named.remove(name))),
         }
     }
 
     pub fn close_since(&mut self, savepoint: SavepointNumber) {
         self.unnamed.take_if(|it| it.opened_after >= savepoint);
-        Rc::make_mut(&mut self.named).retain(|_, it| it.opened_after < savepoint);
+        self.edit_named(|named| named.retain(|_, it| it.opened_after < savepoint));
     }
 
     pub fn close_all(&mut self) {
-        self.unnamed = None;
-        self.named = Rc::default();
+        *self = Self::default();
     }
 
     pub fn close_all_but_held(&mut self) {
         self.unnamed = None;
         if !self.named.values().all(Portal::is_held) {
-            Rc::make_mut(&mut self.named).retain(|_, portal| portal.is_held());
+            self.edit_named(|named| named.retain(|_, portal| portal.is_held()));
         }
     }
 }

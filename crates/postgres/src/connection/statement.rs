@@ -38,7 +38,7 @@ impl Connection<'_> {
         if !matches!(statement, Statement::Session(_) | Statement::Cursor(_)) {
             self.take_turn().await?;
         }
-        match statement {
+        let tag = match statement {
             Statement::Session(statement) => self.control(statement, rows).await,
             // These are boxed so that they do not swell the future of every other statement.
             Statement::Declare(declare) => Box::pin(self.declare(&declare.name, call)).await,
@@ -48,7 +48,12 @@ impl Connection<'_> {
             Statement::CopyIn(copy) => Box::pin(self.copy_in(call.prepared, &copy.options)).await,
             Statement::CopyOut(copy) => Box::pin(self.copy_out(call, &copy.options)).await,
             _ => self.run_on_data(call, rows).await,
+        }?;
+        // A failure undoes whatever the statement has set.
+        if self.session.block() != Block::Idle && !ends_work(statement) {
+            self.charge.try_set(self.held_bytes())?;
         }
+        Ok(tag)
     }
 
     /// Waits to be let in, if the next statement to touch data will begin a transaction.
@@ -93,7 +98,12 @@ impl Connection<'_> {
         if matches!(statement, SessionStatement::Commit(_)) && self.session.has_deferred_checks() {
             Box::pin(self.check_deferred()).await?;
         }
-        let mut answer = Answer::new(self.output, self.session.least_severity(), rows);
+        let mut answer = Answer::new(
+            self.service,
+            self.output,
+            self.session.least_severity(),
+            rows,
+        );
         let work = self.session.control(statement, &mut answer);
         let completion = match statement {
             SessionStatement::Commit(_) => work.await?,
@@ -156,7 +166,12 @@ impl Connection<'_> {
             &self.seat,
             self.session.statement_timeout(),
         );
-        let mut answer = Answer::new(self.output, self.session.least_severity(), shape);
+        let mut answer = Answer::new(
+            self.service,
+            self.output,
+            self.session.least_severity(),
+            shape,
+        );
         let Call {
             prepared,
             origin,
@@ -186,12 +201,13 @@ impl Connection<'_> {
                 &loader,
                 &mut self.progress.batch,
                 self.input,
+                self.service,
             )?;
             self.output
                 .replies
                 .copy_response(Direction::In, format, columns);
-            self.output.flush().await?;
-            source.load(host, loader, transaction).await
+            base::waiting::announced(host, self.output.flush()).await?;
+            source.load(loader, transaction).await
         };
         or(stop, contained(host, work)).await
     }
@@ -209,6 +225,15 @@ impl Connection<'_> {
         encoder.finish(&mut self.output.replies)?;
         Ok(tag)
     }
+}
+
+/// Whether it commits or rolls back. Neither may be reported to have failed once it is done.
+fn ends_work(statement: &Statement) -> bool {
+    use SessionStatement::{Commit, Rollback, RollbackTo};
+    matches!(
+        statement,
+        Statement::Session(Commit(_) | Rollback(_) | RollbackTo(_))
+    )
 }
 
 /// Runs `work` until it is stopped, or its client leaves.

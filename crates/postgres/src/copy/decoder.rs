@@ -109,6 +109,10 @@ impl Decoder {
         Ok(Some(Row { line, values }))
     }
 
+    pub fn held_bytes(&self) -> usize {
+        self.pending.len()
+    }
+
     /// Adds to `error` where in the data it arose.
     pub fn locate(&self, error: SqlError, line: u64) -> SqlError {
         error.with_context(format!("COPY {}, line {line}", self.table))

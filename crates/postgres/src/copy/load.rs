@@ -1,8 +1,9 @@
 //! COPY FROM: reads the client's rows into a loader, and reads on while the last lot is written.
 
-use base::{Host, Phase};
+use base::Phase;
+use base::waiting::announced;
 use futures_lite::future::or;
-use sql::{CommandTag, Loader};
+use sql::{Charge, CommandTag, Loader};
 use txn::Transaction;
 use value::time::Style;
 use value::{SqlError, SqlState};
@@ -10,7 +11,8 @@ use value::{SqlError, SqlState};
 use super::Dialect;
 use super::decoder::{Decoder, Row};
 use crate::error::Error;
-use crate::socket::Input;
+use crate::service::Service;
+use crate::socket::{Input, chargeable};
 use crate::wire::{Batch, Request, violation};
 
 /// The rows that a client is sending. Any wait for them may be dropped with nothing lost.
@@ -19,6 +21,9 @@ pub struct Source<'a> {
     /// The connection's own, since the data may begin in the batch that asked for the COPY.
     batch: &'a mut Batch,
     input: &'a mut Input,
+    service: &'a Service,
+    /// For the row that has yet to end.
+    charge: Charge,
 }
 
 impl<'a> Source<'a> {
@@ -28,18 +33,20 @@ impl<'a> Source<'a> {
         loader: &Loader<'_>,
         batch: &'a mut Batch,
         input: &'a mut Input,
+        service: &'a Service,
     ) -> Result<Self, SqlError> {
         let decoder = Decoder::new(dialect, style, loader.table_name(), loader.columns())?;
         Ok(Self {
             decoder,
             batch,
             input,
+            service,
+            charge: service.engine.memory().charge(),
         })
     }
 
     pub async fn load(
         mut self,
-        host: &Host,
         mut loader: Loader<'_>,
         transaction: &mut Transaction,
     ) -> Result<CommandTag, Error> {
@@ -47,7 +54,7 @@ impl<'a> Source<'a> {
             let flush = loader.flush(transaction);
             let read_ahead = async {
                 // The write must leave first, or the shards would sit idle while we decode.
-                host.end_of_turn(Phase::Act).await;
+                self.service.host.end_of_turn(Phase::Act).await;
                 self.fill(&mut loader).await?;
                 Err(self.input.closed().await)
             };
@@ -74,9 +81,17 @@ impl<'a> Source<'a> {
             if row.is_some() || self.decoder.is_complete() {
                 return Ok(row);
             }
+            self.charge.try_set(chargeable(self.decoder.held_bytes()))?;
             match self.batch.next() {
+                Some(frame) if frame.is_dropped => {
+                    return Err(self.service.engine.memory().exhausted().into());
+                }
                 Some(frame) => self.receive(&Request::decode(&frame)?)?,
-                None => *self.batch = self.input.read_batch().await?,
+                None => {
+                    // Even when empty, a batch keeps the memory into which it was read.
+                    *self.batch = Batch::default();
+                    *self.batch = announced(&self.service.host, self.input.read_batch()).await?;
+                }
             }
         }
     }

@@ -18,11 +18,15 @@ pub const MAX_SMALL_FRAME_BYTES: usize = 10_000;
 const MAX_PASSWORD_FRAME_BYTES: usize = 1024;
 /// A pipeline longer than this is run in several batches, without waiting for its Sync.
 const FULL_BATCH_BYTES: usize = 1 << 20;
+/// Marks the tag of a message that was dropped. No client can send such a tag.
+const DROPPED: u8 = 0x80;
 
 /// One message, not yet decoded. It shares the memory into which it was read.
 pub struct Frame {
     pub tag: u8,
     pub body: Bytes,
+    /// There was no memory for it, and its body is empty.
+    pub is_dropped: bool,
 }
 
 impl Frame {
@@ -70,7 +74,11 @@ impl Iterator for Batch {
         let tag = self.frames.try_get_u8().ok()?;
         let length = self.frames.get_u32() as usize;
         let body = self.frames.split_to(length - size_of::<u32>());
-        Some(Frame { tag, body })
+        Some(Frame {
+            tag: tag & !DROPPED,
+            body,
+            is_dropped: tag & DROPPED != 0,
+        })
     }
 }
 
@@ -80,11 +88,22 @@ pub struct Framer {
     buffer: BytesMut,
     /// How much of the buffer is known to be whole frames, none of which ends a batch.
     scanned: usize,
+    /// The most that the buffer has held. It keeps that memory, even when batches are cut from it.
+    peak_bytes: usize,
+    /// How much of a dropped message has yet to arrive.
+    unwanted_bytes: usize,
 }
 
 impl Framer {
     pub fn push(&mut self, bytes: &[u8]) {
-        self.buffer.extend_from_slice(bytes);
+        let skipped = self.unwanted_bytes.min(bytes.len());
+        self.unwanted_bytes -= skipped;
+        self.buffer.extend_from_slice(&bytes[skipped..]);
+        self.peak_bytes = self.peak_bytes.max(self.buffer.len());
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.peak_bytes
     }
 
     pub fn buffered_bytes(&self) -> usize {
@@ -123,19 +142,40 @@ impl Framer {
             let continues = matches!(self.buffer[self.scanned], b'P' | b'B' | b'D' | b'E' | b'C');
             self.scanned += length;
             if !continues || self.scanned >= FULL_BATCH_BYTES {
-                let length = std::mem::take(&mut self.scanned);
-                let frames = self.buffer.split_to(length).freeze();
-                return Ok(Some(Batch { frames }));
+                return Ok(Some(self.take_scanned()));
             }
         }
         Ok(None)
     }
 
-    /// Frees the buffer, if it is empty and has grown past `kept_bytes`.
-    pub fn shrink(&mut self, kept_bytes: usize) {
-        if self.buffer.is_empty() && self.buffer.try_reclaim(kept_bytes + 1) {
-            self.buffer = BytesMut::new();
+    /// Makes room when no batch is whole and the buffer may not grow. The messages that are whole go
+    /// without waiting for their Sync. If there are none, the one that is arriving is dropped.
+    pub fn shed(&mut self) -> Option<Batch> {
+        if self.scanned > 0 {
+            return Some(self.take_scanned());
         }
+        let &[tag, ref length @ ..] = self.buffer.first_chunk::<HEADER_BYTES>()?;
+        let unwanted_bytes = u32::from_be_bytes(*length) as usize + 1 - self.buffer.len();
+        *self = Self {
+            unwanted_bytes,
+            ..Self::default()
+        };
+        let frames = vec![tag | DROPPED, 0, 0, 0, 4].into();
+        Some(Batch { frames })
+    }
+
+    /// Moves to a smaller buffer, if this one has grown past `kept_bytes` and is mostly unused.
+    pub fn shrink(&mut self, kept_bytes: usize) {
+        if self.peak_bytes > kept_bytes.max(2 * self.buffer.len()) {
+            self.buffer = BytesMut::from(&self.buffer[..]);
+            self.peak_bytes = self.buffer.len();
+        }
+    }
+
+    fn take_scanned(&mut self) -> Batch {
+        let length = std::mem::take(&mut self.scanned);
+        let frames = self.buffer.split_to(length).freeze();
+        Batch { frames }
     }
 }
 
@@ -204,6 +244,23 @@ mod tests {
     }
 
     #[test]
+    fn a_message_that_is_shed_is_skipped_to_its_end_wherever_it_was_cut() {
+        let bytes = [frame(b'P', b""), frame(b'B', b"bind"), frame(b'S', b"")].concat();
+        for cut in 2 * HEADER_BYTES..bytes.len() - HEADER_BYTES {
+            let mut framer = Framer::default();
+            framer.push(&bytes[..cut]);
+            let mut shed = || {
+                assert_eq!(tags_of_next_batch(&mut framer), None);
+                let frame = framer.shed().unwrap().next().unwrap();
+                (frame.tag, frame.is_dropped)
+            };
+            assert_eq!([shed(), shed()], [(b'P', false), (b'B', true)]);
+            framer.push(&bytes[cut..]);
+            assert_eq!(tags_of_next_batch(&mut framer).unwrap(), "S");
+        }
+    }
+
+    #[test]
     fn an_impossible_header_is_refused_before_its_body_comes() {
         for header in [
             b"Q\x7f\xff\xff\xff",
@@ -223,7 +280,7 @@ mod tests {
             tag in prop::sample::select(b"QPBDECHSXdcfF".to_vec()),
             body in prop::collection::vec(prop::sample::select(vec![0, 0, 0, 1, 2, b'S', 255]), 0..40),
         ) {
-            let _ = Request::decode(&Frame { tag, body: body.into() });
+            let _ = Request::decode(&Frame { tag, body: body.into(), is_dropped: false });
         }
     }
 }

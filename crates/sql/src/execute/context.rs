@@ -116,7 +116,7 @@ impl<'a> Context<'a> {
     /// Makes `share` as large as `bytes`, or fails with 53200.
     pub fn hold(&self, share: &mut Share, bytes: usize) -> Result<(), SqlError> {
         let (executor, statement) = (self.executor, &self.run.kept.held_bytes);
-        (executor.held_rows).resize(share, bytes, statement, &executor.settings)
+        share.resize(bytes, statement, executor)
     }
 
     /// Counts work on some rows. Now and then that lets other tasks run, or the statement be cancelled.

@@ -2,13 +2,11 @@
 
 use std::cell::{Cell, OnceCell};
 use std::rc::Rc;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 
 use value::{SqlError, SqlState, Value, row};
 
-use super::{Context, Row};
-use crate::Settings;
+use super::{Context, Executor, Row};
+use crate::Charge;
 
 /// So little is not counted, and so is never refused for the sake of others.
 const SMALL_BYTES: usize = 64 << 10;
@@ -17,59 +15,46 @@ const SMALL_BYTES: usize = 64 << 10;
 /// grown, and is held twice while it grows.
 const HASH_ENTRY_BYTES: usize = 96;
 
-/// How much the statements of all of a coordinator's threads are holding.
-#[derive(Clone, Default)]
-pub struct HeldRows(Arc<AtomicUsize>);
-
-/// One operator's share of that, which it gives back when dropped.
+/// One operator's share of the coordinator's memory, which it gives back when dropped.
 #[derive(Default)]
 pub struct Share {
-    bytes: usize,
-    of: Option<HeldRows>,
+    charge: Option<Charge>,
     in_statement: Gauge,
 }
 
-impl HeldRows {
-    /// Makes `share` as large as `bytes`. It is whoever grows past a limit that fails.
+impl Share {
+    fn bytes(&self) -> usize {
+        self.charge.as_ref().map_or(0, Charge::bytes)
+    }
+
+    /// Makes it as large as `bytes`. It is whoever grows past a limit that fails.
     pub(super) fn resize(
-        &self,
-        share: &mut Share,
+        &mut self,
         bytes: usize,
         statement: &OnceCell<Rc<Cell<usize>>>,
-        settings: &Settings,
+        executor: &Executor,
     ) -> Result<(), SqlError> {
-        if bytes <= SMALL_BYTES.min(settings.max_held_bytes) {
-            *share = Share::default();
+        let (memory, max_bytes) = (&executor.memory, executor.settings.max_held_bytes);
+        if bytes <= SMALL_BYTES.min(max_bytes) {
+            *self = Self::default();
             return Ok(());
         }
-        let growth = bytes.wrapping_sub(share.bytes);
-        let has_grown = bytes > share.bytes;
-        share.bytes = bytes;
+        let has_grown = bytes > self.bytes();
         let statement = statement.get_or_init(Rc::default);
-        share.in_statement = Gauge::new(statement, bytes);
-        share.of.get_or_insert_with(|| self.clone());
-        let total = (self.0.fetch_add(growth, Ordering::Relaxed)).wrapping_add(growth);
-        let (one, all) = (settings.max_held_bytes, settings.max_all_held_bytes);
-        let detail = if has_grown && statement.get() > one {
-            format!(
-                "A statement may hold {one} bytes of rows to sort, group, join, move or fetch later."
-            )
-        } else if has_grown && total > all {
-            format!("This coordinator's statements may together hold {all} bytes of rows.")
-        } else {
+        self.in_statement = Gauge::new(statement, bytes);
+        (self.charge.get_or_insert_with(|| memory.charge())).set(bytes);
+        if !has_grown {
             return Ok(());
-        };
+        }
+        if statement.get() <= max_bytes {
+            return memory.check(0, statement.get());
+        }
+        let detail = format!(
+            "A statement may hold {max_bytes} bytes of rows to sort, group, join, move or fetch later."
+        );
         Err(SqlError::new(SqlState::OUT_OF_MEMORY, "out of memory")
             .with_detail(detail)
             .with_hint("Narrow it with WHERE or LIMIT, or order it by the primary key."))
-    }
-}
-
-impl Drop for Share {
-    fn drop(&mut self) {
-        if let Some(HeldRows(total)) = &self.of {
-            total.fetch_sub(self.bytes, Ordering::Relaxed);
-        }
     }
 }
 
@@ -113,7 +98,7 @@ impl Hoard {
 
     /// What it holds that is too little to have a share.
     pub fn uncounted_bytes(&self) -> usize {
-        self.bytes.saturating_sub(self.share.bytes)
+        self.bytes.saturating_sub(self.share.bytes())
     }
 }
 

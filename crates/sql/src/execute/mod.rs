@@ -23,7 +23,6 @@ use value::SqlError;
 
 pub use context::{Context, Parameters, Row, Run};
 pub use cursor::{Held, Reading};
-pub use memory::HeldRows;
 pub use services::{Draws, Sequences, Services};
 pub use stream::Stream;
 pub use watch::{SavepointNumber, Watches};
@@ -38,7 +37,7 @@ use syntax::ast::Statement;
 
 pub struct Executor {
     pub host: Host,
-    pub held_rows: HeldRows,
+    pub memory: crate::Memory,
     pub coordinator: Coordinator,
     pub placement: placement::Client,
     pub catalogs: Catalogs,

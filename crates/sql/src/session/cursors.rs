@@ -17,6 +17,8 @@ use syntax::ast::{Declare, Motion, Statement};
 /// Dropping it closes it.
 pub struct Cursor {
     pub columns: Vec<ResultColumn>,
+    /// The size of the parameters that it keeps.
+    pub parameter_bytes: usize,
     /// Absent while it is being read, and once it has ended with its transaction.
     rows: Cell<Option<Rows>>,
     has_outlasted_transaction: Cell<bool>,
@@ -130,6 +132,7 @@ impl Session {
             columns,
             rows: Some(rows).into(),
             has_outlasted_transaction: Cell::default(),
+            parameter_bytes: parameters.iter().map(Value::size_bytes).sum(),
             position: Cell::default(),
             is_on_a_row: Cell::default(),
             _listing: declare.map(|declare| self.list(declare)),

@@ -34,6 +34,8 @@ struct Savepoint {
     variables: Variables,
     deferred: Deferred,
     draft: Draft,
+    /// About how much memory it takes, with all those before it.
+    total_bytes: usize,
 }
 
 /// Where the transaction of a failed block is.
@@ -46,6 +48,10 @@ pub enum Recovery {
 impl Savepoints {
     pub fn len(&self) -> usize {
         self.stack.len()
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.stack.last().map_or(0, |last| last.total_bytes)
     }
 
     pub fn clear(&mut self) {
@@ -64,6 +70,11 @@ impl Savepoints {
 }
 
 impl Session {
+    /// About how much memory its variables and savepoints take. Its connection is charged for that.
+    pub fn held_bytes(&self) -> usize {
+        self.caller.variables.bytes_apart_from(None) + self.state.savepoints.held_bytes()
+    }
+
     /// A rollback to this one, or to any before it, closes the portals that are opened now.
     pub fn last_savepoint(&self) -> SavepointNumber {
         self.state.savepoints.last_set
@@ -83,6 +94,14 @@ impl Session {
             let error = SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message);
             return Err(error.with_hint("Release those that are done with.").into());
         }
+        let (variables, deferred) = (&self.caller.variables, self.caller.deferred.get_mut());
+        let last = savepoints.stack.last();
+        let bytes = 2 * size_of::<Savepoint>()
+            + name.len()
+            + variables.bytes_apart_from(last.map(|it| &it.variables))
+            + deferred.bytes_apart_from(last.map(|it| &it.deferred));
+        let total_bytes = savepoints.held_bytes() + bytes;
+        self.engine.memory().check(bytes, total_bytes)?;
         savepoints.last_set.0 += 1;
         self.caller.watches.get_mut().last_savepoint = savepoints.last_set;
         Rc::make_mut(&mut savepoints.stack).push(Savepoint {
@@ -91,6 +110,7 @@ impl Session {
             variables: self.caller.variables.clone(),
             deferred: self.caller.deferred.get_mut().clone(),
             draft: self.caller.draft.get_mut().clone(),
+            total_bytes,
         });
         (self.transaction.iter_mut()).for_each(Transaction::set_savepoint);
         Ok("SAVEPOINT")

@@ -11,7 +11,7 @@ use super::guess::Guess;
 use super::{Session, control};
 use crate::catalog::{Table, shared_epoch};
 use crate::execute::Services;
-use crate::{Description, Failure, Prepared, ResultColumn};
+use crate::{Charge, Description, Failure, Prepared, ResultColumn};
 use bind::{Preparation, TimeLiterals};
 use plan::Keyed;
 use schema::Namespace;
@@ -21,13 +21,25 @@ use syntax::ast::{Execute, Prepare, Statement};
 const MAX_NAMED: usize = 10_000;
 /// The most text, names included, that they may have between them.
 const MAX_NAMED_BYTES: usize = 64 << 20;
+/// About what each costs, beyond its name and the statement itself.
+const NAMED_ENTRY_BYTES: usize = 256;
 
 /// A prepared statement, with what its client was told of it.
 pub struct Described {
     /// `None` if the text was empty.
     pub prepared: Option<Rc<Prepared>>,
     pub description: Rc<Description>,
+    /// That of its name and its text.
     size_bytes: usize,
+    /// For its name. The statement has a charge of its own, since sessions share it.
+    charge: Charge,
+}
+
+impl Described {
+    /// What keeping it would cost, if no other session shared it.
+    fn held_bytes(&self) -> usize {
+        self.charge.bytes() + self.prepared.as_ref().map_or(0, |it| it.size_bytes())
+    }
 }
 
 /// Copied on write, so that a checkpoint costs nothing unless names change after it.
@@ -36,6 +48,7 @@ pub struct Statements {
     unnamed: Option<Rc<Described>>,
     named: Rc<HashMap<Rc<str>, Rc<Described>>>,
     named_bytes: usize,
+    named_held_bytes: usize,
 }
 
 impl Statements {
@@ -58,13 +71,14 @@ impl Statements {
                 .with_hint("Close or DEALLOCATE those that are no longer needed."));
         }
         self.named_bytes = named_bytes;
+        self.named_held_bytes += statement.held_bytes();
         Rc::make_mut(&mut self.named).insert(name.into(), statement);
         Ok(())
     }
 
     pub fn close_named(&mut self) {
         self.named = Rc::default();
-        self.named_bytes = 0;
+        (self.named_bytes, self.named_held_bytes) = (0, 0);
     }
 }
 
@@ -101,11 +115,20 @@ impl Session {
             });
         }
         let size_bytes = name.len() + text.len();
+        let mut charge = self.engine.memory().charge();
+        if !name.is_empty() {
+            charge.set(NAMED_ENTRY_BYTES + name.len());
+        }
         let statement = Described {
             prepared,
             description,
             size_bytes,
+            charge,
         };
+        if !name.is_empty() {
+            let held_bytes = self.state.statements.named_held_bytes + statement.held_bytes();
+            self.engine.memory().check(0, held_bytes)?;
+        }
         Ok(self.state.statements.insert(name, Rc::new(statement))?)
     }
 
@@ -164,6 +187,7 @@ impl Session {
             statements.unnamed = None;
         } else if let Some(closed) = Rc::make_mut(&mut statements.named).remove(name) {
             statements.named_bytes -= closed.size_bytes;
+            statements.named_held_bytes -= closed.held_bytes();
         }
     }
 

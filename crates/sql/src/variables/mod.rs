@@ -26,6 +26,8 @@ use table::Variable;
 
 /// The most that a session's variables may hold, names included. More is refused with 54000.
 const MAX_BYTES: usize = 1 << 20;
+/// About what a variable, or a schema of the search path, costs in memory beyond its text.
+const ENTRY_BYTES: usize = 64;
 
 /// How grave a message to the client is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -68,6 +70,10 @@ pub struct Timeouts {
 }
 
 impl Values {
+    fn held_bytes(&self) -> usize {
+        self.size_bytes + ENTRY_BYTES * (self.texts.len() + self.search_path.len())
+    }
+
     /// Of two `parameters` with the same name, the later wins.
     fn new(parameters: &[(String, String)]) -> Result<Self, SqlError> {
         let mut values = Self::default();
@@ -172,6 +178,22 @@ impl Variables {
         self.reset_all();
         self.commit();
         Ok(())
+    }
+
+    /// About how much memory its values take, leaving out those that it shares with `other`.
+    pub fn bytes_apart_from(&self, other: Option<&Self>) -> usize {
+        let (own, theirs) = (self.versions(), other.map(Self::versions));
+        let is_new = |(place, values): &(usize, &Rc<Values>)| {
+            let mut counted = own[..*place].iter().chain(theirs.iter().flatten());
+            !counted.any(|it| Rc::ptr_eq(it, values))
+        };
+        let new = own.iter().enumerate().filter(is_new);
+        new.map(|(_, values)| values.held_bytes()).sum()
+    }
+
+    fn versions(&self) -> [Rc<Values>; 3] {
+        let (lasting, current) = (self.lasting.borrow(), self.current.borrow());
+        [&self.committed, &*lasting, &*current].map(Rc::clone)
     }
 
     /// States how many clients this coordinator takes. Nothing may have been set yet.

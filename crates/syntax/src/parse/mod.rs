@@ -35,7 +35,7 @@ pub use self::nesting::MAX_NESTING;
 use self::nesting::too_deep;
 use crate::ast::{SessionStatement, Statement, TypeName};
 
-/// While it is being parsed, a text takes some hundreds of bytes for each of its tokens.
+/// While it is being parsed, a text takes a kilobyte or more for each of its tokens.
 const MAX_TOKENS: usize = 2_000_000;
 
 const EFFORT_FOR_A_BYTE: usize = 256;
@@ -94,8 +94,7 @@ fn run_grammar(text: &str) -> Parsed<pg_query::ParseResult> {
 }
 
 fn check_length(text: &str) -> Parsed<()> {
-    let too_many = |scanned: pg::ScanResult| scanned.tokens.len() > MAX_TOKENS;
-    if text.len() <= MAX_TOKENS || !pg_query::scan(text).is_ok_and(too_many) {
+    if text.len() <= MAX_TOKENS || crate::Census::of(text).tokens <= MAX_TOKENS {
         return Ok(());
     }
     let message = format!("statement has more than {MAX_TOKENS} tokens");

@@ -21,7 +21,13 @@ pub fn present<T>(field: Option<T>) -> Parsed<T> {
 }
 
 pub fn each<T>(nodes: Vec<pg::Node>, convert: impl Fn(NodeEnum) -> Parsed<T>) -> Parsed<Vec<T>> {
-    nodes.into_iter().map(|node| convert(open(node)?)).collect()
+    let mut converted = nodes
+        .into_iter()
+        .map(|node| convert(open(node)?))
+        .collect::<Parsed<Vec<_>>>()?;
+    // It was collected into the memory of the nodes, which are many times as large.
+    converted.shrink_to_fit();
+    Ok(converted)
 }
 
 pub fn list(node: NodeEnum) -> Parsed<Vec<pg::Node>> {

@@ -83,7 +83,8 @@ async fn many_rows_stream_in_and_out_by_binary_copy() {
 
 #[tokio::test]
 async fn copy_leaves_out_generated_columns_so_that_its_rows_can_be_copied_back() {
-    let client = connect(&Server::shared()).await;
+    let server = Server::shared();
+    let client = connect(&server).await;
     let table = "CREATE TABLE doubled (a int, b int GENERATED ALWAYS AS (a * 2) STORED, c int);
                  INSERT INTO doubled (a, c) VALUES (1, 3)";
     client.batch_execute(table).await.unwrap();

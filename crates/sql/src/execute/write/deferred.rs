@@ -36,6 +36,15 @@ struct Lot {
 }
 
 impl Deferred {
+    /// What a copy of it takes, unless it is still the same as `other`. Its lots count themselves.
+    pub fn bytes_apart_from(&self, other: Option<&Self>) -> usize {
+        let other = other.and_then(|other| other.0.as_ref());
+        let own = (self.0.as_ref()).filter(|own| !other.is_some_and(|it| Rc::ptr_eq(own, it)));
+        own.map_or(0, |own| {
+            size_of::<[usize; 2]>() * (own.lots.len() + own.named.len())
+        })
+    }
+
     pub fn has_checks(&self) -> bool {
         self.0.as_ref().is_some_and(|state| !state.lots.is_empty())
     }

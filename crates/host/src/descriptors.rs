@@ -1,0 +1,41 @@
+//! Shares out the process's file descriptors, so that clients cannot take those that the node needs.
+//!
+//! ```text
+//! |  sessions  |  logging in  |  the node's links and files  |
+//!                                             ^ from here on, clients are turned away at once
+//! ```
+
+use std::os::fd::AsRawFd;
+
+use rustix::process::{Resource, getrlimit};
+
+/// How many sessions leave room for clients that are logging in, and for the node itself.
+pub fn max_sessions() -> usize {
+    let limit = limit();
+    limit
+        .saturating_sub(max_strangers() + reserve(limit))
+        .max(1)
+}
+
+/// The most callers of one port who have yet to show who they are.
+pub(crate) fn max_strangers() -> usize {
+    (limit() / 8).clamp(1, 2048)
+}
+
+/// Whether so few are free that `socket`, which has just been opened, must not be kept for a client.
+/// The kernel gives out the lowest free number, so all those below it are in use.
+pub(crate) fn is_among_the_last(socket: &impl AsRawFd) -> bool {
+    let limit = limit();
+    socket.as_raw_fd() as usize >= limit.saturating_sub(reserve(limit) / 2)
+}
+
+/// A coordinator has a link from each of its threads to each node, and there may be a thousand.
+fn reserve(limit: usize) -> usize {
+    (limit / 4).clamp(96, 4096)
+}
+
+/// It is read each time, since an operator may change it under a running process.
+fn limit() -> usize {
+    let limit = getrlimit(Resource::Nofile).current;
+    limit.map_or(usize::MAX, |limit| limit as usize)
+}

@@ -77,6 +77,7 @@ On 100 further seeds, 3 failed, and traces show that none was starvation. In eac
 coordinator's locks, and was waiting for one live client that thought for 400 ms between its statements, and so held a
 row for over a second. Nothing is promised of that wait.
 
-## Left as it is
+## Those who only wait
 
-A client that stops reading its rows, or stalls in a COPY, keeps its turn meanwhile.
+A statement that waits for a lock, or for a client that has stopped reading or stalls in a COPY, gives up its turn
+after 20 ms. See `size-limits.md`.

@@ -74,22 +74,23 @@ impl Leader {
     pub fn bequest(&self) -> Bequest {
         let locks = self.locks.borrow();
         let mut participants: Vec<_> = locks.participants().collect();
-        let bytes = |it: &Participant| {
-            let echoed_bytes = it.last_write.borrow().echoed_bytes();
-            let fingerprints = locks.fingerprints.get(&it.txn);
-            let hashed_bytes = fingerprints.map_or(0, Fingerprints::size_bytes);
-            it.footprint.bytes() + it.notes_footprint.bytes() + echoed_bytes + hashed_bytes
-        };
-        participants.sort_by_cached_key(|it| (bytes(it), it.txn));
+        participants.sort_by_cached_key(|it| (held_bytes(it, &locks), it.txn));
         let mut size_bytes = 0;
         let fitting = participants.into_iter().take_while(|it| {
-            size_bytes += bytes(it);
+            size_bytes += held_bytes(it, &locks);
             size_bytes <= self.node.host.limits().frame_bytes
         });
         Bequest {
             participants: fitting.filter_map(|it| describe(it, &locks)).collect(),
             arrivals: self.arrivals.borrow().latest(),
         }
+    }
+
+    /// Whether a bequest that is made now would leave nobody out.
+    pub fn can_bequeath_all(&self) -> bool {
+        let locks = self.locks.borrow();
+        let size_bytes: usize = locks.participants().map(|it| held_bytes(it, &locks)).sum();
+        size_bytes <= self.node.host.limits().frame_bytes
     }
 
     /// Takes up a bequest. The logged parts must be inherited already, and nothing served since.
@@ -132,6 +133,17 @@ impl Leader {
         }
         participant
     }
+}
+
+/// About how much a participant adds to a bequest, at most.
+fn held_bytes(participant: &Participant, locks: &Locks) -> usize {
+    let echoed_bytes = participant.last_write.borrow().echoed_bytes();
+    let fingerprints = locks.fingerprints.get(&participant.txn);
+    let hashed_bytes = fingerprints.map_or(0, Fingerprints::size_bytes);
+    participant.footprint.bytes()
+        + participant.notes_footprint.bytes()
+        + echoed_bytes
+        + hashed_bytes
 }
 
 fn describe(participant: &Participant, locks: &Locks) -> Option<Bequeathed> {

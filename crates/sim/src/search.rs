@@ -50,6 +50,7 @@ const STAGED_BUGS: &[&str] = &[
     "salvage-without-a-leap",
     "scan-a-checked-span-again",
     "spill-again-after-a-commit",
+    "split-without-a-large-transaction",
     "swap-for-a-learner-with-no-copy",
     "swap-voters-unannounced",
     "take-a-repeat-for-new",

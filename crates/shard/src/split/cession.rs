@@ -188,6 +188,9 @@ impl Cession {
     async fn cut(&mut self, pages: &Pages) -> Result<Option<Bequest>, Dropped> {
         let seat = self.seat.clone();
         let leader = seat.leader().ok_or(Dropped)?;
+        if !leader.can_bequeath_all() && !base::planted!("split-without-a-large-transaction") {
+            return Ok(None);
+        }
         let mut bequest = leader.bequest();
         // Unprepared locks go in one message, so the cut is put off while they are too many.
         if codec::encode(&bequest).len() > seat.node.host.limits().frame_bytes / 2 {

@@ -2,7 +2,7 @@
 //! a row may have 16 KiB and a log command 48 KiB.
 
 use base::{Limits, probe};
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
 use node::Settings;
 use simhost::Sim;
 
@@ -135,4 +135,21 @@ fn additions_that_ripen_together_are_folded_in_many_rounds() {
         assert_eq!(bank.history(Bob).last().unwrap().1, 200);
         assert!(probe::take_rare_counts()["shard: folds fill a round"] > 0);
     });
+}
+
+#[test]
+fn a_split_waits_for_a_transaction_that_is_too_large_to_hand_over() {
+    tell_small(
+        &["split-without-a-large-transaction"],
+        async |bank, teller| {
+            let large = format!("BEGIN; {FILL}; SAVEPOINT s; UPDATE wide SET body = ''");
+            teller.run(&large).await.unwrap();
+            let commit = async {
+                bank.sim.sleep(10 * SECOND).await;
+                teller.run("ROLLBACK TO s; COMMIT").await.unwrap();
+            };
+            join(bank.split_off(bank.halves()[1]), commit).await;
+            assert_eq!(count(teller, "wide WHERE body <> ''").await, 12);
+        },
+    );
 }

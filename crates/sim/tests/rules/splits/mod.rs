@@ -18,7 +18,7 @@ use crate::stage::{Account, Bank, Bob, Carol, Passage, SECOND, tap};
 
 impl Bank<'_> {
     /// Of Bob and Carol, the one that stays with the source and the one that goes to the heir.
-    fn halves(&self) -> [Account; 2] {
+    pub(crate) fn halves(&self) -> [Account; 2] {
         let mut halves = [Bob, Carol];
         halves.sort_by_key(|account| self.key(*account).slot());
         halves
@@ -43,7 +43,7 @@ impl Bank<'_> {
         listed.expect("the split ends");
     }
 
-    async fn split_off(&self, account: Account) {
+    pub(crate) async fn split_off(&self, account: Account) {
         self.await_heir(self.order_split(account).await).await;
     }
 

@@ -214,3 +214,15 @@ Seed 1799082031194086, beside `row-locks`. Every run ends by reading all rows in
 100 bytes, which hold one row, and snapshots that may live for 2 s. The read needed longer, and was rightly told 72000, ten times over.
 The test was wrong, for it demanded what its own settings forbid. It still tries the single transaction. Only after a 72000 on an attempt
 that really took longer than the limit does it read the same rows in stretches of 100 ids, within the same 20 s, each checked against the model.
+
+## A write was blamed for deaths that were six seconds old
+
+Seed 30192, as a 40001 with no fault to cause it. All of a shard's nodes had lost power and come back, and an idle coordinator still had
+its connections to their old processes. Its next write broke one after another, and a request that is lost with two nodes is suspected of
+killing them. The second node is now asked whether it is there, and suspected only if it is not.
+
+## An overtaken write dismissed its prepared transaction
+
+Seed 40372, beside `savepoints`, as a node's own assertion. A write that a rewind has overtaken must do nothing more. But if its task next ran
+when the transaction had already prepared, it took its own failure for the transaction's. Why the task ran so late was not traced. The first model of
+computing time may have been the reason, since it let nothing wake a task whose offloaded job was being charged for. Both are mended.

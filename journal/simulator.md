@@ -30,6 +30,11 @@ that lasts through several elections costs thousands of transactions, or else th
 clients act together a few times a second, and faults aim at those moments. A seed has about 130
 transactions and ten simulated seconds.
 
+**Computing takes time.** At first it took none, so work that kept a node's thread was invisible. Now the seed draws up to 30 µs
+for each poll of a task, and 1 or 3 ns for each unit of `base::effort`, in tasks and in offloaded jobs alike. A busy process starts
+its next turn late. Since any fault would excuse a slow answer, hogging is also judged directly: no poll may spend more than five
+slices of effort. The sideshow `costly` gives it the chance. Work that the meter does not count still takes no time.
+
 **A few kinds of fault in each run**, drawn from twenty, with bounds drawn small enough that logs are
 cut, snapshots sent and scans paged.
 
@@ -108,7 +113,7 @@ were stalled reads; all three are told in [bugs.md](bugs.md). No seed has yet fo
 
 - The real host, log and store. Their stand-ins keep the traits' contracts; whether the real ones do is
   for their own tests and for the drill.
-- Anything about speed or fairness. Computing takes no simulated time, buffers never fill, and a burst
+- Anything about speed or fairness. Computing takes only a rough time, buffers never fill, and a burst
   ends before a starved writer would show.
 - Types other than `bigint`, and several transactions in one pipeline.
 - The checker reads every row version at the end. Once old versions are cleaned up, it must gather

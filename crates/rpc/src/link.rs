@@ -43,6 +43,11 @@ impl Link {
         drop(self.call(&Probe, Duration::ZERO));
     }
 
+    /// Whether the node's server answers an empty request within `patience`.
+    pub async fn answers(&self, patience: Duration) -> bool {
+        self.call(&crate::relay::Probe, patience).await.is_ok()
+    }
+
     /// Sends `message`, or loses it.
     pub fn send<M: Message>(&self, message: &M) {
         match self.take_detour() {

@@ -25,6 +25,8 @@ const MAX_RECOVERY: Duration = Duration::from_secs(20);
 const MAX_REBALANCING: Duration = Duration::from_secs(90);
 /// The longest that a read may take while only other coordinators fail.
 const MAX_AUDIT: Duration = Duration::from_millis(100);
+/// The most effort for which one task may keep a node's thread: some milliseconds.
+const MAX_EFFORT_IN_A_POLL: u64 = 5 * base::effort::SLICE;
 const SETTLE_POLL: Duration = Duration::from_millis(100);
 /// At one row to a page, this many are still read well within the shortest life of a snapshot.
 const STRETCH_IDS: i64 = 100;
@@ -51,8 +53,10 @@ pub fn run_seed(sim: &Sim, only: Option<Fault>, bill: Option<Bill>) -> Result<Su
     let sizes = Random::new(sim.seed().rotate_left(32));
     let limits = scenario::draw_limits(&sizes, &mut scenario.layout.settings);
     sim.network().set_limits(limits);
+    let computing = scenario::draw_computing(&sizes, &scenario.faults);
+    sim.set_computing(computing);
     tracing::info!(
-        "{scenario:#?}, {limits:?}, beside {:?}",
+        "{scenario:#?}, {limits:?}, {computing:?}, beside {:?}",
         bill.map(|it| it.name)
     );
     sim.run(async {
@@ -64,6 +68,7 @@ pub fn run_seed(sim: &Sim, only: Option<Fault>, bill: Option<Bill>) -> Result<Su
         let summary = trial.endure(&scenario).await;
         // A halt is often the cause of whatever else went wrong.
         trial.check_halts()?;
+        trial.check_no_thread_was_hogged()?;
         trial.troupe.iter().try_for_each(|it| it.verdict())?;
         summary
     })
@@ -408,6 +413,16 @@ impl<'a> Trial<'a> {
             }
         }
         Ok(())
+    }
+
+    fn check_no_thread_was_hogged(&self) -> Result<(), Violation> {
+        let mut polls = (self.cluster.everyone()).map(|it| (it.name(), it.most_effort_in_a_poll()));
+        match polls.find(|(_, effort)| *effort > MAX_EFFORT_IN_A_POLL) {
+            Some((name, effort)) => Err(Violation(format!(
+                "one task kept the thread of {name} for {effort} units of effort"
+            ))),
+            None => Ok(()),
+        }
     }
 
     /// For runs in which nothing has failed but coordinators other than the auditor's.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use base::Limits;
 use node::Settings;
-use simhost::Random;
+use simhost::{Computing, Random};
 
 use crate::cluster::{Balancing, Layout};
 use crate::faults::{Faults, Targets};
@@ -77,6 +77,20 @@ fn draw_balancing(random: &Random) -> Balancing {
             calm: random.pick(&[ms(100), ms(100), ms(500)]),
             max_shard_bytes: random.pick(&[u64::MAX, u64::MAX, 4000, 1000]),
         },
+    }
+}
+
+/// Effort always takes about the time that it stands for. Mostly, all other work takes a little too.
+///
+/// Runs that bound the time of a read are left out: that bound is meant for waiting, and tiny pages
+/// bring a read close to it with no computing at all.
+pub fn draw_computing(random: &Random, faults: &Faults) -> Computing {
+    if faults.targets == Targets::OtherCoordinators {
+        return Computing::default();
+    }
+    Computing {
+        longest_poll: Duration::from_micros(random.pick(&[0, 2, 10, 30])),
+        unit_of_effort: Duration::from_nanos(random.pick(&[1, 1, 3])),
     }
 }
 

@@ -20,6 +20,7 @@
 //! Set `SIM_TRACE=1` to see each `tracing` event with its virtual time and its machine.
 
 mod clock;
+mod computing;
 mod disk;
 mod disturbance;
 mod machine;
@@ -30,6 +31,7 @@ mod sim;
 mod trace;
 mod world;
 
+pub use computing::Computing;
 pub use disk::{DiskFault, DiskImage, Drive, SIMULATED_FAULT};
 pub use disturbance::{Ailment, Disturbance};
 pub use machine::Machine;

@@ -26,6 +26,8 @@ pub(crate) struct Hardware {
     pub send_delay: Cell<Duration>,
     /// The most that is added to its process's wait for each turn.
     pub turn_delay: Cell<Duration>,
+    /// The most effort that any task has spent in one poll.
+    pub longest_poll: Cell<u64>,
     pub halts: RefCell<Vec<String>>,
 }
 
@@ -49,6 +51,7 @@ impl Machine {
             offload_delay: Cell::default(),
             send_delay: Cell::default(),
             turn_delay: Cell::default(),
+            longest_poll: Cell::default(),
             halts: RefCell::default(),
         });
         let process = Rc::new(RefCell::new(Process::start(&hardware)));
@@ -128,6 +131,11 @@ impl Machine {
             tracing::info!("{} waits up to {delay:?} for each turn", self.name());
             self.record_slowness();
         }
+    }
+
+    /// The most [effort](base::effort) for which one task has kept the thread, in any of its processes.
+    pub fn most_effort_in_a_poll(&self) -> u64 {
+        self.hardware.longest_poll.get()
     }
 
     pub fn is_paused(&self) -> bool {

@@ -11,6 +11,7 @@ use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 use std::{io, mem};
 
+use base::effort::Effort;
 use base::host::{Clock, Entropy, Scheduler};
 use base::network::{Connection, Listener};
 use base::{Address, Instant, LocalFuture, Phase};
@@ -25,6 +26,8 @@ const MAX_TURN_DELAY: Duration = Duration::from_micros(60);
 const MAX_OFFLOAD_DELAY: Duration = Duration::from_millis(3);
 /// The odds that the rest of the world gets in between two tasks of one turn.
 const PREEMPTION_ODDS: usize = 32;
+/// It also gets in after a task that took this long, so that what later tasks send is late.
+const LONG_POLL: Duration = Duration::from_micros(100);
 /// A process that polls this many tasks without once falling idle is spinning.
 const MAX_POLLS_WHILE_BUSY: u64 = 2_000_000;
 
@@ -35,6 +38,19 @@ pub(crate) struct Wakeups(Arc<Mutex<VecDeque<(usize, usize)>>>);
 impl Wakeups {
     fn with<T>(&self, visit: impl FnOnce(&mut VecDeque<(usize, usize)>) -> T) -> T {
         visit(&mut self.0.lock().expect("no holder of this lock panics"))
+    }
+
+    /// Has the tasks that have just been woken hear of it only after `delay`. Anything else may
+    /// still wake them meanwhile.
+    fn put_off(&self, world: &World, delay: Duration) {
+        if !delay.is_zero() {
+            let (woken, later) = (self.with(mem::take), self.clone());
+            for &(process, task) in &woken {
+                let process = world.processes.borrow()[process].upgrade();
+                process.inspect(|it| it.rearm(task));
+            }
+            world.after(delay, move || later.with(|queue| queue.extend(woken)));
+        }
     }
 
     /// Hands each woken task to its process.
@@ -96,6 +112,8 @@ pub(crate) struct Process {
     ready: RefCell<VecDeque<usize>>,
     has_run: Cell<bool>,
     has_turn: Cell<bool>,
+    /// The true time until which its thread is at the work that it has already been seen to do.
+    busy_until: Cell<Duration>,
     turns_ended: Cell<u64>,
     awaiting_end_of_turn: RefCell<Vec<Waker>>,
     polls_while_busy: Cell<u64>,
@@ -116,6 +134,7 @@ impl Process {
             ready: RefCell::default(),
             has_run: Cell::new(false),
             has_turn: Cell::new(false),
+            busy_until: Cell::default(),
             turns_ended: Cell::new(0),
             awaiting_end_of_turn: RefCell::default(),
             polls_while_busy: Cell::new(0),
@@ -173,7 +192,9 @@ impl Process {
             let longest = MAX_TURN_DELAY + self.hardware.turn_delay.get();
             let delay = self.world().random.span(Duration::ZERO..=longest);
             let process = self.shared();
-            self.world().after(delay, move || process.take_turn());
+            let free_at = self.busy_until.get().max(self.world().now());
+            self.world()
+                .at(free_at + delay, move || process.take_turn());
         }
     }
 
@@ -208,12 +229,28 @@ impl Process {
                 .replace(self.polls_while_busy.get() + 1);
             let name = &self.hardware.name;
             assert!(polls < MAX_POLLS_WHILE_BUSY, "livelock: {name} never rests");
+            let effort = Effort::from_now();
             self.poll_task(number);
+            let took = self.charge_for_poll(effort.spent());
             self.world().wakeups.deliver(self.world());
-            if self.world().random.below(PREEMPTION_ODDS) == 0 {
+            if self.world().random.below(PREEMPTION_ODDS) == 0 || took > LONG_POLL {
                 return;
             }
         }
+    }
+
+    fn rearm(&self, task: usize) {
+        if let Some(Some(task)) = self.tasks.borrow().get(task) {
+            task.doorbell.rung.store(false, Ordering::Relaxed);
+        }
+    }
+
+    fn charge_for_poll(&self, effort: u64) -> Duration {
+        let world = self.world();
+        let took = world.computing.get().of_poll(effort, &world.random);
+        (self.busy_until).update(|until| until.max(world.now()) + took);
+        (self.hardware.longest_poll).update(|most| most.max(effort));
+        took
     }
 
     fn poll_task(&self, number: usize) {
@@ -275,8 +312,16 @@ impl Scheduler for Process {
 
     fn offload(&self, _: base::host::Pool, job: Box<dyn FnOnce() + Send>) {
         let delay = self.world().random.span(Duration::ZERO..=MAX_OFFLOAD_DELAY);
-        self.world()
-            .after(delay + self.hardware.offload_delay.get(), job);
+        let (world, delay) = (
+            self.hardware.world.clone(),
+            delay + self.hardware.offload_delay.get(),
+        );
+        self.world().after(delay, move || {
+            let effort = Effort::from_now();
+            job();
+            let took = world.computing.get().of_effort(effort.spent());
+            world.wakeups.put_off(&world, took);
+        });
     }
 
     fn halt(&self, reason: &str) -> ! {

@@ -15,7 +15,7 @@ use tracing::subscriber::DefaultGuard;
 
 use crate::process::Halted;
 use crate::world::World;
-use crate::{Disturbance, Machine, Network, Random, trace};
+use crate::{Computing, Disturbance, Machine, Network, Random, trace};
 
 /// A story that takes longer than this, in virtual time, is stuck.
 const MAX_STORY_SPAN: Duration = Duration::from_secs(2 * 3600);
@@ -90,6 +90,10 @@ impl Sim {
     /// A hash of every event's time and every byte sent. Equal runs have equal ones.
     pub fn fingerprint(&self) -> u64 {
         self.world.fingerprint()
+    }
+
+    pub fn set_computing(&self, computing: Computing) {
+        self.world.computing.set(computing);
     }
 
     /// Every fault so far, in the order in which they began.

@@ -10,13 +10,14 @@ use std::time::Duration;
 use rustc_hash::FxHasher;
 use tokio::sync::oneshot;
 
-use crate::Random;
 use crate::disturbance::{Ailment, Disturbances};
 use crate::process::{Process, Wakeups};
+use crate::{Computing, Random};
 
 pub(crate) struct World {
     pub random: Random,
     pub wakeups: Wakeups,
+    pub computing: Cell<Computing>,
     pub disturbances: Disturbances,
     /// Every process that has started, by its number.
     pub processes: RefCell<Vec<Weak<Process>>>,
@@ -31,6 +32,7 @@ impl World {
         Rc::new(Self {
             random: Random::new(seed),
             wakeups: Wakeups::default(),
+            computing: Cell::default(),
             disturbances: Disturbances::default(),
             processes: RefCell::default(),
             now: Cell::default(),

@@ -112,7 +112,11 @@ where
         return work();
     };
     pause();
-    let outcome = match within(SLICE, work) {
+    let allowance = match crate::planted!("compute-on-the-serving-thread") {
+        true => BUDGET,
+        false => SLICE,
+    };
+    let outcome = match within(allowance, work) {
         Err(Fault::TooCostly) => await_job(fiber, Box::new(owned())),
         outcome => outcome,
     };

@@ -69,7 +69,14 @@ const CATCHERS: [(&str, fn()); 14] = [
 fn each_planted_bug_fails_the_story_that_is_about_it() {
     let mut bugs = probe::plantable_bugs();
     // These need a whole node, and stories of whole clusters catch them.
-    bugs.retain(|bug| !["finish-unwanted-jobs", "salvage-and-await-the-lost"].contains(bug));
+    bugs.retain(|bug| {
+        ![
+            "compute-on-the-serving-thread",
+            "finish-unwanted-jobs",
+            "salvage-and-await-the-lost",
+        ]
+        .contains(bug)
+    });
     assert_eq!(bugs, CATCHERS.map(|(bug, _)| bug));
     for (bug, story) in CATCHERS {
         probe::plant(Some(bug));

@@ -20,6 +20,8 @@ use crate::protocol::{Heir, Refusal, Route, ToShard, Verb, too_large};
 
 /// How long a shard may go without a leader before its callers give up.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// Less than a node that has died needs to start again and lead.
+const PROBE_PATIENCE: Duration = Duration::from_millis(200);
 const RETRY_PAUSE: Duration = Duration::from_millis(30);
 
 #[derive(Clone)]
@@ -145,7 +147,10 @@ impl Router {
                 Err(CallError::Severed) if V::EVALUATES => {
                     self.redirect(route.shard, &link, None);
                     let first = lost.get_or_insert_with(|| link.address().clone());
-                    if first != link.address() && !base::planted!("resend-to-every-leader") {
+                    if first != link.address()
+                        && !base::planted!("resend-to-every-leader")
+                        && self.has_died(&link).await
+                    {
                         return Err(suspected_of_harm().into());
                     }
                 }
@@ -161,6 +166,19 @@ impl Router {
         }
         base::rare!("shard: no leader within a caller's patience");
         Err(Refusal::NotLeader(None))
+    }
+
+    /// A broken connection may only be an old one, to a process that lost its power long ago.
+    async fn has_died(&self, link: &Link) -> bool {
+        let host = &self.0.host;
+        let deadline = host.now() + PROBE_PATIENCE;
+        while host.now() < deadline && !base::planted!("take-a-stale-link-for-a-death") {
+            if link.answers(PROBE_PATIENCE).await {
+                return false;
+            }
+            host.sleep(RETRY_PAUSE).await;
+        }
+        true
     }
 
     fn guess(&self, shard: ShardId) -> Option<Link> {

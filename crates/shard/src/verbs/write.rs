@@ -111,6 +111,13 @@ pub async fn write_rows(
             participant.conclude(Course::Done);
             Ok((progress, participant.last_write.borrow().written()))
         }
+        // A rewind has given up on this write, and the transaction may since have prepared.
+        Err(refusal)
+            if participant.writes.get() != progress.writes
+                && !base::planted!("fail-with-an-overtaken-write") =>
+        {
+            Err(refusal)
+        }
         Err(refusal) if request.savepoints.is_some() && participant.check_writing().is_ok() => {
             Err(refusal)
         }

@@ -4,6 +4,7 @@
 //! further feature under the same faults, and is judged by what that feature promises.
 
 mod constraints;
+mod costly;
 mod definitions;
 mod isolation;
 mod locks;
@@ -33,6 +34,7 @@ pub const BILLS: &[Bill] = &[
     locks::ADVISORY_LOCKS,
     savepoints::SAVEPOINTS,
     sizes::SIZES,
+    costly::COSTLY,
     definitions::INDEX_BUILDS,
     definitions::NEW_RULES,
     definitions::REWRITES,

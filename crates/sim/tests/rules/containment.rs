@@ -140,6 +140,21 @@ fn a_statement_that_kills_its_leaders_is_not_sent_to_them_all() {
 }
 
 #[test]
+fn connections_left_from_before_a_power_cut_are_not_taken_for_deaths() {
+    tell_catching(&["take-a-stale-link-for-a-death"], async |bank| {
+        let (mut teller, nodes) = (bank.teller().await, &bank.cluster.data_nodes);
+        teller.run("UPDATE accounts SET balance = 0").await.unwrap();
+        bank.settled().await;
+        bank.sim.sleep(5 * SECOND).await;
+        nodes.iter().for_each(|node| node.cut_power());
+        nodes.iter().for_each(|node| node.start());
+        bank.sim.sleep(10 * SECOND).await;
+        teller.run("BEGIN; SELECT 1").await.unwrap();
+        teller.add(Bob, 1).await.unwrap();
+    });
+}
+
+#[test]
 fn a_build_that_kills_its_coordinators_is_abandoned() {
     tell_catching(&["adopt-for-ever"], async |bank| {
         let coordinators = &bank.cluster.coordinators;
@@ -157,4 +172,26 @@ fn a_build_that_kills_its_coordinators_is_abandoned() {
         let unfinished = bank.teller().await.run(unfinished).await.unwrap();
         assert_eq!(unfinished.integers(), [[0]]);
     });
+}
+
+#[test]
+fn costly_work_takes_its_own_clients_time_and_nobody_elses() {
+    let select = "SELECT length(repeat('x', 8000000))";
+    let update =
+        "UPDATE accounts SET balance = length(repeat('x', 8000000 + balance::int)) WHERE id = bob";
+    for (bug, costly) in [
+        ("compute-on-the-serving-thread", select),
+        ("mutate-in-place-at-any-cost", update),
+    ] {
+        tell_catching(&[bug], async |bank| {
+            bank.sim.set_computing(simhost::Computing {
+                unit_of_effort: Duration::from_nanos(1),
+                ..Default::default()
+            });
+            let (mut teller, mut bystander) = (bank.teller().await, bank.teller().await);
+            let costly = bank.stalled(10 * MILLISECOND, teller.run(costly)).await;
+            bank.promptly(bystander.add(Carol, 1)).await.unwrap();
+            bank.stalled(30 * MILLISECOND, costly).await.await.unwrap();
+        });
+    }
 }

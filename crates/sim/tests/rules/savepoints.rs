@@ -6,7 +6,7 @@ use std::rc::Rc;
 use futures_lite::future::zip;
 use node::Settings;
 use rpc::Method;
-use shard::protocol::{Rewind, Savepoint, Savepoints};
+use shard::protocol::{Prepare, Progress, Rewind, Savepoint, Savepoints, ToShard};
 use simhost::Fate;
 
 use crate::locks::{is_held, lock};
@@ -94,6 +94,42 @@ fn a_write_that_arrives_after_the_rewind_that_gave_up_on_it_is_not_made() {
         let leader = bank.leader(Bob);
         assert!(bank.call_node(&leader, Bob, late).await.unwrap().is_err());
         assert_eq!(writer.certain_balance(&leader, Bob).await, Some(101));
+    });
+}
+
+#[test]
+fn a_write_that_notices_its_rewind_only_after_the_prepare_leaves_the_transaction_alone() {
+    tell_catching(&["fail-with-an-overtaken-write"], async |bank| {
+        let _holder = bank.holder(&lock("carol", "UPDATE")).await;
+        let (writer, to) = (bank.begin().await, Savepoint(1));
+        writer.add(Bob, 1).await.unwrap();
+        let mut waiting = writer.write(&[(Carol, 1)]);
+        let (outermost, innermost, caller) = (to, to, waiting.caller);
+        waiting.savepoints = Some(Savepoints {
+            outermost,
+            innermost,
+        });
+        let _waiting = bank
+            .stalled(10 * MILLISECOND, bank.call(Carol, waiting))
+            .await;
+
+        // Both go in one frame, so the write's task has no turn in between.
+        let (route, before) = (bank.route(Bob), caller.progress.unwrap());
+        let link = bank.links.to(&bank.leader(Bob).address());
+        let verb = Rewind { caller, to };
+        let rewound = link.call(&ToShard { route, verb }, SECOND);
+        let verb = Prepare {
+            txn: caller.txn,
+            progress: Progress {
+                writes: before.writes + 2,
+                ..before
+            },
+            home: bank.key(Alice).slot(),
+            buffered: Vec::new(),
+        };
+        let prepared = link.call(&ToShard { route, verb }, SECOND);
+        rewound.await.unwrap().unwrap();
+        prepared.await.unwrap().unwrap();
     });
 }
 

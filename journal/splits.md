@@ -73,6 +73,7 @@ The model (`model/src/split`) has 128,113 states, and fails without any one of i
 
 - A leader that dies or hands over during the copy starts it again from nothing.
 - One that is told to hand over during the pause itself leaves no bequest, so unprepared transactions are rerun.
-- If the heir falls silent during the pause, the shard waits 300 ms before it serves again.
+- If the heir falls silent during the pause, the shard waits 300 ms before it serves again. That was once fixed, so with an heir
+  that took 400 ms to answer every cut failed. Each failed cut now doubles the next one's wait. A parcel that takes over a second to arrive is still sent twice.
 - The copy starts afresh if 64 MiB of writes are waiting, so a load faster than the heir's log puts a split off.
 - Shards never merge.

@@ -20,8 +20,9 @@ use crate::protocol::{Heir, ToShard};
 use crate::seat::{Seat, Tenure};
 use crate::shards::DataNode;
 
-/// How long a source that has stopped serving waits for its heir, before it serves again.
-const CUT_PATIENCE: Duration = Duration::from_millis(300);
+/// How long a source that has stopped serving first waits for its heir, before it serves again. Each
+/// cut that runs out of time doubles the wait of the next, so that one succeeds over any link.
+const FIRST_CUT_PATIENCE: Duration = Duration::from_millis(300);
 /// The pause before a cut, or the news of one, is tried again.
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
@@ -114,6 +115,7 @@ struct Cession {
     handed: Position,
     /// The parcel on its way. It outlives a cut that runs out of patience.
     parcel: Option<ToShard<Parcel>>,
+    cut_patience: Duration,
 }
 
 /// The attempt is over, and nothing was ceded by this leader's own word.
@@ -146,6 +148,7 @@ impl Cession {
             heir,
             handed: Position::start(Attempt { term, number }),
             parcel: None,
+            cut_patience: FIRST_CUT_PATIENCE,
         }
     }
 
@@ -207,8 +210,14 @@ impl Cession {
         };
         seat.node.host.or_halt(self.backlog(estate));
 
-        let rest = seat.node.host.timeout(CUT_PATIENCE, self.send_backlog(0));
+        let rest = seat
+            .node
+            .host
+            .timeout(self.cut_patience, self.send_backlog(0));
         let sent = rest.await;
+        if sent.is_err() && !base::planted!("never-wait-longer-for-an-heir") {
+            self.cut_patience = self.cut_patience.saturating_mul(2);
+        }
         if let Ok(Ok(())) = sent {
             let (heir, handed) = (self.heir.clone(), self.handed);
             let cede = Step::Cede {

@@ -176,3 +176,12 @@ fn a_split_whose_heir_dies_for_good_is_called_off_and_the_source_may_split_again
         }
     });
 }
+
+#[test]
+fn a_split_ends_though_its_heir_takes_longer_to_answer_than_the_first_cut_waits() {
+    tell_catching(&["never-wait-longer-for-an-heir"], async |bank| {
+        bank.slow_down_disks(400 * MILLISECOND);
+        bank.split_off(Bob).await;
+        assert_eq!(bank.balance(Bob).await, 100);
+    });
+}

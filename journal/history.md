@@ -44,8 +44,16 @@ Bounds stop at the last change anywhere, so an idle cluster logs nothing and tak
 ## Dropped tables
 
 A drop inserts a *grave*, an ordinary row, so it needs no protocol of its own. Nodes read the graves
-when the catalog's epoch has moved. Graves are never removed, since nobody knows when the last replica
-has compacted. A prepared addition can now outlive its row, which a new leader used to assert against.
+when the catalog's epoch has moved. A prepared addition can now outlive its row, which a new leader used to assert against.
+
+At first graves were never removed, since nobody knows when the last replica has compacted, or how long one may be away. So every
+node kept, and after each change of schema read again, one for each table or index ever dropped. Now nobody needs to know.
+Once the horizon has passed a drop, each shard that has rows of the table logs a marker of its own, which travels with those rows in
+snapshots and splits. Each replica removes its copy of the marker when its own store is rid of them. Leaders report how far they have
+done that, the reckoners find the least, as for the mark, and graves up to there are deleted (`shard/src/history/purge.rs`).
+
+Deleting the table's range of keys through the log would be simpler, but the store can clear only a whole space of a group.
+Deleting its rows through the log would cost as much as loading them did.
 
 ## Imported snapshots
 

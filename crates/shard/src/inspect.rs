@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use base::{GroupId, HashMap, Key, SlotRange, Timestamp};
+use base::{GroupId, HashMap, Key, KeySpan, SlotRange, TableId, Timestamp};
 use bytes::Bytes;
 use storage::{DiskError, Space, View};
 
@@ -66,6 +66,15 @@ pub fn is_history((space, key, value): &Record) -> bool {
             machine::decision_of(key).is_some() || spill::commit_in(key, value).is_some()
         }
         Space::Local => false,
+    }
+}
+
+/// Whether a record is a dropped table's grave, or a replica's note that it has its rows to purge.
+pub fn is_of_a_dropped_table(record @ (space, key, _): &Record) -> bool {
+    match space {
+        Space::Latest => KeySpan::table(TableId::GRAVES).contains(key) && !is_history(record),
+        Space::State => machine::is_purge_marker(key),
+        Space::History | Space::Local => false,
     }
 }
 

@@ -10,6 +10,7 @@ use std::rc::Rc;
 use base::codec::{self, Malformed};
 use base::{GroupId, HashMap, Key, Slot, TableId, Term, Timestamp, TxnId};
 use bytes::Bytes;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use storage::{Batch, DiskError, Space, View};
@@ -31,6 +32,7 @@ const HOLDING: u8 = b's';
 const LAST_COMMIT: u8 = b'c';
 const LEASE: u8 = b'l';
 const PART: u8 = b'p';
+const PURGE: u8 = b'g';
 pub const SPILL: u8 = b'x';
 
 #[derive(Serialize, Deserialize)]
@@ -43,11 +45,13 @@ pub enum Command {
     Finish(PartId, Outcome),
     /// Followed by the [`Fold`].
     Fold,
-    /// A sequence's new position, and the timestamp that it bears.
+    /// A sequence's new position or a grave's deletion, and the timestamp that it bears.
     Overwrite(Box<(Key, RowWrite, Timestamp)>),
     Advance(Bounds),
     /// A dropped table no longer counts towards the shard's size.
     Bury(TableId),
+    /// The rows of a table that was dropped by this time are leftovers.
+    Purge(TableId, Timestamp),
     /// Followed by the rows.
     Spill(TxnId),
     Undo(Undo),
@@ -106,6 +110,8 @@ pub struct Replicated {
     /// The latest that it has decided or finished. Only the recovery of a lost oracle needs this.
     pub last_commit: Timestamp,
     pub bounds: Bounds,
+    /// The dropped tables of which this replica may still store rows. Each replica removes its own.
+    pub purging: BTreeMap<TableId, Timestamp>,
     /// Whether more has become a leftover since the store was last given a sieve.
     pub is_sieve_stale: bool,
     /// Whether anything may have been left to reclaim since the node last looked.
@@ -123,6 +129,8 @@ pub struct Replicated {
 type LoggedWrite<'a> = (Key, RowWrite<&'a [u8]>);
 /// A part of one small row needs no allocation.
 type PartBytes = SmallVec<[u8; 64]>;
+
+type Records<Id> = Vec<(Result<Id, Malformed>, PartBytes)>;
 
 struct KeptPart {
     bytes: PartBytes,
@@ -152,6 +160,7 @@ impl Replicated {
             lease: Timestamp::ZERO,
             last_commit: Timestamp::ZERO,
             bounds: Bounds::default(),
+            purging: BTreeMap::new(),
             is_sieve_stale: false,
             has_changed: true,
             parts: HashMap::default(),
@@ -177,18 +186,35 @@ impl Replicated {
         }
         self.spills.replace(Spills::load(store, self.group)?);
         self.spills.borrow_mut().forget(self.bounds.horizon);
-        let mut parts = Vec::new();
-        let mut collect = |key: &[u8], part: &[u8]| {
-            parts.push((codec::decode(&key[1..]), PartBytes::from_slice(part)));
-            ControlFlow::Continue(())
-        };
-        let (start, end) = ([PART], [PART + 1]);
-        store.scan(self.group, Space::State, &start, Some(&end), &mut collect)?;
-        for (id, bytes) in parts {
+        for (id, bytes) in self.records(store, PART)? {
             let is_saved = true;
             self.parts.insert(id?, KeptPart { bytes, is_saved });
         }
+        for (table, dropped_by) in self.records(store, PURGE)? {
+            self.purging.insert(table?, codec::decode(&dropped_by)?);
+        }
         Ok(())
+    }
+
+    /// The records of `Space::State` whose keys begin with `kind`, each under the rest of its key.
+    fn records<Id: DeserializeOwned>(
+        &self,
+        store: &dyn View,
+        kind: u8,
+    ) -> Result<Records<Id>, DiskError> {
+        let mut records = Vec::new();
+        let mut collect = |key: &[u8], value: &[u8]| {
+            records.push((codec::decode(&key[1..]), PartBytes::from_slice(value)));
+            ControlFlow::Continue(())
+        };
+        store.scan(
+            self.group,
+            Space::State,
+            &[kind],
+            Some(&[kind + 1]),
+            &mut collect,
+        )?;
+        Ok(records)
     }
 
     pub fn save(&mut self, batch: &mut Batch) {
@@ -239,6 +265,7 @@ impl Replicated {
             }
             Command::Advance(to) => self.advance(to),
             Command::Bury(table) => self.holding.sizes.forget(table),
+            Command::Purge(table, dropped_by) => self.begin_purge(table, dropped_by, batch),
             Command::Prepare(id) => self.keep_part(id, command),
             Command::Decide(txn, outcome) => {
                 let outcome = codec::encode(&outcome);
@@ -326,6 +353,28 @@ impl Replicated {
         self.is_sieve_stale = true;
     }
 
+    /// The horizon, or the start of a spill that some snapshot may not show, if that is earlier.
+    pub fn row_horizon(&self) -> Timestamp {
+        self.spills.borrow().hold_back(self.bounds.horizon)
+    }
+
+    fn begin_purge(&mut self, table: TableId, dropped_by: Timestamp, batch: &mut Batch) {
+        let (id, time) = (codec::encode(&table), codec::encode(&dropped_by));
+        batch.put(self.group, Space::State, &[&[PURGE], &id], &[&time]);
+        self.purging.insert(table, dropped_by);
+        self.is_sieve_stale = true;
+    }
+
+    /// This replica's store has none of the table's rows, once `batch` is written.
+    pub fn end_purge(&mut self, table: TableId, batch: &mut Batch) {
+        batch.delete(
+            self.group,
+            Space::State,
+            &[&[PURGE], &codec::encode(&table)],
+        );
+        self.purging.remove(&table);
+    }
+
     fn keep_part(&mut self, id: PartId, bytes: &[u8]) {
         let (bytes, is_saved) = (PartBytes::from_slice(bytes), false);
         self.parts.insert(id, KeptPart { bytes, is_saved });
@@ -366,6 +415,10 @@ fn decision_key(txn: TxnId) -> [u8; 9] {
     let mut key = [DECISION; 9];
     key[1..].copy_from_slice(&txn.start().0.to_be_bytes());
     key
+}
+
+pub fn is_purge_marker(key: &[u8]) -> bool {
+    key.first() == Some(&PURGE)
 }
 
 /// Whose decision a key of `Space::State` holds, if anyone's.

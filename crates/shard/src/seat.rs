@@ -7,7 +7,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 
-use base::{ShardId, Signal, SlotRange, codec};
+use base::{ShardId, Signal, SlotRange, Timestamp, codec};
 use futures_lite::future::or;
 use placement::ShardReport;
 use replica::{Deposed, Leadership, StateMachine};
@@ -30,6 +30,8 @@ pub struct Seat {
     leader: RefCell<Option<Rc<Leader>>>,
     changed: Signal,
     pub is_discarded: Cell<bool>,
+    /// Its slots need the grave of no table that was dropped by this time. That stays true for ever.
+    pub cleared: Cell<Timestamp>,
 }
 
 /// One term in which this replica leads its group.
@@ -57,6 +59,7 @@ impl Seat {
             leader: RefCell::default(),
             changed: Signal::default(),
             is_discarded: Cell::default(),
+            cleared: Cell::default(),
         }
     }
 
@@ -135,7 +138,7 @@ impl Seat {
     fn sift(&self) {
         let mut state = self.state.borrow_mut();
         state.is_sieve_stale = false;
-        let leftovers = Arc::new(Leftovers::of(&state, self.node.graves.dropped()));
+        let leftovers = Arc::new(Leftovers::of(&state));
         self.node.store.sift(self.shard.into(), leftovers);
     }
 

@@ -1,6 +1,6 @@
 //! What a shard may let go of: old versions, tombstones, decisions and dropped tables' rows.
 //!
-//! Nothing is deleted. A shard logs its [`Bounds`], refuses whoever falls below them, and gives its
+//! Almost nothing is deleted. A shard logs its [`Bounds`], refuses whoever falls below them, and gives its
 //! store a sieve for all that only those could have needed. In rounds, each data node learns how far
 //! the bounds may rise from the reckoners on the oracle nodes, to which coordinators tell their
 //! oldest snapshots.
@@ -11,6 +11,7 @@
 mod bounds;
 mod graves;
 mod mark;
+mod purge;
 mod reckoner;
 mod rounds;
 mod sieve;

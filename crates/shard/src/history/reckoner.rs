@@ -56,6 +56,8 @@ pub struct Reckon {
     pub goal: Timestamp,
     /// For each replica, the time below which nothing is prepared in its slots, or ever will be.
     pub settled: Vec<(SlotRange, Timestamp)>,
+    /// For each leader, the time through which its slots need no dropped table's grave.
+    pub cleared: Vec<(SlotRange, Timestamp)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -64,6 +66,8 @@ pub struct Reckoning {
     pub now: Stamp,
     /// `None` from a reckoner that has only just started.
     pub bounds: Option<Bounds>,
+    /// No shard needs the grave of a table that was dropped by this time.
+    pub cleared: Timestamp,
 }
 
 impl Message for Reckon {
@@ -103,6 +107,7 @@ struct Reckoner {
     now: Stamp,
     goal: Timestamp,
     mark: Mark,
+    cleared: Mark,
 }
 
 impl Reckoner {
@@ -117,13 +122,23 @@ impl Reckoner {
         }
     }
 
-    fn reckon(&mut self, Reckon { now, goal, settled }: Reckon) -> Reckoning {
+    fn reckon(&mut self, news: Reckon) -> Reckoning {
+        let Reckon {
+            now,
+            goal,
+            settled,
+            cleared,
+        } = news;
         self.now = cmp::max_by_key(self.now, now, |stamp| stamp.timestamp);
         self.goal = self.goal.max(goal);
         for (slots, below) in settled {
             self.mark.note(slots, below);
         }
+        for (slots, through) in cleared {
+            self.cleared.note(slots, through);
+        }
         Reckoning {
+            cleared: self.cleared.reached,
             repeat_after: self.settings.round(),
             now: self.now,
             bounds: (self.rounds >= LISTENING_ROUNDS).then(|| self.bounds()),
@@ -154,5 +169,6 @@ impl Reckoner {
             *silent_rounds <= patience
         });
         self.mark.rise();
+        self.cleared.rise();
     }
 }

@@ -9,7 +9,6 @@ use base::{SlotRange, Timestamp};
 
 use super::Bounds;
 use super::reckoner::{Reckon, Reckoning};
-use crate::machine::Command;
 use crate::seat::Seat;
 use crate::shards::DataNode;
 
@@ -44,12 +43,37 @@ pub async fn go_round(node: Rc<DataNode>, seats: impl Fn() -> Vec<Rc<Seat>>) {
             .map(|it| it.now)
             .max_by_key(|it| it.timestamp)
         {
-            has_changed = node.graves.refresh(&node.router, now).await;
-            seats().iter().for_each(|seat| seat.bury());
+            let cleared = answers
+                .iter()
+                .map(|it| it.cleared)
+                .max()
+                .unwrap_or_default();
+            has_changed = node.graves.refresh(&node.router, now, cleared).await;
+            news.cleared = tend_graves(&node, &seats(), cleared);
         }
         let pause = answers.iter().map(|answer| answer.repeat_after).min();
         node.host.sleep(pause.unwrap_or(PATIENCE)).await;
     }
+}
+
+/// Returns how far the slots of this node's leaders are cleared.
+fn tend_graves(
+    node: &DataNode,
+    seats: &[Rc<Seat>],
+    cleared: Timestamp,
+) -> Vec<(SlotRange, Timestamp)> {
+    let mut waiting = node.replicas.statuses();
+    waiting.retain(|it| it.waiting.is_some());
+    for seat in seats {
+        seat.delete_graves(cleared);
+        if waiting.iter().all(|it| it.group != seat.shard.into()) {
+            seat.finish_purges();
+        }
+    }
+    seats
+        .iter()
+        .filter_map(|seat| seat.clear_dropped_tables())
+        .collect()
 }
 
 async fn ask_reckoners(node: &DataNode, news: &Reckon) -> Vec<Reckoning> {
@@ -80,18 +104,8 @@ impl Seat {
         }
     }
 
-    fn bury(&self) {
-        let (dropped, state) = (self.node.graves.dropped(), self.state.borrow());
-        if let Some(leader) = self.leader() {
-            let tables = state.holding.sizes.tables();
-            for table in tables.filter(|table| dropped.contains_key(table)) {
-                drop(leader.log(&Command::Bury(table)));
-            }
-        }
-    }
-
     /// Its slots, and the time below which nothing is prepared in them, or ever will be.
-    fn settled(&self) -> Option<(SlotRange, Timestamp)> {
+    pub(super) fn settled(&self) -> Option<(SlotRange, Timestamp)> {
         let state = self.state.borrow();
         let prepared = state.oldest_prepared().map(|txn| txn.start());
         let prepared = prepared.filter(|_| !base::planted!("forget-what-is-still-prepared"));

@@ -1,10 +1,11 @@
 //! Tells, from a stored key and value alone, that nobody whom the shard still serves needs them.
 
+use std::collections::BTreeSet;
+
 use base::{SlotRange, TableId, Timestamp};
 use storage::{Sieve, Space};
 
 use super::Bounds;
-use super::graves::Dropped;
 use crate::machine::{self, Replicated};
 use crate::{spill, versions};
 
@@ -12,24 +13,24 @@ pub struct Leftovers {
     bounds: Bounds,
     /// The horizon, or the start of a spill that some snapshot may not show, if that is earlier.
     row_horizon: Timestamp,
-    dropped: Dropped,
+    purging: BTreeSet<TableId>,
     /// None while an heir is receiving, and nothing is dropped.
     slots: Option<SlotRange>,
 }
 
 impl Leftovers {
-    pub fn of(state: &Replicated, dropped: Dropped) -> Self {
+    pub fn of(state: &Replicated) -> Self {
         Self {
             bounds: state.bounds,
-            row_horizon: state.spills.borrow().hold_back(state.bounds.horizon),
-            dropped,
+            row_horizon: state.row_horizon(),
+            purging: state.purging.keys().copied().collect(),
             slots: state.holding.slots(),
         }
     }
 
-    fn dropped_by(&self, key: &[u8]) -> Option<Timestamp> {
-        let table = TableId(u64::from_be_bytes(*key.first_chunk()?));
-        self.dropped.get(&table).copied()
+    fn is_being_purged(&self, key: &[u8]) -> bool {
+        let table = key.first_chunk().map(|id| TableId(u64::from_be_bytes(*id)));
+        table.is_some_and(|table| self.purging.contains(&table))
     }
 }
 
@@ -41,7 +42,7 @@ impl Sieve for Leftovers {
         let is_past = |moment: Timestamp| moment < self.row_horizon;
         match space {
             _ if self.has_moved(space, key) => true,
-            Space::Latest | Space::History if self.dropped_by(key).is_some_and(is_past) => true,
+            Space::Latest | Space::History if self.is_being_purged(key) => true,
             Space::Latest => {
                 versions::split(value).is_ok_and(|(at, row)| row.is_none() && is_past(at))
             }

@@ -1,9 +1,10 @@
 //! How a split divides the replicated state, and how an heir builds its own from parcels.
 
+use std::collections::BTreeMap;
 use std::mem;
 
 use base::codec::{self, Malformed};
-use base::{Key, SlotRange, Timestamp};
+use base::{Key, SlotRange, TableId, Timestamp};
 use serde::{Deserialize, Serialize};
 use storage::{Batch, Space};
 
@@ -17,6 +18,7 @@ pub struct Estate {
     lease: Timestamp,
     bounds: Bounds,
     sizes: Sizes,
+    purging: BTreeMap<TableId, Timestamp>,
 }
 
 impl Replicated {
@@ -36,6 +38,7 @@ impl Replicated {
             // The source goes on reporting it.
             last_commit: _,
             holding,
+            purging,
             is_sieve_stale: _,
             has_changed: _,
             stale: _,
@@ -52,6 +55,7 @@ impl Replicated {
             lease,
             bounds,
             sizes: holding.sizes.scaled_to(bytes),
+            purging: purging.clone(),
         }));
         for (id, part) in parts {
             if let Some(share) = share(&part.bytes, slots)?
@@ -135,6 +139,9 @@ impl Replicated {
                     self.take_parts();
                     (self.lease, self.bounds) = (estate.lease, estate.bounds);
                     self.holding.sizes = estate.sizes;
+                    for (table, dropped_by) in estate.purging {
+                        self.begin_purge(table, dropped_by, batch);
+                    }
                     self.spills.borrow_mut().forget(self.bounds.horizon);
                 }
                 Item::Part(id, part) => self.keep_part(id, part),

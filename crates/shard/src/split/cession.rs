@@ -35,6 +35,10 @@ pub struct Ceding {
 }
 
 impl Ceding {
+    pub fn is_busy(&self) -> bool {
+        self.is_busy.get()
+    }
+
     /// Notes what a command has added to `batch`, which had `before` changes.
     pub fn note(&self, batch: &Batch, before: usize) {
         if let Some(backlog) = &mut *self.backlog.borrow_mut() {

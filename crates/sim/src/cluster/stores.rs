@@ -47,7 +47,7 @@ impl Cluster {
         Ok(())
     }
 
-    /// Says why not, unless every replica's sieve drops all of its history.
+    /// Says why not, unless every replica's sieve drops all of its history, and no grave is left.
     pub fn check_reclaimed(&self) -> Result<(), String> {
         for group in self.groups().filter(|it| it.shard().is_some()) {
             for holder in self.holders(group) {
@@ -58,7 +58,10 @@ impl Cluster {
                         .is_none_or(|it| !it.drops(*space, key, value))
                 };
                 let mut records = contents(&*store, group).into_iter();
-                if let Some(kept) = records.find(|it| inspect::is_history(it) && is_kept(it)) {
+                let is_overdue = |it: &Record| {
+                    inspect::is_history(it) && is_kept(it) || inspect::is_of_a_dropped_table(it)
+                };
+                if let Some(kept) = records.find(is_overdue) {
                     return Err(format!("{} keeps {kept:?} of group {group}", holder.name()));
                 }
             }
@@ -68,9 +71,10 @@ impl Cluster {
 
     /// Replicas may differ by what any sieve has taken, so that must be history, or a dropped table's.
     fn check_only_leftovers_were_taken(&self, sifted: &BTreeSet<Record>) -> Result<(), String> {
+        let graves = self.graves_ever_dug();
         let is_dropped = |(space, key, _): &Record| {
-            let table = Key::from_bytes(key).map(|key| key.table());
-            *space == Space::Latest && table.is_some_and(|table| self.has_grave(table))
+            let grave = Key::from_bytes(key).map(|key| shard::history::grave(key.table()).0);
+            *space == Space::Latest && grave.is_some_and(|grave| graves.contains(&grave))
         };
         match (sifted.iter()).find(|it| !inspect::is_history(it) && !is_dropped(it)) {
             Some(live) => Err(format!("a sieve took {live:?}, which is no leftover")),
@@ -78,12 +82,18 @@ impl Cluster {
         }
     }
 
+    fn graves_ever_dug(&self) -> BTreeSet<Key> {
+        let keys = self.versions().into_iter().map(|(key, _)| key);
+        keys.filter(|it| it.table() == TableId::GRAVES).collect()
+    }
+
     pub fn has_grave(&self, table: TableId) -> bool {
         let (key, _) = shard::history::grave(table);
         let group = self.map().shard_for(key.slot()).id.into();
         let store = self.holders(group)[0].drive().inspect();
-        let grave = store.get(group, Space::Latest, key.as_bytes());
-        grave.expect(READABLE).is_some()
+        let store = &*store;
+        let grave = shard::Versions { store, group }.latest(&key);
+        grave.expect(READABLE).is_some_and(|it| it.row.is_some())
     }
 
     /// No split is under way, and each replica's own store gives it the slots that the map does.

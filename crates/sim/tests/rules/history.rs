@@ -11,7 +11,7 @@ use simhost::Fate;
 use storage::Space;
 
 use crate::stage::{
-    Alice, Bank, Bob, MILLISECOND, Passage, SECOND, Teller, divert, state, tell_with,
+    Alice, Bank, Bob, MILLISECOND, Passage, SECOND, Teller, divert, state, tap, tell_with,
 };
 
 const RETENTION: Duration = SECOND;
@@ -392,5 +392,39 @@ fn importers_of_one_snapshot_write_apart_and_fail_at_once_on_a_newer_version() {
         );
         assert_eq!(state(one.run(&whole).await), "40001");
         assert!(bank.sim.now() - began < 100 * MILLISECOND);
+    });
+}
+
+#[test]
+fn a_grave_outlasts_a_shard_that_has_not_heard_of_it_and_then_goes_with_every_replicas_rows() {
+    tell(&["delete-a-grave-at-the-horizon"], async |bank| {
+        let (cluster, table) = (&bank.cluster, bank.key(Bob).table());
+        let (group, absent) = (bank.group(Bob), bank.leader(Bob));
+        // Bob's leader goes on leading, but hears of no horizon.
+        tap(cluster, &absent, |passages| {
+            match passages.contains(&Passage::Sent(Method::Reckon)) {
+                true => Fate::Lose,
+                false => Fate::Deliver,
+            }
+        });
+        bank.teller()
+            .await
+            .run("DROP TABLE accounts")
+            .await
+            .unwrap();
+        bank.sim.sleep(AGES).await;
+        assert!(cluster.has_grave(table));
+
+        absent.crash();
+        cluster.network.release();
+        bank.sim.sleep(2 * AGES).await;
+        assert!(!cluster.has_grave(table));
+        absent.revive();
+        bank.sim.sleep(AGES).await;
+        cluster.check_reclaimed().unwrap();
+        for holder in cluster.holders(group) {
+            let rows = shard::inspect::versions(&*holder.drive().inspect(), group).unwrap();
+            assert!(rows.iter().all(|(key, _)| key.table() != table));
+        }
     });
 }

@@ -96,6 +96,16 @@ In that run three machines found themselves slow with no fault aimed at them. On
 the probation was doubled and its cap raised from 80 s. Another had just taken two leads from a neighbour that was cut off, so a
 neighbour that is cut off now counts as sick too. In the later run, one machine did so once. In both, no transfer was retried and every audit was exact.
 
+## On one machine
+
+`ledgerline drill --schedule grey --accounts 20000 --require-targets` met every target, at half of the peak. With a link cut, no read or
+writer waited over 400 ms. Leads left a node that was cut from the oracles in 1.1 s, and slow ones in 3.4 to 3.5 s.
+
+The machine was shared, with a load average near 75 on 32 cores. Two earlier runs there, at a fixed 1,500 transfers a second, each missed two
+targets. The first missed the starved node, as told below, and p99 after a slow primary: 43 ms, from 16. The second missed p99 twice, at
+2 to 3 s, though the leads had left in 3.2 s. Its p99 was already 93 to 176 ms before those faults, so the likely cause is an open loop with no
+room to work off its backlog. That was not confirmed.
+
 ## Wrong guesses
 
 - **Neighbours first reported their medians.** When all disks slowed together, the first node to notice found the others still quick,

@@ -15,6 +15,7 @@
 //! [`members`] is a model of its own, of the part of Raft that is ours.
 
 mod checks;
+pub mod hot_row;
 pub mod members;
 mod reader;
 mod shard;

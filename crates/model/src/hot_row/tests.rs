@@ -1,0 +1,34 @@
+use stateright::{Checker, HasDiscoveries, Model};
+
+use super::{FOLDS_GO_ON, HotRow, MUTEX, NO_OVERDRAFT, ONE_TURN, Rule, WHOLE};
+
+#[test]
+fn a_row_that_is_passed_on_early_keeps_every_promise() {
+    let checker = HotRow { without: None }.checker().spawn_dfs().join();
+    println!("{} states", checker.unique_state_count());
+    checker.assert_properties();
+}
+
+#[test]
+fn without_any_one_rule_a_hot_row_goes_wrong() {
+    for (rule, promise) in [
+        (Rule::WritersSeeUnstoredVersions, WHOLE),
+        (Rule::ReadersSeeUnstoredVersions, WHOLE),
+        (Rule::AFinishRaisesTheFloor, WHOLE),
+        (Rule::TheTurnPassesOnlyAtThePrepare, ONE_TURN),
+        (Rule::ALookWaitsForPredecessors, MUTEX),
+        (Rule::ALookKeepsTheRowToTheEnd, MUTEX),
+        (Rule::RunningDebitsCount, NO_OVERDRAFT),
+        (Rule::AFoldWaitsForThePrepared, WHOLE),
+        (Rule::AFoldPassesTheRunning, FOLDS_GO_ON),
+        (Rule::TheFloorIsTakenAtThePrepare, WHOLE),
+    ] {
+        let without = Some(rule);
+        let checker = HotRow { without }.checker();
+        let checker = checker.finish_when(HasDiscoveries::AnyOf([promise].into()));
+        let Some(path) = checker.spawn_bfs().join().discovery(promise) else {
+            panic!("{rule:?} is not needed for this: {promise}");
+        };
+        println!("without {rule:?}: {:?}", path.into_actions());
+    }
+}

@@ -135,14 +135,14 @@ impl Leader {
 
     /// An empty tally on the newest version of a row, if the row exists.
     pub fn open_tally(&self, key: &Key) -> Option<Tally> {
-        let latest = self.latest(key)?;
-        Some(Tally::new(latest.committed, latest.row?))
+        Tally::on(self.latest(key)?)
     }
 
     /// The same for an inherited addition, whose row is gone only if its table has been dropped.
     pub fn reopen_tally(&self, key: &Key) -> Tally {
         let on_nothing = || Tally::new(Timestamp::ZERO, Bytes::new());
-        self.open_tally(key).unwrap_or_else(on_nothing)
+        let tally = self.latest_stored(key).and_then(Tally::on);
+        tally.unwrap_or_else(on_nothing)
     }
 
     pub fn end(&self) {
@@ -188,7 +188,17 @@ impl Leader {
         }
     }
 
+    /// The newest version of a row, whether or not the store has it yet.
     pub fn latest(&self, key: &Key) -> Option<Version> {
+        self.latest_unstored(key)
+            .or_else(|| self.latest_stored(key))
+    }
+
+    pub fn latest_unstored(&self, key: &Key) -> Option<Version> {
+        self.locks.borrow().unstored(key, Timestamp(u64::MAX))
+    }
+
+    pub fn latest_stored(&self, key: &Key) -> Option<Version> {
         self.node.host.or_halt(self.versions().latest(key))
     }
 

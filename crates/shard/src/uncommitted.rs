@@ -5,12 +5,15 @@ use bytes::Bytes;
 use value::{Increment, SqlError};
 
 use crate::protocol::{Doubt, Edit, Found};
+use crate::versions::Version;
 
 /// The changes to a row that the store does not show, and that a reader cannot ignore.
 #[derive(Clone)]
 pub enum Uncommitted {
     Own(Option<Bytes>),
     Others {
+        /// The version for the snapshot, if the store may not have that yet.
+        unstored: Option<Version>,
         /// Additions known to have committed at or below the snapshot, oldest first.
         committed: Vec<(Timestamp, Increment)>,
         prepared: Vec<Edit>,
@@ -20,12 +23,17 @@ pub enum Uncommitted {
 impl Uncommitted {
     /// What the reader finds, given the row that the store has for its snapshot.
     pub fn over(self, stored: Option<(Timestamp, Bytes)>) -> Result<Found, SqlError> {
-        let (committed, edits) = match self {
+        let (stored, committed, edits) = match self {
             Self::Own(row) => return Ok(Found::Certain(row)),
             Self::Others {
+                unstored,
                 committed,
                 prepared,
-            } => (committed, prepared),
+            } => (
+                unstored.map_or(stored, Version::into_row),
+                committed,
+                prepared,
+            ),
         };
         let catch_up = |(stored_at, row): (Timestamp, Bytes)| {
             let is_missing = |at: &Timestamp| *at > stored_at || base::planted!("add-a-fold-twice");

@@ -30,7 +30,7 @@ pub struct Version<Row = Bytes> {
 }
 
 impl Version {
-    fn into_row(self) -> Option<(Timestamp, Bytes)> {
+    pub(crate) fn into_row(self) -> Option<(Timestamp, Bytes)> {
         Some((self.committed, self.row?))
     }
 

@@ -45,6 +45,7 @@ const STAGED_BUGS: &[&str] = &[
     "panic-in-a-function",
     "pass-over-a-row-as-of-a-guess",
     "prepare-without-buffered-rows",
+    "release-once-finish-is-logged",
     "resend-to-every-leader",
     "salvage-and-await-the-lost",
     "salvage-the-oracle-as-it-was",
@@ -59,6 +60,7 @@ const STAGED_BUGS: &[&str] = &[
     "take-a-stale-link-for-a-death",
     "trust-a-rejoined-replica",
     "trust-a-statements-guessed-schema",
+    "verify-only-what-is-stored",
     "yield-to-every-rival",
 ];
 

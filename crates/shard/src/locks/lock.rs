@@ -15,12 +15,14 @@ use super::{Queue, Tally};
 use crate::participant::Participant;
 use crate::protocol::{Caller, Effect, Mode};
 use crate::uncommitted::Uncommitted;
-use crate::versions::RowWrite;
+use crate::versions::{RowWrite, Version};
 
 #[derive(Default)]
 pub struct Lock {
     pub(super) holders: Holders,
     pub queue: Queue,
+    /// Oldest first.
+    pub(super) unstored: Vec<Version>,
 }
 
 #[derive(Default)]
@@ -65,22 +67,22 @@ impl Want {
 
 impl Lock {
     pub fn as_seen_by(&self, reader: Caller) -> Option<Uncommitted> {
+        let Caller { txn, snapshot, .. } = reader;
         let (committed, prepared) = match &self.holders.hold {
-            Hold::Free | Hold::Exclusive(_, _, None) => return None,
-            Hold::Exclusive(holder, _, Some(write)) if holder.txn == reader.txn => {
-                return reader.progress.map(|_| Uncommitted::Own(write.row.clone()));
+            Hold::Exclusive(holder, _, Some(write)) if holder.txn != txn => {
+                let edit = holder.edit_for(snapshot, || Effect::Replace(write.row.clone()));
+                (Vec::new(), Vec::from_iter(edit))
             }
-            Hold::Exclusive(holder, _, Some(write)) => {
-                let edit =
-                    holder.edit_for(reader.snapshot, || Effect::Replace(write.row.clone()))?;
-                (Vec::new(), vec![edit])
+            Hold::Exclusive(_, _, Some(write)) if reader.progress.is_some() => {
+                return Some(Uncommitted::Own(write.row.clone()));
             }
-            Hold::Shared(tally) => (
-                tally.committed_by(reader.snapshot),
-                tally.in_doubt_for(reader.snapshot),
-            ),
+            Hold::Free | Hold::Exclusive(..) => Default::default(),
+            Hold::Shared(tally) => (tally.committed_by(snapshot), tally.in_doubt_for(snapshot)),
         };
-        Some(Uncommitted::Others {
+        let unstored = self.unstored_by(snapshot);
+        let is_plain = unstored.is_none() && committed.is_empty() && prepared.is_empty();
+        (!is_plain).then_some(Uncommitted::Others {
+            unstored,
             committed,
             prepared,
         })
@@ -97,7 +99,8 @@ impl Lock {
 
     pub(super) fn is_unused(&self) -> bool {
         let Holders { hold, pins } = &self.holders;
-        matches!(hold, Hold::Free) && pins.is_empty() && self.queue.len() == 0
+        let is_free = matches!(hold, Hold::Free) && pins.is_empty();
+        is_free && self.queue.len() == 0 && self.unstored.is_empty()
     }
 }
 

@@ -10,6 +10,7 @@ mod pins;
 mod queue;
 mod shared;
 mod tally;
+mod unstored;
 
 use std::cmp::Reverse;
 use std::collections::btree_map::Entry;
@@ -143,7 +144,7 @@ impl Locks {
         want: Want,
         temper: Temper,
     ) -> Option<Held> {
-        let Lock { holders, queue } = self.rows.entry(key.clone()).or_default();
+        let Lock { holders, queue, .. } = self.rows.entry(key.clone()).or_default();
         let must_defer = || queue.bars(want.mode()) && temper.defers(asker, holders);
         if !holders.admit(asker, want.mode()) || must_defer() {
             return None;
@@ -228,7 +229,7 @@ impl Locks {
     }
 
     /// Ends its being the writer of rows that have been taken from its list.
-    pub fn release_writes(&mut self, writer: &Rc<Participant>, keys: impl Iterator<Item = Key>) {
+    fn release_writes(&mut self, writer: &Rc<Participant>, keys: impl Iterator<Item = Key>) {
         let (pin, write) = (Some(Mode::Update), None);
         for key in keys {
             self.amend(key, |lock| lock.holders.lower(writer, Held { pin, write }));

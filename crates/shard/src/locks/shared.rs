@@ -134,7 +134,10 @@ impl Locks {
 
     pub fn retire(&mut self, key: Key) {
         self.tally(&key).retire();
-        self.lock(&key).queue.note_turn();
+        let lock = self.lock(&key);
+        // The fold was logged after these, and readers must not start from them now that it is gone.
+        lock.unstored.clear();
+        lock.queue.note_turn();
         self.review(key);
     }
 

@@ -75,6 +75,11 @@ impl Tally {
         }
     }
 
+    /// An empty one on `version`, unless that is a deletion.
+    pub fn on(version: Version) -> Option<Self> {
+        Some(Self::new(version.committed, version.row?))
+    }
+
     /// Whether the row is narrow enough to be shared.
     pub fn is_narrow(&self) -> bool {
         self.newest.1.len() <= MAX_ROW_BYTES

@@ -65,6 +65,7 @@ impl Sight {
                 base::rare!("shard: a reader meets a spilled row that is prepared");
                 let effect = Effect::Replace(row());
                 Some(Uncommitted::Others {
+                    unstored: None,
                     committed: Vec::new(),
                     prepared: vec![Edit { effect, ..*edit }],
                 })

@@ -136,7 +136,7 @@ impl Leader {
         let (leader, participant) = (self.clone(), participant.clone());
         self.spawn(async move {
             if logged.await.is_ok() {
-                (leader.locks.borrow_mut()).release_writes(&participant, keys.into_iter());
+                (leader.locks.borrow_mut()).release_spilled(&participant, keys);
                 leader.under_way.spilling.borrow_mut().remove(&txn);
                 participant.changed.notify();
             }

@@ -133,7 +133,8 @@ impl Writer<'_> {
         });
         let held_bytes = own.as_ref().map(|own| row_cost(key, own));
         let RowWrite { row, replaces } = own.unwrap_or_else(|| {
-            let replaces = previewed.unwrap_or_else(|| leader.latest(key));
+            let stored = || previewed.unwrap_or_else(|| leader.latest_stored(key));
+            let replaces = leader.latest_unstored(key).or_else(stored);
             let row = replaces.as_ref().and_then(|latest| latest.row.clone());
             RowWrite { row, replaces }
         });
@@ -177,7 +178,7 @@ impl Writer<'_> {
             base::rare!("shard: a writer finds that its row has moved to another key");
         }
         let is_for_a_parent = matches!(change, Change::Lock(lock) if lock.aim == Aim::NewestRow);
-        let is_new = |latest| self.row_in_snapshot(target.key, latest).is_none();
+        let is_new = |_| self.row_in_snapshot(target.key).is_none();
         match target.row {
             None if has_moved => Ok(Identity::Moved),
             // A marker does not say whether the row came back, or another took its place. And a
@@ -284,7 +285,7 @@ impl Writer<'_> {
     ) -> Result<Option<Bytes>, Unjudged> {
         let unseen = target.unseen.filter(|_| self.starts_from_snapshot(change));
         let seen = match unseen {
-            Some(latest) => self.row_in_snapshot(target.key, latest),
+            Some(_) => self.row_in_snapshot(target.key),
             None => target.row.cloned(),
         };
         let is_lost = unseen.is_some() || self.footing == Footing::Peek && target.unseen.is_some();
@@ -354,11 +355,9 @@ impl Writer<'_> {
         }
         // A spilled version may yet be undone.
         let has_won = |it: &Version| self.is_unseen(it) && !leader.has_spilled(TxnId(it.committed));
-        let Some(latest) = leader.latest(key).filter(has_won) else {
-            return false;
-        };
-        leader.check_horizon(self.caller.snapshot).is_ok()
-            && (self.row_in_snapshot(key, &latest))
+        leader.latest(key).as_ref().is_some_and(has_won)
+            && leader.check_horizon(self.caller.snapshot).is_ok()
+            && (self.row_in_snapshot(key))
                 .is_some_and(|seen| matches!(matches_cheaply(change, &seen), Ok(Some(true))))
     }
 
@@ -393,15 +392,17 @@ impl Writer<'_> {
             && self.leader.spills.borrow().commit_of(version.committed) > self.caller.snapshot
     }
 
-    fn row_in_snapshot(&self, key: &Key, latest: &Version) -> Option<Bytes> {
-        let progress = None;
-        let sight = self.leader.sight(Caller {
+    fn row_in_snapshot(&self, key: &Key) -> Option<Bytes> {
+        let (leader, progress) = (self.leader, None);
+        if let Some(version) = leader.locks.borrow().unstored(key, self.caller.snapshot) {
+            return version.row;
+        }
+        let sight = leader.sight(Caller {
             progress,
             ..self.caller
         });
-        let versions = self.leader.versions();
-        let row = versions.row_in_sight(key, Some(latest.clone()), &sight);
-        self.leader.node.host.or_halt(row).map(|(_, row)| row)
+        let row = (leader.versions()).row_in_sight(key, leader.latest_stored(key), &sight);
+        leader.node.host.or_halt(row).map(|(_, row)| row)
     }
 }
 

@@ -1,14 +1,15 @@
 //! A shard stamps or drops a transaction's rows, and releases their locks.
 //!
-//! Until a lock is released, readers ask the home about its row, and are told the same outcome.
+//! Until a lock is released, readers ask the home about its row, and are told the same outcome. The
+//! locks go as soon as the outcome is proposed to the log, unless it concerns rows that were spilled.
 
 use std::rc::Rc;
 
-use base::TxnId;
+use base::{Key, TxnId};
 
 use crate::leader::Leader;
 use crate::machine::{Command, PartId};
-use crate::participant::{Addition, Stage};
+use crate::participant::{Addition, Participant, Stage};
 use crate::protocol::{Finish, Outcome, Refusal};
 
 pub async fn finish(leader: Rc<Leader>, Finish { txn, outcome }: Finish) {
@@ -33,8 +34,15 @@ pub async fn finish(leader: Rc<Leader>, Finish { txn, outcome }: Finish) {
     let has_spilled = leader.has_spilled(txn);
     if let Some(number) = participant.part.take() {
         let finish = Command::Finish(PartId { txn, number }, outcome);
-        if leader.log(&finish).await.is_err() {
+        let logged = leader.log(&finish);
+        let is_early = !has_spilled && !base::planted!("release-once-finish-is-logged");
+        let unstored = is_early.then(|| release(&leader, &participant, outcome));
+        if logged.await.is_err() {
             return;
+        }
+        if let (Some(keys), Outcome::Committed(at)) = (unstored, outcome) {
+            let mut locks = leader.locks.borrow_mut();
+            keys.into_iter().for_each(|key| locks.note_stored(key, at));
         }
     }
     (leader.locks.borrow_mut()).dismiss(&participant, Refusal::LocksLost);
@@ -42,6 +50,17 @@ pub async fn finish(leader: Rc<Leader>, Finish { txn, outcome }: Finish) {
         leader.locks.borrow().wake_behind(txn);
         leader.undo_orphans();
     }
+}
+
+/// Releases all of its locks, and returns the keys at which it leaves unstored versions.
+fn release(leader: &Leader, participant: &Rc<Participant>, outcome: Outcome) -> Vec<Key> {
+    let mut locks = leader.locks.borrow_mut();
+    let unstored = match outcome {
+        Outcome::Committed(at) => locks.release_committed(participant, at),
+        Outcome::Aborted => Vec::new(),
+    };
+    locks.release_all(participant);
+    unstored
 }
 
 fn finish_addition(leader: &Leader, txn: TxnId, addition: Addition, outcome: Outcome) {

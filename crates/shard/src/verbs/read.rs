@@ -42,7 +42,7 @@ pub async fn read_newest(
 
 impl Leader {
     pub fn find(&self, reader: Caller, sight: &Sight, key: &Key) -> Result<Found, Refusal> {
-        let (latest, locks) = (self.latest(key), self.locks.borrow());
+        let (latest, locks) = (self.latest_stored(key), self.locks.borrow());
         let locked = locks.get(key).and_then(|lock| lock.as_seen_by(reader));
         let spilled = |latest: &Version| sight.uncommitted(latest.committed, latest.row.as_deref());
         let uncommitted = locked.or_else(|| spilled(latest.as_ref()?));

@@ -32,4 +32,5 @@ mod spills;
 mod splits;
 mod stage;
 mod timestamps;
+mod unstored;
 mod writes;

@@ -67,11 +67,15 @@ impl Judge {
     /// Judges what is in memory of a row.
     pub fn pass_lock(&mut self, key: &Key, lock: &Lock) -> Result<(), Refusal> {
         if let Some(Uncommitted::Others {
+            unstored,
             committed,
             prepared,
         }) = lock.as_seen_by(self.reader)
         {
-            if committed.iter().any(|(at, _)| *at > self.earlier.snapshot) {
+            let unstored = unstored.filter(|_| !base::planted!("verify-only-what-is-stored"));
+            let added = committed.iter().map(|(at, _)| *at);
+            let mut commits = added.chain(unstored.map(|it| it.committed));
+            if commits.any(|at| at > self.earlier.snapshot) {
                 return Err(Refusal::Conflict(key.clone()));
             }
             self.note_rivals(key, prepared);

@@ -226,3 +226,8 @@ killing them. The second node is now asked whether it is there, and suspected on
 Seed 40372, beside `savepoints`, as a node's own assertion. A write that a rewind has overtaken must do nothing more. But if its task next ran
 when the transaction had already prepared, it took its own failure for the transaction's. Why the task ran so late was not traced. The first model of
 computing time may have been the reason, since it let nothing wake a task whose offloaded job was being charged for. Both are mended.
+
+## A transaction was too old as it began
+
+Seed 50115 and eight more of 1,058, as a 72000 with no cause. Transactions had come to begin with spare timestamps, up to 200 ms old, but the horizon
+and the cutoff trailed the present by only the retention and one round. With little retention they passed a spare. They now allow for its age too.

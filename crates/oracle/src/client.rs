@@ -18,7 +18,7 @@ const MAX_BATCHES_IN_FLIGHT: usize = 2;
 /// Each batch brings this many timestamps more than were asked for, to serve as names.
 const SPARES: u16 = 4096;
 /// Shards refuse names that are much older than this.
-const SPARE_LIFE: Duration = Duration::from_millis(200);
+pub const SPARE_LIFE: Duration = Duration::from_millis(200);
 /// How long one oracle has to answer before the next is tried.
 const CALL_PATIENCE: Duration = Duration::from_millis(500);
 /// Enough to find a primary that has just been handed the lead. Later retries pause first.

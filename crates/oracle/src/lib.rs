@@ -20,7 +20,7 @@ use std::time::Duration;
 use base::Timestamp;
 use serde::{Deserialize, Serialize};
 
-pub use client::{Client, Unavailable};
+pub use client::{Client, SPARE_LIFE, Unavailable};
 pub use machine::{salvage_commands, serve};
 
 /// A timestamp, and the state of the schema at that time.

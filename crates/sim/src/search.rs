@@ -32,6 +32,7 @@ const STAGED_BUGS: &[&str] = &[
     "discard-on-stale-word",
     "fail-with-an-overtaken-write",
     "finish-unwanted-jobs",
+    "forget-the-age-of-spares",
     "flush-nothing",
     "forget-a-short-journal",
     "guess-at-one-of-several-reads",

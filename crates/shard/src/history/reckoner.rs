@@ -150,8 +150,13 @@ impl Reckoner {
         let now = self.now.timestamp;
         let held = self.holds.values().map(|(oldest, _)| *oldest);
         let oldest = (held.fold(now, Ord::min)).max(now - self.settings.longest_snapshot);
-        // A snapshot that has just been taken, or imported, is heard of within a round.
-        let oldest = oldest - self.settings.round();
+        // A snapshot that has just been taken, or imported, is heard of within a round. But a
+        // transaction may begin with a spare timestamp, which is older.
+        let spare_life = match base::planted!("forget-the-age-of-spares") {
+            true => Duration::ZERO,
+            false => oracle::SPARE_LIFE,
+        };
+        let oldest = oldest - self.settings.round() - spare_life;
         Bounds {
             horizon: self.goal.min(oldest - self.settings.retention),
             cutoff: self.goal.min(oldest - self.settings.writers_grace()),

@@ -428,3 +428,20 @@ fn a_grave_outlasts_a_shard_that_has_not_heard_of_it_and_then_goes_with_every_re
         }
     });
 }
+
+#[test]
+fn a_transaction_that_begins_with_a_spare_timestamp_is_not_too_old() {
+    let mut settings = Settings::default();
+    settings.history.retention = Duration::ZERO;
+    tell_with(settings, &["forget-the-age-of-spares"], async |bank| {
+        let (mut teller, mut other) = (bank.teller().await, bank.holder("COMMIT").await);
+        for idle_ms in (100..200).step_by(2) {
+            teller.run(READ).await.unwrap();
+            // Another coordinator's commits keep the bounds rising while the spares grow old.
+            let end = bank.sim.now() + idle_ms * MILLISECOND;
+            while bank.sim.now() < end {
+                other.transfer(&[(Alice, 0), (Bob, 0)]).await.unwrap();
+            }
+        }
+    });
+}

@@ -73,7 +73,12 @@ impl Seat {
             state.end_purge(table, &mut batch);
         }
         if !batch.is_empty() {
-            self.node.host.or_halt(self.node.store.write(&batch));
+            let host = self.node.host.clone();
+            host.or_halt(self.node.store.write(&batch));
+            // Compaction frees the rows' space only once it sees the deletions, and a quiet node
+            // might never flush so few.
+            let flush = self.node.store.flush();
+            (self.node.host).spawn(async move { host.or_halt(flush.await) });
         }
     }
 

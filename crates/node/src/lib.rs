@@ -21,6 +21,7 @@ mod cutoff;
 mod follower;
 mod founding;
 mod front;
+pub mod fuzz;
 mod identity;
 mod stop;
 

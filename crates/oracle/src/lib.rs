@@ -10,6 +10,7 @@
 //! Clocks only make timestamps readable. This crate knows nothing of what they are used for.
 
 mod client;
+pub mod fuzz;
 mod machine;
 mod pace;
 mod primary;

@@ -24,6 +24,7 @@ mod client;
 mod diagnosis;
 mod edition;
 mod feed;
+pub mod fuzz;
 mod keeper;
 mod layout;
 mod map;

@@ -16,6 +16,7 @@ mod authentication;
 mod connection;
 mod copy;
 mod error;
+pub mod fuzz;
 mod negotiation;
 mod quota;
 mod service;

@@ -5,15 +5,17 @@ use std::future::pending;
 use std::time::Duration;
 
 use futures_lite::future::or;
+use futures_util::FutureExt;
 use sql::{Failure, Session, Severity};
 use value::{SqlError, SqlState};
 
 use crate::authentication::{Caller, authenticate};
 use crate::connection::Connection;
 use crate::error::Error;
-use crate::service::{CancelKey, Service};
+use crate::negotiation::negotiate;
+use crate::service::{CancelKey, Seats, Service};
 use crate::socket::{Input, Output};
-use crate::wire::{CANCEL_REQUEST, Fields, GSS_REQUEST, SSL_REQUEST, violation};
+use crate::wire::{CANCEL_REQUEST, Fields, Framer, GSS_REQUEST, SSL_REQUEST, violation};
 
 const VERSION_3_0: i32 = 3 << 16;
 /// As in PostgreSQL, a longer name of a role is cut short.
@@ -234,4 +236,20 @@ fn words(line: &str) -> Vec<String> {
     words.push(word);
     words.retain(|word| !word.is_empty());
     words
+}
+
+/// The fuzzer's way in: takes any bytes as what a client opens with, before TLS and after.
+pub fn fuzz(input: &[u8]) {
+    let mut stream = tokio::io::join(input, tokio::io::sink());
+    let opening = negotiate(&mut stream, &Seats::default()).now_or_never();
+    assert!(opening.is_some(), "there is nothing to wait for");
+
+    let mut framer = Framer::default();
+    framer.push(input);
+    while let Ok(Some(packet)) = framer.take_packet() {
+        let mut fields = Fields(&packet);
+        if let Ok(login) = fields.int32().and_then(|_| Login::decode(fields)) {
+            drop(login.into_user());
+        }
+    }
 }

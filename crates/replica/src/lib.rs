@@ -26,6 +26,7 @@ mod configuration;
 mod context;
 mod discard;
 mod driver;
+pub mod fuzz;
 mod group;
 mod health;
 mod leadership;

@@ -10,6 +10,7 @@
 
 mod detour;
 mod frame;
+pub mod fuzz;
 mod link;
 mod links;
 mod method;

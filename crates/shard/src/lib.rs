@@ -31,6 +31,7 @@ mod decisions;
 mod dispatch;
 mod folder;
 mod footprint;
+pub mod fuzz;
 pub mod history;
 pub mod inspect;
 mod journal;

@@ -24,6 +24,7 @@ mod catalog;
 mod engine;
 mod execute;
 mod failure;
+pub mod fuzz;
 mod interface;
 mod lift;
 mod memory;

@@ -17,8 +17,10 @@
 use std::io::{self, ErrorKind};
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use rcgen::{KeyPair, PublicKeyData, SubjectPublicKeyInfo};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -208,6 +210,20 @@ pub async fn bootstrap(
 fn grant(source: &Path, application: &Application, lifetime: Duration) -> Result<Grant, Error> {
     let authority = Authority::load(source)?;
     let authority = authority.ok_or_else(|| Error::NoCredentials(source.to_owned()))?;
+    Ok(Grant {
+        certificate: certify(&authority, application, lifetime)?,
+        roots: files::read(&source.join(files::ROOTS))?,
+        verifier: files::if_present(files::read_secret(&source.join(files::VERIFIER)))?,
+        authority: application.as_oracle.as_ref().map(|_| authority.to_pem()),
+    })
+}
+
+/// The certificate that `application` asks for, in PEM.
+fn certify(
+    authority: &Authority,
+    application: &Application,
+    lifetime: Duration,
+) -> Result<String, Error> {
     let subject = Subject {
         kind: Kind::Node,
         name: &application.name,
@@ -215,12 +231,7 @@ fn grant(source: &Path, application: &Application, lifetime: Duration) -> Result
         lifetime,
     };
     let key = SubjectPublicKeyInfo::from_der(&application.public_key)?;
-    Ok(Grant {
-        certificate: authority.issue(&subject, &key)?.pem(),
-        roots: files::read(&source.join(files::ROOTS))?,
-        verifier: files::if_present(files::read_secret(&source.join(files::VERIFIER)))?,
-        authority: application.as_oracle.as_ref().map(|_| authority.to_pem()),
-    })
+    Ok(authority.issue(&subject, &key)?.pem())
 }
 
 /// A message follows its length, which has 16 bits, and so bounds what a peer can make us hold.
@@ -236,4 +247,14 @@ async fn receive<T: DeserializeOwned>(stream: &mut (impl AsyncRead + Unpin)) -> 
     let mut bytes = vec![0; stream.read_u16().await?.into()];
     stream.read_exact(&mut bytes).await?;
     postcard::from_bytes(&bytes).map_err(|error| io::Error::new(ErrorKind::InvalidData, error))
+}
+
+/// The fuzzer's way in: takes any bytes as a verdict, and as an application, which it tries to grant.
+pub fn fuzz(input: &[u8]) {
+    static AUTHORITY: LazyLock<Authority> =
+        LazyLock::new(|| Authority::generate().expect("there is randomness for a key"));
+    drop(receive::<Verdict>(&mut &*input).now_or_never());
+    if let Some(Ok(application)) = receive(&mut &*input).now_or_never() {
+        drop(certify(&AUTHORITY, &application, NODE_LIFETIME));
+    }
 }

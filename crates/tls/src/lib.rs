@@ -21,6 +21,7 @@ mod credentials;
 pub mod enrolment;
 mod error;
 pub mod files;
+pub mod fuzz;
 mod operator;
 mod session;
 pub mod sql_client;

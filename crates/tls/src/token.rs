@@ -17,7 +17,7 @@ use crate::{Authority, Credentials, Error, Kind};
 /// How long a token lasts, unless its maker says otherwise.
 pub const TOKEN_LIFETIME: Duration = Duration::from_hours(24);
 /// Lets people, and scanners for leaked secrets, see what this is.
-const PREFIX: &str = "ledgerline-join-1.";
+pub(crate) const PREFIX: &str = "ledgerline-join-1.";
 
 /// A certificate that expires, with its key. It pins the authority by holding its certificate.
 #[derive(Serialize, Deserialize)]

@@ -22,7 +22,7 @@ use self::throttle::Throttle;
 use crate::error::Error;
 use crate::service::Service;
 use crate::socket::{Input, Output};
-use crate::wire::{Fields, violation};
+use crate::wire::{Fields, Framer, violation};
 
 /// The superusers that every cluster starts with. Neither can be dropped or renamed.
 const BUILT_IN: [&str; 2] = ["ledgerline", "postgres"];
@@ -159,4 +159,27 @@ fn decode_greeting<'a>(
         return Err(violation("invalid length of SASL response"));
     }
     Greeting::decode(mechanism, fields.0, end_point)
+}
+
+/// The fuzzer's way in: takes any bytes as a client's two messages. They cannot hold a proof, since
+/// nobody knows the key.
+pub fn fuzz(input: &[u8]) {
+    let verifier = Verifier {
+        iterations: Verifier::ITERATIONS,
+        salt: vec![0; SALT_BYTES],
+        stored_key: [0; 32],
+        server_key: [0; 32],
+    };
+    for end_point in [None, Some(&b"ours"[..])] {
+        let mut framer = Framer::default();
+        framer.push(input);
+        let mut message = || framer.take_password_message().ok().flatten();
+        if let Some(first) = message()
+            && let Ok(greeting) = decode_greeting(Fields(&first), end_point)
+        {
+            let challenge = greeting.challenge("own", &verifier);
+            let verdict = challenge.check(&message().unwrap_or_default(), &verifier);
+            assert!(!matches!(verdict, Ok(Some(_))), "a proof was forged");
+        }
+    }
 }

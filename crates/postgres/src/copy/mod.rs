@@ -7,6 +7,7 @@ mod csv;
 mod decoder;
 mod dialect;
 mod encoder;
+pub mod fuzz;
 mod load;
 #[cfg(test)]
 mod tests;

@@ -40,7 +40,7 @@ const VITALS_LIFE: Duration = Duration::from_secs(2);
 
 /// Asks a neighbour how it is.
 #[derive(Serialize, Deserialize)]
-struct Pulse;
+pub struct Pulse;
 
 impl rpc::Message for Pulse {
     const METHOD: Method = Method::Pulse;

@@ -20,7 +20,7 @@ mod sizes;
 mod stream;
 
 pub use cession::Ceding;
-pub use heir::{inherit, receive};
+pub use heir::{Inherit, inherit, receive};
 pub use holding::{Holding, Step};
 pub use parcel::{Item, Parcel};
 pub use sizes::Sizes;

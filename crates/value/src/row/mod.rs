@@ -54,7 +54,7 @@ impl Columns for [u8] {
     #[inline]
     fn column(&self, index: usize) -> Result<Value, SqlError> {
         if index > MAX_FREE_SKIPS {
-            effort::spend(EFFORT_FOR_A_SKIP * index);
+            effort::spend(EFFORT_FOR_A_SKIP * index.min(self.len()));
         }
         let mut rest = self;
         for _ in 0..index {

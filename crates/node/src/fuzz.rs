@@ -1,0 +1,82 @@
+//! The fuzzer's ways into all that one node sends to another. Each takes any bytes.
+
+use base::codec;
+use placement::messages as map;
+use rpc::Method;
+use rpc::fuzz::Bodies;
+use shard::protocol::{self as verb, ToShard};
+
+use crate::founding::{AskStance, Found};
+
+/// Takes a whole frame.
+pub fn frame(input: &[u8]) {
+    rpc::fuzz::frame(input, bodies_of);
+}
+
+/// Takes a method's tag, whether a reply follows rather than a message, and then that body.
+pub fn body(mut input: &[u8]) {
+    match codec::take(&mut input) {
+        Ok((method, false)) => (bodies_of(method).message)(input),
+        Ok((method, true)) => (bodies_of(method).reply)(input),
+        Err(_) => {}
+    }
+}
+
+/// Takes a byte that picks a kind of log entry, and then the entry, which Raft carries unread.
+pub fn log_entry(input: &[u8]) {
+    match input {
+        [0, entry @ ..] => replica::fuzz::configuration(entry),
+        [1, entry @ ..] => shard::fuzz::command(entry),
+        [2, entry @ ..] => oracle::fuzz::command(entry),
+        [3, entry @ ..] => placement::fuzz::change(entry),
+        _ => {}
+    }
+}
+
+/// The types of every method. There is no wildcard, so that a new method cannot go unfuzzed.
+fn bodies_of(method: Method) -> Bodies {
+    let bodies = match method {
+        Method::Charter => Bodies::request::<AskStance>(),
+        Method::Found => Bodies::message::<Found>(),
+        Method::LayOut => Bodies::request::<map::LayOut>(),
+        Method::Join => placement::fuzz::JOIN,
+        Method::Report => Bodies::request::<map::AskReport>(),
+        Method::View => placement::fuzz::VIEW,
+        Method::Vouch => Bodies::request::<map::Vouch>(),
+        Method::Stand => Bodies::request::<map::Stand>(),
+        Method::Divide => Bodies::request::<map::Divide>(),
+        Method::Raft => replica::fuzz::RAFT,
+        Method::Snapshot => replica::fuzz::SNAPSHOT,
+        Method::Timestamps => oracle::fuzz::TIMESTAMPS,
+        Method::ChangeCatalog => oracle::fuzz::CHANGE_CATALOG,
+        Method::Heartbeat => placement::fuzz::HEARTBEAT,
+        Method::Waits => Bodies::request::<shard::deadlock::Waits>(),
+        Method::Hold => Bodies::request::<shard::history::Hold>(),
+        Method::Reckon => shard::fuzz::RECKON,
+        Method::MapNews => placement::fuzz::MAP_NEWS,
+        Method::Read => Bodies::request::<ToShard<verb::Read>>(),
+        Method::Scan => Bodies::request::<ToShard<verb::Scan>>(),
+        Method::Ask => Bodies::request::<ToShard<verb::Ask>>(),
+        Method::Write => Bodies::request::<ToShard<verb::Write>>(),
+        Method::Rewind => Bodies::request::<ToShard<verb::Rewind>>(),
+        Method::Attest => Bodies::request::<ToShard<verb::Attest>>(),
+        Method::Prepare => Bodies::request::<ToShard<verb::Prepare>>(),
+        Method::Decide => Bodies::request::<ToShard<verb::Decide>>(),
+        Method::Finish => Bodies::request::<ToShard<verb::Finish>>(),
+        Method::KeepAlive => Bodies::request::<ToShard<verb::KeepAlive>>(),
+        Method::Fused => Bodies::request::<ToShard<verb::Fused>>(),
+        Method::Verify => Bodies::request::<ToShard<verb::Verify>>(),
+        Method::Parcel => shard::fuzz::PARCEL,
+        Method::Inherit => shard::fuzz::INHERIT,
+        Method::Advance => Bodies::request::<ToShard<verb::Advance>>(),
+        Method::Holders => Bodies::request::<ToShard<verb::Holders>>(),
+        Method::Relay => Bodies::RELAY,
+        Method::Probe => Bodies::PROBE,
+        Method::Pulse => replica::fuzz::PULSE,
+        Method::Recover => Bodies::request::<map::Recover>(),
+        Method::Map => Bodies::request::<map::AskMap>(),
+        Method::ReadNewest => Bodies::request::<ToShard<verb::ReadNewest>>(),
+    };
+    assert_eq!(bodies.method, method, "the type is another method's");
+    bodies
+}

@@ -1,0 +1,17 @@
+//! This crate's private messages, for the fuzzer.
+
+use rpc::fuzz::{Bodies, round_trip};
+
+use crate::history::Reckon;
+use crate::machine::Command;
+use crate::protocol::ToShard;
+use crate::split::{Inherit, Parcel};
+
+pub const RECKON: Bodies = Bodies::request::<Reckon>();
+pub const PARCEL: Bodies = Bodies::request::<ToShard<Parcel>>();
+pub const INHERIT: Bodies = Bodies::request::<ToShard<Inherit>>();
+
+/// Reads any bytes as the head of a command of a shard's log.
+pub fn command(input: &[u8]) {
+    round_trip::<Command>(input);
+}

@@ -76,6 +76,8 @@ fn bodies_of(method: Method) -> Bodies {
         Method::Recover => Bodies::request::<map::Recover>(),
         Method::Map => Bodies::request::<map::AskMap>(),
         Method::ReadNewest => Bodies::request::<ToShard<verb::ReadNewest>>(),
+        Method::UnconfirmedTimestamps => oracle::fuzz::UNCONFIRMED_TIMESTAMPS,
+        Method::Second => oracle::fuzz::SECOND,
     };
     assert_eq!(bodies.method, method, "the type is another method's");
     bodies

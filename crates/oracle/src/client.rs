@@ -9,9 +9,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use base::{Address, Host, Instant, Signal, Timestamp};
-use rpc::{Link, Links, Request};
+use futures_lite::future::or;
+use rpc::{CallError, Link, Links};
 
-use crate::protocol::{ChangeCatalog, NotPrimary, Reply, Timestamps};
+use crate::protocol::{
+    ChangeCatalog, NotPrimary, Reply, Second, Timestamps, UnconfirmedTimestamps,
+};
 use crate::{CatalogEpoch, Stamp};
 
 const MAX_BATCHES_IN_FLIGHT: usize = 2;
@@ -21,6 +24,8 @@ const SPARES: u16 = 4096;
 pub const SPARE_LIFE: Duration = Duration::from_millis(200);
 /// How long one oracle has to answer before the next is tried.
 const CALL_PATIENCE: Duration = Duration::from_millis(500);
+/// How long after the primary a standby may answer, before the primary is asked to confirm itself.
+const STANDBY_GRACE: Duration = Duration::from_millis(10);
 /// Enough to find a primary that has just been handed the lead. Later retries pause first.
 const HASTY_RETRIES: usize = 2;
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
@@ -40,6 +45,8 @@ struct State {
     oracles: RefCell<Vec<Link>>,
     /// The oracle to ask first.
     primary: RefCell<Link>,
+    /// Which of the others to ask beside it. This moves on whenever one lets a batch down.
+    standby: Cell<usize>,
     /// The batch that new requests join.
     gathering: RefCell<Option<Rc<Batch>>>,
     in_flight: Cell<usize>,
@@ -69,6 +76,7 @@ impl Client {
             links: links.clone(),
             oracles: RefCell::new(oracles.iter().map(|it| links.to(it)).collect()),
             primary: links.to(&oracles[0]).into(),
+            standby: Cell::new(host.random() as u8 as usize),
             gathering: RefCell::default(),
             in_flight: Cell::new(0),
             landed: Signal::default(),
@@ -114,7 +122,8 @@ impl Client {
 
     /// Like [`Client::now`], for the commit of a schema change: it starts a new epoch.
     pub async fn change_catalog(&self) -> Result<Stamp, Unavailable> {
-        self.0.ask_primary(&ChangeCatalog).await
+        let ask = async |primary: &Link| primary.call(&ChangeCatalog, CALL_PATIENCE).await;
+        self.0.ask_primary(ask).await
     }
 
     /// The way to each oracle node.
@@ -150,7 +159,7 @@ impl State {
         self.gathering.borrow_mut().take_if(is_this);
 
         let count = u32::from(batch.count.get()) + u32::from(SPARES);
-        let first = self.ask_primary(&Timestamps { count }).await;
+        let first = (self.ask_primary(async |primary| self.fetch(primary, count).await)).await;
         if let Ok(first) = first {
             self.spares.set(Spares {
                 next: first.plus(batch.count.get()),
@@ -164,14 +173,55 @@ impl State {
         self.landed.notify();
     }
 
+    /// Asks the primary and one standby at once, which takes one round trip where asking the primary
+    /// alone takes two. If the standby does not second the primary in good time, it does that too.
+    async fn fetch(&self, primary: &Link, count: u32) -> Result<Reply, CallError> {
+        let (confirmed, turn) = (Timestamps { count }, self.standby.get());
+        let do_without = async || {
+            base::rare!("oracle: a batch goes without its standby");
+            self.standby.set(turn + 1);
+            primary.call(&confirmed, CALL_PATIENCE).await
+        };
+        let Some(standby) = self.standby_beside(primary, turn) else {
+            return do_without().await;
+        };
+        let testimony = standby.call(&Second, CALL_PATIENCE);
+        let request = UnconfirmedTimestamps { count };
+        let (first, claim) = match primary.call(&request, CALL_PATIENCE).await? {
+            Ok((first, _)) if base::planted!("trust-unconfirmed-oracle-batch") => {
+                return Ok(Ok(first));
+            }
+            Ok(answer) => answer,
+            Err(elsewhere) => return Ok(Err(elsewhere)),
+        };
+        let seconded = async {
+            match testimony.await {
+                Ok(Some(testimony)) if claim.is_seconded_by(testimony) => Ok(Ok(first)),
+                _ => do_without().await,
+            }
+        };
+        let hedged = async {
+            self.host.sleep(STANDBY_GRACE).await;
+            do_without().await
+        };
+        or(seconded, hedged).await
+    }
+
+    fn standby_beside(&self, primary: &Link, turn: usize) -> Option<Link> {
+        let oracles = self.oracles.borrow();
+        let mut others = (oracles.iter()).filter(|it| it.address() != primary.address());
+        let place = turn.checked_rem(others.clone().count())?;
+        others.nth(place).cloned()
+    }
+
     async fn ask_primary(
         &self,
-        request: &impl Request<Reply = Reply>,
+        ask: impl AsyncFn(&Link) -> Result<Reply, CallError>,
     ) -> Result<Stamp, Unavailable> {
         let (mut deadline, mut unreachable) = (None, None);
         for attempt in 0usize.. {
             let asked = self.primary.borrow().clone();
-            let hint = match asked.call(request, CALL_PATIENCE).await {
+            let hint = match ask(&asked).await {
                 Ok(Ok(stamp)) => {
                     self.primary.replace(asked);
                     return Ok(stamp);

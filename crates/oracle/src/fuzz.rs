@@ -3,10 +3,12 @@
 use rpc::fuzz::{Bodies, round_trip};
 
 use crate::machine::Command;
-use crate::protocol::{ChangeCatalog, Timestamps};
+use crate::protocol::{ChangeCatalog, Second, Timestamps, UnconfirmedTimestamps};
 
 pub const TIMESTAMPS: Bodies = Bodies::request::<Timestamps>();
 pub const CHANGE_CATALOG: Bodies = Bodies::request::<ChangeCatalog>();
+pub const UNCONFIRMED_TIMESTAMPS: Bodies = Bodies::request::<UnconfirmedTimestamps>();
+pub const SECOND: Bodies = Bodies::request::<Second>();
 
 /// Reads any bytes as a command of the oracle's log.
 pub fn command(input: &[u8]) {

@@ -3,8 +3,8 @@
 //! Invariants:
 //! - A primary issues only from a window that it reserved through the log, and its successor starts
 //!   above every window. So no timestamp repeats.
-//! - A batch is issued only once a majority has confirmed the primary's term after the request
-//!   arrived. So a timestamp is above all that were issued before it was asked for.
+//! - A batch counts only once a majority has confirmed the primary's term after the request was
+//!   made. So a timestamp is above all that were issued before it was asked for.
 //! - A schema change commits at the first timestamp of a new [`CatalogEpoch`].
 //!
 //! Clocks only make timestamps readable. This crate knows nothing of what they are used for.

@@ -1,6 +1,7 @@
 //! What the three oracles replicate, and how one of them comes to serve.
 
 use std::cell::RefCell;
+use std::future::ready;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -11,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use storage::{Batch, DiskError, Space, View};
 
 use crate::primary::Primary;
-use crate::protocol::{ChangeCatalog, NotPrimary, Reply, Timestamps};
-use crate::{CatalogEpoch, Settings, Stamp};
+use crate::protocol::{ChangeCatalog, NotPrimary, Second, Timestamps, UnconfirmedTimestamps};
+use crate::{CatalogEpoch, Settings};
 
 const LIMITS_KEY: &[u8] = b"limits";
 /// Allows for timestamps that were issued and that no shard had yet seen.
@@ -62,9 +63,18 @@ pub fn serve(
         replicas: replicas.clone(),
         primary: machine.primary.clone(),
     });
+    let (same_door, standby) = (door.clone(), replicas.clone());
+    server.serve(move |UnconfirmedTimestamps { count }| {
+        let replicas = same_door.replicas.clone();
+        same_door.clone().ask(async move |primary: Rc<Primary>| {
+            let first = primary.unconfirmed_timestamps(count).await?;
+            Ok((first, replicas.claim(GroupId::ORACLE).ok_or(Deposed)?))
+        })
+    });
+    server.serve(move |Second| ready(standby.testimony(GroupId::ORACLE)));
     let same_door = door.clone();
     server.serve(move |Timestamps { count }| {
-        (door.clone()).ask(move |primary| primary.timestamps(count))
+        (door.clone()).ask(async move |primary: Rc<Primary>| primary.timestamps(count).await)
     });
     server.serve(move |ChangeCatalog| same_door.clone().ask(Primary::change_catalog));
     replicas.open(group, Box::new(machine));
@@ -78,10 +88,10 @@ struct Door {
 }
 
 impl Door {
-    async fn ask<Work>(self: Rc<Self>, work: impl FnOnce(Rc<Primary>) -> Work) -> Reply
-    where
-        Work: Future<Output = Result<Stamp, Deposed>>,
-    {
+    async fn ask<T>(
+        self: Rc<Self>,
+        work: impl AsyncFnOnce(Rc<Primary>) -> Result<T, Deposed>,
+    ) -> Result<T, NotPrimary> {
         let primary = match self.primary() {
             Some(primary) => primary,
             None => {
@@ -90,7 +100,7 @@ impl Door {
             }
         };
         match work(primary).await {
-            Ok(stamp) => Ok(stamp),
+            Ok(answer) => Ok(answer),
             Err(Deposed) => Err(self.await_primary().await),
         }
     }

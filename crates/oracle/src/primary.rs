@@ -48,6 +48,11 @@ impl Primary {
         if !base::planted!("trust-unconfirmed-oracle-batch") {
             self.leadership.confirm().await?;
         }
+        self.unconfirmed_timestamps(count).await
+    }
+
+    /// These are never issued twice, but a successor may already have issued later ones.
+    pub async fn unconfirmed_timestamps(self: Rc<Self>, count: u32) -> Result<Stamp, Deposed> {
         let timestamp = self.issue(count).await?;
         let catalog = self.catalog.get();
         Ok(Stamp { timestamp, catalog })

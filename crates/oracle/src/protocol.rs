@@ -1,6 +1,7 @@
-//! What clients ask of the primary.
+//! What clients ask of the primary, and of a standby.
 
 use base::Address;
+use replica::{Claim, Testimony};
 use rpc::{Message, Method, Request};
 use serde::{Deserialize, Serialize};
 
@@ -11,6 +12,16 @@ use crate::Stamp;
 pub struct Timestamps {
     pub count: u32,
 }
+
+/// The same, but the primary answers at once. The client must have its claim [seconded](Second).
+#[derive(Serialize, Deserialize)]
+pub struct UnconfirmedTimestamps {
+    pub count: u32,
+}
+
+/// Asks a standby for the latest term that it knows of.
+#[derive(Serialize, Deserialize)]
+pub struct Second;
 
 /// Asks for the first timestamp of a new catalog epoch.
 #[derive(Serialize, Deserialize)]
@@ -36,4 +47,20 @@ impl Message for ChangeCatalog {
 
 impl Request for ChangeCatalog {
     type Reply = Reply;
+}
+
+impl Message for UnconfirmedTimestamps {
+    const METHOD: Method = Method::UnconfirmedTimestamps;
+}
+
+impl Request for UnconfirmedTimestamps {
+    type Reply = Result<(Stamp, Claim), NotPrimary>;
+}
+
+impl Message for Second {
+    const METHOD: Method = Method::Second;
+}
+
+impl Request for Second {
+    type Reply = Option<Testimony>;
 }

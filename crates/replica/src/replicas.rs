@@ -18,7 +18,8 @@ use crate::health::Health;
 use crate::message::Chunk;
 use crate::throttle::Throttle;
 use crate::{
-    GroupSpec, Member, ReplicaStatus, Roster, Salvage, Settings, Sickness, StateMachine, VouchError,
+    Claim, GroupSpec, Member, ReplicaStatus, Roster, Salvage, Settings, Sickness, StateMachine,
+    Testimony, VouchError,
 };
 
 /// How long a request is held while the lead changes hands.
@@ -164,6 +165,15 @@ impl Replicas {
     /// The node that this replica takes to lead `group`. Only a hint.
     pub fn leader(&self, group: GroupId) -> Option<NodeId> {
         self.with_groups(|groups| groups.get(&group)?.leader())
+    }
+
+    /// `None` unless this replica takes itself to lead `group`.
+    pub fn claim(&self, group: GroupId) -> Option<Claim> {
+        self.with_groups(|groups| groups.get(&group)?.claim())
+    }
+
+    pub fn testimony(&self, group: GroupId) -> Option<Testimony> {
+        self.with_groups(|groups| groups.get(&group)?.testimony())
     }
 
     /// Waits, briefly, while this replica is giving up the lead or taking it. Then names the member

@@ -61,6 +61,10 @@ pub enum Method {
 
     // To the leader of a shard.
     ReadNewest,
+
+    // To the oracle nodes.
+    UnconfirmedTimestamps,
+    Second,
 }
 
 impl Method {

@@ -58,7 +58,7 @@ enum Pace {
 
 /// Each form, with its hops.
 const TABLE: [(&str, &[&str], Pace, u32); 9] = [
-    ("point read", &[READ], Pace::Whole, 6),
+    ("point read", &[READ], Pace::Whole, 4),
     ("one update", &[DEBIT], Pace::Whole, 10),
     (
         "pipelined",
@@ -78,15 +78,15 @@ const TABLE: [(&str, &[&str], Pace, u32); 9] = [
         "interactive",
         &[BEGIN, DEBIT, CREDIT, RECORD, COMMIT],
         Pace::OneAtATime,
-        26,
+        24,
     ),
     (
         "interactive at READ COMMITTED",
         &[BEGIN_READ_COMMITTED, DEBIT, CREDIT, RECORD, COMMIT],
         Pace::OneAtATime,
-        30,
+        24,
     ),
-    ("orm", &ORM, Pace::OneAtATime, 34),
+    ("orm", &ORM, Pace::OneAtATime, 28),
 ];
 
 /// The statement with only the parameters that it uses, renumbered.

@@ -2,10 +2,14 @@
 //!
 //! Requests made in one turn share a numbered round. A follower echoes the number if it knows of no
 //! later term. An echo speaks for all earlier rounds too, so a lost one is made good by the next.
+//!
+//! A client can save the leader that round trip, by asking a follower itself at the same time. It then
+//! holds the follower's [`Testimony`] against the leader's [`Claim`].
 
 use std::collections::VecDeque;
 
 use base::{NodeId, Term};
+use serde::{Deserialize, Serialize};
 
 use super::Group;
 use crate::leadership::Outcome;
@@ -27,7 +31,45 @@ impl Rounds {
     }
 }
 
+/// A replica's word that it leads, which holds only once a follower has seconded it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Claim {
+    term: Term,
+    /// The voters that each make a majority with it.
+    seconders: Vec<NodeId>,
+}
+
+/// A replica's word that it knows of no term later than this.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Testimony {
+    node: NodeId,
+    term: Term,
+}
+
+impl Claim {
+    /// If so, the leader had no successor when the earlier of the two was asked for.
+    pub fn is_seconded_by(&self, testimony: Testimony) -> bool {
+        self.seconders.contains(&testimony.node) && testimony.term <= self.term
+    }
+}
+
 impl Group {
+    pub fn claim(&self) -> Option<Claim> {
+        let (term, own) = (self.office.as_ref()?.leadership.term(), self.context.node);
+        let others = self.configuration.voters.iter().map(|it| it.node);
+        let suffices =
+            |other: &NodeId| (self.configuration).is_quorum(|it| it == own || it == *other);
+        let seconders = others.filter(suffices).collect();
+        Some(Claim { term, seconders })
+    }
+
+    /// A replica that has restarted may have forgotten a term, until it has asked the others.
+    pub fn testimony(&self) -> Option<Testimony> {
+        let (node, term) = (self.context.node, self.term());
+        let may_testify = self.recovery.is_over() || base::planted!("testify-from-an-old-disk");
+        may_testify.then_some(Testimony { node, term })
+    }
+
     pub(super) fn start_confirmation(&mut self) {
         if let Some(office) = &mut self.office
             && office.rounds.open.len() < MAX_ROUNDS_IN_FLIGHT

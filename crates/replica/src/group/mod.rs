@@ -18,6 +18,7 @@ mod ship;
 mod teach;
 mod truncate;
 
+pub use self::confirm::{Claim, Testimony};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 

@@ -166,7 +166,10 @@ fn a_lost_guess_is_undone_at_a_shard_that_is_short_of_memory() {
 fn nothing_is_shown_before_the_oracle_has_answered() {
     tell_catching(&[], async |bank| {
         let (mut guesser, _) = rehearsed(bank, &[READ_BOB]).await;
-        let (cluster, answer) = (&bank.cluster, Passage::Answered(Method::Timestamps));
+        let (cluster, answer) = (
+            &bank.cluster,
+            Passage::Answered(Method::UnconfirmedTimestamps),
+        );
         divert(cluster, &cluster.coordinators[0], answer, Fate::Hold);
         let read = integer(&mut guesser, READ_BOB);
         let read = bank.stalled(50 * MILLISECOND, read).await;

@@ -49,6 +49,60 @@ fn a_deposed_primary_issues_nothing_from_its_window() {
     });
 }
 
+/// A client that takes `primary` for the primary, and has only `standby` to second it.
+async fn ask_both(bank: &Bank<'_>, primary: &Member, standby: &Member) -> base::Timestamp {
+    let oracles = vec![primary.address(), standby.address()];
+    let client = oracle::Client::new(&bank.cluster.host(), &bank.links, oracles);
+    let stamp = client.now().await;
+    stamp.map_or(base::Timestamp(u64::MAX), |it| it.timestamp)
+}
+
+#[test]
+fn a_standby_does_not_second_a_deposed_primary() {
+    tell_catching(&["trust-unconfirmed-oracle-batch"], async |bank| {
+        bank.now().await;
+        let old = bank.depose(GroupId::ORACLE).await;
+        let new = primary(bank).unwrap();
+        let issued = client_of(bank, &new).now().await.unwrap().timestamp;
+        assert!(ask_both(bank, &old, &new).await > issued);
+    });
+}
+
+#[test]
+fn nor_does_one_whose_old_disk_has_forgotten_the_successor() {
+    tell_catching(&["testify-from-an-old-disk"], async |bank| {
+        bank.now().await;
+        let oracles = &bank.cluster.oracles;
+        let disks = Vec::from_iter(oracles.iter().map(|it| it.drive().copy()));
+        let old = bank.depose(GroupId::ORACLE).await;
+        let new = primary(bank).unwrap();
+        let issued = client_of(bank, &new).now().await.unwrap().timestamp;
+
+        let is_third = |it: &Member| ![old.name(), new.name()].contains(&it.name());
+        let third = oracles.iter().position(is_third).unwrap();
+        oracles[third].cut_power();
+        oracles[third].drive().restore(&disks[third]);
+        bank.cluster.network.cut(&oracles[third], &new);
+        oracles[third].start();
+        bank.sim.sleep(SECOND).await;
+        assert!(ask_both(bank, &old, &oracles[third]).await > issued);
+    });
+}
+
+#[test]
+fn a_silent_standby_delays_one_batch_a_little_and_no_others() {
+    tell(async |bank| {
+        let primary = primary(bank).unwrap();
+        let mut standbys = bank.cluster.oracles.iter();
+        standbys
+            .find(|it| it.name() != primary.name())
+            .unwrap()
+            .pause();
+        bank.promptly(bank.now()).await;
+        bank.within(5 * MILLISECOND, bank.now()).await;
+    });
+}
+
 #[test]
 fn a_deposed_primary_changes_nothing_that_the_oracles_have_saved() {
     tell(async |bank| {

@@ -8,6 +8,7 @@
 //! A read is compared with the homes' decisions, then and ever after. If each read is right by
 //! that one standard then any set of reads is whole, so one read is enough.
 //!
+//! [`guess`] is a model of its own, of statements that do not wait for their snapshot.
 //! [`split`] is a model of its own, of how a row passes from one shard to another.
 //!
 //! Raft and the oracle are taken on trust: logging is one step, and timestamps are a counter. This
@@ -15,6 +16,7 @@
 //! [`members`] is a model of its own, of the part of Raft that is ours.
 
 mod checks;
+pub mod guess;
 pub mod hot_row;
 pub mod members;
 mod reader;

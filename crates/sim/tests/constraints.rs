@@ -43,6 +43,11 @@ impl Race<'_> {
         outcome(result)
     }
 
+    /// Has the second read every owner, so that a conflict cannot move its snapshot.
+    async fn read_owners(&mut self) {
+        self.second.execute("TABLE owners").await.unwrap();
+    }
+
     /// `otherwise` is for the levels at which a transaction keeps its snapshot.
     fn by_level<'e>(&self, read_committed: &'e str, otherwise: &'e str) -> &'e str {
         match self.level == LEVELS[0] {
@@ -112,17 +117,25 @@ fn a_duplicate_waits_to_see_whether_the_first_commits() {
     }
 }
 
-/// Above READ COMMITTED PostgreSQL inserts too, and then shows two rows with that value.
+const RENAME_ANN: &str = "UPDATE owners SET email = 'anna' WHERE id = 1";
+const INSERT_ANOTHER_ANN: &str = "INSERT INTO owners VALUES (3, 'ann')";
+
 #[test]
 fn a_value_can_be_taken_as_soon_as_it_is_given_up() {
-    after(
-        "UPDATE owners SET email = 'anna' WHERE id = 1",
-        async |mut race| {
-            let heir = "INSERT INTO owners VALUES (3, 'ann')";
-            let ending = race.behind(heir, "COMMIT").await;
-            assert_eq!(ending, race.by_level("INSERT 0 1", "40001"));
-        },
-    );
+    after(RENAME_ANN, async |mut race| {
+        let ending = race.behind(INSERT_ANOTHER_ANN, "COMMIT").await;
+        assert_eq!(ending, "INSERT 0 1");
+    });
+}
+
+/// Above READ COMMITTED PostgreSQL inserts too, and then shows two rows with that value.
+#[test]
+fn but_not_by_a_transaction_that_still_sees_it_in_use() {
+    after(RENAME_ANN, async |mut race| {
+        race.read_owners().await;
+        let ending = race.behind(INSERT_ANOTHER_ANN, "COMMIT").await;
+        assert_eq!(ending, race.by_level("INSERT 0 1", "40001"));
+    });
 }
 
 #[test]
@@ -163,14 +176,17 @@ fn an_upsert_meets_a_row_that_its_snapshot_does_not_show() {
         ),
     ];
     for (upsert, expected) in upserts {
-        after(
-            "INSERT INTO owners VALUES (3, 'cy', 7)",
-            async |mut race| {
-                let upsert = format!("INSERT INTO owners VALUES {upsert} RETURNING id, visits");
-                let ending = race.behind(&upsert, "COMMIT").await;
-                assert_eq!(ending, race.by_level(expected, "40001"), "{upsert}");
-            },
-        );
+        let upsert = format!("INSERT INTO owners VALUES {upsert} RETURNING id, visits");
+        let insert_cy = "INSERT INTO owners VALUES (3, 'cy', 7)";
+        after(insert_cy, async |mut race| {
+            race.read_owners().await;
+            let ending = race.behind(&upsert, "COMMIT").await;
+            assert_eq!(ending, race.by_level(expected, "40001"), "{upsert}");
+        });
+        // Unlike PostgreSQL, one that has read nothing carries on as if it had begun later.
+        after(insert_cy, async |mut race| {
+            assert_eq!(race.behind(&upsert, "COMMIT").await, expected, "{upsert}");
+        });
     }
 }
 

@@ -221,5 +221,8 @@ impl Failure {
 
 fn conflict() -> SqlError {
     let message = "could not serialize access due to concurrent update";
-    SqlError::new(SqlState::SERIALIZATION_FAILURE, message).with_hint("Run the transaction again.")
+    SqlError::new(SqlState::SERIALIZATION_FAILURE, message).with_hint(
+        "Run the transaction again. To wait for the other instead, read the row with \
+         SELECT ... FOR UPDATE, or use READ COMMITTED.",
+    )
 }

@@ -6,6 +6,8 @@
 //! A transaction's *premises* must hold at that very timestamp: that its writes suit the schema, and
 //! if it is serializable, that what it read has not changed.
 
+use std::cell::RefCell;
+use std::mem;
 use std::sync::Arc;
 
 use base::{Slot, Timestamp};
@@ -17,7 +19,8 @@ use shard::protocol::{
 
 use crate::deal::tell_all;
 use crate::notes::note_graves;
-use crate::{Interruption, Transaction, TxnError};
+use crate::refresh::ReadSet;
+use crate::{Interruption, Isolation, Transaction, TxnError};
 
 /// How often a commit is proposed, when readers push it past the timestamp that it checked.
 const MAX_ATTEMPTS: u32 = 16;
@@ -39,7 +42,7 @@ impl Transaction {
     ) -> Result<Option<Timestamp>, E> {
         self.check_settled()?;
         let Some(home) = self.home else {
-            if (self.snapshot.notes.as_ref()).is_some_and(|it| it.borrow().has_seen_past_snapshot) {
+            if (self.reads_to_check()).is_some_and(|it| it.borrow().notes.has_seen_past_snapshot) {
                 Box::pin(self.verify_now()).await?;
             }
             if self.has_pins && !base::planted!("commit-lost-locks") {
@@ -156,9 +159,15 @@ impl Transaction {
         self.check_premises(now, &reads, &async |_| Ok(())).await
     }
 
+    /// The read set, if the commit depends on it.
+    pub(crate) fn reads_to_check(&self) -> Option<&RefCell<ReadSet>> {
+        let read_set = self.snapshot.read_set.as_deref();
+        read_set.filter(|_| self.isolation == Isolation::Serializable)
+    }
+
     fn take_reads(&mut self) -> Option<Arc<Reads>> {
         self.end_all_peeks();
-        let notes = self.snapshot.notes.as_ref()?.take();
+        let notes = mem::take(&mut self.reads_to_check()?.borrow_mut().notes);
         notes.into_reads(self.snapshot()).map(Arc::new)
     }
 

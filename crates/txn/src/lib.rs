@@ -1,7 +1,7 @@
 //! The coordinator's half of a transaction: reads at a snapshot, and two-phase commit over shards.
 //!
-//! That is REPEATABLE READ. READ COMMITTED takes a snapshot for each statement, and SERIALIZABLE
-//! keeps `notes` of what it read, which are checked at its commit.
+//! That is REPEATABLE READ, which keeps `notes` of what it read so that it can `refresh` its snapshot.
+//! READ COMMITTED takes a snapshot for each statement, and SERIALIZABLE checks its notes at its commit.
 //!
 //! Invariants:
 //! - The commit timestamp is above the floor that each shard gave when it prepared.
@@ -28,6 +28,7 @@ mod notes;
 mod outwait;
 mod pieces;
 mod reader;
+mod refresh;
 mod savepoints;
 mod scan;
 mod sequence;

@@ -1,4 +1,4 @@
-//! What a serializable transaction has read, in bounded memory.
+//! What a transaction has read, in bounded memory.
 //!
 //! Noting more than was read is safe: it can only fail the transaction needlessly.
 
@@ -58,6 +58,15 @@ impl Notes {
         let bytes = SPAN_BYTES + span.start.len() + span.end.len();
         table.spans.push((slots, span));
         self.grow(id, bytes);
+    }
+
+    pub fn covers(&self, key: &Key) -> bool {
+        let has_it = |(slots, span): &(SlotRange, KeySpan)| {
+            slots.contains(key.slot()) && span.contains(key.as_bytes())
+        };
+        (self.tables.get(&key.table())).is_some_and(|table| {
+            table.is_whole || table.keys.contains(key) || table.spans.iter().any(has_it)
+        })
     }
 
     /// Adds all that `other` has noted.

@@ -41,7 +41,9 @@ impl Reader {
     }
 
     pub fn snapshot(&self) -> Timestamp {
-        self.snapshot.timestamp
+        let read_set = self.snapshot.read_set.as_ref();
+        let moved_to = read_set.and_then(|it| it.borrow().moved_to);
+        moved_to.unwrap_or(self.snapshot.timestamp)
     }
 
     /// Whether it was made before its statement had a snapshot.
@@ -49,19 +51,14 @@ impl Reader {
         self.snapshot.guess.is_some()
     }
 
-    /// What this one reads is not checked at a serializable commit.
-    #[must_use]
-    pub fn unnoted(mut self) -> Self {
-        self.snapshot.notes = None;
-        self
-    }
-
-    /// Likewise, and it shows none of its transaction's writes.
+    /// What this one reads is not in the read set, and shows none of its transaction's writes.
     #[must_use]
     pub fn detached(mut self) -> Self {
+        self.snapshot.timestamp = self.snapshot();
+        self.snapshot.read_set = None;
         self.written_tables.clear();
         self.snapshot.guess = self.snapshot.guess.and_then(|_| Guess::lost());
-        self.unnoted()
+        self
     }
 
     /// The row at each key, if there is one.
@@ -69,7 +66,7 @@ impl Reader {
         if let Some(guess) = &self.snapshot.guess {
             return Ok(vec![Box::pin(self.get_on_a_guess(guess, keys)).await?]);
         }
-        let mut rows = Vec::with_capacity(keys.len());
+        let (_under_way, mut rows) = (self.begin_read(), Vec::with_capacity(keys.len()));
         for keys in keys.chunks(MAX_READ_KEYS) {
             self.snapshot.note_keys(keys);
             rows.extend(rereading(|| self.get_some(keys)).await?);

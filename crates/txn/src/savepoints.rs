@@ -104,8 +104,8 @@ impl Transaction {
         self.savepoints.keep(depth + 1);
         let level = &mut self.savepoints.levels[depth];
         (self.home, self.reach, self.has_pins) = (level.home, level.reach, level.has_pins);
-        if let Some(notes) = &self.snapshot.notes {
-            (notes.borrow_mut()).absorb(std::mem::take(&mut level.guarded_reads));
+        if let Some(read_set) = &self.snapshot.read_set {
+            (read_set.borrow_mut().notes).absorb(std::mem::take(&mut level.guarded_reads));
         }
         let (touched, to) = (std::mem::take(&mut level.touched), level.savepoint);
         self.rewind(&touched, to).await

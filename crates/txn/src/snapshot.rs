@@ -3,8 +3,8 @@
 //! | level | its snapshot | its commit |
 //! |---|---|---|
 //! | READ COMMITTED | is [refreshed](Transaction::refresh) for each statement | |
-//! | REPEATABLE READ | is its start | |
-//! | SERIALIZABLE | is its start, and notes what is read | checks that none of that has changed |
+//! | REPEATABLE READ | is its start, or later if all that it has read is the same then | |
+//! | SERIALIZABLE | likewise | checks that none of what it read has changed |
 
 use std::cell::RefCell;
 use std::mem;
@@ -16,7 +16,7 @@ use oracle::{CatalogEpoch, Stamp};
 use crate::coordinator::Shared;
 use crate::guess::Guess;
 use crate::holds::Held;
-use crate::notes::Notes;
+use crate::refresh::ReadSet;
 use crate::{Interruption, Transaction, TxnError};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,7 +33,7 @@ pub struct Snapshot {
     pub catalog: CatalogEpoch,
     pub is_imported: bool,
     held: Option<Rc<Held>>,
-    pub notes: Option<Rc<RefCell<Notes>>>,
+    pub read_set: Option<Rc<RefCell<ReadSet>>>,
     /// Present while the timestamp only stands in for a snapshot, and must not be read at.
     pub guess: Option<Rc<Guess>>,
 }
@@ -46,7 +46,7 @@ impl Snapshot {
             catalog,
             is_imported: false,
             held: None,
-            notes: None,
+            read_set: None,
             guess: None,
         }
     }
@@ -59,11 +59,11 @@ impl Snapshot {
         }
     }
 
-    /// Becomes a later snapshot, with the same notes.
+    /// Becomes a later snapshot, with the same read set.
     pub fn move_to(&mut self, shared: &Shared, stamp: Stamp) {
-        let notes = self.notes.take();
+        let read_set = self.read_set.take();
         *self = Self::held(shared, stamp);
-        self.notes = notes;
+        self.read_set = read_set;
     }
 
     /// Fails if it is only a guess.
@@ -75,15 +75,15 @@ impl Snapshot {
     }
 
     pub fn note_keys<'a>(&self, keys: impl IntoIterator<Item = &'a Key>) {
-        if let Some(notes) = &self.notes {
+        if let Some(read_set) = &self.read_set {
             keys.into_iter()
-                .for_each(|key| notes.borrow_mut().add_key(key));
+                .for_each(|key| read_set.borrow_mut().notes.add_key(key));
         }
     }
 
     pub fn note_span(&self, slots: SlotRange, span: impl FnOnce() -> KeySpan) {
-        if let Some(notes) = &self.notes {
-            notes.borrow_mut().add_span(slots, span());
+        if let Some(read_set) = &self.read_set {
+            read_set.borrow_mut().notes.add_span(slots, span());
         }
     }
 }
@@ -106,8 +106,7 @@ impl Transaction {
         self.isolation = isolation;
         match isolation {
             Isolation::ReadCommitted => self.work_on_newest(),
-            Isolation::RepeatableRead => {}
-            Isolation::Serializable => self.snapshot.notes = Some(Rc::default()),
+            _ => self.snapshot.read_set = Some(Rc::default()),
         }
     }
 
@@ -126,15 +125,20 @@ impl Transaction {
 
     /// From now on it sees all that was acknowledged before this call. Its readers do not.
     pub async fn refresh(&mut self) -> Result<(), TxnError> {
-        assert!(self.snapshot.notes.is_none(), "notes are of one snapshot");
+        assert!(
+            self.snapshot.read_set.is_none(),
+            "reads are of one snapshot"
+        );
         self.snapshot = self.fresh_snapshot().await?;
         Ok(())
     }
 
     /// The same at any level, for one that has read nothing yet.
     pub async fn move_snapshot(&mut self) -> Result<(), TxnError> {
-        let (fresh, notes) = (self.fresh_snapshot().await?, self.snapshot.notes.take());
-        self.snapshot = Snapshot { notes, ..fresh };
+        let fresh = self.fresh_snapshot().await?;
+        let read_set = self.snapshot.read_set.take();
+        (read_set.iter()).for_each(|it| it.borrow_mut().moved_to = None);
+        self.snapshot = Snapshot { read_set, ..fresh };
         Ok(())
     }
 

@@ -44,7 +44,7 @@ pub struct Transaction {
     first_snapshot: Snapshot,
     /// The first of its runs.
     pub(crate) seniority: TxnId,
-    on_conflict: OnConflict,
+    pub(crate) on_conflict: OnConflict,
     pub(crate) lock_timeout: Option<Duration>,
     pub(crate) savepoints: Savepoints,
     pub(crate) company: Company,
@@ -211,17 +211,12 @@ impl Transaction {
         for (key, _) in &changes {
             self.note_table(key.table())?;
         }
-        let read = self.snapshot.notes.as_ref().map(|_| keys_read_by(&changes));
-        let mut written = (self.write_in_pieces(snapshot, changes).await).map_err(TxnError::from);
-        if let Some(read) = read {
-            if let Err(TxnError::Duplicate(key)) = &written
-                && let Err(stale) = Box::pin(self.check_duplicate(key)).await
-            {
-                written = Err(stale);
-            }
-            self.note_write(&read, written.as_deref().ok());
-        }
-        let written = written?;
+        let read = (self.snapshot.read_set.as_ref()).map(|_| keys_read_by(&changes));
+        let read = read.unwrap_or_default();
+        let written = match self.write_in_pieces(snapshot, changes, &read).await {
+            Ok(written) => written,
+            Err(error) => return Err(Box::pin(self.note_failure(&read, error)).await),
+        };
         self.savepoints.activity = Activity::Settled;
         self.has_pins |= written.iter().any(Written::has_pinned_row);
         let changed = written.iter().position(Written::has_changed_row);
@@ -250,7 +245,7 @@ impl Transaction {
     /// A serializable transaction may have chosen a key because its snapshot lacks it. If so it
     /// has lost a race, which is worth a retry, and has made no mistake.
     async fn check_duplicate(&self, key: &Key) -> Result<(), TxnError> {
-        let notes = self.snapshot.notes.as_ref().map(|it| it.borrow().clone());
+        let notes = self.reads_to_check().map(|it| it.borrow().notes.clone());
         let Some(reads) = notes.and_then(|notes| notes.into_reads(self.snapshot())) else {
             return Ok(());
         };
@@ -261,23 +256,37 @@ impl Transaction {
         self.verify(&reads, now.await?.timestamp).await
     }
 
-    /// A row that a change looked at and did not keep locked has been read like any other.
-    fn note_write(&mut self, read: &[Option<(Key, Aim)>], written: Option<&[Written]>) {
-        let Some(notes) = &self.snapshot.notes else {
+    /// A row that a change has looked at and not kept locked has been read like any other.
+    pub(crate) fn note_write(&mut self, read: &[Option<(Key, Aim)>], answers: &[Option<Written>]) {
+        let Some(read_set) = &self.snapshot.read_set else {
             return;
         };
-        let mut notes = notes.borrow_mut();
-        notes.has_seen_past_snapshot |= written.is_none();
-        for (place, read) in read.iter().enumerate() {
-            let Some((key, aim)) = read else { continue };
-            let is_changed = written.is_some_and(|it| it[place].has_changed_row());
-            if *aim == Aim::Row && !is_changed {
-                notes.add_key(key);
+        for (read, answer) in read.iter().zip(answers) {
+            let (Some((key, aim)), Some(written)) = (read, answer) else {
+                continue;
+            };
+            let is_kept = written.has_changed_row() || matches!(written, Written::Locked(Some(_)));
+            if *aim == Aim::Row && !is_kept && !base::planted!("leave-a-passed-row-unnoted") {
+                read_set.borrow_mut().notes.add_key(key);
             } else if let Some(guarded) = self.savepoints.guarded_reads() {
                 guarded.add_key(key);
                 guarded.has_seen_past_snapshot |= *aim == Aim::NewestRow;
             }
         }
+    }
+
+    /// The error of a write may tell of any of its rows. Returns what the client is to be told.
+    async fn note_failure(&mut self, read: &[Option<(Key, Aim)>], error: TxnError) -> TxnError {
+        let stale = match &error {
+            TxnError::Duplicate(key) => self.check_duplicate(key).await.err(),
+            _ => None,
+        };
+        self.snapshot
+            .note_keys(read.iter().flatten().map(|(key, _)| key));
+        if let Some(read_set) = &self.snapshot.read_set {
+            read_set.borrow_mut().notes.has_seen_past_snapshot = true;
+        }
+        stale.unwrap_or(error)
     }
 
     fn note_table(&mut self, table: TableId) -> Result<(), SqlError> {
@@ -342,7 +351,7 @@ impl Transaction {
             footing,
             predecessor: self.predecessor.as_ref().map(|(txn, _)| *txn),
             seniority: self.seniority,
-            on_conflict: self.on_conflict,
+            on_conflict: self.on_conflict_with(&changes),
             lock_timeout: self.lock_timeout,
             savepoints: self.savepoints.in_force(),
             companions: self.company.companions(),

@@ -74,6 +74,7 @@ fn each_planted_bug_fails_the_story_that_is_about_it() {
             "compute-on-the-serving-thread",
             "finish-unwanted-jobs",
             "salvage-and-await-the-lost",
+            "testify-from-an-old-disk",
         ]
         .contains(bug)
     });

@@ -69,6 +69,8 @@ pub enum OnConflict {
     Rerun,
     /// Its client has seen its snapshot. It fails as soon as that is certain, and holds up nobody.
     Fail,
+    /// Its snapshot may yet move forward. It waits its turn, and is answered [`Written::Stale`].
+    Refresh,
 }
 
 /// Which version of a row a write starts from.
@@ -165,6 +167,9 @@ pub enum Written {
     /// On [`Footing::Newest`], the key is vacant because an update has moved its row to another key
     /// since the snapshot. Nothing was changed or locked.
     Moved,
+    /// The row is newer than the snapshot, so neither this change nor any after it has been made. A
+    /// row that was to be changed or locked is kept locked, so that it cannot change again.
+    Stale,
 }
 
 /// The key at which an update leaves a tombstone when it moves the row at `key` to another key.
@@ -272,7 +277,8 @@ impl Written {
             | Self::Deleted(row)
             | Self::LockedNewer(row) => Some(row),
             Self::Locked(row) => row.as_ref(),
-            Self::Unmatched | Self::Skipped | Self::Moved | Self::Inserted | Self::Mutated => None,
+            Self::Unmatched | Self::Skipped | Self::Moved | Self::Stale => None,
+            Self::Inserted | Self::Mutated => None,
         }
     }
 }

@@ -6,12 +6,13 @@ use value::Echo;
 
 use super::claim::Claim;
 use super::costly::{Computed, Evaluation, Job, Unjudged, matches_cheaply};
-use super::write::Writer;
+use super::write::{IfLocked, Writer};
 use crate::footprint::row_cost;
 use crate::journal::Note;
 use crate::locks::{Held, Want};
 use crate::protocol::{
-    Aim, Caller, Change, Footing, Found, Lock, Mode, Refusal, Written, move_marker, too_large,
+    Aim, Caller, Change, Footing, Found, Lock, Mode, OnConflict, Refusal, Written, move_marker,
+    too_large,
 };
 use crate::versions::{RowWrite, Version};
 
@@ -57,17 +58,41 @@ impl Writer<'_> {
         self.note_in_journal(key);
         let claim = match self.try_claim(key, &change)? {
             Some(claim) => claim,
-            None => Box::pin(self.await_claim(key, &change)).await?,
+            None => match Box::pin(self.await_claim(key, &change)).await {
+                Err(Refusal::Conflict(_)) if self.may_refresh() => return Ok(Written::Stale),
+                claim => claim?,
+            },
         };
         let before = match claim {
             Claim::Settled(written) => return Ok(written),
             Claim::Granted(before) => before,
         };
-        match self.change_held_row(key, change, before, previewed(), None) {
+        let pin_if_stale = names_a_row(&change).then(|| self.want(&change).mode());
+        let outcome = match self.change_held_row(key, change, before, previewed(), None) {
             Ok(written) => Ok(written),
             Err(Unjudged::Refused(refusal)) => Err(refusal),
             Err(Unjudged::TooCostly(job)) => Box::pin(self.change_costly(key, job, before)).await,
+        };
+        if matches!(outcome, Err(Refusal::Conflict(_))) && self.may_refresh() {
+            base::rare!("shard: a writer is told to refresh its snapshot");
+            self.keep_only(key, before, pin_if_stale);
+            return Ok(Written::Stale);
         }
+        outcome
+    }
+
+    fn may_refresh(&self) -> bool {
+        self.if_locked == IfLocked::Wait(OnConflict::Refresh)
+    }
+
+    /// Leaves the transaction with what it had of the row `before`, and with `pin`.
+    fn keep_only(&self, key: &Key, before: Held, pin: Option<Mode>) {
+        let mut locks = self.leader.locks.borrow_mut();
+        if let Some(mode) = pin {
+            locks.seize(self.participant, key, Want::Pin(mode));
+        }
+        let pin = before.pin.max(pin);
+        locks.lower(self.participant, key, Held { pin, ..before });
     }
 
     /// The row is held meanwhile, so the second judgement finds the row that the first one did.
@@ -150,14 +175,9 @@ impl Writer<'_> {
         };
         let (mark, written) = self.judge(&target, change, computed)?;
         let max_row_bytes = leader.node.host.limits().row_bytes();
-        let mut locks = leader.locks.borrow_mut();
         match mark {
-            Mark::Nothing => locks.lower(participant, key, before),
-            Mark::Pin(mode) => {
-                locks.seize(participant, key, Want::Pin(mode));
-                let pin = before.pin.max(Some(mode));
-                locks.lower(participant, key, Held { pin, ..before });
-            }
+            Mark::Nothing => self.keep_only(key, before, None),
+            Mark::Pin(mode) => self.keep_only(key, before, Some(mode)),
             Mark::Row(Some(row)) if row.len() > max_row_bytes => {
                 return Err(Refusal::Sql(too_large("a row", max_row_bytes)).into());
             }
@@ -165,7 +185,7 @@ impl Writer<'_> {
                 let write = RowWrite { row, replaces };
                 let growth_bytes = row_cost(key, &write).saturating_sub(held_bytes.unwrap_or(0));
                 participant.footprint.grow(&leader.node, growth_bytes);
-                locks.set_write(key, write);
+                leader.locks.borrow_mut().set_write(key, write);
             }
         }
         Ok(written)

@@ -189,7 +189,7 @@ impl Writer<'_> {
         )
     }
 
-    fn want(&self, change: &Change) -> Want {
+    pub(super) fn want(&self, change: &Change) -> Want {
         match change {
             // It only adds to its row, and nobody needs to see the sum.
             Change::Mutate(mutation, _)

@@ -252,7 +252,11 @@ impl Writer<'_> {
             }
             let outcome = self.change(&key, change, || preview.take(place)).await?;
             echoed_bytes += outcome.row().map_or(0, |row| row.len());
+            let is_stale = outcome == Written::Stale;
             (participant.last_write.borrow_mut().rows).push((key.slot(), outcome));
+            if is_stale {
+                return Ok(());
+            }
             leader.make_room(participant, self.footing).await?;
             if effort::is_slice_spent() && place + 1 < count {
                 Box::pin(leader.node.host.give_way()).await;

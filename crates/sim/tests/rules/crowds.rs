@@ -52,7 +52,8 @@ fn additions_and_exclusive_writers_on_one_row_do_not_wait_for_each_other_in_turn
 fn a_waiter_that_has_lost_its_race_fails_at_once_and_frees_its_other_rows() {
     tell(async |bank| {
         let (mut loser, mut winner) = (bank.teller().await, bank.teller().await);
-        loser.run("BEGIN").await.unwrap();
+        let read_bob = "BEGIN; SELECT balance FROM accounts WHERE id = bob";
+        loser.run(read_bob).await.unwrap();
         loser.add(Alice, -10).await.unwrap();
         winner.run("BEGIN").await.unwrap();
         winner.add(Bob, 1).await.unwrap();

@@ -48,7 +48,7 @@ fn locks_and_writes_conflict_as_in_postgresql_and_hold_up_no_reader() {
 #[test]
 fn a_lock_that_was_waited_for_gives_the_newest_row_or_else_a_conflict() {
     tell(async |bank| {
-        let (mut fresh, mut stale) = (bank.holder("SELECT 1").await, bank.reader().await);
+        let (mut fresh, mut stale) = (bank.holder("SELECT 1").await, bank.fixed_reader().await);
         let (mut writer, for_update) = (bank.holder(UPDATE_BOB).await, lock("bob", "UPDATE"));
         let waiting = bank.stalled(SECOND, zip(fresh.run(&for_update), stale.run(&for_update)));
         let waiting = waiting.await;

@@ -25,6 +25,7 @@ mod leases;
 mod locks;
 mod privileges;
 mod reads;
+mod refreshes;
 mod savepoints;
 mod serializable;
 mod sizes;

@@ -160,7 +160,9 @@ fn a_transaction_that_has_changed_too_much_to_go_back_is_told_so_and_commits_not
     let mut settings = Settings::default();
     settings.shard.max_note_bytes = 1;
     tell_with(settings, &[], async |bank| {
-        let twice = format!("{ADD_TO_ALL}; SAVEPOINT s; {ADD_TO_ALL}");
+        // More rows than any shard can always take back.
+        let more = "INSERT INTO accounts SELECT n, 0 FROM generate_series(1000, 1200) n";
+        let twice = format!("{more}; {ADD_TO_ALL}; SAVEPOINT s; {ADD_TO_ALL}");
         let mut writer = bank.holder(&twice).await;
         for _ in 0..2 {
             assert_eq!(state(writer.run("ROLLBACK TO s").await), "54000");

@@ -21,7 +21,7 @@ fn tell_large(bugs: &[&'static str], story: impl AsyncFn(&Bank)) {
 
 /// A client that has moved 10 from Alice to Bob, in rows that their shards' stores now have.
 async fn spilled_transfer(bank: &Bank<'_>) -> Teller {
-    let mut writer = bank.reader().await;
+    let mut writer = bank.fixed_reader().await;
     writer.add(Alice, -10).await.unwrap();
     writer.add(Bob, 10).await.unwrap();
     let is_stored = |account| bank.history(account).last().unwrap().1 != 100;

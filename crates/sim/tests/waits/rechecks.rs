@@ -94,7 +94,7 @@ fn a_child_may_refer_to_a_parent_that_has_changed_but_not_to_one_that_its_snapsh
     tell(SCHEMA, async |pair| {
         pair.first("CREATE TABLE cars (owner int REFERENCES owners)")
             .await;
-        pair.second("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE cars")
+        pair.second("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE owners")
             .await;
         pair.first("UPDATE owners SET name = 'x'; INSERT INTO owners VALUES (3)")
             .await;

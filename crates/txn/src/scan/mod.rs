@@ -13,6 +13,7 @@ use value::{Selected, Selection, Value, row};
 
 use self::fetch::{Fetches, Request, is_small};
 use self::sorted::Merge;
+use crate::refresh::ReadUnderWay;
 use crate::{Reader, TxnError};
 
 pub struct Scan {
@@ -52,6 +53,8 @@ pub struct Pages {
     ready: Vec<Selected>,
     /// What is left at shards whose pages are still small, until more is asked for.
     put_off: Vec<Request>,
+    /// Until the last page has been taken.
+    under_way: Option<ReadUnderWay>,
 }
 
 impl Pages {
@@ -76,10 +79,17 @@ impl Pages {
             merge,
             ready: Vec::new(),
             put_off: Vec::new(),
+            under_way: reader.begin_read(),
         }
     }
 
     pub async fn next(&mut self) -> Result<Option<Selected>, TxnError> {
+        let page = self.next_page().await?;
+        self.under_way.take_if(|_| page.is_none());
+        Ok(page)
+    }
+
+    async fn next_page(&mut self) -> Result<Option<Selected>, TxnError> {
         if let Some(merge) = &mut self.merge {
             return Ok(merge.next(&mut self.fetches).await?.map(Selected::Rows));
         }

@@ -77,6 +77,13 @@ impl<'a> Bank<'a> {
         reader
     }
 
+    /// A [reader](Self::reader) that has exported its snapshot, so that no conflict can move it.
+    pub async fn fixed_reader(&self) -> Teller {
+        let mut reader = self.reader().await;
+        reader.run("SELECT pg_export_snapshot()").await.unwrap();
+        reader
+    }
+
     /// A client of the second coordinator, at READ COMMITTED, that has run `sql` in its transaction.
     pub async fn holder(&self, sql: &str) -> Teller {
         let mut holder = Teller::new(self.cluster.connect(1).await.unwrap(), self.ids);

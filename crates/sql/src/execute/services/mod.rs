@@ -122,8 +122,8 @@ impl Context<'_> {
         }
         let for_all = |value: Value| Ok(vec![value; calls.len()]);
         match service {
-            Service::Snapshot => for_all(bigint(self.run.reader.snapshot())),
-            Service::SnapshotName => for_all(self.run.reader.snapshot().to_string().into()),
+            Service::Snapshot => for_all(bigint(self.run.reader.export_snapshot())),
+            Service::SnapshotName => for_all(self.run.reader.export_snapshot().to_string().into()),
             Service::TransactionId => for_all(bigint(self.run.reader.txn().0)),
             Service::SequenceRow => self.sequence_rows(&calls).await,
             Service::CheckIndex => self.check_indexes(&calls).await,

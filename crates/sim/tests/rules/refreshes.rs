@@ -1,0 +1,112 @@
+//! A write that meets a newer row moves its snapshot forward, if all that it has read is unchanged.
+
+use futures_util::future::join_all;
+
+use crate::stage::{Account, Alice, Bank, Bob, Carol, Teller, state, tell, tell_catching};
+
+/// A transaction that has run `look`, after which others have added 5 to each of `changed`.
+async fn overtaken(bank: &Bank<'_>, look: &str, changed: &[Account]) -> Teller {
+    let mut teller = bank.reader().await;
+    teller.run(look).await.unwrap();
+    for account in changed {
+        bank.teller().await.add(*account, 5).await.unwrap();
+    }
+    teller
+}
+
+#[test]
+fn a_writer_whose_reads_are_unchanged_carries_on_and_then_sees_the_present() {
+    tell(async |bank| {
+        let look = "SELECT * FROM accounts WHERE id = carol";
+        let mut teller = overtaken(bank, look, &[Alice, Bob]).await;
+        teller.add(Bob, 1).await.unwrap();
+        assert_eq!(teller.balances().await, [105, 106]);
+        teller.run("COMMIT").await.unwrap();
+        assert_eq!(bank.balances().await, [105, 106]);
+    });
+}
+
+#[test]
+fn one_that_has_read_a_changed_row_in_any_way_fails() {
+    for look in [
+        "SELECT * FROM accounts WHERE id = alice",
+        "SELECT count(*) FROM accounts WHERE id <= alice AND id <> bob AND balance > 100",
+        "UPDATE accounts SET balance = 0 WHERE id = alice AND balance > 100",
+        "INSERT INTO accounts VALUES (alice, 0) ON CONFLICT DO NOTHING",
+        "SAVEPOINT s; SELECT FROM accounts WHERE id = alice FOR UPDATE; ROLLBACK TO s",
+    ] {
+        tell(async |bank| {
+            let mut teller = overtaken(bank, look, &[Alice, Bob]).await;
+            assert_eq!(state(teller.add(Bob, 1).await), "40001", "{look}");
+        });
+    }
+}
+
+#[test]
+fn so_does_one_that_has_seen_a_row_to_be_absent() {
+    tell_catching(&["refresh-without-checking"], async |bank| {
+        let mut teller = overtaken(bank, "SELECT FROM accounts WHERE id = 777", &[Bob]).await;
+        let insert = "INSERT INTO accounts VALUES (777, 0)";
+        bank.teller().await.run(insert).await.unwrap();
+        assert_eq!(state(teller.add(Bob, 1).await), "40001");
+    });
+}
+
+#[test]
+fn a_row_that_the_same_statement_passed_over_counts_as_read() {
+    tell_catching(&["leave-a-passed-row-unnoted"], async |bank| {
+        let drain = "UPDATE accounts SET balance = 0 WHERE id = alice";
+        bank.teller().await.run(drain).await.unwrap();
+        let mut teller = overtaken(bank, "SELECT 1", &[Alice, Bob]).await;
+        let fee =
+            "UPDATE accounts SET balance = balance - 1 WHERE id IN (alice, bob) AND balance > 0";
+        assert_eq!(state(teller.run(fee).await), "40001");
+    });
+}
+
+#[test]
+fn a_snapshot_that_the_client_knows_stays_where_it_is() {
+    tell_catching(&["move-an-exported-snapshot"], async |bank| {
+        let mut teller = overtaken(bank, "SELECT pg_export_snapshot()", &[Bob]).await;
+        assert_eq!(state(teller.add(Bob, 1).await), "40001");
+    });
+}
+
+#[test]
+fn a_cursor_that_was_declared_before_reads_at_the_new_snapshot() {
+    tell(async |bank| {
+        let declare = "DECLARE c CURSOR FOR SELECT balance FROM accounts WHERE id = carol";
+        let mut teller = overtaken(bank, declare, &[Bob, Carol]).await;
+        teller.add(Bob, 1).await.unwrap();
+        assert_eq!(teller.run("FETCH c").await.unwrap().integers(), [[105]]);
+    });
+}
+
+#[test]
+fn clients_that_lock_what_they_read_all_commit_with_no_retry() {
+    let by_key = [
+        "SELECT balance FROM accounts WHERE id = least(alice, bob) FOR UPDATE",
+        "SELECT balance FROM accounts WHERE id = greatest(alice, bob) FOR UPDATE",
+    ];
+    let by_list = ["SELECT * FROM accounts WHERE id IN (alice, bob) ORDER BY id FOR UPDATE"];
+    let by_array =
+        ["SELECT * FROM accounts WHERE id = ANY(ARRAY[bob, alice]) ORDER BY id FOR UPDATE"];
+    for locks in [&by_key[..], &by_list, &by_array] {
+        tell(async |bank| {
+            let client = async |_| {
+                let mut teller = bank.teller().await;
+                for _ in 0..5 {
+                    teller.run("BEGIN; SELECT 1").await.unwrap();
+                    for lock in locks {
+                        teller.run(lock).await.expect(lock);
+                    }
+                    teller.add(Alice, -1).await.unwrap();
+                    teller.add(Bob, 1).await.unwrap();
+                    teller.run("COMMIT").await.unwrap();
+                }
+            };
+            join_all((0..10).map(client)).await;
+            assert_eq!(bank.balances().await, [50, 150]);
+        });
+    }
+}

@@ -1,0 +1,102 @@
+//! Moves a transaction's snapshot forward when a write meets a newer row, instead of failing it.
+//!
+//! If nothing that the transaction has read has changed, it could as well have begun now. That is
+//! still snapshot isolation, and CockroachDB calls it a *read refresh*. Rows that it has locked cannot
+//! have changed, so one that locks all that it reads never has a conflict.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use base::{Key, Timestamp};
+use shard::protocol::{Change, Footing, OnConflict, Reach};
+
+use crate::notes::Notes;
+use crate::{Reader, Transaction, TxnError};
+
+/// What a transaction above READ COMMITTED shares with all of its readers.
+#[derive(Default)]
+pub struct ReadSet {
+    pub notes: Notes,
+    /// The snapshot, if it has been refreshed.
+    pub moved_to: Option<Timestamp>,
+    /// Whether the client knows the snapshot, and so may read at it in some other way.
+    pub is_fixed: bool,
+    reads_begun: u64,
+    reads_under_way: usize,
+}
+
+/// Keeps the snapshot where it is, for as long as one read or scan is using it.
+pub struct ReadUnderWay(Rc<RefCell<ReadSet>>);
+
+impl Drop for ReadUnderWay {
+    fn drop(&mut self) {
+        self.0.borrow_mut().reads_under_way -= 1;
+    }
+}
+
+impl Reader {
+    pub(crate) fn begin_read(&self) -> Option<ReadUnderWay> {
+        let shared = self.snapshot.read_set.as_ref()?;
+        let mut read_set = shared.borrow_mut();
+        read_set.reads_begun += 1;
+        read_set.reads_under_way += 1;
+        Some(ReadUnderWay(shared.clone()))
+    }
+
+    /// The snapshot, for a client. It will not move again.
+    pub fn export_snapshot(&self) -> Timestamp {
+        if let Some(read_set) = &self.snapshot.read_set {
+            read_set.borrow_mut().is_fixed = !base::planted!("move-an-exported-snapshot");
+        }
+        self.snapshot()
+    }
+}
+
+impl Transaction {
+    /// What the shards are to do if any of these rows is newer than the snapshot.
+    pub(crate) fn on_conflict_with(&self, changes: &[(Key, Change)]) -> OnConflict {
+        let may_move = |read_set: &ReadSet| {
+            let is_unread = |(key, _): &(Key, Change)| !read_set.notes.covers(key);
+            !read_set.is_fixed && read_set.reads_under_way == 0 && changes.iter().any(is_unread)
+        };
+        let is_plain = self.footing == Footing::Snapshot
+            && self.reach == Reach::Rows
+            && self.snapshot.guess.is_none()
+            && !self.snapshot.is_imported;
+        match &self.snapshot.read_set {
+            Some(read_set) if is_plain && may_move(&read_set.borrow()) => OnConflict::Refresh,
+            _ => self.on_conflict,
+        }
+    }
+
+    /// Moves the snapshot to the present, or fails with a conflict on `stale`.
+    pub(crate) async fn refresh_reads(&mut self, stale: &Key) -> Result<(), TxnError> {
+        let conflict = || TxnError::Conflict(stale.clone());
+        let read_set = self.snapshot.read_set.clone().ok_or_else(conflict)?;
+        let now = (self.shared.while_holding_locks(self.shared.oracle.now())).await?;
+        let (notes, reads_begun) = {
+            let read_set = read_set.borrow();
+            // Another epoch may have other tables, or other rows in them.
+            if now.catalog != self.snapshot.catalog || read_set.reads_under_way > 0 {
+                return Err(conflict());
+            }
+            (read_set.notes.clone(), read_set.reads_begun)
+        };
+        if let Some(reads) = notes.into_reads(self.snapshot())
+            && !base::planted!("refresh-without-checking")
+        {
+            match self.verify(&reads, now.timestamp).await {
+                Err(TxnError::StaleRead(_)) => return Err(conflict()),
+                verdict => verdict?,
+            }
+        }
+        let mut read_set = read_set.borrow_mut();
+        if read_set.reads_begun != reads_begun || read_set.is_fixed {
+            return Err(conflict());
+        }
+        base::rare!("txn: a snapshot is refreshed");
+        read_set.moved_to = Some(now.timestamp);
+        self.snapshot.move_to(&self.shared, now);
+        Ok(())
+    }
+}

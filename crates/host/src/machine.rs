@@ -34,6 +34,8 @@ const MAX_TASKS_BETWEEN_POLLS: u32 = 1024;
 static MODERATE_POOL: LazyLock<Runtime> = LazyLock::new(|| pool("moderate", MODERATE_NICENESS));
 static COSTLY_POOL: LazyLock<Runtime> = LazyLock::new(|| pool("costly", COSTLY_NICENESS));
 
+static STARTED: LazyLock<std::time::Instant> = LazyLock::new(std::time::Instant::now);
+
 fn pool(name: &str, niceness: i32) -> Runtime {
     runtime::Builder::new_current_thread()
         .max_blocking_threads(MAX_COMPUTING_THREADS)
@@ -64,6 +66,7 @@ fn run_here<T: 'static>(
     main: impl AsyncFnOnce(Host) -> T + 'static,
 ) -> io::Result<T> {
     let runtime = runtime()?;
+    base::effort::time_slices(|| STARTED.elapsed());
     let turns = Rc::new(Turns::default());
     let host = Host::new(Rc::new(Machine {
         started: std::time::Instant::now(),

@@ -123,6 +123,14 @@ where
     outcome.unwrap_or_else(|fault| fault.raise())
 }
 
+/// Runs a pure `job` that is known to be costly: off the thread if this is under [`Host::contain`].
+pub fn elsewhere<T: Send + 'static>(job: impl Fn() -> T + Send + Sync + 'static) -> T {
+    match BOUNDARY.get().fiber {
+        Some(fiber) => await_job(fiber, Box::new(job)).unwrap_or_else(|fault| fault.raise()),
+        None => job(),
+    }
+}
+
 #[cold]
 fn await_job<T: Send + 'static>(
     fiber: Handle,

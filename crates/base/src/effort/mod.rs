@@ -1,7 +1,7 @@
 //! Keeps the work that one statement causes from harming anyone else.
 //!
 //! Code whose cost depends on its input [`spend`]s *effort*, in units of about a nanosecond. Effort
-//! is counted and never timed, so a simulated run repeats exactly. Three boundaries act on the count:
+//! is counted and not timed, so a simulated run repeats exactly. Three boundaries act on the count:
 //!
 //! - [`within`] gives a computation a budget, and abandons it by unwinding once that is spent.
 //! - [`Host::compute`](crate::Host::compute) runs a costly job off the thread, and abandons it
@@ -9,18 +9,23 @@
 //! - [`Host::contain`](crate::Host::contain) runs a future on a stack of its own, so that plain
 //!   functions deep inside it can [`pause`] for other tasks, or wait for a job ([`isolate`]).
 //!
+//! A price can be far too low. So the real host also lends a clock, which ends a slice that has
+//! lasted too long. It decides only when a task gives way, and never what a statement comes to.
+//!
 //! Each boundary also turns a panic inside it into a [`Fault`]. Anywhere else a panic ends the
 //! process. So code inside a boundary must change no state that others share and that unwinding
 //! could leave half changed, and the log is never applied inside one.
 
 mod fiber;
+mod slice;
 
 use std::any::Any;
 use std::cell::{Cell, RefCell};
 use std::panic::{self, AssertUnwindSafe};
 
 pub(crate) use fiber::contain;
-pub use fiber::{isolate, on_thread_stack, pause, progress};
+pub use fiber::{elsewhere, isolate, on_thread_stack, pause, progress};
+pub use slice::{is_slice_spent, start_slice, time_slices};
 
 /// About a millisecond: what one task may spend before others get the thread.
 pub const SLICE: u64 = 1 << 20;
@@ -34,8 +39,6 @@ const MAX_CHARGE: u64 = 1 << 40;
 thread_local! {
     /// All that this thread has ever spent.
     static SPENT: Cell<u64> = const { Cell::new(0) };
-    /// The count at which the running task has had its slice.
-    static SLICE_END: Cell<u64> = const { Cell::new(SLICE) };
     static BOUNDARY: Cell<Boundary> = const { Cell::new(Boundary::NONE) };
     /// Tells whether the job that this thread runs, if any, has lost its caller.
     static IS_UNWANTED: RefCell<Option<Box<dyn Fn() -> bool>>> = const { RefCell::new(None) };
@@ -190,18 +193,6 @@ pub(crate) fn run_job<T>(
     let outcome = within(budget, job);
     IS_UNWANTED.set(None);
     outcome
-}
-
-/// A host calls this each time it gives the thread to a task.
-#[inline]
-pub fn start_slice() {
-    SLICE_END.set(SPENT.get() + SLICE);
-}
-
-/// Whether the running task should now [give way](crate::Host::give_way).
-#[inline]
-pub fn is_slice_spent() -> bool {
-    SPENT.get() >= SLICE_END.get()
 }
 
 /// Whether a panic of the running code will be caught at a boundary.

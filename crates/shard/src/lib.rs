@@ -40,6 +40,7 @@ mod lease;
 mod locks;
 mod machine;
 mod meter;
+mod page_turns;
 mod participant;
 mod preview;
 pub mod protocol;

@@ -112,6 +112,9 @@ pub struct Replicated {
     pub bounds: Bounds,
     /// The dropped tables of which this replica may still store rows. Each replica removes its own.
     pub purging: BTreeMap<TableId, Timestamp>,
+    /// The last key that this replica has deleted of a table that it has yet to finish purging.
+    /// Starting over in each round would step over all of those deletions again.
+    pub last_purged: Option<(TableId, Vec<u8>)>,
     /// Whether more has become a leftover since the store was last given a sieve.
     pub is_sieve_stale: bool,
     /// Whether anything may have been left to reclaim since the node last looked.
@@ -161,6 +164,7 @@ impl Replicated {
             last_commit: Timestamp::ZERO,
             bounds: Bounds::default(),
             purging: BTreeMap::new(),
+            last_purged: None,
             is_sieve_stale: false,
             has_changed: true,
             parts: HashMap::default(),

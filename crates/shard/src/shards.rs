@@ -11,6 +11,7 @@ use storage::Store;
 
 use crate::history::{self, Graves};
 use crate::machine::Command;
+use crate::page_turns::PageTurns;
 use crate::protocol::{Heir, Route};
 use crate::seat::{Machine, Seat};
 use crate::spill::BulkLane;
@@ -39,6 +40,7 @@ pub struct DataNode {
     /// The sum of all the participants' footprints.
     pub locked_bytes: Rc<Cell<usize>>,
     pub bulk_lane: BulkLane,
+    pub page_turns: PageTurns,
 }
 
 #[derive(Clone)]
@@ -67,6 +69,7 @@ impl Shards {
             graves: Graves::default(),
             locked_bytes: Rc::default(),
             bulk_lane: BulkLane::new(host.limits()),
+            page_turns: PageTurns::default(),
         };
         let shards = Self {
             node: node.into(),

@@ -13,7 +13,7 @@
 use std::ops::ControlFlow;
 
 use base::{KeySpan, SlotRange, TableId, Timestamp};
-use storage::{Batch, Space};
+use storage::{Batch, Space, Visitor};
 
 use super::graves::{self, grave};
 use crate::machine::Command;
@@ -22,6 +22,8 @@ use crate::versions::RowWrite;
 
 /// The most keys that one replica deletes by itself in one round, and the most graves that a leader does.
 const MAX_DELETIONS: usize = 2048;
+/// Finding a key reads its row, on the node's thread. So a round also ends after this much.
+const MAX_READ_BYTES: usize = 4 << 20;
 
 impl Seat {
     /// Logs whatever is due about dropped tables. Returns how far this shard's slots are cleared.
@@ -38,7 +40,7 @@ impl Seat {
         for (&table, dropped) in dropped.iter().filter(|it| it.1.by > self.cleared.get()) {
             let must_purge = dropped.by < horizon
                 && !state.purging.contains_key(&table)
-                && !self.keys_of(table, 1).is_empty();
+                && self.has_rows_of(table);
             if must_purge {
                 drop(leader.log(&Command::Purge(table, dropped.by)));
             }
@@ -61,12 +63,19 @@ impl Seat {
         let (mut state, mut batch) = (self.state.borrow_mut(), Batch::default());
         let due = state.purging.iter().filter(|(_, by)| **by < settled);
         for table in Vec::from_iter(due.map(|(table, _)| *table)) {
-            let room = MAX_DELETIONS.saturating_sub(batch.len());
-            let keys = self.keys_of(table, room);
-            for key in &keys {
+            let last = state.last_purged.take_if(|(of, _)| *of == table);
+            let (mut read_bytes, mut stopped_at) = (0, None);
+            self.visit_rows(table, last.map(|(_, key)| key), &mut |key, row| {
                 batch.delete(self.shard.into(), Space::Latest, &[key]);
-            }
-            if keys.len() == room {
+                read_bytes += row.len();
+                if batch.len() < MAX_DELETIONS && read_bytes < MAX_READ_BYTES {
+                    return ControlFlow::Continue(());
+                }
+                stopped_at = Some((table, key.to_vec()));
+                ControlFlow::Break(())
+            });
+            if stopped_at.is_some() {
+                state.last_purged = stopped_at;
                 break;
             }
             base::rare!("shard: a replica has purged a dropped table");
@@ -111,19 +120,21 @@ impl Seat {
         }
     }
 
-    /// The first `count` keys that the store has of `table`, not counting those of earlier versions.
-    fn keys_of(&self, table: TableId, count: usize) -> Vec<Vec<u8>> {
-        let (span, mut keys) = (KeySpan::table(table), Vec::new());
-        let mut collect = |key: &[u8], _: &[u8]| {
-            if keys.len() == count {
-                return ControlFlow::Break(());
-            }
-            keys.push(key.to_vec());
-            ControlFlow::Continue(())
-        };
-        let (store, group, end) = (&self.node.store, self.shard.into(), Some(&span.end[..]));
-        let scanned = store.scan(group, Space::Latest, &span.start, end, &mut collect);
+    fn has_rows_of(&self, table: TableId) -> bool {
+        let mut has_rows = false;
+        self.visit_rows(table, None, &mut |_, _| {
+            has_rows = true;
+            ControlFlow::Break(())
+        });
+        has_rows
+    }
+
+    /// Visits the latest versions that the store has of `table`, from its start or from a key.
+    fn visit_rows(&self, table: TableId, from: Option<Vec<u8>>, visit: &mut Visitor<'_>) {
+        let span = KeySpan::table(table);
+        let (start, end) = (from.unwrap_or(span.start), Some(&span.end[..]));
+        let (store, group) = (&self.node.store, self.shard.into());
+        let scanned = store.scan(group, Space::Latest, &start, end, visit);
         self.node.host.or_halt(scanned);
-        keys
     }
 }

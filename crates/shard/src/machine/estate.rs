@@ -45,6 +45,7 @@ impl Replicated {
             bequest: _,
             // Their records are among the stored keys.
             spills: _,
+            last_purged: _,
         } = self;
         let lease = match base::planted!("split-without-the-lease") {
             true => Timestamp::ZERO,

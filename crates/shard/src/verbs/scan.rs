@@ -44,6 +44,7 @@ pub async fn scan(leader: Rc<Leader>, mut request: Scan) -> Result<Page, Refusal
     let (sight, mut settings) = (leader.sight(request.caller), leader.node.settings.clone());
     settings.page_bytes = settings.page_bytes.min(request.page_bytes);
     let (snapshot, oldest_spiller) = (sight.snapshot, leader.spills.borrow().open().next());
+    let txn = request.caller.txn;
     let capture = Capture {
         store: leader.node.store.freeze(),
         group: leader.group(),
@@ -55,7 +56,8 @@ pub async fn scan(leader: Rc<Leader>, mut request: Scan) -> Result<Page, Refusal
         settings,
         max_reply_bytes: 2 * leader.node.host.limits().row_bytes(),
     };
-    let page = read_page(&leader.node.host, capture.into()).await;
+    let reading = read_page(&leader.node.host, capture.into());
+    let page = leader.node.page_turns.take(txn, reading).await;
     let page = leader.node.host.or_halt(page.map_err(SqlError::from)?);
     // The sieve has gone on meanwhile, in the frozen view too.
     leader.check_horizon(snapshot)?;

@@ -2,11 +2,13 @@
 //!
 //! Each of those also takes rows, which it compares a pair of values at a time.
 
+use base::effort::progress;
 use syntax::ast::{Expression, Literal, SubqueryUse};
 use value::{Expr, Operation, SqlError, Type, signature};
 
 use crate::Bound;
 use crate::coerce::{mismatch, types_of};
+use crate::inputs::EFFORT_FOR_A_NODE;
 use crate::scope::{Scope, Typed, syntax_error};
 
 pub fn boolean(operation: Operation, operands: Vec<Expr>) -> Typed {
@@ -48,6 +50,7 @@ impl Scope<'_> {
     }
 
     pub fn apply_operator(&mut self, name: &str, operands: Vec<Typed>) -> Bound<Typed> {
+        progress(EFFORT_FOR_A_NODE);
         let signature = signature::operator(name, &types_of(&operands))?;
         let operands = self.convert_arguments(operands, &signature)?;
         Ok(Typed::new(
@@ -166,6 +169,7 @@ impl Scope<'_> {
                 let compared = signature::operator("=", &[needle.ty, Some(common)])?.parameters[0];
                 let mut operands = vec![self.convert(needle.clone(), compared)?];
                 for candidate in fixed.drain(1..) {
+                    progress(EFFORT_FOR_A_NODE);
                     operands.push(self.convert(candidate, common)?.cast(common, compared));
                 }
                 tests.push(Expr::Apply(Operation::In, operands));

@@ -15,12 +15,8 @@ use syntax::ast::{Case, Expression, Literal};
 const MAX_LEVELS_EACH: usize = 5;
 const _: () = assert!(MAX_LEVELS_EACH * syntax::MAX_NESTING <= Expr::MAX_DEPTH);
 
-/// What binding one node of a tree costs, besides the nodes within it.
-pub(crate) const EFFORT_FOR_A_NODE: usize = 1024;
-
 impl Scope<'_> {
     pub fn bind(&mut self, expression: &Expression) -> Bound<Typed> {
-        base::effort::progress(EFFORT_FOR_A_NODE);
         self.inputs.count_expressions(1)?;
         match expression {
             Expression::Literal(value) => literal(value),

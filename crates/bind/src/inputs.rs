@@ -6,6 +6,8 @@ use crate::{Bound, TimeLiterals};
 
 /// BETWEEN and CASE repeat their subject, so nesting them multiplies an expression's size.
 const MAX_EXPRESSIONS: usize = 2_000_000;
+/// What binding or copying one node of a tree costs, besides the nodes within it.
+pub(crate) const EFFORT_FOR_A_NODE: usize = 1024;
 
 /// How a parameter that was not declared comes by its type.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -79,6 +81,7 @@ impl Inputs {
     pub fn count_expressions(&mut self, count: usize) -> Bound<()> {
         self.expressions += count;
         if self.expressions <= MAX_EXPRESSIONS {
+            base::effort::progress(EFFORT_FOR_A_NODE * count);
             return Ok(());
         }
         let message = format!("statement has more than {MAX_EXPRESSIONS} expressions");

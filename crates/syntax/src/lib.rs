@@ -11,5 +11,5 @@ mod parse;
 mod tokens;
 
 pub use parse::spelling::{Mention, Spelling, quoted_literals, spelling};
-pub use parse::{MAX_NESTING, parse, parse_expression, parse_type_name};
+pub use parse::{MAX_NESTING, parse, parse_expression, parse_stored, parse_type_name};
 pub use tokens::Census;

@@ -19,6 +19,8 @@ use crate::Bound;
 const RANK_STEP: i64 = 1 << 48;
 /// Below this, a value's number is the `Oid` of a `regclass` or its like.
 const LEAST_RANK: i64 = 1 << 32;
+/// What comparing a new label with one other costs.
+const EFFORT_FOR_A_LABEL: usize = 8;
 
 impl Editor<'_> {
     pub fn create_enum(&mut self, name: &QualifiedName, labels: &[String]) -> Bound<()> {
@@ -61,6 +63,7 @@ impl Editor<'_> {
         name: &str,
         place: &LabelPlace,
     ) -> Bound<()> {
+        base::effort::progress(EFFORT_FOR_A_LABEL * enumeration.labels.len());
         check_label(enumeration, name)?;
         let labels = &enumeration.labels;
         let at = match place {

@@ -12,7 +12,7 @@ use crate::{Bound, ResultColumn};
 
 impl Editor<'_> {
     pub fn create_view(&mut self, create: &CreateView) -> Bound<()> {
-        let Some(Statement::Select(query)) = syntax::parse(&create.query)?.pop() else {
+        let Some(Statement::Select(query)) = syntax::parse_stored(&create.query)?.pop() else {
             return Err(SqlError::unsupported("SELECT INTO in a view"));
         };
         let query = self.query(&query)?;

@@ -174,7 +174,7 @@ impl Scope<'_> {
 
     /// The rows of a view, which FROM calls `called`.
     pub fn expand_view(&mut self, view: &Rc<View>, called: &str) -> Bound<Query> {
-        let Some(Statement::Select(query)) = syntax::parse(&view.query)?.pop() else {
+        let Some(Statement::Select(query)) = syntax::parse_stored(&view.query)?.pop() else {
             return Err(SqlError::internal("a view's text is no query"));
         };
         let around = Surroundings {

@@ -21,6 +21,9 @@ pub use dialect::Dialect;
 pub use encoder::Encoder;
 pub use load::Source;
 
+/// A line may have millions of fields, and is found to have too many only once it has been split.
+const EFFORT_FOR_A_FIELD: usize = 16;
+
 fn bad_format(message: impl Into<String>) -> SqlError {
     SqlError::new(SqlState::BAD_COPY_FILE_FORMAT, message)
 }
@@ -41,6 +44,7 @@ impl Record {
 
     /// Ends the field whose bytes began at `start`.
     fn end_field(&mut self, start: usize, is_null: bool) {
+        base::effort::progress(EFFORT_FOR_A_FIELD);
         self.fields
             .push((!is_null).then_some(start..self.bytes.len()));
     }

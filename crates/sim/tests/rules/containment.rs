@@ -195,3 +195,28 @@ fn costly_work_takes_its_own_clients_time_and_nobody_elses() {
         });
     }
 }
+
+#[test]
+fn the_binders_own_functions_refuse_what_it_would_never_give_them() {
+    tell(async |bank| {
+        let mut teller = bank.teller().await;
+        for statement in [
+            "SELECT _json_field(1, 'a', true, true)",
+            "SELECT enum_in(ARRAY[1], ARRAY[1], 'e')",
+        ] {
+            assert_eq!(state(teller.run(statement).await), "42883", "{statement}");
+        }
+    });
+}
+
+#[test]
+fn a_long_view_is_parsed_off_the_thread_and_so_heeds_its_timeout() {
+    tell(async |bank| {
+        let mut teller = bank.teller().await;
+        let create = format!("CREATE VIEW v AS VALUES {}(0)", "(1), ".repeat(5000));
+        teller.run(&create).await.unwrap();
+        teller.run("SET statement_timeout = 500").await.unwrap();
+        bank.cluster.coordinators[0].delay_offloaded_work(SECOND);
+        assert_eq!(state(teller.run("SELECT count(*) FROM v").await), "57014");
+    });
+}

@@ -20,10 +20,10 @@ use crate::variables::Variables;
 /// The most that are in force at once. Some drivers never release theirs.
 const MAX_SAVEPOINTS: usize = 250_000;
 
-/// Those in force, outermost first. Copied on write.
+/// Those in force, outermost first. A checkpoint shares them, so setting one must not copy the rest.
 #[derive(Clone, Default)]
 pub struct Savepoints {
-    stack: Rc<Vec<Savepoint>>,
+    stack: Rc<imbl::Vector<Savepoint>>,
     last_set: SavepointNumber,
 }
 
@@ -104,7 +104,7 @@ impl Session {
         self.engine.memory().check(bytes, total_bytes)?;
         savepoints.last_set.0 += 1;
         self.caller.watches.get_mut().last_savepoint = savepoints.last_set;
-        Rc::make_mut(&mut savepoints.stack).push(Savepoint {
+        Rc::make_mut(&mut savepoints.stack).push_back(Savepoint {
             name: name.into(),
             number: savepoints.last_set,
             variables: self.caller.variables.clone(),

@@ -11,7 +11,6 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use base::HashMap;
 use syntax::ast::{Access, IsolationLevel, SetScope};
 use system::Setting;
 use value::time::{IntervalStyle, Style};
@@ -48,8 +47,8 @@ pub enum Moment {
 /// One value for each variable. Those that statements need are kept ready to use.
 #[derive(Clone, Default)]
 struct Values {
-    /// Those that have been set.
-    texts: HashMap<Rc<str>, Rc<str>>,
+    /// Those that have been set. Each checkpoint and savepoint may keep a version.
+    texts: imbl::OrdMap<Rc<str>, Rc<str>>,
     size_bytes: usize,
     actor: schema::Actor,
     are_superusers: [bool; 2],

@@ -39,6 +39,8 @@ use crate::ast::{SessionStatement, Statement, TypeName};
 const MAX_TOKENS: usize = 2_000_000;
 
 const EFFORT_FOR_A_BYTE: usize = 256;
+/// The most that is parsed on the caller's thread in the middle of a statement.
+const MAX_SHORT_BYTES: usize = 8 << 10;
 
 type Parsed<T> = Result<T, SqlError>;
 
@@ -61,9 +63,26 @@ pub fn parse(text: &str) -> Parsed<Vec<Statement>> {
     statements.map(convert).collect()
 }
 
+/// [`parse`], for a text that a running statement has come upon, such as a view's.
+pub fn parse_stored(text: &str) -> Parsed<Vec<Statement>> {
+    elsewhere_if_long(text, parse)
+}
+
+/// The grammar cannot pause, so a long text is read off the thread.
+fn elsewhere_if_long<T: Send + 'static>(text: &str, read: fn(&str) -> T) -> T {
+    if text.len() <= MAX_SHORT_BYTES {
+        return read(text);
+    }
+    let text = text.to_owned();
+    effort::elsewhere(move || read(&text))
+}
+
 /// A type's name, written alone.
 pub fn parse_type_name(text: &str) -> Parsed<TypeName> {
-    check_length(text)?;
+    if text.len() > MAX_SHORT_BYTES {
+        let message = format!("a type's name may take at most {MAX_SHORT_BYTES} bytes");
+        return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+    }
     let tree = run_grammar(&format!("DROP TYPE {text}"))?;
     let statements = tree.protobuf.stmts;
     if let Ok([statement]) = <[_; 1]>::try_from(statements)
@@ -78,6 +97,10 @@ pub fn parse_type_name(text: &str) -> Parsed<TypeName> {
 
 /// One expression, from text that Ledgerline itself has written.
 pub fn parse_expression(text: &str) -> Parsed<crate::ast::Expression> {
+    elsewhere_if_long(text, read_expression)
+}
+
+fn read_expression(text: &str) -> Parsed<crate::ast::Expression> {
     let tree = run_grammar(&format!("SELECT WHERE {text}"))?;
     match node::required(node::present(tree.protobuf.stmts.into_iter().next())?.stmt)? {
         NodeEnum::SelectStmt(select) => {

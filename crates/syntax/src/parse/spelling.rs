@@ -33,6 +33,10 @@ pub enum Mention {
 }
 
 pub fn spelling(query: &str) -> Parsed<Spelling> {
+    super::elsewhere_if_long(query, read_spelling)
+}
+
+fn read_spelling(query: &str) -> Parsed<Spelling> {
     let tree = run_grammar(query)?;
     let tree = serde_json::to_value(&tree.protobuf).map_err(|it| syntax_error(it.to_string()))?;
     let mut reader = Reader {
@@ -77,7 +81,8 @@ pub fn after_as(statement: &str) -> Parsed<&str> {
 }
 
 fn tokens(text: &str) -> Parsed<Vec<ScanToken>> {
-    let mut tokens = pg_query::scan_tokens(text).map_err(grammar_error)?;
+    let mut tokens =
+        super::elsewhere_if_long(text, |it| pg_query::scan_tokens(it).map_err(grammar_error))?;
     tokens.retain(|it| !matches!(it.token(), Token::SqlComment | Token::CComment));
     Ok(tokens)
 }

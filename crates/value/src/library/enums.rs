@@ -7,12 +7,14 @@ use crate::{Array, Expr, Function, Operation, SqlError, SqlState, Type, Value};
 const NEED_LABELS: [&str; 3] = ["enum_first", "enum_last", "enum_range"];
 
 pub(super) fn define(library: &mut Library) {
-    library.function("enum_in(any, anyarray, name) -> anyelement", |a| {
-        match &a[0] {
+    // The binder also gives it an array of texts, which a client cannot.
+    library.function(
+        "enum_in(text, anyarray, name) -> anyelement",
+        |a| match &a[0] {
             Value::Array(names) => Ok(names.map(a.returns, |name| look_up(a, name))?.into()),
             name => look_up(a, name),
-        }
-    });
+        },
+    );
     library.lenient("enum_first(anyenum) -> anyenum", |a| {
         Ok(a.array(1)?.elements().first().cloned())
     });

@@ -14,7 +14,10 @@ pub(super) fn define(library: &mut Library) {
             Ok(Vec::from_iter(elements.map(|it| Ok(vec![object(it)?]))))
         });
     }
-    library.function("_json_field(any, text, bool, bool) -> text", field);
+    library.function(
+        "_json_field(T, text, bool, bool) -> text for json jsonb",
+        field,
+    );
 }
 
 fn object(document: Document<'_>) -> Answer {

@@ -49,6 +49,17 @@ impl From<BigInt> for Coefficient {
     }
 }
 
+/// Reads each half of a long number by itself, since the library takes quadratic time.
+fn read_digits(digits: &str) -> Option<BigInt> {
+    const MAX_SHORT_DIGITS: usize = 4096;
+    if digits.len() <= MAX_SHORT_DIGITS {
+        return digits.parse().ok();
+    }
+    let (high, low) = digits.split_at_checked(digits.len() / 2)?;
+    let shift = BigInt::from(10).pow(low.len() as u32);
+    Some(read_digits(high)? * shift + read_digits(low)?)
+}
+
 impl Coefficient {
     pub(super) fn power_of_ten(exponent: u32) -> Self {
         let small = 10_i128.checked_pow(exponent);
@@ -67,7 +78,7 @@ impl Coefficient {
             return Some(small.into());
         }
         charge_product(words_for(digits.len()), words_for(digits.len()) / 2);
-        digits.parse::<BigInt>().map(Self::from).ok()
+        read_digits(digits).map(Self::from)
     }
 
     /// Reads little-endian two's complement.

@@ -11,6 +11,11 @@ use crate::{
 
 const JSONB_VERSION: u8 = 1;
 
+fn unknown_jsonb_version(version: u8) -> SqlError {
+    let message = format!("unsupported jsonb version number {version}");
+    SqlError::new(SqlState::INVALID_BINARY_REPRESENTATION, message)
+}
+
 pub(super) fn read(ty: Type, mut bytes: &[u8]) -> Result<Value, SqlError> {
     let rest = &mut bytes;
     let value = match ty {
@@ -27,11 +32,7 @@ pub(super) fn read(ty: Type, mut bytes: &[u8]) -> Result<Value, SqlError> {
         Type::Inet => return inet(bytes),
         Type::Jsonb => match take(rest)? {
             [JSONB_VERSION] => return parse(ty, utf8(bytes)?),
-            [version] => {
-                return Err(SqlError::internal(format!(
-                    "unsupported jsonb version number {version}"
-                )));
-            }
+            [version] => return Err(unknown_jsonb_version(version)),
         },
         Type::Boolean => Value::Boolean(take(rest)? != [0]),
         Type::SmallInt => Value::Integer(i16::from_be_bytes(take(rest)?).into()),

@@ -212,3 +212,21 @@ fn every_function_survives_giant_arguments() {
         }
     }
 }
+
+#[test]
+fn a_long_number_is_read_in_halves_and_loses_no_digit() {
+    let digits = format!("{}{}7", "12345".repeat(2001), "0".repeat(9000));
+    assert_eq!(numeric(&digits).to_string(), digits);
+}
+
+#[test]
+fn a_jsonb_of_an_unknown_version_is_the_clients_mistake() {
+    let error = wire::read(
+        Type::Jsonb,
+        wire::Format::Binary,
+        b"\x02{}",
+        &Default::default(),
+    )
+    .unwrap_err();
+    assert_eq!(error.state, value::SqlState::INVALID_BINARY_REPRESENTATION);
+}

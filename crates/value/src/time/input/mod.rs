@@ -80,11 +80,17 @@ pub(crate) fn parse(ty: Type, text: &str, style: &Style) -> Result<Value, SqlErr
     value.map_err(|error| SqlError::new(error.state, format!("{}: \"{text}\"", error.message)))
 }
 
+/// What looking one word up among the keywords costs.
+const EFFORT_FOR_A_WORD: usize = 64;
+
 /// Whether `text` is a `ty`, or an array of it, that has `now`, `today` or the like in it.
 pub fn needs_clock(ty: Type, text: &str) -> bool {
     let mut words = text.split(|it: char| !it.is_ascii_alphabetic());
     ty.scalar().category() == Category::DateTime
-        && words.any(|word| fields::is_relative(&word.to_ascii_lowercase()))
+        && words.any(|word| {
+            base::effort::progress(EFFORT_FOR_A_WORD);
+            fields::is_relative(&word.to_ascii_lowercase())
+        })
 }
 
 pub(super) fn parse_interval(text: &str, fields: IntervalFields) -> Result<Interval, SqlError> {

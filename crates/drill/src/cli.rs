@@ -99,12 +99,18 @@ enum Part {
         #[command(flatten)]
         judging: Judging,
     },
+    /// Send generated hostile statements, and check that they harm no node and no bystander
+    ///
+    /// It fails if a node stops or a group holds an election, if a bystander's transfer or read fails
+    /// or waits long, or if a statement hangs or gets an internal error.
+    Hostile(crate::hostile::Args),
 }
 
 /// Runs `ledgerline drill`, outside any runtime. A broken promise is an error.
 pub fn main(args: Args) -> Result<()> {
     match args.part {
         None => args.drill.run(),
+        Some(Part::Hostile(hostile)) => hostile.run(),
         Some(Part::Check { folder, judging }) => judging.judge(&folder),
         Some(Part::Record {
             coordinators,
@@ -213,7 +219,7 @@ impl Judging {
     }
 }
 
-fn claim(folder: &Path) -> Result<()> {
+pub fn claim(folder: &Path) -> Result<()> {
     let shown = folder.display();
     fs::create_dir_all(folder).with_context(|| format!("creating {shown}"))?;
     ensure!(

@@ -7,12 +7,15 @@
 //! - `check` holds a record against the promises, and measures each recovery.
 //! - `report` shows the result, as text and as a page.
 //!
+//! `hostile` stands apart: its harm comes from statements, and its verdict does time a bystander.
+//!
 //! Invariants: faults stay within what is promised, so any violation is the database's; no verdict
 //! depends on how fast the machine is; and a promise that was not put to the test is never
 //! reported as kept. The checks must not know how the database works.
 
 mod check;
 mod cli;
+mod hostile;
 mod record;
 mod recorder;
 mod report;

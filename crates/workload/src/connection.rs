@@ -5,6 +5,7 @@
 //! futures, or any error but [`Error::Server`], leaves the connection unusable.
 
 mod login;
+mod raw;
 mod reply;
 #[cfg(test)]
 mod tests;
@@ -40,6 +41,8 @@ pub struct Connection<S> {
     outgoing: BytesMut,
     incoming: BytesMut,
     status: u8,
+    /// The process id and the secret with which the server lets a statement be cancelled.
+    cancel_key: (i32, i32),
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
@@ -59,6 +62,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             outgoing: BytesMut::new(),
             incoming: BytesMut::new(),
             status: STATUS_IDLE,
+            cancel_key: (0, 0),
         };
         connection.authenticate(login, end_point).await?;
         connection.reply().await?;
@@ -149,6 +153,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
                     Error::Server(error) => failure = failure.or(Some(error)),
                     fatal => return Err(fatal),
                 },
+                Message::BackendKeyData(key) => {
+                    self.cancel_key = (key.process_id(), key.secret_key());
+                }
                 Message::ReadyForQuery(ready) => {
                     self.status = ready.status();
                     return failure.map_or(Ok(reply), |error| Err(Error::Server(error)));

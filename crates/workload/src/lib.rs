@@ -6,6 +6,7 @@
 //! - [`connection`] speaks the protocol over any byte stream.
 //! - [`Target`] names the coordinators, and a [`Session`] moves among them as they fail.
 //! - [`quillpay`] is the payments workload: load, run, verify.
+//! - [`hostile`] tries to harm the database with statements, while a bystander times its transfers.
 //!
 //! Invariants: a slow database makes latencies longer, never fewer; and no outcome is guessed.
 //! What cannot be settled is recorded as unknown.
@@ -13,6 +14,7 @@
 mod cli;
 pub mod connection;
 mod histogram;
+pub mod hostile;
 mod interrupts;
 pub mod quillpay;
 mod random;

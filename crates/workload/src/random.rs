@@ -23,6 +23,15 @@ impl Random {
         1 + ((u128::from(self.next()) * most as u128) >> 64) as i64
     }
 
+    /// Uniform in `0..bound`.
+    pub fn below(&mut self, bound: usize) -> usize {
+        self.up_to(bound as i64) as usize - 1
+    }
+
+    pub fn choose<'a, T>(&mut self, items: &'a [T]) -> &'a T {
+        &items[self.below(items.len())]
+    }
+
     pub fn one_in(&mut self, odds: i64) -> bool {
         self.up_to(odds) == 1
     }

@@ -11,6 +11,7 @@ mod drills;
 mod fixture;
 mod growth;
 mod history;
+mod hostile;
 mod large;
 mod login;
 mod operating;

@@ -6,6 +6,7 @@
 //! The process is crash-only: it has no orderly shutdown to get wrong. This crate knows nothing
 //! of what the frames say, nor of the disk.
 
+pub mod allocator;
 mod cores;
 pub mod descriptors;
 mod door;

@@ -150,7 +150,7 @@ fn run_costly(job: Box<dyn FnOnce() + Send>) {
     let began = std::time::Instant::now();
     job();
     if began.elapsed() >= LONG_JOB {
-        process::release_freed_memory();
+        crate::allocator::release_freed_memory();
     }
 }
 

@@ -87,11 +87,3 @@ pub(crate) fn lower_thread_priority(niceness: i32) {
         tracing::debug!("cannot lower a thread's priority: {error}");
     }
 }
-
-/// Gives the system back the memory that this thread has freed.
-#[expect(unsafe_code, reason = "the allocator's controls are a C function")]
-pub(crate) fn release_freed_memory() {
-    let none = std::ptr::null_mut();
-    // SAFETY: The name ends in a zero, and this control reads and writes no value.
-    unsafe { tikv_jemalloc_sys::mallctl(c"thread.idle".as_ptr(), none, none.cast(), none, 0) };
-}

@@ -162,6 +162,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     log_to_stderr(args.log_level);
     host::avoid_interrupted_core();
     host::process::keep_files_private();
+    if config.role == Role::Data
+        && let Err(error) = host::allocator::reuse_large_buffers()
+    {
+        tracing::warn!(%error, "cannot tune the allocator, so wide rows will be slower");
+    }
     let (name, role) = (&config.name, config.role);
     tracing::info!(%name, %role, listen = %config.listen, pid = std::process::id(), "starting");
     let folder = args.dir.as_deref().map(Folder::claim).transpose()?;

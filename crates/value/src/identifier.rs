@@ -43,11 +43,15 @@ pub fn quote(name: &str) -> Cow<'_, str> {
 }
 
 /// The names in a list such as `public."Accounts"`. Those without quotes are put in lower case.
+/// A list that is malformed, or absurdly long, gives `None`.
 pub fn split(list: &str, separator: char) -> Option<Vec<String>> {
+    const MAX_NAMES: usize = 10_000;
     let mut names = Vec::new();
     let mut rest = list.trim();
     while !rest.is_empty() {
-        if !names.is_empty() {
+        if names.len() == MAX_NAMES {
+            return None;
+        } else if !names.is_empty() {
             rest = rest.strip_prefix(separator)?.trim_start();
         }
         let (name, after) = match rest.strip_prefix('"') {

@@ -1,0 +1,57 @@
+//! The few controls of jemalloc that a node uses.
+
+use std::ffi::{CString, c_uint};
+use std::time::Duration;
+use std::{io, ptr, thread};
+
+/// jemalloc serves buffers of this size and more from an arena of their own.
+const LARGE_BYTES: usize = 8 << 20;
+/// About how long a large buffer that has been freed stays mapped.
+const KEEP_LARGE_FOR: Duration = Duration::from_secs(2);
+
+/// Lets large buffers be reused for a moment after they are freed.
+///
+/// By default they are unmapped at once. Each of the many copies of a wide row then faults in all
+/// its pages, on the thread that serves Raft. A coordinator keeps the default, since it counts
+/// what it holds against `--memory`.
+pub fn reuse_large_buffers() -> io::Result<()> {
+    let buffer = std::hint::black_box(Vec::<u8>::with_capacity(2 * LARGE_BYTES));
+    let mut arena: c_uint = 0;
+    control("arenas.lookup", Some(&mut arena), Some(buffer.as_ptr()))?;
+    let setting = move |name: &str| format!("arena.{arena}.{name}");
+    let keep_ms = KEEP_LARGE_FOR.as_millis() as isize;
+    control::<(), _>(&setting("dirty_decay_ms"), None, Some(keep_ms))?;
+    control::<(), _>(&setting("oversize_threshold"), None, Some(usize::MAX))?;
+    // An arena that nobody uses would never look at the time.
+    let decay = move || {
+        while control::<(), ()>(&setting("decay"), None, None).is_ok() {
+            thread::sleep(KEEP_LARGE_FOR);
+        }
+    };
+    let thread = thread::Builder::new().name("decay".into());
+    thread.spawn(decay).map(drop)
+}
+
+/// Gives the system back the memory that this thread has freed.
+pub(crate) fn release_freed_memory() {
+    let _nothing_depends_on_it = control::<(), ()>("thread.idle", None, None);
+}
+
+/// Calls the control `name`, which gives an `Old` and takes a `New`. Both must be plain data.
+#[expect(unsafe_code, reason = "the allocator's controls are a C function")]
+fn control<Old, New>(name: &str, old: Option<&mut Old>, mut new: Option<New>) -> io::Result<()> {
+    let (name, mut old_bytes) = (CString::new(name)?, size_of::<Old>());
+    let (old, old_bytes) = match old {
+        Some(old) => (ptr::from_mut(old).cast(), &raw mut old_bytes),
+        None => (ptr::null_mut(), ptr::null_mut()),
+    };
+    let (new, new_bytes) = match &mut new {
+        Some(new) => (ptr::from_mut(new).cast(), size_of::<New>()),
+        None => (ptr::null_mut(), 0),
+    };
+    // SAFETY: Each pointer is null or comes with the size of what it points to, which jemalloc checks.
+    match unsafe { tikv_jemalloc_sys::mallctl(name.as_ptr(), old, old_bytes, new, new_bytes) } {
+        0 => Ok(()),
+        code => Err(io::Error::from_raw_os_error(code)),
+    }
+}

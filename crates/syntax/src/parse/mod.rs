@@ -83,6 +83,8 @@ pub fn parse_type_name(text: &str) -> Parsed<TypeName> {
         let message = format!("a type's name may take at most {MAX_SHORT_BYTES} bytes");
         return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
     }
+    // A routine's signature may have any number of types.
+    effort::pause();
     let tree = run_grammar(&format!("DROP TYPE {text}"))?;
     let statements = tree.protobuf.stmts;
     if let Ok([statement]) = <[_; 1]>::try_from(statements)

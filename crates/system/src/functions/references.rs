@@ -8,6 +8,8 @@ use crate::Mirror;
 use crate::class::Class;
 use crate::pg_catalog::routines;
 
+const EFFORT_FOR_A_LOOKUP: usize = 2048;
+
 impl Mirror {
     /// The value of type `ty`, which may be an array's, that has this OID or this name.
     pub fn reference(&self, ty: Type, value: &Value) -> Result<Value, SqlError> {
@@ -42,6 +44,8 @@ impl Mirror {
     }
 
     pub(super) fn look_up(&self, ty: Type, text: &str) -> Result<Oid, SqlError> {
+        // One cast of an array may look up a million names.
+        base::effort::progress(EFFORT_FOR_A_LOOKUP + text.len());
         match text.parse() {
             Ok(number) => return Ok(Oid(number)),
             Err(_) if text == "-" => return Ok(Oid(0)),

@@ -21,8 +21,8 @@ use crate::{Target, TcpConnection};
 const PATIENT_FACTOR: u32 = 10;
 /// Each statement of a request has a timeout of its own, but no script has more slow ones than this.
 const MAX_SLOW_STATEMENTS: u32 = 4;
-/// What each further statement may take.
-const QUICK_STATEMENT: Duration = Duration::from_millis(20);
+/// The others may each take the timeout divided by this.
+const QUICK_DIVISOR: u32 = 25;
 const TIDYING_TIMEOUT: Duration = Duration::from_secs(120);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(200);
 /// A server ends the connection, with this code, over a message that is too long for it.
@@ -134,7 +134,7 @@ impl Attacker {
         let doing = format!("{title}: {}", request.summary(SUMMARY_WIDTH));
         let statements = request.statements.len() as u32;
         let deadline = limit * statements.min(MAX_SLOW_STATEMENTS)
-            + QUICK_STATEMENT * statements
+            + limit / QUICK_DIVISOR * statements
             + Duration::from_millis(self.options.grace_ms.into());
         let began = Instant::now();
         self.board.begin(self.number, doing.clone());

@@ -70,6 +70,8 @@ the debug build on a heavily loaded machine, so the figures are rough. Most made
 | 32 clients at once, each with a costly query or update | 24 to 213 ms | | left |
 | 200,000 statements in one query | 129 ms | | left |
 
+A [hostile client](hostile-client.md) later found work that was charged far too little, so the real host now also ends a slice by its clock.
+
 ## What harmed one node
 
 With panics contained, what is left to kill a node is chiefly memory. One death under a request cannot be told from a failover, which must

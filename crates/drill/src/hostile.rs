@@ -10,14 +10,15 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use placement::GroupStatus;
 use workload::hostile::{self, Report};
 use workload::{Login, Target};
 
-use crate::stage::{Cluster, Shape};
+use crate::stage::{self, Cluster, Shape};
 use crate::stop::Stop;
 
 const NODES: &str = "SELECT name, state, is_primary FROM ledgerline.nodes";
-const SHARDS: &str = "SELECT id, term FROM ledgerline.shards";
+const SHARDS: &str = "SELECT id, leader, replicas, term FROM ledgerline.shards";
 /// The cluster map hears of a death or an election within this time.
 const NEWS_DELAY: Duration = Duration::from_secs(3);
 const CENSUS_TIMEOUT: Duration = Duration::from_secs(30);
@@ -51,8 +52,7 @@ pub struct Args {
 struct Census {
     is_up: BTreeMap<String, bool>,
     primary: Option<String>,
-    /// By group. A group that has no leader has none.
-    terms: BTreeMap<String, Option<u64>>,
+    groups: BTreeMap<String, GroupStatus>,
 }
 
 impl Args {
@@ -131,15 +131,19 @@ impl Census {
             }
         }
         for shard in shards {
-            let name = format!("shard {}", text(&shard[0]));
-            census.terms.insert(name, text(&shard[1]).parse().ok());
+            let group = GroupStatus {
+                leader: shard[1].clone(),
+                replicas: text(&shard[2]).split(", ").map(String::from).collect(),
+                term: text(&shard[3]).parse().ok().map(base::Term),
+                waiting: None,
+            };
+            (census.groups).insert(format!("shard {}", text(&shard[0])), group);
         }
         if let Some(cluster) = own {
             // SQL shows which oracle is the primary, but not these terms.
             let status = cluster.status()?;
-            for (name, group) in [("the oracle", status.oracle), ("the map", status.map)] {
-                census.terms.insert(name.into(), group.term.map(|it| it.0));
-            }
+            census.groups.insert("the oracle".into(), status.oracle);
+            census.groups.insert("the map".into(), status.map);
         }
         Ok(census)
     }
@@ -148,8 +152,10 @@ impl Census {
         let is_down = |name: &String| self.is_up.get(name) != Some(&true);
         let fallen = (before.is_up.iter()).filter(|(name, was_up)| **was_up && is_down(name));
         let mut changes = Vec::from_iter(fallen.map(|(name, _)| format!("{name} is not up")));
-        for (name, term) in &before.terms {
-            if self.terms.get(name) != Some(term) {
+        // The attack is load, for which the balancer splits shards and hands their leads around.
+        for (name, old) in &before.groups {
+            let new = self.groups.get(name);
+            if new.and_then(|new| stage::unplanned_elections(old, new)) > Some(0) {
                 changes.push(format!("an election in {name}"));
             }
         }

@@ -50,6 +50,5 @@ ordinary transfers that get grouped then set the p99. Eight coordinators would m
 
 ## What is still slow
 
-Tallies serve only blind additions with no filter beyond the key. An interactive transaction needs the
-row to itself and, under snapshot isolation, usually finds it changed. Many such clients on a few rows
-queue for seconds (`overload.md`). READ COMMITTED is the cure.
+Tallies serve only additions with no filter beyond the key. At first they served only blind ones:
+`early-lock-release.md` tells how interactive transactions came to use them.

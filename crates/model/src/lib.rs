@@ -10,6 +10,7 @@
 //!
 //! [`guess`] is a model of its own, of statements that do not wait for their snapshot.
 //! [`split`] is a model of its own, of how a row passes from one shard to another.
+//! [`hot_row`] is a model of its own, of how a row passes on before its holder has ended.
 //!
 //! Raft and the oracle are taken on trust: logging is one step, and timestamps are a counter. This
 //! crate shares no code with the database, so a change to the protocol must be made here too.

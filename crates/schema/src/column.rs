@@ -14,6 +14,8 @@ pub struct Column {
     pub modifier: Option<Modifier>,
     pub presence: Presence,
     pub is_not_null: bool,
+    /// Whether running transactions may add to it side by side, and so cannot use it as a lock.
+    pub is_reservable: bool,
     pub source: Source,
     /// Its value in the rows that were stored before it was added, if there can be any.
     pub missing: Option<Value>,
@@ -61,6 +63,7 @@ impl Column {
             modifier: None,
             presence: Presence::Visible,
             is_not_null: false,
+            is_reservable: false,
             source: Source::Null,
             missing: None,
             collation: None,

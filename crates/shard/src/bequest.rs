@@ -18,7 +18,7 @@ use crate::arrivals::Arrivals;
 use crate::footprint::row_cost;
 use crate::journal::Journal;
 use crate::leader::Leader;
-use crate::locks::{Fingerprints, Locks, Pins, Want};
+use crate::locks::{Adder, Fingerprints, Locks, Pins, Want};
 use crate::machine::Command;
 use crate::participant::{LastWrite, Participant, Stage};
 use crate::protocol::{Mode, Stay};
@@ -45,7 +45,7 @@ struct Bequeathed {
     pins: Pins,
     fingerprints: Option<Fingerprints>,
     journal: Journal,
-    additions: Vec<(Key, Increment)>,
+    additions: Vec<(Key, Increment, Adder)>,
 }
 
 impl Leader {
@@ -140,7 +140,11 @@ fn held_bytes(participant: &Participant, locks: &Locks) -> usize {
     let echoed_bytes = participant.last_write.borrow().echoed_bytes();
     let fingerprints = locks.fingerprints.get(&participant.txn);
     let hashed_bytes = fingerprints.map_or(0, Fingerprints::size_bytes);
+    let additions = participant.additions.borrow();
+    let open = additions.iter().filter(|it| it.adder != Adder::Committing);
+    let added = open.map(|it| it.key.as_bytes().len() + locks.increment(it).size_bytes());
     participant.footprint.bytes()
+        + added.sum::<usize>()
         + participant.notes_footprint.bytes()
         + echoed_bytes
         + hashed_bytes
@@ -165,7 +169,7 @@ fn describe(participant: &Participant, locks: &Locks) -> Option<Bequeathed> {
         .filter(|(.., write)| write.is_some() || matches!(stage, Stage::Failed(_)));
     let has_pins = !is_logged && !base::planted!("bequeath-no-pins");
     let unlogged = additions.iter().filter(|it| it.part.is_none());
-    let unlogged = unlogged.map(|it| (it.key.clone(), locks.increment(it).clone()));
+    let unlogged = unlogged.map(|it| (it.key.clone(), locks.increment(it).clone(), it.adder));
     Some(Bequeathed {
         txn,
         stay: participant.stay.get(),
@@ -192,7 +196,9 @@ impl Bequest {
             participant.locks.retain(|(key, ..)| is_kept(key.slot()));
             participant.pins.retain(&is_kept);
             participant.journal.retain(&is_kept);
-            participant.additions.retain(|(key, _)| is_kept(key.slot()));
+            participant
+                .additions
+                .retain(|(key, ..)| is_kept(key.slot()));
             (participant.last_write.rows).retain(|(slot, _)| is_kept(*slot));
         }
     }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::locks::Held;
-use crate::protocol::{ALWAYS_UNDOABLE, Savepoint, Savepoints};
+use crate::protocol::{ALWAYS_UNDOABLE, Mode, Savepoint, Savepoints};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Journal {
@@ -29,6 +29,8 @@ pub struct Note {
     pub held: Held,
     /// What it had made of the row, if it was the row's writer.
     pub row: Option<Bytes>,
+    /// Or how many open additions it had made to it.
+    pub additions: usize,
 }
 
 /// What it takes to go back to a savepoint.
@@ -60,6 +62,16 @@ impl Journal {
         if note.under > self.forgotten {
             self.bytes += note.size_bytes();
             self.notes.push(note);
+        }
+    }
+
+    /// Open additions to a row have become a write. `sums` has the row as it was after each.
+    pub fn note_sums(&mut self, key: &Key, sums: &[Bytes]) {
+        let is_of_additions = |note: &&mut Note| note.additions > 0 && note.key == *key;
+        for note in self.notes.iter_mut().filter(is_of_additions) {
+            let sum = &sums[std::mem::take(&mut note.additions) - 1];
+            self.bytes += sum.len();
+            (note.held.write, note.row) = (Some(Mode::NoKeyUpdate), Some(sum.clone()));
         }
     }
 

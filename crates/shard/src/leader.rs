@@ -14,7 +14,7 @@ use crate::bequest::Bequest;
 use crate::decisions::Undecided;
 use crate::history::Bounds;
 use crate::lease::Lease;
-use crate::locks::{Locks, Tally, Want};
+use crate::locks::{Adder, Locks, Tally, Want};
 use crate::machine::{self, Changes, Command, Part, PartId};
 use crate::meter::Meter;
 use crate::participant::{Participant, Stage};
@@ -126,7 +126,7 @@ impl Leader {
             }
             Changes::Addition(key, increment) => {
                 let open = |key: &Key| self.reopen_tally(key);
-                locks.inherit_addition(&participant, (key, increment), open);
+                locks.inherit_addition(&participant, (key, increment, Adder::Committing), open);
                 let mut additions = participant.additions.borrow_mut();
                 additions.last_mut().expect("it was just added").part = Some(number);
             }

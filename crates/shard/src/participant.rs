@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 
 use crate::footprint::Footprint;
 use crate::journal::Journal;
-use crate::locks::{PinnedKeys, Place, Vigil};
+use crate::locks::{Adder, PinnedKeys, Place, Vigil};
 use crate::protocol::{Caller, Edit, Effect, Mode, Progress, Refusal, Stay, Written};
 
 pub struct Participant {
@@ -121,6 +121,7 @@ impl LastWrite {
 pub struct Addition {
     pub key: Key,
     pub place: Place,
+    pub adder: Adder,
     /// Each addition is logged as a part of its own, since each is folded in its own time.
     pub part: Option<u32>,
 }
@@ -187,6 +188,15 @@ impl Participant {
         self.additions.borrow().iter().any(|it| it.key == *key)
     }
 
+    pub fn additions_to(&self, key: &Key) -> usize {
+        (self.additions.borrow().iter().filter(|it| it.key == *key)).count()
+    }
+
+    pub fn has_open_addition(&self, key: &Key) -> bool {
+        let is_open_there = |it: &Addition| it.adder != Adder::Committing && it.key == *key;
+        self.additions.borrow().iter().any(is_open_there)
+    }
+
     /// Where it stands once it has made that many more requests than `caller` knows of.
     pub fn progress_after(&self, caller: Caller, requests: u32) -> Progress {
         let earlier = caller.progress.map_or(0, |progress| progress.writes);
@@ -211,9 +221,14 @@ impl Participant {
             .map_or(0, |last| last + 1)
     }
 
-    pub fn note_addition(&self, key: Key, place: Place) {
+    pub fn note_addition(&self, key: Key, place: Place, adder: Adder) {
         let part = None;
-        (self.additions.borrow_mut()).push(Addition { key, place, part });
+        (self.additions.borrow_mut()).push(Addition {
+            key,
+            place,
+            adder,
+            part,
+        });
     }
 
     /// One of its changes as a reader must heed it, unless it is sure to commit above the reader's

@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use sim::{Client, Cluster, Layout, Protocol, Request};
 use simhost::{Conditions, Sim};
 
@@ -111,24 +112,29 @@ async fn run(client: &mut Client, requests: &[Request], pace: Pace, protocol: Pr
     }
 }
 
+async fn start(sim: &Sim) -> Cluster {
+    let layout = Layout {
+        shards: 6,
+        ..Layout::default()
+    };
+    let cluster = Cluster::start(sim, &layout).await;
+    let mut client = cluster.connect(0).await.unwrap();
+    client.execute(&SCHEMA.join(";")).await.unwrap();
+    cluster.network.set_conditions(Conditions {
+        latency: HOP..=HOP,
+        ..Conditions::default()
+    });
+    for member in cluster.members() {
+        member.drive().set_latency(Duration::ZERO..=Duration::ZERO);
+    }
+    cluster
+}
+
 /// The least of several runs. The first also makes the plans, and others may renew a lease.
 fn hops(statements: &[&str], pace: Pace, protocol: Protocol) -> u32 {
     let sim = Sim::new(0);
     sim.run(async {
-        let layout = Layout {
-            shards: 6,
-            ..Layout::default()
-        };
-        let cluster = Cluster::start(&sim, &layout).await;
-        let mut client = cluster.connect(0).await.unwrap();
-        client.execute(&SCHEMA.join(";")).await.unwrap();
-        cluster.network.set_conditions(Conditions {
-            latency: HOP..=HOP,
-            ..Conditions::default()
-        });
-        for member in cluster.members() {
-            member.drive().set_latency(Duration::ZERO..=Duration::ZERO);
-        }
+        let mut client = start(&sim).await.connect(0).await.unwrap();
         let mut counts = Vec::new();
         for id in 1..=RUNS {
             let requests = statements.iter().map(|it| request(it, [id, 500 + id, id]));
@@ -150,6 +156,92 @@ fn each_form_takes_its_hops_however_a_driver_sends_it() {
             if found != expected {
                 wrong.push(format!("{name}, {protocol:?}: {found}, not {expected}"));
             }
+        }
+    }
+    assert!(wrong.is_empty(), "{wrong:#?}");
+}
+
+/// For how many hops each of a crowd's transfers keeps the others from the account that all pay.
+fn hops_while_a_hot_row_is_locked(declaration: &str, statements: &[&str]) -> u32 {
+    const CLIENTS: i64 = 48;
+    let sim = Sim::new(0);
+    sim.run(async {
+        let cluster = start(&sim).await;
+        let mut owner = cluster.connect(0).await.unwrap();
+        owner.execute(declaration).await.unwrap();
+        let pay = async |payer: i64| {
+            let (mut client, mut commits) = (cluster.connect(0).await.unwrap(), Vec::new());
+            for id in (0..RUNS).map(|run| run * CLIENTS + payer) {
+                let requests = statements.iter().map(|it| request(it, [payer, 1000, id]));
+                let requests = Vec::from_iter(requests);
+                run(&mut client, &requests, Pace::OneAtATime, Protocol::Prepared).await;
+                commits.push(sim.now());
+            }
+            commits
+        };
+        let mut commits = join_all((1..=CLIENTS).map(pay)).await.concat();
+        commits.sort();
+        let (from, count) = (commits.len() / 4, commits.len() / 2);
+        let hops = (commits[from + count] - commits[from]).div_duration_f64(HOP);
+        (hops / count as f64) as u32
+    })
+}
+
+#[test]
+fn a_hot_row_is_locked_for_few_hops() {
+    let (plain, read_committed) = ("SELECT 1", BEGIN_READ_COMMITTED);
+    let reservable = "ALTER TABLE accounts ALTER balance SET (reservable = true)";
+    let returning = &*format!("{CREDIT} RETURNING balance");
+    let read = "SELECT balance FROM accounts WHERE id = $2";
+    let table: [(_, _, &[&str], _); 7] = [
+        (
+            "as it stands",
+            plain,
+            &[read_committed, DEBIT, RECORD, CREDIT, COMMIT],
+            4,
+        ),
+        (
+            "paid first",
+            plain,
+            &[read_committed, CREDIT, DEBIT, RECORD, COMMIT],
+            17,
+        ),
+        (
+            "returning",
+            plain,
+            &[read_committed, DEBIT, RECORD, returning, COMMIT],
+            14,
+        ),
+        (
+            "then read",
+            plain,
+            &[read_committed, DEBIT, CREDIT, read, COMMIT],
+            18,
+        ),
+        (
+            "declared",
+            reservable,
+            &[read_committed, DEBIT, RECORD, CREDIT, COMMIT],
+            0,
+        ),
+        (
+            "declared, paid first",
+            reservable,
+            &[read_committed, CREDIT, DEBIT, RECORD, COMMIT],
+            0,
+        ),
+        (
+            "declared, default level",
+            reservable,
+            &[BEGIN, DEBIT, RECORD, CREDIT, COMMIT],
+            0,
+        ),
+    ];
+    let mut wrong = Vec::new();
+    for (name, declaration, statements, most) in table {
+        let found = hops_while_a_hot_row_is_locked(declaration, statements);
+        if found > most {
+            wrong.push(format!("{name}: {found}, which is over {most}"));
         }
     }
     assert!(wrong.is_empty(), "{wrong:#?}");

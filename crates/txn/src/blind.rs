@@ -114,7 +114,7 @@ impl Blind {
                 Change::Insert(_) | Change::InsertOrFind(_, None) => Some(Written::Inserted),
                 Change::Mutate(it, _) => (it.echo != Echo::Before).then_some(Written::Mutated),
                 Change::Put(_) => Some(Written::Mutated),
-                Change::InsertOrFind(..) | Change::Remove(_) => None,
+                Change::InsertOrFind(..) | Change::Remove(_) | Change::Own => None,
             }
         };
         let written: Option<Vec<_>> = changes.iter().enumerate().map(predict).collect();

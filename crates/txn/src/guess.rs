@@ -22,6 +22,7 @@ use shard::protocol::{ALWAYS_UNDOABLE, Change, Footing, Found, ReadNewest, Writt
 use value::SqlState;
 
 use crate::snapshot::Snapshot;
+use crate::turns::needs_no_predecessor;
 use crate::{Coordinator, Interruption, Isolation, Reader, Transaction, TxnError};
 
 /// What has become of a statement's guess.
@@ -83,6 +84,7 @@ impl Transaction {
             self.snapshot = Snapshot::unheld(recent);
         }
         self.snapshot.guess = Guess::open(false);
+        self.turns.is_snapshot_early = false;
         true
     }
 
@@ -110,7 +112,7 @@ impl Transaction {
             }
             self.set_savepoint();
         }
-        let snapshot = self.shared.oracle.now();
+        let (snapshot, is_early) = (self.shared.oracle.now(), self.turns.are_pending());
         self.least_lease = Timestamp(u64::MAX);
         guess.verdict.set(Verdict::Stands);
         let written = match self.write_at_shards(self.snapshot(), changes).await {
@@ -119,6 +121,7 @@ impl Transaction {
         };
         let snapshot = self.shared.while_holding_locks(snapshot).await?;
         let written = written.filter(|written| self.is_borne_out(written, snapshot));
+        let written = written.filter(|all| !is_early || all.iter().all(needs_no_predecessor));
         if !guess.is_first {
             if written.is_none() && !base::planted!("keep-a-write-of-a-lost-guess") {
                 self.roll_back_to(0).await?;
@@ -127,6 +130,7 @@ impl Transaction {
         }
         let written = written.ok_or_else(|| guess.lose())?;
         self.snapshot.move_to(&self.shared, snapshot);
+        self.turns.is_snapshot_early = is_early;
         Ok(written)
     }
 

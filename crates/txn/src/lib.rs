@@ -36,6 +36,7 @@ mod session_locks;
 mod snapshot;
 mod traffic;
 mod transaction;
+mod turns;
 
 pub use blind::{Blind, BlindCommit, BlindError};
 pub use buffer::Buffering;

@@ -163,10 +163,11 @@ impl Transaction {
         }
     }
 
-    async fn fresh_snapshot(&self) -> Result<Snapshot, TxnError> {
+    async fn fresh_snapshot(&mut self) -> Result<Snapshot, TxnError> {
         if self.is_speculative() {
             self.snapshot.check_readable()?;
         }
+        self.own_added_rows().await?;
         let shared = &self.shared;
         let stamp = shared.while_holding_locks(shared.oracle.now()).await?;
         Ok(Snapshot::held(shared, stamp))

@@ -26,6 +26,7 @@ use crate::savepoints::{Activity, Savepoints};
 use crate::session_locks::Company;
 use crate::snapshot::Snapshot;
 use crate::traffic::{Meter, Traffic};
+use crate::turns::Turns;
 use crate::{Blind, Isolation, OwnWrites, Pages, Reader, Scan, TxnError};
 
 /// A shard logs a span of keys for each table in which a large transaction has rows or locks.
@@ -53,6 +54,7 @@ pub struct Transaction {
     pub(crate) footing: Footing,
     pub(crate) progress: Footholds,
     pub(crate) buffer: Buffer,
+    pub(crate) turns: Turns,
     /// While it is speculative, its changes are only gathered here.
     pub(crate) gathered: Option<Blind>,
     /// The shortest lease that a shard has answered a write under, since this was last reset.
@@ -91,6 +93,7 @@ impl Transaction {
             footing,
             progress: Footholds::default(),
             buffer: Buffer::default(),
+            turns: Turns::default(),
             gathered: None,
             least_lease: Timestamp::ZERO,
             meter: Meter::default(),
@@ -191,10 +194,15 @@ impl Transaction {
 
     async fn write_as_of(
         &mut self,
-        snapshot: Timestamp,
+        mut snapshot: Timestamp,
         changes: Vec<(Key, Change)>,
     ) -> Result<Vec<Written>, TxnError> {
         self.check_settled()?;
+        if self.turns.is_snapshot_early {
+            // Its statement could no longer be run again, were this write to pass over a row.
+            Box::pin(self.refresh()).await?;
+            snapshot = self.snapshot();
+        }
         match &mut self.gathered {
             Some(blind) => blind.gather(changes),
             None => self.write_through_buffer(snapshot, changes).await,
@@ -204,9 +212,10 @@ impl Transaction {
     pub(crate) async fn write_at_shards(
         &mut self,
         snapshot: Timestamp,
-        changes: Vec<(Key, Change)>,
+        mut changes: Vec<(Key, Change)>,
     ) -> Result<Vec<Written>, TxnError> {
         self.savepoints.activity = Activity::Writing;
+        self.reserve_only_the_unread(&mut changes);
         let slots: Vec<_> = changes.iter().map(|(key, _)| key.slot()).collect();
         for (key, _) in &changes {
             self.note_table(key.table())?;
@@ -322,7 +331,8 @@ impl Transaction {
             match try_join_all(writes.iter().map(|write| router.call(write))).await {
                 Err(Refusal::Ceded(_)) => {}
                 answers => {
-                    let fates = writes.into_iter().zip(answers?).map(|(write, wrote)| {
+                    let fates = writes.into_iter().zip(answers?).map(|(write, mut wrote)| {
+                        self.turns.note(&write.verb.changes, &mut wrote.written);
                         self.progress.set(write.route.slots, wrote.progress);
                         self.least_lease = self.least_lease.min(wrote.lease);
                         Fate::of_share(write.verb.changes, wrote.written)

@@ -56,6 +56,14 @@ impl Increment {
         self.shift(row, Arithmetic::Add, |_| true)
     }
 
+    /// This and then `later`, as one. It takes as much room within [`Bounds`] as the two did.
+    #[must_use]
+    pub fn then(mut self, later: Self) -> Self {
+        self.terms.extend(later.terms);
+        self.padding = later.padding;
+        self
+    }
+
     /// What `mutation` adds to `row`, or `None` if that is not a fixed amount: `NULL` is not, nor is
     /// one that has to be rounded, since which way a half goes depends on the sign of the sum.
     fn of(mutation: &Mutation, row: &[u8], parameters: &[Value]) -> Result<Option<Self>, SqlError> {
@@ -88,14 +96,10 @@ impl Increment {
         let mut shifted = RowWriter::default();
         for (column, field) in row::fields(&self.padding.fill(row)?).enumerate() {
             let field = field?;
-            match self
-                .terms
-                .iter()
-                .find(|it| it.column == column && chosen(it))
-            {
-                Some(term) => {
-                    shifted.push(&operator.apply(Type::BigInt, &field.value()?, &term.amount)?);
-                }
+            let mut terms = (self.terms.iter()).filter(|it| it.column == column && chosen(it));
+            let apply = |sum: Value, term: &Term| operator.apply(Type::BigInt, &sum, &term.amount);
+            match terms.next() {
+                Some(first) => shifted.push(&terms.try_fold(apply(field.value()?, first)?, apply)?),
                 None => shifted.copy(field),
             }
         }

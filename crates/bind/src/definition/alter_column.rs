@@ -2,11 +2,12 @@
 
 use schema::{Oid, Source, Table};
 use syntax::ast::definition::{Behavior, ColumnAction, ColumnSource};
-use value::{SqlError, SqlState};
+use value::{SqlError, SqlState, Type};
 
 use super::column::check_column_name;
 use super::dependency::Part;
 use super::editor::Editor;
+use super::options;
 use super::sequence::check_identity_type;
 use crate::Bound;
 
@@ -40,6 +41,7 @@ impl Editor<'_> {
                 _,
             ) => {
                 self.set_type(table, at, type_name, collation.as_deref(), using.as_ref())?;
+                table.columns[at].is_reservable &= is_exact_number(table.columns[at].ty);
             }
             (SetDefault(_) | DropNotNull, Source::Identity(..)) => {
                 return complain(table, at, SqlState::SYNTAX_ERROR, "is an identity column");
@@ -57,6 +59,19 @@ impl Editor<'_> {
                 return complain(table, at, state, "is in a primary key");
             }
             (DropNotNull, _) => table.columns[at].is_not_null = false,
+            (ColumnAction::SetOptions(given), _) => {
+                for option in given {
+                    let is_reservable = options::is_reservable(option)?;
+                    if is_reservable {
+                        check_reservable(table, at)?;
+                    }
+                    table.columns[at].is_reservable = is_reservable;
+                }
+            }
+            (ColumnAction::ResetOptions(names), _) => {
+                table.columns[at].is_reservable &=
+                    !names.iter().any(|it| it == options::RESERVABLE);
+            }
             _ => self.change_generation(table, at, action)?,
         }
         Ok(())
@@ -105,6 +120,23 @@ impl Editor<'_> {
             (_, refusal) => refusal,
         }
     }
+}
+
+fn check_reservable(table: &Table, at: usize) -> Bound<()> {
+    let column = &table.columns[at];
+    let complaint = match column.source {
+        _ if !is_exact_number(column.ty) => "is not an integer or a numeric",
+        _ if table.key.contains(&at) => "is in a primary key",
+        Source::Generated(_) => "is a generated column",
+        _ => return Ok(()),
+    };
+    let complaint = format!("{complaint}, so it cannot be reservable");
+    complain(table, at, SqlState::INVALID_TABLE_DEFINITION, &complaint)
+}
+
+/// Only these come to the same sum in any order.
+fn is_exact_number(ty: Type) -> bool {
+    ty.is_integer() || ty == Type::Numeric
 }
 
 fn complain(table: &Table, at: usize, state: SqlState, complaint: &str) -> Bound<()> {

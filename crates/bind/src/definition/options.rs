@@ -1,5 +1,6 @@
 //! What PostgreSQL lets a definition say of how things are stored and sorted. All that is accepted
-//! here is kept and shown, and none of it can change an answer.
+//! here is kept and shown, and none of it can change an answer. Ledgerline adds one option of its
+//! own, for columns.
 
 use syntax::ast::definition::{Kind, StorageOption};
 use value::{SqlError, SqlState, Type};
@@ -17,6 +18,8 @@ const TABLE_OPTIONS: [&str; 7] = [
     "vacuum_truncate",
 ];
 const INDEX_OPTIONS: [&str; 2] = ["deduplicate_items", "fillfactor"];
+
+pub const RESERVABLE: &str = "reservable";
 
 /// Those that compare text by its bytes, as everything here does.
 const COLLATIONS: [&str; 3] = ["C", "POSIX", "ucs_basic"];
@@ -45,6 +48,21 @@ pub fn set(kind: Kind, kept: &mut Vec<String>, options: &[StorageOption]) -> Bou
 
 pub fn reset(kept: &mut Vec<String>, name: &str) {
     kept.retain(|option| option.split('=').next() != Some(name));
+}
+
+/// What an option of a column says, given that there is only one.
+pub fn is_reservable(StorageOption { name, value }: &StorageOption) -> Bound<bool> {
+    let message = match (&**name, value::wire::parse(Type::Boolean, value)) {
+        (RESERVABLE, Ok(value)) => return Ok(value == true.into()),
+        (RESERVABLE, _) => format!("invalid value for boolean option \"{name}\": {value}"),
+        ("n_distinct" | "n_distinct_inherited", _) => {
+            return Err(SqlError::unsupported(format!(
+                "the column option \"{name}\""
+            )));
+        }
+        _ => format!("unrecognized parameter \"{name}\""),
+    };
+    refuse(SqlState::INVALID_PARAMETER_VALUE, message)
 }
 
 /// What to keep of a `COLLATE` on a value of type `ty`.

@@ -85,6 +85,7 @@ impl Editor<'_> {
             Relation::Table(model) => (model.visible_columns())
                 .map(|(_, column)| Column {
                     source: Source::Null,
+                    is_reservable: false,
                     missing: None,
                     acl: Acl::default(),
                     comment: comment(&column.comment),

@@ -105,6 +105,8 @@ impl Planner {
             None => (Keys::Found(self.query(&changing.keys())?), filter),
         };
         let mutation = Mutation {
+            is_reservable: (assignments.as_ref())
+                .is_some_and(|all| all.iter().all(|it| table.columns[it.column].is_reservable)),
             filter,
             echo: changing.echo(),
             action: assignments.map_or(Action::Delete, |assignments| Action::Update {

@@ -77,7 +77,7 @@ impl Lock {
                 return Some(Uncommitted::Own(write.row.clone()));
             }
             Hold::Free | Hold::Exclusive(..) => Default::default(),
-            Hold::Shared(tally) => (tally.committed_by(snapshot), tally.in_doubt_for(snapshot)),
+            Hold::Shared(tally) => (tally.certain_for(reader), tally.in_doubt_for(reader)),
         };
         let unstored = self.unstored_by(snapshot);
         let is_plain = unstored.is_none() && committed.is_empty() && prepared.is_empty();
@@ -94,6 +94,10 @@ impl Lock {
             self.holders.grant(key, &next, want);
             next.awaited.take();
             next.changed.notify();
+        }
+        if self.shared().is_some() {
+            // One of its adders may be waiting for a pin to go.
+            self.queue.nudge();
         }
     }
 
@@ -128,24 +132,26 @@ impl Holders {
         !is_tallied && self.blockers(asker, mode).next().is_none()
     }
 
-    /// Those who keep `asker` from `mode`. Of a tally's holders one is enough: they are brief, and
-    /// if it ends the next is named, so a deadlock always comes to light.
+    /// Those who keep `asker` from `mode`.
     pub fn blockers(
         &self,
         asker: &Participant,
         mode: Mode,
     ) -> impl Iterator<Item = &Rc<Participant>> {
-        let writer = match &self.hold {
-            Hold::Free => None,
-            Hold::Exclusive(holder, held, _) => held.conflicts_with(mode).then_some(holder),
-            Hold::Shared(tally) => tally.oldest_holder().filter(|_| mode > Mode::KeyShare),
+        let (writer, tally) = match &self.hold {
+            Hold::Free => (None, None),
+            Hold::Exclusive(holder, held, _) => (held.conflicts_with(mode).then_some(holder), None),
+            Hold::Shared(tally) => (None, (mode > Mode::KeyShare).then_some(&**tally)),
         };
+        let writers = (writer.into_iter()).chain(tally.into_iter().flat_map(Tally::holders));
         let pins = self.pins.iter();
         let pins = pins.take_while(move |((Reverse(held), _), _)| held.conflicts_with(mode));
         let pins = pins.filter(|_| !base::planted!("ignore-pins"));
         let rivals = pins.map(|(_, holder)| holder);
         let rivals = rivals.filter(|holder| !asker.is_companion(holder.txn));
-        (writer.into_iter().chain(rivals)).filter(|holder| holder.txn != asker.txn)
+        writers
+            .chain(rivals)
+            .filter(|holder| holder.txn != asker.txn)
     }
 
     /// Adds to what `participant` has, which is returned. Nobody else may be the row's writer.

@@ -6,6 +6,7 @@
 
 mod fingerprints;
 mod lock;
+mod open;
 mod pins;
 mod queue;
 mod shared;
@@ -26,7 +27,8 @@ pub use self::lock::{Held, Lock, Want};
 use self::pins::Blanket;
 pub use self::pins::{PinnedKeys, Pins};
 pub use self::queue::{DEFERRING_SWEEPS, Queue, Temper, Vigil};
-pub use self::tally::{Place, Tally};
+pub use self::shared::Adding;
+pub use self::tally::{Adder, Place, Tally};
 use crate::participant::{Participant, Stage};
 use crate::protocol::{Mode, Refusal, Stay};
 use crate::versions::RowWrite;
@@ -169,6 +171,10 @@ impl Locks {
     ) -> Option<Held> {
         base::rare!("shard: a rerun takes over a lock");
         earlier.enter(Stage::Failed(Refusal::LocksLost));
+        if earlier.adds_to(key) {
+            self.keep_additions(earlier, key, 0);
+            return self.try_take(rerun, key, want, Temper::Patient);
+        }
         self.amend(key.clone(), |Lock { holders, .. }| {
             holders.lower(earlier, Held::default());
             (holders.admit(rerun, want.mode())).then(|| holders.grant(key, rerun, want))

@@ -90,10 +90,12 @@ impl Pins {
 }
 
 impl Locks {
-    /// Leaves out those that its own additions make needless.
+    /// Leaves out those that its own additions make needless, once they cannot be taken back.
     pub fn pins(&self, participant: &Participant) -> Pins {
         let pinned = participant.pinned.borrow();
-        let needed = pinned.keys.iter().filter(|key| !participant.adds_to(key));
+        let is_needed =
+            |key: &&Key| !participant.adds_to(key) || participant.has_open_addition(key);
+        let needed = pinned.keys.iter().filter(is_needed);
         let with_mode = |key: &Key| Some((key.clone(), self.held(participant.txn, key).pin?));
         let own = self.blankets.iter().filter(|it| it.0 == participant.txn);
         Pins {

@@ -7,33 +7,60 @@ use base::{Key, Timestamp};
 use value::{Increment, Mutation, Reservation, SqlError, Value};
 
 use super::queue::Waiter;
-use super::{Hold, Lock, Locks, Tally, Want};
+use super::{Adder, Hold, Lock, Locks, Tally, Want};
 use crate::machine::{Fold, PartId};
 use crate::participant::{Addition, Participant};
+use crate::protocol::Written;
+
+/// A change that only adds to its row, and whose sum nobody needs to see.
+#[derive(Clone, Copy)]
+pub struct Adding<'a> {
+    pub mutation: &'a Mutation,
+    pub parameters: &'a [Value],
+    pub adder: Adder,
+}
+
+impl Adding<'_> {
+    pub fn written(self) -> Written {
+        match self.adder {
+            Adder::InTurn => Written::AddedInTurn,
+            Adder::Committing | Adder::Beside => Written::Mutated,
+        }
+    }
+}
 
 impl Locks {
     /// Turns the lock that `participant` has just taken into a tally, with its addition.
-    pub fn share(&mut self, participant: &Rc<Participant>, mut tally: Tally, increment: Increment) {
+    pub fn share(
+        &mut self,
+        participant: &Rc<Participant>,
+        mut tally: Tally,
+        (increment, adder): (Increment, Adder),
+    ) {
         let key = participant.keys.borrow_mut().pop();
         let key = key.expect("it holds a lock");
-        let place = tally.reserve(participant, increment);
+        let place = tally.reserve(participant, increment, adder);
         let lock = self.lock(&key);
         lock.holders.hold = Hold::Shared(tally.into());
         for waiter in &mut lock.queue.waiters {
             waiter.watching_since = None;
         }
         lock.queue.nudge();
-        participant.note_addition(key, place);
+        participant.note_addition(key, place, adder);
     }
 
-    /// Adds to the row's tally, or learns that the mutation must fail. `None` if there is no tally,
+    /// Adds to a tally that [is open to it](Self::is_open_to), or learns that the mutation must fail. `None` if there is no tally,
     /// or another waits for the lock first, or it cannot be told yet, or the tally already
     /// takes `max_bytes`.
     pub fn try_add(
         &mut self,
         participant: &Rc<Participant>,
         key: &Key,
-        (mutation, parameters): (&Mutation, &[Value]),
+        Adding {
+            mutation,
+            parameters,
+            adder,
+        }: Adding<'_>,
         max_bytes: usize,
     ) -> Option<Result<(), SqlError>> {
         let lock = self.rows.get_mut(key)?;
@@ -52,7 +79,7 @@ impl Locks {
                 base::rare!("shard: an addition waits for room in a tally");
                 return None;
             }
-            Reservation::Granted(increment) => tally.reserve(participant, increment),
+            Reservation::Granted(increment) => tally.reserve(participant, increment, adder),
             Reservation::Doomed(error) => return Some(Err(error)),
             Reservation::Irregular => return None,
             Reservation::Uncertain(error) => {
@@ -71,23 +98,27 @@ impl Locks {
         if participant.awaited.take().is_some() {
             lock.queue.leave(participant);
         }
-        participant.note_addition(key.clone(), place);
+        if adder != Adder::Committing {
+            // Those who wait only for holders that are committing must not wait for this one.
+            lock.queue.rouse();
+        }
+        participant.note_addition(key.clone(), place, adder);
         Some(Ok(()))
     }
 
-    /// Puts back an addition that an earlier leader prepared, on a tally that `open` makes if need be.
+    /// Puts back an addition that an earlier leader held, on a tally that `open` makes if need be.
     pub fn inherit_addition(
         &mut self,
         participant: &Rc<Participant>,
-        (key, increment): (Key, Increment),
+        (key, increment, adder): (Key, Increment, Adder),
         open: impl FnOnce(&Key) -> Tally,
     ) {
         if !self.has_writer(&key) {
             self.seize(participant, &key, Want::Add);
-            return self.share(participant, open(&key), increment);
+            return self.share(participant, open(&key), (increment, adder));
         }
-        let place = self.tally(&key).reserve(participant, increment);
-        participant.note_addition(key, place);
+        let place = self.tally(&key).reserve(participant, increment, adder);
+        participant.note_addition(key, place, adder);
     }
 
     pub fn increment(&self, addition: &Addition) -> &Increment {
@@ -155,12 +186,19 @@ impl Locks {
         }
     }
 
-    fn tally(&mut self, key: &Key) -> &mut Tally {
+    pub(super) fn tally(&mut self, key: &Key) -> &mut Tally {
         self.lock(key).tally().expect("an addition has a tally")
     }
 }
 
 impl Lock {
+    pub(super) fn shared(&self) -> Option<&Tally> {
+        match &self.holders.hold {
+            Hold::Free | Hold::Exclusive(..) => None,
+            Hold::Shared(tally) => Some(tally),
+        }
+    }
+
     fn tally(&mut self) -> Option<&mut Tally> {
         match &mut self.holders.hold {
             Hold::Free | Hold::Exclusive(..) => None,

@@ -1,4 +1,4 @@
-//! A row that several blind transactions are adding to at once.
+//! A row that several transactions are adding to at once.
 //!
 //! A lock held over a commit allows one update for each commit's round trips. Additions need no
 //! such turn-taking: each reserves its increment within the row's [`Bounds`], and prepares that.
@@ -8,21 +8,26 @@
 //! that could are the ones that were already here when its news came: any later arrival is given a
 //! floor above it. Until then, readers add it for themselves.
 //!
+//! The addition of a transaction that is still running is *open*. It holds its room within the bounds,
+//! but holds up no fold: it gets its floor only when it prepares, and counts as arriving then.
+//!
 //! So one addition whose home is down holds up the folding of all that follow. Once a tally is
 //! full, newcomers queue for the row, and it takes no more memory than their connections do.
 
 use std::collections::VecDeque;
 use std::rc::Rc;
 
-use base::{Timestamp, effort};
+use base::{Timestamp, TxnId, effort};
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use value::{Bounds, Increment, Mutation, Reservation, Value};
 
 use crate::machine::PartId;
 use crate::participant::Participant;
-use crate::protocol::{Edit, Effect};
+use crate::protocol::{Caller, Edit, Effect};
 use crate::versions::{RowWrite, Version};
 
+const DECIDED_ONCE: &str = "an addition is decided once";
 const WITHIN_BOUNDS: &str = "a granted increment fits its row";
 /// Each addition is logged as a whole row, so a wider row is locked and counted like any other.
 const MAX_ROW_BYTES: usize = 64 << 10;
@@ -32,12 +37,27 @@ const ADDITION_BYTES: usize = 48;
 /// An addition's number in the order of arrival at its row.
 pub type Place = u64;
 
+/// On what terms an addition is in a tally.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Adder {
+    /// Its client has asked to commit.
+    Committing,
+    /// It is open, and keeps all later additions out.
+    InTurn,
+    /// It is open, and its columns are reservable.
+    Beside,
+}
+
 pub struct Tally {
     /// The newest version, folds on their way to the log included.
     newest: (Timestamp, Bytes),
     bounds: Bounds,
     next_place: Place,
     /// In order of arrival.
+    open: VecDeque<Reserved>,
+    /// Whether the holder of the open additions keeps newcomers out.
+    is_turn_taken: bool,
+    /// Those that are committing, in order of arrival.
     undecided: VecDeque<Reserved>,
     /// In order of commit.
     committed: VecDeque<Committed>,
@@ -68,6 +88,8 @@ impl Tally {
             bounds: Bounds::exactly(&row),
             newest: (committed, row),
             next_place: 0,
+            open: VecDeque::new(),
+            is_turn_taken: false,
             undecided: VecDeque::new(),
             committed: VecDeque::new(),
             folded: 0,
@@ -90,12 +112,30 @@ impl Tally {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.undecided.is_empty() && self.committed.is_empty()
+        self.open.is_empty() && self.undecided.is_empty() && self.committed.is_empty()
     }
 
-    /// The transaction that has held up the row the longest.
-    pub fn oldest_holder(&self) -> Option<&Rc<Participant>> {
-        Some(&self.undecided.front()?.holder)
+    /// Whether it holds nothing but open additions of `txn`'s.
+    pub fn holds_only(&self, txn: TxnId) -> bool {
+        let is_drained = self.undecided.is_empty() && self.committed.is_empty();
+        is_drained && self.open.iter().all(|it| it.holder.txn == txn)
+    }
+
+    /// All who are still running. Of those who are committing, the oldest is enough: they are brief,
+    /// and if it ends the next is named, so a deadlock always comes to light.
+    pub fn holders(&self) -> impl Iterator<Item = &Rc<Participant>> {
+        (self.undecided.front().into_iter().chain(&self.open)).map(|it| &it.holder)
+    }
+
+    /// A turn begins only once all others have asked to commit.
+    pub fn admits(&self, adder: Adder) -> bool {
+        self.open.is_empty()
+            || !self.is_turn_taken && adder != Adder::InTurn
+            || base::planted!("add-out-of-turn")
+    }
+
+    pub fn take_turn(&mut self) {
+        self.is_turn_taken = true;
     }
 
     /// The place of the next addition to arrive.
@@ -119,12 +159,38 @@ impl Tally {
         effort::within(effort::SLICE, judge).unwrap_or(Reservation::Irregular)
     }
 
-    pub fn reserve(&mut self, holder: &Rc<Participant>, increment: Increment) -> Place {
+    pub fn reserve(
+        &mut self,
+        holder: &Rc<Participant>,
+        increment: Increment,
+        adder: Adder,
+    ) -> Place {
         self.bounds.reserve(&increment).expect(WITHIN_BOUNDS);
+        self.is_turn_taken = adder == Adder::InTurn || self.is_turn_taken && !self.open.is_empty();
+        self.enter(holder, increment, adder)
+    }
+
+    /// Makes one committing addition of some open ones.
+    pub fn prepare(
+        &mut self,
+        holder: &Rc<Participant>,
+        open: impl Iterator<Item = Place>,
+    ) -> Place {
+        let increments = Vec::from_iter(open.map(|place| self.take(place)));
+        self.bytes -= increments.iter().map(cost).sum::<usize>();
+        let sum = increments.into_iter().reduce(Increment::then);
+        self.enter(holder, sum.expect("there is one"), Adder::Committing)
+    }
+
+    fn enter(&mut self, holder: &Rc<Participant>, increment: Increment, adder: Adder) -> Place {
         let (place, holder) = (self.next_place, holder.clone());
         self.next_place += 1;
         self.bytes += cost(&increment);
-        self.undecided.push_back(Reserved {
+        let list = match adder {
+            Adder::Committing => &mut self.undecided,
+            Adder::InTurn | Adder::Beside => &mut self.open,
+        };
+        list.push_back(Reserved {
             place,
             holder,
             increment,
@@ -133,7 +199,9 @@ impl Tally {
     }
 
     pub fn increment(&self, place: Place) -> &Increment {
-        &self.undecided[self.find(place)].increment
+        let mut lists = [&self.undecided, &self.open].into_iter();
+        let found = lists.find_map(|list| list.get(find(list, place)?));
+        &found.expect(DECIDED_ONCE).increment
     }
 
     pub fn cancel(&mut self, place: Place) {
@@ -161,7 +229,9 @@ impl Tally {
     /// Makes the next version, if it is certain which that is.
     pub fn fold(&mut self) -> Option<(PartId, Timestamp, RowWrite)> {
         let next = self.committed.get(self.folded)?;
-        let oldest = self.undecided.front();
+        let open = self.open.front();
+        let open = open.filter(|_| base::planted!("fold-behind-an-open-addition"));
+        let oldest = open.or(self.undecided.front());
         if oldest.is_some_and(|it| it.place < next.behind) && !base::planted!("fold-out-of-order") {
             base::rare!("shard: a committed addition waits for an undecided one");
             return None;
@@ -191,29 +261,35 @@ impl Tally {
         self.folded -= 1;
     }
 
-    /// The increments that committed at or below `snapshot`. The store may have the oldest.
-    pub fn committed_by(&self, snapshot: Timestamp) -> Vec<(Timestamp, Increment)> {
-        let visible = self.committed.iter().take_while(|it| it.at <= snapshot);
-        visible.map(|it| (it.at, it.increment.clone())).collect()
+    /// The increments that committed at or below the snapshot, of which the store may have the
+    /// oldest. The reader's own come last, above any version.
+    pub fn certain_for(&self, reader: Caller) -> Vec<(Timestamp, Increment)> {
+        let visible = (self.committed.iter()).take_while(|it| it.at <= reader.snapshot);
+        let sees_own = reader.progress.is_some() && !base::planted!("hide-own-additions");
+        let open = sees_own.then_some(&self.open).into_iter().flatten();
+        let own = open.filter(|it| it.holder.txn == reader.txn);
+        let own = own.map(|it| (Timestamp(u64::MAX), it.increment.clone()));
+        let visible = visible.map(|it| (it.at, it.increment.clone()));
+        visible.chain(own).collect()
     }
 
-    pub fn in_doubt_for(&self, snapshot: Timestamp) -> Vec<Edit> {
+    pub fn in_doubt_for(&self, reader: Caller) -> Vec<Edit> {
         let edit = |it: &Reserved| {
-            it.holder
-                .edit_for(snapshot, || Effect::Add(it.increment.clone()))
+            (it.holder).edit_for(reader.snapshot, || Effect::Add(it.increment.clone()))
         };
-        self.undecided.iter().filter_map(edit).collect()
+        let others = (self.undecided.iter()).filter(|it| it.holder.txn != reader.txn);
+        others.filter_map(edit).collect()
     }
 
     fn take(&mut self, place: Place) -> Increment {
-        let addition = self.undecided.remove(self.find(place));
-        addition.expect("it was found").increment
+        let mut lists = [&mut self.undecided, &mut self.open].into_iter();
+        let taken = lists.find_map(|list| list.remove(find(list, place)?));
+        taken.expect(DECIDED_ONCE).increment
     }
+}
 
-    fn find(&self, place: Place) -> usize {
-        let found = self.undecided.binary_search_by_key(&place, |it| it.place);
-        found.expect("an addition is decided once")
-    }
+fn find(list: &VecDeque<Reserved>, place: Place) -> Option<usize> {
+    list.binary_search_by_key(&place, |it| it.place).ok()
 }
 
 fn cost(increment: &Increment) -> usize {

@@ -103,6 +103,9 @@ pub enum Change {
     /// so that an index's backfill cannot put the row there meanwhile.
     Remove(Bytes),
     Lock(Lock),
+    /// If the transaction has [added in turn](Written::AddedInTurn), waits for all who added before
+    /// it to end, and keeps the row to its own end. Otherwise it does nothing.
+    Own,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -154,6 +157,8 @@ pub enum Written {
     Existing(Bytes),
     /// Put, or else updated or deleted by a mutation that wants no echo.
     Mutated,
+    /// Updated by an addition that may have been let in before earlier ones have ended.
+    AddedInTurn,
     /// The new row.
     Updated(Bytes),
     /// The old row, of an update.
@@ -234,7 +239,7 @@ impl Change {
             | Self::Put(Some(row))
             | Self::Remove(row) => row.len(),
             Self::Mutate(_, parameters) => parameters.iter().map(Value::size_bytes).sum(),
-            Self::Put(None) | Self::Lock(_) => 0,
+            Self::Put(None) | Self::Lock(_) | Self::Own => 0,
         }
     }
 }
@@ -253,10 +258,10 @@ impl Mode {
 
 impl Written {
     pub fn has_changed_row(&self) -> bool {
-        use Written::{Deleted, Inserted, Mutated, Replaced, Updated};
+        use Written::{AddedInTurn, Deleted, Inserted, Mutated, Replaced, Updated};
         matches!(
             self,
-            Inserted | Mutated | Updated(_) | Replaced(_) | Deleted(_)
+            Inserted | Mutated | AddedInTurn | Updated(_) | Replaced(_) | Deleted(_)
         )
     }
 
@@ -278,7 +283,7 @@ impl Written {
             | Self::LockedNewer(row) => Some(row),
             Self::Locked(row) => row.as_ref(),
             Self::Unmatched | Self::Skipped | Self::Moved | Self::Stale => None,
-            Self::Inserted | Self::Mutated => None,
+            Self::Inserted | Self::Mutated | Self::AddedInTurn => None,
         }
     }
 }

@@ -54,8 +54,18 @@ impl Writer<'_> {
         if change.is_key_share() && participant.adds_to(key) {
             return Ok(Written::Locked(None));
         }
+        let has_added = participant.has_open_addition(key);
+        if matches!(change, Change::Own) && !has_added {
+            return Ok(Written::Unmatched);
+        }
         leader.come_back_to(participant, key).await?;
         self.note_in_journal(key);
+        if has_added {
+            return match Box::pin(self.change_added_row(key, change)).await {
+                Err(Refusal::Conflict(_)) if self.may_refresh() => Ok(Written::Stale),
+                outcome => outcome,
+            };
+        }
         let claim = match self.try_claim(key, &change)? {
             Some(claim) => claim,
             None => match Box::pin(self.await_claim(key, &change)).await {
@@ -135,6 +145,7 @@ impl Writer<'_> {
             key: key.clone(),
             held,
             row: own.flatten(),
+            additions: self.participant.additions_to(key),
         });
     }
 
@@ -241,6 +252,7 @@ impl Writer<'_> {
                 let mark = mode.map_or(Mark::Nothing, Mark::Pin);
                 (mark, Written::Existing(row.clone()))
             }
+            (Change::Own, _) => (Mark::Nothing, Written::Unmatched),
             (Change::Put(new), _) => (Mark::Row(new), Written::Mutated),
             (Change::Remove(old), row) if row == Some(&old) => (Mark::Row(None), Written::Mutated),
             (Change::Remove(_), _) if base::planted!("remove-what-is-absent-unlocked") => {
@@ -329,7 +341,7 @@ impl Writer<'_> {
             Change::Put(_) | Change::Remove(_) | Change::Lock(Lock { aim: Aim::Key, .. }) => {
                 Ok(None)
             }
-            Change::InsertOrFind(_, Some(_)) => Ok(None),
+            Change::InsertOrFind(_, Some(_)) | Change::Own => Ok(None),
             Change::Insert(_) | Change::InsertOrFind(_, None) => {
                 let is_changing = leader.locks.borrow().has_writer(key)
                     || leader.spiller(key, self.participant.txn).is_some();
@@ -382,7 +394,7 @@ impl Writer<'_> {
     }
 
     pub(super) fn minds_newer_versions(&self, change: &Change) -> bool {
-        self.starts_from_snapshot(change) && !change.is_key_share()
+        self.starts_from_snapshot(change) && !change.is_key_share() && self.adding(change).is_none()
     }
 
     fn starts_from_snapshot(&self, change: &Change) -> bool {
@@ -394,25 +406,25 @@ impl Writer<'_> {
     }
 
     /// Whether another transaction committed `version` after the snapshot.
-    fn is_after_snapshot(&self, version: &Version) -> bool {
+    pub(super) fn is_after_snapshot(&self, version: &Version) -> bool {
         let spills = self.leader.spills.borrow();
         !spills.is_open(TxnId(version.committed))
             && spills.commit_of(version.committed) > self.caller.snapshot
     }
 
     /// Whether an update has moved a row away from `key` since the snapshot.
-    fn has_moved(&self, key: &Key) -> bool {
+    pub(super) fn has_moved(&self, key: &Key) -> bool {
         let marker = self.leader.latest(&move_marker(key));
         marker.is_some_and(|it| self.is_after_snapshot(&it))
     }
 
-    fn is_unseen(&self, version: &Version) -> bool {
+    pub(super) fn is_unseen(&self, version: &Version) -> bool {
         matches!(self.footing, Footing::Snapshot | Footing::Peek)
             && version.committed != self.caller.txn.start()
             && self.leader.spills.borrow().commit_of(version.committed) > self.caller.snapshot
     }
 
-    fn row_in_snapshot(&self, key: &Key) -> Option<Bytes> {
+    pub(super) fn row_in_snapshot(&self, key: &Key) -> Option<Bytes> {
         let (leader, progress) = (self.leader, None);
         if let Some(version) = leader.locks.borrow().unstored(key, self.caller.snapshot) {
             return version.row;

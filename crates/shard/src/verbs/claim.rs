@@ -7,12 +7,12 @@ use std::rc::Rc;
 
 use base::{Key, TxnId};
 use futures_lite::future::or;
-use value::{Action, Echo, Mutation, Reservation, Value};
+use value::{Action, Reservation};
 
 use super::write::{IfLocked, Writer};
-use crate::locks::{Held, Tally, Temper, Want};
+use crate::locks::{Adder, Adding, Held, Tally, Temper, Want};
 use crate::participant::{Participant, Stage};
-use crate::protocol::{Aim, Change, Footing, IfHeld, Mode, OnConflict, Refusal, Written};
+use crate::protocol::{Aim, Change, IfHeld, Mode, OnConflict, Refusal, Written};
 
 pub enum Claim {
     /// With what the transaction had of the row before.
@@ -31,8 +31,8 @@ impl Writer<'_> {
         let temper = self.temper(change);
         let taken = (locks.borrow_mut()).try_take(self.participant, key, want, temper);
         match taken.or_else(|| self.succeed(key, want)) {
-            Some(before) => Ok(Some(self.granted(key, change, want, before))),
-            None => self.try_add(key, change, want).transpose(),
+            Some(before) => Ok(Some(self.granted(key, change, before))),
+            None => self.try_add(key, change).transpose(),
         }
     }
 
@@ -43,14 +43,25 @@ impl Writer<'_> {
         if let Some(written) = self.foregone(key, change)? {
             return Ok(Claim::Settled(written));
         }
+        let before = self.leader.locks.borrow().held(self.participant.txn, key);
+        (self.endure(key, change, before, self.wait(key, change, before))).await
+    }
+
+    /// Waits for a claim, unless there comes a reason to stop.
+    pub(super) async fn endure(
+        &self,
+        key: &Key,
+        change: &Change,
+        before: Held,
+        claim: impl Future<Output = Result<Claim, Refusal>>,
+    ) -> Result<Claim, Refusal> {
         let (leader, participant) = (self.leader, self.participant);
-        let before = leader.locks.borrow().held(participant.txn, key);
         participant.waiting_sweeps.set(0);
         participant.turned_away.take();
         let is_for_a_key = matches!(change, Change::Lock(lock) if lock.aim == Aim::Key);
         participant.minds_crowds.set(!is_for_a_key);
         let giving_up = participant.while_writing(|| self.reason_to_stop(key, change));
-        let waiting = or(async { giving_up.await? }, self.wait(key, change, before));
+        let waiting = or(async { giving_up.await? }, claim);
         let waiting = base::waiting::announced(&leader.node.host, waiting);
         let claim = match self.lock_timeout {
             Some(_) if base::planted!("time-out-a-lock-wait-at-once") => {
@@ -85,14 +96,14 @@ impl Writer<'_> {
             let turn = || {
                 let is_granted = participant.awaited.borrow().is_none();
                 let granted = is_granted.then_some(Ok(Claim::Granted(before)));
-                granted.or_else(|| self.try_add(key, change, want))
+                granted.or_else(|| self.try_add(key, change))
             };
             match participant.changed.wait_for(turn).await? {
                 Claim::Granted(_) if self.keeper(key, want.mode()).is_some() => {
                     base::rare!("shard: a row is spilled or blanketed while it is waited for");
                     locks.borrow_mut().lower(participant, key, before);
                 }
-                Claim::Granted(_) => return Ok(self.granted(key, change, want, before)),
+                Claim::Granted(_) => return Ok(self.granted(key, change, before)),
                 settled => return Ok(settled),
             }
         }
@@ -167,38 +178,34 @@ impl Writer<'_> {
     }
 
     /// Turns the lock that has just been granted into a tally, if the change is an addition.
-    fn granted(&self, key: &Key, change: &Change, want: Want, before: Held) -> Claim {
-        if let Some((mutation, parameters)) = addition(change, want)
+    fn granted(&self, key: &Key, change: &Change, before: Held) -> Claim {
+        let locks = &self.leader.locks;
+        let has_locked = before.write.is_some() || before.pin > Some(Mode::KeyShare);
+        if let Some(adding @ Adding { adder, .. }) = self.adding(change).filter(|_| !has_locked)
+            && { locks.borrow_mut().is_worth_sharing(key, adder) }
+            && self.is_meant(key, adder)
             && let Some(tally) = self.leader.open_tally(key).filter(Tally::is_narrow)
-            && let Reservation::Granted(increment) = tally.judge(mutation, parameters)
+            && let Reservation::Granted(increment) = tally.judge(adding.mutation, adding.parameters)
         {
-            (self.leader.locks.borrow_mut()).share(self.participant, tally, increment);
-            return Claim::Settled(Written::Mutated);
+            (locks.borrow_mut()).share(self.participant, tally, (increment, adder));
+            return Claim::Settled(adding.written());
         }
         Claim::Granted(before)
     }
 
-    fn try_add(&self, key: &Key, change: &Change, want: Want) -> Option<Result<Claim, Refusal>> {
-        let (addition, mut locks) = (addition(change, want)?, self.leader.locks.borrow_mut());
+    fn try_add(&self, key: &Key, change: &Change) -> Option<Result<Claim, Refusal>> {
+        let (adding, locks) = (self.adding(change)?, &self.leader.locks);
+        if !locks.borrow().is_open_to(key, adding.adder) || !self.is_meant(key, adding.adder) {
+            return None;
+        }
         let max_bytes = self.leader.node.settings.max_tally_bytes;
-        Some(
-            match locks.try_add(self.participant, key, addition, max_bytes)? {
-                Ok(()) => Ok(Claim::Settled(Written::Mutated)),
-                Err(error) => Err(error.into()),
-            },
-        )
+        let added = (locks.borrow_mut()).try_add(self.participant, key, adding, max_bytes)?;
+        Some((added.map(|()| Claim::Settled(adding.written()))).map_err(Refusal::from))
     }
 
     pub(super) fn want(&self, change: &Change) -> Want {
         match change {
-            // It only adds to its row, and nobody needs to see the sum.
-            Change::Mutate(mutation, _)
-                if self.footing == Footing::Blind
-                    && mutation.echo == Echo::Nothing
-                    && mutation.is_additive() =>
-            {
-                Want::Add
-            }
+            _ if (self.adding(change)).is_some_and(|it| it.adder != Adder::InTurn) => Want::Add,
             Change::Lock(lock) => Want::Pin(lock.mode),
             Change::Mutate(mutation, _) if matches!(mutation.action, Action::Delete) => {
                 Want::Write(Mode::Update)
@@ -210,19 +217,12 @@ impl Writer<'_> {
         }
     }
 
-    fn temper(&self, change: &Change) -> Temper {
+    pub(super) fn temper(&self, change: &Change) -> Temper {
         let may_lose = self.if_locked == IfLocked::Wait(OnConflict::Fail);
         match change {
             Change::Lock(lock) if lock.if_held != IfHeld::Wait => Temper::Impatient,
             _ if may_lose && self.minds_newer_versions(change) => Temper::Wary,
             _ => Temper::Patient,
         }
-    }
-}
-
-fn addition(change: &Change, want: Want) -> Option<(&Mutation, &[Value])> {
-    match (change, want) {
-        (Change::Mutate(mutation, parameters), Want::Add) => Some((mutation, parameters)),
-        _ => None,
     }
 }

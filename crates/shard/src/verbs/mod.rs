@@ -15,6 +15,7 @@ mod holders;
 mod keep_alive;
 mod prepare;
 mod read;
+mod reserve;
 mod rewind;
 mod scan;
 mod verify;

@@ -51,6 +51,7 @@ pub async fn log_changes(
     home: Slot,
 ) -> Result<(), Refusal> {
     check_preparing(participant)?;
+    leader.locks.borrow_mut().prepare_additions(participant);
     let (txn, mut numbers) = (participant.txn, participant.next_part()..);
     let mut last = None;
     let mut log_part = |changes: Changes<(&Key, &RowWrite)>, pins| {

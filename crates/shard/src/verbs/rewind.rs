@@ -115,8 +115,17 @@ async fn retrace(
 async fn restore(
     leader: &Leader,
     participant: &Rc<Participant>,
-    Note { key, held, row, .. }: Note,
+    Note {
+        key,
+        held,
+        row,
+        additions,
+        ..
+    }: Note,
 ) -> Result<(), Refusal> {
+    if !base::planted!("rewind-no-addition") {
+        (leader.locks.borrow_mut()).keep_additions(participant, &key, additions);
+    }
     if held.write.is_some() && !base::planted!("keep-a-write-over-ones-own") {
         let own = leader.locks.borrow().write(participant.txn, &key).cloned();
         let held_bytes = own.as_ref().map_or(0, |own| row_cost(&key, own));

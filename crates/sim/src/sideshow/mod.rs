@@ -6,6 +6,7 @@
 mod constraints;
 mod costly;
 mod definitions;
+mod hot_rows;
 mod isolation;
 mod locks;
 mod savepoints;
@@ -38,6 +39,7 @@ pub const BILLS: &[Bill] = &[
     definitions::INDEX_BUILDS,
     definitions::NEW_RULES,
     definitions::REWRITES,
+    hot_rows::HOT_ROWS,
 ];
 
 /// How a sideshow is named and made.

@@ -7,7 +7,7 @@ use std::mem;
 
 use plan::Keyed;
 use syntax::ast::Statement;
-use txn::{Isolation, Verdict};
+use txn::{Isolation, Transaction, Verdict};
 
 use super::{Block, Session};
 use crate::catalog::shared_epoch;
@@ -43,6 +43,7 @@ impl Session {
             || self.is_last_statement(lookahead)
             || base::planted!("guess-at-one-of-several-reads");
         let epoch = self.engine.coordinator().likely_catalog();
+        let must_wait = (self.transaction.as_ref()).is_some_and(Transaction::has_added_in_turn);
         let suits = || match self
             .engine
             .ready_plan(prepared, &self.caller, epoch)?
@@ -50,7 +51,7 @@ impl Session {
             .keyed?
         {
             Keyed::Writes => Some(isolation != Isolation::Serializable),
-            Keyed::OneRow => Some(is_only_read),
+            Keyed::OneRow => Some(is_only_read && !must_wait),
         };
         let is_due = match &self.transaction {
             None => self.predecessor.is_none() && self.guess.agrees_with(epoch),

@@ -90,7 +90,9 @@ pub const RELATIONS: &[Definition] = &[
         attinhcount int4 = 0,
         attcollation oid = types::collation(it.ty, it.column),
         attacl _text = mirror.acl_items(it.acl()),
-        attoptions _text, attfdwoptions _text, attmissingval _text,
+        attoptions _text = (it.column.filter(|column| column.is_reservable))
+            .map(|_| vec!["reservable=true"]),
+        attfdwoptions _text, attmissingval _text,
     },
     relation! {
         pg_attrdef 2604, Catalog |mirror| for default in defaults(mirror) =>

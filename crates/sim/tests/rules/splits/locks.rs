@@ -25,3 +25,21 @@ fn each_half_keeps_its_locks_and_can_roll_back_to_a_savepoint() {
         holder.run("COMMIT").await.unwrap();
     });
 }
+
+#[test]
+fn each_half_keeps_its_open_additions() {
+    tell(async |bank| {
+        let (halves, mut teller) = (bank.halves(), bank.teller().await);
+        let declare = "ALTER TABLE accounts ALTER balance SET (reservable = true)";
+        teller.run(declare).await.unwrap();
+        let add = "UPDATE accounts SET balance = balance + 1";
+        let mut first = bank.holder(&format!("{add}; SAVEPOINT s; {add}")).await;
+        let mut second = bank.promptly(bank.holder(add)).await;
+        bank.split_off(halves[1]).await;
+
+        second.run("COMMIT").await.unwrap();
+        first.run("ROLLBACK TO s; COMMIT").await.unwrap();
+        let balances = teller.run("SELECT balance FROM accounts").await.unwrap();
+        assert_eq!(balances.integers(), [[102]; 3]);
+    });
+}

@@ -300,5 +300,6 @@ fn addition() -> Mutation {
         filter: None,
         action,
         echo: Echo::Nothing,
+        is_reservable: false,
     }
 }

@@ -61,6 +61,8 @@ pub enum ColumnAction {
     SetDefault(Option<Expression>),
     SetNotNull,
     DropNotNull,
+    SetOptions(Vec<StorageOption>),
+    ResetOptions(Vec<String>),
     AddIdentity(Identity, Vec<SequenceOption>),
     SetIdentity(Option<Identity>, Vec<SequenceOption>),
     DropIdentity {

@@ -87,6 +87,13 @@ fn column_action(subtype: pg::AlterTableType, given: Option<NodeEnum>) -> Parsed
     use pg::AlterTableType as Type;
     Ok(match (subtype, given) {
         (Type::AtColumnDefault, it) => ColumnAction::SetDefault(it.map(expression).transpose()?),
+        (Type::AtSetOptions, Some(it)) => {
+            ColumnAction::SetOptions(storage_options(node::list(it)?)?)
+        }
+        (Type::AtResetOptions, Some(it)) => {
+            let options = storage_options(node::list(it)?)?;
+            ColumnAction::ResetOptions(options.into_iter().map(|it| it.name).collect())
+        }
         (Type::AtSetNotNull, _) => ColumnAction::SetNotNull,
         (Type::AtDropNotNull, _) => ColumnAction::DropNotNull,
         (Type::AtAlterColumnType, Some(NodeEnum::ColumnDef(it))) => ColumnAction::SetType {

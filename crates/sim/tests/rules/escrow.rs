@@ -1,0 +1,212 @@
+//! Running transactions add to a reservable column side by side.
+
+use futures_lite::future::zip;
+
+use crate::stage::{Bank, Bob, MILLISECOND, SECOND, Teller, state, tell, tell_catching};
+
+const LEVELS: [&str; 3] = ["READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"];
+const LOCK_BOB: &str = "SELECT balance FROM accounts WHERE id = bob FOR UPDATE";
+
+fn add(amount: i64) -> String {
+    format!("UPDATE accounts SET balance = balance + {amount} WHERE id = bob")
+}
+
+async fn declare(bank: &Bank<'_>) -> Teller {
+    let mut teller = bank.teller().await;
+    let sql = "ALTER TABLE accounts ALTER COLUMN balance SET (reservable = true)";
+    teller.run(sql).await.unwrap();
+    bank.balances().await;
+    teller
+}
+
+/// A client that has added to Bob, and has waited for nobody.
+async fn adder(bank: &Bank<'_>, level: &str, amount: i64) -> Teller {
+    let mut adder = bank.teller().await;
+    let sql = format!("BEGIN ISOLATION LEVEL {level}; {}", add(amount));
+    bank.promptly(adder.run(&sql)).await.unwrap();
+    adder
+}
+
+#[test]
+fn the_declaration_is_shown_reset_and_refused_where_it_could_not_hold() {
+    tell(async |bank| {
+        let mut teller = declare(bank).await;
+        let shown = "SELECT count(*) FROM pg_attribute WHERE attoptions = '{reservable=true}'";
+        teller
+            .run("CREATE TABLE t (LIKE accounts, x float8)")
+            .await
+            .unwrap();
+        assert_eq!(teller.run(shown).await.unwrap().integers(), [[1]]);
+        for (sql, refusal) in [
+            ("accounts ALTER id SET (reservable)", "42P16"),
+            ("t ALTER x SET (reservable = on)", "42P16"),
+            ("t ALTER balance SET (reservable = maybe)", "22023"),
+            ("t ALTER balance SET (reserved = true)", "22023"),
+        ] {
+            assert_eq!(
+                state(teller.run(&format!("ALTER TABLE {sql}")).await),
+                refusal
+            );
+        }
+        let reset = "ALTER TABLE accounts ALTER balance RESET (reservable)";
+        teller.run(reset).await.unwrap();
+        assert_eq!(teller.run(shown).await.unwrap().integers(), [[0]]);
+        let _first = bank.holder(&add(1)).await;
+        drop(bank.stalled(SECOND, bank.holder(&add(1))).await);
+    });
+}
+
+#[test]
+fn adders_at_every_level_neither_wait_nor_conflict() {
+    tell(async |bank| {
+        declare(bank).await;
+        let mut adders = Vec::new();
+        for level in LEVELS {
+            adders.push(adder(bank, level, 1).await);
+        }
+        for adder in adders.iter_mut().rev() {
+            bank.promptly(adder.run(&add(-3))).await.unwrap();
+            bank.promptly(adder.run("COMMIT")).await.unwrap();
+        }
+        bank.settled().await;
+        let balances = bank.history(Bob).into_iter().map(|(_, balance)| balance);
+        assert_eq!(Vec::from_iter(balances), [100, 98, 96, 94]);
+    });
+}
+
+#[test]
+fn a_long_adder_sees_its_own_addition_and_holds_up_no_fold() {
+    let bugs = ["fold-behind-an-open-addition", "hide-own-additions"];
+    tell_catching(&bugs, async |bank| {
+        let mut teller = declare(bank).await;
+        let mut long = adder(bank, LEVELS[0], 7).await;
+        for _ in 0..5 {
+            teller.add(Bob, 10).await.unwrap();
+        }
+        bank.sim.sleep(50 * MILLISECOND).await;
+        assert_eq!(bank.history(Bob).len(), 6);
+        assert_eq!(long.balances().await, [100, 157]);
+        assert_eq!(bank.balances().await, [100, 150]);
+        long.run("COMMIT").await.unwrap();
+        assert_eq!(bank.balances().await, [100, 157]);
+    });
+}
+
+#[test]
+fn a_debit_waits_for_one_that_may_leave_too_little() {
+    for ending in ["COMMIT", "ROLLBACK"] {
+        tell_catching(&["ignore-other-reservations"], async |bank| {
+            declare(bank).await;
+            let (mut first, debit) = (adder(bank, LEVELS[0], -80).await, add(-50));
+            let mut second = bank.holder("SELECT 1").await;
+            let debit = bank.stalled(SECOND, second.run(&debit)).await;
+            adder(bank, LEVELS[0], -5).await;
+            first.run(ending).await.unwrap();
+            match ending {
+                "COMMIT" => assert_eq!(state(debit.await), "23514"),
+                _ => assert_eq!(debit.await.unwrap().count(), 1),
+            }
+        });
+    }
+}
+
+#[test]
+fn an_adder_can_spend_its_own_credit_lock_the_row_and_go_back_through_it_all() {
+    tell_catching(&["rewind-no-addition"], async |bank| {
+        let mut teller = declare(bank).await;
+        let mut adder = adder(bank, LEVELS[0], 50).await;
+        let undone = format!("SAVEPOINT a; {}; ROLLBACK TO a", add(1000));
+        let kept = format!("{}; SAVEPOINT b; {}", add(20), add(30));
+        adder.run(&format!("{undone}; {kept}")).await.unwrap();
+        teller.add(Bob, 1).await.unwrap();
+        adder.run(&add(-201)).await.unwrap();
+        assert_eq!(adder.run(LOCK_BOB).await.unwrap().integers(), [[0]]);
+        adder.run("ROLLBACK TO b").await.unwrap();
+        assert_eq!(adder.balances().await, [100, 171]);
+        adder.run("ROLLBACK TO a; COMMIT").await.unwrap();
+        assert_eq!(bank.balances().await, [100, 151]);
+    });
+}
+
+#[test]
+fn a_lock_shows_what_other_adders_committed_while_it_waited() {
+    tell(async |bank| {
+        declare(bank).await;
+        let mut first = adder(bank, LEVELS[0], 1).await;
+        let mut second = adder(bank, LEVELS[0], 2).await;
+        let by_scan = "SELECT balance FROM accounts WHERE id + 0 = bob FOR UPDATE";
+        let lock = bank.stalled(SECOND, second.run(by_scan)).await;
+        first.run("COMMIT").await.unwrap();
+        assert_eq!(lock.await.unwrap().integers(), [[103]]);
+    });
+}
+
+#[test]
+fn to_overwrite_a_sum_that_others_have_added_to_is_still_a_lost_update() {
+    tell_catching(&["overwrite-what-was-added-unseen"], async |bank| {
+        let mut teller = declare(bank).await;
+        let mut adder = adder(bank, LEVELS[1], 1).await;
+        teller.add(Bob, 10).await.unwrap();
+        assert_eq!(adder.balances().await, [100, 101]);
+        let overwrite = "SAVEPOINT s; UPDATE accounts SET balance = 202 WHERE id = bob";
+        for _ in 0..2 {
+            assert_eq!(state(adder.run(overwrite).await), "40001");
+            adder.run("ROLLBACK TO s").await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn an_addition_to_a_row_that_was_read_conflicts_as_ever() {
+    tell_catching(&["reserve-what-was-read"], async |bank| {
+        let (mut teller, mut reader) = (declare(bank).await, bank.reader().await);
+        assert_eq!(reader.balances().await, [100, 100]);
+        teller.add(Bob, -10).await.unwrap();
+        assert_eq!(state(reader.run(&add(-10)).await), "40001");
+    });
+}
+
+#[test]
+fn an_adder_that_has_read_nothing_locks_its_row_at_a_later_snapshot() {
+    tell(async |bank| {
+        let mut teller = declare(bank).await;
+        let mut adder = adder(bank, LEVELS[1], 1).await;
+        teller.add(Bob, 10).await.unwrap();
+        assert_eq!(adder.run(LOCK_BOB).await.unwrap().integers(), [[111]]);
+    });
+}
+
+#[test]
+fn a_deadlock_through_any_adder_is_found() {
+    tell(async |bank| {
+        declare(bank).await;
+        let _idle = adder(bank, LEVELS[0], 1).await;
+        let mut adder = adder(bank, LEVELS[0], 1).await;
+        let lock_alice = LOCK_BOB.replace("bob", "alice");
+        let mut locker = bank.holder(&lock_alice).await;
+        let both = zip(adder.run(&lock_alice), locker.run(LOCK_BOB));
+        let (adder, locker) = bank.within(SECOND, both).await;
+        assert_eq!(state(adder.and(locker)), "40P01");
+    });
+}
+
+#[test]
+fn open_additions_outlast_a_handover_and_not_a_crash() {
+    tell(async |bank| {
+        declare(bank).await;
+        let mut kept = adder(bank, LEVELS[0], -60).await;
+        let mut lost = adder(bank, LEVELS[1], -30).await;
+        kept.run(&format!("SAVEPOINT s; {}", add(-10)))
+            .await
+            .unwrap();
+        let old = bank.hand_over(bank.group(Bob)).await;
+        kept.run("ROLLBACK TO s; COMMIT").await.unwrap();
+        assert_eq!(lost.balances().await, [100, 70]);
+        old.crash();
+        old.start();
+        bank.sim.sleep(2 * SECOND).await;
+        bank.kill_leader(Bob).await;
+        assert_eq!(state(lost.run("COMMIT").await), "40001");
+        assert_eq!(bank.balances().await, [100, 40]);
+    });
+}

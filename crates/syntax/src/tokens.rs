@@ -18,20 +18,32 @@ pub struct Census {
     pub tokens: usize,
     /// About how much memory is in use at the height of parsing.
     pub parsing_bytes: usize,
+    /// At most how many bytes the lexer reads again. For each operator that it takes from an
+    /// unbroken run, such as `++++`, it reads to the end of that run.
+    pub reread_bytes: usize,
 }
 
 impl Census {
     pub fn of(text: &str) -> Self {
         let (mut rest, mut census) = (text.as_bytes(), Self::default());
         census.parsing_bytes = COPIES_OF_TEXT * text.len();
+        let mut run_bytes = 0;
         while let Some(first) = rest.first() {
             let Some(length) = token_length(rest) else {
                 census.tokens += rest.len();
                 census.parsing_bytes += NAME_BYTES * rest.len();
+                census.reread_bytes += reread_bytes(rest, &mut run_bytes);
                 break;
             };
             let token;
             (token, rest) = rest.split_at(length.min(rest.len()));
+            // Unless it is a comment, a token that holds an operator after its first byte is quoted.
+            let unquoted = if is_operator(*first) {
+                token
+            } else {
+                &token[..1]
+            };
+            census.reread_bytes += reread_bytes(unquoted, &mut run_bytes);
             if !first.is_ascii_whitespace() {
                 census.tokens += 1;
                 census.parsing_bytes += parsing_bytes(token);
@@ -39,6 +51,23 @@ impl Census {
         }
         census
     }
+}
+
+/// What `text` adds to [`Census::reread_bytes`], after a run of operators that is `run_bytes` long.
+fn reread_bytes(text: &[u8], run_bytes: &mut usize) -> usize {
+    let extend_run = |byte: &u8| {
+        *run_bytes = if is_operator(*byte) {
+            *run_bytes + 1
+        } else {
+            0
+        };
+        *run_bytes
+    };
+    text.iter().map(extend_run).sum()
+}
+
+fn is_operator(byte: u8) -> bool {
+    b"+-*/<>=~!@#%^&|`?".contains(&byte)
 }
 
 fn parsing_bytes(token: &[u8]) -> usize {

@@ -10,6 +10,7 @@
 
 mod call;
 mod composite;
+mod copies;
 mod copy;
 mod cursor;
 mod definition;
@@ -37,6 +38,10 @@ use crate::ast::{SessionStatement, Statement, TypeName};
 
 /// While it is being parsed, a text takes a kilobyte or more for each of its tokens.
 const MAX_TOKENS: usize = 2_000_000;
+/// The lexer cannot be cancelled, so it may read a text only this many times over,
+const MAX_REREADS: usize = 128;
+/// and this much more, which allows one run of some thousands of operators.
+const SPARE_REREAD_BYTES: usize = 1 << 22;
 
 const EFFORT_FOR_A_BYTE: usize = 256;
 /// The most that is parsed on the caller's thread in the middle of a statement.
@@ -46,7 +51,7 @@ type Parsed<T> = Result<T, SqlError>;
 
 /// Every statement in `text`, or the first reason why one cannot be run.
 pub fn parse(text: &str) -> Parsed<Vec<Statement>> {
-    check_length(text)?;
+    check_cost(text)?;
     let tree = run_grammar(text).map_err(|error| hide_password(error, text))?;
     let statements = tree.protobuf.stmts.into_iter();
     let convert = |raw| {
@@ -85,6 +90,7 @@ pub fn parse_type_name(text: &str) -> Parsed<TypeName> {
     }
     // A routine's signature may have any number of types.
     effort::pause();
+    check_cost(text)?;
     let tree = run_grammar(&format!("DROP TYPE {text}"))?;
     let statements = tree.protobuf.stmts;
     if let Ok([statement]) = <[_; 1]>::try_from(statements)
@@ -118,13 +124,19 @@ fn run_grammar(text: &str) -> Parsed<pg_query::ParseResult> {
     effort::on_thread_stack(run).map_err(grammar_error)
 }
 
-fn check_length(text: &str) -> Parsed<()> {
-    if text.len() <= MAX_TOKENS || crate::Census::of(text).tokens <= MAX_TOKENS {
-        return Ok(());
+/// Refuses a text on which the grammar would spend too much time or memory.
+fn check_cost(text: &str) -> Parsed<()> {
+    let refusal = |message| SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, message);
+    let census = crate::Census::of(text);
+    if census.tokens > MAX_TOKENS {
+        let message = format!("statement has more than {MAX_TOKENS} tokens");
+        return Err(refusal(message).with_hint("Use COPY for bulk data."));
     }
-    let message = format!("statement has more than {MAX_TOKENS} tokens");
-    Err(SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, message)
-        .with_hint("Use COPY for bulk data."))
+    if census.reread_bytes > MAX_REREADS * text.len() + SPARE_REREAD_BYTES {
+        let message = "statement has too long a run of operator characters".to_owned();
+        return Err(refusal(message).with_hint("Break it up with spaces."));
+    }
+    copies::check(text)
 }
 
 fn grammar_error(error: pg_query::Error) -> SqlError {
@@ -224,6 +236,17 @@ mod tests {
     fn with_a_large_stack(test: fn()) {
         let thread = std::thread::Builder::new().stack_size(32 << 20);
         thread.spawn(test).unwrap().join().unwrap();
+    }
+
+    #[test]
+    fn a_run_of_operators_that_the_lexer_would_take_hours_over_is_refused_unless_quoted() {
+        for run in ["+", "+-", "/*"].map(|it| it.repeat(900_000)) {
+            for before in ["SELECT 1", "SELECT E'a'\n'b'"] {
+                let refusal = refusal(&format!("{before} {run} 1"));
+                assert_eq!(refusal.state, SqlState::STATEMENT_TOO_COMPLEX);
+            }
+            assert!(parse(&format!("SELECT '{run}', $${run}$$")).is_ok());
+        }
     }
 
     #[test]

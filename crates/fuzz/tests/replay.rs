@@ -2,6 +2,7 @@
 
 use std::thread;
 
+use base::effort::{self, Effort, SLICE};
 use fastrand::Rng;
 use fuzz::{TARGETS, Target, corpus};
 
@@ -50,9 +51,18 @@ fn a_saved_input_stays_harmless_when_its_parts_are_repeated() {
     });
 }
 
+/// Each name is found by trying all those before it. Unless that is counted, it cannot be cancelled.
+#[test]
+fn naming_thousands_of_constraints_alike_counts_as_effort() {
+    let text = format!("ALTER TABLE t ADD f int{}", " REFERENCES t".repeat(1000));
+    let effort = Effort::from_now();
+    sql::fuzz::script(text.as_bytes());
+    assert!(effort.spent() > 50 * SLICE);
+}
+
 #[test]
 fn a_target_fails_if_it_panics_even_inside_a_boundary_of_its_own() {
-    let contained = |_: &[u8]| drop(base::effort::within(1, || panic!("planted")));
+    let contained = |_: &[u8]| drop(effort::within(1, || panic!("planted")));
     assert!(Target::new("open", |_| panic!("planted")).run(b"").is_err());
     assert!(Target::new("contained", contained).run(b"").is_err());
 }

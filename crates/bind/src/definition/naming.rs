@@ -1,10 +1,12 @@
 //! The names that PostgreSQL gives to what a statement leaves unnamed. Migrations count on them.
 
-use schema::{Oid, Table};
+use base::{HashSet, effort};
+use schema::Table;
 
 use super::editor::Editor;
 
 pub const MAX_NAME_BYTES: usize = 63;
+const EFFORT_FOR_A_NAME: usize = 100;
 
 /// `table_columns_suffix`, with the longer of the first two cut short until it fits.
 fn compose(table: &str, columns: &str, suffix: &str) -> String {
@@ -26,10 +28,13 @@ fn choose(table: &str, columns: &[&str], suffix: &str, is_taken: impl Fn(&str) -
     let columns = columns.join("_");
     let numbered = (1..).map(|number| format!("{suffix}{number}"));
     let suffixes = [suffix.to_owned()].into_iter().chain(numbered);
-    let mut names = suffixes.map(|suffix| compose(table, &columns, &suffix));
-    names
-        .find(|name| !is_taken(name))
-        .expect("there is no end to them")
+    first_free(suffixes.map(|it| compose(table, &columns, &it)), is_taken)
+}
+
+/// One statement may ask for thousands of names with one stem, so each try counts as effort.
+fn first_free(names: impl Iterator<Item = String>, is_taken: impl Fn(&str) -> bool) -> String {
+    let mut names = names.inspect(|_| effort::progress(EFFORT_FOR_A_NAME));
+    (names.find(|name| !is_taken(name))).expect("there is no end to them")
 }
 
 impl Editor<'_> {
@@ -43,28 +48,31 @@ impl Editor<'_> {
     /// For a constraint, and any index that keeps it.
     pub fn constraint_name(&self, table: &Table, columns: &[&str], suffix: &str) -> String {
         let has_index = matches!(suffix, "pkey" | "key");
+        let neighbours = self
+            .catalog()
+            .tables()
+            .filter(|it| it.schema == table.schema);
+        let constraints = neighbours.flat_map(|table| &table.constraints);
+        let taken: HashSet<&str> = constraints.map(|it| &*it.name).collect();
+        effort::progress(EFFORT_FOR_A_NAME * taken.len());
         choose(&table.name, columns, suffix, |name| {
-            self.has_constraint(table.schema, name)
+            taken.contains(name)
                 || (has_index && self.catalog().relation_in(table.schema, name).is_some())
         })
-    }
-
-    fn has_constraint(&self, schema: Oid, name: &str) -> bool {
-        let mut tables = self.catalog().tables().filter(|it| it.schema == schema);
-        tables.any(|table| table.constraint_named(name).is_some())
     }
 }
 
 /// Numbers each name that repeats an earlier one.
 pub fn told_apart(names: impl IntoIterator<Item = String>) -> Vec<String> {
-    let mut apart: Vec<String> = Vec::new();
-    for name in names {
+    let mut taken = HashSet::default();
+    let tell_apart = |name: String| {
         let numbered = (1..).map(|number| format!("{name}{number}"));
-        let mut candidates = [name.clone()].into_iter().chain(numbered);
-        let free = candidates.find(|it| !apart.contains(it));
-        apart.extend(free);
-    }
-    apart
+        let candidates = [name.clone()].into_iter().chain(numbered);
+        let free = first_free(candidates, |it| taken.contains(it));
+        taken.insert(free.clone());
+        free
+    };
+    names.into_iter().map(tell_apart).collect()
 }
 
 #[cfg(test)]

@@ -31,6 +31,7 @@ fn an_ill_typed_expression_or_a_short_row_is_an_internal_error() {
     for (expr, row) in [
         (ill_typed, &row[..]),
         (BALANCE, &row[..4]),
+        (Expr::Column(usize::MAX), &row[..]),
         (Expr::Parameter(0), &row[..]),
     ] {
         assert_eq!(

@@ -21,6 +21,26 @@ Tested through a proxy that cut the connection after 5% of requests and delivere
 late, with a 100 ms timeout and two load processes: 32,557 commits, 4,044 retries, 6 void rows, nothing
 left unknown, and `verify` found exactly those 32,557.
 
+## Every form must be a right transfer
+
+`--style` chooses how a transfer is written, and a list or `all` mixes them. The drill sends them all. Unlike the scripts in
+`bench/quillpay`, these transfers meet overdrafts, and repeat their id after an unknown outcome.
+
+| style | round trips | a repeated id | an overdraft |
+|---|---|---|---|
+| `pipelined`, `returning`, `ledger` | 1 | fails the primary key | fails the `CHECK` |
+| `idempotent` | 1 | updates no row | fails the `CHECK` |
+| `guarded` | 2 | inserts no row, and the client rolls back | debits no row, and the client rolls back |
+| `interactive`, `read-committed` | 5 | fails the primary key | fails the `CHECK` |
+| `orm` | 7 | fails the primary key | the client sees it, and rolls back |
+
+The `guarded` script sends its `COMMIT` with its guards, and so would credit the payee of a debit that was passed over. Here the client reads
+the counts first, which costs a round trip. `returning` is the nearest form that is right in one: it leaves both refusals to the constraints.
+
+`verify` requires exactly two entries for each `ledger` transfer, and none for any other. A record also keeps the balances that were
+returned to one transfer in 31. The ledger does not say in which order an account's postings committed, so each balance is held only to the
+range that some order could give. That is exact for an account with one posting, and loose for a hot one.
+
 ## A record of one byte for each transfer
 
 A transfer is a pure function of its id, and an id is a run number, claimed in the database, followed

@@ -1,8 +1,8 @@
 //! The clients of a drill.
 //!
-//! Quillpay is the load, half of it pipelined and half interactive. Beside it, on a thread of their
-//! own, run the *witnesses*: light clients that each stay with one coordinator, and whose every
-//! answer is recorded.
+//! Quillpay is the load, in every style: half of it in one round trip, and half in several. Beside
+//! it, on a thread of their own, run the *witnesses*: light clients that each stay with one
+//! coordinator, and whose every answer is recorded.
 
 mod closing;
 mod lists;

@@ -4,7 +4,7 @@ use anyhow::Context;
 use clap::value_parser;
 use indicatif::HumanCount;
 use workload::Target;
-use workload::quillpay::{self, LoadOptions, Run, RunOptions, Skew, Style};
+use workload::quillpay::{self, LoadOptions, Mix, Run, RunOptions, Skew};
 
 const PEAK_SECONDS: u32 = 4;
 pub const SURGE_CLIENTS: u16 = 2000;
@@ -18,7 +18,7 @@ pub struct Load {
     /// hot (1% of accounts take 30%), zipf (exponent 0.99), zipf:EXPONENT, or merchant
     #[arg(long, default_value = "hot")]
     skew: Skew,
-    /// Connections that send transfers: half pipelined, half interactive
+    /// Connections that send transfers: half in the styles of one round trip, half in the others
     #[arg(long, default_value_t = 128, value_parser = value_parser!(u16).range(2..))]
     clients: u16,
     /// Start this many transfers a second [default: half of the peak, which is measured first]
@@ -75,7 +75,7 @@ impl Load {
             Pace::HalfOf { peak } => Some(peak / 2),
             Pace::ClosedLoop => None,
         };
-        [Style::Pipelined, Style::Interactive].map(|style| RunOptions {
+        [Mix::WHOLE, Mix::CONVERSATIONAL].map(|style| RunOptions {
             style,
             clients: self.clients / 2,
             rate: rate.map(|rate| (rate / 2).max(1)),

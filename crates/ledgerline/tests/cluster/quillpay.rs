@@ -30,6 +30,13 @@ async fn the_workload_passes_honest_books_and_fails_doctored_ones() {
     assert_eq!(found["right"], true, "{found}");
     assert_eq!(found["acknowledged"], report["commits"]);
 
+    let mixed = judge("run --seconds 2 --rate 100 --clients 8 --style all");
+    assert_eq!(mixed["right"], true, "{mixed}");
+    let found = judge("verify");
+    assert_eq!(found["right"], true, "{found}");
+    assert_ne!(found["entries"], 0);
+    assert_ne!(found["returned_balances"], 0);
+
     let embezzler = cluster.connect(0).await;
     let theft = "UPDATE accounts SET balance = balance + 1 WHERE id = 7";
     embezzler.batch_execute(theft).await.unwrap();

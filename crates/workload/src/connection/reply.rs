@@ -27,6 +27,20 @@ impl Reply {
             .ok_or_else(|| Error::Unexpected(format!("{:?} for a row of integers", self.rows)))
     }
 
+    /// The integers of a reply of exactly `N` rows, each of one column that is not NULL.
+    pub fn column<const N: usize>(&self) -> Result<[i64; N], Error> {
+        let wrong = || Error::Unexpected(format!("{:?} for {N} integers", self.rows));
+        let rows: &[_; N] = self.rows[..].try_into().map_err(|_| wrong())?;
+        let mut integers = [0; N];
+        for (integer, row) in integers.iter_mut().zip(rows) {
+            let [Some(text)] = &row[..] else {
+                return Err(wrong());
+            };
+            *integer = text.parse().map_err(|_| wrong())?;
+        }
+        Ok(integers)
+    }
+
     pub(super) fn add_row(&mut self, row: &DataRowBody) -> io::Result<()> {
         let text = |range| String::from_utf8_lossy(&row.buffer()[range]).into_owned();
         let values = row.ranges().map(|range| Ok(range.map(text))).collect()?;

@@ -21,7 +21,8 @@ pub const DUPLICATE_TABLE: &str = "42P07";
 
 /// Names and columns. The ledger is `transfers` and `cash`; a row there with no amount is void.
 /// Only `cash` moves the total, so an audit need not read the transfers, however many there are.
-pub const TABLES: [(&str, &str); 5] = [
+/// Only transfers in the `ledger` style write `entries`.
+pub const TABLES: [(&str, &str); 6] = [
     ("bank", "id bigint PRIMARY KEY, accounts bigint NOT NULL"),
     ("runs", "id bigint PRIMARY KEY"),
     (
@@ -37,7 +38,14 @@ pub const TABLES: [(&str, &str); 5] = [
         "cash",
         "id bigint PRIMARY KEY, account bigint NOT NULL, amount bigint NOT NULL",
     ),
+    (
+        "entries",
+        "id bigserial PRIMARY KEY, transfer bigint NOT NULL REFERENCES transfers, \
+         account bigint NOT NULL REFERENCES accounts, amount bigint NOT NULL, \
+         at timestamptz NOT NULL DEFAULT now()",
+    ),
 ];
+pub const INDEX: &str = "CREATE INDEX statements ON entries (account, at)";
 
 /// Written last by a load, so its presence means that the load is whole.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

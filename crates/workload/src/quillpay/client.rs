@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use super::audit::Audit;
-use super::posting::{STATEMENTS, read_balance};
+use super::posting::read_balance;
 use super::run::Shared;
 use super::schedule::Elapsed;
 use super::settlement::{Answer, Next, Stage};
+use super::statements::STATEMENTS;
 use super::{Outcome, Posting};
 use crate::Target;
 use crate::random::Random;
@@ -128,17 +129,21 @@ impl Client {
     }
 
     async fn post(&mut self, posting: Posting) -> Ending {
-        let (style, patience) = (self.run.options.style, self.run.options.patience());
+        let style = self.run.traffic.style(posting);
+        let patience = self.run.options.patience();
         let mut stage = Stage::Fresh;
         while self.may_attempt() {
             let attempt = self
                 .session
                 .attempt(patience, async move |connection| match stage {
                     Stage::Fresh | Stage::InDoubt => posting.send(connection, style).await,
-                    Stage::Voiding => posting.void(connection).await,
+                    Stage::Voiding => Ok((posting.void(connection).await?, [None; 2])),
                 });
             let answer = match attempt.await {
-                Ok(answer) => answer,
+                Ok((answer, shown)) => {
+                    self.run.note_shown(posting, shown);
+                    answer
+                }
                 Err(Failure::Aborted(_)) => Answer::Aborted,
                 Err(Failure::InDoubt(_)) => Answer::Lost,
                 Err(Failure::Refused(error)) => return Err(error.to_string()),

@@ -12,7 +12,7 @@ use indicatif::ProgressBar;
 use tokio::task::JoinSet;
 
 use super::bank::{
-    DUPLICATE_TABLE, MAX_ACCOUNTS, OPENING_BALANCE, SETUP_PATIENCE, TABLES, UNDEFINED_TABLE,
+    DUPLICATE_TABLE, INDEX, MAX_ACCOUNTS, OPENING_BALANCE, SETUP_PATIENCE, TABLES, UNDEFINED_TABLE,
     UNIQUE_VIOLATION, already_done,
 };
 use crate::Target;
@@ -29,7 +29,7 @@ pub struct LoadOptions {
     #[arg(long, default_value_t = 1_000_000)]
     #[arg(value_parser = clap::value_parser!(i64).range(2..=MAX_ACCOUNTS))]
     pub accounts: i64,
-    /// First drop the tables bank, runs, accounts, transfers and cash, with all their rows
+    /// First drop the tables bank, runs, accounts, transfers, cash and entries, with all their rows
     #[arg(long)]
     pub replace: bool,
 }
@@ -43,7 +43,7 @@ pub async fn load(
     target.expect_reachable().await?;
     let mut session = Session::new(target, 0, &[]);
     if options.replace {
-        for (table, _) in TABLES {
+        for (table, _) in TABLES.into_iter().rev() {
             let drop = format!("DROP TABLE {table}");
             apply_once(&mut session, &drop, UNDEFINED_TABLE).await?;
         }
@@ -53,6 +53,7 @@ pub async fn load(
         let create = format!("CREATE TABLE {table} ({columns})");
         apply_once(&mut session, &create, DUPLICATE_TABLE).await?;
     }
+    apply_once(&mut session, INDEX, DUPLICATE_TABLE).await?;
 
     let accounts = options.accounts;
     progress.set_length(accounts as u64);

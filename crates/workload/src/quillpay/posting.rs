@@ -1,51 +1,15 @@
 //! A posting, and the SQL that makes one attempt at it.
 
-use crate::connection::{Error, Statement};
+use crate::connection::Error;
 use crate::target::TcpConnection;
 
+use super::Style;
 use super::bank::{CHECK_VIOLATION, UNIQUE_VIOLATION, already_done};
 use super::settlement::Answer;
-
-const BEGIN: Statement = statement("begin", "BEGIN", 0);
-const COMMIT: Statement = statement("commit", "COMMIT", 0);
-const CREDIT: Statement = statement(
-    "credit",
-    "UPDATE accounts SET balance = balance + $1 WHERE id = $2",
-    2,
-);
-const ADD_TRANSFER: Statement = statement(
-    "add_transfer",
-    "INSERT INTO transfers (id, payer, payee, amount) VALUES ($1, $2, $3, $4)",
-    4,
-);
-const ADD_CASH: Statement = statement(
-    "add_cash",
-    "INSERT INTO cash (id, account, amount) VALUES ($1, $2, $3)",
-    3,
-);
-const BALANCE: Statement = statement("balance", "SELECT balance FROM accounts WHERE id = $1", 1);
-
-/// What a client prepares on each new connection.
-pub const STATEMENTS: &[Statement] = &[BEGIN, COMMIT, CREDIT, ADD_TRANSFER, ADD_CASH, BALANCE];
-
-const fn statement(name: &'static str, sql: &'static str, parameters: usize) -> Statement {
-    Statement {
-        name,
-        sql,
-        parameters,
-    }
-}
-
-/// A statement, its parameters, and the only command tag that it may succeed with.
-type Step<'a> = (&'a Statement, &'a [i64], &'a str);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
-pub enum Style {
-    /// The whole transaction in one round trip
-    Pipelined,
-    /// A round trip for each statement
-    Interactive,
-}
+use super::statements::{
+    ADD_CASH, ADD_TRANSFER, BALANCE, BEGIN, COMMIT, CREDIT, Step, one_by_one, together,
+};
+use super::transfer::{Attempt, Transfer};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Posting {
@@ -74,41 +38,29 @@ impl Posting {
         self,
         connection: &mut TcpConnection,
         style: Style,
-    ) -> Result<Answer, Error> {
-        let steps: &[Step] = match self {
+    ) -> Result<Attempt, Error> {
+        let sent = match self {
             Self::Transfer {
                 id,
                 payer,
                 payee,
                 amount,
             } => {
-                // Rows are updated in id order, so that transfers cannot deadlock.
-                let to_low = if payer < payee { -amount } else { amount };
-                &[
-                    (&BEGIN, &[], "BEGIN"),
-                    (&CREDIT, &[to_low, payer.min(payee)], "UPDATE 1"),
-                    (&CREDIT, &[-to_low, payer.max(payee)], "UPDATE 1"),
-                    (&ADD_TRANSFER, &[id, payer, payee, amount], "INSERT 0 1"),
-                    (&COMMIT, &[], "COMMIT"),
-                ]
+                let transfer = Transfer::new([id, payer, payee, amount]);
+                transfer.send(connection, style).await
             }
             Self::Cash {
                 id,
                 account,
                 amount,
-            } => &[
-                (&BEGIN, &[], "BEGIN"),
-                (&CREDIT, &[amount, account], "UPDATE 1"),
-                (&ADD_CASH, &[id, account, amount], "INSERT 0 1"),
-                (&COMMIT, &[], "COMMIT"),
-            ],
+            } => send_cash(connection, [id, account, amount], style).await,
         };
-        match execute(connection, steps, style).await {
-            Ok(()) => Ok(Answer::Committed),
-            Err(error) if error.has_code(CHECK_VIOLATION) => Ok(Answer::InsufficientFunds),
-            Err(error) if error.has_code(UNIQUE_VIOLATION) => Ok(Answer::IdTaken),
-            Err(error) => Err(error),
-        }
+        let answer = match sent {
+            Err(error) if error.has_code(CHECK_VIOLATION) => Answer::InsufficientFunds,
+            Err(error) if error.has_code(UNIQUE_VIOLATION) => Answer::IdTaken,
+            sent => return sent,
+        };
+        Ok((answer, [None; 2]))
     }
 
     /// Takes the posting's id with a void row if it is still free, then sees who holds it.
@@ -128,25 +80,25 @@ impl Posting {
     }
 }
 
-async fn execute(
+/// A deposit or a withdrawal has one form, and takes only its pace from the style.
+async fn send_cash(
     connection: &mut TcpConnection,
-    steps: &[Step<'_>],
+    row @ [_, account, amount]: [i64; 3],
     style: Style,
-) -> Result<(), Error> {
-    let steps_per_round_trip = match style {
-        Style::Pipelined => steps.len(),
-        Style::Interactive => 1,
-    };
-    for round_trip in steps.chunks(steps_per_round_trip) {
-        for (statement, parameters, _) in round_trip {
-            connection.enqueue(statement, parameters)?;
+) -> Result<Attempt, Error> {
+    let steps: [Step<'_>; 4] = [
+        (&BEGIN, &[], "BEGIN"),
+        (&CREDIT, &[amount, account], "UPDATE 1"),
+        (&ADD_CASH, &row, "INSERT 0 1"),
+        (&COMMIT, &[], "COMMIT"),
+    ];
+    match style {
+        Style::Interactive | Style::ReadCommitted | Style::Orm => {
+            one_by_one(connection, &steps).await?;
         }
-        let tags = connection.sync().await?.tags;
-        if !tags.iter().eq(round_trip.iter().map(|(_, _, tag)| tag)) {
-            return Err(Error::Unexpected(format!("{tags:?}")));
-        }
+        _ => _ = together(connection, &steps).await?,
     }
-    Ok(())
+    Ok((Answer::Committed, [None; 2]))
 }
 
 pub async fn read_balance(connection: &mut TcpConnection, account: i64) -> Result<(), Error> {

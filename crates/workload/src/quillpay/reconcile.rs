@@ -1,7 +1,7 @@
 //! The rules of `verify`. Fed the whole ledger and then every account, they find each posting that
-//! is not as its record says, and each balance that is not as the ledger says.
+//! is not as its record says, and each entry and balance that is not as the ledger says.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fmt;
 
 use indicatif::HumanCount;
@@ -9,7 +9,8 @@ use serde::Serialize;
 
 use super::bank::{Bank, OPENING_BALANCE};
 use super::traffic::split_id;
-use super::{Outcome, Posting, Record, WrongAnswers};
+use super::transfer::Shown;
+use super::{Outcome, Posting, Record, Style, WrongAnswers};
 
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Reconciliation {
@@ -22,7 +23,41 @@ pub struct Reconciliation {
     pub acknowledged: u64,
     /// Postings of runs whose record was not given. They were checked only against the accounts.
     pub unrecorded: u64,
+    /// Rows of `entries`.
+    pub entries: u64,
+    /// Balances that transfers were shown, and that a record kept.
+    pub returned_balances: u64,
     pub wrong_answers: WrongAnswers,
+}
+
+/// The rows of one posting that the database has shown.
+#[derive(Clone, Copy, Default)]
+struct Seen {
+    posting: bool,
+    debit_entry: bool,
+    credit_entry: bool,
+}
+
+/// All that the ledger has taken from an account, as a negative sum, and all that it has added.
+#[derive(Clone, Copy, Default)]
+struct Turnover {
+    debits: i64,
+    credits: i64,
+}
+
+impl Turnover {
+    fn add(&mut self, amount: i64) {
+        self.debits = self.debits.saturating_add(amount.min(0));
+        self.credits = self.credits.saturating_add(amount.max(0));
+    }
+
+    /// Whether the balance lies between those that the account's other postings could have left,
+    /// in any order. If it has had no others, only one balance does.
+    fn allows(self, shown: Shown) -> bool {
+        let lowest = self.debits.saturating_add(shown.change.max(0));
+        let highest = self.credits.saturating_add(shown.change.min(0));
+        (lowest..=highest).contains(&shown.balance.saturating_sub(OPENING_BALANCE))
+    }
 }
 
 pub struct Reconciler<'a> {
@@ -30,7 +65,10 @@ pub struct Reconciler<'a> {
     changes: Vec<i64>,
     seen_accounts: Vec<bool>,
     /// By run: its record, and which of its postings the ledger has shown.
-    runs: BTreeMap<i64, (&'a Record, Vec<bool>)>,
+    runs: BTreeMap<i64, (&'a Record, Vec<Seen>)>,
+    /// Of each account for which a record has a returned balance.
+    turnovers: HashMap<i64, Turnover>,
+    sum_of_entries: i64,
     found: Reconciliation,
 }
 
@@ -38,10 +76,13 @@ impl<'a> Reconciler<'a> {
     /// Records of other banks are left out.
     pub fn new(bank: Bank, records: &'a [Record]) -> Self {
         let ours = records.iter().filter(|record| record.traffic.bank == bank);
-        let unseen = |record: &Record| vec![false; record.outcomes.len()];
+        let unseen = |record: &Record| vec![Seen::default(); record.outcomes.len()];
+        let shown = ours.clone().flat_map(|record| &record.shown);
         Self {
             changes: vec![0; bank.accounts as usize],
             seen_accounts: vec![false; bank.accounts as usize],
+            turnovers: shown.map(|it| (it.account, Turnover::default())).collect(),
+            sum_of_entries: 0,
             runs: ours.map(|it| (it.traffic.run, (it, unseen(it)))).collect(),
             found: Reconciliation::default(),
         }
@@ -62,6 +103,17 @@ impl<'a> Reconciler<'a> {
         }
         if let Err(why) = self.compare_with_record(posting) {
             self.wrong(format_args!("{posting:?} is in the ledger, but {why}"));
+        }
+    }
+
+    /// Takes a row of `entries`, once all the postings are in.
+    pub fn entry(&mut self, transfer: i64, account: i64, amount: i64) {
+        self.found.entries += 1;
+        self.sum_of_entries = self.sum_of_entries.saturating_add(amount);
+        if let Err(why) = self.compare_entry_with_record(transfer, (account, amount)) {
+            self.wrong(format_args!(
+                "transfer {transfer} has an entry of {amount} for account {account}, but {why}"
+            ));
         }
     }
 
@@ -87,11 +139,28 @@ impl<'a> Reconciler<'a> {
         let wrong = &mut self.found.wrong_answers;
         for (record, seen) in self.runs.values() {
             for (sequence, (&outcome, seen)) in (0..).zip(record.outcomes.iter().zip(seen)) {
-                if outcome == Outcome::Acknowledged && !seen {
+                let has_both = seen.debit_entry && seen.credit_entry;
+                if seen.posting && !has_both && entries_of(record, sequence).is_some() {
+                    let posting = record.traffic.posting(sequence);
+                    wrong.add(format_args!("{posting:?} lacks an entry"));
+                }
+                if outcome == Outcome::Acknowledged && !seen.posting {
                     let lost = record.traffic.posting(sequence);
                     wrong.add(format_args!("{lost:?} was acknowledged, but is missing"));
                 }
             }
+            self.found.returned_balances += record.shown.len() as u64;
+            for shown in &record.shown {
+                if !self.turnovers[&shown.account].allows(*shown) {
+                    wrong.add(format_args!("no order of the ledger gives {shown:?}"));
+                }
+            }
+        }
+        if self.sum_of_entries != 0 {
+            wrong.add(format_args!(
+                "the entries add up to {}",
+                self.sum_of_entries
+            ));
         }
         for (id, _) in (1u64..).zip(self.seen_accounts).filter(|(_, seen)| !seen) {
             wrong.add(format_args!("account {id} is missing"));
@@ -108,7 +177,7 @@ impl<'a> Reconciler<'a> {
             return Ok(());
         };
         let outcome = record.outcomes.get(sequence).ok_or("it was never sent")?;
-        if std::mem::replace(&mut seen[sequence], true) {
+        if std::mem::replace(&mut seen[sequence].posting, true) {
             return Err("not only once".into());
         }
         let sent = record.traffic.posting(sequence as u64);
@@ -124,7 +193,32 @@ impl<'a> Reconciler<'a> {
         Ok(())
     }
 
+    fn compare_entry_with_record(
+        &mut self,
+        id: i64,
+        entry: (i64, i64),
+    ) -> Result<(), &'static str> {
+        let (run, sequence) = split_id(id);
+        let Some((record, seen)) = self.runs.get_mut(&run) else {
+            return Ok(());
+        };
+        let seen = seen.get_mut(sequence).filter(|seen| seen.posting);
+        let seen = seen.ok_or("is not in the ledger")?;
+        let was_seen = match entries_of(record, sequence as u64) {
+            Some([debit, _]) if entry == debit => &mut seen.debit_entry,
+            Some([_, credit]) if entry == credit => &mut seen.credit_entry,
+            _ => return Err("no such entry was sent"),
+        };
+        match std::mem::replace(was_seen, true) {
+            true => Err("not only once"),
+            false => Ok(()),
+        }
+    }
+
     fn credit(&mut self, account: i64, amount: i64) {
+        if let Some(turnover) = self.turnovers.get_mut(&account) {
+            turnover.add(amount);
+        }
         if let Some(index) = self.index_of(account) {
             self.changes[index] = self.changes[index].saturating_add(amount);
         }
@@ -143,6 +237,20 @@ impl<'a> Reconciler<'a> {
     }
 }
 
+/// The account and amount of the debit and of the credit, if the posting was sent with entries.
+fn entries_of(record: &Record, sequence: u64) -> Option<[(i64, i64); 2]> {
+    let has_entries = record.traffic.mix.style(sequence as usize) == Style::Ledger;
+    match has_entries.then(|| record.traffic.posting(sequence))? {
+        Posting::Transfer {
+            payer,
+            payee,
+            amount,
+            ..
+        } => Some([(payer, -amount), (payee, amount)]),
+        Posting::Cash { .. } => None,
+    }
+}
+
 impl fmt::Display for Reconciliation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let [accounts, postings, acknowledged, unrecorded] = [
@@ -155,6 +263,17 @@ impl fmt::Display for Reconciliation {
         writeln!(f, "accounts       {accounts} checked against the ledger")?;
         writeln!(f, "ledger         {postings} postings")?;
         writeln!(f, "acknowledged   {acknowledged} found unaltered")?;
+        if self.entries > 0 {
+            let entries = HumanCount(self.entries);
+            writeln!(f, "entries        {entries} checked against the ledger")?;
+        }
+        if self.returned_balances > 0 {
+            let balances = HumanCount(self.returned_balances);
+            writeln!(
+                f,
+                "returned       {balances} balances checked against the ledger"
+            )?;
+        }
         if self.unrecorded > 0 {
             writeln!(
                 f,

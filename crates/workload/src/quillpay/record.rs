@@ -1,4 +1,5 @@
-//! What one run was told about each of its postings: a byte for each, in sequence.
+//! What one run was told about each of its postings: a byte for each, in sequence, and a sample of
+//! the balances that were returned.
 
 use std::fs;
 use std::path::Path;
@@ -7,9 +8,10 @@ use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
 use super::traffic::Traffic;
+use super::transfer::Shown;
 
 /// Changes whenever the encoding does, or the way that [`Traffic`] draws postings.
-const HEADER: &[u8] = b"quillpay record 1\n";
+const HEADER: &[u8] = b"quillpay record 2\n";
 const EXTENSION: &str = "record";
 
 /// How an operation ended.
@@ -31,12 +33,16 @@ pub enum Outcome {
 pub struct Record {
     pub(super) traffic: Traffic,
     pub(super) outcomes: Vec<Outcome>,
+    pub(super) shown: Vec<Shown>,
 }
 
 impl Record {
     pub(super) fn new(traffic: Traffic) -> Self {
-        let outcomes = Vec::new();
-        Self { traffic, outcomes }
+        Self {
+            traffic,
+            outcomes: Vec::new(),
+            shown: Vec::new(),
+        }
     }
 
     pub(super) fn set(&mut self, sequence: usize, outcome: Outcome) {
@@ -81,8 +87,8 @@ impl Record {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::quillpay::Skew;
     use crate::quillpay::bank::Bank;
+    use crate::quillpay::{Mix, Skew};
 
     #[test]
     fn a_record_survives_the_disk_and_a_truncated_one_is_refused() {
@@ -90,6 +96,7 @@ mod tests {
             bank: Bank { id: 7, accounts: 9 },
             run: 1,
             skew: Skew::Zipf { exponent: 0.99 },
+            mix: Mix::WHOLE,
         });
         record.set(2, Outcome::Acknowledged);
         record.set(0, Outcome::Declined);

@@ -13,12 +13,15 @@ use super::client::Client;
 use super::schedule::Schedule;
 use super::tally::Tally;
 use super::traffic::{Traffic, split_id};
-use super::{Counts, Event, Operation, Record, Report, SecondReport, Skew, Style};
+use super::transfer::Shown;
+use super::{Counts, Event, Mix, Operation, Posting, Record, Report, SecondReport, Skew};
 use crate::session::Session;
 use crate::threads::Threads;
 use crate::{Percentiles, Target};
 
 const MAX_RATE: u64 = 10_000_000;
+/// The share of transfers whose returned balances are recorded. A prime, so it meets every style.
+const SHOWN_ONE_IN: usize = 31;
 
 #[derive(Clone, Debug, Parser)]
 pub struct RunOptions {
@@ -32,9 +35,10 @@ pub struct RunOptions {
     /// [default: a closed loop, in which each client sends as fast as it is answered]
     #[arg(long, value_parser = value_parser!(u64).range(1..=MAX_RATE))]
     pub rate: Option<u64>,
-    /// How a transfer is sent
-    #[arg(long, value_enum, default_value_t = Style::Pipelined)]
-    pub style: Style,
+    /// How a transfer is written. In one round trip: pipelined, returning, idempotent or ledger. In
+    /// several: guarded, interactive, read-committed or orm. A list with commas, or all, is a mix
+    #[arg(long, default_value = "pipelined")]
+    pub style: Mix,
     /// hot (1% of accounts take 30%), zipf (exponent 0.99), zipf:EXPONENT, or merchant (every
     /// transfer pays one account)
     #[arg(long, default_value = "hot")]
@@ -121,6 +125,7 @@ impl Run {
             bank: Bank::read(&mut session).await?,
             run: claim_run_number(&mut session).await?,
             skew: options.skew,
+            mix: options.style,
         };
         let threads = Threads::for_clients(options.clients.into())?;
         let mut connecting = JoinSet::new();
@@ -229,6 +234,13 @@ impl Shared {
         if let Some(why) = wrong_answer {
             let description = format_args!("{:?} at {ended:.1?}: {why}", event.operation);
             results.tally.wrong_answers.add(description);
+        }
+    }
+
+    pub fn note_shown(&self, posting: Posting, shown: [Option<Shown>; 2]) {
+        let (_, sequence) = split_id(posting.id());
+        if sequence % SHOWN_ONE_IN == 0 {
+            (self.results().record.shown).extend(shown.into_iter().flatten());
         }
     }
 

@@ -4,7 +4,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::bank::{Bank, OPENING_BALANCE};
-use super::{Posting, Skew};
+use super::{Mix, Posting, Skew, Style};
 use crate::random::Random;
 
 /// A posting's id is its run's number, followed by this many bits of its sequence number.
@@ -19,6 +19,7 @@ pub struct Traffic {
     pub bank: Bank,
     pub run: i64,
     pub skew: Skew,
+    pub mix: Mix,
 }
 
 impl Traffic {
@@ -44,6 +45,11 @@ impl Traffic {
             payee,
             amount,
         }
+    }
+
+    pub fn style(&self, posting: Posting) -> Style {
+        let (_, sequence) = split_id(posting.id());
+        self.mix.style(sequence)
     }
 
     /// An account whose balance somebody wants to see.

@@ -84,6 +84,10 @@ async fn reconcile(
     };
     stream(connection, "cash (id, account, amount)", progress, cash).await?;
 
+    let entries = "entries (transfer, account, amount)";
+    let entry = |[transfer, account, amount]: [i64; 3]| reconciler.entry(transfer, account, amount);
+    stream(connection, entries, progress, entry).await?;
+
     let account = |[id, balance]: [i64; 2]| reconciler.account(id, balance);
     stream(connection, "accounts (id, balance)", progress, account).await?;
 

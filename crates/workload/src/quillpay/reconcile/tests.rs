@@ -1,13 +1,14 @@
 //! Each test doctors an honest database in one way, and expects to be found out.
 
 use super::*;
-use crate::quillpay::Skew;
 use crate::quillpay::traffic::Traffic;
+use crate::quillpay::{Mix, Skew};
 
 const TRAFFIC: Traffic = Traffic {
     bank: Bank { id: 7, accounts: 5 },
     run: 1,
     skew: Skew::Hot,
+    mix: Mix::of(&[Style::Pipelined]),
 };
 const ACKNOWLEDGED: u64 = 0;
 const DECLINED: u64 = 1;
@@ -36,6 +37,7 @@ fn reconcile(ledger: &[Posting], accounts: &[(i64, i64)]) -> Reconciliation {
     let records = [Record {
         traffic: TRAFFIC,
         outcomes: vec![Acknowledged, Declined, Unknown, Abandoned],
+        shown: Vec::new(),
     }];
     let mut reconciler = Reconciler::new(TRAFFIC.bank, &records);
     ledger.iter().for_each(|&it| reconciler.posting(it));
@@ -120,5 +122,73 @@ fn a_missing_repeated_or_invented_account_is_caught() {
     for (extra, complaint) in [(honest[0], "twice"), ((6, 0), "never opened")] {
         let doctored = [&honest[..], &[extra]].concat();
         assert_caught(reconcile(&ledger, &doctored), complaint);
+    }
+}
+
+/// Reconciles one acknowledged transfer in the `ledger` style, and one that was declined.
+fn reconcile_entries(entries: &[(u64, (i64, i64))], shown: &[Shown]) -> Reconciliation {
+    let records = [record_with_entries(shown)];
+    let (mut reconciler, ledger) = (
+        Reconciler::new(TRAFFIC.bank, &records),
+        ledger(&[ACKNOWLEDGED]),
+    );
+    reconciler.posting(ledger[0]);
+    for &(sequence, (account, amount)) in entries {
+        reconciler.entry(TRAFFIC.posting(sequence).id(), account, amount);
+    }
+    for (id, balance) in accounts(&ledger) {
+        reconciler.account(id, balance);
+    }
+    reconciler.finish()
+}
+
+fn record_with_entries(shown: &[Shown]) -> Record {
+    let mix = Mix::of(&[Style::Ledger]);
+    Record {
+        traffic: Traffic { mix, ..TRAFFIC },
+        outcomes: vec![Outcome::Acknowledged, Outcome::Declined],
+        shown: shown.to_vec(),
+    }
+}
+
+fn entries(sequence: u64) -> [(u64, (i64, i64)); 2] {
+    let entries = entries_of(&record_with_entries(&[]), sequence);
+    entries.unwrap().map(|entry| (sequence, entry))
+}
+
+#[test]
+fn a_missing_repeated_altered_or_orphaned_entry_is_caught() {
+    let honest @ [debit, (_, (payee, amount))] = entries(ACKNOWLEDGED);
+    assert!(reconcile_entries(&honest, &[]).right);
+    for (doctored, complaint) in [
+        (vec![], "lacks an entry"),
+        (vec![debit], "the entries add up to"),
+        ([honest, honest].concat(), "not only once"),
+        (
+            vec![debit, (ACKNOWLEDGED, (payee + 1, amount))],
+            "no such entry",
+        ),
+        ([honest, entries(DECLINED)].concat(), "is not in the ledger"),
+    ] {
+        assert_caught(reconcile_entries(&doctored, &[]), complaint);
+    }
+}
+
+#[test]
+fn a_returned_balance_that_no_order_of_the_ledger_gives_is_caught() {
+    let honest = entries(ACKNOWLEDGED);
+    for (_, (account, change)) in honest {
+        for error in [-1, 0, 1] {
+            let balance = OPENING_BALANCE + change + error;
+            let found = reconcile_entries(
+                &honest,
+                &[Shown {
+                    account,
+                    change,
+                    balance,
+                }],
+            );
+            assert_eq!(found.right, error == 0, "{found}");
+        }
     }
 }

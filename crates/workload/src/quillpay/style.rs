@@ -1,0 +1,105 @@
+//! The forms in which applications write a transfer, and a run's choice among them.
+
+use std::str::FromStr;
+
+use clap::ValueEnum;
+use serde::{Deserialize, Serialize};
+
+/// One form of transfer. Each moves the money once or not at all, whatever its id and its amount.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Style {
+    /// The whole transaction in one round trip.
+    Pipelined,
+    /// The same at READ COMMITTED, and each update returns the new balance.
+    Returning,
+    /// One statement, whose updates depend on an insert that passes over a repeated id.
+    Idempotent,
+    /// One round trip, which also writes two numbered entries.
+    Ledger,
+    /// One round trip of guarded writes, and a second to commit if their counts are right.
+    Guarded,
+    /// A round trip for each statement.
+    Interactive,
+    /// The same at READ COMMITTED.
+    ReadCommitted,
+    /// Locks and reads each account, then writes the balances that the client has worked out.
+    Orm,
+}
+
+/// One or more styles, which a run's transfers take in turn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mix {
+    /// A bit for each style, in the order of their declaration.
+    bits: u8,
+}
+
+impl Mix {
+    /// The styles that take one round trip.
+    pub const WHOLE: Self = Self::of(&[
+        Style::Pipelined,
+        Style::Returning,
+        Style::Idempotent,
+        Style::Ledger,
+    ]);
+    /// The styles that wait for an answer while they hold locks.
+    pub const CONVERSATIONAL: Self = Self::of(&[
+        Style::Guarded,
+        Style::Interactive,
+        Style::ReadCommitted,
+        Style::Orm,
+    ]);
+
+    pub const fn of(styles: &[Style]) -> Self {
+        match styles {
+            [] => Self { bits: 0 },
+            [first, rest @ ..] => Self {
+                bits: 1 << *first as u8 | Self::of(rest).bits,
+            },
+        }
+    }
+
+    /// The style of a run's posting with this sequence number.
+    pub(super) fn style(self, sequence: usize) -> Style {
+        let styles = Style::value_variants().iter().copied();
+        let mut chosen = styles.filter(|style| self.bits & 1 << *style as u8 != 0);
+        let turn = sequence.checked_rem(self.bits.count_ones() as usize);
+        (turn.and_then(|turn| chosen.nth(turn))).unwrap_or(Style::Pipelined)
+    }
+}
+
+impl FromStr for Mix {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        if text == "all" {
+            return Ok(Self::of(Style::value_variants()));
+        }
+        let styles = text.split(',').map(|name| Style::from_str(name, false));
+        let styles: Result<Vec<_>, _> = styles.collect();
+        styles.map(|styles| Self::of(&styles)).map_err(|_| {
+            let values = Style::value_variants().iter();
+            let values = values.filter_map(Style::to_possible_value);
+            let names = Vec::from_iter(values.map(|it| it.get_name().to_owned()));
+            format!("expected all, or some of {}", names.join(","))
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn transfers_take_the_chosen_styles_in_turn() {
+        let mix: Mix = "orm,ledger".parse().unwrap();
+        let styles = [0, 1, 2].map(|sequence| mix.style(sequence));
+        assert_eq!(styles, [Style::Ledger, Style::Orm, Style::Ledger]);
+        assert!("orm,".parse::<Mix>().is_err());
+    }
+
+    #[test]
+    fn the_whole_and_the_conversational_styles_are_all_of_them() {
+        let bits = Mix::WHOLE.bits ^ Mix::CONVERSATIONAL.bits;
+        assert_eq!("all".parse(), Ok(Mix { bits }));
+    }
+}

@@ -9,6 +9,7 @@ mod definitions;
 mod hot_rows;
 mod isolation;
 mod locks;
+mod payments;
 mod savepoints;
 mod sizes;
 mod troupe;
@@ -40,6 +41,7 @@ pub const BILLS: &[Bill] = &[
     definitions::NEW_RULES,
     definitions::REWRITES,
     hot_rows::HOT_ROWS,
+    payments::PAYMENTS,
 ];
 
 /// How a sideshow is named and made.

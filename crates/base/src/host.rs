@@ -60,11 +60,8 @@ pub trait Scheduler {
 }
 
 pub trait Entropy {
+    /// On a real machine no value can be foretold from others, so these are fit for keys and nonces.
     fn random(&self) -> u64;
-    /// Like `random`, but on a real machine it cannot be foretold from earlier values.
-    fn secret(&self) -> u64 {
-        self.random()
-    }
 }
 
 /// Everything that a host provides.
@@ -212,11 +209,6 @@ impl Host {
 
     pub fn random(&self) -> u64 {
         self.0.random()
-    }
-
-    /// Random bits that are fit for a key or a nonce, and cost a system call.
-    pub fn secret(&self) -> u64 {
-        self.0.secret()
     }
 
     /// A span between half of `span` and all of it, so that retries do not march in step.

@@ -9,6 +9,8 @@ use std::{io, panic, thread};
 use base::host::{Clock, Entropy, Pool, Scheduler};
 use base::network::{Connection, Listener, Network};
 use base::{Address, Host, Instant, LocalFuture, Phase};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use tls::Credentials;
 use tokio::runtime::{self, LocalOptions, LocalRuntime, Runtime};
 use tokio::task;
@@ -68,11 +70,11 @@ fn run_here<T: 'static>(
     let runtime = runtime()?;
     base::effort::time_slices(|| STARTED.elapsed());
     let turns = Rc::new(Turns::default());
+    let mut seed = [0; 32];
+    getrandom::fill(&mut seed).map_err(|error| io::Error::other(error.to_string()))?;
     let host = Host::new(Rc::new(Machine {
         started: std::time::Instant::now(),
-        random: RefCell::new(fastrand::Rng::with_seed(
-            getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?,
-        )),
+        random: RefCell::new(StdRng::from_seed(seed)),
         turns: turns.clone(),
         credentials,
     }));
@@ -97,7 +99,8 @@ fn runtime() -> io::Result<LocalRuntime> {
 
 struct Machine {
     started: std::time::Instant,
-    random: RefCell<fastrand::Rng>,
+    /// A stream cipher, since any client can see its output and it makes other clients' UUIDs.
+    random: RefCell<StdRng>,
     turns: Rc<Turns>,
     credentials: Option<Credentials>,
 }
@@ -156,11 +159,7 @@ fn run_costly(job: Box<dyn FnOnce() + Send>) {
 
 impl Entropy for Machine {
     fn random(&self) -> u64 {
-        self.random.borrow_mut().u64(..)
-    }
-
-    fn secret(&self) -> u64 {
-        getrandom::u64().expect("the generator that seeded this host still works")
+        self.random.borrow_mut().next_u64()
     }
 }
 

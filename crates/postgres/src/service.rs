@@ -119,7 +119,7 @@ impl Service {
         }
         loop {
             // Clients take the first half for a process id, which is positive.
-            let key = CancelKey(self.host.secret() >> 1);
+            let key = CancelKey(self.host.random() >> 1);
             if let Entry::Vacant(entry) = taken.entry(key) {
                 let cancellation = Arc::<Cancellation>::default();
                 entry.insert(cancellation.clone());

@@ -123,7 +123,7 @@ pub async fn authenticate(
     let greeting = decode_greeting(Fields(&message), end_point)?;
 
     let expected = caller.authenticator.expect(service, name).await?;
-    let nonce = [(); 3].map(|()| host.secret().to_le_bytes());
+    let nonce = [(); 3].map(|()| host.random().to_le_bytes());
     let nonce = BASE64_STANDARD.encode(nonce.as_flattened());
     let challenge = greeting.challenge(&nonce, &expected.verifier);
     output.replies.continue_sasl(&challenge.text);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
-    Issuer, KeyPair, KeyUsagePurpose, PublicKeyData,
+    Issuer, KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, PublicKeyData,
 };
 use ring::rand::{self, SystemRandom};
 use time::OffsetDateTime;
@@ -39,7 +39,7 @@ pub struct Authority {
 
 impl Authority {
     pub fn generate() -> Result<Self, Error> {
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         // The name is unique, so that a bundle of two authorities is not ambiguous.
         let name = format!("Ledgerline {:016x}", u64::from_le_bytes(random()?));
         let mut params = params(AUTHORITY_UNIT, &name, &[], AUTHORITY_LIFETIME)?;
@@ -112,6 +112,11 @@ fn params(
     params.not_before = now - CLOCK_SKEW.min(lifetime / 2);
     params.not_after = now + lifetime.min(AUTHORITY_LIFETIME);
     Ok(params)
+}
+
+/// The curve is named, since rcgen's default is P-384, whose handshakes cost more.
+pub(crate) fn new_key() -> Result<KeyPair, Error> {
+    Ok(KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?)
 }
 
 /// Bytes from the operating system's generator, fit for a secret.

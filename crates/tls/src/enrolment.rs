@@ -26,7 +26,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
-use crate::authority::Subject;
+use crate::authority::{Subject, new_key};
 use crate::certificate::Claims;
 use crate::{Authority, Credentials, Error, Kind, NODE_LIFETIME, OperatorFolder, Token, files};
 
@@ -139,7 +139,7 @@ impl Applicant {
         let key = match files::if_present(files::read_secret(&path))? {
             Some(text) => KeyPair::from_pem(&text)?,
             None => {
-                let key = KeyPair::generate()?;
+                let key = new_key()?;
                 files::write(&path, &key.serialize_pem())?;
                 key
             }

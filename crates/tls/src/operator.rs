@@ -12,10 +12,9 @@ use std::time::Duration;
 
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
-use rcgen::KeyPair;
 use rustls::pki_types::PrivatePkcs8KeyDer;
 
-use crate::authority::{Subject, random};
+use crate::authority::{Subject, new_key, random};
 use crate::config::{Configs, Identity};
 use crate::{Authority, Credentials, Error, Kind, Token, credentials, files};
 
@@ -48,6 +47,9 @@ impl OperatorFolder {
     pub fn furnish(&self) -> Result<(), Error> {
         if !self.0.join(files::VERIFIER).exists() {
             let password = match files::if_present(self.password())? {
+                Some(chosen) if chosen.trim().is_empty() => {
+                    return Err(Error::malformed(&self.password_path(), "a password"));
+                }
                 Some(chosen) => chosen,
                 None => BASE64_URL_SAFE_NO_PAD.encode(random::<PASSWORD_BYTES>()?),
             };
@@ -87,7 +89,7 @@ impl OperatorFolder {
     }
 
     fn certify_command(&self) -> Result<Configs, Error> {
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         let subject = Subject {
             kind: Kind::Admin,
             name: "operator",
@@ -103,5 +105,19 @@ impl OperatorFolder {
 
     fn authority(&self) -> Result<Authority, Error> {
         Authority::load(&self.0)?.ok_or_else(|| Error::NoCredentials(self.0.clone()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_empty_first_password_is_refused() {
+        let folder = tempfile::tempdir().unwrap();
+        let operator = OperatorFolder::at(folder.path());
+        files::write(&operator.password_path(), "\n").unwrap();
+        assert!(operator.furnish().is_err());
+        assert!(!folder.path().join(files::VERIFIER).exists());
     }
 }

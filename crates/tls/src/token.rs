@@ -4,12 +4,11 @@ use std::time::Duration;
 
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
-use rcgen::KeyPair;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer};
 use serde::{Deserialize, Serialize};
 
-use crate::authority::Subject;
+use crate::authority::{Subject, new_key};
 use crate::certificate::Claims;
 use crate::config::{Configs, Identity};
 use crate::{Authority, Credentials, Error, Kind};
@@ -29,7 +28,7 @@ pub struct Token {
 
 impl Token {
     pub fn issue(authority: &Authority, kind: Kind, lifetime: Duration) -> Result<Self, Error> {
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         let subject = Subject {
             kind,
             name: kind.unit(),

@@ -34,6 +34,11 @@ fn intercept(stream: Stream<DuplexStream>) -> (Stream<DuplexStream>, DuplexStrea
     (stream.map_socket(|_| Ok(near)).unwrap(), tap)
 }
 
+#[test]
+fn channel_binding_is_by_sha_256_as_keys_on_p_256_give() {
+    assert_eq!(credentials().sql_server().end_point.unwrap().len(), 32);
+}
+
 #[tokio::test]
 async fn bytes_arrive_whole_however_the_pipe_and_the_reader_cut_them() {
     let sent: Vec<u8> = (0..300_000_u32).map(|at| (at % 251) as u8).collect();

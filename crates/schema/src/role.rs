@@ -115,6 +115,24 @@ impl Role {
         self.oid < Oid::FIRST_FREE
     }
 
+    /// Whether it lacks an attribute, a membership or an admin option that it had as `old`.
+    pub fn has_lost_from(&self, old: &Self) -> bool {
+        let attributes = |it: &Self| {
+            [
+                it.is_superuser,
+                it.inherits,
+                it.can_log_in,
+                it.creates_roles,
+                it.creates_databases,
+            ]
+        };
+        let is_kept = |had: &Membership| {
+            (self.member_of.iter()).any(|it| it.group == had.group && it.is_admin >= had.is_admin)
+        };
+        let mut attributes = attributes(old).into_iter().zip(attributes(self));
+        attributes.any(|(had, has)| had && !has) || !old.member_of.iter().all(is_kept)
+    }
+
     /// The verifier against which a login at `now` is checked, unless it has expired.
     pub fn password_at(&self, now: Timestamp) -> Option<&Verifier> {
         let is_valid = self.valid_until.is_none_or(|end| now <= end);

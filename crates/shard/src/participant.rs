@@ -50,6 +50,8 @@ pub struct Participant {
     pub waiting_sweeps: Cell<u32>,
     /// Whether its wait may be refused for a crowd. One for an advisory lock is meant to be long.
     pub minds_crowds: Cell<bool>,
+    /// Whether its wait, if it lasts, is ended by evicting whoever holds the row.
+    pub evicts: Cell<bool>,
     pub vigil: Cell<Vigil>,
     pub changed: Signal,
 }
@@ -151,6 +153,7 @@ impl Participant {
             silent_sweeps: Cell::default(),
             waiting_sweeps: Cell::default(),
             minds_crowds: Cell::default(),
+            evicts: Cell::default(),
             vigil: Cell::default(),
             changed: Signal::default(),
         }

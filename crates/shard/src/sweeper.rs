@@ -20,6 +20,8 @@ const SWEEP_EVERY: Duration = Duration::from_millis(50);
 const ABANDONED_SWEEPS: u32 = 24;
 /// A blind transaction has at least this long to reach all of its shards.
 const GENERATION_SWEEPS: u64 = 30;
+/// A lock that may evict its holders first gives them this long to finish.
+const EVICTION_SWEEPS: u32 = 100;
 
 impl Leader {
     pub async fn sweep(self: Rc<Self>) {
@@ -33,6 +35,7 @@ impl Leader {
                 self.check_on(participant);
                 self.note_waiting(participant);
                 self.thin_crowd(participant);
+                self.evict_blockers(participant);
             }
             self.report_lasting_waits();
             drop(participants);
@@ -95,6 +98,24 @@ impl Leader {
             && participant.waiting_sweeps.get() == DEFERRING_SWEEPS
         {
             self.locks.borrow_mut().reconsider(key);
+        }
+    }
+
+    /// Each eviction hands the row to the next in its queue, who is evicted in turn. A holder that is
+    /// committing is left to finish.
+    fn evict_blockers(&self, waiter: &Participant) {
+        if !waiter.evicts.get()
+            || waiter.waiting_sweeps.get() < EVICTION_SWEEPS
+            || base::planted!("let-a-holder-put-off-a-revocation")
+        {
+            return;
+        }
+        let mut locks = self.locks.borrow_mut();
+        while let Some(holder) = (locks.awaited_by(waiter).into_iter())
+            .find_map(|txn| locks.participant(txn).filter(|it| it.is_running()).cloned())
+        {
+            base::rare!("shard: a holder is evicted");
+            locks.dismiss(&holder, Refusal::LocksLost);
         }
     }
 

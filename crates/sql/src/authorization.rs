@@ -76,7 +76,7 @@ impl Caller {
             return Ok(());
         }
         // A refusal is checked too, since a grant is acknowledged without waiting for any lease.
-        Box::pin(self.renew(catalogs)).await?;
+        Box::pin(self.renew(catalogs, txn)).await?;
         self.judge(permit, planned, txn).map_err(|refusal| {
             let judge = self.clearance.borrow().judge.clone();
             match judge.is_some_and(|it| !permit.needs().are_current(&it))
@@ -88,9 +88,14 @@ impl Caller {
         })
     }
 
-    async fn renew(&self, catalogs: &Catalogs) -> Result<(), Failure> {
+    async fn renew(&self, catalogs: &Catalogs, txn: &Transaction) -> Result<(), Failure> {
         let asked_at = catalogs.now();
         let (catalog, epoch) = catalogs.latest(self.database_oid).await?;
+        let draft = self.draft.borrow().clone();
+        if draft.is_behind(epoch, txn) && !base::planted!("go-by-an-evicted-draft") {
+            // Its own copy of a role or a table would hide a revocation that has evicted it.
+            draft.still_over(&catalog, txn).await?;
+        }
         let mut clearance = self.clearance.borrow_mut();
         (clearance.confirmed_at, clearance.renewed) = (Some(asked_at), Some((epoch, catalog)));
         Ok(())

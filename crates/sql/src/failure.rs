@@ -183,6 +183,14 @@ impl Failure {
         Self { error, cause }
     }
 
+    /// The role that made a transaction's definitions has since lost a right that they may have needed.
+    pub(crate) fn demoted_author() -> Self {
+        let detail =
+            "A role that this transaction relied on has lost an attribute or a membership.";
+        let (error, cause) = (conflict().with_detail(detail), Cause::Conflict);
+        Self { error, cause }
+    }
+
     /// A statement was run ahead of its snapshot, and must be run again with one.
     pub(crate) fn needs_snapshot() -> Self {
         TxnError::Interrupted(Interruption::NeedsSnapshot).into()

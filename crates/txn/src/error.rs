@@ -38,7 +38,7 @@ pub enum TxnError {
 /// Something in the cluster ended the transaction. Another try may well succeed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Interruption {
-    #[error("the transaction lost its locks when a node failed or stalled")]
+    #[error("the transaction lost its locks when a node failed or stalled, or to a revocation")]
     LocksLost,
     #[error("a shard has no leader that this coordinator can reach")]
     ShardUnavailable,

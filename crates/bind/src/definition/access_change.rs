@@ -20,7 +20,7 @@ impl AccessChange {
             (Some(Object::Role(_)), None) => ("dropped".to_owned(), true),
             (Some(Object::DefaultAcl(_)), None) => (format!("{oid} dropped"), false),
             (Some(Object::Role(old)), Some(Object::Role(new))) => {
-                (role(cluster, Some(old), new), is_demoted(old, new))
+                (role(cluster, Some(old), new), new.has_lost_from(old))
             }
             (None, Some(Object::Role(new))) => (role(cluster, None, new), false),
             (_, Some(Object::DefaultAcl(it))) => {
@@ -104,14 +104,6 @@ fn role(cluster: &Cluster, old: Option<&Role>, new: &Role) -> String {
             .chain(groups),
     )
     .join(", ")
-}
-
-fn is_demoted(old: &Role, new: &Role) -> bool {
-    let stays_in = |group: Oid| new.member_of.iter().any(|it| it.group == group);
-    (old.is_superuser && !new.is_superuser)
-        || (old.inherits && !new.inherits)
-        || (old.can_log_in && !new.can_log_in)
-        || !old.member_of.iter().all(|it| stays_in(it.group))
 }
 
 /// The lists of an object that are not empty, by the number of their column. Its own is number 0.

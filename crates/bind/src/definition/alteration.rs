@@ -18,6 +18,9 @@ pub struct Alteration {
     pub changed: Vec<Oid>,
     /// While these are held, no other alteration can make this one wrong.
     pub claims: BTreeMap<Claim, Hold>,
+    /// The claims of a revocation, which are taken from a holder that keeps it waiting. Otherwise
+    /// the role that is losing a right could keep it for ever, by holding a lock.
+    pub urgent: BTreeSet<Claim>,
     /// The tables whose writers must be held back, from before the work until the commit.
     pub gated: Vec<Oid>,
     /// The sequences that will give other numbers, from which nobody else may draw until the commit.
@@ -92,6 +95,7 @@ impl Editor<'_> {
         let restarted = Vec::from_iter(changed.iter().copied().filter(is_restarted));
         let access_change = |oid: &Oid| AccessChange::between(before, self.catalog(), *oid);
         Alteration {
+            urgent: self.urgent(&changed, &claims),
             access_changes: changed.iter().filter_map(access_change).collect(),
             numbered: numbered_by(before, &restarted),
             restarted,
@@ -105,6 +109,33 @@ impl Editor<'_> {
             notices: self.notices,
             warnings: self.warnings,
         }
+    }
+
+    /// Only whoever is in charge of an object may evict those who have locked it.
+    fn urgent(&self, changed: &BTreeSet<Oid>, claims: &BTreeMap<Claim, Hold>) -> BTreeSet<Claim> {
+        let (before, after, rights) = (self.before(), self.catalog(), self.rights());
+        let mut urgent = BTreeSet::new();
+        for &oid in changed {
+            if let Some(old) = before.cluster().role(oid) {
+                let is_restricted = after.cluster().role(oid).is_none_or(|new| {
+                    new.has_lost_from(old)
+                        || (&new.password, new.valid_until) != (&old.password, old.valid_until)
+                });
+                if is_restricted && rights.has_attribute(|it| it.creates_roles) {
+                    let is_of_roles = |claim: &&Claim| match claim {
+                        Claim::Object(oid) => before.cluster().role(*oid).is_some(),
+                        Claim::Name(..) => true,
+                    };
+                    urgent.extend(claims.keys().filter(is_of_roles).cloned());
+                }
+            } else if let Some(owner) = before.object(oid).and_then(|it| it.owner())
+                && AccessChange::between(before, after, oid).is_some_and(|it| it.is_revocation)
+                && rights.acts_as(owner)
+            {
+                urgent.insert(Claim::Object(oid));
+            }
+        }
+        urgent
     }
 
     /// Gives a new version to each table whose writers are shut out by LOCK, and returns those.

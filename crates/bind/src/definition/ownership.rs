@@ -68,7 +68,7 @@ impl Editor<'_> {
         Ok(())
     }
 
-    /// Drops what `roles` own in this database, and revokes all that they have been granted.
+    /// Drops what `roles` own in this database, and revokes what they have been granted.
     pub fn drop_owned(&mut self, roles: &[Role], behavior: Behavior) -> Bound<()> {
         let roles = self.former_owners(roles, "drop")?;
         let is_theirs = |object: &&Object| match object {
@@ -95,15 +95,23 @@ impl Editor<'_> {
                 if let Some((_, Some(acl))) = object.protection_mut() {
                     self.strike_out(&roles, acl, owner)?;
                 }
+                if roles.iter().any(|role| object.roles().contains(role)) {
+                    let message =
+                        format!("no privileges could be revoked for \"{}\"", object.name());
+                    (self.warnings).push(SqlError::new(SqlState::PRIVILEGE_NOT_REVOKED, message));
+                }
                 self.put(object);
             }
         }
         Ok(())
     }
 
-    /// Revokes every grant to or by `roles`, and whatever rests on those.
+    /// Revokes every grant to or by `roles` that the current role could revoke by name, and whatever
+    /// rests on those. A mere member of a group cannot take the group's privileges from the others.
     fn strike_out(&self, roles: &[Oid], acl: &mut Acl, owner: Oid) -> Bound<()> {
+        let rights = self.rights();
         let grants = acl.grants().to_vec().into_iter();
+        let grants = grants.filter(|it| rights.acts_as(owner) || rights.acts_as(it.grantor));
         let mut theirs =
             grants.filter(|it| roles.contains(&it.grantee) || roles.contains(&it.grantor));
         theirs.try_for_each(|grant| self.revoke(acl, grant, owner, Behavior::Cascade))

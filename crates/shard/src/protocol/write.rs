@@ -144,6 +144,14 @@ pub enum IfHeld {
     Wait,
     Fail,
     Skip,
+    /// Waits for a few seconds, and then takes all of the holder's locks at this shard from it.
+    Evict,
+}
+
+impl IfHeld {
+    pub fn waits(self) -> bool {
+        matches!(self, Self::Wait | Self::Evict)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

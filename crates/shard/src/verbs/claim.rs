@@ -60,6 +60,8 @@ impl Writer<'_> {
         participant.turned_away.take();
         let is_for_a_key = matches!(change, Change::Lock(lock) if lock.aim == Aim::Key);
         participant.minds_crowds.set(!is_for_a_key);
+        let evicts = matches!(change, Change::Lock(lock) if lock.if_held == IfHeld::Evict);
+        participant.evicts.set(evicts);
         let giving_up = participant.while_writing(|| self.reason_to_stop(key, change));
         let waiting = or(async { giving_up.await? }, claim);
         let waiting = base::waiting::announced(&leader.node.host, waiting);
@@ -118,7 +120,7 @@ impl Writer<'_> {
             return Some(Err(Refusal::Conflict(key.clone())));
         }
         match change {
-            Change::Lock(lock) if lock.if_held == IfHeld::Wait => None,
+            Change::Lock(lock) if lock.if_held.waits() => None,
             Change::Lock(lock) if self.is_held_by_the_running(key, lock.mode) => {
                 Some(match lock.if_held {
                     // To skip a row that may be free would be a wrong answer.
@@ -220,7 +222,7 @@ impl Writer<'_> {
     pub(super) fn temper(&self, change: &Change) -> Temper {
         let may_lose = self.if_locked == IfLocked::Wait(OnConflict::Fail);
         match change {
-            Change::Lock(lock) if lock.if_held != IfHeld::Wait => Temper::Impatient,
+            Change::Lock(lock) if !lock.if_held.waits() => Temper::Impatient,
             _ if may_lose && self.minds_newer_versions(change) => Temper::Wary,
             _ => Temper::Patient,
         }

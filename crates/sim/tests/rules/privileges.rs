@@ -2,6 +2,11 @@
 //!
 //! Privileges are revoked through the first coordinator, and used through the second.
 
+use std::future::pending;
+use std::pin::pin;
+
+use futures_lite::future::zip;
+
 use crate::stage::*;
 
 const READ: &str = "SELECT balance FROM accounts WHERE id = alice";
@@ -149,6 +154,129 @@ fn a_grant_reaches_an_open_transaction_and_an_unrelated_revocation_spares_it() {
         revoke(bank, "REVOKE TRUNCATE ON accounts FROM clerk").await;
         clerk.run("COMMIT").await.unwrap();
         assert_eq!(bank.balances().await, [100, 110]);
+    });
+}
+
+#[test]
+fn a_role_cannot_put_off_its_revocation_by_holding_a_lock() {
+    let own_password = "ALTER ROLE clerk PASSWORD 'mine'";
+    let cases = [
+        (own_password, REVOCATIONS[1]),
+        (own_password, REVOCATIONS[2]),
+        ("LOCK accounts IN ROW EXCLUSIVE MODE", REVOCATIONS[0]),
+        ("LOCK accounts", REVOCATIONS[0]),
+    ];
+    for (hold, revocation) in cases {
+        tell_catching(&["let-a-holder-put-off-a-revocation"], async |bank| {
+            let mut clerk = clerk(bank).await;
+            clerk.run(&format!("BEGIN; {hold}")).await.unwrap();
+            // It has accomplices in the queue, each of which would hold the lock in its turn.
+            let mut accomplices = [bank.teller().await, bank.teller().await];
+            let [first, second] = &mut accomplices;
+            let wait = format!("SET ROLE clerk; BEGIN; {hold}");
+            let mut queue = pin!(zip(
+                first.run(&wait),
+                zip(second.run(&wait), pending::<()>())
+            ));
+            let _waiting = bank.sim.host().timeout(SECOND, &mut queue).await;
+            bank.within(8 * SECOND, revoke(bank, revocation)).await;
+            assert!(clerk.run(READ).await.is_err());
+        });
+    }
+}
+
+#[test]
+fn an_evicted_transaction_does_not_go_by_its_own_copy_of_its_role() {
+    tell_catching(&["go-by-an-evicted-draft"], async |bank| {
+        let mut clerk = clerk(bank).await;
+        let hold = format!("BEGIN; ALTER ROLE clerk PASSWORD 'mine'; {READ}");
+        clerk.run(&hold).await.unwrap();
+        revoke(bank, REVOCATIONS[1]).await;
+        assert_eq!(state(clerk.run(READ).await), "40001");
+    });
+}
+
+#[test]
+fn a_grant_evicts_nobody_and_nor_does_a_revocation_by_a_mere_grantee() {
+    tell(async |bank| {
+        let (mut clerk, mut owner) = (clerk(bank).await, bank.teller().await);
+        let option = "CREATE ROLE friend; GRANT SELECT ON accounts TO clerk WITH GRANT OPTION";
+        owner.run(option).await.unwrap();
+        (clerk.run("GRANT SELECT ON accounts TO friend").await).unwrap();
+        for (teller, change) in [
+            (&mut clerk, "REVOKE SELECT ON accounts FROM friend"),
+            (&mut owner, "GRANT DELETE ON accounts TO friend"),
+        ] {
+            let mut holder = bank.holder("LOCK accounts IN ROW EXCLUSIVE MODE").await;
+            let changed = bank.stalled(8 * SECOND, teller.run(change)).await;
+            holder.run("COMMIT").await.unwrap();
+            changed.await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_definition_does_not_carry_an_earlier_write_past_a_revocation() {
+    for revocation in &REVOCATIONS[1..4] {
+        tell_catching(&["forget-what-came-before-a-definition"], async |bank| {
+            let mut clerk = clerk(bank).await;
+            clerk.run("BEGIN").await.unwrap();
+            clerk.add(Bob, 10).await.unwrap();
+            (clerk.run("ALTER ROLE clerk SET lock_timeout = 0").await).unwrap();
+            revoke(bank, revocation).await;
+            assert_eq!(state(clerk.run("COMMIT").await), REFUSED);
+            assert_eq!(bank.balances().await, [100, 100]);
+        });
+    }
+}
+
+#[test]
+fn nor_does_a_definition_commit_once_its_author_has_lost_the_right_to_make_it() {
+    let cases = [
+        (
+            "ALTER TABLE accounts OWNER TO staff",
+            "TRUNCATE accounts",
+            "REVOKE staff FROM clerk",
+        ),
+        (
+            "ALTER ROLE clerk CREATEROLE",
+            "CREATE ROLE back_door LOGIN",
+            "ALTER ROLE clerk NOCREATEROLE",
+        ),
+    ];
+    for (grant, definition, revocation) in cases {
+        tell_catching(&["forget-what-came-before-a-definition"], async |bank| {
+            let mut clerk = clerk(bank).await;
+            bank.teller().await.run(grant).await.unwrap();
+            clerk.run(&format!("BEGIN; {definition}")).await.unwrap();
+            revoke(bank, revocation).await;
+            assert_eq!(state(clerk.run("COMMIT").await), "40001");
+            assert_eq!(state(clerk.run(definition).await), REFUSED);
+        });
+    }
+}
+
+#[test]
+fn a_transaction_may_fill_a_table_and_then_give_up_its_right_to() {
+    tell(async |bank| {
+        let mut clerk = clerk(bank).await;
+        revoke(bank, "GRANT CREATE ON SCHEMA public TO clerk").await;
+        let seal = "BEGIN; CREATE TABLE sealed (id int); INSERT INTO sealed VALUES (1); \
+            REVOKE ALL ON sealed FROM clerk";
+        clerk.run(seal).await.unwrap();
+        revoke(bank, "CREATE ROLE unrelated").await;
+        clerk.run("COMMIT").await.unwrap();
+    });
+}
+
+#[test]
+fn a_member_cannot_strip_its_group_of_what_others_have_granted() {
+    tell(async |bank| {
+        let mut clerk = clerk(bank).await;
+        clerk.run("DROP OWNED BY staff").await.unwrap();
+        clerk.run(READ).await.unwrap();
+        revoke(bank, "DROP OWNED BY staff").await;
+        assert_eq!(state(clerk.run(READ).await), REFUSED);
     });
 }
 

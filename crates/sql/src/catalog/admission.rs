@@ -97,28 +97,28 @@ impl Draft {
         self.check_drawn(catalog)?;
         let mut admitted = self.admitted.iter();
         match admitted.find(|(oid, version)| !admits(catalog, *oid, *version, isolation)) {
-            None => self.check_permits(catalog),
+            None => check_permits(&self.permits, catalog),
             Some((oid, _)) => Err(Failure::concurrent_definition(catalog.table(*oid))),
         }
-    }
-
-    fn check_permits(&self, catalog: &Rc<Catalog>) -> Result<(), Failure> {
-        if base::planted!("commit-after-a-revocation") {
-            return Ok(());
-        }
-        self.permits.iter().try_for_each(|permit| {
-            permit
-                .check(catalog)
-                .map_err(|refusal| match permit.needs().are_current(catalog) {
-                    true => refusal.into(),
-                    false => Failure::concurrent_definition(None),
-                })
-        })
     }
 
     fn has_written(&self) -> bool {
         self.relied_on().next().is_some() || !self.permits.is_empty()
     }
+}
+
+pub(super) fn check_permits(permits: &[Rc<Permit>], catalog: &Rc<Catalog>) -> Result<(), Failure> {
+    if base::planted!("commit-after-a-revocation") {
+        return Ok(());
+    }
+    permits.iter().try_for_each(|permit| {
+        permit
+            .check(catalog)
+            .map_err(|refusal| match permit.needs().are_current(catalog) {
+                true => refusal.into(),
+                false => Failure::concurrent_definition(None),
+            })
+    })
 }
 
 fn admits(catalog: &Catalog, table: Oid, planned: Version, isolation: Isolation) -> bool {
@@ -141,7 +141,7 @@ impl Author<'_> {
             .iter()
             .map(|oid| (Claim::Object(*oid), Hold::Write));
         let claims: BTreeMap<_, _> = claims.collect();
-        self.hold(known, &claims, IfHeld::Wait).await?;
+        self.hold(known, &claims, |_| IfHeld::Wait).await?;
         let (latest, _) = catalogs.latest(database).await?;
         let gated = relations
             .iter()
@@ -210,10 +210,12 @@ impl Catalogs {
             }
             draft.check_admitted(&catalog, isolation)
         };
-        if txn.has_changed_catalog() && draft.has_written() {
+        if txn.has_changed_catalog() && (draft.has_written() || draft.has_warrants()) {
             // Its locks keep its tables as they are now, which need not be as its snapshot has them.
             let (latest, _) = Box::pin(self.latest(database)).await?;
-            draft.check_admitted(&draft.over(&latest), isolation)?;
+            let outcome = draft.over(&latest);
+            draft.check_admitted(&outcome, isolation)?;
+            draft.check_warrants(&latest, &outcome)?;
         }
         if let Some(own) = &draft.own {
             // Boxed, so that a plain commit stays a small future.

@@ -57,6 +57,8 @@ pub struct Author<'a> {
 pub struct Settled {
     pub before: Rc<Catalog>,
     pub alteration: Alteration,
+    /// What `before` is, without the transaction's own changes.
+    committed: Rc<Catalog>,
     actor: Actor,
 }
 
@@ -104,10 +106,11 @@ impl<'a> Author<'a> {
             };
             let mut alteration = define_from(Oids::TRIAL)?;
             self.claim_written_tables(&mut alteration);
-            if self
-                .hold(&names.catalog, &alteration.claims, request.if_held)
-                .await?
-            {
+            let if_held = |claim: &Claim| match alteration.urgent.contains(claim) {
+                true => IfHeld::Evict,
+                false => request.if_held,
+            };
+            if (self.hold(&names.catalog, &alteration.claims, if_held)).await? {
                 continue;
             }
             if let count @ 1.. = alteration.next_free.0 - Oids::TRIAL.0 {
@@ -135,6 +138,7 @@ impl<'a> Author<'a> {
             return Ok(Settled {
                 before,
                 alteration,
+                committed,
                 actor: request.actor,
             });
         }
@@ -161,7 +165,7 @@ impl<'a> Author<'a> {
         &mut self,
         catalog: &Catalog,
         claims: &BTreeMap<Claim, Hold>,
-        if_held: IfHeld,
+        if_held: impl Fn(&Claim) -> IfHeld,
     ) -> Result<bool, Failure> {
         let lacking = claims
             .iter()
@@ -176,7 +180,7 @@ impl<'a> Author<'a> {
                 Hold::Amend | Hold::ShutOut => Mode::NoKeyUpdate,
                 Hold::Replace => Mode::Update,
             };
-            let aim = Aim::Key;
+            let (aim, if_held) = (Aim::Key, if_held(claim));
             (
                 stored::key_of(catalog, claim),
                 Change::Lock(Lock { mode, aim, if_held }),
@@ -229,6 +233,7 @@ impl<'a> Author<'a> {
         let Settled {
             before,
             alteration,
+            committed,
             actor,
         } = settled;
         let (database, after) = (self.database, &alteration.catalog);
@@ -242,8 +247,7 @@ impl<'a> Author<'a> {
             .map(stored::grave)
             .collect();
         let mut draft = self.draft.borrow().clone();
-        // `settle` has checked its writes so far, and what it takes from itself must not fail them.
-        draft.permits.clear();
+        draft.note_definition(*actor, committed, before);
         let user = before.cluster().role_name(actor.login);
         let place = before
             .cluster()

@@ -12,6 +12,7 @@ use txn::{CatalogEpoch, Isolation, Transaction};
 
 use super::gate::Leftover;
 use super::stored::Entry;
+use super::warrant::Warrant;
 use super::{Catalogs, snapshot_epoch};
 use crate::Failure;
 
@@ -22,7 +23,7 @@ pub struct Draft {
     pub(super) admitted: SmallVec<[(Oid, Version); 4]>,
     /// The sequences that it has drawn from, each with the counter that gave the numbers.
     pub(super) drawn: SmallVec<[(Oid, TableId); 1]>,
-    /// Those of its statements that write or lock, unless it has changed the catalog since.
+    /// Those of its statements that write or lock, since it last changed the catalog.
     pub(super) permits: SmallVec<[Rc<Permit>; 4]>,
     /// Until it has, it can move to a later snapshot without anyone being the wiser.
     pub(super) has_read: bool,
@@ -40,6 +41,8 @@ pub struct Own {
     pub leftovers: Vector<Rc<Leftover>>,
     /// Each with the name of the role that had logged in, and that of the database.
     pub access_changes: Vector<(AccessChange, String, String)>,
+    /// One for each definition that a revocation could yet undo.
+    pub warrants: Vector<Warrant>,
     /// What its statements see, and the epoch that that is based on.
     pub view: Option<(CatalogEpoch, Rc<Catalog>)>,
 }
@@ -84,18 +87,11 @@ impl Draft {
 
     /// `committed`, with its own changes.
     pub fn over(&self, committed: &Rc<Catalog>) -> Rc<Catalog> {
-        let mut catalog = committed.clone();
-        for (oid, object) in self.own.iter().flat_map(|own| &own.objects) {
-            match object {
-                Some(object) => Rc::make_mut(&mut catalog).put(object.clone()),
-                None => Rc::make_mut(&mut catalog).remove(*oid),
-            }
-        }
-        catalog
+        overlay(committed, self.own.iter().flat_map(|own| &own.objects))
     }
 
     /// The same, to bind names in. Its changes fit the others' only while `txn` has its locks.
-    pub(super) async fn still_over(
+    pub async fn still_over(
         &self,
         committed: &Rc<Catalog>,
         txn: &Transaction,
@@ -160,6 +156,21 @@ impl Catalogs {
         draft.own_mut().view = Some((epoch, view));
         Ok(())
     }
+}
+
+/// `committed`, with some objects put in its place or dropped.
+pub(super) fn overlay<'a>(
+    committed: &Rc<Catalog>,
+    objects: impl IntoIterator<Item = (&'a Oid, &'a Option<Object>)>,
+) -> Rc<Catalog> {
+    let mut catalog = committed.clone();
+    for (oid, object) in objects {
+        match object {
+            Some(object) => Rc::make_mut(&mut catalog).put(object.clone()),
+            None => Rc::make_mut(&mut catalog).remove(*oid),
+        }
+    }
+    catalog
 }
 
 /// What to show of `table`, if not itself, to one who reads rows as of when it was `old`.

@@ -26,6 +26,7 @@ mod news;
 mod oids;
 mod rows;
 mod stored;
+mod warrant;
 
 use txn::{CatalogEpoch, Transaction};
 

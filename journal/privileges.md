@@ -37,6 +37,8 @@ Writes were easy: a commit in a later epoch already checks its tables, and now j
 The wait falls only on changes that take something away, judged from the difference between two catalogs. Otherwise restoring a
 dump would pay it for each `ALTER TABLE .. OWNER TO`, which takes nothing from a superuser.
 
+A role could at first put its revocation off by holding a lock, or carry a write past it. [break-in.md](break-in.md) has both.
+
 ## Old snapshots
 
 Judging old needs by today's privileges is not enough, because today's object may not be the old one. Someone narrows a view, or

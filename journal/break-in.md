@@ -69,7 +69,7 @@ ChaCha, seeded by the system, and the separate call for secrets is gone, so ther
 - **Nodes.** A node's certificate made no token and drained no node. By reading: a relay sends on under its own certificate, so it cannot
   turn a node's request into an operator's. The cluster's own tests already try each port with each kind of wrong credentials.
 
-A coordinator that is cut off, rather than stopped, was not tried.
+A coordinator that is cut off, rather than stopped, was tried in the simulator, and also refused what had been revoked meanwhile.
 
 ## What is left
 

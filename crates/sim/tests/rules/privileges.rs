@@ -103,6 +103,24 @@ fn nor_does_its_cursor() {
 }
 
 #[test]
+fn a_coordinator_that_was_cut_off_during_a_revocation_honours_it() {
+    let write = "UPDATE accounts SET balance = balance + 1 WHERE id = alice RETURNING balance";
+    for begin in ["", "BEGIN; ", "BEGIN ISOLATION LEVEL READ COMMITTED; "] {
+        for statement in [READ, write] {
+            tell(async |bank| {
+                let mut clerk = clerk(bank).await;
+                clerk.run(&format!("{begin}{statement}")).await.unwrap();
+                bank.cluster.isolate(&bank.cluster.coordinators[1]);
+                revoke(bank, REVOCATIONS[0]).await;
+                let answer = bank.stalled(100 * MILLISECOND, clerk.run(statement)).await;
+                bank.cluster.network.heal();
+                assert_eq!(state(answer.await), REFUSED);
+            });
+        }
+    }
+}
+
+#[test]
 fn an_old_snapshot_is_read_with_todays_privileges() {
     tell_catching(&["keep-the-snapshots-privileges"], async |bank| {
         let mut clerk = clerk(bank).await;

@@ -5,9 +5,24 @@
 //!                                             ^ from here on, clients are turned away at once
 //! ```
 
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, RawFd};
 
 use rustix::process::{Resource, getrlimit};
+
+/// The kernel's table has eight bytes for each descriptor, so this many cost half a megabyte.
+const MAX_PREALLOCATED: usize = 1 << 16;
+
+/// Grows the kernel's table of descriptors to the size that the limit allows.
+///
+/// Left alone it doubles as clients connect. In a process with several threads each doubling waits
+/// for every core to pass through the scheduler, which stalls the accepting thread for tens of
+/// milliseconds. So this must be called before any other thread starts.
+pub(crate) fn preallocate_table() {
+    let last = limit().min(MAX_PREALLOCATED).saturating_sub(1);
+    if let Err(error) = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), last as RawFd) {
+        tracing::debug!("cannot grow the table of descriptors: {error}");
+    }
+}
 
 /// How many sessions leave room for clients that are logging in, and for the node itself.
 pub fn max_sessions() -> usize {

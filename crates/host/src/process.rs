@@ -43,12 +43,14 @@ fn log_with_backtrace(report: String) {
 }
 
 /// Allows as many connections as the system will. If it refuses, the old limit stands.
+/// Call it before any thread starts.
 pub fn raise_open_file_limit() {
     let mut limit = process::getrlimit(Resource::Nofile);
     limit.current = limit.maximum;
     if let Err(error) = process::setrlimit(Resource::Nofile, limit) {
         tracing::warn!("cannot raise the limit on open files: {error}");
     }
+    crate::descriptors::preallocate_table();
 }
 
 /// Keeps every file that this process creates from other users.

@@ -20,7 +20,7 @@ use tokio::sync::oneshot;
 use crate::frame::{Body, CallId, Label, Parcels};
 use crate::outages::Outages;
 use crate::outbox::Outbox;
-use crate::pacer::Pacer;
+use crate::pacer::{OpenCall, Pacer};
 use crate::{CallError, Method, Request};
 
 const TICK: Duration = Duration::from_millis(100);
@@ -89,6 +89,7 @@ struct Call {
     ticks: u32,
     /// Who is to be told if the peer says that the call is waiting.
     observer: Option<Observer>,
+    _counted: Option<OpenCall>,
 }
 
 /// How a call is waited for.
@@ -179,6 +180,7 @@ impl Wire {
                 terms,
                 ticks: 0,
                 observer,
+                _counted: self.0.pacer.as_ref().map(Pacer::open_call),
             };
             self.0.calls.borrow_mut().insert(id, call);
             reply

@@ -18,6 +18,10 @@ use crate::{Deposed, Leadership};
 
 /// A follower that has said nothing for this long no longer counts towards a majority.
 const SILENT_TICKS: u32 = 9;
+/// How many entries may be on their way at once, unless they are full.
+const MAX_ENTRIES_IN_FLIGHT: usize = 4;
+/// A group with this much on its way is busy, and sends no further entry until that is applied.
+const BUSY_BYTES: usize = 8 << 10;
 
 pub struct Office {
     pub leadership: Leadership,
@@ -47,11 +51,16 @@ pub struct Follower {
 }
 
 impl Office {
-    /// While one entry is on its way the next gathers, unless it is full. Each entry costs four
-    /// packets and three syncs, whatever it holds.
-    fn is_gathering(&self) -> bool {
+    /// Whether the next entry waits for earlier ones, and gathers commands meanwhile. Each entry
+    /// costs four packets and three syncs, whatever it holds. So a busy group saves by waiting,
+    /// while a quiet one would only add a round to its proposals' latency.
+    fn is_gathering(&self, unapplied_bytes: usize) -> bool {
         let can_grow = !self.leadership.has_full_draft() && !self.handover.is_under_way();
-        !self.proposals.is_empty() && can_grow
+        let most_in_flight = match unapplied_bytes {
+            ..BUSY_BYTES => MAX_ENTRIES_IN_FLIGHT,
+            _ => 1,
+        };
+        self.proposals.len() >= most_in_flight && can_grow
     }
 }
 
@@ -229,14 +238,13 @@ impl Group {
     }
 
     fn room_for_proposals(&self) -> usize {
-        match (&self.office, self.contents.applied()) {
-            (Some(office), _) if office.is_gathering() => 0,
-            (Some(_), Some(applied)) => {
-                let unapplied = self.log().bytes_after(applied.index);
-                let bound = self.context.settings.max_unapplied_bytes;
-                bound.saturating_sub(unapplied)
-            }
-            _ => 0,
+        let (Some(office), Some(applied)) = (&self.office, self.contents.applied()) else {
+            return 0;
+        };
+        let unapplied = self.log().bytes_after(applied.index);
+        if office.is_gathering(unapplied) {
+            return 0;
         }
+        (self.context.settings.max_unapplied_bytes).saturating_sub(unapplied)
     }
 }

@@ -43,12 +43,21 @@ The row is then locked, and tried again if it has left the key meanwhile.
 
 ## Sequences
 
-`nextval` must be in order across coordinators, and never repeat. These were weighed by their round trips, and only the last was built.
+`nextval` must be in order across coordinators, and never repeat. These were weighed by their round trips, and at first only the last was built.
 
 1. **A small transaction for each batch of calls.** It holds a lock for three round trips, and each thread of each coordinator queues for it.
 2. **Logging 32 numbers ahead**, as PostgreSQL does. Leaders move often here, and each move would leave a gap.
 3. **One command in the shard's log.** The leader works from its last proposal without waiting for it, so any number of calls share
    one round and one fsync. There is no lock and no timestamp. The position is an ordinary row, overwritten in place, so splits and copies needed no change.
+
+That round cost a transaction with a serial two hops (14 for `ledger`, where 12 would do), so the second was built after all, with its gaps closed:
+
+- The row runs 32 numbers ahead, and the next 32 are logged when half are gone. The reserve doubles, up to 1,024, whenever draws outrun the log.
+- A leader logs the true position as it hands over or splits, and when a sequence has been idle for a second. So only a crash leaves a gap, as in PostgreSQL.
+- The log round had also proved that the leader still led. Asking the followers instead would cost the same two hops. So the answer names the
+  leader's lease, the coordinator compares that with a timestamp that it asked for alongside, and a successor moves no sequence until the lease is over.
+- If the lease falls short, drawing again would leave a gap under a sound leader. So the coordinator asks that leader to confirm itself, and keeps the numbers.
+- A draw that waited for a new leader timed out and was sent again, and both copies then drew. A story caught the gap, and the request is now cancellable.
 
 A request that arrives twice only wastes numbers. But a late copy of `setval` would take the sequence back, so it bears a timestamp.
 

@@ -51,6 +51,7 @@ struct Bequeathed {
 impl Leader {
     /// Ends this leader's service, and leaves its successor what it needs to carry on unnoticed.
     pub fn bequeath(&self) {
+        self.give_back_reserves();
         let bequest = codec::encode(&self.bequest());
         let piece_bytes = self.node.settings.spill_bytes;
         for (number, piece) in bequest.chunks(piece_bytes).enumerate() {

@@ -22,7 +22,7 @@ use crate::protocol::{Caller, Floor, Heir, Outcome, Progress, Refusal};
 use crate::seat::Seat;
 use crate::shards::DataNode;
 use crate::spill::{Spills, UnderWay};
-use crate::verbs::{CheckedSpans, Proposed};
+use crate::verbs::{CheckedSpans, OpenSequence};
 use crate::versions::{Version, Versions};
 
 pub struct Leader {
@@ -39,7 +39,7 @@ pub struct Leader {
     pub under_way: UnderWay,
     pub undecided: Undecided,
     pub arrivals: RefCell<Arrivals>,
-    pub sequences: RefCell<HashMap<Key, Proposed>>,
+    pub sequences: RefCell<HashMap<Key, Rc<OpenSequence>>>,
     pub checked_spans: CheckedSpans,
     pub meter: Meter,
     has_ended: Cell<bool>,

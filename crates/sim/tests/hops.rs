@@ -73,7 +73,7 @@ const TABLE: [(&str, &[&str], Pace, u32); 9] = [
         "ledger",
         &[BEGIN, DEBIT, CREDIT, RECORD, ENTRIES, COMMIT],
         Pace::Whole,
-        14,
+        12,
     ),
     (
         "interactive",

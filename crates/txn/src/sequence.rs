@@ -1,7 +1,7 @@
 //! Moves sequences, which no transaction holds up or takes back.
 
-use base::Key;
-use shard::protocol::{Advance, Motion};
+use base::{Key, Timestamp};
+use shard::protocol::{Advance, Advanced, Motion};
 use value::sequence::{Position, Progression, Run};
 
 use crate::{Coordinator, TxnError};
@@ -16,29 +16,55 @@ impl Coordinator {
     /// At least one and at most `wanted` of its next numbers, or `None` if it has none left. They
     /// come after all that were drawn before this call, on any coordinator.
     pub async fn draw(&self, counter: Counter, wanted: u64) -> Result<Option<Run>, TxnError> {
-        Ok(self.advance(counter, Motion::Draw(wanted)).await?.1)
+        if let Some(recent) = self.0.oracle.spare()
+            && let Some(drawn) = (self.draw_on_a_lease(&counter, wanted, recent.timestamp)).await?
+        {
+            return Ok(drawn.run);
+        }
+        let drawn = self.advance(&counter, Motion::Draw(wanted), None).await?;
+        Ok(drawn.run)
     }
 
     pub async fn position_of(&self, counter: Counter) -> Result<Position, TxnError> {
-        Ok(self.advance(counter, Motion::Stay).await?.0)
+        Ok(self.advance(&counter, Motion::Stay, None).await?.position)
     }
 
     pub async fn set_position(&self, counter: Counter, to: Position) -> Result<(), TxnError> {
         let motion = Motion::Jump(to, self.now().await?);
-        self.advance(counter, motion).await.map(drop)
+        self.advance(&counter, motion, None).await.map(drop)
+    }
+
+    /// Draws in one round trip. `None` if the leader that answered may have been deposed.
+    async fn draw_on_a_lease(
+        &self,
+        counter: &Counter,
+        wanted: u64,
+        recent: Timestamp,
+    ) -> Result<Option<Advanced>, TxnError> {
+        let now = self.0.oracle.now();
+        let drawn = (self.advance(counter, Motion::Draw(wanted), Some(recent))).await?;
+        let is_covered = now.await.is_ok_and(|now| now.timestamp <= drawn.lease);
+        if is_covered || base::planted!("trust-a-draw-past-the-lease") {
+            return Ok(Some(drawn));
+        }
+        // A lease may lapse under a sound leader, and to draw again would then leave a gap.
+        base::rare!("txn: a draw is confirmed after its lease");
+        let later = self.advance(counter, Motion::Stay, None).await?;
+        Ok((later.leader == drawn.leader).then_some(drawn))
     }
 
     async fn advance(
         &self,
-        Counter { key, progression }: Counter,
+        Counter { key, progression }: &Counter,
         motion: Motion,
-    ) -> Result<(Position, Option<Run>), TxnError> {
-        let slot = key.slot();
+        recent: Option<Timestamp>,
+    ) -> Result<Advanced, TxnError> {
         let verb = Advance {
-            key,
-            progression,
+            key: key.clone(),
+            progression: *progression,
             motion,
+            recent,
         };
-        Ok(self.0.router.call_at(slot, verb).await?)
+        Ok(self.0.router.call_at(key.slot(), verb).await?)
     }
 }

@@ -64,6 +64,20 @@ impl Progression {
             left: u64::try_from(steps).ok()? + 1,
         })
     }
+
+    /// The position `wanted` numbers past `position`, or at the limit if that comes first, and how
+    /// many numbers lie between. It never cycles.
+    pub fn look_ahead(mut self, mut position: Position, wanted: u64) -> (Position, u64) {
+        self.cycles = false;
+        let run = self.draw(&mut position, wanted);
+        (position, run.map_or(0, Run::count_left))
+    }
+}
+
+impl Run {
+    pub fn count_left(self) -> u64 {
+        self.left
+    }
 }
 
 impl Position {

@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use value::{Increment, Selected, Selection, SqlError, SqlState, Value};
 
-pub use self::sequence::{Advance, Motion};
+pub use self::sequence::{Advance, Advanced, Motion};
 pub use self::write::{
     ALWAYS_UNDOABLE, Aim, Attest, Change, Footing, IfHeld, Lock, Mode, OnConflict, Rewind,
     Savepoint, Savepoints, Write, Written, Wrote, move_marker,
@@ -33,7 +33,8 @@ pub trait Verb: Serialize + DeserializeOwned + 'static {
     const WAITS_FOR_LOCKS: bool = false;
     /// Whether it carries expressions that a client wrote.
     const EVALUATES: bool = false;
-    /// Whether its work is dropped once its caller has stopped waiting. It must change nothing.
+    /// Whether its work is dropped once its caller has stopped waiting. It must be safe to drop at
+    /// any of its waits.
     const IS_CANCELLABLE: bool = false;
 }
 

@@ -1,6 +1,6 @@
 //! The one request about a sequence, which belongs to no transaction.
 
-use base::{Key, Timestamp};
+use base::{Key, ShardId, Term, Timestamp};
 use rpc::Method;
 use serde::{Deserialize, Serialize};
 use value::sequence::{Position, Progression, Run};
@@ -13,6 +13,21 @@ pub struct Advance {
     pub key: Key,
     pub progression: Progression,
     pub motion: Motion,
+    /// A timestamp that was issued lately, for the lease to cover. With none, the leader asks its
+    /// followers whether it still leads, and its answer needs no check.
+    pub recent: Option<Timestamp>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Advanced {
+    /// Where the sequence now stands.
+    pub position: Position,
+    /// The numbers drawn, unless none was asked for or none is left.
+    pub run: Option<Run>,
+    /// The answer stands if a timestamp that was issued after the call began is at most this.
+    pub lease: Timestamp,
+    /// Who answered. The answer also stands if the same leader gives a later one that does.
+    pub leader: (ShardId, Term),
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -25,7 +40,8 @@ pub enum Motion {
 }
 
 impl Verb for Advance {
-    /// Where it now stands, and the numbers drawn, unless none was asked for or none is left.
-    type Answer = (Position, Option<Run>);
+    type Answer = Advanced;
     const METHOD: Method = Method::Advance;
+    /// A request that waits for a new leader may be sent again, and only the last copy should draw.
+    const IS_CANCELLABLE: bool = true;
 }

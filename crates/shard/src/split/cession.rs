@@ -204,6 +204,7 @@ impl Cession {
             return Ok(None);
         }
         let stopped_at = seat.node.host.now();
+        leader.give_back_reserves();
         seat.pause();
         // Once this is applied, so is all that the leader proposed.
         self.log(Step::Pause(leader.lease.served())).await?;

@@ -21,7 +21,7 @@ mod scan;
 mod verify;
 mod write;
 
-pub use advance::{Proposed, advance};
+pub use advance::{OpenSequence, advance};
 pub use ask::ask;
 pub use attest::attest;
 pub use decide::decide;

@@ -28,6 +28,7 @@ mod privileges;
 mod reads;
 mod refreshes;
 mod savepoints;
+mod sequences;
 mod serializable;
 mod sizes;
 mod spills;

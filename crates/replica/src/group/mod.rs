@@ -165,6 +165,9 @@ impl Group {
         self.tick_pace();
         self.tick_syncs();
         if self.office.is_some() {
+            if self.id == GroupId::ORACLE {
+                self.context.health.has_led_oracle.set(true);
+            }
             self.tick_shipments();
             self.tick_handover();
             self.repeat_confirmation();

@@ -24,7 +24,7 @@ use storage::{Durability, Log};
 use self::verdict::{MARGIN, Verdict, Vitals};
 use crate::{Delays, Member, Sickness};
 
-/// The pause between samples at a node that logs nothing.
+/// The pause between samples at a node that logs nothing, and is not the oracle's primary.
 const IDLE_PAUSE: Duration = Duration::from_secs(2);
 /// The longest pause at any other: usually, and after a sample that was not quick.
 const CALM_PAUSE: Duration = Duration::from_millis(400);
@@ -64,6 +64,8 @@ pub struct Health {
     due: Cell<Instant>,
     /// Whether the log has been written since the last sample. An idle disk is left idle.
     pub has_logged: Cell<bool>,
+    /// Whether this node has led the oracle since the last sample. That is work, but logs little.
+    pub has_led_oracle: Cell<bool>,
     pub is_cut_off: Cell<bool>,
 }
 
@@ -79,6 +81,7 @@ impl Health {
             answered: Signal::default(),
             due: host.now().into(),
             has_logged: Cell::default(),
+            has_led_oracle: Cell::default(),
             is_cut_off: Cell::default(),
         });
         let this = health.clone();
@@ -107,13 +110,14 @@ impl Health {
             let due = self.host.now() + self.draw_pause(is_calm);
             self.due.set(due);
             self.host.sleep_until(due).await;
-            let is_busy = self.has_logged.take();
+            let has_logged = self.has_logged.take();
+            let is_busy = self.has_led_oracle.take() || has_logged;
             let is_well = is_calm && !self.verdict.borrow().vitals().is_sick;
             if is_well && !is_busy && due - last_at < IDLE_PAUSE {
                 continue;
             }
             let asked = self.choose(neighbours(), is_well);
-            let is_disk_of_interest = is_busy || last.is_some_and(|it| it.sync > QUICK);
+            let is_disk_of_interest = has_logged || last.is_some_and(|it| it.sync > QUICK);
             let sync = async {
                 match is_disk_of_interest {
                     true => self.time_sync().await,

@@ -178,7 +178,7 @@ impl Survey {
         let reports = holders().filter_map(|node| self.of(node));
         let reports = reports.flat_map(|report| &report.shards);
         let reports: Vec<_> = reports.filter(|it| it.shard == shard.id).collect();
-        let load = reports.iter().map(|it| it.requests_per_second).max();
+        let load = reports.iter().filter_map(|it| it.requests_per_second).max();
         ShardStatus {
             id: shard.id,
             slots: shard.slots,

@@ -16,6 +16,6 @@ pub struct ShardReport {
     pub bytes: u64,
     /// The latest of its commits and leases. No snapshot above this has been served.
     pub last_used: Timestamp,
-    /// Zero unless this replica leads.
-    pub requests_per_second: u32,
+    /// `None` unless this replica leads, and has led for long enough to know.
+    pub requests_per_second: Option<u32>,
 }

@@ -11,7 +11,7 @@ const WINDOW: Duration = Duration::from_secs(1);
 pub struct Meter {
     since: Cell<Instant>,
     requests: Cell<u64>,
-    last_rate: Cell<u32>,
+    last_rate: Cell<Option<u32>>,
 }
 
 impl Meter {
@@ -27,12 +27,12 @@ impl Meter {
         self.requests.update(|requests| requests + 1);
     }
 
-    /// The rate over the last whole window.
-    pub fn per_second(&self, now: Instant) -> u32 {
+    /// The rate over the last whole window, or `None` during the first.
+    pub fn per_second(&self, now: Instant) -> Option<u32> {
         let window = now - self.since.get();
         if window >= WINDOW {
             let rate = self.requests.take() as f64 / window.as_secs_f64();
-            self.last_rate.set(rate as u32);
+            self.last_rate.set(Some(rate as u32));
             self.since.set(now);
         }
         self.last_rate.get()

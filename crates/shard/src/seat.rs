@@ -130,7 +130,7 @@ impl Seat {
             last_heir: holding.last_heir,
             bytes: holding.sizes.total_bytes(),
             last_used: state.last_commit.max(state.lease),
-            requests_per_second: self.leader().map_or(0, |it| it.meter.per_second(now)),
+            requests_per_second: self.leader().and_then(|it| it.meter.per_second(now)),
         }
     }
 

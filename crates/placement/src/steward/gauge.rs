@@ -35,7 +35,8 @@ impl Gauge {
         }
     }
 
-    /// Gives a reading once in each calm. Time counts only while every shard is being served.
+    /// Gives a reading once in each calm. Time counts only while every shard is being served,
+    /// by a leader that has measured its load.
     pub fn read(
         &mut self,
         map: &ClusterMap,
@@ -49,9 +50,9 @@ impl Gauge {
         }
         let usage = |shard: &ShardInfo| {
             let report = heard.leader_on(shard.id)?;
-            (report.slots == Some(shard.slots)).then(|| Usage {
+            (report.slots == Some(shard.slots)).then_some(Usage {
                 bytes: report.bytes as f64,
-                requests_per_second: report.requests_per_second.into(),
+                requests_per_second: report.requests_per_second?.into(),
             })
         };
         let now: Vec<_> = map.shards().iter().map(usage).collect::<Option<_>>()?;

@@ -64,7 +64,7 @@ impl Watch {
                     slots: Some(shard.slots),
                     last_heir: None,
                     bytes: 0,
-                    requests_per_second: self.requests_per_second,
+                    requests_per_second: Some(self.requests_per_second),
                 });
                 Report {
                     sickness: None,
@@ -150,6 +150,17 @@ fn the_load_is_read_only_after_a_calm_and_without_its_bursts() {
 }
 
 #[test]
+fn a_new_leader_that_has_yet_to_measure_its_load_is_not_taken_to_be_idle() {
+    let mut watch = Watch::of(3);
+    watch.requests_per_second = 100;
+    for _ in 0..20 {
+        let mut reports = watch.reports();
+        reports[0].shards[0].requests_per_second = None;
+        assert_eq!(watch.hear(&reports).usage, None);
+    }
+}
+
+#[test]
 fn a_shard_is_taken_to_be_busier_than_its_slots_only_if_it_nearly_always_is() {
     for (busy_seconds, believed) in [(6, 1.0), (9, 3.0)] {
         let mut watch = Watch::of(3);
@@ -159,7 +170,7 @@ fn a_shard_is_taken_to_be_busier_than_its_slots_only_if_it_nearly_always_is() {
         for second in 0..10 {
             let mut reports = watch.reports();
             if second < busy_seconds {
-                reports[0].shards[0].requests_per_second = 300;
+                reports[0].shards[0].requests_per_second = Some(300);
             }
             usage = watch.hear(&reports).usage;
         }

@@ -27,7 +27,24 @@ A number drawn from a sequence is kept for the second run, so that a lost bet le
 | guards, `RETURNING`, `ON CONFLICT DO NOTHING`, or one `WITH` | 20 or more | 10 |
 | with a serial | 24 | 14 |
 
+## Other wordings
+
+The yardstick's scripts are only samples. So we wrote the same transfer in a dozen other ways, on a schema with uuids, numerics, foreign keys and a
+unique request id, and counted. These were slow, and each now takes 10.
+
+| form | hops before | how |
+|---|---|---|
+| `UPDATE .. FROM (VALUES ..)` | 20 | one mutation by key for each joined row (`plan/src/write/each.rs`) |
+| `UPDATE .. FROM` an inserting `WITH` | 26 | the same |
+| `ON CONFLICT DO UPDATE` | 18 | the same, on the bet that the row exists; after a miss, the opposite bet |
+| `INSERT .. SELECT` the ids that two updates return | 18 | a key's columns are known before its shard answers |
+| `SELECT` of what two updates return | 16 | its one row is put together after the commit (`plan/src/picks.rs`) |
+| a comment in a simple query | 14 | the comment no longer keeps statements from sharing a plan |
+
+A bet keeps these simple. Nothing need be right about a join that meets one row twice, or none: the bet is lost, and the usual method runs.
+`sim/tests/whole.rs` runs each form both ways, through such cases, and compares.
+
 ## What still takes the ordinary path
 
-`RETURNING` of anything but plain columns, since an expression may fail; a `SELECT` of the columns of an updating `WITH`; and `ON CONFLICT DO UPDATE`. These
+`RETURNING` of an expression that might fail (12 hops for one update), and a transaction with a `SELECT` of a table in it (16 to 18). These
 still [skip the wait for the oracle](oracle-off-the-path.md) where they name their rows by key.

@@ -17,6 +17,7 @@ mod build;
 mod expr;
 mod node;
 mod outline;
+mod picks;
 mod planner;
 mod shortcut;
 mod tag;
@@ -32,6 +33,7 @@ use schema::{Catalog, Permit, Table};
 pub use access::{Access, Reach, Span};
 pub use node::*;
 pub use outline::{Outline, Outliner};
+pub use picks::Picks;
 pub use planner::{Annex, CommonBody, CommonTable, Planner, Subquery};
 pub use shortcut::{Keyed, Shortcuts};
 pub use tag::CommandTag;
@@ -47,6 +49,7 @@ pub struct Plan {
     pub written: Vec<Rc<Table>>,
     pub permit: Rc<Permit>,
     pub shortcuts: Shortcuts,
+    pub picks: Option<Picks>,
 }
 
 pub enum Root {
@@ -62,6 +65,10 @@ pub enum Root {
 pub fn plan(mut statement: BoundStatement, catalog: &Rc<Catalog>) -> Planned<Plan> {
     let uses = Uses::of(&mut statement.work, &mut statement.nested);
     let slots = statement.description.parameters.len()..statement.slots;
+    let picks = match &statement.work {
+        Work::Select(query) => Picks::of(query, &statement.nested),
+        _ => None,
+    };
     let mut planner = Planner::new(catalog, statement.nested, slots, uses)?;
     let root = match statement.work {
         Work::Select(query) => Root::Query(planner.query(&query)?),
@@ -80,6 +87,7 @@ pub fn plan(mut statement: BoundStatement, catalog: &Rc<Catalog>) -> Planned<Pla
         description: Rc::new(statement.description),
         written,
         shortcuts: Shortcuts::of(&root, &annex),
+        picks,
         root,
         annex: Rc::new(annex),
         permit: statement.permit,

@@ -196,7 +196,7 @@ impl Planner {
         Expr::Parameter(slot)
     }
 
-    fn new_slot(&mut self, value: Option<Expr>) -> usize {
+    pub(crate) fn new_slot(&mut self, value: Option<Expr>) -> usize {
         self.slots.push(value);
         self.first_slot + self.slots.len() - 1
     }

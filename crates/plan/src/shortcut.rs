@@ -3,9 +3,10 @@
 //! Most statements of a payment name their rows by key. They need the oracle only to confirm what the
 //! shards have already done, and that can come beside the shards' answers, or at the commit.
 
-use value::{Echo, Expr, Operation, Output, Service};
+use schema::Table;
+use value::{Echo, Expr, Operation, Output, Service, Type};
 
-use crate::{Annex, CommonBody, Given, Keys, Method, Node, Operator, Root, Write};
+use crate::{Annex, CommonBody, Given, Keys, Method, Mutate, Node, Operator, Root, Write};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Shortcuts {
@@ -48,29 +49,58 @@ fn is_blind_statement(root: &Root, annex: &Annex) -> bool {
         Root::Query(_) => {}
         _ => return false,
     }
+    // The usual method of such a write reads and locks its table, but will not be run.
+    let spared = writes.iter().filter(|it| it.blind_method.is_some());
+    let spared = Vec::from_iter(spared.map(|it| it.target.table.id));
+    let mut needed = (annex.read.iter()).chain(annex.locked.iter().map(|table| &table.id));
     !writes.is_empty()
-        && annex.read.is_empty()
-        && annex.locked.is_empty()
+        && needed.all(|id| spared.contains(id))
         && writes.iter().all(|write| is_blind(write, writes.len()))
 }
 
 fn is_blind(write: &Write, writes: usize) -> bool {
+    let each = write.blind_method.as_ref();
     match &write.method {
         // Alone, a query's rows are seldom few. Beside other writes, they are mostly those writes'.
-        Method::Insert(insert) => {
-            (matches!(insert.given, Given::Listed(_)) || writes > 1)
-                && (insert.upsert.as_ref()).is_none_or(|it| it.resolution.is_none())
-        }
-        // Rows that come back are only shown after the commit, when nothing may fail any more.
-        Method::Mutate(mutate) if matches!(mutate.keys, Keys::Named(_)) => {
-            let cannot_fail = |it: &Expr| matches!(it, Expr::Column(_) | Expr::Constant(_));
-            match mutate.mutation.echo {
+        Method::Insert(insert) => matches!(insert.given, Given::Listed(_)) || writes > 1,
+        Method::Mutate(mutate) => write.may_mutate_blind(mutate),
+        Method::Rewrite(_) => each.is_some(),
+        Method::Merge(..) => false,
+    }
+}
+
+impl Write {
+    /// Rows that come back are only shown after the commit, when nothing may fail any more.
+    pub(crate) fn may_mutate_blind(&self, mutate: &Mutate) -> bool {
+        let mut returning = self.returning.iter().flat_map(|it| &**it);
+        matches!(mutate.keys, Keys::Named(_))
+            && match mutate.mutation.echo {
                 Echo::Nothing => true,
-                Echo::Row => write.returning.iter().flat_map(|it| &**it).all(cannot_fail),
+                Echo::Row => returning.all(|it| cannot_fail(it, &self.target.table)),
                 Echo::Before => false,
             }
+    }
+}
+
+/// Whether `expr` is sure to have a value for any row of `table`, and needs nothing else.
+fn cannot_fail(expr: &Expr, table: &Table) -> bool {
+    let is_scalar = |column: usize| {
+        let ty = table.columns.get(column).map(|it| it.ty);
+        matches!(
+            ty,
+            Some(Type::Integer | Type::BigInt | Type::Numeric | Type::Uuid)
+        )
+    };
+    match expr {
+        Expr::Column(column) => *column < table.columns.len(),
+        Expr::Constant(_) => true,
+        Expr::Apply(Operation::Cast(Type::Text), operands) => {
+            matches!(operands[..], [Expr::Column(column)] if is_scalar(column))
         }
-        Method::Mutate(_) | Method::Rewrite(_) | Method::Merge(..) => false,
+        Expr::Apply(Operation::IsNull | Operation::Not | Operation::Coalesce, operands) => {
+            operands.iter().all(|it| cannot_fail(it, table))
+        }
+        Expr::Parameter(_) | Expr::Apply(..) => false,
     }
 }
 

@@ -10,11 +10,23 @@ use simhost::{Conditions, Sim};
 
 const HOP: Duration = Duration::from_millis(4);
 const RUNS: i64 = 9;
-const SCHEMA: [&str; 3] = [
+const SCHEMA: [&str; 4] = [
     include_str!("../../../bench/quillpay/schema.sql"),
     include_str!("../../../bench/quillpay/ledger.sql"),
     "INSERT INTO accounts SELECT generate_series(1, 1000), 1000000",
+    WALLETS,
 ];
+/// Another application's schema, with all that such tables usually have.
+const WALLETS: &str = "
+    CREATE TABLE wallets (id bigint PRIMARY KEY, cents numeric(20, 2) NOT NULL CHECK (cents >= 0),
+        state text NOT NULL DEFAULT 'open', version int NOT NULL DEFAULT 0, updated timestamptz);
+    CREATE TABLE payments (id uuid PRIMARY KEY DEFAULT gen_random_uuid(), request bigint UNIQUE,
+        payer bigint REFERENCES wallets, payee bigint REFERENCES wallets, cents numeric,
+        created timestamptz DEFAULT now());
+    CREATE INDEX ON payments (payer, created);
+    CREATE TABLE totals (id bigint PRIMARY KEY, cents numeric);
+    INSERT INTO wallets SELECT generate_series(1, 1000), 1000000;
+    INSERT INTO totals SELECT generate_series(1, 1000), 0";
 
 // In these, `$1` and `$2` are accounts, and `$3` is a new id.
 const BEGIN: &str = "BEGIN";
@@ -245,4 +257,58 @@ fn a_hot_row_is_locked_for_few_hops() {
         }
     }
     assert!(wrong.is_empty(), "{wrong:#?}");
+}
+
+/// Other ways to write a transfer that is sent whole.
+const OTHER_FORMS: [&[&str]; 9] = [
+    &[
+        "BEGIN ISOLATION LEVEL SERIALIZABLE",
+        "SET LOCAL lock_timeout = '1s'",
+        "INSERT INTO payments (request, payer, payee, cents) VALUES ($3, $1, $2, 5) \
+         ON CONFLICT (request) DO NOTHING RETURNING id, created",
+        "UPDATE wallets SET cents = cents - 5, version = version + 1, updated = now() \
+         WHERE id = $1 AND state = 'open' AND cents >= 5 RETURNING id, cents::text",
+        "/* trace=7 */ UPDATE wallets SET cents = cents + 5, updated = now() WHERE id = $2",
+        COMMIT,
+    ],
+    &[
+        "UPDATE accounts SET balance = balance + CASE WHEN id = $1 THEN -5 ELSE 5 END \
+         WHERE id IN ($1, $2) RETURNING id, balance",
+    ],
+    &["UPDATE accounts SET balance = balance + change \
+       FROM (VALUES ($1::bigint, -5), ($2::bigint, 5)) legs (account, change) WHERE id = account"],
+    &[
+        "WITH debit AS (UPDATE accounts SET balance = balance - 5 WHERE id = $1 RETURNING balance), \
+         credit AS (UPDATE accounts SET balance = balance + 5 WHERE id = $2 RETURNING balance) \
+         SELECT * FROM debit, credit",
+    ],
+    &[
+        "WITH debit AS (UPDATE accounts SET balance = balance - 5 WHERE id = $1 RETURNING balance), \
+         credit AS (UPDATE accounts SET balance = balance + 5 WHERE id = $2 RETURNING id) \
+         SELECT (SELECT balance FROM debit), (SELECT id FROM credit)",
+    ],
+    &[
+        "WITH debit AS (UPDATE accounts SET balance = balance - 5 WHERE id = $1 RETURNING id), \
+         credit AS (UPDATE accounts SET balance = balance + 5 WHERE id = $2 RETURNING id) \
+         INSERT INTO transfers SELECT $3, debit.id, credit.id, 5 FROM debit, credit RETURNING id",
+    ],
+    &[
+        "WITH t AS (INSERT INTO transfers VALUES ($3, $1, $2, 5) ON CONFLICT DO NOTHING RETURNING *), \
+         debit AS (UPDATE accounts a SET balance = balance - amount FROM t WHERE a.id = payer) \
+         UPDATE accounts a SET balance = balance + amount FROM t WHERE a.id = payee",
+    ],
+    &["INSERT INTO totals VALUES ($1, 5) \
+       ON CONFLICT (id) DO UPDATE SET cents = totals.cents + excluded.cents RETURNING cents"],
+    &["INSERT INTO totals VALUES (2000 + $3::bigint, 5) ON CONFLICT (id) DO UPDATE SET cents = 5"],
+];
+
+#[test]
+fn other_schemas_and_other_wordings_take_no_more() {
+    let plain = hops(&GUARDED, Pace::Whole, Protocol::Prepared);
+    for statements in OTHER_FORMS {
+        for protocol in [Protocol::Prepared, Protocol::Extended, Protocol::Simple] {
+            let found = hops(statements, Pace::Whole, protocol);
+            assert_eq!(found, plain, "{statements:?}, {protocol:?}");
+        }
+    }
 }

@@ -24,8 +24,8 @@ const CLOSERS: [&str; 2] = ["group", "order"];
 const SPOILERS: [&str; 3] = ["cube", "rollup", "sets"];
 /// Only what follows one of these is lifted, which leaves out the likes of `E'a'` and `U&'a'`.
 const LEADING_SYMBOLS: &[u8] = b"(,=<>+-*/%|";
-const LEADING_WORDS: [&str; 8] = [
-    "and", "between", "like", "when", "then", "else", "limit", "offset",
+const LEADING_WORDS: [&str; 9] = [
+    "select", "and", "between", "like", "when", "then", "else", "limit", "offset",
 ];
 
 /// One statement of a query.
@@ -45,7 +45,7 @@ pub fn lift(mut text: &str) -> Option<Vec<Lifted<'_>>> {
         text = text.trim_ascii_start();
         let statement = first_statement(text)?;
         text = text.get(statement.original.len() + 1..).unwrap_or("");
-        if !statement.original.is_empty() {
+        if !statement.shape.trim_ascii().is_empty() {
             statements.push(statement);
         }
     }
@@ -92,10 +92,12 @@ fn first_statement(text: &str) -> Option<Lifted<'_>> {
                 lifted.declared.push(ty);
                 write!(lifted.shape, " ${} ", lifted.literals.len()).ok()?;
             }
+            // A tracer's comment is different each time.
+            None if matches!(kind, Token::Comment) => lifted.shape.push(' '),
             None => lifted.shape.push_str(token),
         }
         expects_value = match kind {
-            Token::Space => expects_value,
+            Token::Space | Token::Comment => expects_value,
             // The key in `facts ->> 'ref'` stays, so that an index on that expression is recognised.
             Token::Symbol
                 if ["->", "->>", "#>", "#>>"]
@@ -140,6 +142,7 @@ fn is_among(word: &str, keywords: &[&str]) -> bool {
 #[derive(Clone, Copy)]
 enum Token {
     Space,
+    Comment,
     Symbol,
     Word,
     QuotedName,
@@ -152,7 +155,9 @@ fn first_token(text: &[u8]) -> Option<(Token, usize)> {
     let is_letter = |byte: u8| byte.is_ascii_alphanumeric() || byte == b'_' || !byte.is_ascii();
     let run = |belongs: &dyn Fn(u8) -> bool| text.iter().take_while(|it| belongs(**it)).count();
     Some(match *text {
-        [] | [b'$' | b'\\', ..] | [b'-', b'-', ..] | [b'/', b'*', ..] => return None,
+        [] | [b'$' | b'\\', ..] => return None,
+        [b'-', b'-', ..] => (Token::Comment, run(&|byte| !matches!(byte, b'\n' | b'\r'))),
+        [b'/', b'*', ..] => (Token::Comment, comment_length(text)?),
         [b'\'', ..] => (Token::String, quoted_length(text)?),
         [b'"', ..] => (Token::QuotedName, quoted_length(text)?),
         [b'0'..=b'9', ..] => {
@@ -165,6 +170,14 @@ fn first_token(text: &[u8]) -> Option<(Token, usize)> {
         [byte, ..] if byte.is_ascii_whitespace() => (Token::Space, 1),
         _ => (Token::Symbol, 1),
     })
+}
+
+/// A comment within a comment is left to the real lexer.
+fn comment_length(text: &[u8]) -> Option<usize> {
+    let inside = text[2..]
+        .windows(2)
+        .position(|it| it == b"*/" || it == b"/*")?;
+    (text[2 + inside] == b'*').then_some(inside + 4)
 }
 
 /// A backslash might escape the quote, so it is left to the real lexer.
@@ -205,6 +218,12 @@ mod tests {
     }
 
     #[test]
+    fn a_comment_is_a_space() {
+        let text = "/* a;' */DELETE/**/FROM t WHERE a = -- 2;\n 1; -- b";
+        assert_eq!(shapes(text), ["DELETE FROM t WHERE a = $1 [1]"]);
+    }
+
+    #[test]
     fn a_number_is_declared_by_its_size() {
         let text = "INSERT INTO t VALUES (2147483647, 2147483649, 9223372036854775809, 1.0, '1')";
         let numbers = [Type::Integer, Type::BigInt, Type::Numeric, Type::Numeric].map(Some);
@@ -230,7 +249,16 @@ mod tests {
     #[test]
     fn anything_out_of_the_ordinary_is_left_to_the_parser() {
         for oddity in [
-            "-- a", "/* a */", "$1", "$$a$$", "'\\'", "'a", "1e5", "0x1", "1.", "1.2.3",
+            "/* a",
+            "/* /* a */ */",
+            "$1",
+            "$$a$$",
+            "'\\'",
+            "'a",
+            "1e5",
+            "0x1",
+            "1.",
+            "1.2.3",
         ] {
             assert!(lift(&format!("DELETE FROM t WHERE a = 1 OR b = {oddity}")).is_none());
         }

@@ -43,6 +43,15 @@ pub struct Blind {
     echoes: usize,
     /// How much more it may gather, so that each shard's share fits in one request.
     room_bytes: usize,
+    upserts: Upserts,
+}
+
+/// What a blind transaction expects `ON CONFLICT DO UPDATE` to do.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Upserts {
+    #[default]
+    Update,
+    Insert,
 }
 
 pub struct BlindCommit {
@@ -91,6 +100,10 @@ impl Blind {
         self.rounds.len()
     }
 
+    pub fn upserts(&self) -> Upserts {
+        self.upserts
+    }
+
     pub fn echoes(&self) -> usize {
         self.echoes
     }
@@ -111,10 +124,10 @@ impl Blind {
             match change {
                 Change::Lock(_) => is_parents_lock(change).then_some(Written::Locked(None)),
                 _ if earlier().chain(&changes[..place]).any(clashes) => None,
-                Change::Insert(_) | Change::InsertOrFind(_, None) => Some(Written::Inserted),
+                Change::Insert(_) | Change::InsertOrFind(..) => Some(Written::Inserted),
                 Change::Mutate(it, _) => (it.echo != Echo::Before).then_some(Written::Mutated),
                 Change::Put(_) => Some(Written::Mutated),
-                Change::InsertOrFind(..) | Change::Remove(_) | Change::Own => None,
+                Change::Remove(_) | Change::Own => None,
             }
         };
         let written: Option<Vec<_>> = changes.iter().enumerate().map(predict).collect();
@@ -159,7 +172,7 @@ impl Coordinator {
     }
 
     /// Starts a speculative transaction under that schema. Whatever it would read fails.
-    pub fn speculate(&self) -> Transaction {
+    pub fn speculate(&self, upserts: Upserts) -> Transaction {
         let (timestamp, catalog) = (Timestamp::ZERO, self.likely_catalog());
         let mut transaction =
             Transaction::new(&self.0, Stamp { timestamp, catalog }, Footing::Blind);
@@ -169,6 +182,7 @@ impl Coordinator {
             rounds: Vec::with_capacity(4),
             echoes: 0,
             room_bytes: self.0.host.limits().piece_bytes,
+            upserts,
         });
         transaction
     }

@@ -38,7 +38,7 @@ mod traffic;
 mod transaction;
 mod turns;
 
-pub use blind::{Blind, BlindCommit, BlindError};
+pub use blind::{Blind, BlindCommit, BlindError, Upserts};
 pub use buffer::Buffering;
 pub use coordinator::Coordinator;
 pub use desk::Desk;

@@ -29,42 +29,59 @@ impl Planner {
             assignments,
             returning: returning.as_deref(),
         };
+        let mut blind_method = None;
         let (method, tag): (_, fn(_) -> _) = match kind {
-            WriteKind::Insert(insertion) => (self.insert(*insertion, &table)?, CommandTag::Insert),
-            WriteKind::Update(choice, assignments) => (
-                self.change(changing(choice, Some(assignments)), overlap)?,
-                CommandTag::Update,
-            ),
+            WriteKind::Insert(insertion) => {
+                let insert = self.insert(*insertion, &table)?;
+                if let Some(upsert) = &insert.upsert
+                    && let ([None], Some(resolution)) = (&upsert.arbiters[..], &upsert.resolution)
+                {
+                    let returning = returning.as_deref();
+                    blind_method =
+                        self.mutate_each_proposed(&target, resolution, returning, overlap)?;
+                }
+                (Method::Insert(insert), CommandTag::Insert)
+            }
+            WriteKind::Update(choice, assignments) => {
+                let changing = changing(choice, Some(assignments));
+                blind_method = self.mutate_each_joined(&changing, overlap)?;
+                (self.change(changing, overlap)?, CommandTag::Update)
+            }
             WriteKind::Merge(rows, merging) => {
                 let if_moved = if_moved(&table, std::slice::from_ref(&merging.condition));
                 let rows = self.query(&rows)?;
                 (Method::Merge(rows, merging, if_moved), CommandTag::Merge)
             }
-            WriteKind::Delete(choice) => (
-                self.change(changing(choice, None), overlap)?,
-                CommandTag::Delete,
-            ),
+            WriteKind::Delete(choice) => {
+                let changing = changing(choice, None);
+                blind_method = self.mutate_each_joined(&changing, overlap)?;
+                (self.change(changing, overlap)?, CommandTag::Delete)
+            }
         };
-        Ok(Write {
+        let mut write = Write {
             target,
             method,
+            blind_method: None,
             returning: returning.map(Into::into),
             tag,
             overlap,
-        })
+        };
+        let blind_method = blind_method.filter(|it| write.may_mutate_blind(&it.mutate));
+        write.blind_method = blind_method.map(Box::new);
+        Ok(write)
     }
 
-    fn insert(&mut self, insertion: Insertion, table: &Table) -> Planned<Method> {
+    fn insert(&mut self, insertion: Insertion, table: &Table) -> Planned<Insert> {
         let given_columns = (0..insertion.given.width()).map(Expr::Column);
         let is_whole = insertion.completion.iter().cloned().eq(given_columns);
-        Ok(Method::Insert(Insert {
+        Ok(Insert {
             given: match insertion.given {
                 Relation::Values(rows) => Given::Listed(rows),
                 query => Given::Found(self.query(&query)?),
             },
             completion: (!is_whole).then_some(insertion.completion),
             upsert: (insertion.on_conflict).map(|clause| Upsert::new(clause, table).into()),
-        }))
+        })
     }
 
     fn change(&mut self, changing: Changing<'_>, overlap: Overlap) -> Planned<Method> {
@@ -77,7 +94,11 @@ impl Planner {
     }
 
     /// `None` if it takes more than a shard can do.
-    fn mutate(&mut self, changing: &Changing<'_>, overlap: Overlap) -> Planned<Option<Mutate>> {
+    pub(super) fn mutate(
+        &mut self,
+        changing: &Changing<'_>,
+        overlap: Overlap,
+    ) -> Planned<Option<Mutate>> {
         let (target, table) = (changing.target, &changing.target.table);
         let conditions = changing.choice.filter.iter().flat_map(conjuncts).cloned();
         let is_guard = |it: &Expr| has_subquery(it) && !it.reads_columns() && !self.is_volatile(it);
@@ -179,11 +200,11 @@ fn has_subquery(expr: &Expr) -> bool {
 }
 
 /// An UPDATE, or with no assignments a DELETE.
-struct Changing<'a> {
-    target: &'a Target,
-    choice: Choice,
-    assignments: Option<Vec<Assignment>>,
-    returning: Option<&'a [Expr]>,
+pub(super) struct Changing<'a> {
+    pub target: &'a Target,
+    pub choice: Choice,
+    pub assignments: Option<Vec<Assignment>>,
+    pub returning: Option<&'a [Expr]>,
 }
 
 impl Changing<'_> {

@@ -6,6 +6,7 @@
 
 mod batch;
 mod children;
+mod each;
 mod method;
 mod overlap;
 mod reference;
@@ -23,6 +24,7 @@ use value::{Echo, Expr, Mutation, Value};
 
 pub use batch::{Batch, Changes};
 pub use children::{action, any_child};
+pub use each::MutateEach;
 pub use overlap::{Overlap, Uses};
 pub use reference::{Departure, End, Link, Reference};
 pub use target::{Effects, NewRow, Target};
@@ -33,6 +35,8 @@ use crate::{Access, Binding, CommandTag, IfMoved, Node};
 pub struct Write {
     pub target: Target,
     pub method: Method,
+    /// What a blind transaction may try in place of `method`.
+    pub blind_method: Option<Box<MutateEach>>,
     /// These read each row as it was written, or as it was before being deleted, followed by the
     /// rows of other tables that it was joined to.
     pub returning: Option<Rc<[Expr]>>,

@@ -31,7 +31,7 @@ pub use write::{Deferred, LateRows, Loader};
 use crate::authorization::Planned;
 use crate::catalog::{Admission, Catalogs};
 use crate::{Caller, CommandTag, Failure, Invocation, RowSink, Settings};
-use plan::{Plan, Root};
+use plan::{Picks, Plan, Root};
 use schema::Namespace;
 use syntax::ast::Statement;
 
@@ -65,6 +65,13 @@ impl Executor {
             (Root::Utility, _) => Box::pin(self.utility(statement, caller, txn, sink)).await,
             (Root::Explain(subject), Statement::Explain(options)) => {
                 Box::pin(self.explain((plan, subject), options, invocation, txn, sink)).await
+            }
+            (Root::Query(_), Statement::Select(_))
+                if txn.is_speculative()
+                    && let Some(picks) = &plan.picks =>
+            {
+                let run = Run::new(&plan.annex, parameters, txn);
+                Box::pin(Context::new(self, caller, &run, txn).run_picks(picks, sink)).await
             }
             (root, _) => {
                 let run = Run::new(&plan.annex, parameters, txn);
@@ -120,6 +127,17 @@ impl Executor {
 }
 
 impl Context<'_> {
+    async fn run_picks(
+        self,
+        picks: &Picks,
+        sink: &mut impl RowSink,
+    ) -> Result<CommandTag, Failure> {
+        sink.rows_later(self.pick(picks).await?)?;
+        self.finish().await?;
+        self.run.send_notices(sink);
+        Ok(CommandTag::Select(1))
+    }
+
     /// Runs a query or a write to its end.
     async fn run_to_end(
         &self,

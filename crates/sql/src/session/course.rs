@@ -14,7 +14,7 @@ use std::time::Duration;
 use base::Timestamp;
 use bytes::Bytes;
 use plan::Plan;
-use txn::{Blind, BlindError, CatalogEpoch, Transaction, TxnError};
+use txn::{Blind, BlindError, CatalogEpoch, Transaction, TxnError, Upserts};
 
 use crate::{Caller, CommandTag, Engine, Failure, Invocation, Prepared, RowSink};
 
@@ -61,6 +61,8 @@ struct Answer {
 #[derive(Default)]
 pub struct TrackRecord {
     doubt: Cell<u8>,
+    /// Each miss tries the other outcome, so that the commoner one is mostly expected.
+    upserts: Cell<Upserts>,
 }
 
 impl TrackRecord {
@@ -74,6 +76,10 @@ impl TrackRecord {
     fn note_miss(&self) {
         let raised = self.doubt.get() + Self::DOUBT_OF_A_MISS;
         self.doubt.set(raised.min(2 * Self::MAX_DOUBT));
+        self.upserts.update(|it| match it {
+            Upserts::Update => Upserts::Insert,
+            Upserts::Insert => Upserts::Update,
+        });
     }
 }
 
@@ -110,7 +116,7 @@ impl Course {
         if plan.is_some_and(|it| it.shortcuts.is_blind) && prepared.track_record.is_worth_a_try() {
             caller.clearance.borrow_mut().start(engine.host().now());
             *self = Self::Speculating(Box::new(Speculation {
-                transaction: coordinator.speculate(),
+                transaction: coordinator.speculate(prepared.track_record.upserts.get()),
                 answers: Vec::with_capacity(4),
                 timeouts,
                 track_record: prepared.track_record.clone(),

@@ -3,7 +3,8 @@
 use std::rc::Rc;
 
 use async_trait::async_trait;
-use plan::{CommonBody, CommonRows, Recursive, WorkingRows};
+use base::HashMap;
+use plan::{CommonBody, CommonRows, Picks, Recursive, WorkingRows};
 use tokio::sync::Mutex;
 use value::{Duplicates, SqlError, Value};
 
@@ -11,8 +12,9 @@ use super::sets::Seen;
 use super::{Pulled, Source, Stream, pick};
 use crate::execute::evaluate::with_slots;
 use crate::execute::memory::Hoard;
+use crate::execute::write::{Field, LateRows};
 use crate::execute::{Context, Parameters, Row};
-use crate::{Failure, LateRows, ResultColumn, RowSink};
+use crate::{Failure, ResultColumn, RowSink};
 
 /// The rows of a common table, as far as its most eager reader has got.
 #[derive(Default)]
@@ -20,8 +22,8 @@ pub struct Spool {
     has_started: bool,
     rest: Option<Stream>,
     rows: Vec<Row>,
-    /// Whether the rows only stand in for some that are yet to come, so that no column can be read.
-    are_late: bool,
+    /// In a blind transaction, the rows that are yet to come. `rows` has nulls for what is not known.
+    late: LateRows,
     hoard: Hoard,
 }
 
@@ -64,9 +66,11 @@ impl RowSink for Filling<'_, '_> {
     }
 
     fn rows_later(&mut self, rows: LateRows) -> Result<(), SqlError> {
-        self.0.are_late = true;
-        let blanks = vec![vec![Value::Null; rows.width()]; rows.count()];
-        self.0.add(self.1, blanks)
+        let stand_in = |field: &Field| field.known().cloned().unwrap_or(Value::Null);
+        let stand_ins = rows.0.iter().map(|row| row.iter().map(stand_in).collect());
+        self.0.add(self.1, stand_ins.collect())?;
+        self.0.late.0.extend(rows.0);
+        Ok(())
     }
 
     fn notice(&mut self, message: String) {
@@ -75,6 +79,24 @@ impl RowSink for Filling<'_, '_> {
 }
 
 impl Context<'_> {
+    /// In a blind transaction, runs the writes whose rows a query only shows, and gives its one row.
+    pub(in crate::execute) async fn pick(&self, picks: &Picks) -> Result<LateRows, Failure> {
+        let mut rows = HashMap::default();
+        for &index in &picks.tables {
+            let spool = self.run.kept.spool(index, &[]);
+            let spool = &mut *spool.lock().await;
+            spool.start(self, index, Row::new()).await?;
+            let row = match (&spool.late.0[..], &spool.rows[..]) {
+                ([late], [_]) => late.clone(),
+                ([], [row]) => row.iter().cloned().map(Field::Known).collect(),
+                _ => return Err(Failure::needs_snapshot()),
+            };
+            rows.insert(index, row);
+        }
+        let field = |(index, column): &(usize, usize)| rows[index][*column].clone();
+        Ok(LateRows(vec![picks.outputs.iter().map(field).collect()]))
+    }
+
     /// Runs the writes of WITH that nothing has read, the last first, as PostgreSQL does.
     pub(in crate::execute) async fn finish_common_writes(&self) -> Result<(), Failure> {
         for (index, table) in self.run.annex.common_tables.iter().enumerate().rev() {
@@ -119,7 +141,9 @@ impl Source for Sharing {
             }
         };
         let spool = &mut *spool.lock().await;
-        if spool.are_late && !common.columns.is_empty() {
+        let is_known =
+            |row: &Vec<Field>| common.columns.iter().all(|&it| row[it].known().is_some());
+        if !spool.late.0.iter().all(is_known) {
             return Err(Failure::needs_snapshot());
         }
         if self.given == spool.rows.len() {

@@ -2,25 +2,31 @@
 
 use std::mem;
 
+use base::Key;
 use bytes::Bytes;
-use plan::{Batch, Keys, Mutate, Node, Rewrite};
+use plan::{Batch, Keys, Mutate, MutateEach, Node, Rewrite};
 use txn::{Blind, Written};
 use value::{Echo, SqlError, Value, key};
 
-use super::{LateRows, Writer};
+use super::{Field, LateRows, Writer};
+use crate::execute::evaluate::with_slots;
 use crate::execute::{Parameters, Row, Stream};
 use crate::{Failure, RowSink};
 
 impl<S: RowSink> Writer<'_, '_, S> {
-    pub(super) async fn mutate(&mut self, mutate: &Mutate) -> Result<(), Failure> {
+    pub(super) async fn mutate(
+        &mut self,
+        mutate: &Mutate,
+        parameters: &Parameters,
+    ) -> Result<(), Failure> {
         if let Some(guard) = &mutate.guard
-            && !Box::pin(self.cx.holds(guard, self.parameters)).await?
+            && !Box::pin(self.cx.holds(guard, parameters)).await?
         {
             return Ok(());
         }
         let parameters = match mutate.hoisted.is_empty() {
-            true => self.parameters.clone(),
-            false => Box::pin(self.cx.bind(&mutate.hoisted, self.parameters)).await?,
+            true => parameters.clone(),
+            false => Box::pin(self.cx.bind(&mutate.hoisted, parameters)).await?,
         };
         let mut batch = Batch::default();
         match &mutate.keys {
@@ -40,6 +46,23 @@ impl<S: RowSink> Writer<'_, '_, S> {
             }
         }
         self.apply(mutate, &parameters, batch).await
+    }
+
+    /// In a blind transaction, changes the one row that `given` names, or else loses the bet.
+    pub(super) async fn mutate_for(
+        &mut self,
+        each: &MutateEach,
+        given: &[Value],
+    ) -> Result<(), Failure> {
+        let slots = each.slots.iter().map(|(slot, _)| *slot);
+        let values = each.slots.iter().map(|(_, column)| given[*column].clone());
+        let parameters = with_slots(self.parameters, slots, values.collect());
+        let expected = self.count + 1;
+        self.mutate(&each.mutate, &parameters).await?;
+        match self.count == expected {
+            true => Ok(()),
+            false => Err(Failure::needs_snapshot()),
+        }
     }
 
     /// Changes rows behind where the search has got to, and returns the last batch unsent.
@@ -79,15 +102,16 @@ impl<S: RowSink> Writer<'_, '_, S> {
         batch: Batch,
     ) -> Result<(), Failure> {
         let is_shared = self.write.overlap.is_written;
-        let keys = Vec::from_iter(batch.keys().filter(|_| is_shared).cloned());
+        let is_late = mutate.mutation.echo == Echo::Row && self.cx.txn().await.is_speculative();
+        let keys = Vec::from_iter(batch.keys().filter(|_| is_shared || is_late).cloned());
         let answers = self.cx.send(self.table(), batch).await?;
         for (key, written) in keys.iter().zip(&answers) {
-            if written.has_changed_row() {
+            if is_shared && written.has_changed_row() {
                 self.cx.touch(key)?;
             }
         }
-        if mutate.mutation.echo == Echo::Row && self.promise(answers.len()).await? {
-            return Ok(());
+        if is_late {
+            return self.promise(&keys).await;
         }
         (self.cx).refuse_moved(self.table(), mutate.if_moved, &answers)?;
         (self.pace).observe(answers.iter().filter_map(Written::row).map(Bytes::len));
@@ -101,19 +125,18 @@ impl<S: RowSink> Writer<'_, '_, S> {
         Ok(())
     }
 
-    /// In a speculative transaction, says that the rows of the last `count` changes will come later.
-    async fn promise(&mut self, count: usize) -> Result<bool, Failure> {
-        let echoes = self.cx.txn().await.gathered().map(Blind::echoes);
-        let (Some(end), Some(outputs)) = (echoes, &self.write.returning) else {
-            return Ok(false);
+    /// In a speculative transaction, says that the rows that it has just changed will come later.
+    async fn promise(&mut self, keys: &[Key]) -> Result<(), Failure> {
+        let end = self.cx.txn().await.gathered().map_or(0, Blind::echoes);
+        let (table, outputs) = (self.table(), self.write.returning.as_deref());
+        let row = |(key, echo)| {
+            let outputs = outputs.into_iter().flatten();
+            outputs.map(|it| Field::new(table, key, echo, it)).collect()
         };
-        self.count += count as u64;
-        self.sink.rows_later(LateRows {
-            table: self.table().clone(),
-            outputs: outputs.clone(),
-            places: end - count..end,
-        })?;
-        Ok(true)
+        let rows = keys.iter().zip(end - keys.len()..).map(row);
+        let rows = LateRows(rows.collect::<Result<_, _>>()?);
+        self.count += keys.len() as u64;
+        Ok(self.sink.rows_later(rows)?)
     }
 
     /// Sees to all that follows from what a shard did to a row.
@@ -144,6 +167,12 @@ impl<S: RowSink> Writer<'_, '_, S> {
     }
 
     pub(super) async fn rewrite(&mut self, rewrite: &Rewrite) -> Result<(), Failure> {
+        if let Some(each) = &self.write.blind_method
+            && let Some(joined) = &each.joined
+            && self.cx.txn().await.is_speculative()
+        {
+            return self.mutate_each(each, joined).await;
+        }
         let may_repeat = rewrite.may_repeat || self.write.overlap.is_written;
         let mut found = Stream::open(&rewrite.rows, self.parameters);
         while let Some(rows) = self.next_to_lock(&mut found).await? {
@@ -167,6 +196,16 @@ impl<S: RowSink> Writer<'_, '_, S> {
                 if self.is_full() {
                     self.flush().await?;
                 }
+            }
+        }
+        Ok(())
+    }
+
+    async fn mutate_each(&mut self, each: &MutateEach, joined: &Node) -> Result<(), Failure> {
+        let mut joined = Stream::open(joined, self.parameters);
+        while let Some(rows) = joined.next(self.cx).await? {
+            for given in rows {
+                self.mutate_for(each, &given).await?;
             }
         }
         Ok(())

@@ -25,6 +25,7 @@ use value::row;
 
 pub use aftermath::Aftermath;
 pub use deferred::Deferred;
+pub(super) use late::Field;
 pub use late::LateRows;
 pub use load::Loader;
 
@@ -53,7 +54,7 @@ impl Context<'_> {
         };
         match &write.method {
             Method::Insert(insert) => writer.insert(insert).await?,
-            Method::Mutate(mutate) => writer.mutate(mutate).await?,
+            Method::Mutate(mutate) => writer.mutate(mutate, parameters).await?,
             // Boxed, so that a write to named keys stays a small future.
             Method::Rewrite(rewrite) => Box::pin(writer.rewrite(rewrite)).await?,
             Method::Merge(rows, merging, if_moved) => {

@@ -12,7 +12,7 @@ use bind::Resolution;
 use bytes::Bytes;
 use plan::{Batch, NewRow, Upsert};
 use schema::Index;
-use txn::{Aim, Change, Isolation, Mode, TxnError, Written};
+use txn::{Aim, Blind, Change, Isolation, Mode, TxnError, Upserts, Written};
 use value::{SqlError, SqlState, row};
 
 use super::Writer;
@@ -44,6 +44,14 @@ type Outcomes = Vec<(usize, Row)>;
 
 impl<S: RowSink> Writer<'_, '_, S> {
     pub(super) async fn upsert(&mut self, upsert: &Upsert, rows: Vec<Row>) -> Result<(), Failure> {
+        let expected = self.cx.txn().await.gathered().map(Blind::upserts);
+        if let (Some(each), Some(Upserts::Update)) = (&self.write.blind_method, expected) {
+            for values in rows {
+                let proposed = self.cx.services().admit(&self.write.target, values)?;
+                self.mutate_for(each, &proposed.values).await?;
+            }
+            return Ok(());
+        }
         let (mut proposals, mut bytes) = (Vec::new(), 0);
         for (place, values) in rows.into_iter().enumerate() {
             let row = self.cx.services().admit(&self.write.target, values)?;

@@ -22,6 +22,9 @@ pub struct Role {
     pub connection_limit: Option<u32>,
     /// A role that has none cannot log in where a password is asked for.
     pub password: Option<Verifier>,
+    /// Whether the password that the cluster began with stands in for its own. That is so for a
+    /// built-in superuser until its password is set or cleared, and only while `ledgerline` has it too.
+    pub has_first_password: bool,
     /// When its password expires.
     pub valid_until: Option<Timestamp>,
     pub member_of: Vec<Membership>,
@@ -67,6 +70,7 @@ impl Role {
             bypasses_row_security: false,
             connection_limit: None,
             password: None,
+            has_first_password: false,
             valid_until: None,
             member_of: Vec::new(),
             comment: None,
@@ -82,6 +86,7 @@ impl Role {
             can_log_in: true,
             replicates: true,
             bypasses_row_security: true,
+            has_first_password: true,
             ..Self::new(oid, name)
         };
         let monitored = [Self::READ_ALL_SETTINGS, Self::READ_ALL_STATS].map(|group| Membership {

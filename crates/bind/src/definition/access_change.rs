@@ -75,7 +75,8 @@ fn role(cluster: &Cluster, old: Option<&Role>, new: &Role) -> String {
         (new.replicates, "REPLICATION"),
         (new.bypasses_row_security, "BYPASSRLS"),
         (
-            old.and_then(|it| it.password.as_ref()) != new.password.as_ref(),
+            old.and_then(|it| it.password.as_ref()) != new.password.as_ref()
+                || old.is_some_and(|it| it.has_first_password != new.has_first_password),
             "password changed",
         ),
     ];

@@ -73,6 +73,7 @@ impl Editor<'_> {
         }
         if let Some(password) = &options.password {
             role.password = password.as_ref().map_or(Ok(None), |it| self.verifier(it))?;
+            role.has_first_password = false;
         }
         Ok(())
     }
@@ -333,7 +334,7 @@ fn check_not_reserved(name: &str) -> Bound<()> {
 }
 
 /// There is no single-user mode to repair a cluster in, so `ledgerline` stays a superuser that can
-/// log in. Without a password of its own, it would go back to the one that the cluster began with.
+/// log in, and its password can be changed but not cleared.
 fn check_way_in(role: &Role, options: &RoleOptions) -> Bound<()> {
     let clears_password = options.password.is_some() && role.password.is_none();
     let expires = role.valid_until.is_some_and(|it| it != Timestamp::INFINITY);

@@ -24,8 +24,8 @@ use crate::service::Service;
 use crate::socket::{Input, Output};
 use crate::wire::{Fields, Framer, violation};
 
-/// The superusers that every cluster starts with. Neither can be dropped or renamed.
-const BUILT_IN: [&str; 2] = ["ledgerline", "postgres"];
+/// Once this role has a password of its own, the first password is good for no role.
+const OPERATOR: &str = "ledgerline";
 /// The length of the salts that PostgreSQL and its clients choose.
 const SALT_BYTES: usize = 16;
 
@@ -70,9 +70,9 @@ impl Authenticator {
     async fn expect(&self, service: &Service, name: &str) -> Result<Expectation, SqlError> {
         let role = service.engine.role_named(name).await?;
         let mut verifier = role.as_ref().and_then(|role| role.password.clone());
-        if verifier.is_none() && BUILT_IN.contains(&name) {
-            let superuser = service.engine.role_named(BUILT_IN[0]).await?;
-            let is_first_in_force = superuser.is_some_and(|it| it.password.is_none());
+        if role.as_ref().is_some_and(|it| it.has_first_password) {
+            let superuser = service.engine.role_named(OPERATOR).await?;
+            let is_first_in_force = superuser.is_some_and(|it| it.has_first_password);
             verifier = self.first_verifier.clone().filter(|_| is_first_in_force);
         }
         let now = Timestamp::from_unix(service.host.wall_clock());

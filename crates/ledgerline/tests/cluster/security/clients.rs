@@ -128,6 +128,21 @@ async fn a_role_logs_in_only_while_it_may_and_with_its_own_present_password() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_cleared_password_does_not_fall_back_to_the_first_one() {
+    let cluster = TestCluster::start().await;
+    let superuser = cluster.connect(0).await;
+    for change in [
+        "ALTER ROLE postgres PASSWORD NULL",
+        "ALTER ROLE postgres PASSWORD 'own'; ALTER ROLE postgres PASSWORD ''",
+    ] {
+        superuser.batch_execute(change).await.unwrap();
+        let state = refusal(&cluster, "postgres", PASSWORD).await;
+        assert_eq!(state.as_deref(), Some("28P01"), "after {change}");
+    }
+    assert_eq!(refusal(&cluster, "ledgerline", PASSWORD).await, None);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn nothing_runs_before_the_proof() {
     let cluster = TestCluster::start().await;
     let address = &cluster.sql_addresses()[0];

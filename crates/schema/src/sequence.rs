@@ -17,8 +17,8 @@ pub struct Sequence {
     pub acl: Option<Acl>,
     /// Where its counter is. A restart gives it a new one, and so can be rolled back.
     pub id: TableId,
-    /// The next value, for as long as nothing is stored under `id`.
-    pub first: i64,
+    /// Where it stands for as long as nothing is stored under `id`.
+    pub origin: Position,
     pub ty: Type,
     pub start: i64,
     pub increment: i64,
@@ -41,7 +41,7 @@ pub struct Owner {
 impl Sequence {
     pub fn progression(&self) -> Progression {
         Progression {
-            origin: Position::Before(self.first),
+            origin: self.origin,
             increment: self.increment,
             min: self.min,
             max: self.max,

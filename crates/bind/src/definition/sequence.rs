@@ -3,6 +3,7 @@
 use schema::{Oid, Owner, Persistence, Sequence, Source, Table};
 use syntax::ast::QualifiedName;
 use syntax::ast::definition::{CreateSequence, SequenceOption};
+use value::sequence::Position;
 use value::{SqlError, SqlState, Type};
 
 use super::editor::Editor;
@@ -68,7 +69,7 @@ impl Editor<'_> {
             id,
             owner: self.user(),
             acl: None,
-            first: model.start,
+            origin: Position::Before(model.start),
             owned_by: Some(Owner { table, column }),
             comment: None,
             ..model
@@ -95,7 +96,7 @@ impl Editor<'_> {
             owner: self.user(),
             acl: None,
             id: self.new_storage(),
-            first: 1,
+            origin: Position::Before(1),
             ty,
             start: 1,
             increment: 1,
@@ -154,12 +155,12 @@ impl Editor<'_> {
         let natural = if it.increment > 0 { it.min } else { it.max };
         it.start = start.unwrap_or(if is_new { natural } else { it.start });
         if let Some(first) = restart.or(unless_new) {
-            it.first = first.unwrap_or(it.start);
+            it.origin = Position::Before(first.unwrap_or(it.start));
             if !is_new {
                 it.id = self.new_storage();
             }
         }
-        check(&it, restart.map(|_| it.first))?;
+        check(&it, restart.map(|first| first.unwrap_or(it.start)))?;
         self.put(it);
         Ok(())
     }

@@ -3,6 +3,7 @@
 use schema::{Extent, IndexState, Oid, Privileges, Relation, Sequence, Table};
 use syntax::ast::QualifiedName;
 use syntax::ast::definition::{Behavior, Kind, LockTables, TableLock, Truncate};
+use value::sequence::Position;
 use value::{SqlError, SqlState};
 
 use super::Hold;
@@ -47,7 +48,8 @@ impl Editor<'_> {
             if (sequence.owned_by).is_some_and(|owner| tables.contains(&owner.table)) {
                 self.require_ownership(sequence.oid)?;
                 let mut sequence = Sequence::clone(sequence);
-                (sequence.id, sequence.first) = (self.new_storage(), sequence.start);
+                sequence.id = self.new_storage();
+                sequence.origin = Position::Before(sequence.start);
                 self.put(sequence);
             }
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use schema::{Column, ForeignKey, Oid, Presence, Rule, Table};
+use schema::{Column, ForeignKey, Oid, Presence, Rule, Sequence, Table};
 use value::{Expr, Type, Value};
 
 use super::editor::Editor;
@@ -33,6 +33,11 @@ pub enum Work {
     },
     Build {
         index: Oid,
+    },
+    /// Starts a sequence's new counter from where its old one stands.
+    Carry {
+        from: Rc<Sequence>,
+        sequence: Oid,
     },
     /// Finds that a sequence stands within its new limits.
     Bound {
@@ -76,17 +81,33 @@ impl Editor<'_> {
         for child in children {
             work.extend(self.foreign_keys_to_validate(&self.table(child)));
         }
-        for &sequence in &self.touched {
-            if let (Some(old), Some(new)) = (
-                self.before().sequence(sequence),
-                self.catalog().sequence(sequence),
-            ) && old.id == new.id
-                && (new.min > old.min || new.max < old.max)
-            {
-                work.push(Work::Bound { sequence });
+        for oid in self.touched.clone() {
+            if let Some(old) = self.before().sequence(oid) {
+                self.settle_sequence(old, &mut work);
             }
         }
         work
+    }
+
+    /// A sequence that turns round gets a new counter, as if it had been restarted. Otherwise a
+    /// rollback would leave the old counter behind numbers that it has already given.
+    fn settle_sequence(&mut self, old: &Rc<Sequence>, work: &mut Vec<Work>) {
+        let (from, sequence) = (old.clone(), old.oid);
+        let new = self.catalog().sequence(sequence);
+        let Some(new) = new.filter(|new| new.id == old.id).cloned() else {
+            return;
+        };
+        if new.increment.signum() != old.increment.signum() {
+            let id = self.new_storage();
+            self.put(Sequence {
+                id,
+                ..Sequence::clone(&new)
+            });
+            work.push(Work::Carry { from, sequence });
+        }
+        if new.min > old.min || new.max < old.max {
+            work.push(Work::Bound { sequence });
+        }
     }
 
     fn settle_table(&mut self, old: &Rc<Table>, work: &mut Vec<Work>) {

@@ -92,3 +92,50 @@ fn a_transaction_may_restart_a_sequence_that_it_has_drawn_from() {
         assert_eq!(pair.first("COMMIT").await, "COMMIT");
     });
 }
+
+#[test]
+fn a_change_of_direction_that_is_rolled_back_repeats_no_number() {
+    for (change, drawn) in [("INCREMENT -1", "4 3"), ("RESTART 2", "2 3")] {
+        for undo in ["ROLLBACK", "ROLLBACK TO p; COMMIT"] {
+            tell(SCHEMA, async |pair| {
+                pair.first("SELECT setval('s', 5)").await;
+                pair.first(&format!("BEGIN; SAVEPOINT p; ALTER SEQUENCE s {change}"))
+                    .await;
+                assert_eq!(pair.first("SELECT nextval('s'), nextval('s')").await, drawn);
+                assert_eq!(pair.waiting("SELECT nextval('s')", undo).await, "6");
+            });
+        }
+    }
+}
+
+#[test]
+fn a_change_of_direction_goes_on_from_where_the_sequence_stood() {
+    for (is_called, next) in [(true, "4"), (false, "5")] {
+        tell(SCHEMA, async |pair| {
+            pair.first(&format!("SELECT setval('s', 5, {is_called})"))
+                .await;
+            assert_eq!(
+                pair.first("ALTER SEQUENCE s INCREMENT -1 MAXVALUE 4").await,
+                "22023"
+            );
+            pair.first("ALTER SEQUENCE s INCREMENT -1").await;
+            assert_eq!(pair.second("SELECT nextval('s')").await, next);
+        });
+    }
+}
+
+#[test]
+fn a_sequence_cycles_only_once_that_can_no_longer_be_rolled_back() {
+    tell(SCHEMA, async |pair| {
+        pair.first("SELECT setval('s', 5)").await;
+        pair.first("BEGIN; ALTER SEQUENCE s MAXVALUE 5 CYCLE").await;
+        assert_eq!(pair.first("SELECT nextval('s')").await, "0A000");
+        assert_eq!(pair.first("ROLLBACK; SELECT nextval('s')").await, "6");
+        pair.first("BEGIN; ALTER SEQUENCE s MAXVALUE 6 CYCLE RESTART 6")
+            .await;
+        assert_eq!(pair.first("SELECT nextval('s'), nextval('s')").await, "6 1");
+        pair.first("ROLLBACK; ALTER SEQUENCE s MAXVALUE 6 CYCLE")
+            .await;
+        assert_eq!(pair.second("SELECT nextval('s')").await, "1");
+    });
+}

@@ -11,12 +11,12 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use base::{Key, TableId};
-use schema::{Catalog, Gate, Oid};
+use schema::{Catalog, Gate, Oid, Sequence};
 use txn::{Change, IfHeld, Written};
 
 use super::news::announce;
 use super::stored::{self, Entry};
-use super::{Author, Catalogs};
+use super::{Author, Catalogs, Draft};
 use crate::Failure;
 
 /// Something that a transaction has caused to be stored, and that its rollback would leave behind.
@@ -77,6 +77,16 @@ impl Drop for Leftover {
                 Kind::Index { database, index } => catalogs.abandon(database, index).await,
             };
         });
+    }
+}
+
+impl Draft {
+    /// Whether it has changed which numbers `sequence` gives, but has kept the counter that a
+    /// rollback would go back to.
+    pub fn shares_counter_of(&self, sequence: &Sequence) -> bool {
+        let kinds = || self.leftovers().filter_map(|it| it.kind.get());
+        kinds().any(|kind| matches!(kind, Kind::Gate(entry, _) if entry.oid == sequence.oid))
+            && !kinds().any(|kind| matches!(kind, Kind::Counter(id) if id == sequence.id))
     }
 }
 

@@ -7,7 +7,7 @@ use base::Key;
 use bind::Inference;
 use bind::definition::{Alteration, Work};
 use plan::{Annex, Root, Target};
-use schema::{Catalog, Index, Namespace, Object, Oid, Relation, Table};
+use schema::{Catalog, Index, Namespace, Object, Oid, Relation, Sequence, Table};
 use syntax::ast::{Query, Statement};
 use txn::{Change, Reader, Transaction, TxnError};
 use value::{Expr, SqlError, key};
@@ -85,7 +85,7 @@ impl Executor {
 }
 
 impl Context<'_> {
-    /// Returns the table, if the work has added to its definition.
+    /// Returns the table or the sequence, if the work has added to its definition.
     async fn work(&self, work: Work) -> Result<Option<Object>, Failure> {
         let (catalog, reader) = (&self.run.catalog, &self.run.reader);
         match work {
@@ -111,6 +111,17 @@ impl Context<'_> {
                     .await?
             }
             Work::Validate { constraint } => self.validate(constraint).await?,
+            Work::Carry { from, sequence } => {
+                let new = catalog.sequence(sequence).expect("it is the catalog's");
+                let origin = self.executor.position_of(&from).await?;
+                return Ok(Some(
+                    Sequence {
+                        origin,
+                        ..Sequence::clone(new)
+                    }
+                    .into(),
+                ));
+            }
             Work::Bound { sequence } => self.validate_position(sequence).await?,
             Work::Build { index } => {
                 if let Some(Relation::Index(table, index)) = catalog.relation(index) {

@@ -141,13 +141,30 @@ impl Services<'_> {
                 return Ok(());
             }
             let wanted = lacking.next_multiple_of(sequence.cache.unsigned_abs());
-            let mut drawn = self.caller.draws.borrow_mut().repeat(sequence, wanted);
-            if drawn.is_none() {
-                drawn = (self.executor.coordinator.draw(counter(sequence), wanted)).await?;
-            }
-            let drawn = drawn.ok_or_else(|| exhausted(sequence))?;
+            let repeated = self.caller.draws.borrow_mut().repeat(sequence, wanted);
+            let drawn = match repeated {
+                Some(drawn) => drawn,
+                None => self.advance(sequence, wanted).await?,
+            };
             (self.caller.draws.borrow_mut()).note(sequence, wanted, drawn);
             run = Some(drawn);
+        }
+    }
+
+    /// A cycle that only an uncommitted definition allows is refused, since a rollback would leave
+    /// the counter behind numbers that it has already given.
+    async fn advance(&self, sequence: &Sequence, wanted: u64) -> Result<Run, Failure> {
+        let is_barred = sequence.cycles && self.caller.draft.borrow().shares_counter_of(sequence);
+        let mut counter = counter(sequence);
+        counter.progression.cycles &= !is_barred;
+        match self.executor.coordinator.draw(counter, wanted).await? {
+            Some(run) => Ok(run),
+            None if is_barred => {
+                let feature = "cycling a sequence in the transaction that has altered it";
+                let hint = "Commit first, or give ALTER SEQUENCE a RESTART.";
+                Err(SqlError::unsupported(feature).with_hint(hint).into())
+            }
+            None => Err(exhausted(sequence).into()),
         }
     }
 

@@ -62,7 +62,10 @@ fn is_blind(write: &Write, writes: usize) -> bool {
     let each = write.blind_method.as_ref();
     match &write.method {
         // Alone, a query's rows are seldom few. Beside other writes, they are mostly those writes'.
-        Method::Insert(insert) => matches!(insert.given, Given::Listed(_)) || writes > 1,
+        Method::Insert(insert) => {
+            (matches!(insert.given, Given::Listed(_)) || writes > 1)
+                && !write.target.looks_up_parents()
+        }
         Method::Mutate(mutate) => write.may_mutate_blind(mutate),
         Method::Rewrite(_) => each.is_some(),
         Method::Merge(..) => false,
@@ -119,7 +122,11 @@ fn is_keyed(write: &Write) -> bool {
         Method::Rewrite(rewrite) => keyed_query(&rewrite.rows) == Some(Keyed::Writes),
         Method::Merge(..) => false,
     };
-    is_keyed && are_plain(write.returning.iter().flat_map(|it| &**it))
+    let may_give_parents =
+        !matches!(&write.method, Method::Mutate(it) if it.mutation.echo != Echo::Before);
+    is_keyed
+        && !(may_give_parents && write.target.looks_up_parents())
+        && are_plain(write.returning.iter().flat_map(|it| &**it))
 }
 
 fn keyed_query(node: &Node) -> Option<Keyed> {

@@ -20,6 +20,14 @@ pub struct Entry {
 }
 
 impl Table {
+    /// Whether two versions of a row differ in a unique index that a foreign key could refer to. As
+    /// in PostgreSQL, a KEY SHARE lock holds back such a change.
+    pub fn is_rekeyed(&self, old: &[Value], new: &[Value]) -> bool {
+        let keys = (self.indexes.iter()).filter(|it| it.is_unique() && it.predicate.is_none());
+        let mut columns = keys.filter_map(Index::columns).flatten();
+        columns.any(|column| !old[column].is_identical(&new[column]))
+    }
+
     /// The entry that one of its rows has in one of its [`indexes`](Self::indexes), if it has one.
     pub fn entry(&self, index: &Index, values: &[Value]) -> Result<Option<Entry>, SqlError> {
         if let Some(predicate) = &index.predicate

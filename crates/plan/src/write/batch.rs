@@ -6,7 +6,7 @@
 //! PostgreSQL would find a duplicate.
 
 use base::Key;
-use txn::Change;
+use txn::{Aim, Change, Mode};
 
 use super::Link;
 
@@ -17,6 +17,9 @@ pub type Changes = Vec<(Key, Change)>;
 
 #[derive(Default)]
 pub struct Batch {
+    /// The rows whose unique columns change. Each is locked outright before its entries are, which
+    /// is the order in which a child locks them.
+    rekeyed: Vec<Key>,
     /// Apart from the other rounds, since most batches have no others.
     first: Changes,
     later: Vec<Changes>,
@@ -37,6 +40,17 @@ impl Batch {
         self.add(0, key, change);
     }
 
+    pub(super) fn add_rekeyed(&mut self, row: Key) {
+        self.bytes += size_of::<Key>() + row.as_bytes().len();
+        self.rekeyed.push(row);
+    }
+
+    /// The locks to take before the first round.
+    pub fn take_rekeyed(&mut self) -> Changes {
+        let lock = |row| (row, Change::lock(Mode::Update, Aim::Key));
+        self.rekeyed.drain(..).map(lock).collect()
+    }
+
     pub fn add_link(&mut self, link: Link) {
         self.bytes += link.size_bytes();
         self.links.push(link);
@@ -47,6 +61,7 @@ impl Batch {
         for (round, changes) in [other.first].into_iter().chain(other.later).enumerate() {
             self.round(round).extend(changes);
         }
+        self.rekeyed.extend(other.rekeyed);
         self.links.extend(other.links);
         self.bytes += other.bytes;
     }

@@ -3,12 +3,15 @@
 //! A child holds a KEY SHARE lock on its parent's key in the index that is referred to. A parent
 //! that gives up that key locks it outright, so by then every child that it will ever have has
 //! committed, and can be found.
+//!
+//! If that index is not the primary key, the child first locks the parent's row too. The foreign key
+//! holds without that lock, which is there so that the child and a `FOR UPDATE` wait for each other.
 
 use std::cmp::Ordering;
 use std::rc::Rc;
 
 use base::{Key, TableId};
-use schema::{Catalog, Constraint, ForeignKey, Match, Oid, ReferentialAction, Table};
+use schema::{Catalog, Constraint, ForeignKey, Index, Match, Oid, ReferentialAction, Table};
 use value::{Expr, SqlError, SqlState, Type, Value, key, row};
 
 pub struct Reference {
@@ -72,6 +75,11 @@ impl Reference {
             referring: referring.collect(),
             index: (index.id, places.collect::<Option<_>>()?),
         })
+    }
+
+    /// The index that is referred to, unless it is the primary key.
+    pub fn secondary_index(&self) -> Option<&Index> {
+        (self.parent.indexes.iter()).find(|it| it.oid == self.key.parent_index)
     }
 
     /// The parent that a child row needs, if it needs one.

@@ -67,6 +67,11 @@ impl Target {
         [self.table.clone()].into_iter().chain(parents).collect()
     }
 
+    /// Whether a row that is given a parent must read an index to find that parent's row.
+    pub(crate) fn looks_up_parents(&self) -> bool {
+        self.parents.iter().any(|it| it.secondary_index().is_some())
+    }
+
     /// Its table, those to which the actions of foreign keys may lead, and all of their parents and
     /// children.
     pub(super) fn with_relatives(&self, catalog: &Catalog) -> Vec<Rc<Table>> {
@@ -191,6 +196,9 @@ impl Target {
     ) -> Result<(), SqlError> {
         let differs = |columns: &[usize]| columns.iter().any(|&it| old[it] != new[it]);
         let moves = differs(&self.table.key);
+        if !moves && self.table.is_rekeyed(old, new) {
+            effects.batch.add_rekeyed(self.table.key_of(old));
+        }
         let mut placing = Placing::from_round(usize::from(moves));
         for index in &self.table.indexes {
             let (before, after) = (

@@ -175,7 +175,8 @@ pub enum Written {
     Deleted(Bytes),
     /// With the row, unless there is none, or the mode is [`Mode::KeyShare`] and so lets it change.
     Locked(Option<Bytes>),
-    /// A lock on [`Footing::Newest`] has met this row, which committed after the snapshot.
+    /// A lock on [`Footing::Newest`], or a [`Mode::KeyShare`] with [`Aim::Row`], has met this row,
+    /// which committed after the snapshot.
     LockedNewer(Bytes),
     /// On [`Footing::Newest`], the key is vacant because an update has moved its row to another key
     /// since the snapshot. Nothing was changed or locked.

@@ -27,6 +27,15 @@ struct Target<'a> {
     is_newer: bool,
 }
 
+impl Target<'_> {
+    /// Whether `lock` must report that the row has changed. A KEY SHARE does so on a snapshot's
+    /// footing too, since only the coordinator can tell whether a unique column has.
+    fn is_news_to(&self, lock: Lock) -> bool {
+        let is_key_share = lock.mode == Mode::KeyShare && lock.aim == Aim::Row;
+        self.is_newer || is_key_share && self.unseen.is_some()
+    }
+}
+
 /// What has become of the row that a statement found at a key.
 #[derive(PartialEq, Eq)]
 enum Identity {
@@ -231,7 +240,7 @@ impl Writer<'_> {
             return Ok((Mark::Nothing, Written::Moved));
         }
         Ok(match (change, target.row) {
-            (Change::Lock(lock), Some(row)) if target.is_newer => {
+            (Change::Lock(lock), Some(row)) if target.is_news_to(lock) => {
                 (Mark::Pin(lock.mode), Written::LockedNewer(row.clone()))
             }
             (Change::Insert(_), Some(_)) => {

@@ -7,3 +7,4 @@ mod range_locks;
 mod rechecks;
 mod sequences;
 mod table_locks;
+mod unique_keys;

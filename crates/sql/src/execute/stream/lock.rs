@@ -11,7 +11,7 @@ use base::Key;
 use bytes::Bytes;
 use plan::{Lock, LockTarget, RowLock};
 use schema::Table;
-use txn::{Change, IfHeld, TxnError, Written};
+use txn::{Change, IfHeld, Isolation, Mode, TxnError, Written};
 use value::{SqlError, Value, key};
 
 use super::{Pulled, Source, Stream};
@@ -177,5 +177,34 @@ async fn lock_keys(
         changed.for_each(|(_, it)| *it = Written::Unmatched);
     }
     cx.refuse_moved(table, if_moved, &written)?;
+    if request.mode == Mode::KeyShare && txn.isolation() != Isolation::ReadCommitted {
+        drop(txn);
+        keep_to_snapshot(cx, table, keys, &mut written).await?;
+    }
     Ok(written)
+}
+
+/// Above READ COMMITTED, KEY SHARE gives the snapshot's version of a row that has changed since.
+/// It fails if the key that it is meant to keep is among the changes.
+async fn keep_to_snapshot(
+    cx: &Context<'_>,
+    table: &Rc<Table>,
+    keys: &[Key],
+    written: &mut [Written],
+) -> Result<(), Failure> {
+    let is_newer = |(_, it): &(&Key, &mut Written)| matches!(it, Written::LockedNewer(_));
+    let newer = Vec::from_iter(keys.iter().zip(written).filter(is_newer));
+    if newer.is_empty() {
+        return Ok(());
+    }
+    let keys = Vec::from_iter(newer.iter().map(|(key, _)| Key::clone(key)));
+    for ((key, written), seen) in newer.into_iter().zip(cx.run.reader.get(&keys).await?) {
+        if let (Some(seen), Some(newest)) = (&seen, written.row())
+            && table.is_rekeyed(&table.decode(seen)?, &table.decode(newest)?)
+        {
+            return Err(cx.failure_in(table, TxnError::Conflict(key.clone())));
+        }
+        *written = Written::Locked(None);
+    }
+    Ok(())
 }

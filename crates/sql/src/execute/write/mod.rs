@@ -69,8 +69,18 @@ impl Context<'_> {
     }
 
     /// Returns the answers to the first round. Parents that are missing are looked for again later.
-    async fn send(&self, table: &Rc<Table>, batch: Batch) -> Result<Vec<Written>, Failure> {
+    async fn send(&self, table: &Rc<Table>, mut batch: Batch) -> Result<Vec<Written>, Failure> {
+        let rekeyed = batch.take_rekeyed();
+        if !rekeyed.is_empty() {
+            Box::pin(self.send_round(table, rekeyed)).await?;
+        }
         let (mut rounds, links) = batch.into_rounds();
+        if links
+            .iter()
+            .any(|it| it.reference.secondary_index().is_some())
+        {
+            Box::pin(self.lock_parent_rows(&links)).await?;
+        }
         let Some(first) = rounds.next() else {
             return Ok(Vec::new());
         };

@@ -120,6 +120,25 @@ impl Context<'_> {
         .await
     }
 
+    /// Locks the rows of the parents that `links` refer to by another index than the primary key.
+    pub(super) async fn lock_parent_rows(&self, links: &[Link]) -> Result<(), Failure> {
+        let reader = self.run.reader.clone().detached();
+        for alike in links.chunk_by(|a, b| a.reference.oid == b.reference.oid) {
+            let (reference, mut locks) = (&alike[0].reference, Vec::new());
+            let Some(index) = reference.secondary_index() else {
+                continue;
+            };
+            let keys = Vec::from_iter(alike.iter().map(|link| link.parent_key.clone()));
+            for entry in reader.get(&keys).await?.into_iter().flatten() {
+                locks.push((reference.parent.owner_of(index, &entry)?, Change::KEY_SHARE));
+            }
+            if !locks.is_empty() {
+                self.send_round(&reference.parent, locks).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// Locks the parents that there are, and returns the links that have none.
     async fn without_parents(&self, links: &[Link]) -> Result<Vec<Link>, Failure> {
         let (mut missing, mut batch, mut first) = (Vec::new(), Batch::default(), 0);

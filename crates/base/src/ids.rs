@@ -64,6 +64,7 @@ impl TableId {
     pub const GATES: Self = Self(6);
     pub const CATALOG_NEWS: Self = Self(7);
     pub const MOVE_MARKERS: Self = Self(8);
+    pub const DATABASE_USE: Self = Self(9);
 }
 
 impl GroupId {

@@ -11,6 +11,7 @@ use value::time::Style;
 use value::wire::Format;
 use value::{Array, SqlError, SqlState, Type, Value, wire};
 
+use crate::catalog::Occupancy;
 use crate::catalog::{Admission, Catalogs, Table, shared_epoch};
 use crate::execute::{Executor, Reading, Run};
 use crate::lift::lift;
@@ -71,6 +72,7 @@ impl Engine {
             executor: Rc::new(Executor {
                 host: host.clone(),
                 memory,
+                occupancy: Occupancy::new(host, &coordinator),
                 coordinator,
                 placement,
                 catalogs,

@@ -78,7 +78,11 @@ pub struct Client {
 }
 
 impl Client {
-    pub(crate) async fn connect(stream: Stream, recorder: Recorder) -> Result<Self, Failure> {
+    pub(crate) async fn connect(
+        stream: Stream,
+        recorder: Recorder,
+        database: &str,
+    ) -> Result<Self, Failure> {
         let mut client = Self {
             stream,
             recorder,
@@ -90,7 +94,7 @@ impl Client {
             in_transaction: false,
             cancel_key: (0, 0),
         };
-        let options = [("user", "ledgerline"), ("database", "ledgerline")];
+        let options = [("user", "ledgerline"), ("database", database)];
         frontend::startup_message(options, &mut client.outbox).expect(FITS);
         match client.exchange("").await.failure {
             Some(failure) => Err(failure),

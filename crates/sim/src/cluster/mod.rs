@@ -209,9 +209,14 @@ impl Cluster {
 
     /// Opens a connection to `self.coordinators[place]`.
     pub async fn connect(&self, place: usize) -> Result<Client, Failure> {
+        self.connect_to(place, "ledgerline").await
+    }
+
+    pub async fn connect_to(&self, place: usize, database: &str) -> Result<Client, Failure> {
         let stream = self.dial(place).ok_or(Failure::Disconnected)?;
         let life = self.coordinators[place].starts();
-        Client::connect(stream, self.transcript.open(self.host(), place, life)).await
+        let recorder = self.transcript.open(self.host(), place, life);
+        Client::connect(stream, recorder, database).await
     }
 
     /// A stream to the SQL port of `self.coordinators[place]`, unless nothing listens there.

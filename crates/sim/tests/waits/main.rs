@@ -1,6 +1,7 @@
 //! What a statement sees and leaves when it has waited for another transaction's locks.
 
 mod cursors;
+mod databases;
 mod moved_rows;
 mod pair;
 mod range_locks;

@@ -11,7 +11,7 @@ use simhost::Sim;
 const STALL: Duration = Duration::from_secs(1);
 
 pub struct Pair<'a> {
-    cluster: &'a Cluster,
+    pub cluster: &'a Cluster,
     first: Client,
     second: Client,
 }

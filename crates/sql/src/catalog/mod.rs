@@ -23,6 +23,7 @@ mod draws;
 mod gate;
 mod load;
 mod news;
+mod occupancy;
 mod oids;
 mod rows;
 mod stored;
@@ -36,6 +37,7 @@ pub use by_epoch::ByEpoch;
 pub use cache::Catalogs;
 pub use draft::Draft;
 pub use draws::with_sequences;
+pub use occupancy::{Occupancy, Occupant};
 pub use rows::{TableRows, duplicate_in};
 pub use schema::Table;
 

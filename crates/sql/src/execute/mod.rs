@@ -29,7 +29,7 @@ pub use watch::{SavepointNumber, Watches};
 pub use write::{Deferred, LateRows, Loader};
 
 use crate::authorization::Planned;
-use crate::catalog::{Admission, Catalogs};
+use crate::catalog::{Admission, Catalogs, Occupancy};
 use crate::{Caller, CommandTag, Failure, Invocation, RowSink, Settings};
 use plan::{Picks, Plan, Root};
 use schema::Namespace;
@@ -41,6 +41,7 @@ pub struct Executor {
     pub coordinator: Coordinator,
     pub placement: placement::Client,
     pub catalogs: Catalogs,
+    pub occupancy: Occupancy,
     pub mirrors: system::Mirrors,
     pub settings: Settings,
     /// The hidden key that was last given to a row.

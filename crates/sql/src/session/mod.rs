@@ -24,6 +24,7 @@ use txn::Transaction;
 use value::time::Style;
 use value::{SqlError, SqlState, Value};
 
+use crate::catalog::Occupant;
 pub use crate::execute::SavepointNumber;
 pub use ahead::Lookahead;
 pub use control::Completion;
@@ -73,6 +74,8 @@ pub struct Session {
     guess: Guess,
     /// A transaction that has met a conflict or a deadlock, until its rerun begins.
     predecessor: Option<Transaction>,
+    /// Keeps its database from being dropped.
+    _occupant: Option<Rc<Occupant>>,
 }
 
 /// With the variables, all that running a transaction can change, short of committing it. Cheap to clone.
@@ -97,6 +100,7 @@ impl Session {
     ) -> Result<Self, SqlError> {
         let shared = engine.executor().catalogs.for_login().await?;
         let (login, database, variables) = identity::admit(&shared, user, database, parameters)?;
+        let occupant = engine.executor().occupancy.enter(database.oid).await;
         let caller = Caller {
             login,
             database: database.name,
@@ -134,6 +138,7 @@ impl Session {
             echoes: None,
             guess: Guess::Allowed,
             predecessor: None,
+            _occupant: occupant,
         })
     }
 

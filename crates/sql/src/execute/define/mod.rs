@@ -8,7 +8,7 @@ use std::rc::Rc;
 
 use bind::definition::Step;
 use schema::Table;
-use syntax::ast::definition::{Command, Definition, Kind};
+use syntax::ast::definition::{Behavior, Command, Definition, Kind};
 use txn::{IfHeld, Transaction};
 use value::{SqlError, SqlState};
 
@@ -54,7 +54,7 @@ impl Executor {
         caller: &Caller,
         sink: &mut impl RowSink,
     ) -> Result<CommandTag, Failure> {
-        let mut database = caller.database_oid;
+        let (mut database, mut _vacancy) = (caller.database_oid, None);
         let (catalog, _) = self.catalogs.latest(database).await?;
         caller.variables.actor().check(&catalog)?;
         if let Command::Drop(drop) = &definition.command
@@ -65,7 +65,14 @@ impl Executor {
                     let message = "cannot drop the currently open database";
                     return Err(SqlError::new(SqlState::OBJECT_IN_USE, message).into());
                 }
-                Some(doomed) => database = doomed.oid,
+                Some(doomed) => {
+                    // Anyone but its owner is refused below, and should keep no session waiting.
+                    let rights = catalog.rights(caller.variables.actor().current);
+                    if drop.behavior == Behavior::Restrict && rights.acts_as(doomed.owner) {
+                        _vacancy = Some(self.occupancy.await_vacancy(doomed).await?);
+                    }
+                    database = doomed.oid;
+                }
                 None => {}
             }
         }

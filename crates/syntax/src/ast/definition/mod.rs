@@ -133,6 +133,7 @@ pub struct Drop {
     pub kind: Kind,
     pub names: Vec<QualifiedName>,
     pub if_exists: bool,
+    /// For a database, [`Behavior::Cascade`] stands for `WITH (FORCE)`.
     pub behavior: Behavior,
     pub is_concurrent: bool,
 }

@@ -46,17 +46,21 @@ pub fn create_database(pg::CreatedbStmt { dbname, options }: pg::CreatedbStmt) -
 }
 
 pub fn drop_database(statement: pg::DropdbStmt) -> Command {
-    // The only option is FORCE, and no connection ever keeps a database from being dropped.
     let pg::DropdbStmt {
         dbname,
         missing_ok,
-        options: _,
+        options,
     } = statement;
+    // The only option is FORCE.
+    let behavior = match options.is_empty() {
+        true => Behavior::Restrict,
+        false => Behavior::Cascade,
+    };
     Command::Drop(Drop {
         kind: Kind::Database,
         names: vec![bare(dbname)],
         if_exists: missing_ok,
-        behavior: Behavior::Cascade,
+        behavior,
         is_concurrent: false,
     })
 }

@@ -1,0 +1,59 @@
+//! A database that is in use, at any coordinator, is dropped only by force.
+
+use std::time::Duration;
+
+use crate::pair::tell;
+
+const SCHEMA: &str = "CREATE DATABASE shop";
+const DROP: &str = "DROP DATABASE shop";
+
+#[test]
+fn a_database_can_be_dropped_once_its_last_session_has_left() {
+    tell(SCHEMA, async |pair| {
+        let early = pair.cluster.connect_to(1, "shop").await.unwrap();
+        let mut late = pair.cluster.connect_to(1, "shop").await.unwrap();
+        drop(early);
+        assert_eq!(pair.first(DROP).await, "55006");
+        late.execute("CREATE TABLE t (a int)").await.unwrap();
+        drop(late);
+        assert_eq!(pair.first(DROP).await, "DROP DATABASE");
+    });
+}
+
+#[test]
+fn a_session_keeps_its_database_through_a_crash_of_every_leader() {
+    tell(SCHEMA, async |pair| {
+        let cluster = pair.cluster;
+        let _session = cluster.connect_to(1, "shop").await.unwrap();
+        for node in cluster.data_nodes.iter() {
+            node.crash();
+            cluster.host().sleep(Duration::from_secs(3)).await;
+            node.start();
+            cluster.caught_up().await;
+        }
+        assert_eq!(pair.first(DROP).await, "55006");
+    });
+}
+
+#[test]
+fn a_dead_coordinators_sessions_keep_no_database() {
+    tell(SCHEMA, async |pair| {
+        let _session = pair.cluster.connect_to(1, "shop").await.unwrap();
+        pair.cluster.coordinators[1].crash();
+        assert_eq!(pair.first(DROP).await, "DROP DATABASE");
+    });
+}
+
+#[test]
+fn force_drops_a_database_that_is_in_use() {
+    tell(SCHEMA, async |pair| {
+        let mut session = pair.cluster.connect_to(1, "shop").await.unwrap();
+        assert_eq!(
+            pair.first("DROP DATABASE shop (FORCE)").await,
+            "DROP DATABASE"
+        );
+        let failure = session.execute("CREATE TABLE t (a int)").await.unwrap_err();
+        assert_eq!(failure.state(), Some("3D000"));
+        assert_eq!(pair.first("DROP DATABASE postgres").await, "0A000");
+    });
+}

@@ -163,8 +163,9 @@ fn pieces(mut picture: &str) -> Vec<Piece<'_>> {
         match (characters.next(), is_quoted) {
             (None, _) => return pieces,
             (Some('"'), _) => is_quoted = !is_quoted,
-            (Some('\\'), _) if is_quoted || picture.starts_with("\\\"") => {
-                pieces.push(Piece::Quoted(characters.next().unwrap_or('\\')));
+            (Some('\\'), true) => pieces.push(Piece::Quoted(characters.next().unwrap_or('\\'))),
+            (Some('\\'), false) if picture.starts_with("\\\"") => {
+                pieces.extend(characters.next().map(Piece::Plain));
             }
             (Some(character), true) => pieces.push(Piece::Quoted(character)),
             (Some(character), false) => pieces.push(Piece::Plain(character)),

@@ -177,6 +177,11 @@ impl Scope<'_> {
             Type::Jsonb | Type::Array(_) => column.ty.scalar(),
             ty => return Err(not_subscriptable(ty)),
         };
+        let is_slice = |it: &Subscript| matches!(it, Subscript::Slice(..));
+        if column.ty != Type::Jsonb && subscripts.iter().any(is_slice) {
+            return Err(SqlError::unsupported("assignment to a slice of an array")
+                .with_hint("Assign each element, or the whole array."));
+        }
         if whole.depth() >= Expr::MAX_DEPTH {
             let message = format!("column \"{}\" is assigned too many elements", column.name);
             return Err(SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, message));
@@ -199,10 +204,7 @@ impl Scope<'_> {
                     self.settle(step)?.0
                 }
                 Subscript::One(index) => self.index(index)?,
-                Subscript::Slice(..) => {
-                    return Err(SqlError::unsupported("assignment to a slice of an array")
-                        .with_hint("Assign each element, or the whole array."));
-                }
+                Subscript::Slice(..) => unreachable!("a slice of an array has been refused"),
             });
         }
         Ok(Expr::Apply(Operation::Store(column.ty), operands))

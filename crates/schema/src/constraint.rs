@@ -12,6 +12,8 @@ pub struct Constraint {
     pub rule: Rule,
     /// If not, it binds new rows, but older ones may break it.
     pub is_validated: bool,
+    /// Whether a `CHECK` was declared `NO INHERIT`. No table has children, so that changes nothing.
+    pub is_no_inherit: bool,
     pub comment: Option<String>,
 }
 

@@ -32,6 +32,8 @@ pub struct IndexKey {
     pub ty: Type,
     pub direction: Direction,
     pub nulls: Nulls,
+    /// As declared. Every collation that is accepted compares bytes.
+    pub collation: Option<String>,
     /// As declared. Every class that is accepted orders values as their type does.
     pub operator_class: Option<String>,
 }

@@ -38,6 +38,7 @@ impl Editor<'_> {
             name: name.unwrap_or_else(|| self.constraint_name(&table, &columns, suffix)),
             rule,
             is_validated: !constraint.is_not_valid,
+            is_no_inherit: constraint.is_no_inherit,
             comment: None,
         };
         self.attach_constraint(oid, constraint)
@@ -122,6 +123,7 @@ impl Editor<'_> {
             name: index.name.clone(),
             rule,
             is_validated: true,
+            is_no_inherit: false,
             comment: None,
         };
         self.attach_constraint(oid, constraint)?;

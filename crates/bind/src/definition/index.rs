@@ -20,8 +20,8 @@ impl Editor<'_> {
         let mut keys = Vec::new();
         for key in &create.keys {
             let (value, ty) = self.index_key(&key.value, &table)?;
-            options::collation(key.collation.as_deref(), ty)?;
             keys.push(IndexKey {
+                collation: options::collation(key.collation.as_deref(), ty)?,
                 direction: key.direction,
                 nulls: key.nulls,
                 operator_class: options::operator_class(key.operator_class.as_deref(), ty)?,
@@ -143,6 +143,7 @@ pub fn key_on(value: Expr, ty: Type) -> Bound<IndexKey> {
         ty,
         direction: Direction::Ascending,
         nulls: Nulls::Last,
+        collation: None,
         operator_class: None,
     })
 }

@@ -129,6 +129,7 @@ impl Editor<'_> {
         for check in model.constraints.iter().filter(|_| including.checks) {
             if let Rule::Check(condition) = &check.rule {
                 let copy = Constraint {
+                    is_no_inherit: check.is_no_inherit,
                     oid: self.new_oid(),
                     name: check.name.clone(),
                     rule: Rule::Check(renumbered(condition, &place)),

@@ -33,8 +33,9 @@ impl Mirror {
             Layout::Pretty => self.table_name(table),
         };
         let (name, method) = (quote(&index.name), indexes::method(index.method).1);
-        let keys =
-            list((index.keys.iter()).map(|key| self.index_key(table, key, layout) + &order(key)));
+        let keys = list(
+            (index.keys.iter()).map(|key| self.index_key(table, key, layout) + &order(table, key)),
+        );
         let mut text =
             format!("CREATE {unique}INDEX {name} ON {table_name} USING {method} ({keys})");
         text += &included(table, index);
@@ -94,6 +95,9 @@ impl Mirror {
             }
         };
         text.extend(index.map(|index| included(table, index)));
+        if constraint.is_no_inherit {
+            text += " NO INHERIT";
+        }
         if !constraint.is_validated {
             text += " NOT VALID";
         }
@@ -171,12 +175,19 @@ fn included(table: &Table, index: &Index) -> String {
 }
 
 /// All that follows a key's value, where it is not the default.
-fn order(key: &IndexKey) -> String {
+fn order(table: &Table, key: &IndexKey) -> String {
+    let inherited = key
+        .column()
+        .and_then(|it| table.columns[it].collation.as_ref());
+    let collation = key.collation.iter().filter(|it| Some(*it) != inherited);
+    let collation = collation.map(|name| format!(" COLLATE {}", quote(name)));
     let class = key
         .operator_class
         .iter()
         .filter(|it| it.contains("pattern"));
-    class.map(|class| format!(" {class}")).collect::<String>()
+    collation
+        .chain(class.map(|class| format!(" {class}")))
+        .collect::<String>()
         + match (key.direction, key.nulls) {
             (Direction::Ascending, Nulls::Last) => "",
             (Direction::Ascending, Nulls::First) => " NULLS FIRST",

@@ -41,7 +41,8 @@ pub const RELATIONS: &[Definition] = &[
             .map(|column| column.map_or(0, |column| table.columns[column].number))
             .collect::<Vec<_>>(),
         indcollation oidvector = each_key(index, |key| {
-            types::collation(key.ty, key.column().map(|column| &table.columns[column]))
+            let inherited = key.column().and_then(|it| table.columns[it].collation.as_deref());
+            types::collation_named(key.ty, key.collation.as_deref().or(inherited))
         }),
         indclass oidvector = each_key(index, |key| class_of(index, key)),
         indoption int2vector = each_key(index, |key| {
@@ -78,7 +79,7 @@ pub const RELATIONS: &[Definition] = &[
         }),
         conislocal bool = true,
         coninhcount int4 = 0,
-        connoinherit bool = !matches!(it.rule, Rule::Check(_)),
+        connoinherit bool = it.is_no_inherit || !matches!(it.rule, Rule::Check(_)),
         conkey _int2 = numbers(table, &constrained_columns(table, it)),
         confkey _int2 = it.foreign_key().and_then(|key| {
             numbers(mirror.catalog().table(key.parent)?, &key.parent_columns)

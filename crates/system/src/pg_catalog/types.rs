@@ -120,7 +120,11 @@ fn casts() -> impl Iterator<Item = (Type, Type, Coercion)> {
 
 /// That of a value of type `ty`, which may be a column's.
 pub fn collation(ty: Type, column: Option<&Column>) -> Oid {
-    let declared = column.and_then(|column| column.collation.as_deref());
+    collation_named(ty, column.and_then(|column| column.collation.as_deref()))
+}
+
+/// The collation that was `declared` for a value of type `ty`, or else the type's own.
+pub fn collation_named(ty: Type, declared: Option<&str>) -> Oid {
     match COLLATIONS.iter().find(|(_, name)| Some(*name) == declared) {
         Some((oid, _)) => *oid,
         None if ty.scalar() == Type::Name => C_COLLATION,

@@ -58,6 +58,7 @@ pub struct Constraint {
     pub name: Option<String>,
     pub kind: ConstraintKind,
     pub is_not_valid: bool,
+    pub is_no_inherit: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -34,6 +34,7 @@ pub fn clause(node: NodeEnum) -> Parsed<Clause> {
     let raw = it.raw_expr.take();
     let expression = || expression(node::required(raw)?);
     let (name, is_not_valid) = (node::non_empty(it.conname.clone()), it.skip_validation);
+    let is_no_inherit = it.is_no_inherit;
     let kind = match it.contype() {
         Type::ConstrNull => return Ok(Clause::NotNull(false)),
         Type::ConstrNotnull => return Ok(Clause::NotNull(true)),
@@ -64,6 +65,7 @@ pub fn clause(node: NodeEnum) -> Parsed<Clause> {
         name,
         kind,
         is_not_valid,
+        is_no_inherit,
     }))
 }
 
@@ -134,8 +136,7 @@ fn foreign_key(it: pg::Constraint) -> Parsed<ForeignKey> {
 
 fn refuse_attributes(constraint: &pg::Constraint) -> Parsed<()> {
     use pg::ConstrType::{ConstrCheck, ConstrForeign};
-    // The unnamed fields are read above, or belong to kinds that are refused whole. No table has
-    // children, so NO INHERIT holds anyway.
+    // The unnamed fields are read above, or belong to kinds that are refused whole.
     let pg::Constraint {
         contype: _,
         conname: _,

@@ -43,3 +43,22 @@ fn a_write_does_not_make_a_cursor_lock_the_rows_that_it_has_yet_to_fetch() {
         assert_eq!(pair.first("SELECT 1; FETCH c").await, "2 7");
     });
 }
+
+#[test]
+fn a_cursor_that_had_to_lock_ahead_never_gives_a_row_that_has_since_changed() {
+    let query = "SELECT id, n, (SELECT count(*) FROM t u WHERE u.id < t.id) FROM t ORDER BY id";
+    tell(TABLE, async |pair| {
+        pair.first(&format!(
+            "BEGIN; {ROWS}; DECLARE c CURSOR FOR {query} FOR UPDATE"
+        ))
+        .await;
+        for id in 1..=2 {
+            assert_eq!(pair.first("FETCH c").await, format!("{id} 0 {}", id - 1));
+            pair.first(&format!("UPDATE t SET n = 1 WHERE id = {id}"))
+                .await;
+        }
+        pair.first("UPDATE t SET n = 1 WHERE id = 4").await;
+        assert_eq!(pair.first("FETCH c").await, "3 0 2");
+        assert_eq!(pair.first("FETCH c").await, "0A000");
+    });
+}

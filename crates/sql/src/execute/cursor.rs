@@ -3,18 +3,21 @@
 //! It must not see what its transaction writes meanwhile. If a table had not been written when it
 //! was opened, it simply asks the shards for none of the transaction's writes. Otherwise the rest of
 //! its rows are read into memory before that table is written again. Even so they are locked only as
-//! they are fetched, unless something above the lock reads tables too.
+//! they are fetched, unless something above the lock reads tables too. Then they are locked at once,
+//! and fetching one that the transaction has changed meanwhile is an error.
 
 use std::cell::Cell;
 use std::collections::VecDeque;
 use std::rc::Rc;
 
+use base::Key;
 use plan::{CommonBody, Node, Plan};
 use schema::Table;
 use txn::{OwnWrites, Transaction};
-use value::row;
+use value::{SqlError, row};
 
 use super::memory::Share;
+use super::watch::Watch;
 use super::{Context, Executor, Parameters, Row, Run, Stream};
 use crate::authorization::Planned;
 use crate::{Caller, Failure, RowSink};
@@ -29,6 +32,8 @@ struct Rows {
     stream: Stream,
     /// Those that have been read and not yet fetched.
     ahead: VecDeque<Row>,
+    /// For each of those, if they were locked early, the keys that were locked to produce it.
+    locked_ahead: VecDeque<Vec<Key>>,
     ahead_bytes: usize,
     /// What the streams themselves have read ahead.
     streams_bytes: Rc<Cell<usize>>,
@@ -77,6 +82,7 @@ impl Executor {
         let rows = Rows {
             stream: Stream::open(query, parameters),
             ahead: VecDeque::new(),
+            locked_ahead: VecDeque::new(),
             ahead_bytes: 0,
             streams_bytes: run.kept.ahead_bytes.insert(Rc::default()).clone(),
             share: Share::default(),
@@ -137,10 +143,13 @@ impl Executor {
     ) -> Result<(), Failure> {
         let Reading { run, rows, .. } = reading;
         let cx = Context::new(self, caller, run, txn);
-        match rows.stream.read_up_to_lock(&cx).await? {
-            true => Ok(()),
-            false => self.read_to_end(reading, caller, txn).await,
+        if rows.stream.read_up_to_lock(&cx).await? {
+            return Ok(());
         }
+        if let Some(watch) = &run.kept.watch {
+            rows.lock_ahead(&cx, watch).await?;
+        }
+        self.read_to_end(reading, caller, txn).await
     }
 
     async fn read_to_end(
@@ -167,8 +176,37 @@ impl Rows {
         }
         let rows: Vec<_> = self.ahead.drain(..wanted.min(self.ahead.len())).collect();
         self.ahead_bytes -= size_bytes(&rows);
+        let count = rows.len().min(self.locked_ahead.len());
+        let locked = Vec::from_iter(self.locked_ahead.drain(..count).flatten());
+        self.ahead_bytes -= key_bytes(&locked);
+        if (cx.run.kept.watch.iter()).any(|watch| locked.iter().any(|key| watch.has_seen(key))) {
+            let feature = "fetching a row that has changed under a locking cursor with a subquery";
+            let hint =
+                "Change a row only after fetching it, or move the subquery out of the cursor.";
+            return Err(SqlError::unsupported(feature).with_hint(hint).into());
+        }
         Ok(Some(rows))
     }
+
+    /// Reads the rest one row at a time, so as to know which locks belong to each.
+    async fn lock_ahead(&mut self, cx: &Context<'_>, watch: &Watch) -> Result<(), Failure> {
+        watch.take_locked();
+        while let Some(row) = self.stream.take(cx, 1).await? {
+            let locked = watch.take_locked();
+            self.ahead_bytes += size_bytes(&row) + key_bytes(&locked);
+            self.ahead.extend(row);
+            self.locked_ahead.push_back(locked);
+            cx.hold(&mut self.share, self.ahead_bytes)?;
+        }
+        Ok(())
+    }
+}
+
+fn key_bytes(keys: &[Key]) -> usize {
+    (keys
+        .iter()
+        .map(|key| size_of::<Key>() + key.as_bytes().len()))
+    .sum()
 }
 
 fn size_bytes(rows: &[Row]) -> usize {

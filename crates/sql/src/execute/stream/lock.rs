@@ -173,8 +173,12 @@ async fn lock_keys(
     };
     let mut written = written.map_err(|error| cx.failure_in(table, error))?;
     if let Some(watch) = &cx.run.kept.watch {
-        let changed = (keys.iter().zip(&mut written)).filter(|(key, _)| watch.has_seen(key));
-        changed.for_each(|(_, it)| *it = Written::Unmatched);
+        for (key, written) in keys.iter().zip(&mut written) {
+            match watch.has_seen(key) {
+                true => *written = Written::Unmatched,
+                false => watch.note_lock(key),
+            }
+        }
     }
     cx.refuse_moved(table, if_moved, &written)?;
     if request.mode == Mode::KeyShare && txn.isolation() != Isolation::ReadCommitted {

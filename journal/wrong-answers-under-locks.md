@@ -44,7 +44,7 @@ catalog has changed (`sql/src/catalog/draws.rs`). A restart first waits for the 
 | a row whose key changed is passed over | **now an error**, 40001, unless it was wanted only at the old key |
 | a waited-for row keeps its partners in outer joins | **fixed**. If a lateral item read the changed column, **now an error** |
 | FOR UPDATE over a joined view locks rows that the join drops | **fixed** |
-| a cursor FOR UPDATE shows a row that its transaction has since changed | **fixed**, unless a subquery above the lock makes the cursor read all its rows before that write |
+| a cursor FOR UPDATE shows a row that its transaction has since changed | **fixed**. If a subquery above the lock makes the cursor read all its rows before that write, **now an error** |
 | a range lock makes SKIP LOCKED and NOWAIT see free rows as held | **fixed** up to 900,000 rows at a shard, by keeping a hash of each key. Past that, **now an error** |
 | ON CONFLICT DO NOTHING keeps other rows | **fixed**: a winner yields to an earlier row that must try again |
 | `SET column = DEFAULT` through a view | **fixed**: it is null |
@@ -61,17 +61,44 @@ catalog has changed (`sql/src/catalog/draws.rs`). A restart first waits for the 
 | MATCH FULL fails at once; a CHECK may not be volatile; the size of an index key | errors already |
 | DDL while checks are deferred; `FREEZE` | not wrong answers: the checks are still made, and the rows are the same |
 | concurrent index builds; rewriting for a primary key; storage parameters | not wrong answers: no row differs |
-| `DROP DATABASE` is always `FORCE` | **still differs**: PostgreSQL refuses while others are connected, and no coordinator knows another's connections |
+| `DROP DATABASE` is always `FORCE` | **fixed**: see below |
 
 These came to light meanwhile, and are left as they are.
 
 - **KEY SHARE may give a newer version than PostgreSQL does.** A shard does not remember in which mode a committed writer
   held its row. The newest committed version is a right answer at READ COMMITTED, and the older one may not be.
 - **A row that is deleted and inserted again counts as updated.** The result is that of running the waiter afterwards.
-- **A foreign key to a unique column locks that index's entry, not the row.** So FOR UPDATE on the parent does not hold
-  back a new child. Locking both, in either order, would deadlock transactions that PostgreSQL lets through.
-- **Rolling back an ALTER SEQUENCE that does not restart** keeps the draws made under it, since the counter is the same.
-  If it had reversed the increment, numbers can repeat.
+- **A `setval` after an ALTER SEQUENCE that is rolled back stands**, like any other `setval`. PostgreSQL happens to undo it.
+  Refusing it would break migrations that widen a sequence and then set it to the table's greatest key.
+
+## A unique column as a key
+
+A child locked only the entry in the index that it refers to. That keeps the foreign key: eight sessions at all three
+levels raced inserts, deletes and changes of both keys for 20 s, and 1,256 audits found no orphan. But FOR UPDATE locks
+the row, and so neither waited for the other. Three ways were weighed on paper.
+
+1. **FOR UPDATE locks the row, then its entries.** It would hold the row while it waits for a child, whose transaction
+   often updates the parent next. That deadlocks where PostgreSQL does not.
+2. **It locks the entries, then the row.** Likewise, with a transaction that updates the parent and then adds a child.
+3. **The child reads the entry, and locks the row before the entry.** Chosen: everyone meets at the row first. It costs
+   such a child two round trips and its place in a blind transaction. Children of a primary key pay nothing.
+
+An update that changes a unique column locks its row outright, in a round of its own, before it touches the entries. That
+goes by the values, since ORMs assign every column. The same race then found no orphan in 1,341 audits.
+
+## An ALTER SEQUENCE that is rolled back
+
+The counter is outside any transaction, so draws under a reversed increment moved it back for good. PostgreSQL copies the
+counter at every ALTER. Here a draw checks the catalog beside its request, not after it, so one could land on the old
+counter just after the copy, and its number would be given twice. Checking afterwards would add a round trip to every
+serial key. So only a change of direction copies the counter: it gives old numbers again by definition. The other way
+back is a cycle, which is refused until the ALTER has committed.
+
+## DROP DATABASE
+
+Coordinators do not know one another. A lock for each session would cost a request at every login and two a second after
+it, so each thread holds one for all its sessions in a database (`sql/src/catalog/occupancy.rs`). The built-in databases,
+which most clusters use and nobody drops, take none, and need FORCE.
 
 ## Evidence
 

@@ -154,9 +154,12 @@ impl Census {
         let mut changes = Vec::from_iter(fallen.map(|(name, _)| format!("{name} is not up")));
         // The attack is load, for which the balancer splits shards and hands their leads around.
         for (name, old) in &before.groups {
-            let new = self.groups.get(name);
-            if new.and_then(|new| stage::unplanned_elections(old, new)) > Some(0) {
-                changes.push(format!("an election in {name}"));
+            match self.groups.get(name).filter(|new| new.term.is_some()) {
+                None => changes.push(format!("{name} no longer reports a term")),
+                Some(new) if stage::unplanned_elections(old, new) > Some(0) => {
+                    changes.push(format!("an election in {name}"));
+                }
+                Some(_) => {}
             }
         }
         if self.primary != before.primary {

@@ -60,7 +60,7 @@ fn an_overload_waits_its_turn_and_is_then_refused_while_begun_transactions_go_on
         let (mut begun, mut slow, mut late) = (connect().await, connect().await, connect().await);
         let create = "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0)";
         begun.execute(create).await.unwrap();
-        begun.execute("BEGIN; SELECT n FROM t").await.unwrap();
+        begun.execute("BEGIN; UPDATE t SET n = 1").await.unwrap();
 
         // The one turn goes to a statement for which the cluster is too slow.
         let is_write = |label| matches!(label, Label::Request(Method::Write, _));
@@ -69,14 +69,15 @@ fn an_overload_waits_its_turn_and_is_then_refused_while_begun_transactions_go_on
             false => Fate::Deliver,
         };
         cluster.network.intercept(hold_writes);
-        let occupy = slow.execute("UPDATE t SET n = n + 2");
+        let occupy = slow.execute("UPDATE t SET n = n + 1");
         let crowd = async {
             sim.sleep(patience / 10).await;
             let refusal = late.execute("INSERT INTO t VALUES (2, 10)").await;
             assert_eq!(refusal.unwrap_err().state(), Some("53000"));
             let release = async {
                 sim.sleep(patience / 2).await;
-                assert_eq!(begun.integer("SELECT n FROM t").await, Ok(0));
+                assert_eq!(begun.integer("SELECT n FROM t").await, Ok(1));
+                begun.execute("COMMIT").await.unwrap();
                 cluster.heal();
             };
             let (sum, ()) = zip(late.integer("SELECT sum(n) FROM t"), release).await;

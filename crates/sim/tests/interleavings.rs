@@ -33,30 +33,29 @@ fn tell(schema: &str, story: impl AsyncFnOnce(&Cluster, &mut Client, &mut Client
 
 #[test]
 fn locking_a_table_that_has_changed_since_the_snapshot_commits_no_write_of_the_old_kind() {
-    let changes = [
+    let (unique, check) = (
         "CREATE UNIQUE INDEX ON t (v)",
         "ALTER TABLE t ADD CHECK (v <> 1) NOT VALID",
-        "TRUNCATE t",
-    ];
-    let locks = [
+    );
+    let (strong, weak) = (
         "LOCK t",
         "LOCK t IN ROW EXCLUSIVE MODE; CREATE TABLE u (id int)",
-    ];
+    );
     let schema = "CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 1)";
-    for (change, lock) in changes
-        .into_iter()
-        .flat_map(|it| locks.map(|lock| (it, lock)))
-    {
+    for (change, lock, expected) in [
+        (unique, strong, ["LOCK TABLE", "23505"]),
+        (unique, weak, ["CREATE TABLE", "23505"]),
+        (check, strong, ["LOCK TABLE", "23514"]),
+        (check, weak, ["CREATE TABLE", "23514"]),
+        ("TRUNCATE t", strong, ["40001", "25P02"]),
+        ("TRUNCATE t", weak, ["CREATE TABLE", "40001"]),
+    ] {
         tell(schema, async |_, writer, other| {
             writer.execute("BEGIN; SELECT 1").await.unwrap();
             other.execute(change).await.unwrap();
-            let ending = run(
-                writer,
-                &format!("{lock}; INSERT INTO t VALUES (2, 1); COMMIT"),
-            )
-            .await;
-            let is_refused = ["40001", "23505", "23514"].contains(&&*ending);
-            assert!(is_refused, "{change}; {lock}: {ending}");
+            let locked = run(writer, lock).await;
+            let ending = run(writer, "INSERT INTO t VALUES (2, 1); COMMIT").await;
+            assert_eq!([locked, ending], expected, "{change}; {lock}");
         });
     }
 }
@@ -227,6 +226,20 @@ fn a_serializable_transaction_that_only_met_a_duplicate_outside_its_snapshot_fai
             first.execute(look).await.unwrap();
             second.execute("INSERT INTO t VALUES (1)").await.unwrap();
             assert_eq!(run(first, "INSERT INTO t VALUES (1)").await, "23505");
+            assert_eq!(run(first, "ROLLBACK TO s; COMMIT").await, "40001");
+        },
+    );
+}
+
+#[test]
+fn a_serializable_transaction_that_saw_a_key_absent_cannot_commit_having_met_it() {
+    tell(
+        "CREATE TABLE t (id int PRIMARY KEY)",
+        async |_, first, second| {
+            let look = "BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE t; SAVEPOINT s";
+            first.execute(look).await.unwrap();
+            second.execute("INSERT INTO t VALUES (1)").await.unwrap();
+            assert_eq!(run(first, "INSERT INTO t VALUES (1)").await, "40001");
             assert_eq!(run(first, "ROLLBACK TO s; COMMIT").await, "40001");
         },
     );

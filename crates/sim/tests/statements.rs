@@ -196,8 +196,9 @@ fn rows_that_together_overflow_a_frame_can_be_returned_up_to_a_bound() {
             .await;
         }
         let copy = "INSERT INTO t SELECT a, b + 9, c FROM t";
-        let returned = run(db, "BEGIN; DELETE FROM t RETURNING length(c)").await;
-        assert_eq!(returned, [[8_000_000]; 9]);
+        let returned = db.execute("BEGIN; DELETE FROM t RETURNING c").await;
+        let texts = returned.unwrap().rows.into_iter().flatten().flatten();
+        assert_eq!(Vec::from_iter(texts.map(|it| it.len())), [8_000_000; 9]);
         run(db, &format!("ROLLBACK; {copy}")).await;
         let too_many = db.execute("DELETE FROM t RETURNING c").await;
         assert_eq!(state(too_many), "54000");

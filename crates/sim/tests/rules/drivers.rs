@@ -134,7 +134,7 @@ fn a_statement_that_is_parsed_each_time_asks_the_oracle_no_more_than_a_prepared_
                 let work = async { db.send(&batch, protocol).await.last().unwrap() };
                 let sent = sent_during(cluster, work).await;
                 db.execute("COMMIT").await.unwrap();
-                count(&sent, Method::UnconfirmedTimestamps)
+                count(&sent, Method::Timestamps) + count(&sent, Method::UnconfirmedTimestamps)
             };
             trips(Protocol::Prepared).await;
             let prepared = trips(Protocol::Prepared).await;

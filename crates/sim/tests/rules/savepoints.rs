@@ -156,6 +156,18 @@ fn spilled_rows_go_back_to_what_they_were_at_each_savepoint() {
 }
 
 #[test]
+fn a_few_changes_are_taken_back_however_short_of_memory_their_shard_is() {
+    let mut settings = Settings::default();
+    settings.shard.max_note_bytes = 1;
+    tell_with(settings, &[], async |bank| {
+        let twice = format!("{ADD_TO_ALL}; SAVEPOINT s; {ADD_TO_ALL}");
+        let mut writer = bank.holder(&twice).await;
+        writer.run("ROLLBACK TO s; COMMIT").await.unwrap();
+        assert_eq!(bank.balances().await, [101, 101]);
+    });
+}
+
+#[test]
 fn a_transaction_that_has_changed_too_much_to_go_back_is_told_so_and_commits_nothing() {
     let mut settings = Settings::default();
     settings.shard.max_note_bytes = 1;

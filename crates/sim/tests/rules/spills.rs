@@ -48,6 +48,24 @@ fn spilled_rows_are_seen_by_their_writer_and_by_others_only_from_its_commit() {
 }
 
 #[test]
+fn a_writer_whose_snapshot_moves_keeps_its_spilled_rows_and_commits_them_whole() {
+    tell_large(&[], async |bank| {
+        let mut writer = bank.reader().await;
+        writer.add(Alice, -10).await.unwrap();
+        let is_stored = || bank.history(Alice).last().unwrap().1 != 100;
+        bank.sim.wait_until(is_stored).await;
+        bank.teller().await.add(Bob, 1).await.unwrap();
+        writer.add(Bob, 10).await.unwrap();
+        assert_eq!(writer.balances().await, [90, 111]);
+        let mut meanwhile = bank.reader().await;
+        writer.run("COMMIT").await.unwrap();
+        bank.settled().await;
+        assert_eq!(meanwhile.balances().await, [100, 101]);
+        assert_eq!(bank.balances().await, [90, 111]);
+    });
+}
+
+#[test]
 fn a_reader_sees_a_commit_whose_spilled_rows_are_still_prepared() {
     tell_large(&["skip-a-prepared-spill"], async |bank| {
         let transfer = bank.prepared_transfer().await;

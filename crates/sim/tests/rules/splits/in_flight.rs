@@ -79,6 +79,38 @@ fn the_half_that_an_unanswered_write_did_not_touch_still_makes_the_next() {
 }
 
 #[test]
+fn the_half_that_an_unanswered_write_did_not_touch_may_as_well_be_asked_for_anything_else() {
+    for (next, added) in [
+        ("SELECT 1", 0),
+        ("SELECT * FROM accounts", 0),
+        ("SELECT * FROM accounts FOR UPDATE", 0),
+        ("SAVEPOINT s; DELETE FROM accounts; ROLLBACK TO s", 0),
+        ("UPDATE accounts SET balance = balance + 1", 1),
+    ] {
+        for touched in 0..2 {
+            tell(async |bank| {
+                let (halves, mut teller) = (bank.halves(), bank.teller().await);
+                teller.run("BEGIN").await.unwrap();
+                teller.add(halves[1 - touched], 1).await.unwrap();
+                let (cluster, answer) = (&bank.cluster, Passage::Answered(Method::Write));
+                divert(cluster, &cluster.coordinators[0], answer, Fate::Lose);
+                let (written, ()) = join(teller.add(halves[touched], 1), async {
+                    bank.split_off(halves[1]).await;
+                    cluster.network.release();
+                })
+                .await;
+                written.unwrap();
+                teller.run(next).await.expect(next);
+                teller.run("COMMIT").await.expect(next);
+                for half in halves {
+                    assert_eq!(bank.balance(half).await, 101 + added, "{next}");
+                }
+            });
+        }
+    }
+}
+
+#[test]
 fn a_prepared_part_that_straddles_the_cut_commits_in_both_halves() {
     tell_catching(&["split-without-prepared-rows"], async |bank| {
         let ([lower, upper], transfer) = (bank.halves(), bank.begin().await);

@@ -5,8 +5,10 @@
 //! coordinator for dead. One shard may change its leader, and the old one, not knowing, goes on
 //! answering readers under its lease. A home may forget a decision that is finished everywhere.
 //!
-//! A read is compared with the homes' decisions, then and ever after. If each read is right by
-//! that one standard then any set of reads is whole, so one read is enough.
+//! A writer may *stage* its commit, which then takes one durable round: see [`staging`].
+//!
+//! A read is compared with what clients were told and homes decided, then and ever after. If each
+//! read is right by that one standard then any set of reads is whole, so one read is enough.
 //!
 //! [`guess`] is a model of its own, of statements that do not wait for their snapshot.
 //! [`split`] is a model of its own, of how a row passes from one shard to another.
@@ -23,6 +25,7 @@ pub mod members;
 mod reader;
 mod shard;
 pub mod split;
+pub mod staging;
 #[cfg(test)]
 mod tests;
 mod writer;
@@ -42,6 +45,8 @@ const BOTH: [usize; 2] = [0, 1];
 #[derive(Clone, Copy)]
 pub struct Protocol {
     pub footings: [Footing; 2],
+    /// Which writers send their commit timestamps with their prepares.
+    pub stages: [bool; 2],
     pub without: Option<Rule>,
 }
 
@@ -75,6 +80,17 @@ pub enum Rule {
     ReadsRaiseTheFloor,
     CommitsRaiseTheFloor,
     SuccessorsRaiseTheFloor,
+    AcceptanceIsAboveTheFloor,
+    AcceptanceIsAboveTheNote,
+    QuestionsRecoverStagedCommits,
+    CleanUpRecoversStagedCommits,
+    CleanUpRaisesTheHomesFloor,
+    DenialsRaiseTheFloor,
+    DenialsStayWithinTheLease,
+    OnlyAPresentHomeBelievesADenial,
+    FinishesWaitForTheDecision,
+    StagedAbortsGoToTheHome,
+    AcceptedTimestampsAreNeverReplaced,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -109,6 +125,8 @@ pub enum Step {
     Writer(usize, writer::Step),
     /// The leader of this shard does something of its own accord.
     Shard(usize, shard::Step),
+    /// The home of this writer tries to learn whether its staged commit was accepted.
+    Recovery(usize, staging::Inquiry),
     Reader(reader::Step),
     Failover(usize),
 }
@@ -129,7 +147,10 @@ impl World {
                 shard.note = 0;
             }
         }
-        // It answers only the reader, who takes a row once.
+        for (writer, home) in self.shards.iter_mut().enumerate() {
+            home.is_void &= home.decision.is_none() && home.accepted[writer];
+        }
+        // It answers only homes, and the reader, who takes a row once.
         if let Some(Deposed { shard, .. }) = &mut self.deposed {
             (shard.floor, shard.note, shard.earlier_lease) = (0, 0, None);
             if self.reader.has_read() {
@@ -157,6 +178,7 @@ impl Protocol {
     fn unaided_steps(&self, world: &World, steps: &mut Vec<Step>) {
         for shard in BOTH {
             self.shard_steps(world, shard, |step| steps.push(Step::Shard(shard, step)));
+            self.inquiries(world, shard, |step| steps.push(Step::Recovery(shard, step)));
         }
         self.reader_steps(world, |step| steps.push(Step::Reader(step)));
     }
@@ -185,10 +207,11 @@ impl Model for Protocol {
         match step {
             Step::Writer(writer, step) => self.take_writer_step(&mut world, writer, step),
             Step::Shard(shard, step) => self.take_shard_step(&mut world, shard, step),
+            Step::Recovery(writer, inquiry) => self.inquire(&mut world, writer, inquiry),
             Step::Reader(step) => self.take_reader_step(&mut world, step),
             Step::Failover(shard) => self.fail_over(&mut world, shard),
         }
-        if !self.may_turn_to_deposed(&world) {
+        if !self.may_turn_to_deposed(&world) && !self.may_inquire_of_deposed(&world) {
             world.deposed = None;
         }
         world.tidy();

@@ -46,9 +46,11 @@ impl Protocol {
         let deposed = world
             .deposed
             .iter()
+            .filter(|_| self.may_turn_to_deposed(world))
             .map(|it| (it.number, &it.shard, Leader::Deposed));
         for (number, shard, leader) in present.into_iter().chain(deposed) {
-            let must_wait = shard.deciding.is_some() && self.keeps(Rule::QuestionsWaitForDecisions);
+            let must_wait = shard.deciding.is_some() && self.keeps(Rule::QuestionsWaitForDecisions)
+                || self.must_recover(world, number, shard);
             if reader.row.is_none() {
                 offer(Step::Read(number, leader));
             } else if reader.doubts[number] != Hold::Free && !must_wait {
@@ -77,9 +79,11 @@ impl Protocol {
                 if self.keeps(Rule::ReadsRaiseTheFloor) {
                     shard.floor = shard.floor.max(snapshot);
                 }
-                let (mut row, holds) = (shard.row_at(snapshot), shard.holds);
+                let (mut row, holds, accepted) =
+                    (shard.row_at(snapshot), shard.holds, shard.accepted);
                 for writer in BOTH {
                     let may_pass = world.writers[writer].start > snapshot
+                        || accepted[writer] && world.writers[writer].staged > Some(snapshot)
                         || !self.keeps(Rule::ReadersAskAboutPreparedRows);
                     match holds[writer] {
                         Hold::Unfolded { at, .. } if at <= snapshot => row[writer] += 1,
@@ -116,7 +120,7 @@ impl Protocol {
 }
 
 impl Leader {
-    fn of(self, world: &mut World, number: usize) -> &mut Shard {
+    pub(crate) fn of(self, world: &mut World, number: usize) -> &mut Shard {
         match (self, &mut world.deposed) {
             (Self::Deposed, Some(deposed)) => &mut deposed.shard,
             _ => &mut world.shards[number],

@@ -13,6 +13,10 @@ pub struct Shard {
     /// In the order in which they were written.
     pub versions: SmallVec<[(Timestamp, Row); 2]>,
     pub holds: [Hold; 2],
+    /// Whether each writer's staged timestamp is logged with its hold.
+    pub accepted: [bool; 2],
+    /// The other shard has denied accepting this home's writer.
+    pub is_void: bool,
     pub decision: Option<Outcome>,
     /// The mark has passed its writer, so the decision is not known, and no shard prepares that.
     pub is_forgotten: bool,
@@ -72,6 +76,7 @@ impl Shard {
     }
 
     fn finish(&mut self, writer: usize, outcome: Outcome) {
+        self.accepted[writer] = false;
         let other = &mut self.holds[1 - writer];
         if let Hold::Unfolded { is_behind, .. } = other {
             *is_behind = false;
@@ -102,6 +107,11 @@ impl Protocol {
                     (Phase::Ended(outcome), _) | (_, Some(outcome)) => {
                         offer(Step::Finish(writer, outcome));
                     }
+                    (Phase::Acknowledged(at), _)
+                        if !self.keeps(Rule::FinishesWaitForTheDecision) =>
+                    {
+                        offer(Step::Finish(writer, Outcome::Committed(at)));
+                    }
                     _ if !self.keeps(Rule::CleanUpAsksTheHome) => offer(Step::Dismiss(writer)),
                     _ => {}
                 },
@@ -116,7 +126,8 @@ impl Protocol {
         }
         let is_prepared = |it: &Shard| matches!(it.holds[number], Hold::Prepared(_));
         let is_open = shard.decision.is_none() || !self.keeps(Rule::FirstDecisionStands);
-        if world.shards.iter().any(is_prepared) && is_open && self.may_decide(shard) {
+        let may_abort = |it: &Shard| is_prepared(it) && self.may_abandon(number, it, shard);
+        if world.shards.iter().any(may_abort) && is_open && self.may_decide(shard) {
             offer(Step::BeginAbort);
         }
         if shard.deciding.is_some() {
@@ -143,7 +154,13 @@ impl Protocol {
         let shard = &mut world.shards[number];
         match step {
             Step::Dismiss(writer) => shard.finish(writer, Outcome::Aborted),
-            Step::BeginAbort => shard.deciding = Some(Outcome::Aborted),
+            Step::BeginAbort => {
+                if self.keeps(Rule::CleanUpRaisesTheHomesFloor) {
+                    let staged = world.writers[number].staged;
+                    shard.floor = shard.floor.max(staged.unwrap_or_default());
+                }
+                shard.deciding = Some(Outcome::Aborted);
+            }
             Step::Forget => shard.is_forgotten = true,
             Step::LogDecision => (shard.decision, shard.note) = (shard.deciding.take(), 0),
             Step::Finish(writer, outcome) => {
@@ -184,7 +201,7 @@ impl Protocol {
             Hold::Prepared(_) => hold,
             Hold::Unfolded { .. } => Hold::Prepared(None),
         });
-        shard.deciding = None;
+        (shard.deciding, shard.is_void) = (None, false);
         shard.earlier_lease = Some(lease);
         let has_floor = shard.decision.is_none() && self.keeps(Rule::EarlierLeasesAreAFloor);
         shard.note = if has_floor { lease } else { 0 };

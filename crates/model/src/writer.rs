@@ -7,6 +7,8 @@ use crate::{BOTH, Outcome, Protocol, Rule, Timestamp, World};
 pub struct Writer {
     pub start: Timestamp,
     pub phase: Phase,
+    /// The commit timestamp that goes with its prepares.
+    pub staged: Option<Timestamp>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -17,6 +19,10 @@ pub enum Phase {
     Running([Progress; 2], Option<Timestamp>),
     /// It has this commit timestamp, and may have asked for the decision.
     Proposing(Timestamp),
+    /// Both shards have accepted this timestamp, and its client has been told that it committed.
+    Acknowledged(Timestamp),
+    /// It has staged, and asked its home for an abort.
+    Withdrawing,
     /// What its client and its shards are told.
     Ended(Outcome),
 }
@@ -26,6 +32,8 @@ pub enum Progress {
     Untouched,
     Written,
     Prepared,
+    /// Prepared, with the staged timestamp.
+    Accepted,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -38,8 +46,19 @@ pub enum Step {
     /// A blind writer's write and prepare, in one message.
     Fuse(usize),
     TakeCommitTimestamp,
+    Stage,
+    Acknowledge(Timestamp),
+    /// Asks the home to log the commit that the client knows of.
+    Ratify(Timestamp),
+    Withdraw,
     Propose(Timestamp),
     End(Outcome),
+}
+
+impl Progress {
+    fn is_prepared(self) -> bool {
+        matches!(self, Self::Prepared | Self::Accepted)
+    }
 }
 
 impl Writer {
@@ -47,8 +66,8 @@ impl Writer {
     pub fn may_meet_floor(&self, shard: usize) -> bool {
         match self.phase {
             Phase::Idle => true,
-            Phase::Running(progress, _) => progress[shard] != Progress::Prepared,
-            Phase::Proposing(_) | Phase::Ended(_) => false,
+            Phase::Running(progress, _) => !progress[shard].is_prepared(),
+            _ => false,
         }
     }
 
@@ -63,18 +82,38 @@ impl Protocol {
         match world.writers[writer].phase {
             Phase::Idle => {
                 // Writers of one kind are mirror images, so it is enough that the first starts first.
-                let is_mirrored = writer == 1 && self.footings[0] == self.footings[1];
+                let is_mirrored = writer == 1
+                    && (self.footings[0], self.stages[0]) == (self.footings[1], self.stages[1]);
                 if !(is_mirrored && world.writers[0].phase == Phase::Idle) {
                     offer(Step::Begin);
                 }
             }
             Phase::Running(progress, early) => {
                 let has_written = self.is_blind(writer) || !progress.contains(&Progress::Untouched);
-                if early.is_none() && has_written {
-                    offer(Step::TakeCommitTimestamp);
+                let staged = world.writers[writer].staged;
+                if self.stages[writer] && staged.is_none() && has_written {
+                    offer(Step::Stage);
+                } else {
+                    // To save states, one that stages takes its second timestamp only at the end.
+                    let is_due = !self.stages[writer] || progress.iter().all(|it| it.is_prepared());
+                    if early.is_none() && has_written && is_due {
+                        offer(Step::TakeCommitTimestamp);
+                    }
+                    let next = |it: usize| self.next_request(world, writer, it, progress[it]);
+                    BOTH.into_iter().filter_map(next).for_each(&mut offer);
                 }
-                let next = |shard: usize| self.next_request(world, writer, shard, progress[shard]);
-                BOTH.into_iter().filter_map(next).for_each(&mut offer);
+                self.staged_steps(world, writer, progress, &mut offer);
+            }
+            Phase::Acknowledged(at) => {
+                let home = &world.shards[writer];
+                if home.decision.is_none() && home.deciding.is_none() {
+                    offer(Step::Ratify(at));
+                }
+            }
+            Phase::Withdrawing => {
+                let known = world.decision(writer);
+                let known = known.filter(|_| !world.shards[writer].is_forgotten);
+                known.map(Step::End).into_iter().for_each(&mut offer);
             }
             // Its client is told that the outcome is unknown.
             Phase::Proposing(_) if world.shards[writer].is_forgotten => {}
@@ -94,7 +133,9 @@ impl Protocol {
         }
         // It may give up for any reason: a conflict, a lost lock, a deadlock, a shard out of reach.
         match world.writers[writer].phase {
-            Phase::Running(..) => offer(Step::End(Outcome::Aborted)),
+            Phase::Running(progress, _) if self.may_abort_alone(world, writer, progress) => {
+                offer(Step::End(Outcome::Aborted));
+            }
             Phase::Proposing(_) if !self.keeps(Rule::UnknownIsNotAborted) => {
                 offer(Step::End(Outcome::Aborted));
             }
@@ -137,8 +178,11 @@ impl Protocol {
                 (may_write && may_prepare).then_some(Step::Fuse(number))
             }
             Progress::Untouched => may_write.then_some(Step::Write(number)),
+            Progress::Written if self.stages[writer] && world.writers[writer].staged.is_none() => {
+                None
+            }
             Progress::Written => (has_lock && may_prepare).then_some(Step::Prepare(number)),
-            Progress::Prepared => None,
+            Progress::Prepared | Progress::Accepted => None,
         }
     }
 
@@ -146,6 +190,7 @@ impl Protocol {
         let Writer {
             mut start,
             mut phase,
+            mut staged,
         } = world.writers[writer];
         match (step, &mut phase) {
             (Step::Begin, _) => {
@@ -165,7 +210,7 @@ impl Protocol {
                 if step == Step::Fuse(shard) {
                     self.lock(world, writer, shard);
                 }
-                progress[shard] = Progress::Prepared;
+                progress[shard] = self.vote(world, writer, shard);
                 early.take_if(|at| *at <= world.shards[shard].floor);
                 world.shards[shard].prepare(writer);
             }
@@ -176,7 +221,16 @@ impl Protocol {
             (Step::TakeCommitTimestamp, Phase::Running(_, early)) => {
                 *early = Some(world.timestamp())
             }
-            (Step::Propose(at), _) => {
+            (Step::Stage, _) => staged = Some(world.timestamp()),
+            (Step::Acknowledge(at), _) => phase = Phase::Acknowledged(at),
+            (Step::Withdraw, _) => {
+                world.shards[writer].deciding = Some(Outcome::Aborted);
+                phase = Phase::Withdrawing;
+            }
+            (Step::Ratify(at), _) if self.keeps(Rule::AcceptedTimestampsAreNeverReplaced) => {
+                world.shards[writer].deciding = Some(Outcome::Committed(at));
+            }
+            (Step::Propose(at) | Step::Ratify(at), _) => {
                 let is_too_low = at <= world.shards[writer].note;
                 let at = if is_too_low { world.timestamp() } else { at };
                 world.shards[writer].deciding = Some(Outcome::Committed(at));
@@ -186,10 +240,16 @@ impl Protocol {
                 unreachable!("only a running writer writes")
             }
         }
-        if let Phase::Running([Progress::Prepared, Progress::Prepared], Some(at)) = phase {
+        if let Phase::Running(progress, Some(at)) = phase
+            && progress.iter().all(|it| it.is_prepared())
+        {
             phase = Phase::Proposing(at);
         }
-        world.writers[writer] = Writer { start, phase };
+        world.writers[writer] = Writer {
+            start,
+            phase,
+            staged,
+        };
     }
 
     fn lock(&self, world: &mut World, writer: usize, shard: usize) {

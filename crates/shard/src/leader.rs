@@ -12,13 +12,14 @@ use tokio::sync::Notify;
 use crate::arrivals::Arrivals;
 use crate::bequest::Bequest;
 use crate::decisions::Undecided;
+use crate::floors::Floors;
 use crate::history::Bounds;
 use crate::lease::Lease;
 use crate::locks::{Adder, Locks, Tally, Want};
 use crate::machine::{self, Changes, Command, Part, PartId};
 use crate::meter::Meter;
 use crate::participant::{Participant, Stage};
-use crate::protocol::{Caller, Floor, Heir, Outcome, Progress, Refusal};
+use crate::protocol::{Caller, Heir, Outcome, Progress, Refusal};
 use crate::seat::Seat;
 use crate::shards::DataNode;
 use crate::spill::{Spills, UnderWay};
@@ -32,7 +33,7 @@ pub struct Leader {
     pub heirs: Vec<Heir>,
     pub leadership: Leadership,
     pub lease: Lease,
-    pub floor: Cell<Floor>,
+    pub floors: RefCell<Floors>,
     pub bounds: Cell<Bounds>,
     pub locks: RefCell<Locks>,
     pub spills: Rc<RefCell<Spills>>,
@@ -65,7 +66,7 @@ impl Leader {
             heirs: state.holding.heirs.clone(),
             leadership,
             lease: Lease::inherit(state.lease),
-            floor: Cell::default(),
+            floors: RefCell::default(),
             bounds: state.bounds.into(),
             locks: Locks::new(node.host.random()).into(),
             spills: state.spills.clone(),
@@ -226,15 +227,15 @@ impl Leader {
         Ok(participant.clone())
     }
 
-    /// Binds whatever prepares from now on to commit above a snapshot or commit seen here.
-    pub fn raise_floor(&self, seen: Timestamp) {
-        self.floor.update(|floor| floor.max(Floor(seen)));
-    }
-
-    /// Waits until `reader` may be answered from this leader's locks and store.
-    pub async fn admit(self: &Rc<Self>, reader: Caller) -> Result<(), Refusal> {
+    /// Waits until `reader` may be answered from this leader's locks and store. Whatever prepares
+    /// from now on at the rows whose floors `raise` raises must commit above its snapshot.
+    pub async fn admit(
+        self: &Rc<Self>,
+        reader: Caller,
+        raise: impl FnOnce(&mut Floors, Timestamp),
+    ) -> Result<(), Refusal> {
         if !base::planted!("leave-a-read-off-the-floor") {
-            self.raise_floor(reader.snapshot);
+            raise(&mut self.floors.borrow_mut(), reader.snapshot);
         }
         self.lease_for(reader.snapshot).await;
         self.check_horizon(reader.snapshot)?;

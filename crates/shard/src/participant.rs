@@ -187,6 +187,13 @@ impl Participant {
         (self.companions.borrow().as_ref()).is_some_and(|companions| companions.contains(&txn))
     }
 
+    /// Visits the rows that it writes, pins or adds to, and holds in memory.
+    pub fn for_each_row(&self, mut visit: impl FnMut(&Key)) {
+        self.keys.borrow().iter().for_each(&mut visit);
+        self.pinned.borrow().keys().iter().for_each(&mut visit);
+        (self.additions.borrow().iter()).for_each(|addition| visit(&addition.key));
+    }
+
     pub fn adds_to(&self, key: &Key) -> bool {
         self.additions.borrow().iter().any(|it| it.key == *key)
     }

@@ -279,7 +279,7 @@ pub struct Prepare {
 }
 
 /// What a transaction must commit above, for the sake of one shard: every snapshot and commit that
-/// the shard had seen when the transaction prepared. Any timestamp taken afterwards is high enough.
+/// had touched its rows there when it prepared. Any timestamp taken afterwards is high enough.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Floor(pub Timestamp);
 

@@ -26,7 +26,7 @@ pub async fn finish(leader: Rc<Leader>, Finish { txn, outcome }: Finish) {
     if let Outcome::Committed(at) = outcome
         && !base::planted!("leave-a-commit-off-the-floor")
     {
-        leader.raise_floor(at);
+        leader.raise_floors_of(&participant, at);
     }
     for addition in participant.additions.take() {
         finish_addition(&leader, txn, addition, outcome);

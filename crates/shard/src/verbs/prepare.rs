@@ -17,7 +17,7 @@ use crate::versions::RowWrite;
 
 pub async fn prepare(leader: Rc<Leader>, request: Prepare) -> Result<Floor, Refusal> {
     let participant = match leader.resume(request.txn, request.progress) {
-        Err(_) if base::planted!("prepare-without-locks") => return Ok(leader.floor.get()),
+        Err(_) if base::planted!("prepare-without-locks") => return Ok(Floor::default()),
         resumed => resumed?,
     };
     if !request.buffered.is_empty() && !base::planted!("prepare-without-buffered-rows") {
@@ -29,7 +29,7 @@ pub async fn prepare(leader: Rc<Leader>, request: Prepare) -> Result<Floor, Refu
         Box::pin(put_rows(&leader, &participant, caller, request.buffered)).await?;
     }
     // Later readers will meet its rows, and later commits queue behind them.
-    let floor = leader.floor.get();
+    let floor = leader.floor_of(&participant);
     if let Stage::Writing = participant.stage() {
         leader.check_cutoff(request.txn)?;
         participant.enter(Stage::Preparing { home: request.home });

@@ -10,7 +10,9 @@ use crate::spill::Sight;
 use crate::versions::Version;
 
 pub async fn read(leader: Rc<Leader>, Read { caller, keys }: Read) -> Result<Vec<Found>, Refusal> {
-    leader.admit(caller).await?;
+    leader
+        .admit(caller, |floors, at| floors.raise_rows(&keys, at))
+        .await?;
     let sight = leader.sight(caller);
     let (mut page, mut bytes) = (Vec::with_capacity(keys.len()), 0);
     for key in &keys {
@@ -32,7 +34,9 @@ pub async fn read_newest(
     leader: Rc<Leader>,
     ReadNewest { mut caller, key }: ReadNewest,
 ) -> Result<(Found, Timestamp), Refusal> {
-    leader.admit(caller).await?;
+    leader
+        .admit(caller, |floors, at| floors.raise_row(&key, at))
+        .await?;
     if !base::planted!("read-the-newest-as-of-a-guess") {
         caller.snapshot = Timestamp(u64::MAX - 1);
     }

@@ -223,10 +223,6 @@ impl Writer<'_> {
     async fn change_rows(&self, changes: Vec<(Key, Change)>) -> Result<(), Refusal> {
         let (leader, participant) = (self.leader, self.participant);
         let seen = self.caller.snapshot.max(participant.txn.start());
-        // A fused write tells nothing of a row unless it keeps it locked. Any other may be a read.
-        if self.if_locked != IfLocked::Refuse {
-            leader.raise_floor(seen);
-        }
         leader.lease_for(seen).await;
         let mut preview = leader.preview(&changes).await;
         participant.check_writing()?;
@@ -250,7 +246,13 @@ impl Writer<'_> {
                     .then_some(())
                     .ok_or(Refusal::Busy);
             }
-            let outcome = self.change(&key, change, || preview.take(place)).await?;
+            let outcome = self.change(&key, change, || preview.take(place)).await;
+            // A fused write tells nothing of a row unless it keeps it locked. Any other may have
+            // been a read, but only now, so that a waiter does not spoil the holder's timestamp.
+            if self.if_locked != IfLocked::Refuse {
+                leader.floors.borrow_mut().raise_row(&key, seen);
+            }
+            let outcome = outcome?;
             echoed_bytes += outcome.row().map_or(0, |row| row.len());
             let is_stale = outcome == Written::Stale;
             (participant.last_write.borrow_mut().rows).push((key.slot(), outcome));

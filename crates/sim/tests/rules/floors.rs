@@ -2,7 +2,7 @@
 
 use shard::protocol::{Floor, Outcome};
 
-use crate::stage::{Alice, Bob, tell, tell_catching};
+use crate::stage::{Alice, Bob, Carol, tell, tell_catching};
 
 #[test]
 fn a_timestamp_taken_before_the_prepare_serves_if_the_shard_has_seen_none_later() {
@@ -44,5 +44,16 @@ fn what_an_earlier_leader_saw_is_in_its_successors_floor() {
         assert_eq!(reader.certain_balance(&leader, Bob).await, Some(100));
         bank.hand_over(bank.group(Bob)).await;
         assert!(transfer.floor(Bob).await.unwrap() >= Floor(reader.snapshot()));
+    });
+}
+
+#[test]
+fn a_read_of_another_row_is_not_in_a_writers_floor_but_a_scan_of_its_table_is() {
+    tell_catching(&["leave-a-read-off-the-floor"], async |bank| {
+        let (transfer, reader) = (bank.locked_transfer().await, bank.begin().await);
+        bank.call(Carol, reader.read(Carol)).await.unwrap();
+        bank.call(Alice, reader.scan(Alice)).await.unwrap();
+        assert!(transfer.floor(Bob).await.unwrap() < Floor(reader.snapshot()));
+        assert!(transfer.floor(Alice).await.unwrap() >= Floor(reader.snapshot()));
     });
 }

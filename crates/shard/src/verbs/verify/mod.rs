@@ -17,6 +17,7 @@ use futures_util::future::try_join_all;
 use self::checked::CheckedSpan;
 pub use self::checked::CheckedSpans;
 use self::judge::{Finding, Judge, Rivals};
+use crate::floors::Floors;
 use crate::leader::Leader;
 use crate::participant::Stage;
 use crate::protocol::{Ask, Caller, IfOlder, Refusal, Rows, Verify};
@@ -33,7 +34,11 @@ pub async fn verify(leader: Rc<Leader>, request: Verify) -> Result<Option<Vec<u8
     };
     let (earlier, reader) = (at(request.snapshot), at(request.commit));
     if !base::planted!("verify-without-reading-at-the-commit") {
-        leader.admit(reader).await?;
+        let raise = |floors: &mut Floors, at| match &request.rows {
+            Rows::Keys(keys) => floors.raise_rows(keys, at),
+            Rows::Span(_, span) => floors.raise_span(span, at),
+        };
+        leader.admit(reader, raise).await?;
     }
     let judge = || Judge::new(reader, leader.sight(earlier), leader.sight(reader));
     let (mut rivals, rest) = match request.rows {

@@ -89,6 +89,7 @@ pub enum Rule {
     DenialsStayWithinTheLease,
     OnlyAPresentHomeBelievesADenial,
     FinishesWaitForTheDecision,
+    HomesFinishOnlyWhatTheyHaveDecided,
     StagedAbortsGoToTheHome,
     AcceptedTimestampsAreNeverReplaced,
 }
@@ -129,6 +130,8 @@ pub enum Step {
     Recovery(usize, staging::Inquiry),
     Reader(reader::Step),
     Failover(usize),
+    /// The deposed home of this writer hears that it has committed, and forgets that it accepted.
+    DeposedFinish(usize),
 }
 
 impl World {
@@ -200,6 +203,7 @@ impl Model for Protocol {
         if !world.has_failed_over {
             steps.extend(BOTH.map(Step::Failover));
         }
+        steps.extend(self.deposed_finish(world).map(Step::DeposedFinish));
     }
 
     fn next_state(&self, world: &World, step: Step) -> Option<World> {
@@ -209,6 +213,7 @@ impl Model for Protocol {
             Step::Shard(shard, step) => self.take_shard_step(&mut world, shard, step),
             Step::Recovery(writer, inquiry) => self.inquire(&mut world, writer, inquiry),
             Step::Reader(step) => self.take_reader_step(&mut world, step),
+            Step::DeposedFinish(writer) => world.deposed.as_mut()?.shard.accepted[writer] = false,
             Step::Failover(shard) => self.fail_over(&mut world, shard),
         }
         if !self.may_turn_to_deposed(&world) && !self.may_inquire_of_deposed(&world) {

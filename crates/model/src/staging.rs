@@ -113,6 +113,14 @@ impl Protocol {
         inquiry.home.of(world, writer).is_void = true;
     }
 
+    /// The writer whose commit the deposed leader, its home, may finish on its successor's word.
+    pub(crate) fn deposed_finish(&self, world: &World) -> Option<usize> {
+        let (writer, home) = world.deposed.as_ref().map(|it| (it.number, &it.shard))?;
+        let is_committed = matches!(world.decision(writer), Some(Outcome::Committed(_)));
+        let is_allowed = !self.keeps(Rule::HomesFinishOnlyWhatTheyHaveDecided);
+        (is_allowed && is_committed && is_unresolved(writer, home)).then_some(writer)
+    }
+
     /// Whether the deposed leader might yet deny something to a home.
     pub(crate) fn may_inquire_of_deposed(&self, world: &World) -> bool {
         BOTH.into_iter().any(|writer| {

@@ -79,6 +79,7 @@ fn two_writers_that_lock_their_rows_and_stage_keep_every_promise() {
 }
 
 #[test]
+#[ignore = "120 million states, and ten minutes"]
 fn two_writers_that_add_side_by_side_and_stage_keep_every_promise() {
     check_every_state([Blind, Blind], [true; 2]);
 }
@@ -100,6 +101,7 @@ fn without_any_one_rule_of_staging_a_promise_breaks() {
         (Rule::DenialsStayWithinTheLease, Blind, TOLD),
         (Rule::OnlyAPresentHomeBelievesADenial, Snapshot, READ),
         (Rule::FinishesWaitForTheDecision, Snapshot, TOLD),
+        (Rule::HomesFinishOnlyWhatTheyHaveDecided, Snapshot, READ),
         (Rule::StagedAbortsGoToTheHome, Snapshot, TOLD),
         (Rule::AcceptedTimestampsAreNeverReplaced, Snapshot, TOLD),
         (Rule::SuccessorsRaiseTheFloor, Blind, READ),

@@ -195,11 +195,9 @@ impl Protocol {
         match (step, &mut phase) {
             (Step::Begin, _) => {
                 // A blind writer's name may be of any age, and the oldest leaves the most in doubt.
-                start = if self.is_blind(writer) {
-                    0
-                } else {
-                    world.timestamp()
-                };
+                if !self.is_blind(writer) {
+                    start = world.timestamp();
+                }
                 phase = Phase::Running([Progress::Untouched; 2], None);
             }
             (Step::Write(shard), Phase::Running(progress, _)) => {

@@ -70,6 +70,7 @@ fn bodies_of(method: Method) -> Bodies {
         Method::Inherit => shard::fuzz::INHERIT,
         Method::Advance => Bodies::request::<ToShard<verb::Advance>>(),
         Method::Holders => Bodies::request::<ToShard<verb::Holders>>(),
+        Method::Inquire => Bodies::request::<ToShard<verb::Inquire>>(),
         Method::Relay => Bodies::RELAY,
         Method::Probe => Bodies::PROBE,
         Method::Pulse => replica::fuzz::PULSE,

@@ -65,6 +65,9 @@ pub enum Method {
     // To the oracle nodes.
     UnconfirmedTimestamps,
     Second,
+
+    // From a home to the leader of another shard.
+    Inquire,
 }
 
 impl Method {

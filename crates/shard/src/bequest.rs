@@ -103,7 +103,7 @@ impl Leader {
             if let Stage::Preparing { home } = participant.stage() {
                 let leader = self.clone();
                 self.spawn(async move {
-                    let _aborted = verbs::log_changes(&leader, &participant, home).await;
+                    let _aborted = verbs::log_changes(&leader, &participant, home, None).await;
                 });
             }
         }

@@ -31,6 +31,7 @@ impl Shards {
         self.serve(server, verbs::fused);
         self.serve(server, verbs::verify);
         self.serve(server, verbs::decide);
+        self.serve(server, verbs::inquire);
         self.serve(server, verbs::keep_alive);
         self.serve(server, verbs::holders);
         self.serve(server, verbs::advance);

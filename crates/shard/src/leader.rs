@@ -102,6 +102,7 @@ impl Leader {
             home,
             changes,
             pins,
+            staging,
         }: Part,
     ) {
         base::rare!("shard: a new leader inherits prepared rows");
@@ -110,6 +111,9 @@ impl Leader {
         participant.enter(Stage::Prepared { home });
         // News of its outcome has likely gone to the old leader, so it is asked for at once.
         participant.silent_sweeps.set(u32::MAX);
+        if let Some(staging) = staging.filter(|_| !base::planted!("inherit-no-staging")) {
+            participant.staging.get_or_init(|| staging);
+        }
         if let Some(pins) = pins {
             locks.inherit_pins(&participant, *pins);
         }

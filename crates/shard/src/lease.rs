@@ -52,6 +52,11 @@ impl Lease {
         }
     }
 
+    /// What [`Self::outlast_earlier_leaders`] returns, if it would not wait.
+    pub fn outlasted_at(&self) -> Option<Timestamp> {
+        self.outlasted_at.get()
+    }
+
     /// Waits until every timestamp still to be issued is above every earlier leader's lease.
     /// Returns one that is above all the snapshots and commits that they can have seen.
     pub async fn outlast_earlier_leaders(&self) -> Timestamp {

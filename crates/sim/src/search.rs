@@ -23,15 +23,22 @@ const STACK_BYTES: usize = 16 << 20;
 /// which random faults do not make; or they cost only fairness, or time; or they need a client that
 /// is no superuser. A story stages each, and fails if it goes unnoticed.
 const STAGED_BUGS: &[&str] = &[
+    "accept-after-an-abort",
+    "accept-below-a-note",
+    "accept-below-an-earlier-leader",
     "acknowledge-a-revocation-at-once",
     "add-without-bound",
     "adopt-for-ever",
     "authorize-no-blind-write",
+    "believe-a-denial-when-deposed",
     "commit-after-a-revocation",
+    "deny-and-then-accept",
+    "deny-past-the-lease",
     "delete-a-grave-at-the-horizon",
     "discard-on-stale-word",
     "draw-within-an-earlier-lease",
     "fail-with-an-overtaken-write",
+    "finish-at-a-deposed-home",
     "finish-unwanted-jobs",
     "fold-behind-an-open-addition",
     "forget-a-short-journal",

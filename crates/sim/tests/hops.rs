@@ -72,34 +72,34 @@ enum Pace {
 /// Each form, with its hops.
 const TABLE: [(&str, &[&str], Pace, u32); 9] = [
     ("point read", &[READ], Pace::Whole, 4),
-    ("one update", &[DEBIT], Pace::Whole, 10),
+    ("one update", &[DEBIT], Pace::Whole, 8),
     (
         "pipelined",
         &[BEGIN, DEBIT, CREDIT, RECORD, COMMIT],
         Pace::Whole,
-        10,
+        8,
     ),
-    ("guarded", &GUARDED, Pace::Whole, 10),
-    ("idempotent", &[IDEMPOTENT], Pace::Whole, 10),
+    ("guarded", &GUARDED, Pace::Whole, 8),
+    ("idempotent", &[IDEMPOTENT], Pace::Whole, 8),
     (
         "ledger",
         &[BEGIN, DEBIT, CREDIT, RECORD, ENTRIES, COMMIT],
         Pace::Whole,
-        12,
+        10,
     ),
     (
         "interactive",
         &[BEGIN, DEBIT, CREDIT, RECORD, COMMIT],
         Pace::OneAtATime,
-        24,
+        22,
     ),
     (
         "interactive at READ COMMITTED",
         &[BEGIN_READ_COMMITTED, DEBIT, CREDIT, RECORD, COMMIT],
         Pace::OneAtATime,
-        24,
+        22,
     ),
-    ("orm", &ORM, Pace::OneAtATime, 28),
+    ("orm", &ORM, Pace::OneAtATime, 26),
 ];
 
 /// The statement with only the parameters that it uses, renumbered.

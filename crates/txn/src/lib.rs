@@ -5,8 +5,10 @@
 //!
 //! Invariants:
 //! - The commit timestamp is above the floor that each shard gave when it prepared.
-//! - Once a decision has been asked for, only the home's answer says how the transaction ended.
-//!   Without one the outcome is unknown, and nothing is rolled back.
+//! - A client is told of a commit once every shard has accepted its timestamp, or its home has
+//!   logged it. Its shards are told only after the second.
+//! - Once a commit is staged or a decision has been asked for, it fails only on the home's word, or
+//!   on a refusal that no copy can escape. Otherwise the outcome is unknown, and nothing is rolled back.
 //! - Whatever a session commits while it has advisory locks was guarded by them without a break.
 //! - A read settles each prepared row that it meets with the writer's home, and waits for no
 //!   coordinator.
@@ -20,6 +22,7 @@ mod coordinator;
 mod deal;
 mod desk;
 mod doubts;
+mod ending;
 mod error;
 mod footholds;
 mod guess;
@@ -34,6 +37,7 @@ mod scan;
 mod sequence;
 mod session_locks;
 mod snapshot;
+mod staging;
 mod traffic;
 mod transaction;
 mod turns;

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use futures_util::future::try_join_all;
 use oracle::{CatalogEpoch, Stamp};
 use shard::protocol::{
-    Aim, Attest, Caller, Change, Finish, Footing, OnConflict, Outcome, Reach, Refusal, Route,
-    ToShard, Write, Written,
+    Aim, Attest, Caller, Change, Footing, OnConflict, Outcome, Reach, Refusal, Route, ToShard,
+    Write, Written,
 };
 
 use smallvec::SmallVec;
@@ -20,6 +20,7 @@ use value::{SqlError, SqlState};
 use crate::buffer::Buffer;
 use crate::coordinator::Shared;
 use crate::deal::{deal, in_order, tell_all};
+use crate::ending::Ending;
 use crate::footholds::Footholds;
 use crate::pieces::Fate;
 use crate::savepoints::{Activity, Savepoints};
@@ -62,12 +63,13 @@ pub struct Transaction {
     meter: Meter,
     /// Where its decision will be logged: with the first row that it changed.
     pub(crate) home: Option<Slot>,
+    /// Or here, with the latest row that it has waited for, since the home's locks are released first.
+    pub(crate) contended: Option<Slot>,
     pub(crate) reach: Reach,
     written_tables: SmallVec<[TableId; 4]>,
     /// The transaction of which this is a rerun, and a line whose dropping ends that one.
     pub(crate) predecessor: Option<(TxnId, oneshot::Sender<()>)>,
-    /// What its shards are told when it is dropped. `None` while that is for the home to say.
-    pub(crate) outcome: Option<Outcome>,
+    pub(crate) ending: Ending,
 }
 
 impl Transaction {
@@ -98,10 +100,11 @@ impl Transaction {
             least_lease: Timestamp::ZERO,
             meter: Meter::default(),
             home: None,
+            contended: None,
             reach: Reach::Rows,
             written_tables: SmallVec::new(),
             predecessor: None,
-            outcome: Some(Outcome::Aborted),
+            ending: Ending::Finish(Outcome::Aborted),
         }
     }
 
@@ -335,6 +338,7 @@ impl Transaction {
                         self.turns.note(&write.verb.changes, &mut wrote.written);
                         self.progress.set(write.route.slots, wrote.progress);
                         self.least_lease = self.least_lease.min(wrote.lease);
+                        self.contended = wrote.contended.or(self.contended);
                         Fate::of_share(write.verb.changes, wrote.written)
                     });
                     return Ok(in_order(fates, &order));
@@ -378,17 +382,6 @@ impl Transaction {
         Ok(())
     }
 
-    /// Tells its shards that it has ended, as dropping it would. It is then good only for a rerun.
-    pub fn release(&mut self) {
-        let enlisted = self.shared.writers.borrow_mut().remove(&self.id);
-        if let (Some(enlisted), Some(outcome)) = (enlisted, self.outcome) {
-            let (router, txn) = (&self.shared.router, self.id);
-            for route in enlisted.into_iter().flat_map(|slots| router.routes(slots)) {
-                router.send(route, Finish { txn, outcome });
-            }
-        }
-    }
-
     pub(crate) fn caller(&self, slots: SlotRange) -> Caller {
         Caller {
             txn: self.id,
@@ -414,10 +407,4 @@ fn keys_read_by(changes: &[(Key, Change)]) -> Vec<Option<(Key, Aim)>> {
         _ => Some((key.clone(), Aim::Row)),
     };
     changes.iter().map(key_read).collect()
-}
-
-impl Drop for Transaction {
-    fn drop(&mut self) {
-        self.release();
-    }
 }

@@ -1,6 +1,7 @@
 //! What can be asked of a shard's leader, in the order in which a transaction asks it.
 
 mod sequence;
+mod staging;
 mod write;
 
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use value::{Increment, Selected, Selection, SqlError, SqlState, Value};
 
 pub use self::sequence::{Advance, Advanced, Motion};
+pub use self::staging::{Grounds, Inquire, Staging};
 pub use self::write::{
     ALWAYS_UNDOABLE, Aim, Attest, Change, Footing, IfHeld, Lock, Mode, OnConflict, Rewind,
     Savepoint, Savepoints, Write, Written, Wrote, move_marker,
@@ -276,6 +278,7 @@ pub struct Prepare {
     /// What the coordinator has made of rows that the transaction had locked. These are written
     /// first. Any that belong to another shard are ignored.
     pub buffered: Vec<(Key, Bytes)>,
+    pub staging: Option<Staging>,
 }
 
 /// What a transaction must commit above, for the sake of one shard: every snapshot and commit that
@@ -289,12 +292,14 @@ impl Verb for Prepare {
 }
 
 /// All of a blind transaction's [`Write`]s at one shard, and its [`Prepare`]. These go to every
-/// shard at once, in no order, so they never wait for a lock: that could make a deadlock.
+/// shard at once, in no order, so waiting for a lock could make a deadlock. They wait only for an
+/// older transaction whose commit timestamp the shard has accepted.
 #[derive(Serialize, Deserialize)]
 pub struct Fused {
     pub txn: TxnId,
     pub home: Slot,
     pub changes: Vec<(Key, Change)>,
+    pub staging: Option<Staging>,
 }
 
 impl Verb for Fused {
@@ -313,6 +318,7 @@ pub enum Outcome {
 pub struct Decide {
     pub txn: TxnId,
     pub proposal: Outcome,
+    pub grounds: Grounds,
     pub reach: Reach,
     /// What the home must uphold, if it replaces the commit timestamp.
     pub premises: Premises,
@@ -374,6 +380,7 @@ impl Decide {
         Self {
             txn,
             proposal: Outcome::Aborted,
+            grounds: Grounds::Chosen,
             reach: Reach::Rows,
             premises: Premises::default(),
         }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use base::{Key, TableId, Timestamp, TxnId};
+use base::{Key, Slot, TableId, Timestamp, TxnId};
 use bytes::Bytes;
 use rpc::Method;
 use serde::{Deserialize, Serialize};
@@ -201,6 +201,8 @@ pub struct Wrote {
     pub written: Vec<Written>,
     /// No later leader commits anything at or below this, so up to it the rows were the newest.
     pub lease: Timestamp,
+    /// The slot of the latest row here that the transaction has had to wait for.
+    pub contended: Option<Slot>,
 }
 
 impl Verb for Write {

@@ -11,7 +11,7 @@ use std::iter;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{Address, HashMap, Host, ShardId, Slot, SlotRange};
+use base::{Address, HashMap, HashSet, Host, ShardId, Slot, SlotRange};
 use rpc::{CallError, Link, Links};
 use value::{SqlError, SqlState};
 
@@ -35,6 +35,8 @@ struct State {
     atlas: RefCell<Atlas>,
     /// The replica of each shard that is asked first.
     guesses: RefCell<HashMap<ShardId, Link>>,
+    /// The shards at which a request has gone unanswered since one was last answered.
+    silent: RefCell<HashSet<ShardId>>,
 }
 
 impl Router {
@@ -63,6 +65,7 @@ impl Router {
             placement,
             atlas: RefCell::default(),
             guesses: RefCell::default(),
+            silent: RefCell::default(),
         }))
     }
 
@@ -78,6 +81,11 @@ impl Router {
             let last = route.slots.last;
             (last < slots.last).then(|| self.route(Slot(last.0 + 1)))
         })
+    }
+
+    /// Whether the latest attempt to reach the shard's leader succeeded.
+    pub fn is_answering(&self, shard: ShardId) -> bool {
+        !self.0.silent.borrow().contains(&shard)
     }
 
     /// Takes a shard's word for whom it has ceded slots to.
@@ -136,7 +144,10 @@ impl Router {
                     }
                 }
                 Ok(Err(Refusal::AskAgain)) => {}
-                Ok(answer) => return answer,
+                Ok(answer) => {
+                    self.0.silent.borrow_mut().remove(&route.shard);
+                    return answer;
+                }
                 Err(CallError::TooLarge) => {
                     let what = "a request to a shard, or its reply,";
                     return Err(too_large(what, host.limits().frame_bytes).into());
@@ -156,6 +167,7 @@ impl Router {
                 }
                 Err(_) => self.redirect(route.shard, &link, None),
             }
+            self.0.silent.borrow_mut().insert(route.shard);
             match deadline {
                 None => deadline = Some(host.now() + PATIENCE),
                 Some(deadline) if host.now() < deadline => {

@@ -38,7 +38,7 @@ impl Writer<'_> {
 
     pub(super) async fn await_claim(&self, key: &Key, change: &Change) -> Result<Claim, Refusal> {
         if self.if_locked == IfLocked::Refuse {
-            return Err(Refusal::Busy);
+            return self.await_commits(key, change).await;
         }
         if let Some(written) = self.foregone(key, change)? {
             return Ok(Claim::Settled(written));
@@ -56,6 +56,7 @@ impl Writer<'_> {
         claim: impl Future<Output = Result<Claim, Refusal>>,
     ) -> Result<Claim, Refusal> {
         let (leader, participant) = (self.leader, self.participant);
+        participant.contended.set(Some(key.slot()));
         participant.waiting_sweeps.set(0);
         participant.turned_away.take();
         let is_for_a_key = matches!(change, Change::Lock(lock) if lock.aim == Aim::Key);
@@ -80,6 +81,31 @@ impl Writer<'_> {
             locks.lower(participant, key, before);
         }
         claim
+    }
+
+    /// Lets a fused write wait for older holders whose commit timestamps have been accepted. Its own
+    /// client's last transaction may be one. They wait only for older ones still, so this cannot
+    /// be a deadlock.
+    async fn await_commits(&self, key: &Key, change: &Change) -> Result<Claim, Refusal> {
+        let (own, mode) = (self.participant, self.want(change).mode());
+        let is_worth_it = |it: &Rc<Participant>| it.accepted_at().is_some() && it.txn < own.txn;
+        let blockers = || self.leader.locks.borrow().blockers(own, key, mode);
+        loop {
+            let holders = blockers();
+            let holder = holders.first().filter(|_| holders.iter().all(is_worth_it));
+            let holder = holder.ok_or(Refusal::Busy)?;
+            base::rare!("shard: a fused write waits for a staged commit");
+            let has_let_go =
+                || (blockers().iter().all(|it| it.txn != holder.txn)).then_some(Ok(()));
+            or(
+                own.while_writing(|| None),
+                holder.changed.wait_for(has_let_go),
+            )
+            .await?;
+            if let Some(claim) = self.try_claim(key, change)? {
+                return Ok(claim);
+            }
+        }
     }
 
     async fn wait(&self, key: &Key, change: &Change, before: Held) -> Result<Claim, Refusal> {

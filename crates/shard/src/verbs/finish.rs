@@ -19,6 +19,9 @@ pub async fn finish(leader: Rc<Leader>, Finish { txn, outcome }: Finish) {
     match participant.stage() {
         Stage::Writing | Stage::Failed(_) => {}
         Stage::Preparing { home } | Stage::Prepared { home } => {
+            if outcome != Outcome::Aborted && leader.has_missed_decision(&participant, home) {
+                return;
+            }
             participant.enter(Stage::Finishing { home });
         }
         Stage::Finishing { .. } | Stage::Gone(_) => return,

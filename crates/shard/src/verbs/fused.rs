@@ -11,7 +11,12 @@ use crate::verbs::write::{IfLocked, write_rows};
 
 pub async fn fused(
     leader: Rc<Leader>,
-    Fused { txn, home, changes }: Fused,
+    Fused {
+        txn,
+        home,
+        changes,
+        staging,
+    }: Fused,
 ) -> Result<(Floor, Vec<Written>), Refusal> {
     let write = Write {
         caller: Caller {
@@ -43,6 +48,7 @@ pub async fn fused(
         progress,
         home,
         buffered: Vec::new(),
+        staging,
     };
     Ok((prepare(leader, request).await?, written))
 }

@@ -42,12 +42,13 @@ pub(super) struct Writer<'a> {
 }
 
 pub async fn write(leader: Rc<Leader>, request: Write) -> Result<Wrote, Refusal> {
-    let if_locked = IfLocked::Wait(request.on_conflict);
+    let (txn, if_locked) = (request.caller.txn, IfLocked::Wait(request.on_conflict));
     let (progress, written) = write_rows(&leader, request, if_locked).await?;
     Ok(Wrote {
         progress,
         written,
         lease: leader.lease.until(),
+        contended: (leader.locks.borrow().participant(txn)).and_then(|it| it.contended.get()),
     })
 }
 

@@ -219,7 +219,10 @@ fn a_decision_is_kept_for_as_long_as_any_shard_has_yet_to_finish() {
 #[test]
 fn a_coordinator_that_asks_again_for_a_forgotten_decision_reports_an_unknown_outcome() {
     tell(&["forgotten-is-undecided"], async |bank| {
+        // Only a commit in two rounds waits for its decision.
         let (cluster, mut payer) = (&bank.cluster, bank.reader().await);
+        let serializable = "ROLLBACK; BEGIN ISOLATION LEVEL SERIALIZABLE";
+        payer.run(serializable).await.unwrap();
         payer.add(Alice, -10).await.unwrap();
         payer.add(Bob, 10).await.unwrap();
         let coordinator = &cluster.coordinators[1];

@@ -34,6 +34,7 @@ mod sizes;
 mod spills;
 mod splits;
 mod stage;
+mod staging;
 mod timestamps;
 mod turns;
 mod unstored;

@@ -67,9 +67,11 @@ fn one_who_has_looked_about_keeps_the_row_until_it_has_committed() {
         let (first, mut second) = let_in_early(bank).await;
         first.finish(first.decide(Outcome::Aborted).await).await;
         second.run(READ_ALICE).await.unwrap();
+        // At one shard alone, its prepare would be its commit.
+        second.add(Alice, -1).await.unwrap();
         let (cluster, third) = (&bank.cluster, bank.begin_on_newest().await);
         let turn = bank.stalled(A_WHILE, third.add(Bob, 1)).await;
-        let (outcome, held) = (Passage::Sent(Method::Finish), Fate::Hold);
+        let (outcome, held) = (Passage::Sent(Method::Decide), Fate::Hold);
         divert(cluster, &cluster.coordinators[1], outcome, held);
         second.run("COMMIT").await.unwrap();
         bank.stalled(A_WHILE, turn).await.await.unwrap();

@@ -180,6 +180,11 @@ impl Course {
                 *echoes = Some(commit.echoes);
                 return Ok(Some(commit.timestamp));
             }
+            Err(BlindError::OutcomeUnknown(None)) => {
+                let mut failure = Failure::from(TxnError::OutcomeUnknown);
+                failure.cause = crate::Cause::AnswersUnknown;
+                return Err(failure);
+            }
             Err(BlindError::OutcomeUnknown(known)) => {
                 *echoes = known;
                 return Err(TxnError::OutcomeUnknown.into());

@@ -85,6 +85,8 @@ impl Writer<'_> {
         if !is_alone() {
             base::rare!("shard: an adder waits to have its row to itself");
             let waiting = async {
+                // It is no part of the crowd, which is waiting for it.
+                (participant.minds_crowds).set(base::planted!("turn-an-adder-out-of-its-row"));
                 let temper = self.temper(&change);
                 (locks.borrow_mut()).queue_first(participant, key, want, temper);
                 participant.changed.wait_until(is_alone).await;

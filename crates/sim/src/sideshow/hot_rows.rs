@@ -36,7 +36,8 @@ const LEVELS: [&str; 4] = [
     "REPEATABLE READ",
     "SERIALIZABLE",
 ];
-const OVERDRAFT: &str = "23514";
+/// An overdraft was refused; too much was changed to roll back.
+const EXCUSES: [&str; 2] = ["23514", "54000"];
 
 struct HotRows {
     accounts: u64,
@@ -69,7 +70,7 @@ struct Books {
 
 async fn execute(stage: &mut Stage<'_>, sql: &str) -> Result<Vec<Vec<i64>>, Failure> {
     match stage.client.execute(sql).await {
-        Err(failure) if failure.state() == Some(OVERDRAFT) => Err(Failure::Disconnected),
+        Err(failure) if EXCUSES.map(Some).contains(&failure.state()) => Err(Failure::Disconnected),
         outcome => Ok(outcome?.integers()),
     }
 }

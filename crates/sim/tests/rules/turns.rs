@@ -1,11 +1,13 @@
 //! An addition passes its row on when it prepares, and still serves as a lock.
 
+use node::Settings;
 use rpc::Method;
 use shard::protocol::Outcome;
 use simhost::Fate;
 
 use crate::stage::{
     Alice, Bank, Bob, MILLISECOND, Passage, Puppet, Teller, divert, state, tell, tell_catching,
+    tell_with,
 };
 
 const PAY_BOB: &str = "UPDATE accounts SET balance = balance + 1 WHERE id = bob";
@@ -119,5 +121,26 @@ fn a_turn_is_a_held_lock_to_nowait_and_outlasts_a_handover() {
         let third = bank.stalled(A_WHILE, bank.holder(PAY_BOB)).await;
         second.run("COMMIT").await.unwrap();
         third.await;
+    });
+}
+
+#[test]
+fn one_who_waits_to_own_its_row_is_not_refused_for_the_crowd_behind_it() {
+    let mut settings = Settings::default();
+    (settings.shard.max_crowd, settings.shard.crowd_patience) = (0, MILLISECOND);
+    tell_with(settings, &["turn-an-adder-out-of-its-row"], async |bank| {
+        let earlier = bank.prepared_addition(5).await.unwrap();
+        let at = earlier.commit().await;
+        // Its fold is on its way to the store when the others come, and will move the queue.
+        bank.slow_down_disks(A_WHILE / 2);
+        earlier.finish(Outcome::Committed(at)).await;
+        let later = bank.begin_on_newest().await;
+        later.add(Bob, 5).await.unwrap();
+        let prepared = bank.stalled(10 * MILLISECOND, later.prepare(Bob)).await;
+        let mut last = bank.holder(PAY_BOB).await;
+        let read = bank.stalled(3 * A_WHILE, last.run(READ_ALICE)).await;
+        prepared.await.unwrap();
+        later.finish(later.decide(Outcome::Aborted).await).await;
+        read.await.unwrap();
     });
 }

@@ -28,6 +28,16 @@ Hops for which each of 48 clients' transfers keeps the others out, in the simula
 | followed by a read of the row | 20.6 | 18.7 |
 | to a reservable column, first or last | 0.6 | 0.6, which is only the clients' own pace |
 
+On one idle 32-core machine: 3 data nodes, 2 coordinators, 64 clients, 100,000 accounts, security off, three 5 s runs of
+`bench/compare`, in turn. The later commit also has a faster oracle.
+
+| transfers a second | `8c4f942` | `97d3870` | PostgreSQL, two standbys |
+|---|---|---|---|
+| `merchant-interactive` | 351, 353, 368 | 1,786, 1,935, 1,978 | 814, 835, 874 |
+| `merchant-reservable` | | 6,743, 6,966, 7,392 | |
+| `merchant` | 15,080, 15,149, 15,374 | 14,553, 15,070, 15,078 | |
+| `pipelined` | 14,420, 14,620, 14,829 | 14,393, 14,713, 14,857 | |
+
 ## It is still a lock
 
 Applications use `SET n = n + 1` as a mutex. Two things could break that, and the model shows both.
@@ -47,6 +57,8 @@ and no longer that it has committed. A read on another connection may not show i
 Owning costs a round trip while the row is held. So a row that nobody waits for is locked as before, and where two
 adders in a row have had to own it, the next 32 do not try. At first one was enough, and a rare statement that had to be
 run twice then held "first of three" at 22 hops.
+
+The simulator found one bug, in 3 seeds of 7,116: an adder that waited to own its row was refused as one of a crowd.
 
 ## Escrow
 

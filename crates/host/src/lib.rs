@@ -15,6 +15,7 @@ mod frames;
 mod handshakes;
 mod lobby;
 mod machine;
+mod polling;
 pub mod process;
 mod secure;
 mod sockets;

@@ -11,6 +11,8 @@ use std::task::Poll;
 
 use base::{LocalFuture, Phase, Signal};
 
+use crate::polling::Poller;
+
 /// Starts a phase even if tasks keep waking each other.
 const MAX_LAPS: usize = 16;
 
@@ -53,8 +55,10 @@ impl Turns {
     /// The keeper task.
     pub async fn keep(self: Rc<Self>) {
         let is_awaited = || self.gates.iter().any(|gate| gate.is_awaited.get());
+        let mut poller = Poller::new();
         loop {
-            self.became_awaited.wait_until(is_awaited).await;
+            let sleep = self.became_awaited.wait_until(is_awaited);
+            poller.pause(is_awaited, sleep).await;
             for gate in &self.gates {
                 self.let_others_run().await;
                 if gate.is_awaited.take() {

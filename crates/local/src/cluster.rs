@@ -255,10 +255,14 @@ impl Cluster {
         command
     }
 
-    /// The coordinators share a sixth of the cores, since the other nodes need the rest.
+    /// The coordinators share half of the cores that the data nodes leave. Clients need the rest.
     fn threads_per_coordinator(&self) -> usize {
+        const CORES_PER_DATA_NODE: usize = 3;
+        const MAX_THREADS: usize = 5;
         let cores = thread::available_parallelism().map_or(1, usize::from);
-        (cores / 6 / self.sql_addresses().len()).max(1)
+        let data_nodes = self.nodes.iter().filter(|node| node.role == Role::Data);
+        let spare = cores.saturating_sub(CORES_PER_DATA_NODE * data_nodes.count());
+        (spare / 2 / self.sql_addresses().len()).clamp(1, MAX_THREADS)
     }
 
     fn await_end(&self, name: &str) -> Result<(), Error> {

@@ -52,6 +52,9 @@ row with the prepare (`txn/src/buffer.rs`). That saves two hops for each. We did
   began. Nine of 1,058 seeds found it.
 - **Undoing a lost guess could fail**, at a shard that had dropped its undo notes for want of memory. A shard now always keeps the last few,
   and a larger statement does not guess.
+- **A lost guess did not take back a buffered row.** An update of a locked row is made at the coordinator, and its index entries then go to a shard, on the guess.
+  If that was lost, the statement ran again on its own result: `balance + 1` was added twice, and an absolute `SET` left the old index entry behind. Each fast path had
+  its stories, and none had both. The sideshow `payments` found it in its 214th seed, once its table could gain an index.
 
 ## What is left
 

@@ -7,12 +7,14 @@
 //! The shards know nothing of buffered rows, so they are flushed before anything could read them.
 //! Nothing is buffered under a savepoint, which the shards must be able to go back to.
 
-use base::{Key, SlotRange, TableId};
+use std::mem;
+
+use base::{Key, Slot, SlotRange, TableId};
 use bytes::Bytes;
 use shard::protocol::{Aim, Change, Lock, Mode, Written};
 use value::{Action, Echo};
 
-use crate::{Transaction, TxnError};
+use crate::{Transaction, TxnError, Verdict};
 
 /// The most rows that one transaction keeps, and that one write may have if any is to be kept.
 const MAX_ROWS: usize = 64;
@@ -31,6 +33,8 @@ pub enum Buffering {
 pub(crate) struct Buffer {
     buffering: Buffering,
     rows: Vec<LockedRow>,
+    /// The rows and the home as they were before a statement that runs on a guess changed them.
+    before_guess: Option<(Vec<LockedRow>, Option<Slot>)>,
 }
 
 #[derive(Clone)]
@@ -102,6 +106,10 @@ impl Transaction {
 
     /// Sends the buffered rows to their shards, and forgets all that it knew of locked rows.
     pub async fn flush(&mut self) -> Result<(), TxnError> {
+        if let (Some(guess), Some(_)) = (&self.snapshot.guess, &self.buffer.before_guess) {
+            // The shards could not tell the running statement's changes from the earlier ones.
+            return Err(guess.lose());
+        }
         let dirty = self.buffer.dirty_rows(SlotRange::ALL).into_iter();
         let puts = Vec::from_iter(dirty.map(|(key, row)| (key, Change::Put(Some(row)))));
         self.buffer.rows.clear();
@@ -161,10 +169,23 @@ impl Transaction {
         };
         let written: Vec<_> = changes.iter().map(make).collect::<Option<_>>()?;
         let changed = written.iter().position(Written::has_changed_row);
+        let before = (mem::replace(&mut self.buffer.rows, rows), self.home);
+        if self.snapshot.guess.is_some() {
+            self.buffer.before_guess.get_or_insert(before);
+        }
         self.home = self.home.or(changed.map(|place| changes[place].0.slot()));
-        self.buffer.rows = rows;
         self.let_guess_stand();
         Some(written)
+    }
+
+    /// Takes back what a statement has buffered if its guess is lost, since it will be run again.
+    pub(crate) fn settle_buffer(&mut self, verdict: Verdict) {
+        if let Some(before) = self.buffer.before_guess.take()
+            && verdict == Verdict::Lost
+            && !base::planted!("keep-a-buffered-row-of-a-lost-guess")
+        {
+            (self.buffer.rows, self.home) = before;
+        }
     }
 
     /// The places among `changes` of the locks whose rows are worth keeping.

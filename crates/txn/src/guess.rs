@@ -54,7 +54,7 @@ impl Guess {
         Self::open(true).inspect(|guess| guess.verdict.set(Verdict::Lost))
     }
 
-    fn lose(&self) -> TxnError {
+    pub(crate) fn lose(&self) -> TxnError {
         base::rare!("txn: a statement's guess at its snapshot is lost");
         self.verdict.set(Verdict::Lost);
         TxnError::Interrupted(Interruption::NeedsSnapshot)
@@ -91,7 +91,9 @@ impl Transaction {
     /// Says what became of the guess, once its statement has ended.
     pub fn end_guess(&mut self) -> Verdict {
         let guess = self.snapshot.guess.take();
-        guess.map_or(Verdict::Stands, |guess| guess.verdict.get())
+        let verdict = guess.map_or(Verdict::Stands, |guess| guess.verdict.get());
+        self.settle_buffer(verdict);
+        verdict
     }
 
     /// Notes that a write needed no shard. The locks that it relied on keep its table as it was.

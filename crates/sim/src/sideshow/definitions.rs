@@ -41,11 +41,11 @@ const LOOKING: f64 = 0.15;
 const LONGEST_DAWDLE: Duration = Duration::from_millis(300);
 
 /// What a change is told when another has got there first.
-const FORESTALLED: [&str; 6] = ["42701", "42703", "42704", "42710", "42P07", "42P16"];
+pub(super) const FORESTALLED: [&str; 6] = ["42701", "42703", "42704", "42710", "42P07", "42P16"];
 
 impl Stage<'_> {
     /// Sends each text in turn, and says whether all succeeded. One may fail with any of `excuses`.
-    async fn attempt(&mut self, texts: &[&str], excuses: &[&str]) -> Result<bool, Halt> {
+    pub(super) async fn attempt(&mut self, texts: &[&str], excuses: &[&str]) -> Result<bool, Halt> {
         for (place, text) in texts.iter().enumerate() {
             if place > 0 && self.random.chance(0.5) {
                 let dawdle = self.random.span(Duration::ZERO..=LONGEST_DAWDLE);

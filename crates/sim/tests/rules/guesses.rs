@@ -162,6 +162,27 @@ fn a_lost_guess_is_undone_at_a_shard_that_is_short_of_memory() {
     );
 }
 
+/// Bob's row is changed in the buffer, and the guess is lost by the write to the index that follows.
+#[test]
+fn a_buffered_update_whose_guess_is_then_lost_is_made_once() {
+    let lock = format!("{READ_COMMITTED}; {READ_BOB} FOR UPDATE");
+    tell_catching(&["keep-a-buffered-row-of-a-lost-guess"], async |bank| {
+        let index = "CREATE INDEX by_balance ON accounts (balance)";
+        bank.teller().await.run(index).await.unwrap();
+        let (mut guesser, mut other) = rehearsed(bank, &[ADD_TO_BOB]).await;
+        guesser.run(&lock).await.unwrap();
+
+        bank.cluster.coordinators[0].set_clock_rate(0);
+        other.run("CREATE TABLE news (id int)").await.unwrap();
+        bank.cluster.coordinators[0].set_clock_rate(100);
+        assert_eq!(integer(&mut guesser, ADD_TO_BOB).await, 101);
+        guesser.run("COMMIT").await.unwrap();
+        assert_eq!(bank.balances().await, [100, 101]);
+        let check = "SELECT ledgerline.check_index('by_balance')";
+        other.run(check).await.unwrap();
+    });
+}
+
 #[test]
 fn nothing_is_shown_before_the_oracle_has_answered() {
     tell_catching(&[], async |bank| {

@@ -17,10 +17,15 @@ use crate::sideshow::{Halt, Stage, demand};
 const AMPLE: i64 = 100_000;
 const MAX_SMALL_AMOUNT: u64 = 20;
 const FORTUNE_CHANCE: f64 = 0.08;
+const RESERVABLE_CHANCE: f64 = 0.2;
+const INDEX_CHANCE: f64 = 0.25;
 const REPEAT_CHANCE: f64 = 0.2;
 /// A repeat is of one of the last few payments, which may well be in flight.
 const MAX_REPEAT_AGE: usize = 4;
 
+pub const INDEX: &str = "CREATE INDEX IF NOT EXISTS by_balance ON wallets (balance)";
+pub const CHECK_INDEXES: &str = "SELECT ledgerline.check_index(indexrelid) FROM pg_index \
+                                 WHERE indrelid = 'wallets'::regclass AND indisvalid";
 const TABLES: [&str; 3] = [
     "CREATE TABLE wallets (id bigint PRIMARY KEY, balance bigint NOT NULL CHECK (balance >= 0), \
      version bigint NOT NULL)",
@@ -131,6 +136,10 @@ impl Books {
         self.pages.borrow().known.clone()
     }
 
+    pub fn next_id(&self) -> i64 {
+        self.pages.borrow().payments.len() as i64
+    }
+
     pub fn acknowledged(&self) -> usize {
         self.pages.borrow().acknowledged.len()
     }
@@ -138,6 +147,15 @@ impl Books {
     pub async fn open(&self, stage: &mut Stage<'_>) -> Result<(), Halt> {
         for table in TABLES {
             stage.client.execute(table).await?;
+        }
+        if stage.random.chance(INDEX_CHANCE) {
+            stage.client.execute(INDEX).await?;
+        }
+        if stage.random.chance(RESERVABLE_CHANCE) {
+            for column in ["balance", "version"] {
+                let declare = format!("ALTER TABLE wallets ALTER {column} SET (reservable = true)");
+                stage.client.execute(&declare).await?;
+            }
         }
         for wallet in self.wallets() {
             let insert = format!("INSERT INTO wallets VALUES ({wallet}, {}, 0)", self.opening);
@@ -237,6 +255,7 @@ impl Books {
     /// Holds one snapshot of the three tables against all that has been noted.
     pub async fn close(&self, stage: &mut Stage<'_>) -> Result<(), Halt> {
         let (client, known) = (&mut stage.client, self.known());
+        client.execute(CHECK_INDEXES).await?;
         client.execute("BEGIN").await?;
         let mut read = async |sql| client.execute(sql).await.map(|reply| reply.integers());
         let wallets = read("SELECT * FROM wallets ORDER BY id").await?;

@@ -1,4 +1,5 @@
 //! A column's default keeps changing, and each insert must take one that has not been replaced.
+//! An index on the balances also comes and goes, under the payments that have locked them.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -6,7 +7,9 @@ use std::time::Duration;
 
 use base::Signal;
 
+use super::books::{CHECK_INDEXES, INDEX};
 use super::{Payments, READ, READ_COMMITTED};
+use crate::sideshow::definitions::FORESTALLED;
 use crate::sideshow::{Halt, Stage, demand};
 
 pub const TABLE: &str = "CREATE TABLE stamps (id bigint PRIMARY KEY, edition bigint DEFAULT 0)";
@@ -28,6 +31,9 @@ impl Defaults {
     pub async fn act(&self, show: &Payments, stage: &mut Stage<'_>) -> Result<(), Halt> {
         if stage.random.chance(0.4) {
             return self.change(stage).await;
+        }
+        if stage.random.chance(0.3) {
+            return reindex(stage).await;
         }
         // The first time leaves the coordinator with a plan, and the second follows a change.
         self.stamp(show, stage, Duration::ZERO).await?;
@@ -73,4 +79,13 @@ impl Defaults {
         })?;
         show.run(stage, "ROLLBACK", &[]).await.map(drop)
     }
+}
+
+/// Checks the index if it is there, and then makes or drops it.
+async fn reindex(stage: &mut Stage<'_>) -> Result<(), Halt> {
+    stage.client.execute(CHECK_INDEXES).await?;
+    let change = stage
+        .random
+        .pick(&[INDEX, "DROP INDEX IF EXISTS by_balance"]);
+    stage.attempt(&[change], &FORESTALLED).await.map(drop)
 }

@@ -10,6 +10,13 @@ const CHECK_VIOLATION: &str = "23514";
 /// A commit that fails with any of these has certainly had no effect.
 const REFUSALS: [&str; 4] = [UNIQUE_VIOLATION, CHECK_VIOLATION, "40001", "40P01"];
 
+const BEGINS: [&str; 5] = [
+    "BEGIN",
+    "BEGIN",
+    READ_COMMITTED,
+    READ_COMMITTED,
+    "BEGIN ISOLATION LEVEL SERIALIZABLE",
+];
 const ADD: &str = "UPDATE wallets SET balance = balance + $2, version = version + 1 WHERE id = $1";
 const RETURNING: &str = " RETURNING balance, version";
 const GUARD: &str = " AND balance + $2 >= 0";
@@ -56,7 +63,7 @@ impl Payments {
         let (payment, form) = (self.books.next_payment(stage.random), stage.random.below(7));
         let mut attempt = Attempt {
             show: self,
-            begin: stage.random.pick(&["BEGIN", READ_COMMITTED]),
+            begin: stage.random.pick(&BEGINS),
             stage,
             payment,
             known: self.books.known(),
@@ -167,10 +174,18 @@ impl Attempt<'_, '_> {
             return Ok(Ending::Declined);
         }
         for (leg, (wallet, row)) in rows.into_iter().enumerate() {
-            let values = [wallet, row.balance, row.version];
-            let reply = show.run(self.stage, WRITE_BACK, &values).await?;
+            let update = match random.chance(0.3) {
+                true => self.updates()[leg].clone(),
+                false => Request::new(WRITE_BACK, [wallet, row.balance, row.version]),
+            };
+            let reply = show.send(self.stage, &[update]).await.last()?;
             self.note_update(leg, &reply)?;
             self.left[leg] = Some(row);
+            if random.chance(0.1) {
+                show.run(self.stage, "SAVEPOINT slip", &[]).await?;
+                show.run(self.stage, WRITE_BACK, &[wallet, 0, 0]).await?;
+                show.run(self.stage, "ROLLBACK TO slip", &[]).await?;
+            }
             if random.chance(0.2) {
                 let again = Row::of(
                     &show

@@ -22,6 +22,7 @@ pub const PAYMENTS: Bill = Bill {
     catches: &[
         "flush-nothing",
         "guess-at-one-of-several-reads",
+        "keep-a-buffered-row-of-a-lost-guess",
         "keep-a-write-of-a-lost-guess",
         "leave-a-passed-row-unnoted",
         "pass-over-a-row-as-of-a-guess",
@@ -84,6 +85,7 @@ impl Sideshow for Payments {
         match (stage.random.below(10), &self.defaults) {
             (0..=4, _) => self.pay(stage).await,
             (5 | 6, Some(defaults)) => defaults.act(self, stage).await,
+            (7, _) if stage.random.chance(0.4) => self.watch(stage).await,
             (5 | 7, _) => self.read_alone(stage).await,
             _ => self.survey(stage).await,
         }

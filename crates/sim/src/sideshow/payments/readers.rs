@@ -9,11 +9,20 @@ use crate::sideshow::{Halt, Stage, demand};
 
 const MAX_LONE_READS: u64 = 4;
 const MAX_GLANCES: u64 = 3;
+/// Long enough for a shard to change its leader, and so to lose its locks.
+const DAWDLE: Duration = Duration::from_millis(1500);
+const DAWDLE_CHANCE: f64 = 0.05;
+const MAX_WATCH: Duration = Duration::from_secs(3);
 const LONGEST_WAIT: Duration = Duration::from_millis(300);
 
 const TOUCH: &str = "UPDATE wallets SET version = version WHERE id = $1 RETURNING balance, version";
 const TOUCH_IF_NEWER: &str = "UPDATE wallets SET version = version WHERE id = $1 AND version > $2";
 const SCAN: &str = "SELECT balance, version FROM wallets WHERE id + 0 = $1";
+const PROBES: [&str; 3] = [
+    "SELECT id FROM payments WHERE id = $1",
+    "SELECT id FROM payments WHERE id = $1 FOR UPDATE",
+    "UPDATE payments SET amount = amount WHERE id = $1",
+];
 
 /// All that one transaction at the default level has been shown.
 #[derive(Debug, Default)]
@@ -22,6 +31,8 @@ struct Survey {
     /// A wallet, a version, and whether the count of an update said that it was newer than that.
     comparisons: Vec<(i64, i64, bool)>,
     payments: Option<i64>,
+    /// The id of a payment that was about to be made, and how many rows had it.
+    probes: Vec<(i64, usize)>,
 }
 
 impl Payments {
@@ -42,6 +53,19 @@ impl Payments {
         Ok(())
     }
 
+    /// Reads the wallets after each payment for a while, since a client that takes no locks is the only
+    /// kind that a deposed leader can go on answering.
+    pub(super) async fn watch(&self, stage: &mut Stage<'_>) -> Result<(), Halt> {
+        let until = stage.host.now() + stage.random.span(Duration::ZERO..=MAX_WATCH);
+        while stage.host.now() < until {
+            self.await_a_payment(stage, LONGEST_WAIT / 3).await;
+            for wallet in self.books.wallets() {
+                self.look(stage, READ, wallet).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// Glances at a few wallets in ways that may move the snapshot, and then reads them all.
     pub(super) async fn survey(&self, stage: &mut Stage<'_>) -> Result<(), Halt> {
         self.run(stage, "BEGIN", &[]).await?;
@@ -49,15 +73,28 @@ impl Payments {
         let (known, mut survey) = (self.books.known(), Survey::default());
         for _ in 0..stage.random.within(1..=MAX_GLANCES) {
             self.glance(stage, &mut survey, &known).await?;
+            if stage.random.chance(DAWDLE_CHANCE) {
+                stage.host.sleep(DAWDLE).await;
+            }
             self.perhaps_await_a_payment(stage).await;
         }
         for wallet in self.books.wallets() {
+            // To read a locked row again could end the transaction, and hide what it has been shown.
+            if survey.rows.contains_key(&wallet) && stage.random.chance(0.7) {
+                continue;
+            }
             self.add_row(stage, &mut survey, (READ, wallet), &known)
                 .await?;
         }
         demand(survey.is_one_snapshot(self.books.total()), || {
             format!("no one snapshot shows {survey:?}")
         })?;
+        for (id, count) in survey.probes {
+            let again = self.run(stage, PROBES[0], &[id]).await?.count();
+            demand(again == count, || {
+                format!("one transaction found payment {id} {count} times, and then {again}")
+            })?;
+        }
         let ending = stage.random.pick(&["COMMIT", "ROLLBACK"]);
         self.run(stage, ending, &[]).await.map(drop)
     }
@@ -69,7 +106,7 @@ impl Payments {
         known: &Known,
     ) -> Result<(), Halt> {
         let (random, wallet) = (stage.random, self.books.any_wallet(stage.random));
-        match random.below(10) {
+        match random.below(11) {
             0..=2 => {
                 let version = known[&wallet] - random.pick(&[0, 0, 1]);
                 let reply = self.run(stage, TOUCH_IF_NEWER, &[wallet, version]).await?;
@@ -86,6 +123,11 @@ impl Payments {
                 self.run(stage, "SAVEPOINT glance", &[]).await?;
                 self.add_row(stage, survey, (LOCK, wallet), known).await?;
                 self.run(stage, "ROLLBACK TO glance", &[]).await?;
+            }
+            5 => {
+                let id = self.books.next_id() - random.pick(&[0, 0, 1]);
+                let reply = self.run(stage, random.pick(&PROBES), &[id]).await?;
+                survey.probes.push((id, reply.count()));
             }
             _ => {
                 let sql = random.pick(&[READ, READ, SCAN, LOCK, LOCK, TOUCH]);
@@ -113,13 +155,17 @@ impl Payments {
     /// A statement that follows hard upon a commit is the likeliest to miss it.
     async fn perhaps_await_a_payment(&self, stage: &Stage<'_>) {
         if stage.random.chance(0.5) {
-            let (books, before) = (&self.books, self.books.acknowledged());
-            let payment = books.paid.wait_until(|| books.acknowledged() > before);
             let wait = stage
                 .random
                 .pick(&[LONGEST_WAIT / 10, LONGEST_WAIT / 10, LONGEST_WAIT]);
-            _ = stage.host.timeout(wait, payment).await;
+            self.await_a_payment(stage, wait).await;
         }
+    }
+
+    async fn await_a_payment(&self, stage: &Stage<'_>, longest: Duration) {
+        let (books, before) = (&self.books, self.books.acknowledged());
+        let payment = books.paid.wait_until(|| books.acknowledged() > before);
+        _ = stage.host.timeout(longest, payment).await;
     }
 }
 

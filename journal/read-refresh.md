@@ -36,3 +36,10 @@ or imported, while a cursor or scan is using it, or if the schema has changed. A
 
 Each read above READ COMMITTED notes its key. Six older stories expected 40001 of a transaction that had read nothing. Each now reads the row, or exports its snapshot,
 first. One more had relied on that conflict to expose a planted bug. The behaviour differs from PostgreSQL's REPEATABLE READ, in the direction of fewer errors.
+
+## What went wrong
+
+At first a refresh took it on trust that the locked rows were still locked. But a lock is lost with its shard's leader. A transaction that had locked Alice
+could then be shown Bob after a transfer between them, and so half of that transfer. Its commit would have failed, but its client had seen a state that never was.
+A refresh now also asks its shards to confirm its locks, beside the check of its reads. Each confirms its lead with a follower first, so by counting that is four hops. It was not timed.
+It was found by reading the code and staging the case. About 2,000 seeds of the sideshow `payments` had not found it.

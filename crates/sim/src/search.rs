@@ -54,6 +54,7 @@ const STAGED_BUGS: &[&str] = &[
     "overtake-the-queue",
     "panic-in-a-function",
     "pass-over-a-row-before-owning",
+    "refresh-with-lost-locks",
     "release-once-finish-is-logged",
     "resend-to-every-leader",
     "reserve-what-was-read",

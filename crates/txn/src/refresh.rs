@@ -2,12 +2,14 @@
 //!
 //! If nothing that the transaction has read has changed, it could as well have begun now. That is
 //! still snapshot isolation, and CockroachDB calls it a *read refresh*. Rows that it has locked cannot
-//! have changed, so one that locks all that it reads never has a conflict.
+//! have changed, so one that locks all that it reads never has a conflict. But a lock is lost with its
+//! shard's leader, so the shards are also asked whether the transaction still holds its locks.
 
 use std::cell::RefCell;
 use std::rc::Rc;
 
 use base::{Key, Timestamp};
+use futures_util::future::try_join;
 use shard::protocol::{Change, Footing, OnConflict, Reach};
 
 use crate::notes::Notes;
@@ -82,13 +84,24 @@ impl Transaction {
             }
             (read_set.notes.clone(), read_set.reads_begun)
         };
-        if let Some(reads) = notes.into_reads(self.snapshot())
-            && !base::planted!("refresh-without-checking")
-        {
-            match self.verify(&reads, now.timestamp).await {
-                Err(TxnError::StaleRead(_)) => return Err(conflict()),
-                verdict => verdict?,
+        let reads = notes.into_reads(self.snapshot());
+        let check_reads = async {
+            match &reads {
+                Some(reads) if !base::planted!("refresh-without-checking") => {
+                    self.verify(reads, now.timestamp).await
+                }
+                _ => Ok(()),
             }
+        };
+        let check_locks = async {
+            match base::planted!("refresh-with-lost-locks") {
+                true => Ok(()),
+                false => self.confirm_locks().await,
+            }
+        };
+        match try_join(check_reads, check_locks).await {
+            Err(TxnError::StaleRead(_)) => return Err(conflict()),
+            verdict => _ = verdict?,
         }
         let mut read_set = read_set.borrow_mut();
         if read_set.reads_begun != reads_begun || read_set.is_fixed {

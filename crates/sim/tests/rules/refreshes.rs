@@ -110,3 +110,19 @@ fn clients_that_lock_what_they_read_all_commit_with_no_retry() {
         });
     }
 }
+
+#[test]
+fn a_snapshot_does_not_move_past_a_change_to_a_row_whose_lock_was_lost() {
+    let lock = |account| format!("SELECT balance FROM accounts WHERE id = {account} FOR UPDATE");
+    tell_catching(&["refresh-with-lost-locks"], async |bank| {
+        let mut teller = bank.teller().await;
+        teller.run("BEGIN").await.unwrap();
+        assert_eq!(
+            teller.run(&lock("alice")).await.unwrap().integers(),
+            [[100]]
+        );
+        bank.kill_leader(Alice).await;
+        bank.prepared_transfer().await.commit().await;
+        assert_eq!(state(teller.run(&lock("bob")).await), "40001");
+    });
+}

@@ -95,6 +95,15 @@ its seed passes with nothing planted: twice, a seed that failed anyway had stood
 So a subtle real bug may well need many hundreds of seeds. `cargo test` runs only 200, and is no substitute
 for a long run.
 
+## The fast paths under random faults
+
+Guesses, buffered rows and refreshes began with staged stories only. The sideshow `payments` sends every form of transfer, with repeated ids and
+overdrafts. Each wallet counts its changes, so every row that is shown can be judged without a timestamp: a version has one balance and one maker, and
+nobody is shown an older one than was already known. It catches eight planted bugs that only stories had caught, each within its first 30 seeds.
+
+Three stay staged. `overstate-the-lease` survived 1,173 seeds with `depose` as the only fault. `keep-a-buffered-row-of-a-lost-guess` was caught after 546 seeds
+of one version of the sideshow, and survived 500 of the next. The real bug behind `refresh-with-lost-locks` survived about 2,000.
+
 ## The long run
 
 | code | fresh seeds | transactions | simulated hours | failed |

@@ -44,6 +44,7 @@ const STAGED_BUGS: &[&str] = &[
     "forget-a-short-journal",
     "forget-the-age-of-spares",
     "heed-an-earlier-attempt",
+    "keep-a-buffered-row-of-a-lost-guess",
     "keep-the-snapshots-privileges",
     "keep-the-turn-after-the-prepare",
     "move-an-exported-snapshot",

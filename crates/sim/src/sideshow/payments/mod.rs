@@ -22,7 +22,6 @@ pub const PAYMENTS: Bill = Bill {
     catches: &[
         "flush-nothing",
         "guess-at-one-of-several-reads",
-        "keep-a-buffered-row-of-a-lost-guess",
         "keep-a-write-of-a-lost-guess",
         "leave-a-passed-row-unnoted",
         "pass-over-a-row-as-of-a-guess",

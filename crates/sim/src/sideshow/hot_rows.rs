@@ -36,8 +36,8 @@ const LEVELS: [&str; 4] = [
     "REPEATABLE READ",
     "SERIALIZABLE",
 ];
-/// An overdraft was refused; too much was changed to roll back.
-const EXCUSES: [&str; 2] = ["23514", "54000"];
+const OVERDRAFT: &str = "23514";
+const TOO_MUCH_TO_UNDO: &str = "54000";
 
 struct HotRows {
     accounts: u64,
@@ -69,8 +69,12 @@ struct Books {
 }
 
 async fn execute(stage: &mut Stage<'_>, sql: &str) -> Result<Vec<Vec<i64>>, Failure> {
+    let excuse = match sql.starts_with("ROLLBACK TO") {
+        true => TOO_MUCH_TO_UNDO,
+        false => OVERDRAFT,
+    };
     match stage.client.execute(sql).await {
-        Err(failure) if EXCUSES.map(Some).contains(&failure.state()) => Err(Failure::Disconnected),
+        Err(failure) if failure.state() == Some(excuse) => Err(Failure::Disconnected),
         outcome => Ok(outcome?.integers()),
     }
 }

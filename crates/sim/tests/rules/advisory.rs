@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use node::Settings;
-use rpc::Method;
+use rpc::{Label, Method};
 use simhost::Fate;
 
 use crate::stage::*;
@@ -106,6 +106,33 @@ fn the_next_holder_sees_a_commit_that_was_under_way_when_the_lock_was_lost() {
         let _either_way = committing.await;
         assert!(is_free && seen == bank.balances().await);
     });
+}
+
+#[test]
+fn a_commit_in_one_round_whose_prepare_is_late_does_not_slip_in_behind_the_next_holder() {
+    for are_all_late in [true, false] {
+        tell_catching(&["commit-without-the-sessions-locks"], async |bank| {
+            let (mut locker, home) = (locker(bank).await, bank.leader(Alice));
+            locker.run("BEGIN").await.unwrap();
+            locker.add(Alice, -1).await.unwrap();
+            bank.cluster.network.intercept(move |frame| {
+                let is_prepare = |label| matches!(label, Label::Request(Method::Prepare, _));
+                let is_late = are_all_late || frame.to == home.name();
+                match is_late && rpc::labels(frame.bytes).any(is_prepare) {
+                    true => Fate::Hold,
+                    false => Fate::Deliver,
+                }
+            });
+            let committing = bank.stalled(SECOND / 10, locker.run("COMMIT")).await;
+            bank.kill_leader(Bob).await;
+
+            let is_free = free_keys(bank).await > 0;
+            let seen = bank.balances().await;
+            bank.cluster.network.release();
+            let _either_way = committing.await;
+            assert!(is_free && seen == bank.balances().await);
+        });
+    }
 }
 
 #[test]

@@ -3,6 +3,8 @@
 //! The client is [`workload::hostile`]. This adds what only Ledgerline can be asked: whether a node
 //! has stopped, or a group has held an election.
 
+mod elections;
+
 use std::collections::BTreeMap;
 use std::fs;
 use std::io::{Write, stdout};
@@ -14,13 +16,16 @@ use placement::GroupStatus;
 use workload::hostile::{self, Report};
 use workload::{Login, Target};
 
-use crate::stage::{self, Cluster, Shape};
+use self::elections::Elections;
+use crate::stage::{Cluster, Shape};
 use crate::stop::Stop;
 
 const NODES: &str = "SELECT name, state, is_primary FROM ledgerline.nodes";
 const SHARDS: &str = "SELECT id, leader, replicas, term FROM ledgerline.shards";
 /// The cluster map hears of a death or an election within this time.
 const NEWS_DELAY: Duration = Duration::from_secs(3);
+/// Often enough to see each order that the balancer gives.
+const CENSUS_EVERY: Duration = Duration::from_secs(1);
 const CENSUS_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Debug, clap::Args)]
@@ -84,7 +89,14 @@ impl Args {
         let before = (!self.beside_faults).then(census).transpose()?;
         eprintln!("Attacking, by --seed {seed}");
         let end = (self.seconds).map(|it| Instant::now() + Duration::from_secs(it.into()));
+        let (mut elections, mut last_look) = (Elections::default(), Instant::now());
+        before.iter().for_each(|it| elections.note(&it.groups));
         let report = hostile::run(target, &self.options, seed, || {
+            if before.is_some() && last_look.elapsed() >= CENSUS_EVERY {
+                // A look that is missed can only leave a term without its excuse.
+                (Census::take(target, own).iter()).for_each(|it| elections.note(&it.groups));
+                last_look = Instant::now();
+            }
             stop.is_asked()
                 || end.is_some_and(|end| Instant::now() >= end)
                 || own.is_some_and(|cluster| cluster.expect_running().is_err())
@@ -93,7 +105,10 @@ impl Args {
         let mut breaches = self.breaches(&report);
         if let Some(before) = before {
             match census() {
-                Ok(after) => breaches.extend(after.changes_since(&before)),
+                Ok(after) => {
+                    breaches.extend(after.changes_since(&before));
+                    breaches.extend(elections.breaches(&after.groups));
+                }
                 Err(error) => breaches.push(format!("{error:#}")),
             }
         }
@@ -152,16 +167,6 @@ impl Census {
         let is_down = |name: &String| self.is_up.get(name) != Some(&true);
         let fallen = (before.is_up.iter()).filter(|(name, was_up)| **was_up && is_down(name));
         let mut changes = Vec::from_iter(fallen.map(|(name, _)| format!("{name} is not up")));
-        // The attack is load, for which the balancer splits shards and hands their leads around.
-        for (name, old) in &before.groups {
-            match self.groups.get(name).filter(|new| new.term.is_some()) {
-                None => changes.push(format!("{name} no longer reports a term")),
-                Some(new) if stage::unplanned_elections(old, new) > Some(0) => {
-                    changes.push(format!("an election in {name}"));
-                }
-                Some(_) => {}
-            }
-        }
         if self.primary != before.primary {
             changes.push("another oracle is the primary".to_owned());
         }

@@ -199,7 +199,7 @@ fn elections(before: &ClusterStatus, after: &ClusterStatus) -> u64 {
         .sum()
 }
 
-pub fn unplanned_elections(old: &GroupStatus, new: &GroupStatus) -> Option<u64> {
+fn unplanned_elections(old: &GroupStatus, new: &GroupStatus) -> Option<u64> {
     let is_unmoved = BTreeSet::from_iter(&old.replicas) == BTreeSet::from_iter(&new.replicas);
     let preferred = new.replicas.first();
     let was_handed_over = preferred != old.replicas.first()

@@ -21,8 +21,10 @@ use crate::{Target, TcpConnection};
 const PATIENT_FACTOR: u32 = 10;
 /// Each statement of a request has a timeout of its own, but no script has more slow ones than this.
 const MAX_SLOW_STATEMENTS: u32 = 4;
-/// The others may each take the timeout divided by this.
-const QUICK_DIVISOR: u32 = 25;
+/// What each further statement may take.
+const QUICK_STATEMENT: Duration = Duration::from_millis(20);
+/// What an index build may take besides, since it is several transactions.
+const INDEX_BUILD: Duration = Duration::from_millis(180);
 const TIDYING_TIMEOUT: Duration = Duration::from_secs(120);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(200);
 /// A server ends the connection, with this code, over a message that is too long for it.
@@ -133,8 +135,11 @@ impl Attacker {
     ) -> bool {
         let doing = format!("{title}: {}", request.summary(SUMMARY_WIDTH));
         let statements = request.statements.len() as u32;
+        let texts = request.statements.iter().map(|it| it.sql.trim_start());
+        let builds = texts.filter(|it| it.starts_with("CREATE INDEX")).count() as u32;
         let deadline = limit * statements.min(MAX_SLOW_STATEMENTS)
-            + limit / QUICK_DIVISOR * statements
+            + QUICK_STATEMENT * statements
+            + INDEX_BUILD * builds
             + Duration::from_millis(self.options.grace_ms.into());
         let began = Instant::now();
         self.board.begin(self.number, doing.clone());

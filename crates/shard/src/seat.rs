@@ -32,6 +32,8 @@ pub struct Seat {
     pub is_discarded: Cell<bool>,
     /// Its slots need the grave of no table that was dropped by this time. That stays true for ever.
     pub cleared: Cell<Timestamp>,
+    /// How often its state has been read from the store: at first, and after each snapshot.
+    pub loads: Cell<u64>,
 }
 
 /// One term in which this replica leads its group.
@@ -60,6 +62,7 @@ impl Seat {
             changed: Signal::default(),
             is_discarded: Cell::default(),
             cleared: Cell::default(),
+            loads: Cell::default(),
         }
     }
 
@@ -155,6 +158,7 @@ pub struct Machine(pub Rc<Seat>);
 impl StateMachine for Machine {
     fn load(&mut self, store: &dyn View) -> Result<(), DiskError> {
         self.0.state.borrow_mut().load(store)?;
+        self.0.loads.update(|count| count + 1);
         self.0.sift();
         Ok(())
     }

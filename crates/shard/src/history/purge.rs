@@ -9,11 +9,15 @@
 //! 4. A grave is deleted once all slots are cleared through its time.
 //!
 //! So a replica that is away for any length of time still learns what to purge, from its log or a snapshot.
+//!
+//! A search for a table's rows may step over any number of deletions, so it runs off the node's thread.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
+use std::rc::Rc;
 
-use base::{KeySpan, SlotRange, TableId, Timestamp};
-use storage::{Batch, Space, Visitor};
+use base::{GroupId, KeySpan, SlotRange, TableId, Timestamp};
+use storage::{Batch, DiskError, Space, View, Visitor};
 
 use super::graves::{self, grave};
 use crate::machine::Command;
@@ -22,73 +26,89 @@ use crate::versions::RowWrite;
 
 /// The most keys that one replica deletes by itself in one round, and the most graves that a leader does.
 const MAX_DELETIONS: usize = 2048;
-/// Finding a key reads its row, on the node's thread. So a round also ends after this much.
+/// Finding a key reads its row. So a round also ends after this much.
 const MAX_READ_BYTES: usize = 4 << 20;
 
 impl Seat {
     /// Logs whatever is due about dropped tables. Returns how far this shard's slots are cleared.
-    pub(super) fn clear_dropped_tables(&self) -> Option<(SlotRange, Timestamp)> {
+    pub(super) async fn clear_dropped_tables(&self) -> Option<(SlotRange, Timestamp)> {
         let (leader, (slots, settled)) = (self.leader()?, self.settled()?);
-        let (state, graves) = (self.state.borrow(), &self.node.graves);
-        let (horizon, dropped) = (state.row_horizon(), graves.dropped());
-        let sized = state.holding.sizes.tables();
-        for table in sized.filter(|table| dropped.contains_key(table)) {
-            drop(leader.log(&Command::Bury(table)));
-        }
-        let final_below = horizon.min(settled);
-        let mut cleared = graves.known_through().min(final_below);
-        for (&table, dropped) in dropped.iter().filter(|it| it.1.by > self.cleared.get()) {
-            let must_purge = dropped.by < horizon
-                && !state.purging.contains_key(&table)
-                && self.has_rows_of(table);
-            if must_purge {
-                drop(leader.log(&Command::Purge(table, dropped.by)));
+        let (graves, mut unmarked) = (&self.node.graves, Vec::new());
+        let mut cleared = {
+            let (state, dropped) = (self.state.borrow(), graves.dropped());
+            let sized = state.holding.sizes.tables();
+            for table in sized.filter(|table| dropped.contains_key(table)) {
+                drop(leader.log(&Command::Bury(table)));
             }
-            if must_purge || dropped.by >= final_below {
-                cleared = cleared.min(dropped.after);
+            let horizon = state.row_horizon();
+            let final_below = horizon.min(settled);
+            let mut cleared = graves.known_through().min(final_below);
+            for (&table, dropped) in dropped.iter().filter(|it| it.1.by > self.cleared.get()) {
+                if dropped.by < horizon && !state.purging.contains_key(&table) {
+                    unmarked.push((table, dropped.after, dropped.by));
+                }
+                if dropped.by >= final_below {
+                    cleared = cleared.min(dropped.after);
+                }
             }
+            cleared
+        };
+        let inhabited = self
+            .with_rows(unmarked.iter().map(|it| it.0).collect())
+            .await;
+        // After a split, the sieve may have taken the ceded rows from under the search.
+        self.leader().filter(|it| Rc::ptr_eq(it, &leader))?;
+        for (table, after, by) in unmarked.into_iter().filter(|it| inhabited.contains(&it.0)) {
+            drop(leader.log(&Command::Purge(table, by)));
+            cleared = cleared.min(after);
         }
         self.cleared.update(|before| before.max(cleared));
         Some((slots, self.cleared.get()))
     }
 
     /// Deletes, from this replica's store alone, some of what its sieve would drop anyway.
-    /// The replica must not be taking in a snapshot.
-    pub(super) fn finish_purges(&self) {
-        // An heir may have been sent the rows already, and gets the markers only at the cut.
-        let is_ceding = self.tenure().is_some_and(|it| it.ceding.is_busy());
-        let Some((_, settled)) = self.settled().filter(|_| !is_ceding) else {
+    pub(super) async fn finish_purges(&self) {
+        let (due, loads) = (self.due_purges(), self.loads.get());
+        if due.is_empty() || !self.may_purge() {
             return;
-        };
-        let (mut state, mut batch) = (self.state.borrow_mut(), Batch::default());
-        let due = state.purging.iter().filter(|(_, by)| **by < settled);
-        for table in Vec::from_iter(due.map(|(table, _)| *table)) {
-            let last = state.last_purged.take_if(|(of, _)| *of == table);
-            let (mut read_bytes, mut stopped_at) = (0, None);
-            self.visit_rows(table, last.map(|(_, key)| key), &mut |key, row| {
-                batch.delete(self.shard.into(), Space::Latest, &[key]);
-                read_bytes += row.len();
-                if batch.len() < MAX_DELETIONS && read_bytes < MAX_READ_BYTES {
-                    return ControlFlow::Continue(());
-                }
-                stopped_at = Some((table, key.to_vec()));
-                ControlFlow::Break(())
-            });
-            if stopped_at.is_some() {
-                state.last_purged = stopped_at;
-                break;
-            }
+        }
+        let last = self.state.borrow().last_purged.clone();
+        let found = self.search(move |rows| rows.next_purge(&due, last)).await;
+        // A snapshot may have brought the rows back.
+        if self.loads.get() != loads || !self.may_purge() {
+            return;
+        }
+        let (mut state, mut batch) = (self.state.borrow_mut(), found.deletions);
+        state.last_purged = found.stopped_at;
+        for table in found.emptied {
             base::rare!("shard: a replica has purged a dropped table");
             state.end_purge(table, &mut batch);
         }
-        if !batch.is_empty() {
-            let host = self.node.host.clone();
-            host.or_halt(self.node.store.write(&batch));
-            // Compaction frees the rows' space only once it sees the deletions, and a quiet node
-            // might never flush so few.
-            let flush = self.node.store.flush();
-            (self.node.host).spawn(async move { host.or_halt(flush.await) });
-        }
+        let host = self.node.host.clone();
+        host.or_halt(self.node.store.write(&batch));
+        // Compaction frees the rows' space only once it sees the deletions, and a quiet node
+        // might never flush so few.
+        let flush = self.node.store.flush();
+        (self.node.host).spawn(async move { host.or_halt(flush.await) });
+    }
+
+    /// The marked tables to which nothing can write any more.
+    fn due_purges(&self) -> Vec<TableId> {
+        let Some((_, settled)) = self.settled() else {
+            return Vec::new();
+        };
+        let state = self.state.borrow();
+        let due = state.purging.iter().filter(|(_, by)| **by < settled);
+        due.map(|(table, _)| *table).collect()
+    }
+
+    /// A replica that waits may be taking in a snapshot. During a split, the heir may have been
+    /// sent the rows already, and gets the markers only at the cut.
+    fn may_purge(&self) -> bool {
+        let mut statuses = self.node.replicas.statuses().into_iter();
+        let is_waiting = statuses.any(|it| it.group == self.shard.into() && it.waiting.is_some());
+        let is_ceding = self.tenure().is_some_and(|it| it.ceding.is_busy());
+        !(is_waiting || is_ceding || self.is_discarded.get())
     }
 
     /// Deletes the graves of the tables that are `cleared` everywhere, if this shard holds the graves.
@@ -120,21 +140,96 @@ impl Seat {
         }
     }
 
-    fn has_rows_of(&self, table: TableId) -> bool {
-        let mut has_rows = false;
-        self.visit_rows(table, None, &mut |_, _| {
-            has_rows = true;
-            ControlFlow::Break(())
-        });
-        has_rows
+    /// Those of `tables` of which the store has any rows.
+    async fn with_rows(&self, mut tables: BTreeSet<TableId>) -> BTreeSet<TableId> {
+        if tables.is_empty() {
+            return tables;
+        }
+        self.search(move |rows| {
+            for table in tables.clone() {
+                if rows.is_empty(table)? {
+                    tables.remove(&table);
+                }
+            }
+            Ok(tables)
+        })
+        .await
     }
 
-    /// Visits the latest versions that the store has of `table`, from its start or from a key.
-    fn visit_rows(&self, table: TableId, from: Option<Vec<u8>>, visit: &mut Visitor<'_>) {
+    /// Runs `job` off the thread, on the store as it is now.
+    async fn search<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(StoredRows) -> Result<T, DiskError> + Send + 'static,
+    ) -> T {
+        let (store, group) = (self.node.store.freeze(), self.shard.into());
+        let (host, rows) = (&self.node.host, StoredRows { store, group });
+        if base::planted!("purge-on-the-serving-thread") {
+            return host.or_halt(job(rows));
+        }
+        host.or_halt(host.offload(move || job(rows)).await)
+    }
+}
+
+/// The latest versions that one replica stores.
+struct StoredRows {
+    store: Box<dyn View + Send + Sync>,
+    group: GroupId,
+}
+
+/// One round's share of a replica's purges.
+#[derive(Default)]
+struct PurgeStep {
+    deletions: Batch,
+    /// The tables that have no rows once the deletions are written.
+    emptied: Vec<TableId>,
+    stopped_at: Option<(TableId, Vec<u8>)>,
+}
+
+impl StoredRows {
+    fn is_empty(&self, table: TableId) -> Result<bool, DiskError> {
+        let mut is_empty = true;
+        self.visit(table, None, &mut |_, _| {
+            is_empty = false;
+            ControlFlow::Break(())
+        })?;
+        Ok(is_empty)
+    }
+
+    /// Goes through `tables` in order, passing over the keys of one that come before `last`.
+    fn next_purge(
+        &self,
+        tables: &[TableId],
+        mut last: Option<(TableId, Vec<u8>)>,
+    ) -> Result<PurgeStep, DiskError> {
+        let (mut step, mut read_bytes) = (PurgeStep::default(), 0);
+        for &table in tables {
+            let from = last.take_if(|(of, _)| *of == table).map(|(_, key)| key);
+            self.visit(table, from, &mut |key, row| {
+                step.deletions.delete(self.group, Space::Latest, &[key]);
+                read_bytes += row.len();
+                if step.deletions.len() < MAX_DELETIONS && read_bytes < MAX_READ_BYTES {
+                    return ControlFlow::Continue(());
+                }
+                step.stopped_at = Some((table, key.to_vec()));
+                ControlFlow::Break(())
+            })?;
+            if step.stopped_at.is_some() {
+                break;
+            }
+            step.emptied.push(table);
+        }
+        Ok(step)
+    }
+
+    /// Visits the rows of `table`, from its start or from a key.
+    fn visit(
+        &self,
+        table: TableId,
+        from: Option<Vec<u8>>,
+        visit: &mut Visitor<'_>,
+    ) -> Result<(), DiskError> {
         let span = KeySpan::table(table);
         let (start, end) = (from.unwrap_or(span.start), Some(&span.end[..]));
-        let (store, group) = (&self.node.store, self.shard.into());
-        let scanned = store.scan(group, Space::Latest, &start, end, visit);
-        self.node.host.or_halt(scanned);
+        (self.store).scan(self.group, Space::Latest, &start, end, visit)
     }
 }

@@ -49,7 +49,7 @@ pub async fn go_round(node: Rc<DataNode>, seats: impl Fn() -> Vec<Rc<Seat>>) {
                 .max()
                 .unwrap_or_default();
             has_changed = node.graves.refresh(&node.router, now, cleared).await;
-            news.cleared = tend_graves(&node, &seats(), cleared);
+            news.cleared = tend_graves(&seats(), cleared).await;
         }
         let pause = answers.iter().map(|answer| answer.repeat_after).min();
         node.host.sleep(pause.unwrap_or(PATIENCE)).await;
@@ -57,23 +57,14 @@ pub async fn go_round(node: Rc<DataNode>, seats: impl Fn() -> Vec<Rc<Seat>>) {
 }
 
 /// Returns how far the slots of this node's leaders are cleared.
-fn tend_graves(
-    node: &DataNode,
-    seats: &[Rc<Seat>],
-    cleared: Timestamp,
-) -> Vec<(SlotRange, Timestamp)> {
-    let mut waiting = node.replicas.statuses();
-    waiting.retain(|it| it.waiting.is_some());
+async fn tend_graves(seats: &[Rc<Seat>], cleared: Timestamp) -> Vec<(SlotRange, Timestamp)> {
+    let mut reached = Vec::new();
     for seat in seats {
         seat.delete_graves(cleared);
-        if waiting.iter().all(|it| it.group != seat.shard.into()) {
-            seat.finish_purges();
-        }
+        seat.finish_purges().await;
+        reached.extend(seat.clear_dropped_tables().await);
     }
-    seats
-        .iter()
-        .filter_map(|seat| seat.clear_dropped_tables())
-        .collect()
+    reached
 }
 
 async fn ask_reckoners(node: &DataNode, news: &Reckon) -> Vec<Reckoning> {

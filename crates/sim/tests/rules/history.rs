@@ -448,3 +448,26 @@ fn a_transaction_that_begins_with_a_spare_timestamp_is_not_too_old() {
         }
     });
 }
+
+#[test]
+fn a_dropped_tables_rows_are_searched_for_off_the_thread() {
+    tell(&["purge-on-the-serving-thread"], async |bank| {
+        let mut auditor = bank.reader().await;
+        bank.teller()
+            .await
+            .run("DROP TABLE accounts")
+            .await
+            .unwrap();
+        bank.pass_ages().await;
+        let nodes = &bank.cluster.data_nodes;
+        (nodes.iter()).for_each(|it| it.delay_offloaded_work(2 * AGES));
+        auditor.run("COMMIT").await.unwrap();
+        bank.pass_ages().await;
+        assert_ne!(bank.history(Bob), []);
+
+        (nodes.iter()).for_each(|it| it.delay_offloaded_work(Duration::ZERO));
+        bank.pass_ages().await;
+        bank.pass_ages().await;
+        assert_eq!(bank.history(Bob), []);
+    });
+}

@@ -119,7 +119,7 @@ impl Scope<'_> {
         let mut operands = operands.collect::<Bound<Vec<_>>>()?;
         operands.extend_from_slice(&signature.extra);
         if signature.function.needs_labels() {
-            operands.push(Expr::Constant(self.labels(signature.returns)?.1.into()));
+            operands.push(Expr::Constant(self.labels(signature.returns)?.1));
         }
         Ok(operands)
     }

@@ -5,10 +5,12 @@ use std::rc::Rc;
 use schema::{Enum, Namespace, Oid};
 use syntax::ast::TypeName;
 use value::signature::{self, array_of};
-use value::{Array, Label, Modifier, SqlError, SqlState, Type};
+use value::{Array, Label, Modifier, SqlError, SqlState, Type, Value};
 
 use crate::Bound;
 use crate::scope::Scope;
+
+const EFFORT_FOR_A_LABEL: usize = 64;
 
 pub fn named_type(names: &Namespace, written: &TypeName) -> Bound<(Type, Option<Modifier>)> {
     let TypeName {
@@ -72,7 +74,7 @@ pub fn name_enums(names: &Namespace, mut error: SqlError) -> SqlError {
 
 impl Scope<'_> {
     /// The enum that `ty` is, or is an array of, and its values in their order.
-    pub fn labels(&self, ty: Type) -> Bound<(Rc<Enum>, Array)> {
+    pub fn labels(&self, ty: Type) -> Bound<(Rc<Enum>, Value)> {
         let found = self.names.catalog.enumeration(Oid(ty.scalar().oid()));
         let found = found.ok_or_else(|| {
             SqlError::new(
@@ -80,6 +82,10 @@ impl Scope<'_> {
                 format!("type {ty} does not exist"),
             )
         })?;
+        if let Some(labels) = self.enum_labels.borrow().get(&found.oid) {
+            return Ok((found.clone(), labels.clone()));
+        }
+        base::effort::progress(EFFORT_FOR_A_LABEL * found.labels.len());
         let labels = found.labels.iter().map(|it| {
             Label {
                 number: it.rank,
@@ -87,6 +93,8 @@ impl Scope<'_> {
             }
             .into()
         });
-        Ok((found.clone(), Array::list(ty, labels.collect())?))
+        let labels = Value::from(Array::list(ty, labels.collect())?);
+        (self.enum_labels.borrow_mut()).insert(found.oid, labels.clone());
+        Ok((found.clone(), labels))
     }
 }

@@ -23,7 +23,7 @@ use crate::{
 use bind::Inference;
 use plan::{Keyed, Plan, Root, plan};
 use schema::Namespace;
-use syntax::{Census, parse};
+use syntax::{Census, copied_bytes, parse};
 
 /// A longer text is mostly data. It seldom comes twice, so it is not cached, and parsing it could
 /// hold up every other connection, so that is done on another thread.
@@ -91,8 +91,10 @@ impl Engine {
         text: &str,
         declared: &[Option<Type>],
     ) -> Result<Rc<[Rc<Prepared>]>, SqlError> {
-        if text.len() <= MAX_SHORT_TEXT_BYTES {
-            return self.statements.borrow_mut().prepare(text, declared);
+        if text.len() <= MAX_SHORT_TEXT_BYTES
+            && let Some(script) = self.statements.borrow_mut().prepare(text, declared)
+        {
+            return script;
         }
         Box::pin(self.prepare_long(text.into(), declared)).await
     }
@@ -104,8 +106,10 @@ impl Engine {
     ) -> Result<Rc<[Rc<Prepared>]>, SqlError> {
         let (mut room, copy) = (self.memory().charge(), text.clone());
         room.try_set(text.len())?;
-        let census = (self.host.compute(u64::MAX, move || Census::of(&copy))).await?;
-        room.await_room(&self.host, census.parsing_bytes).await?;
+        let weigh = move || (Census::of(&copy), copied_bytes(&copy));
+        let (census, copied_bytes) = self.host.compute(u64::MAX, weigh).await?;
+        room.await_room(&self.host, census.parsing_bytes + copied_bytes)
+            .await?;
         // The job shares the room, since the grammar runs on even if its caller has gone.
         let (room, copy) = (Arc::new(room), text.clone());
         let shared = room.clone();

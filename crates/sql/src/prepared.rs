@@ -16,7 +16,7 @@ use crate::{Charge, Memory, Origin, Outlook};
 use bind::Inference;
 use plan::Plan;
 use syntax::ast::Statement;
-use syntax::{Census, parse};
+use syntax::{Census, is_inflated, parse};
 
 /// The cache holds two generations, each of about this fraction of the coordinator's memory.
 const GENERATIONS_IN_MEMORY: usize = 32;
@@ -129,9 +129,14 @@ impl StatementCache {
         }
     }
 
-    pub fn prepare(&mut self, text: &str, declared: &[Option<Type>]) -> Result<Script, SqlError> {
+    /// `None` if the text, though short, is too costly to parse on this thread.
+    pub fn prepare(
+        &mut self,
+        text: &str,
+        declared: &[Option<Type>],
+    ) -> Option<Result<Script, SqlError>> {
         let key = (text.to_owned(), declared.to_vec(), Inference::FirstUse);
-        self.get_or_parse(key, parse)
+        self.get_or_parse(key, text, parse).transpose()
     }
 
     /// `None` if the statement must be parsed as it was written.
@@ -144,7 +149,7 @@ impl StatementCache {
             Ok(parse(shape).unwrap_or_default())
         };
         let key = (lifted.shape, lifted.declared, Inference::EachUse);
-        let [prepared] = &*self.get_or_parse(key, parse_shape).ok()? else {
+        let [prepared] = &*self.get_or_parse(key, original, parse_shape).ok()?? else {
             return None;
         };
         // SELECT INTO is a definition, which can have no parameters.
@@ -161,17 +166,20 @@ impl StatementCache {
         })
     }
 
+    /// `None` if it is not cached, and its `original` text is too costly to parse on this thread.
     fn get_or_parse(
         &mut self,
         key: Key,
+        original: &str,
         parse: impl FnOnce(&str) -> Result<Vec<Statement>, SqlError>,
-    ) -> Result<Script, SqlError> {
+    ) -> Result<Option<Script>, SqlError> {
         if let Some(script) = self.young.get(&key) {
-            return Ok(script.clone());
+            return Ok(Some(script.clone()));
         }
         let (text, declared, inference) = &key;
         let script = match self.old.remove(&key) {
             Some(script) => script,
+            None if is_inflated(original) => return Ok(None),
             None => {
                 let (statements, mut charge) = (parse(text)?, self.memory.charge());
                 charge.try_set(kept_bytes(text, Census::of(text), &statements, declared))?;
@@ -185,7 +193,7 @@ impl StatementCache {
         let script_bytes = script.first().map_or(0, |first| first.size_bytes());
         self.young_bytes += ENTRY_BYTES + text.len() + size_of_val(&declared[..]) + script_bytes;
         self.young.insert(key, script.clone());
-        Ok(script)
+        Ok(Some(script))
     }
 }
 
@@ -222,13 +230,16 @@ mod tests {
     #[test]
     fn a_statement_in_use_outlives_a_flood_of_others() {
         let mut cache = cache();
-        let often = cache.prepare("SELECT 'often'", &[]).unwrap();
-        let once = cache.prepare("SELECT 'once'", &[]).unwrap();
+        let often = cache.prepare("SELECT 'often'", &[]).unwrap().unwrap();
+        let once = cache.prepare("SELECT 'once'", &[]).unwrap().unwrap();
         for number in 0..3 * MEMORY_BYTES / GENERATIONS_IN_MEMORY / ENTRY_BYTES {
-            cache.prepare(&format!("SELECT {number}"), &[]).unwrap();
+            cache
+                .prepare(&format!("SELECT {number}"), &[])
+                .unwrap()
+                .unwrap();
             assert!(Rc::ptr_eq(
                 &often,
-                &cache.prepare("SELECT 'often'", &[]).unwrap()
+                &cache.prepare("SELECT 'often'", &[]).unwrap().unwrap()
             ));
         }
         assert_eq!(Rc::strong_count(&once), 1);
@@ -245,8 +256,14 @@ mod tests {
     #[test]
     fn declared_types_make_a_statement_another_one() {
         let mut cache = cache();
-        let text = cache.prepare("SELECT $1", &[Some(Type::Text)]).unwrap();
-        let number = cache.prepare("SELECT $1", &[Some(Type::BigInt)]).unwrap();
+        let text = cache
+            .prepare("SELECT $1", &[Some(Type::Text)])
+            .unwrap()
+            .unwrap();
+        let number = cache
+            .prepare("SELECT $1", &[Some(Type::BigInt)])
+            .unwrap()
+            .unwrap();
         assert!(!Rc::ptr_eq(&text, &number));
     }
 }

@@ -11,5 +11,7 @@ mod parse;
 mod tokens;
 
 pub use parse::spelling::{Mention, Spelling, quoted_literals, spelling};
-pub use parse::{MAX_NESTING, parse, parse_expression, parse_stored, parse_type_name};
+pub use parse::{
+    MAX_NESTING, copied_bytes, is_inflated, parse, parse_expression, parse_stored, parse_type_name,
+};
 pub use tokens::Census;

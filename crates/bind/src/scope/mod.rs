@@ -99,6 +99,8 @@ pub struct Scope<'a> {
     pub views: Views,
     pub needs: Needs,
     pub mentions: RefCell<BTreeSet<schema::Oid>>,
+    /// The array of each enum's labels, which all expressions that need it share.
+    pub enum_labels: RefCell<HashMap<schema::Oid, value::Value>>,
     /// While a view is being defined: its quoted literals.
     pub literals: Literals,
     /// Each kind of record. A record's modifier is an index into this.
@@ -121,6 +123,7 @@ impl<'a> Scope<'a> {
             views: Views::default(),
             needs: Needs::default(),
             mentions: RefCell::default(),
+            enum_labels: RefCell::default(),
             literals: Literals::default(),
             records: Vec::new(),
             working_reads: Vec::new(),

@@ -220,3 +220,36 @@ fn a_long_view_is_parsed_off_the_thread_and_so_heeds_its_timeout() {
         assert_eq!(state(teller.run("SELECT count(*) FROM v").await), "57014");
     });
 }
+
+#[test]
+fn a_short_text_that_the_grammar_inflates_is_parsed_off_the_thread() {
+    tell(async |bank| {
+        let (mut teller, mut bystander) = (bank.teller().await, bank.teller().await);
+        bank.cluster.coordinators[0].delay_offloaded_work(SECOND);
+        let (columns, values) = (", a".repeat(50), ", 1".repeat(50));
+        let update = format!("UPDATE accounts SET (a{columns}) = (1{values})");
+        let update = bank.stalled(SECOND, teller.run(&update)).await;
+        let modest = "UPDATE accounts SET (balance) = ROW(7) WHERE id = bob";
+        bank.promptly(bystander.run(modest)).await.unwrap();
+        assert_eq!(state(update.await), "42703");
+    });
+}
+
+#[test]
+fn an_enums_labels_are_listed_once_however_often_a_statement_needs_them() {
+    tell(async |bank| {
+        let (mut teller, mut efforts) = (bank.teller().await, Vec::new());
+        for (name, count) in [("few", 1), ("many", 1000)] {
+            let labels = Vec::from_iter((0..count).map(|it| format!("'{it}'"))).join(", ");
+            let create = format!("CREATE TYPE {name} AS ENUM ({labels})");
+            teller.run(&create).await.unwrap();
+            let calls = format!(", enum_first(NULL::{name})").repeat(1000);
+            let effort = Effort::from_now();
+            // A view is bound, and not evaluated.
+            let view = format!("CREATE VIEW of_{name} AS SELECT ARRAY[NULL{calls}] IS NULL AS a");
+            teller.run(&view).await.unwrap();
+            efforts.push(effort.spent());
+        }
+        assert!(efforts[1] < efforts[0] + 16 * SLICE, "{efforts:?}");
+    });
+}

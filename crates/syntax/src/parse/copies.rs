@@ -40,13 +40,15 @@ impl Level {
     }
 }
 
-pub fn check(text: &str) -> Parsed<()> {
+/// Returns the memory that the copies will take.
+pub fn check(text: &str) -> Parsed<usize> {
     let is_set = |word: &[u8]| word.eq_ignore_ascii_case(b"set");
     if !(text.contains('(') && text.as_bytes().windows(3).any(is_set)) {
-        return Ok(());
+        return Ok(0);
     }
-    if copied_bytes(text) <= MAX_COPIED_BYTES {
-        return Ok(());
+    let bytes = copied_bytes(text);
+    if bytes <= MAX_COPIED_BYTES {
+        return Ok(bytes);
     }
     let message = "multiple-column assignment is too large";
     Err(SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, message)

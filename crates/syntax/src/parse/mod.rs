@@ -46,6 +46,8 @@ const SPARE_REREAD_BYTES: usize = 1 << 22;
 const EFFORT_FOR_A_BYTE: usize = 256;
 /// The most that is parsed on the caller's thread in the middle of a statement.
 const MAX_SHORT_BYTES: usize = 8 << 10;
+/// About what a byte of the densest text without copies takes in the tree.
+const MAX_COPIED_FOR_A_BYTE: usize = 1024;
 
 type Parsed<T> = Result<T, SqlError>;
 
@@ -90,7 +92,9 @@ pub fn parse_type_name(text: &str) -> Parsed<TypeName> {
     }
     // A routine's signature may have any number of types.
     effort::pause();
-    check_cost(text)?;
+    if check_cost(text)? > MAX_COPIED_FOR_A_BYTE * text.len() {
+        return Err(syntax_error(format!("invalid type name \"{text}\"")));
+    }
     let tree = run_grammar(&format!("DROP TYPE {text}"))?;
     let statements = tree.protobuf.stmts;
     if let Ok([statement]) = <[_; 1]>::try_from(statements)
@@ -124,8 +128,20 @@ fn run_grammar(text: &str) -> Parsed<pg_query::ParseResult> {
     effort::on_thread_stack(run).map_err(grammar_error)
 }
 
-/// Refuses a text on which the grammar would spend too much time or memory.
-fn check_cost(text: &str) -> Parsed<()> {
+/// Whether parsing `text` costs far more than its length suggests.
+pub fn is_inflated(text: &str) -> bool {
+    copied_bytes(text) > MAX_COPIED_FOR_A_BYTE * text.len()
+}
+
+/// The memory that parsing `text` takes beyond what its [`Census`](crate::Census) says.
+pub fn copied_bytes(text: &str) -> usize {
+    // A text that is refused never reaches the grammar.
+    check_cost(text).unwrap_or(0)
+}
+
+/// Refuses a text on which the grammar would spend too much time or memory. Otherwise returns how
+/// much of its tree the grammar will copy.
+fn check_cost(text: &str) -> Parsed<usize> {
     let refusal = |message| SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, message);
     let census = crate::Census::of(text);
     if census.tokens > MAX_TOKENS {

@@ -60,15 +60,11 @@ impl Function {
 
 impl Expr {
     /// Turns text, or an array of it, into `ty`: the enum called `name`, or an array of it.
-    pub fn enum_from_text(self, ty: Type, name: &str, labels: Array) -> Self {
+    pub fn enum_from_text(self, ty: Type, name: &str, labels: Value) -> Self {
         let operation = Operation::Function(Function::named("enum_in")[0], ty);
         Self::Apply(
             operation,
-            vec![
-                self,
-                Self::Constant(labels.into()),
-                Self::Constant(name.into()),
-            ],
+            vec![self, Self::Constant(labels), Self::Constant(name.into())],
         )
     }
 }

@@ -21,6 +21,8 @@ const BUFFER_BYTES: usize = 64 << 10;
 const MIN_READ_BYTES: usize = 4 << 10;
 /// A buffer that grew past this for one frame is not kept for the next.
 const MAX_KEPT_BUFFER_BYTES: usize = 1 << 20;
+/// A buffer grows by no more than this many times what it holds.
+const MAX_GROWTH: usize = 32;
 
 pub fn connection<S: AsyncRead + AsyncWrite + Unpin + 'static>(
     stream: S,
@@ -55,6 +57,16 @@ struct Reader<S> {
 }
 
 impl<S> Reader<S> {
+    /// Each growth copies the buffer, so it goes to the end of a long frame in few steps.
+    fn growth_bytes(&self) -> usize {
+        let claimed = self
+            .buffer
+            .first_chunk()
+            .map_or(0, |it| u32::from_le_bytes(*it));
+        let missing = (HEADER_BYTES + claimed as usize).saturating_sub(self.buffer.len());
+        missing.min(MAX_GROWTH * self.buffer.len()) + BUFFER_BYTES
+    }
+
     fn take_frame(&mut self) -> io::Result<Option<Bytes>> {
         let Some(&claimed) = self.buffer.first_chunk::<HEADER_BYTES>() else {
             return Ok(None);
@@ -90,7 +102,8 @@ impl<S: AsyncRead + Unpin> Incoming for Reader<S> {
             }
             // Memory follows the bytes that have come, never the length that a header claims.
             if self.buffer.capacity() - self.buffer.len() < MIN_READ_BYTES {
-                self.buffer.reserve(self.buffer.len().max(BUFFER_BYTES));
+                let growth_bytes = self.growth_bytes();
+                self.buffer.reserve(growth_bytes);
             }
             let mut stream = self.stream.borrow_mut();
             if ready!(pin!(stream.read_buf(&mut self.buffer)).poll(context))? == 0 {

@@ -68,7 +68,7 @@ impl Shards {
             settings,
             graves: Graves::default(),
             locked_bytes: Rc::default(),
-            bulk_lane: BulkLane::new(host.limits()),
+            bulk_lane: BulkLane::new(host),
             page_turns: PageTurns::default(),
         };
         let shards = Self {

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use base::{HashMap, Host, SlotRange, Timestamp, TxnId};
 use oracle::{Stamp, Unavailable};
-use shard::Router;
 use shard::protocol::{Footing, KEEP_ALIVE_EVERY, KeepAlive, ToShard};
+use shard::{BulkLane, Router};
 use tokio::sync::oneshot;
 
 use crate::holds::Holds;
@@ -27,6 +27,8 @@ pub struct Shared {
     pub host: Host,
     pub oracle: oracle::Client,
     pub router: Router,
+    /// Where scans with large selections take turns.
+    pub bulk_lane: BulkLane,
     pub holds: Rc<Holds>,
     /// Where blind transactions are committed, if not on this thread.
     pub desk: RefCell<Option<Desk>>,
@@ -40,6 +42,7 @@ impl Coordinator {
             host: host.clone(),
             oracle,
             router,
+            bulk_lane: BulkLane::new(host),
             holds: Rc::default(),
             desk: RefCell::default(),
             writers: RefCell::default(),

@@ -26,7 +26,7 @@ pub enum Value {
     Real(Float),
     Double(Float),
     Padded(Padded),
-    Bytes(Arc<[u8]>),
+    Bytes(#[serde(with = "in_one_piece")] Arc<[u8]>),
     Uuid([u8; 16]),
     Inet(Inet),
     Date(Date),
@@ -38,6 +38,24 @@ pub enum Value {
     Label(Label),
     Array(Arc<Array>),
     Record(Arc<Record>),
+}
+
+/// The derived form of a byte string has the same encoding, but goes a byte at a time.
+mod in_one_piece {
+    use std::sync::Arc;
+
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(bytes)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Arc<[u8]>, D::Error> {
+        match deserializer.is_human_readable() {
+            true => Arc::deserialize(deserializer),
+            false => <&[u8]>::deserialize(deserializer).map(Arc::from),
+        }
+    }
 }
 
 // Rows, parameters and messages are all made of these.

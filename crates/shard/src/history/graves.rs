@@ -6,7 +6,6 @@
 
 use std::cell::{Cell, Ref, RefCell};
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use base::{Key, KeySpan, Slot, TableId, Timestamp, TxnId};
 use bytes::Bytes;
@@ -14,7 +13,7 @@ use oracle::Stamp;
 use value::{Expr, Output, Selected, Selection, Value, row};
 
 use crate::Router;
-use crate::protocol::{Caller, PageEnd, Scan};
+use crate::protocol::{Caller, PackedSelection, PageEnd, Scan};
 
 pub const SLOT: Slot = Slot(0);
 
@@ -110,12 +109,14 @@ fn every_grave(snapshot: Timestamp) -> Scan {
         direction: base::Direction::Ascending,
         span: KeySpan::table(TableId::GRAVES),
         page_bytes: usize::MAX,
-        selection: Selection {
-            padding: value::Padding::default(),
-            filter,
-            output,
-        }
-        .into(),
-        parameters: Arc::default(),
+        selection: PackedSelection::new(
+            &Selection {
+                padding: value::Padding::default(),
+                filter,
+                output,
+            },
+            &[],
+        )
+        .expect("it is short"),
     }
 }

@@ -1,5 +1,6 @@
 //! What can be asked of a shard's leader, in the order in which a transaction asks it.
 
+mod packed;
 mod sequence;
 mod staging;
 mod write;
@@ -13,8 +14,9 @@ use oracle::{CatalogEpoch, Stamp};
 use rpc::{Message, Method, Request};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use value::{Increment, Selected, Selection, SqlError, SqlState, Value};
+use value::{Increment, Selected, SqlError, SqlState};
 
+pub use self::packed::PackedSelection;
 pub use self::sequence::{Advance, Advanced, Motion};
 pub use self::staging::{Grounds, Inquire, Staging};
 pub use self::write::{
@@ -224,8 +226,7 @@ pub struct Scan {
     pub caller: Caller,
     pub span: KeySpan,
     pub direction: Direction,
-    pub selection: Arc<Selection>,
-    pub parameters: Arc<[Value]>,
+    pub selection: PackedSelection,
     /// The page ends once it holds this much, if the shard would allow more.
     pub page_bytes: usize,
 }

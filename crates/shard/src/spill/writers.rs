@@ -116,8 +116,9 @@ impl Leader {
     /// is dismissed meanwhile. The few that are left when it prepares need no `room`.
     pub fn spill(self: &Rc<Self>, participant: &Rc<Participant>, room: Option<Room>) {
         let (txn, keys) = (participant.txn, participant.keys.take());
-        participant.footprint.clear();
         let mut command = codec::encode(&Command::Spill(txn));
+        command.reserve(participant.footprint.bytes());
+        participant.footprint.clear();
         codec::encode_into(&self.locks.borrow().writes(txn, &keys), &mut command);
         self.send_to_store(participant, command, keys.into_vec(), room);
     }

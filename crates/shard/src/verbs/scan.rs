@@ -98,13 +98,17 @@ async fn read_page(host: &Host, capture: Arc<Capture>) -> Result<Reading, Fault>
 impl Capture {
     fn read(&self) -> Reading {
         let (store, group) = (&*self.store, self.group);
+        let (selection, parameters) = match self.request.selection.unpack() {
+            Ok(unpacked) => unpacked,
+            Err(error) => return Ok(Err(error)),
+        };
         let walk = Walk {
             versions: Versions { store, group },
             slots: self.slots,
             direction: self.request.direction,
             sight: &self.sight,
             uncommitted: self.uncommitted.iter().peekable(),
-            selector: Selector::new(&self.request.selection, &self.request.parameters),
+            selector: Selector::new(&selection, &parameters),
             doubts: Vec::new(),
             doubt_bytes: 0,
             rows: 0,

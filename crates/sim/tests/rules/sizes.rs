@@ -1,10 +1,14 @@
 //! Whatever a client makes large is split to fit in a frame, or refused. Frames are 64 KiB here, so
 //! a row may have 16 KiB and a log command 48 KiB.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use base::{Limits, probe};
 use futures_util::future::{join, join_all};
 use node::Settings;
-use simhost::Sim;
+use rpc::{Label, Method};
+use simhost::{Fate, Sim};
 
 use crate::stage::*;
 
@@ -152,4 +156,41 @@ fn a_split_waits_for_a_transaction_that_is_too_large_to_hand_over() {
             assert_eq!(count(teller, "wide WHERE body <> ''").await, 12);
         },
     );
+}
+
+#[test]
+fn wide_rows_leave_the_log_to_others_for_most_of_the_time() {
+    tell_small(&["never-rest-the-lane"], async |bank, _| {
+        let (sync, mut writers) = (20 * MILLISECOND, Vec::new());
+        for _ in 0..8 {
+            writers.push(bank.holder("SELECT count(*) FROM wide").await);
+        }
+        bank.slow_down_disks(sync);
+        let inserts = writers.iter_mut().zip(0..).map(async |(writer, id)| {
+            let insert = format!("INSERT INTO wide VALUES (bob, {id}, repeat('a', 10000))");
+            writer.run(&insert).await.unwrap();
+        });
+        // The last waits for seven syncs, and seven rests of two.
+        bank.stalled(20 * sync, join_all(inserts)).await.await;
+    });
+}
+
+#[test]
+fn a_large_selection_goes_to_one_shard_at_a_time() {
+    tell_small(&["send-large-scans-at-once"], async |bank, teller| {
+        assert_eq!(count(teller, "wide").await, 0);
+        let sent = Rc::new(Cell::new(0));
+        let counter = sent.clone();
+        bank.cluster.network.intercept(move |frame| {
+            let is_scan = |it: &Label| matches!(it, Label::Request(Method::Scan, _));
+            if frame.bytes.len() < 5000 {
+                return Fate::Deliver;
+            }
+            counter.update(|count| count + rpc::labels(frame.bytes).filter(is_scan).count());
+            Fate::Lose
+        });
+        let scan = format!("SELECT id FROM wide WHERE body = '{}'", "x".repeat(5000));
+        let _unanswered = bank.stalled(50 * MILLISECOND, teller.run(&scan)).await;
+        assert_eq!(sent.get(), 1);
+    });
 }

@@ -11,8 +11,9 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use shard::protocol::{self, Page, PageEnd, Refusal, ToShard};
 use tokio::sync::oneshot;
-use value::{Selected, Selector, SqlError};
+use value::{Selected, SqlError};
 
+use super::sender::Sender;
 use super::size_bytes;
 use crate::coordinator::Shared;
 use crate::doubts::{Verdicts, rereading};
@@ -31,6 +32,7 @@ type LatestVerdicts = Rc<RefCell<Rc<Verdicts>>>;
 /// The pages that are on their way, each under the number of a lane. Dropping this stops them.
 pub struct Fetches {
     shared: Rc<Shared>,
+    sender: Rc<Sender>,
     snapshot: Snapshot,
     meter: Meter,
     slots: SlotRange,
@@ -46,9 +48,10 @@ pub struct Fetched {
 }
 
 impl Fetches {
-    pub fn new(reader: &Reader, slots: SlotRange) -> Self {
+    pub fn new(reader: &Reader, sender: Sender, slots: SlotRange) -> Self {
         Self {
             shared: reader.shared.clone(),
+            sender: sender.into(),
             snapshot: reader.snapshot.clone(),
             meter: reader.meter.clone(),
             slots,
@@ -60,10 +63,10 @@ impl Fetches {
 
     /// In a task of its own, which goes on while the reader is busy or its client is idle.
     pub fn start(&mut self, lane: usize, request: Request) {
-        let (mut sender, receiver) = oneshot::channel();
+        let (mut answer, receiver) = oneshot::channel();
         let (shared, ToShard { route, verb }) = (self.shared.clone(), request);
         let (verdicts, snapshot) = (self.verdicts.clone(), self.snapshot.clone());
-        let slots = self.within(route.slots);
+        let (sender, slots) = (self.sender.clone(), self.within(route.slots));
         let fetch = rereading(move || {
             let request = ToShard {
                 route,
@@ -71,6 +74,7 @@ impl Fetches {
             };
             fetch(
                 shared.clone(),
+                sender.clone(),
                 verdicts.clone(),
                 (snapshot.clone(), slots),
                 request,
@@ -79,12 +83,12 @@ impl Fetches {
         let trip = self.meter.leave_for([route.shard]);
         self.shared.host.spawn(async move {
             let dropped = async {
-                sender.closed().await;
+                answer.closed().await;
                 None
             };
             if let Some(fetched) = or(dropped, async { Some(fetch.await) }).await {
                 drop(trip);
-                let _unwanted = sender.send(fetched);
+                let _unwanted = answer.send(fetched);
             }
         });
         let fetched = async move { Ok((lane, receiver.await.expect("a fetch answers")?)) };
@@ -141,6 +145,7 @@ pub fn is_small(request: &Request) -> bool {
 
 async fn fetch(
     shared: Rc<Shared>,
+    sender: Rc<Sender>,
     latest: LatestVerdicts,
     (snapshot, slots): (Snapshot, SlotRange),
     mut request: Request,
@@ -150,7 +155,7 @@ async fn fetch(
         selected,
         doubts,
         end,
-    } = match shared.router.call(&request).await {
+    } = match sender.call(&shared, &mut request).await {
         Err(Refusal::Ceded(_)) => {
             base::rare!("txn: a scan goes on in both halves of a shard");
             let (selected, rest) = (Vec::new(), Some(request));
@@ -171,7 +176,7 @@ async fn fetch(
         let (known, snapshot) = (latest.borrow().clone(), scan.caller.snapshot);
         let verdicts = Rc::new(known.on(doubts.iter(), &shared.router, snapshot).await?);
         latest.replace(verdicts.clone());
-        let mut selector = Selector::new(&scan.selection, &scan.parameters);
+        let mut selector = sender.selector();
         let feeding = async {
             for doubt in doubts {
                 if let Some(row) = verdicts.settle(doubt)?

@@ -3,15 +3,17 @@
 //! Only a page or two is read ahead at each shard, so a scan goes no faster than its reader.
 
 mod fetch;
+mod sender;
 mod sorted;
 
 use std::sync::Arc;
 
 use base::{Direction, KeySpan, Slot, SlotRange};
-use shard::protocol::{self, ToShard};
+use shard::protocol::{self, PackedSelection, ToShard};
 use value::{Selected, Selection, Value, row};
 
 use self::fetch::{Fetches, Request, is_small};
+use self::sender::Sender;
 use self::sorted::Merge;
 use crate::refresh::ReadUnderWay;
 use crate::{Reader, TxnError};
@@ -60,15 +62,15 @@ pub struct Pages {
 impl Pages {
     pub(crate) fn new(reader: &Reader, scan: Scan, page_bytes: usize) -> Self {
         let slots = scan.slot.map_or(SlotRange::ALL, SlotRange::only);
-        let mut fetches = Fetches::new(reader, slots);
+        let mut fetches = Fetches::new(reader, Sender::new(&scan), slots);
         let mut merge = (scan.order == Order::Sorted).then(|| Merge::new(&scan.selection));
         for route in reader.shared.router.routes(slots) {
             let verb = protocol::Scan {
                 caller: reader.caller(route.slots, scan.own_writes),
                 direction: scan.direction,
                 span: scan.span.clone(),
-                selection: scan.selection.clone(),
-                parameters: scan.parameters.clone(),
+                // The sender fills it in.
+                selection: PackedSelection::default(),
                 page_bytes,
             };
             let lane = merge.as_mut().map_or(0, Merge::add_lane);

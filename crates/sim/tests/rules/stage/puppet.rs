@@ -3,13 +3,12 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
-use std::sync::Arc;
 
 use base::{KeySpan, Timestamp, TxnId};
 use shard::protocol::{
     Aim, Ask, Caller, Change, Decide, Finish, Floor, Footing, Found, Fused, KEEP_ALIVE_EVERY,
-    KeepAlive, Mode, OnConflict, Outcome, Prepare, Progress, Read, Refusal, Route, Scan, Staging,
-    ToShard, Write,
+    KeepAlive, Mode, OnConflict, Outcome, PackedSelection, Prepare, Progress, Read, Refusal, Route,
+    Scan, Staging, ToShard, Write,
 };
 use sim::Member;
 use value::{
@@ -267,13 +266,15 @@ impl<'a> Puppet<'a> {
             caller: self.caller(account),
             direction: base::Direction::Ascending,
             span: KeySpan::table(self.bank.key(account).table()),
-            selection: Selection {
-                padding: value::Padding::default(),
-                filter,
-                output,
-            }
-            .into(),
-            parameters: Arc::default(),
+            selection: PackedSelection::new(
+                &Selection {
+                    padding: value::Padding::default(),
+                    filter,
+                    output,
+                },
+                &[],
+            )
+            .unwrap(),
         }
     }
 

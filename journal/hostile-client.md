@@ -68,14 +68,12 @@ The last is built (`host/src/allocator.rs`).
 | the bystanders | median 13 ms, p99 67 ms, p99.9 168 ms |
 | waits over 250 ms | 29, the longest 779 ms |
 | bystanders' failures | one, after 2.5 s: the signature above, since mended |
-| statements taken to hang | one batch of 2,236 `CREATE INDEX`, allowed 70 s in all though each had a timeout of 5 s. The allowance is now larger |
+| statements taken to hang | one batch of 2,236 `CREATE INDEX`, allowed 70 s in all though each had a timeout of 5 s. An index build is now allowed 200 ms, and any other statement 20 as before |
 | terms | rose in two of the first three shards. The balancer made nine splits, and handed leads around |
 
-That run counted any new term as an election. The verdict now excuses one handover that the map has ordered, as the other drills do. It compares only the
-start with the end, so a shard that is handed over twice fails it, and one that is born meanwhile is not looked at.
+That run counted any new term as an election. The verdict now looks at every group each second, and excuses one term for each handover that the map
+has ordered, if the lead goes where it was told. Comparing only the start with the end had failed a shard that was handed over twice, and passed
+one that was born or moved meanwhile.
 
-The stalls that remain, by the stacks sampled in that run:
-
-- Encoding a selection or parameters of many megabytes, for each shard and page: up to 600 ms of a coordinator's thread.
-- A purge's search for a dropped table's rows: up to 400 ms of a data node's. We suspect long runs of deletions in the store.
-- Rows of many megabytes, left out above. They must be staged through the log in pieces.
+The stacks sampled in that run showed two stalls: encoding a selection of many megabytes for each shard and page (up to 600 ms of a coordinator's
+thread), and a purge's search for a dropped table's rows (up to 400 ms of a data node's). [Both are mended, and wide rows are eased](stalls.md).

@@ -53,7 +53,7 @@ It also found that a split failed a transaction that was too large for a bequest
 | the same, of 4 MB | 136 ms, 295 ms |
 | the same, of 16 MB, in three runs | 639 to 898 ms, 3.4 to 3.7 s |
 
-The cure is to stage such a row through the log in pieces. Staged pieces must then survive a restart, a snapshot and a
+[Resting the log between such rows](stalls.md) has since eased the case of eight. The cure is to stage such a row through the log in pieces. Staged pieces must then survive a restart, a snapshot and a
 split, as prepared parts do.
 
 ## Waiters and admission

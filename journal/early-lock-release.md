@@ -38,6 +38,9 @@ On one idle 32-core machine: 3 data nodes, 2 coordinators, 64 clients, 100,000 a
 | `merchant` | 15,080, 15,149, 15,374 | 14,553, 15,070, 15,078 | |
 | `pipelined` | 14,420, 14,620, 14,829 | 14,393, 14,713, 14,857 | |
 
+The declared column is held back by its 64 clients. With 256, at `287328e`, it made 9,497, 10,215 and 10,467 a second at a p99 of
+43 ms or less, against 897, 943 and 1,019 for PostgreSQL with 8 clients, which suit it better than 64.
+
 ## It is still a lock
 
 Applications use `SET n = n + 1` as a mutex. Two things could break that, and the model shows both.

@@ -65,3 +65,22 @@ waking of a receiver that had gone to sleep: 10% of a coordinator under `guarded
 - A new leader reported no load for its first second. After a round of handovers the balancer split the one shard that had kept its leader.
   A leader now reports nothing until it has measured, and the map waits.
 - The oracle's primary logs so little that it sampled its health as seldom as an idle node, and took 5.1 s to leave a slow network.
+
+## On the fleet the threshold was wrong
+
+The estimate above failed at its first trial. An interactive client has one call open at most, and a coordinator's clients are spread over its threads. So
+with 64 data nodes it stayed below 192, nothing was paced, and each data node sent 41,000 segments a second for 600 transfers. These are single runs of 7 s on one set of machines, with
+`a9c2a2a` and switches. The p99s are the range over seven coordinators, and leave out one whose machine was much slower.
+
+| pacing | entries in flight | `returning` at 150,000/s, 8 coordinators: p99 ms | `interactive`, 6,144 clients, 16 coordinators: transfers/s |
+|---|---|---|---|
+| 10,000 frames/s, from 192 calls | 4 | 42 to 66 | 52,000 |
+| 10,000, always | 4 | 38 to 58 | |
+| 10,000, always | 1 | 38 to 64 | 64,000 |
+| 5,000, always | 1 | **37 to 49** | |
+| 3,300, always | 1 | | 66,000 |
+| 3,300, always | 4 | | 67,000 |
+| 1,700, always | 1 | | 49,000 |
+
+Entries in flight make no difference there, so they stay. Thin frames come from fan-out, and not from load. So a coordinator with 24 peers or more now always paces, at 5,000 frames a second
+for each thread. That is again a constant that was fitted to one network. We did not build pacing by each link's round trip.

@@ -111,6 +111,7 @@ impl Terms {
 
 impl Wire {
     pub fn new(endpoint: &Endpoint, to: &Address, pacer: Option<Rc<Pacer>>) -> Self {
+        pacer.iter().for_each(|it| it.add_peer());
         let Endpoint {
             host,
             cluster,

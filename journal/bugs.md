@@ -231,3 +231,11 @@ computing time may have been the reason, since it let nothing wake a task whose 
 
 Seed 50115 and eight more of 1,058, as a 72000 with no cause. Transactions had come to begin with spare timestamps, up to 200 ms old, but the horizon
 and the cutoff trailed the present by only the retention and one round. With little retention they passed a spare. They now allow for its age too.
+
+## A deadlock that never was
+
+Seed 41249, beside `hot-rows`, as a 40P01 with no cycle. The clients' transcripts show that one wait of the cycle had ended 4 ms before the victim's began.
+A detector joined reports of different moments, and believed each for 300 ms. Withdrawing a wait as it ends would only have narrowed the gap to one
+message's delay. So a cycle that spans shards is now only suspected, until each of its shards has heard of that and has reported the same waits again.
+A cycle within one report is broken at once, as before. The price is one more report from each shard: by the timers, a cycle over two shards is
+found within 160 ms and not 150, and one over more within 210 ms at the very worst. While deadlocks keep coming, it is about 10 ms more for each.

@@ -1,18 +1,24 @@
 //! Finds cycles among the waits that shards report, and picks the youngest of each to fail. A
 //! rerun counts as old as its first run, or else it could be picked for ever.
 //!
+//! Reports from different shards are of different moments, so a cycle among them may be a *phantom*
+//! (Gligor and Shattuck, 1980). Such a cycle is only suspected, until each of its reporters has heard
+//! of the suspicion and has then reported the same waits again. They all stood when it was raised.
+//!
 //! A detector remembers nothing for long and saves nothing: waits that last are reported again.
 
 use std::cell::RefCell;
+use std::iter;
 use std::sync::Arc;
 use std::time::Duration;
 
 use base::{HashMap, HashSet, Host, Instant, ShardId, TxnId};
-use rpc::{Message, Method, Request, Server};
+use rpc::{Link, Message, Method, Request, Server};
 use serde::{Deserialize, Serialize};
 
 /// How long a shard's report stands, unless a newer one replaces it.
 const REPORT_LIFE: Duration = Duration::from_millis(300);
+const DETECTOR_PATIENCE: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Wait {
@@ -39,6 +45,15 @@ impl Wait {
         companions.chain([self.waiter])
     }
 
+    fn edges(&self, reporter: Reporter) -> impl Iterator<Item = Edge> {
+        let waiter = self.waiter;
+        (self.holders.iter()).map(move |&holder| Edge {
+            reporter,
+            waiter,
+            holder,
+        })
+    }
+
     fn age(&self) -> (TxnId, TxnId) {
         (self.seniority, self.waiter)
     }
@@ -56,13 +71,20 @@ pub enum Reporter {
 pub struct Waits {
     pub reporter: Reporter,
     pub waits: Vec<Wait>,
+    /// The waits were looked at after the detector had said this.
+    pub answers: Option<Challenge>,
 }
+
+/// A detector's request for a fresh report. It counts the suspicions raised so far.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Challenge(u64);
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Verdict {
     pub victims: Vec<Victim>,
-    /// A deadlock has just been found, at this shard or another.
+    /// A deadlock has just been found or suspected, at this shard or another.
     pub is_alert: bool,
+    pub challenge: Option<Challenge>,
 }
 
 impl Message for Waits {
@@ -73,6 +95,28 @@ impl Request for Waits {
     type Reply = Verdict;
 }
 
+/// Reports to one detector at once. If that asks for a fresh report, `look_again` supplies it.
+pub fn consult<F: FnOnce() -> Vec<Wait>>(
+    detector: Link,
+    report: &Waits,
+    look_again: F,
+) -> impl Future<Output = Verdict> + use<F> {
+    let (reporter, first) = (report.reporter, detector.call(report, DETECTOR_PATIENCE));
+    async move {
+        let mut verdict = first.await.unwrap_or_default();
+        // A victim is told at once. The challenge will be made again.
+        if verdict.challenge.is_some() && verdict.victims.is_empty() {
+            let report = Waits {
+                reporter,
+                waits: look_again(),
+                answers: verdict.challenge,
+            };
+            verdict = (detector.call(&report, DETECTOR_PATIENCE).await).unwrap_or(verdict);
+        }
+        verdict
+    }
+}
+
 pub fn serve_deadlock_detector(host: &Host, server: &Server) {
     let (host, detector) = (host.clone(), RefCell::new(Detector::default()));
     server.on_request(move |report: Waits, responder| {
@@ -80,54 +124,129 @@ pub fn serve_deadlock_detector(host: &Host, server: &Server) {
     });
 }
 
+/// One step of a cycle.
+#[derive(Clone, Copy)]
+struct Edge {
+    reporter: Reporter,
+    waiter: TxnId,
+    holder: TxnId,
+}
+
+/// A cycle that spans reporters.
+struct Suspicion {
+    raised: Challenge,
+    cycle: Vec<Edge>,
+    /// Those of its reporters that have yet to confirm it.
+    awaited: Vec<Reporter>,
+}
+
 #[derive(Default)]
 struct Detector {
     reports: HashMap<Reporter, (Instant, Vec<Wait>)>,
-    last_deadlock: Option<Instant>,
+    /// Each is filed under its would-be victim, and lasts only while all of its edges are reported.
+    suspicions: HashMap<TxnId, Suspicion>,
+    latest: Challenge,
+    last_cycle: Option<Instant>,
 }
 
 impl Detector {
     fn judge(&mut self, report: Waits, now: Instant) -> Verdict {
-        let victims = self.victims(report, now);
-        if !victims.is_empty() {
-            self.last_deadlock = Some(now);
+        let reporter = report.reporter;
+        self.file(report, now);
+        let cycles = self.cycles(reporter);
+        if !cycles.is_empty() {
+            self.last_cycle = Some(now);
         }
-        let is_alert = self.last_deadlock.is_some_and(|at| now - at < REPORT_LIFE);
-        Verdict { victims, is_alert }
+        let victims = cycles.into_iter().filter_map(|cycle| self.convict(cycle));
+        let victims = victims.collect();
+        let is_awaited = (self.suspicions.values()).any(|it| it.awaited.contains(&reporter));
+        Verdict {
+            victims,
+            is_alert: self.last_cycle.is_some_and(|at| now - at < REPORT_LIFE),
+            challenge: is_awaited.then_some(self.latest),
+        }
     }
 
-    fn victims(&mut self, Waits { reporter, waits }: Waits, now: Instant) -> Vec<Victim> {
+    /// Replaces the reporter's last report, and so confirms or clears suspicions.
+    fn file(&mut self, report: Waits, now: Instant) {
         self.reports.retain(|_, (at, _)| now - *at < REPORT_LIFE);
-        self.reports.insert(reporter, (now, waits.clone()));
-        let mut by_stuck = HashMap::<_, Vec<_>>::default();
-        for wait in self.reports.values().flat_map(|(_, waits)| waits) {
-            (wait.stuck()).for_each(|txn| by_stuck.entry(txn).or_default().push(wait));
+        self.reports.insert(report.reporter, (now, report.waits));
+        let stands = |edge: &Edge| {
+            let mut waits = (self.reports.get(&edge.reporter).into_iter()).flat_map(|it| &it.1);
+            waits.any(|it| it.waiter == edge.waiter && it.holders.contains(&edge.holder))
+        };
+        self.suspicions.retain(|_, suspicion| {
+            if report.answers >= Some(suspicion.raised) {
+                suspicion.awaited.retain(|it| *it != report.reporter);
+            }
+            suspicion.cycle.iter().all(stands)
+        });
+    }
+
+    /// The cycles whose youngest waits at `reporter`.
+    fn cycles(&self, reporter: Reporter) -> Vec<Vec<Edge>> {
+        let mut by_stuck = ByStuck::default();
+        for (&reporter, (_, waits)) in &self.reports {
+            for wait in waits {
+                (wait.stuck())
+                    .for_each(|txn| by_stuck.entry(txn).or_default().push((reporter, wait)));
+            }
         }
-        let victims = waits.iter().filter_map(|wait| close_cycle(&by_stuck, wait));
-        victims.collect()
+        let waits = self.reports[&reporter].1.iter();
+        (waits.filter_map(|wait| close_cycle(&by_stuck, reporter, wait))).collect()
+    }
+
+    /// Returns the cycle's first waiter if it is surely deadlocked, and otherwise suspects it.
+    fn convict(&mut self, cycle: Vec<Edge>) -> Option<Victim> {
+        let Edge {
+            reporter,
+            waiter,
+            holder,
+        } = cycle[0];
+        let is_sure = cycle.iter().all(|edge| edge.reporter == reporter)
+            || (self.suspicions.get(&waiter)).is_some_and(|it| it.awaited.is_empty())
+            || base::planted!("trust-a-stale-wait");
+        if is_sure {
+            self.suspicions.remove(&waiter);
+            return Some(Victim { waiter, holder });
+        }
+        self.suspicions.entry(waiter).or_insert_with(|| {
+            self.latest.0 += 1;
+            Suspicion {
+                raised: self.latest,
+                awaited: cycle.iter().map(|edge| edge.reporter).collect(),
+                cycle,
+            }
+        });
+        None
     }
 }
 
-/// Finds a holder that waits for the waiter, by way of transactions that are all older than it.
-fn close_cycle(by_stuck: &HashMap<TxnId, Vec<&Wait>>, wait: &Wait) -> Option<Victim> {
-    let mut seen = HashSet::default();
-    let mut leads_back = |holder: &TxnId| {
-        let mut ahead = vec![*holder];
-        while let Some(txn) = ahead.pop() {
-            let waits = by_stuck.get(&txn).filter(|_| seen.insert(txn));
-            for next in waits.into_iter().flatten() {
-                if next.waiter == wait.waiter || base::planted!("take-a-chain-for-a-cycle") {
-                    return true;
-                }
-                if next.age() < wait.age() {
-                    ahead.extend(&next.holders);
-                }
+/// The waits that keep each transaction from releasing its locks.
+type ByStuck<'a> = HashMap<TxnId, Vec<(Reporter, &'a Wait)>>;
+
+/// Finds a way from `wait` back to its waiter, through transactions that are all older than it.
+/// The first edge is its own.
+fn close_cycle(by_stuck: &ByStuck, reporter: Reporter, wait: &Wait) -> Option<Vec<Edge>> {
+    // Each edge that has been reached, with the place in this list of the one that led to it.
+    let mut reached = Vec::from_iter(wait.edges(reporter).map(|edge| (edge, None)));
+    let (mut seen, mut place) = (HashSet::default(), 0);
+    while let Some(&(Edge { holder, .. }, _)) = reached.get(place) {
+        let waits = by_stuck.get(&holder).filter(|_| seen.insert(holder));
+        for &(reporter, next) in waits.into_iter().flatten() {
+            if next.waiter == wait.waiter || base::planted!("take-a-chain-for-a-cycle") {
+                let way_back = iter::successors(Some(place), |&it| reached[it].1);
+                let mut cycle = Vec::from_iter(way_back.map(|it| reached[it].0));
+                cycle.reverse();
+                return Some(cycle);
+            }
+            if next.age() < wait.age() {
+                reached.extend(next.edges(reporter).map(|edge| (edge, Some(place))));
             }
         }
-        false
-    };
-    let (waiter, holder) = (wait.waiter, *wait.holders.iter().find(|it| leads_back(it))?);
-    Some(Victim { waiter, holder })
+        place += 1;
+    }
+    None
 }
 
 #[cfg(test)]
@@ -136,7 +255,7 @@ mod tests {
 
     use super::*;
 
-    /// Reports that `waiter` waits for `holder` at a shard of its own; true if it must fail.
+    /// Reports that `waiter` waits for `holder` at a shard of its own, and answers any challenge; true if it must fail.
     fn fails(detector: &mut Detector, waiter: u32, holder: u32, now: Instant) -> bool {
         let txn = |start: u32| TxnId(Timestamp(start.into()));
         let reporter = Reporter::Shard(ShardId(waiter));
@@ -147,15 +266,36 @@ mod tests {
             companions: Arc::default(),
             holders: vec![holder],
         }];
-        !detector.victims(Waits { reporter, waits }, now).is_empty()
+        let report = |answers| Waits {
+            reporter,
+            waits: waits.clone(),
+            answers,
+        };
+        let mut verdict = detector.judge(report(None), now);
+        if verdict.challenge.is_some() {
+            verdict = detector.judge(report(verdict.challenge), now);
+        }
+        !verdict.victims.is_empty()
     }
 
     #[test]
     fn only_the_youngest_of_a_cycle_fails_and_not_those_queued_behind_it() {
         let (mut detector, now) = (Detector::default(), Instant::default());
-        let waits = [(1, 2), (2, 3), (3, 1), (4, 1), (1, 2), (2, 3)];
+        let waits = [
+            (1, 2),
+            (2, 3),
+            (3, 1),
+            (4, 1),
+            (1, 2),
+            (2, 3),
+            (4, 1),
+            (3, 1),
+        ];
         let failed = waits.map(|(waiter, holder)| fails(&mut detector, waiter, holder, now));
-        assert_eq!(failed, [false, false, true, false, false, false]);
+        assert_eq!(
+            failed,
+            [false, false, false, false, false, false, false, true]
+        );
     }
 
     #[test]
@@ -171,9 +311,12 @@ mod tests {
         let report = Waits {
             reporter: Reporter::Shard(ShardId(0)),
             waits: waits.into(),
+            answers: None,
         };
         assert_eq!(
-            Detector::default().victims(report, Instant::default()),
+            Detector::default()
+                .judge(report, Instant::default())
+                .victims,
             [Victim {
                 waiter: rival,
                 holder: rerun
@@ -186,5 +329,6 @@ mod tests {
         let (mut detector, now) = (Detector::default(), Instant::default());
         assert!(!fails(&mut detector, 1, 2, now));
         assert!(!fails(&mut detector, 2, 1, now + REPORT_LIFE));
+        assert!(detector.suspicions.is_empty());
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use base::Phase;
 
-use crate::deadlock::{Reporter, Victim, Wait, Waits};
+use crate::deadlock::{Reporter, Victim, Wait, Waits, consult};
 use crate::leader::Leader;
 use crate::participant::Participant;
 use crate::protocol::Refusal;
@@ -19,7 +19,6 @@ const LASTING_SWEEPS: u32 = 2;
 const ALERT_LOOK_EVERY: Duration = Duration::from_millis(10);
 /// How long a leader stays alert after it last heard of a deadlock.
 const ALERT_LOOKS: u32 = 100;
-const DETECTOR_PATIENCE: Duration = Duration::from_millis(200);
 
 impl Leader {
     /// Is called once a sweep.
@@ -71,11 +70,16 @@ impl Leader {
             return;
         }
         let reporter = Reporter::Shard(self.shard);
-        let waits = Waits { reporter, waits };
+        let waits = Waits {
+            reporter,
+            waits,
+            answers: None,
+        };
         for link in self.node.oracle.links() {
-            let (leader, verdict) = (self.clone(), link.call(&waits, DETECTOR_PATIENCE));
+            let (leader, asked) = (self.clone(), self.clone());
+            let verdict = consult(link, &waits, move || asked.waits());
             self.spawn(async move {
-                let verdict = verdict.await.unwrap_or_default();
+                let verdict = verdict.await;
                 for victim in verdict.victims {
                     leader.break_deadlock(victim);
                 }

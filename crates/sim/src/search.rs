@@ -79,6 +79,7 @@ const STAGED_BUGS: &[&str] = &[
     "testify-from-an-old-disk",
     "trust-a-draw-past-the-lease",
     "trust-a-rejoined-replica",
+    "trust-a-stale-wait",
     "turn-an-adder-out-of-its-row",
     "verify-only-what-is-stored",
     "yield-to-every-rival",

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use base::{Key, SlotRange, TableId, TxnId};
 use futures_util::future::join_all;
-use shard::deadlock::{Reporter, Wait, Waits};
+use shard::deadlock::{Reporter, Wait, Waits, consult};
 use shard::protocol::{Holders, IfHeld};
 
 use crate::deal::tell_all;
@@ -17,7 +17,6 @@ const FIRST_PAUSE: Duration = Duration::from_millis(2);
 const LONGEST_PAUSE: Duration = Duration::from_millis(40);
 /// A commit that takes longer is stuck, most likely with its coordinator, and is not waited for.
 const COMMIT_PATIENCE: Duration = Duration::from_secs(1);
-const DETECTOR_PATIENCE: Duration = Duration::from_millis(200);
 
 impl Transaction {
     /// Returns once no other that has already begun is found to hold any, twice running: the pause
@@ -74,13 +73,14 @@ impl Transaction {
             companions: self.company.companions().unwrap_or_default(),
             holders,
         };
-        let (reporter, waits) = (Reporter::Waiter(self.id), vec![wait]);
-        let (report, links) = (Waits { reporter, waits }, self.shared.oracle.links());
-        let verdicts = join_all(
-            links
-                .iter()
-                .map(|link| link.call(&report, DETECTOR_PATIENCE)),
-        );
-        (verdicts.await.iter().flatten()).any(|verdict| !verdict.victims.is_empty())
+        let report = Waits {
+            reporter: Reporter::Waiter(self.id),
+            waits: vec![wait],
+            answers: None,
+        };
+        // This wait stands for as long as its holders live, and the rest of a cycle proves that they do.
+        let ask = |link| consult(link, &report, || report.waits.clone());
+        let verdicts = join_all(self.shared.oracle.links().into_iter().map(ask));
+        (verdicts.await.iter()).any(|verdict| !verdict.victims.is_empty())
     }
 }

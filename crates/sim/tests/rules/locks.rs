@@ -2,7 +2,9 @@
 
 use futures_lite::future::zip;
 use node::Settings;
+use rpc::Method;
 use shard::protocol::{Change, Mode, Outcome};
+use simhost::Fate;
 
 use crate::stage::*;
 
@@ -119,6 +121,27 @@ fn a_deadlock_of_upgrades_is_broken_within_200_ms_though_an_older_sharer_sits_by
         assert_eq!(state(lost.await), "40P01");
         bystander.run("COMMIT").await.unwrap();
         assert_eq!(upgrading.await.unwrap().count(), 1);
+    });
+}
+
+#[test]
+fn a_wait_that_has_ended_closes_no_cycle_though_the_detectors_have_yet_to_hear() {
+    tell_catching(&["trust-a-stale-wait"], async |bank| {
+        let lock_alice = lock("alice", "UPDATE");
+        let mut older = bank.holder(&lock_alice).await;
+        let mut younger = bank.holder(UPDATE_BOB).await;
+        older
+            .run("SET lock_timeout = '1s'; SAVEPOINT a")
+            .await
+            .unwrap();
+        let waiting = bank.stalled(990 * MILLISECOND, older.run(UPDATE_BOB)).await;
+        let report = Passage::Sent(Method::Waits);
+        divert(&bank.cluster, &bank.leader(Bob), report, Fate::Lose);
+        assert_eq!(state(waiting.await), "55P03");
+
+        let locking = bank.stalled(SECOND, younger.run(&lock_alice)).await;
+        older.run("ROLLBACK").await.unwrap();
+        assert_eq!(locking.await.unwrap().integers(), [[100]]);
     });
 }
 

@@ -239,3 +239,11 @@ A detector joined reports of different moments, and believed each for 300 ms. Wi
 message's delay. So a cycle that spans shards is now only suspected, until each of its shards has heard of that and has reported the same waits again.
 A cycle within one report is broken at once, as before. The price is one more report from each shard: by the timers, a cycle over two shards is
 found within 160 ms and not 150, and one over more within 210 ms at the very worst. While deadlocks keep coming, it is about 10 ms more for each.
+
+## A leap in timestamps aged a snapshot
+
+Seed 42499, beside `hot-rows`, as a 72000 for a transaction of 1.6 s where snapshots might live for 2 s. The oracle's primary had changed, and the
+new one began above its predecessor's reserve, about a second ahead. The reckoners measured age in timestamps, so they gave the snapshot up. With a
+short retention the same leap could pass a spare timestamp, or a snapshot not yet heard of. Allowing for one window would not cover two leaps, nor a
+new primary's wall clock. So a reckoner now compares the timestamps that it hears with its own clock, and leaves recent leaps out of every age.
+One that starts after a leap knows nothing of it, and the shards heed the most cautious reckoner.

@@ -74,6 +74,7 @@ const STAGED_BUGS: &[&str] = &[
     "split-without-a-large-transaction",
     "swap-for-a-learner-with-no-copy",
     "swap-voters-unannounced",
+    "take-a-leap-for-time-gone-by",
     "take-a-repeat-for-new",
     "take-a-stale-link-for-a-death",
     "testify-from-an-old-disk",

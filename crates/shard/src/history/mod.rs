@@ -10,6 +10,7 @@
 
 mod bounds;
 mod graves;
+mod leaps;
 mod mark;
 mod purge;
 mod reckoner;

@@ -8,11 +8,12 @@ use std::cmp;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{HashMap, Host, SlotRange, Timestamp};
+use base::{HashMap, Host, Instant, SlotRange, Timestamp};
 use oracle::Stamp;
 use rpc::{Message, Method, Request, Server};
 use serde::{Deserialize, Serialize};
 
+use super::leaps::Leaps;
 use super::mark::Mark;
 use super::{Bounds, ROUNDS_IN_RETENTION, Settings};
 
@@ -84,10 +85,14 @@ pub fn serve_reckoner(host: &Host, server: &Server, settings: Settings) {
         settings,
         ..Reckoner::default()
     }));
-    let this = reckoner.clone();
-    server.on_request(move |hold, responder| responder.reply(&this.borrow_mut().hold(hold)));
-    let this = reckoner.clone();
-    server.on_request(move |news, responder| responder.reply(&this.borrow_mut().reckon(news)));
+    let (this, clock) = (reckoner.clone(), host.clone());
+    server.on_request(move |hold, responder| {
+        responder.reply(&this.borrow_mut().hold(hold, clock.now()));
+    });
+    let (this, clock) = (reckoner.clone(), host.clone());
+    server.on_request(move |news, responder| {
+        responder.reply(&this.borrow_mut().reckon(news, clock.now()));
+    });
     let clock = host.clone();
     host.spawn(async move {
         loop {
@@ -106,23 +111,24 @@ struct Reckoner {
     /// The highest of the data nodes' presents, and of their goals.
     now: Stamp,
     goal: Timestamp,
+    leaps: Leaps,
     mark: Mark,
     cleared: Mark,
 }
 
 impl Reckoner {
-    fn hold(&mut self, Hold { holder, oldest }: Hold) -> Terms {
+    fn hold(&mut self, Hold { holder, oldest }: Hold, at: Instant) -> Terms {
         self.holds.remove(&holder);
         if let Some(oldest) = oldest.filter(|_| self.holds.len() < MAX_HOLDERS) {
             self.holds.insert(holder, (oldest, 0));
         }
         Terms {
             repeat_after: self.settings.round() / HOLDS_IN_A_ROUND,
-            expired: self.now.timestamp - self.settings.longest_snapshot,
+            expired: self.ago(self.settings.longest_snapshot, at),
         }
     }
 
-    fn reckon(&mut self, news: Reckon) -> Reckoning {
+    fn reckon(&mut self, news: Reckon, at: Instant) -> Reckoning {
         let Reckon {
             now,
             goal,
@@ -130,6 +136,7 @@ impl Reckoner {
             cleared,
         } = news;
         self.now = cmp::max_by_key(self.now, now, |stamp| stamp.timestamp);
+        (self.leaps).note(now.timestamp, at, self.settings.round() / 2);
         self.goal = self.goal.max(goal);
         for (slots, below) in settled {
             self.mark.note(slots, below);
@@ -141,25 +148,33 @@ impl Reckoner {
             cleared: self.cleared.reached,
             repeat_after: self.settings.round(),
             now: self.now,
-            bounds: (self.rounds >= LISTENING_ROUNDS).then(|| self.bounds()),
+            bounds: (self.rounds >= LISTENING_ROUNDS).then(|| self.bounds(at)),
         }
     }
 
+    /// The timestamp that was the present `span` ago.
+    fn ago(&self, span: Duration, at: Instant) -> Timestamp {
+        self.now.timestamp - self.leaps.stretch(span, at)
+    }
+
     /// They stop at the goal, so that the shards of an idle cluster log nothing.
-    fn bounds(&self) -> Bounds {
+    fn bounds(&self, at: Instant) -> Bounds {
         let now = self.now.timestamp;
         let held = self.holds.values().map(|(oldest, _)| *oldest);
-        let oldest = (held.fold(now, Ord::min)).max(now - self.settings.longest_snapshot);
+        let oldest = (held.fold(now, Ord::min)).max(self.ago(self.settings.longest_snapshot, at));
         // A snapshot that has just been taken, or imported, is heard of within a round. But a
         // transaction may begin with a spare timestamp, which is older.
         let spare_life = match base::planted!("forget-the-age-of-spares") {
             true => Duration::ZERO,
             false => oracle::SPARE_LIFE,
         };
-        let oldest = oldest - self.settings.round() - spare_life;
+        let trailing_by = |grace| {
+            let span = self.settings.round() + spare_life + grace;
+            self.goal.min(oldest - span).min(self.ago(span, at))
+        };
         Bounds {
-            horizon: self.goal.min(oldest - self.settings.retention),
-            cutoff: self.goal.min(oldest - self.settings.writers_grace()),
+            horizon: trailing_by(self.settings.retention),
+            cutoff: trailing_by(self.settings.writers_grace()),
             mark: self.mark.reached,
         }
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use base::Timestamp;
+use base::{GroupId, Timestamp};
 use futures_util::future::join;
 use node::Settings;
 use rpc::Method;
@@ -446,6 +446,24 @@ fn a_transaction_that_begins_with_a_spare_timestamp_is_not_too_old() {
                 other.transfer(&[(Alice, 0), (Bob, 0)]).await.unwrap();
             }
         }
+    });
+}
+
+#[test]
+fn a_leap_in_timestamps_ages_no_snapshot() {
+    let mut settings = Settings::default();
+    settings.history.retention = RETENTION;
+    settings.history.longest_snapshot = AGES;
+    settings.oracle.window = 4 * AGES;
+    tell_with(settings, &["take-a-leap-for-time-gone-by"], async |bank| {
+        bank.sim.sleep(SECOND).await;
+        let mut reader = bank.fixed_reader().await;
+        bank.cluster.leader(GroupId::ORACLE).unwrap().crash();
+        bank.pay_bob().await;
+        bank.sim.sleep(3 * SECOND).await;
+        assert_eq!(reader.balances().await, [100, 100]);
+        bank.pass_ages().await;
+        assert_eq!(state(reader.run(READ).await), "72000");
     });
 }
 

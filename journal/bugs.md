@@ -247,3 +247,10 @@ new one began above its predecessor's reserve, about a second ahead. The reckone
 short retention the same leap could pass a spare timestamp, or a snapshot not yet heard of. Allowing for one window would not cover two leaps, nor a
 new primary's wall clock. So a reckoner now compares the timestamps that it hears with its own clock, and leaves recent leaps out of every age.
 One that starts after a leap knows nothing of it, and the shards heed the most cautious reckoner.
+
+## An addition found a row that its snapshot lacked
+
+No seed found this one. Above READ COMMITTED, a first write that goes ahead of its snapshot stands because its row cannot have changed since the guess.
+An addition to a reservable column heeds no change. If its row was deleted below the snapshot and inserted again above it, it reported one row
+where the snapshot has none. Such an addition now waits for its snapshot, which costs it one round trip to the oracle while it holds no lock.
+Simply losing the guess was tried first, but the statement then ran as a rerun, which may not reserve, and adders waited for each other.

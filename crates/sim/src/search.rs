@@ -63,6 +63,7 @@ const STAGED_BUGS: &[&str] = &[
     "refresh-with-lost-locks",
     "release-once-finish-is-logged",
     "resend-to-every-leader",
+    "reserve-on-a-guess",
     "reserve-what-was-read",
     "salvage-and-await-the-lost",
     "salvage-the-oracle-as-it-was",

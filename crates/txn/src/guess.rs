@@ -8,6 +8,7 @@
 //! - The lease covers it. So no successor had committed anything that the statement should see.
 //! - Above READ COMMITTED, every row is still locked and had not changed since the guess. So it is
 //!   the same at the snapshot. A row that was passed over could yet change below the snapshot.
+//!   An addition to a reservable column heeds no change to its row, so it waits for the snapshot.
 //!
 //! If the guess is lost, what was written is undone, and the statement is run in the plain way.
 
@@ -108,6 +109,10 @@ impl Transaction {
         guess: Rc<Guess>,
         changes: Vec<(Key, Change)>,
     ) -> Result<Vec<Written>, TxnError> {
+        if self.isolation != Isolation::ReadCommitted && changes.iter().any(is_reservation) {
+            self.await_snapshot(&guess).await?;
+            return self.write_at_shards(self.snapshot(), changes).await;
+        }
         if !guess.is_first {
             if changes.len() > ALWAYS_UNDOABLE {
                 return Err(guess.lose());
@@ -136,6 +141,17 @@ impl Transaction {
         Ok(written)
     }
 
+    /// Ends a guess before any shard has been asked. The statement's plan is kept if it is still right.
+    async fn await_snapshot(&mut self, guess: &Guess) -> Result<(), TxnError> {
+        guess.verdict.set(Verdict::Stands);
+        let snapshot = self.shared.oracle.now().await?;
+        if !self.snapshot.has_epoch_of(snapshot) {
+            return Err(guess.lose());
+        }
+        self.snapshot.move_to(&self.shared, snapshot);
+        Ok(())
+    }
+
     fn is_borne_out(&self, written: &[Written], snapshot: Stamp) -> bool {
         let holds_at_the_snapshot = |written: &Written| match self.isolation {
             Isolation::ReadCommitted => *written != Written::Moved,
@@ -149,6 +165,12 @@ impl Transaction {
             && self.least_lease >= snapshot.timestamp
             && written.iter().all(holds_at_the_snapshot)
     }
+}
+
+/// Such a change would succeed though its row were deleted below the snapshot, and put back above it.
+fn is_reservation((_, change): &(Key, Change)) -> bool {
+    matches!(change, Change::Mutate(mutation, _) if mutation.is_reservable)
+        && !base::planted!("reserve-on-a-guess")
 }
 
 /// Whether an error could be the fault of an old plan, an old timestamp or a deposed leader.

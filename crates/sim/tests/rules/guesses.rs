@@ -104,6 +104,30 @@ fn a_row_that_a_first_write_passes_over_is_judged_at_the_snapshot() {
 }
 
 #[test]
+fn a_first_addition_to_a_reservable_column_finds_no_row_that_its_snapshot_lacks() {
+    let add = "UPDATE accounts SET balance = balance + 1 WHERE id = bob";
+    let declare = "ALTER TABLE accounts ALTER balance SET (reservable = true)";
+    tell_catching(&["reserve-on-a-guess"], async |bank| {
+        bank.teller().await.run(declare).await.unwrap();
+        let (mut guesser, mut other) = rehearsed(bank, &[add, add]).await;
+        other
+            .run("DELETE FROM accounts WHERE id = bob")
+            .await
+            .unwrap();
+        guesser.run("BEGIN").await.unwrap();
+        let (cluster, write) = (&bank.cluster, Passage::Sent(Method::Write));
+        divert(cluster, &cluster.coordinators[0], write, Fate::Hold);
+        let adding = bank.stalled(20 * MILLISECOND, guesser.run(add)).await;
+        other
+            .run("INSERT INTO accounts (id, balance) VALUES (bob, 7)")
+            .await
+            .unwrap();
+        cluster.network.release();
+        assert_eq!(adding.await.unwrap().count(), 0);
+    });
+}
+
+#[test]
 fn a_first_write_that_is_newer_than_its_guess_is_no_conflict() {
     tell_catching(&[], async |bank| {
         let (mut guesser, mut other) = rehearsed(bank, &[ADD_TO_BOB]).await;

@@ -49,14 +49,16 @@ fn a_seed_replays_exactly() {
 /// The fault that exposes a bug which hundreds of ordinary seeds may miss. It only saves time.
 fn shortcut(bug: &str) -> Option<Fault> {
     Some(match bug {
-        "acknowledge-before-fsync" => Fault::LoseLeaderInBlackout,
+        "acknowledge-before-fsync" | "answer-a-draw-before-it-is-logged" => {
+            Fault::LoseLeaderInBlackout
+        }
         "ignore-earlier-lease" | "read-past-lease" | "trust-unconfirmed-oracle-batch" => {
             Fault::Depose
         }
         "admit-a-blind-write-twice" | "reuse-a-stay" => Fault::BadNetwork,
         "vote-by-own-old-log" => Fault::LoseLastCopy,
         "import-under-todays-schema" => Fault::StepClock,
-        "leave-a-commit-off-the-floor" => Fault::SlowDisk,
+        "leave-a-commit-off-the-floor" | "prepare-without-pins" => Fault::SlowDisk,
         "leave-half-a-snapshot-unmarked" => Fault::InterruptSnapshot,
         "rerun-unknown-outcome" | "roll-back-unknown-outcome" => Fault::Maroon,
         "honour-an-old-bequest" | "restart-an-interrupted-write" => Fault::Terminate,
@@ -64,8 +66,13 @@ fn shortcut(bug: &str) -> Option<Fault> {
         | "keep-an-earlier-attempt"
         | "leave-an-heir-waiting"
         | "split-without-decisions"
-        | "split-without-the-lease" => Fault::HarrySplit,
+        | "split-without-the-lease"
+        | "split-without-the-staging" => Fault::HarrySplit,
         "trust-messages-of-an-earlier-boot" => Fault::Haunt,
+        "forgotten-is-undecided" => Fault::Freeze,
+        "commit-without-the-sessions-locks" | "verify-without-reading-at-the-commit" => {
+            Fault::DelayPrepares
+        }
         _ => return None,
     })
 }

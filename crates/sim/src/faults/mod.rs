@@ -73,6 +73,8 @@ pub enum Fault {
     CutOffFromOracles,
     /// One machine's network, processor or disk is slow, for long enough that its leads move.
     SlowMachine,
+    /// One coordinator's prepares arrive late, and a leader may crash before they do.
+    DelayPrepares,
 }
 
 /// Which faults a run has.
@@ -233,6 +235,7 @@ impl Saboteur {
             Fault::CutLink => self.cut_link().await,
             Fault::CutOffFromOracles => self.cut_off_from_oracles().await,
             Fault::SlowMachine => self.slow_machine().await,
+            Fault::DelayPrepares => self.delay_prepares().await,
         }
     }
 

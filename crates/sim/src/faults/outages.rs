@@ -3,12 +3,15 @@
 use std::time::Duration;
 
 use futures_util::future::join;
-use simhost::Conditions;
+use rpc::{Label, Method};
+use simhost::{Conditions, Fate};
 
-use super::{BURST_MS, Saboteur};
+use super::{BURST_MS, MAX_AMBUSH, Saboteur};
 use crate::cluster::Member;
 
 const HOUR: Duration = Duration::from_secs(3600);
+/// How many short delays of prepares follow one another. Together they span several bursts.
+const MAX_DELAYS: u64 = 200;
 
 impl Saboteur {
     pub(super) fn kill(&self, member: &Member) {
@@ -137,7 +140,7 @@ impl Saboteur {
     }
 
     /// A coordinator stops hearing from some shards in the middle of its commits. Its clock races,
-    /// so that its patience runs out within the run.
+    /// so that its patience runs out within the run. Half of the time, no detour brings it the answers.
     pub(super) async fn maroon(&self) {
         let victim = self.random.pick(&self.cluster.coordinators);
         self.mid_burst().await;
@@ -145,10 +148,48 @@ impl Saboteur {
         for node in nodes.filter(|_| self.random.chance(0.5)) {
             self.cluster.network.cut_one_way(node, &victim);
         }
+        let has_no_detour = self.random.chance(0.5);
+        if has_no_detour {
+            self.cluster.forbid_detours();
+        }
         victim.set_clock_rate(2000);
         self.idle(1500).await;
         victim.set_clock_rate(100);
         self.cluster.network.heal();
+        if has_no_detour {
+            self.cluster.network.release();
+        }
+    }
+
+    /// One coordinator's prepares arrive late, so that others act between its commit timestamps and
+    /// its prepares. The last of them may have to wait until a leader has been replaced.
+    pub(super) async fn delay_prepares(&self) {
+        let victim = self.random.pick(&self.cluster.coordinators);
+        for _ in 0..self.random.within(1..=MAX_DELAYS) {
+            self.hold_prepares(&victim);
+            self.idle(BURST_MS).await;
+            self.cluster.network.release();
+        }
+        if self.random.chance(0.5) {
+            self.hold_prepares(&victim);
+            self.idle(500).await;
+            let leader = self.cluster.leader(self.group());
+            leader.iter().for_each(|it| self.kill(it));
+            self.host.sleep(MAX_AMBUSH).await;
+            self.cluster.network.release();
+            leader.iter().for_each(Member::revive);
+        }
+    }
+
+    fn hold_prepares(&self, coordinator: &Member) {
+        let name = coordinator.name().to_owned();
+        let is_prepare = |label| matches!(label, Label::Request(Method::Prepare, _));
+        self.cluster.network.intercept(move |frame| {
+            match frame.from == name && rpc::labels(frame.bytes).any(is_prepare) {
+                true => Fate::Hold,
+                false => Fate::Deliver,
+            }
+        });
     }
 
     /// Puts one oracle and one data node out of action, and leaves them so.

@@ -24,7 +24,11 @@ pub const INDEX_BUILDS: Bill = Bill {
 
 pub const NEW_RULES: Bill = Bill {
     name: "new-rules",
-    catches: &["tell-no-parent-of-a-new-child"],
+    catches: &[
+        "commit-under-any-schema",
+        "stage-under-a-new-schema",
+        "tell-no-parent-of-a-new-child",
+    ],
     make: |_| Box::new(Rules),
 };
 

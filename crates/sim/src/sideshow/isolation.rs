@@ -25,6 +25,7 @@ pub const SERIALIZABLE: Bill = Bill {
     name: "serializable",
     catches: &[
         "replace-a-timestamp-unverified",
+        "trust-a-span-that-was-written-to",
         "verify-past-a-prepared-row",
         "verify-without-reading-at-the-commit",
     ],

@@ -48,7 +48,7 @@ pub const BILLS: &[Bill] = &[
 #[derive(Clone, Copy, Debug)]
 pub struct Bill {
     pub name: &'static str,
-    /// The planted bugs that it alone can catch.
+    /// The planted bugs that it alone can catch, or that it catches much sooner.
     pub catches: &'static [&'static str],
     make: fn(&Random) -> Box<dyn Sideshow>,
 }

@@ -26,6 +26,7 @@ pub const PAYMENTS: Bill = Bill {
         "leave-a-passed-row-unnoted",
         "pass-over-a-row-as-of-a-guess",
         "prepare-without-buffered-rows",
+        "read-the-newest-as-of-a-guess",
         "refresh-without-checking",
         "trust-a-statements-guessed-schema",
     ],

@@ -12,7 +12,7 @@ network hops, which `sim/tests/hops.rs` now measures by giving every link the sa
 | the same at READ COMMITTED | 12 | 36 | 24 |
 | an ORM's: two `FOR UPDATE`, two updates, an insert | 16 | 52 | 28 |
 
-Eight of the 24, and of the 28, are the commit, which this entry leaves alone. The oracle cost four hops, before the first statement
+Eight of the 24, and of the 28, were the commit, of which [one durable round](one-durable-round.md) then took two. The oracle cost four hops, before the first statement
 could start, and at READ COMMITTED before each.
 
 ## A timestamp in two hops
@@ -56,6 +56,14 @@ row with the prepare (`txn/src/buffer.rs`). That saves two hops for each. We did
   If that was lost, the statement ran again on its own result: `balance + 1` was added twice, and an absolute `SET` left the old index entry behind. Each fast path had
   its stories, and none had both. The sideshow `payments` found it in its 214th seed, once its table could gain an index.
 
+- **A lost guess ran an update twice.** The row had been changed in the coordinator's buffer before the write to an index lost the guess, and the second run started from the
+  changed row. No staged story joined the two shortcuts. The first seeded workload that did found it at seed 213, and a recording of real clients showed the same symptom.
+
 ## What is left
+
+The aims were 20 hops and 24, and we reached 22 and 26. Of the 22, ten are the client's, six the three writes', four the prepare's and two the commit timestamp's. That is
+asked for after COMMIT arrives. With an earlier one, a write could still commit after a revocation had been acknowledged, as though before it. We did not try that.
+
+A transaction whose lock has died with a leader can still be shown its buffered row. It learns of the loss at its next request to that shard, and cannot commit.
 
 Nothing guesses at SERIALIZABLE or under a savepoint. Those still gain the two hops of the faster oracle.

@@ -27,6 +27,8 @@ A number drawn from a sequence is kept for the second run, so that a lost bet le
 | guards, `RETURNING`, `ON CONFLICT DO NOTHING`, or one `WITH` | 20 or more | 10 |
 | with a serial | 24 | 14 |
 
+The counts in this entry are from before [one durable round](one-durable-round.md), which took two from each.
+
 ## Other wordings
 
 The yardstick's scripts are only samples. So we wrote the same transfer in a dozen other ways, on a schema with uuids, numerics, foreign keys and a

@@ -254,3 +254,8 @@ No seed found this one. Above READ COMMITTED, a first write that goes ahead of i
 An addition to a reservable column heeds no change. If its row was deleted below the snapshot and inserted again above it, it reported one row
 where the snapshot has none. Such an addition now waits for its snapshot, which costs it one round trip to the oracle while it holds no lock.
 Simply losing the guess was tried first, but the statement then ran as a rerun, which may not reserve, and adders waited for each other.
+
+## A large CACHE stopped a data node
+
+The hostile client found this after 404,006 statements, the first time that it met sequences that are logged ahead. The leader counted the numbers that it had
+given in 64 bits, and one draw can take 2^63 of them. The counts now have 128.

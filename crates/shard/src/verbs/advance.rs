@@ -39,7 +39,7 @@ pub struct OpenSequence {
 }
 
 /// The three counts are of numbers since the sequence was opened. They never fall: numbers that are
-/// given back count as used.
+/// given back count as used. One draw may take 2^63, and a sequence that cycles has no end of them.
 struct State {
     position: Position,
     /// The definition by which the reserve was worked out.
@@ -49,9 +49,9 @@ struct State {
     /// The row as it will be once all proposals are applied.
     proposed_row: Option<Version>,
     reserve: u64,
-    used: u64,
-    proposed: u64,
-    logged: u64,
+    used: u128,
+    proposed: u128,
+    logged: u128,
 }
 
 pub async fn advance(leader: Rc<Leader>, request: Advance) -> Result<Advanced, Refusal> {
@@ -162,16 +162,17 @@ impl OpenSequence {
         if state.progression != progression {
             (state.progression, state.used) = (progression, state.proposed);
         }
-        state.used += run.count_left();
-        if state.used + state.reserve / 2 <= state.proposed {
+        state.used += u128::from(run.count_left());
+        if state.used + u128::from(state.reserve / 2) <= state.proposed {
             return Some(run);
         }
         if state.used > state.logged && state.proposed > state.logged {
             state.reserve = MAX_RESERVE.min(2 * state.reserve);
         }
         let (ahead, count) = progression.look_ahead(state.position, state.reserve);
-        if state.used + count > state.proposed {
-            state.proposed = state.used + count;
+        let covered = state.used + u128::from(count);
+        if covered > state.proposed {
+            state.proposed = covered;
             let command = state.overwrite(&self.key, ahead);
             drop(state);
             self.propose(leader, &command);
@@ -189,7 +190,7 @@ impl OpenSequence {
     }
 
     /// Where it stands, and how far the log must have got before that may be shown.
-    fn position(&self, progression: Progression) -> (Position, u64) {
+    fn position(&self, progression: Progression) -> (Position, u128) {
         let state = self.state.borrow();
         match state.proposed_row {
             Some(_) => (state.position, state.used),
@@ -197,7 +198,7 @@ impl OpenSequence {
         }
     }
 
-    async fn await_log(&self, used: u64) {
+    async fn await_log(&self, used: u128) {
         let is_logged = || {
             self.state.borrow().logged >= used
                 || base::planted!("answer-a-draw-before-it-is-logged")

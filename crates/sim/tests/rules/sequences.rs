@@ -121,3 +121,14 @@ fn the_reserve_shows_neither_in_the_position_nor_after_a_change_of_course() {
         assert!(draw(&mut first).await > 1011);
     });
 }
+
+#[test]
+fn sessions_that_each_cache_a_whole_sequence_do_not_stop_its_node() {
+    tell(async |bank| {
+        let create = "CREATE SEQUENCE tickets CACHE 9223372036854775807 CYCLE";
+        bank.teller().await.run(create).await.unwrap();
+        for _ in 0..5 {
+            assert_eq!(draw(&mut bank.teller().await).await, 1);
+        }
+    });
+}

@@ -104,6 +104,22 @@ nobody is shown an older one than was already known. It catches eight planted bu
 Three stay staged. `overstate-the-lease` survived 1,173 seeds with `depose` as the only fault. `keep-a-buffered-row-of-a-lost-guess` was caught after 546 seeds
 of one version of the sideshow, and survived 500 of the next. The real bug behind `refresh-with-lost-locks` survived about 2,000.
 
+## Faster paths hid old bugs
+
+After one-round commits and detours had come, each of the 134 bugs that a search was then asked to catch got 150 seeds, and 21 survived. Six need a role, or cost
+only time, so no seed can notice them, and they are left to their stories. Most of the others lacked only the sideshow or the fault that suits them.
+Four showed that the faults no longer reached a rule.
+
+| survived | why | what we changed | seeds until caught, before and after |
+|---|---|---|---|
+| `rerun-unknown-outcome`, `roll-back-unknown-outcome` | A marooned coordinator heard its answers by a detour. | Half of the time, `maroon` forbids detours. | 686 and over 750; 72 and 2 |
+| `verify-without-reading-at-the-commit` | A rival must commit between a writer's timestamp and its prepare. Six kinds of fault, at 200 seeds each, never brought that about. | `delay-prepares` | over 750; about 12 |
+| `commit-without-the-sessions-locks` | The lock's leader must be replaced while a prepare is on its way. | `delay-prepares` may outlast a leader. | 989; about 60 |
+
+The first catch is a poor measure, since any change of code deals the seeds afresh: `leave-half-a-snapshot-unmarked` took 482 seeds and then 39, under the same
+fault. Choose a fault by its rate, with `--failures 6`. By that measure `terminate`, the obvious fault for `shorten-a-lease-too-far`, caught it in none of 700 seeds, and
+`harry-split` in 6 of 313.
+
 ## The long run
 
 | code | fresh seeds | transactions | simulated hours | failed |

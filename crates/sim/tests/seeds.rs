@@ -58,13 +58,16 @@ fn shortcut(bug: &str) -> Option<Fault> {
         "admit-a-blind-write-twice" | "reuse-a-stay" => Fault::BadNetwork,
         "vote-by-own-old-log" => Fault::LoseLastCopy,
         "import-under-todays-schema" => Fault::StepClock,
-        "leave-a-commit-off-the-floor" | "prepare-without-pins" => Fault::SlowDisk,
+        "decline-too-soon" | "leave-a-commit-off-the-floor" => Fault::SlowDisk,
         "leave-half-a-snapshot-unmarked" => Fault::InterruptSnapshot,
         "rerun-unknown-outcome" | "roll-back-unknown-outcome" => Fault::Maroon,
-        "honour-an-old-bequest" | "restart-an-interrupted-write" => Fault::Terminate,
+        "honour-an-old-bequest" | "prepare-without-pins" | "restart-an-interrupted-write" => {
+            Fault::Terminate
+        }
         "abandon-heir-unasked"
         | "keep-an-earlier-attempt"
         | "leave-an-heir-waiting"
+        | "shorten-a-lease-too-far"
         | "split-without-decisions"
         | "split-without-the-lease"
         | "split-without-the-staging" => Fault::HarrySplit,

@@ -77,3 +77,17 @@ one that was born or moved meanwhile.
 
 The stacks sampled in that run showed two stalls: encoding a selection of many megabytes for each shard and page (up to 600 ms of a coordinator's
 thread), and a purge's search for a dropped table's rows (up to 400 ms of a data node's). [Both are mended, and wide rows are eased](stalls.md).
+
+## Two more runs
+
+Both were of an optimised build with no script skipped, on a machine that had other work.
+
+| | `cc30bb7` | `1dacc9a` |
+|---|---|---|
+| statements | 404,006 | 1,000,439, in 227 s |
+| nodes that died | one, of [a large CACHE](bugs.md) | none |
+| internal errors, elections | none before that | none |
+| the bystanders: median, p99, p99.9 | 9.7, 61, 152 ms | 4.1, 43, 121 ms |
+| waits over 250 ms | 7 | 6: two of 565 ms, and four under 300 |
+
+The two longest are unexplained. Waits of 576 and 586 ms came in earlier runs, so a timeout of 500 ms may be behind them all.

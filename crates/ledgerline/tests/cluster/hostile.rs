@@ -70,7 +70,7 @@ async fn the_verdict_names_a_death_its_elections_and_a_bystanders_wait() {
     let verdict = printed.split("Contained is broken").nth(1).expect(&printed);
     for breach in [
         "of LongWait",
-        "an election in shard",
+        "unplanned terms in shard 0",
         &format!("{victim} is not up"),
     ] {
         assert!(verdict.contains(breach), "{verdict}");

@@ -12,7 +12,7 @@ use std::time::Duration;
 use base::{GroupId, Host};
 use node::{Admin, Config, InitOptions, Role, Settings, ShardStatus};
 use rpc::{Label, Method};
-use simhost::{Conditions, Fate, Machine, Network, Sim, Stream};
+use simhost::{Conditions, Fate, Frame, Machine, Network, Sim, Stream};
 
 pub use self::member::Member;
 use crate::client::{Client, Failure, Transcript};
@@ -235,13 +235,12 @@ impl Cluster {
 
     /// Loses every frame that asks for a relay, so that a cut link has no way round it.
     pub fn forbid_detours(&self) {
-        let is_relayed = |label| matches!(label, Label::Request(Method::Relay, _));
-        (self.network).intercept(
-            move |frame| match rpc::labels(frame.bytes).any(is_relayed) {
-                true => Fate::Lose,
-                false => Fate::Deliver,
-            },
-        );
+        self.network.intercept(lose_relays);
+    }
+
+    /// The same, as part of a fault that is aimed at `victim`.
+    pub fn forbid_detours_to(&self, victim: &Member) {
+        self.network.intercept_for(victim, lose_relays);
     }
 
     /// Ends every fault, and starts every node that is down. Wall clocks stay as they were set.
@@ -272,5 +271,13 @@ impl Cluster {
             lines.extend(replicas.map(|it| format!("{name}, group {}: {it}", it.group)));
         }
         lines.join("\n")
+    }
+}
+
+fn lose_relays(frame: &Frame<'_>) -> Fate {
+    let is_relayed = |label| matches!(label, Label::Request(Method::Relay, _));
+    match rpc::labels(frame.bytes).any(is_relayed) {
+        true => Fate::Lose,
+        false => Fate::Deliver,
     }
 }

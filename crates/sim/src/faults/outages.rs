@@ -150,7 +150,7 @@ impl Saboteur {
         }
         let has_no_detour = self.random.chance(0.5);
         if has_no_detour {
-            self.cluster.forbid_detours();
+            self.cluster.forbid_detours_to(&victim);
         }
         victim.set_clock_rate(2000);
         self.idle(1500).await;
@@ -184,12 +184,14 @@ impl Saboteur {
     fn hold_prepares(&self, coordinator: &Member) {
         let name = coordinator.name().to_owned();
         let is_prepare = |label| matches!(label, Label::Request(Method::Prepare, _));
-        self.cluster.network.intercept(move |frame| {
-            match frame.from == name && rpc::labels(frame.bytes).any(is_prepare) {
-                true => Fate::Hold,
-                false => Fate::Deliver,
-            }
-        });
+        self.cluster
+            .network
+            .intercept_for(coordinator, move |frame| {
+                match frame.from == name && rpc::labels(frame.bytes).any(is_prepare) {
+                    true => Fate::Hold,
+                    false => Fate::Deliver,
+                }
+            });
     }
 
     /// Puts one oracle and one data node out of action, and leaves them so.

@@ -157,6 +157,17 @@ impl Network {
         self.0.interceptor.replace(Some(Box::new(decide)));
     }
 
+    /// The same, for a fault that is aimed at `victim` and so excuses no other machine's errors.
+    pub fn intercept_for(
+        &self,
+        victim: &Machine,
+        decide: impl FnMut(&Frame<'_>) -> Fate + 'static,
+    ) {
+        let name = Rc::from(victim.name());
+        self.0.world.afflict(Ailment::Interception, &[&name]);
+        self.0.interceptor.replace(Some(Box::new(decide)));
+    }
+
     /// Stops intercepting, and delivers the frames that were held.
     pub fn release(&self) {
         self.0.interceptor.take();

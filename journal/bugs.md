@@ -259,3 +259,9 @@ Simply losing the guess was tried first, but the statement then ran as a rerun, 
 
 The hostile client found this after 404,006 statements, the first time that it met sequences that are logged ahead. The leader counted the numbers that it had
 given in 64 bits, and one draw can take 2^63 of them. The counts now have 128.
+
+## A planned handover fails a large transaction
+
+**This one is not mended.** Seed 2002157, one of 2,172 at `d791680`, has a 40001 with no fault behind it. A lead was handed over while a transaction held 30 KB of wide rows
+at that shard, with their undo notes, and the seed's frames were 32 KiB. A leader hands on only what fits in a frame, which is 64 MiB in production, and larger transactions
+lose their locks. That is read from the trace and the code; no story shows it yet. No data was wrong. A split waits for such a transaction, and a handover that is not urgent should too.

@@ -111,7 +111,10 @@ fn is_keyed(write: &Write) -> bool {
     let is_keyed = match &write.method {
         Method::Insert(insert) => {
             let resolution = insert.upsert.iter().flat_map(|it| &it.resolution);
-            let resolution = resolution.flat_map(|it| it.values.iter().chain(&it.filter));
+            let resolution = resolution.flat_map(|it| {
+                let shown = it.view.iter().map(|(_, shown)| shown);
+                it.values.iter().chain(&it.filter).chain(shown)
+            });
             matches!(&insert.given, Given::Listed(rows) if are_plain(rows.iter().flatten()))
                 && are_plain(insert.completion.iter().flatten().chain(resolution))
         }

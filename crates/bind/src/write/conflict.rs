@@ -17,6 +17,8 @@ pub struct OnConflict {
 
 /// Its expressions read the existing row followed by the one that was proposed.
 pub struct Resolution {
+    /// The name of the view that is written through, and the condition on which it shows a row.
+    pub view: Option<(String, Expr)>,
     pub filter: Option<Expr>,
     pub columns: Vec<usize>,
     /// One for each of those.
@@ -91,6 +93,7 @@ impl Scope<'_> {
             .map(|it| (it.column, it.value))
             .unzip();
         Ok(Resolution {
+            view: (subject.view_name().map(str::to_owned)).zip(subject.restrict(None)),
             filter,
             columns,
             values,

@@ -129,6 +129,10 @@ impl Subject {
         self.view.is_some()
     }
 
+    pub fn view_name(&self) -> Option<&str> {
+        self.view.as_ref().map(|view| &*view.name)
+    }
+
     /// The stored column that a statement names in order to give it a value.
     pub fn column(&self, name: &str) -> Bound<usize> {
         let Some(Through {

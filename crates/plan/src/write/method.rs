@@ -35,6 +35,7 @@ impl Planner {
                 let insert = self.insert(*insertion, &table)?;
                 if let Some(upsert) = &insert.upsert
                     && let ([None], Some(resolution)) = (&upsert.arbiters[..], &upsert.resolution)
+                    && resolution.view.is_none()
                 {
                     let returning = returning.as_deref();
                     blind_method =

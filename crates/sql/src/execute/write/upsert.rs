@@ -286,6 +286,13 @@ impl<S: RowSink> Writer<'_, '_, S> {
         outcomes: &mut Outcomes,
     ) -> Result<(), Failure> {
         let (cx, (places, pairs)): (_, (Vec<_>, Vec<_>)) = (self.cx, met.into_iter().unzip());
+        // This comes first, since the statement's own condition could reveal a hidden row.
+        if let Some((view, shown)) = &resolution.view
+            && (cx.test(shown, &pairs, self.parameters).await?).contains(&false)
+        {
+            let message = format!("conflicting row is not visible through view \"{view}\"");
+            return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message).into());
+        }
         let passes = match &resolution.filter {
             Some(filter) => cx.test(filter, &pairs, self.parameters).await?,
             None => vec![true; pairs.len()],

@@ -2,12 +2,17 @@
 //!
 //! The engine panics if a sync fails. So it is told that the sync worked, and the failure is kept
 //! for the writer, which checks before it acknowledges anything. From then on no file is changed.
+//!
+//! The files also keep track of how far they are synced, and refuse to be cut short of that.
 
 use std::io::{self, Seek, SeekFrom, Write};
 use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use raft_engine::env::{DefaultFileSystem, FileSystem, Handle, Permission, WriteExt};
+
+use super::seal::{self, Series, Synced};
 
 type RealHandle = <DefaultFileSystem as FileSystem>::Handle;
 type RealWriter = <DefaultFileSystem as FileSystem>::Writer;
@@ -15,7 +20,6 @@ type RealWriter = <DefaultFileSystem as FileSystem>::Writer;
 /// Larger writes would be cached in larger pieces, which makes each small write to them dearer.
 const ZEROS: &[u8] = &[0; 16 << 10];
 
-#[derive(Default)]
 pub struct Files {
     health: Arc<Health>,
     reusing: Mutex<()>,
@@ -24,11 +28,16 @@ pub struct Files {
 #[derive(Default)]
 struct Health {
     failure: OnceLock<String>,
+    synced: Mutex<Synced>,
     #[cfg(test)]
     fail_next_sync: std::sync::atomic::AtomicBool,
 }
 
 impl Health {
+    fn synced(&self) -> MutexGuard<'_, Synced> {
+        self.synced.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     fn check(&self) -> io::Result<()> {
         let failure = self.failure.get();
         failure.map_or(Ok(()), |failure| Err(io::Error::other(failure.clone())))
@@ -36,6 +45,19 @@ impl Health {
 }
 
 impl Files {
+    pub fn new(synced: Synced) -> Self {
+        let health = Health::default();
+        *health.synced() = synced;
+        Self {
+            health: health.into(),
+            reusing: Mutex::default(),
+        }
+    }
+
+    pub fn synced(&self) -> Synced {
+        *self.health.synced()
+    }
+
     /// Fails if any sync or purge ever has.
     pub fn check(&self) -> io::Result<()> {
         self.health.check()
@@ -52,12 +74,13 @@ impl Files {
 
     #[cfg(test)]
     pub fn fail_next_sync(&self) {
-        let order = std::sync::atomic::Ordering::SeqCst;
-        self.health.fail_next_sync.store(true, order);
+        self.health.fail_next_sync.store(true, SeqCst);
     }
 
-    fn watch(&self, real: RealHandle) -> File {
+    fn watch(&self, path: &Path, real: RealHandle) -> File {
         File {
+            name: seal::identify(path),
+            written: AtomicU64::default(),
             real: Arc::new(real),
             health: self.health.clone(),
         }
@@ -71,11 +94,11 @@ impl FileSystem for Files {
 
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<File> {
         self.check()?;
-        Ok(self.watch(DefaultFileSystem.create(path)?))
+        Ok(self.watch(path.as_ref(), DefaultFileSystem.create(&path)?))
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<File> {
-        Ok(self.watch(DefaultFileSystem.open(path, permission)?))
+        Ok(self.watch(path.as_ref(), DefaultFileSystem.open(&path, permission)?))
     }
 
     fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
@@ -96,12 +119,15 @@ impl FileSystem for Files {
     fn new_writer(&self, file: Arc<File>) -> io::Result<Self::Writer> {
         Ok(FileWriter {
             real: DefaultFileSystem.new_writer(file.real.clone())?,
-            health: self.health.clone(),
+            file,
         })
     }
 }
 
 pub struct File {
+    name: Option<(Series, u64)>,
+    /// Where the last write since the opening ended.
+    written: AtomicU64,
     real: Arc<RealHandle>,
     health: Arc<Health>,
 }
@@ -109,7 +135,7 @@ pub struct File {
 impl File {
     fn try_sync(&self) -> io::Result<()> {
         #[cfg(test)]
-        if (self.health.fail_next_sync).swap(false, std::sync::atomic::Ordering::SeqCst) {
+        if (self.health.fail_next_sync).swap(false, SeqCst) {
             return Err(io::Error::other("Input/output error"));
         }
         self.real.sync()
@@ -117,7 +143,15 @@ impl File {
 }
 
 impl Handle for File {
+    /// The engine calls this only at opening, to cut off what it takes for a torn tail.
     fn truncate(&self, offset: usize) -> io::Result<()> {
+        if let Some((series, number)) = self.name
+            && self.health.synced().covers(series, (number, offset as u64))
+        {
+            let damage =
+                format!("file {number} is damaged at byte {offset}, which had been synced");
+            return Err(io::Error::other(damage));
+        }
         Handle::truncate(&*self.real, offset)
     }
 
@@ -126,8 +160,11 @@ impl Handle for File {
     }
 
     fn sync(&self) -> io::Result<()> {
+        let written = self.written.load(SeqCst);
         if let Err(error) = self.try_sync() {
             (self.health.failure).get_or_init(|| format!("fsync failed: {error}"));
+        } else if let Some((series, number)) = self.name {
+            self.health.synced().raise(series, (number, written));
         }
         Ok(())
     }
@@ -138,7 +175,7 @@ impl Handle for File {
 /// reused needs neither.
 pub struct FileWriter {
     real: RealWriter,
-    health: Arc<Health>,
+    file: Arc<File>,
 }
 
 impl WriteExt for FileWriter {
@@ -147,10 +184,12 @@ impl WriteExt for FileWriter {
     }
 
     fn allocate(&mut self, offset: usize, size: usize) -> io::Result<()> {
+        self.file.health.check()?;
         let position = self.stream_position()?;
         self.seek(SeekFrom::Start(offset as u64))?;
         let mut pieces = (0..size).step_by(ZEROS.len());
-        let filled = pieces.try_for_each(|at| self.write_all(&ZEROS[..ZEROS.len().min(size - at)]));
+        let filled =
+            pieces.try_for_each(|at| self.real.write_all(&ZEROS[..ZEROS.len().min(size - at)]));
         // The engine carries on after a failure here.
         self.seek(SeekFrom::Start(position))?;
         filled
@@ -159,8 +198,12 @@ impl WriteExt for FileWriter {
 
 impl Write for FileWriter {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.health.check()?;
-        self.real.write(bytes)
+        self.file.health.check()?;
+        let count = self.real.write(bytes)?;
+        self.file
+            .written
+            .store(self.real.stream_position()?, SeqCst);
+        Ok(count)
     }
 
     fn flush(&mut self) -> io::Result<()> {

@@ -17,6 +17,7 @@ use super::Engine;
 
 const CUT_KEY: &[u8] = b"cut";
 const RECORD_KEY: &[u8] = b"record";
+const SEAL_KEY: &[u8] = b"seal";
 const FIRST_RECORD_REGION: u64 = 1 << 32;
 /// Belongs to no group.
 const SPARE_REGION: u64 = 2 << 32;
@@ -82,9 +83,9 @@ pub fn read(
     Ok(entries.collect())
 }
 
-/// Adds something that changes nothing. The engine skips an empty batch, and its sync with it.
-pub fn add_filler(batch: &mut LogBatch) {
-    batch.add_command(SPARE_REGION, Command::Compact { index: 0 });
+/// This also keeps the batch from being empty. The engine would skip it then, and its sync with it.
+pub fn add_seal(batch: &mut LogBatch, seal: Vec<u8>) -> Result<()> {
+    batch.put(SPARE_REGION, SEAL_KEY.into(), seal)
 }
 
 /// Turns changes into the engine's commands, following each group's range of indexes as it goes.

@@ -1,11 +1,12 @@
 //! The shared log, on raft-engine. Reads run on the caller's thread, writes and purges on others.
 //!
-//! A corrupt tail is cut off at opening: to the replicas that is one more old disk. Damage
-//! anywhere else is an error, at opening or when the entry is read.
+//! A torn tail is cut off at opening: to the replicas that is one more old disk. Damage anywhere
+//! before the last sync that the log itself tells of is an error, at opening or when the entry is read.
 
 mod files;
 mod layout;
 mod purger;
+mod seal;
 #[cfg(test)]
 mod tests;
 mod writer;
@@ -21,6 +22,7 @@ use raft_engine::{Config, ReadableSize, RecoveryMode};
 use storage::{DiskError, Durability, Entry, Log, LogChange, Recovered};
 
 use self::files::Files;
+use self::seal::Sealer;
 use self::writer::{Write, Writer};
 use crate::failure::failure;
 use crate::folder;
@@ -79,7 +81,9 @@ impl SharedLog {
             purge_threshold: ReadableSize(sizes.purge_above_bytes),
             ..Config::default()
         };
-        let files = Arc::new(Files::default());
+        let sealer = Sealer::open(path).map_err(|error| failure(path, error))?;
+        let synced = sealer.search(path).map_err(|error| failure(path, error))?;
+        let files = Arc::new(Files::new(synced));
         let engine = Engine::open_with_file_system(config, files.clone());
         let shared = Arc::new(Shared {
             path: path.to_owned(),
@@ -87,7 +91,7 @@ impl SharedLog {
             files,
             purging: Mutex::default(),
         });
-        let writer = Writer::new(shared.clone(), sizes)?;
+        let writer = Writer::new(shared.clone(), sealer, sizes)?;
         sync_all(path).map_err(|error| shared.failure(error))?;
         let writer = Worker::start("log", writer).map_err(|error| shared.failure(error))?;
         Ok(Self { shared, writer })

@@ -166,6 +166,86 @@ fn a_flipped_bit_in_any_earlier_entry_is_an_error_that_says_what_to_do() {
     }
 }
 
+/// Zeroes 512 bytes from the start of an entry, as a page that never reached the disk would.
+fn punch_a_hole_at_entry(folder: &TempDir, index: u64, suffix: &str) {
+    let text = format!("<{index} of 1>");
+    let has_suffix = |path: &PathBuf| path.extension().is_some_and(|it| it == suffix);
+    let place = files(folder)
+        .into_iter()
+        .filter(has_suffix)
+        .find_map(|path| {
+            let at = memchr::memmem::find(&fs::read(&path).unwrap(), text.as_bytes())?;
+            Some((path, at as u64))
+        });
+    let (path, at) = place.expect("the entry is in a file");
+    let file = fs::File::options().write(true).open(path).unwrap();
+    file.write_all_at(&[0; 512], at).unwrap();
+}
+
+fn contents(folder: &TempDir) -> BTreeMap<PathBuf, Vec<u8>> {
+    let read = |path: PathBuf| (path.clone(), fs::read(path).unwrap());
+    files(folder).into_iter().map(read).collect()
+}
+
+#[test]
+fn a_hole_before_a_later_sync_is_an_error_and_nothing_is_cut() {
+    for index in 1..14 {
+        let folder = TempDir::new().unwrap();
+        let log = open(&folder).unwrap();
+        for entry in entries(1..16, 1) {
+            let changes = vec![(GROUP, LogChange::Append(vec![entry]))];
+            block_on(log.write(changes, Durability::Synced)).unwrap();
+        }
+        close(log);
+        punch_a_hole_at_entry(&folder, index, "raftlog");
+        let before = contents(&folder);
+        let error = open(&folder).err().expect("the damage is noticed");
+        assert!(error.to_string().contains("refills from its peers"));
+        assert!(contents(&folder) == before);
+    }
+}
+
+#[test]
+fn a_hole_among_writes_that_were_never_synced_is_a_torn_tail() {
+    let folder = TempDir::new().unwrap();
+    let open = || SharedLog::open(&folder.path().join("log"), Sizes::PRODUCTION).unwrap();
+    let log = open();
+    append_singly(&log, 1..3);
+    block_on(log.write(Vec::new(), Durability::Synced)).unwrap();
+    // Every write is synced while the first purge lasts.
+    let is_synced = |index| {
+        let before = log.shared.files.synced();
+        append_singly(&log, index..index + 1);
+        log.shared.files.synced() != before
+    };
+    let first = (3..).find(|index| !is_synced(*index)).unwrap();
+    append_singly(&log, first + 1..first + 9);
+    close(log);
+    punch_a_hole_at_entry(&folder, first + 2, "raftlog");
+    assert_eq!(read_all(&open(), GROUP).unwrap(), entries(1..first + 2, 1));
+}
+
+#[test]
+fn a_hole_in_what_a_purge_has_copied_forward_is_an_error() {
+    let folder = TempDir::new().unwrap();
+    let (log, busy) = (open(&folder).unwrap(), GroupId(17));
+    append_singly(&log, 1..3);
+    let first_file = folder.path().join("log/0000000000000001.raftlog");
+    let mut index = 0;
+    let mut keep_busy = || {
+        index += 1;
+        write(&log, busy, LogChange::Append(entries(index..index + 1, 2))).unwrap();
+        write(&log, busy, LogChange::CutBefore(index)).unwrap();
+    };
+    while first_file.exists() {
+        keep_busy();
+    }
+    keep_busy();
+    close(log);
+    punch_a_hole_at_entry(&folder, 1, "rewrite");
+    assert!(open(&folder).is_err());
+}
+
 #[test]
 fn after_one_failed_fsync_nothing_is_ever_acknowledged() {
     let folder = TempDir::new().unwrap();

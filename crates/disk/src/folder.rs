@@ -8,7 +8,8 @@ use storage::DiskError;
 
 use crate::failure::failure;
 
-const FORMAT: &str = "ledgerline folder, format 1\n";
+/// Raised with every change to what is stored, since encodings carry no tags.
+const FORMAT: &str = "ledgerline folder, format 2\n";
 const FORMAT_FILE: &str = "FORMAT";
 const FORMAT_DRAFT_FILE: &str = "FORMAT.draft";
 /// Locked by the process that uses the folder, and holds its pid.
@@ -31,8 +32,9 @@ pub enum FolderError {
     )]
     Foreign(PathBuf),
     #[error(
-        "{path} is marked {found:?}, which this version cannot read\n\
-         hint: run the version that wrote it, or empty it so that the node refills from its peers"
+        "{path} is marked {found:?}, which this version cannot read; it has been left as it was\n\
+         hint: keep the folder, and run the version that wrote it. To change versions, dump each \
+         database from that version with pg_dump, and restore it into a new cluster"
     )]
     Format { path: PathBuf, found: String },
     #[error("cannot use {path}: {error}\nhint: give --dir a folder that this user can write to")]

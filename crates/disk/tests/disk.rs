@@ -93,6 +93,20 @@ fn a_folder_of_another_format_is_refused() {
 }
 
 #[test]
+fn a_folder_of_the_first_format_is_refused_untouched_and_nobody_is_told_to_empty_it() {
+    let folder = TempDir::new().unwrap();
+    let mark = folder.path().join("FORMAT");
+    fs::write(&mark, "ledgerline folder, format 1\n").unwrap();
+    let refusal = Folder::claim(folder.path()).unwrap_err().to_string();
+    assert!(
+        refusal.contains("pg_dump") && !refusal.contains("empty"),
+        "{refusal}"
+    );
+    assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
+    assert_eq!(fs::read(mark).unwrap(), b"ledgerline folder, format 1\n");
+}
+
+#[test]
 fn a_crash_keeps_what_was_flushed_in_every_space() {
     let (folder, remains) = (TempDir::new().unwrap(), TempDir::new().unwrap());
     let disk = open(folder.path()).unwrap();

@@ -9,7 +9,7 @@ use crate::StartError;
 use crate::charter::Charter;
 
 /// The version of everything on the disk. It comes first in the record, in every version.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Identity {

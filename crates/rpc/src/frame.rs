@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{CallError, Method};
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 pub const HEADER_BYTES: usize = 2 + size_of::<u64>();
 const LENGTH_BYTES: usize = size_of::<u32>();
 
@@ -128,8 +128,8 @@ mod tests {
     }
 
     #[test]
-    fn the_format_is_what_earlier_builds_wrote() {
-        let header = [1, 1, 5, 0, 0, 0, 0, 0, 0, 0];
+    fn the_format_is_what_other_builds_of_this_version_write() {
+        let header = [2, 1, 5, 0, 0, 0, 0, 0, 0, 0];
         let parcel = [1, 1, 9, 3, 0, 0, 0, 2, b'h', b'i'];
         assert_eq!(frame_of_one_request(), [header, parcel].concat());
     }

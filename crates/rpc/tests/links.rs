@@ -182,7 +182,7 @@ fn a_malformed_request_fails_alone() {
 fn garbage_closes_its_own_connection_and_no_other() {
     tell(async |peers, link| {
         let (host, address) = (peers.caller.host(), peers.server.address());
-        let header = [1, 1, 1, 0, 0, 0, 0, 0, 0, 0];
+        let header = [2, 1, 1, 0, 0, 0, 0, 0, 0, 0];
         let endless_parcel = [&header[..], &[1, 1, 9, 255, 255, 255, 255]].concat();
         let unknown_label = [&header[..], &[200; 30]].concat();
         let reply = link.call(&Echo(500), SECOND);

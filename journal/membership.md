@@ -9,7 +9,8 @@ groups have no map to ask when all of them restart.
 
 ## What was chosen
 
-**Ask the witnesses of the highest configuration that anyone names.** Configurations are numbered log
+**Ask the witnesses of the configuration in the best log.** At first it was that with the highest number, which
+[left a shard down](bugs/a8-rival-configurations.md). Configurations are numbered log
 entries that hold once they are logged, and one is logged only when the last is committed. So number
 N in any log proves N-1 committed, and no commit index has to survive a restart. The witnesses of a
 configuration are those who may vote in it, in its parent, or in any child of either.

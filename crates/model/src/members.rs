@@ -2,7 +2,8 @@
 //!
 //! A leads A, B and C, and D is a learner that should replace C. Any voter may stand at any time,
 //! any leader may withdraw the swap, and once, any replica may wake with an older disk. A vote or
-//! an acknowledgement is received at once, and may be acted on any time later.
+//! an acknowledgement is received at once, and may be acted on any time later. The replica that
+//! woke asks the witnesses of the configuration in the best log that it has heard of.
 //!
 //! Entries hold no commands, since the first entry of each term is as easily lost as any other.
 
@@ -50,9 +51,8 @@ enum Step {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Entry {
     term: u8,
-    /// The latest configuration as of this entry, and its number.
+    /// The latest configuration as of this entry.
     step: Step,
-    number: u8,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -74,7 +74,8 @@ struct Inquiry {
     answered: Set,
     term: u8,
     floor: (u8, u8),
-    number: u8,
+    /// The last position of the best log, whose configuration names the witnesses.
+    best: (u8, u8),
     witnesses: Set,
 }
 
@@ -159,9 +160,8 @@ impl Replica {
     }
 
     fn append(&mut self, me: usize, step: Step) {
-        let (term, last) = (self.term, self.last());
-        let number = last.number + u8::from(step != last.step);
-        self.log.push(Entry { term, step, number });
+        let term = self.term;
+        self.log.push(Entry { term, step });
         let (holders, has_committed) = (1 << me, false);
         self.role = Role::Leader {
             holders,
@@ -250,7 +250,7 @@ impl Swap {
             answered: 1 << me,
             term: 0,
             floor: (0, 0),
-            number: last.number,
+            best: replica.position(),
             witnesses: self.witnesses(last.step),
         });
         Some(())
@@ -268,11 +268,8 @@ impl Swap {
         if last.step.voters() & 1 << answerer != 0 {
             inquiry.floor = inquiry.floor.max(other.position());
         }
-        if last.number >= inquiry.number && self.keeps(SwapRule::AnswersNameWitnesses) {
-            if last.number > inquiry.number {
-                (inquiry.number, inquiry.witnesses) = (last.number, 0);
-            }
-            inquiry.witnesses |= self.witnesses(last.step);
+        if other.position() > inquiry.best && self.keeps(SwapRule::AnswersNameWitnesses) {
+            (inquiry.best, inquiry.witnesses) = (other.position(), self.witnesses(last.step));
         }
         if let Some(ended) = asker.inquiry.take_if(|it| it.witnesses & !it.answered == 0) {
             asker.hear_term(ended.term);
@@ -342,8 +339,8 @@ impl Model for Swap {
     type Action = Action;
 
     fn init_states(&self) -> Vec<Group> {
-        let (term, step, number) = (1, Step::Learning, 1);
-        let log = Log::from_slice(&[Entry { term, step, number }]);
+        let (term, step) = (1, Step::Learning);
+        let log = Log::from_slice(&[Entry { term, step }]);
         let mut replicas = [(); 4].map(|()| Replica {
             term,
             has_voted: true,

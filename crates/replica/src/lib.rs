@@ -8,7 +8,7 @@
 //!
 //! - No vote, acknowledgement or report leaves a replica before what it speaks of is synced.
 //! - Any start may be from an old or empty disk. So a replica takes no part until every other
-//!   voter of the latest configuration that anyone names has told it how far the log had got, and
+//!   voter of the configuration in the best log has told it how far the log had got, and
 //!   then votes as if it had all that.
 //! - A group moves to a later [`Roster`] one voter at a time, and a voter leaves only for a
 //!   learner that holds the data. A leader never removes itself.
@@ -16,6 +16,7 @@
 //! - The store holds a prefix of the committed commands and says which, or says that it is half
 //!   installed. It may also show later commands, which are applied again. The log is cut only up to
 //!   what the store has saved and flushed.
+//! - A snapshot counts only if it matches its sender's count and hash.
 //! - Clocks decide only how soon things happen, and which member had best lead.
 //! - Only an operator's [`Salvage`] breaks these rules, and no older copy can then be added to.
 //!

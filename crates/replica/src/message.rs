@@ -8,6 +8,7 @@ use bytes::Bytes;
 use rpc::Method;
 use serde::{Deserialize, Serialize};
 use storage::Entry;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::configuration::Configuration;
 
@@ -35,7 +36,7 @@ impl Position {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ticket(pub u64);
 
-/// A random number that ties an answer to its question.
+/// A random number that ties an answer to its question, or a chunk to its shipment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Nonce(pub u64);
 
@@ -156,14 +157,35 @@ pub struct Chunk {
     pub configuration: Rc<Configuration>,
     /// For each key: its space, then the key and the value as [`push_bytes`] writes them.
     pub records: Bytes,
+    /// Of all that has been shipped, up to the end of this chunk.
+    pub digest: Digest,
     pub is_last: bool,
 }
 
-/// What all the chunks of one snapshot have in common.
+/// The count and the hash of the records in a run of chunks. Each end works out its own.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digest {
+    count: u64,
+    hash: u64,
+}
+
+impl Digest {
+    /// Takes in one more chunk, of `count` records.
+    pub fn then(self, count: u64, records: &[u8]) -> Self {
+        Self {
+            count: self.count + count,
+            hash: xxh3_64_with_seed(records, self.hash),
+        }
+    }
+}
+
+/// What all the chunks of one shipment have in common.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Label {
     pub group: GroupId,
     pub from: NodeId,
+    /// Two shipments from one position may differ by leftovers, and so in where their chunks end.
+    pub nonce: Nonce,
     pub ticket: Ticket,
     pub term: Term,
     /// The last entry that the snapshot includes.
@@ -194,4 +216,23 @@ impl rpc::Request for Chunk {
 pub fn push_bytes(buffer: &mut Vec<u8>, bytes: &[u8]) {
     codec::encode_into(&bytes.len(), buffer);
     buffer.extend_from_slice(bytes);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn digest(chunks: &[&str]) -> Digest {
+        let add = |digest: Digest, chunk: &&str| digest.then(1, chunk.as_bytes());
+        chunks.iter().fold(Digest::default(), add)
+    }
+
+    #[test]
+    fn a_digest_tells_a_chunk_that_is_lost_changed_or_out_of_place() {
+        let whole = digest(&["a", "b", "c"]);
+        assert_eq!(whole, digest(&["a", "b", "c"]));
+        for other in [&["a", "c"][..], &["x", "b", "c"], &["b", "a", "c"]] {
+            assert_ne!(whole, digest(other));
+        }
+    }
 }

@@ -27,6 +27,8 @@ pub struct Peer {
     /// The peer's latest answer to this boot.
     pub report: Option<Report>,
     pub quiet_ticks: u32,
+    /// For how long `question` has gone unanswered.
+    pub unanswered_ticks: u32,
 }
 
 impl Peer {
@@ -40,6 +42,7 @@ impl Peer {
             question: Some(Nonce(context.host.random())),
             report: None,
             quiet_ticks: 0,
+            unanswered_ticks: 0,
         }
     }
 

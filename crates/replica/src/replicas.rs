@@ -220,7 +220,7 @@ impl Replicas {
     }
 
     /// Takes the operator's word that this disk has forgotten nothing of `group`, so that the
-    /// replica goes on without the answers that it waits for. A false word can lose commands.
+    /// replica goes on without the members that are silent. A false word can lose commands.
     pub fn vouch(&self, group: GroupId) -> Result<(), VouchError> {
         let vouched = self.with_groups(|groups| groups.get_mut(&group).map(Group::vouch));
         vouched.unwrap_or(Err(VouchError::NoSuchReplica))?;

@@ -16,6 +16,8 @@ pub struct ReplicaStatus {
     pub term: Term,
     pub leader: Option<NodeId>,
     pub applied: u64,
+    /// The last entry that its own disk has synced. It may have applied later ones.
+    pub synced: u64,
     /// This replica knows that the group has committed an entry.
     pub established: bool,
     /// The version of the latest roster that this replica knows the group to have wholly reached.
@@ -85,6 +87,10 @@ pub enum VouchError {
         "the replica holds only part of its data; bring back another member, or see `ledgerline recover`"
     )]
     Incomplete,
+    #[error(
+        "the replica's log ends before its group last changed members, and no voter that answers has the rest; bring back another member, or see `ledgerline recover`"
+    )]
+    Outdated,
 }
 
 impl ReplicaStatus {

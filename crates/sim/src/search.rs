@@ -45,7 +45,9 @@ const STAGED_BUGS: &[&str] = &[
     "forget-the-age-of-spares",
     "forget-what-came-before-a-definition",
     "go-by-an-evicted-draft",
+    "go-by-the-highest-configuration",
     "heed-an-earlier-attempt",
+    "join-two-shipments",
     "keep-a-buffered-row-of-a-lost-guess",
     "keep-the-snapshots-privileges",
     "keep-the-turn-after-the-prepare",
@@ -84,6 +86,7 @@ const STAGED_BUGS: &[&str] = &[
     "trust-a-stale-wait",
     "turn-an-adder-out-of-its-row",
     "verify-only-what-is-stored",
+    "vouch-for-a-half-taught-replica",
     "yield-to-every-rival",
 ];
 

@@ -7,12 +7,14 @@ use std::time::Duration;
 use base::GroupId;
 use futures_util::future::join_all;
 use placement::{ClusterStatus, GroupStatus, Report, Unavailable};
-use replica::ReplicaStatus;
+use replica::{ReplicaStatus, Sickness};
 
 use super::Admin;
 
-/// A replica is keeping up if it applies, within this time, all that any other had.
+/// A replica is keeping up if it applies and syncs, within this time, all that any other had.
 const KEEPING_UP: Duration = Duration::from_millis(300);
+/// A disk whose syncs take this long may have stopped, even if it has had no entry to sync since.
+const STALLED_SYNC: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SpareError {
@@ -88,10 +90,13 @@ fn replica(report: &Report, group: GroupId) -> Option<&ReplicaStatus> {
 fn check_ready(report: Option<&Report>, group: GroupId, applied: u64) -> Result<(), String> {
     let report = report.ok_or("does not answer")?;
     let replica = replica(report, group).ok_or("has yet to open its replicas")?;
+    let is_stalled =
+        matches!(report.sickness, Some(Sickness::Slow(it, _)) if it.sync >= STALLED_SYNC);
     match &replica.waiting {
         Some(wait) => Err(wait.to_string()),
         None if replica.leader.is_none() => Err("knows no leader".into()),
         None if replica.applied < applied => Err("is catching up with the others".into()),
+        None if replica.synced < applied || is_stalled => Err("waits for its disk to sync".into()),
         None => Ok(()),
     }
 }

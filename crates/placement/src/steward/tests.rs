@@ -45,6 +45,7 @@ impl Watch {
             .map(|node| {
                 let held = || self.map.shards().iter().filter(|it| it.is_held_by(node.id));
                 let replicas = held().map(|shard| ReplicaStatus {
+                    synced: 0,
                     remnant: None,
                     group: shard.id.into(),
                     role: match shard.replicas[0] == node.id {

@@ -10,7 +10,7 @@ use storage::{Batch, DiskError, Entry, Space, View};
 use super::{Group, Writes};
 use crate::configuration::Configuration;
 use crate::log::{self, GroupLog};
-use crate::message::{Label, Position};
+use crate::message::{Digest, Label, Position};
 
 const MARK_KEY: &[u8] = b"applied";
 
@@ -43,7 +43,11 @@ pub enum Contents {
     /// Nothing that the log could add to.
     Useless,
     /// The chunks of a snapshot before the one numbered `next`.
-    Receiving { label: Label, next: u64 },
+    Receiving {
+        label: Label,
+        next: u64,
+        digest: Digest,
+    },
     /// All of a snapshot, not yet durable.
     Received(Position),
 }

@@ -4,6 +4,9 @@
 //! forgets only its newest batches, so a crash leaves the old contents, the mark, or the new
 //! contents. The log is untouched until the new contents are flushed, so the replica goes on voting
 //! by all that it ever acknowledged.
+//!
+//! Each chunk brings the sender's digest of the shipment so far. A copy that does not match is never
+//! marked whole, and the leader sends another.
 
 use base::{GroupId, codec};
 use raft::{INVALID_ID, StateRole, eraftpb};
@@ -11,7 +14,7 @@ use storage::{Batch, Space};
 
 use super::apply::{Contents, Mark};
 use super::{Group, Writes};
-use crate::message::{Chunk, Label, MAX_COUNT, Position, Receipt};
+use crate::message::{Chunk, Digest, Label, MAX_COUNT, Position, Receipt};
 
 impl Group {
     pub fn receive_chunk(&mut self, chunk: &Chunk, writes: &mut Writes) -> Receipt {
@@ -19,22 +22,27 @@ impl Group {
             return Receipt::Refused;
         }
         let offer = chunk.label;
-        match self.contents {
+        let before = match self.contents {
             Contents::Received(_) => return Receipt::AskAgain,
             Contents::Whole { applied, .. } if self.can_follow_log(applied, offer.log_base) => {
                 return Receipt::Done;
             }
-            Contents::Receiving { label, next } if label == offer && chunk.sequence < next => {
+            Contents::Receiving { label, next, .. } if label == offer && chunk.sequence < next => {
                 return Receipt::SendNext;
             }
             _ if !self.store_has_room() => return Receipt::AskAgain,
-            Contents::Receiving { label, next } if label == offer && chunk.sequence == next => {}
+            Contents::Receiving {
+                label,
+                next,
+                digest,
+            } if label == offer && chunk.sequence == next => digest,
             _ if chunk.sequence == 0 && offer.position.index >= self.log().base().index => {
                 self.begin_install(&mut writes.store);
+                Digest::default()
             }
             _ => return Receipt::Refused,
-        }
-        self.store_chunk(chunk, writes)
+        };
+        self.store_chunk(chunk, before, writes)
     }
 
     /// The snapshot is durable: fits the log to it and puts it to use.
@@ -77,15 +85,23 @@ impl Group {
         }
     }
 
-    fn store_chunk(&mut self, chunk: &Chunk, writes: &mut Writes) -> Receipt {
+    fn store_chunk(&mut self, chunk: &Chunk, before: Digest, writes: &mut Writes) -> Receipt {
         let label = chunk.label;
-        if put_records(self.id, &chunk.records, &mut writes.store).is_none() {
+        let count = put_records(self.id, &chunk.records, &mut writes.store);
+        let digest = count.map(|count| before.then(count, &chunk.records));
+        let is_right = |it: &Digest| *it == chunk.digest || base::planted!("join-two-shipments");
+        let Some(digest) = digest.filter(is_right) else {
+            tracing::warn!(group = %self.id, "a snapshot differs from what was sent, and is dropped");
             self.contents = Contents::Useless;
             return Receipt::Refused;
-        }
+        };
         if !chunk.is_last {
             let next = chunk.sequence + 1;
-            self.contents = Contents::Receiving { label, next };
+            self.contents = Contents::Receiving {
+                label,
+                next,
+                digest,
+            };
             return Receipt::SendNext;
         }
         Mark::Applied(label.position, chunk.configuration.clone())
@@ -119,14 +135,16 @@ impl Group {
     }
 }
 
-/// Returns nothing if the records are malformed.
-fn put_records(group: GroupId, mut records: &[u8], batch: &mut Batch) -> Option<()> {
+/// Returns how many there are, or nothing if they are malformed.
+fn put_records(group: GroupId, mut records: &[u8], batch: &mut Batch) -> Option<u64> {
+    let mut count = 0;
     while !records.is_empty() {
         let (space, key, value): (Space, &[u8], &[u8]) = codec::take(&mut records).ok()?;
         if !Space::REPLICATED.contains(&space) {
             return None;
         }
         batch.put(group, space, &[key], &[value]);
+        count += 1;
     }
-    Some(())
+    Some(count)
 }

@@ -168,7 +168,7 @@ impl Group {
             if self.id == GroupId::ORACLE {
                 self.context.health.has_led_oracle.set(true);
             }
-            self.tick_shipments();
+            self.close_shipments();
             self.tick_handover();
             self.repeat_confirmation();
             self.tick_office();
@@ -213,6 +213,7 @@ impl Group {
             term: self.term(),
             leader: self.leader(),
             applied: applied.map_or(0, |position| position.index),
+            synced: self.raft.raft_log.persisted,
             established: committed.number > 0 || applied.is_none(),
             roster: committed.reached,
             remnant: self.remnant(),

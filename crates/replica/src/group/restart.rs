@@ -14,10 +14,15 @@
 //! first. Reports never include the reporter's own floor, which would keep such entries alive.
 //!
 //! An old disk is also wrong about who the others are. So each report names the latest
-//! configuration in its log, and "all the others" are the *witnesses* of those with the highest
-//! number. Had a later one been committed, one of them would have named it. Those who left earlier
-//! are not waited for. One that left, discarded its replica and came back has forgotten with no
-//! fault, so it says which roster it knows to be reached, and no older configuration will do.
+//! configuration in its log, and "all the others" are the *witnesses* of the one in the best log.
+//! Had a later one been committed, one of them would have a better log. Numbers cannot decide, since
+//! two leaders may log rivals under one number. Those who left earlier are not waited for. One that
+//! left, discarded its replica and came back has forgotten with no fault, so it says which roster it
+//! knows to be reached, and no older configuration will do.
+//!
+//! An operator's word that a disk is not old excuses the witnesses that are silent, and no more.
+//! Those that answer still set the floor. And the word cannot speak for what was discarded: a replica
+//! that is being taught the log anew may find itself a voter of a configuration that is long past.
 
 use std::rc::Rc;
 
@@ -33,11 +38,14 @@ use crate::{Founding, GroupSpec, Member, VouchError, Wait};
 const LEADERLESS_TICKS: u32 = 10;
 /// The same for one that lacks an answer, which a later configuration may no longer need.
 const UNANSWERED_TICKS: u32 = 2;
+/// A peer that has answered once is silent again when a question has waited this long.
+const SILENT_TICKS: u32 = 10;
 
 pub struct Recovery {
     /// The version of a roster that the group is known to have reached, unless it may be new.
     reached: Option<u64>,
     began_empty: bool,
+    is_vouched_for: bool,
     stage: Stage,
     stuck_ticks: u32,
 }
@@ -54,6 +62,7 @@ impl Recovery {
         Self {
             reached: (spec.founding == Founding::Over).then_some(spec.roster.version),
             began_empty: last_index == 0,
+            is_vouched_for: false,
             stage: Stage::Asking,
             stuck_ticks: 0,
         }
@@ -65,11 +74,6 @@ impl Recovery {
 
     pub fn is_over(&self) -> bool {
         self.stage == Stage::Recovered
-    }
-
-    /// Whether its log may be all that it once had, as that of a disk which began empty is not.
-    pub fn is_complete(&self) -> bool {
-        self.is_over() || !self.began_empty
     }
 
     pub fn may_vote_for(&self, last: Position) -> bool {
@@ -106,7 +110,13 @@ impl Group {
                 peer.raise_question(&self.context.host);
             }
         }
+        for peer in self.peers.values_mut().filter(|it| it.question.is_some()) {
+            peer.unanswered_ticks = peer.unanswered_ticks.saturating_add(1);
+        }
         self.send_questions();
+        if self.recovery.is_vouched_for {
+            self.weigh_reports();
+        }
     }
 
     /// Even a replica that is asking answers, or a whole group could never restart.
@@ -129,7 +139,7 @@ impl Group {
         }
         self.meet(peer, answer.boot);
         let peer = self.peer_mut(peer);
-        peer.question = None;
+        (peer.question, peer.unanswered_ticks) = (None, 0);
         peer.held = Some(answer.ticket);
         peer.report = Some(answer.report);
         self.weigh_reports();
@@ -167,16 +177,35 @@ impl Group {
         if self.contents.applied().is_none() {
             return Err(VouchError::Incomplete);
         }
-        if self.recovery.is_over() {
+        if let Some(doubt) = self.doubt_beyond_vouching() {
+            return Err(doubt);
+        }
+        if self.recovery.is_over() || self.recovery.is_vouched_for {
             return Ok(());
         }
-        if self.recovery.began_empty {
-            return Err(VouchError::Empty);
-        }
         tracing::warn!(group = %self.id, "an operator vouched for this replica's disk");
-        self.adopt_reported_term();
-        self.finish_recovery();
+        self.recovery.is_vouched_for = true;
+        self.weigh_reports();
+        if base::planted!("vouch-for-a-half-taught-replica") {
+            self.adopt_reported_term();
+            self.finish_recovery();
+        }
         Ok(())
+    }
+
+    /// Why this replica may lack what it once acknowledged, even if its disk is not old.
+    pub(super) fn doubt_beyond_vouching(&self) -> Option<VouchError> {
+        if self.recovery.is_over() {
+            None
+        } else if self.recovery.began_empty {
+            Some(VouchError::Empty)
+        } else if base::planted!("vouch-for-a-half-taught-replica") {
+            None
+        } else {
+            self.floor_on_a_word()
+                .is_none()
+                .then_some(VouchError::Outdated)
+        }
     }
 
     pub(super) fn wait_for_answers(&self) -> Option<Wait> {
@@ -228,13 +257,17 @@ impl Group {
         }
     }
 
-    /// Of all the configurations that anyone names, those with the highest number.
+    /// The configuration of each log that is the best. Only those that stand in can differ.
     fn latest_configurations(&self) -> Vec<Rc<Configuration>> {
-        let mut latest = vec![self.configuration.clone()];
-        latest.extend(self.reports().map(|(_, it)| it.configuration.clone()));
-        let highest = latest.iter().map(|it| it.number).max();
-        latest.retain(|it| Some(it.number) == highest);
-        latest
+        let merit = |it: &Report| match base::planted!("go-by-the-highest-configuration") {
+            true => Position::new(0, it.configuration.number),
+            false => it.last,
+        };
+        let own = self.own_report();
+        let reports = || self.reports().map(|(_, it)| it).chain([&own]);
+        let best = reports().map(merit).max();
+        let latest = reports().filter(|it| Some(merit(it)) == best);
+        latest.map(|it| it.configuration.clone()).collect()
     }
 
     fn silent_witnesses(&self) -> Vec<Member> {
@@ -251,16 +284,18 @@ impl Group {
         silent
     }
 
-    /// Whether someone's log shows the group to have got as far as anyone has been told.
-    fn is_history_found(&self) -> bool {
+    /// Whether one of `configurations` shows the group to have got as far as anyone has been told.
+    fn is_history_in<'a>(
+        &self,
+        configurations: impl Iterator<Item = &'a Rc<Configuration>>,
+    ) -> bool {
         let is_heeded = !base::planted!("trust-a-rejoined-replica");
         let theirs = self
             .reports()
             .filter(|_| is_heeded)
             .map(|(_, it)| it.reached);
         let told = theirs.fold(self.recovery.reached, Option::max);
-        let latest = self.latest_configurations();
-        let logged = latest.iter().filter(|it| it.number > 0);
+        let logged = configurations.filter(|it| it.number > 0);
         logged.map(|it| it.reached).max() >= told
     }
 
@@ -276,15 +311,30 @@ impl Group {
                 self.send_question(witness.node);
             }
         }
-        if !silent.is_empty() || !self.is_history_found() {
-            return;
+        let is_answered =
+            silent.is_empty() && self.is_history_in(self.latest_configurations().iter());
+        let on_a_word = self.recovery.is_vouched_for.then(|| self.floor_on_a_word());
+        let on_answers = is_answered.then(|| best_log(self.voters_reports().map(|(_, it)| it)));
+        if let Some(floor) = on_a_word.flatten().or(on_answers) {
+            self.adopt_reported_term();
+            tracing::debug!(group = %self.id, ?floor, term = self.raft.term, "has a floor");
+            self.recovery.stage = Stage::Behind { floor };
         }
-        // A learner's log could be the best and yet never lead, and none of it is committed alone.
-        let voters = (self.reports()).filter(|(node, it)| it.configuration.is_voter(*node));
-        let floor = voters.fold(Position::ORIGIN, |best, (_, it)| best.max(it.last));
-        self.adopt_reported_term();
-        tracing::debug!(group = %self.id, ?floor, term = self.raft.term, "all have answered");
-        self.recovery.stage = Stage::Behind { floor };
+    }
+
+    /// The best log of the voters that still answer. There is no floor unless one of their logs, or
+    /// this replica's own, goes past every point at which it can have been discarded.
+    fn floor_on_a_word(&self) -> Option<Position> {
+        let answers = |node| self.peers[&node].unanswered_ticks < SILENT_TICKS;
+        let reports =
+            || (self.voters_reports()).filter_map(|(node, it)| answers(node).then_some(it));
+        let theirs = reports().map(|it| &it.configuration);
+        (self.is_history_in(theirs.chain([&self.configuration]))).then(|| best_log(reports()))
+    }
+
+    /// A learner's log could be the best and yet never lead, and none of it is committed alone.
+    fn voters_reports(&self) -> impl Iterator<Item = (NodeId, &Report)> {
+        (self.reports()).filter(|(node, it)| it.configuration.is_voter(*node))
     }
 
     /// Only once: this boot remembers the votes that it casts afterwards.
@@ -307,4 +357,8 @@ impl Group {
         self.recovery.stage = Stage::Recovered;
         self.hurry();
     }
+}
+
+fn best_log<'a>(reports: impl Iterator<Item = &'a Report>) -> Position {
+    reports.fold(Position::ORIGIN, |best, it| best.max(it.last))
 }

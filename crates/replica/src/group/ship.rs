@@ -2,6 +2,9 @@
 //!
 //! A task streams a frozen view of the store, reading one chunk while the last is on its way, so
 //! memory is bounded whatever the group's size. The entries after the snapshot are kept meanwhile.
+//!
+//! The view is frozen straight after a save. At any other time the store has the rows of later
+//! commands than its saved state, and the copy would make no sense without the entries in between.
 
 use std::cell::Cell;
 use std::ops::ControlFlow;
@@ -17,7 +20,7 @@ use storage::{DiskError, Space, View};
 use super::{Group, raft_id};
 use crate::configuration::Configuration;
 use crate::context::{Context, TICK};
-use crate::message::{Chunk, Condition, Label, Position, Receipt, push_bytes};
+use crate::message::{Chunk, Condition, Digest, Label, Nonce, Position, Receipt, push_bytes};
 
 /// How often one chunk is sent, a tick apart, before the whole snapshot is given up.
 const MAX_ATTEMPTS: u32 = 600;
@@ -37,9 +40,15 @@ enum End {
 }
 
 impl Group {
-    pub(super) fn tick_shipments(&mut self) {
+    pub(super) fn close_shipments(&mut self) {
         for peer in self.followers() {
             self.close_shipment(peer);
+        }
+    }
+
+    /// The store must have been given a save, and nothing since.
+    pub fn open_shipments(&mut self) {
+        for peer in self.followers() {
             self.open_shipment(peer);
         }
     }
@@ -70,6 +79,10 @@ impl Group {
         let to = &self.peers[&peer];
         tracing::info!(group = %self.id, to = %peer, position.index, "sending a snapshot");
         let end = Rc::default();
+        let nonce = match base::planted!("join-two-shipments") {
+            true => Nonce(0),
+            false => Nonce(self.context.host.random()),
+        };
         let courier = Courier {
             context: self.context.clone(),
             link: self.context.links.bulk_to(&to.address).direct(),
@@ -77,6 +90,7 @@ impl Group {
             label: Label {
                 group: self.id,
                 from: self.context.node,
+                nonce,
                 ticket,
                 term: office.leadership.term(),
                 position,
@@ -131,8 +145,14 @@ struct Courier {
 
 /// Where the next chunk begins: a place in [`Space::REPLICATED`], and a key.
 type Cursor = (usize, Vec<u8>);
-/// A chunk's records, and where the next begins unless this is the last.
-type Page = Result<(Bytes, Option<Cursor>), DiskError>;
+
+/// What one chunk takes from the store.
+struct Page {
+    records: Bytes,
+    digest: Digest,
+    /// Where the next begins, unless this is the last.
+    rest: Option<Cursor>,
+}
 
 impl Courier {
     async fn run(self) {
@@ -143,16 +163,17 @@ impl Courier {
     }
 
     async fn ship(&self) -> End {
-        let mut reading = Some(self.read(Cursor::default()));
+        let mut reading = Some(self.read(Cursor::default(), Digest::default()));
         let mut sequence = 0;
         while let Some(page) = reading {
-            let (records, rest) = self.context.host.or_halt(page.await);
-            reading = rest.map(|cursor| self.read(cursor));
+            let page = self.context.host.or_halt(page.await);
+            reading = page.rest.map(|cursor| self.read(cursor, page.digest));
             let chunk = Chunk {
                 label: self.label,
                 sequence,
                 configuration: self.configuration.clone(),
-                records,
+                records: page.records,
+                digest: page.digest,
                 is_last: reading.is_none(),
             };
             if let ControlFlow::Break(end) = self.deliver(&chunk).await {
@@ -179,19 +200,28 @@ impl Courier {
         ControlFlow::Break(End::Failed)
     }
 
-    fn read(&self, from: Cursor) -> impl Future<Output = Page> + use<> {
+    fn read(
+        &self,
+        from: Cursor,
+        before: Digest,
+    ) -> impl Future<Output = Result<Page, DiskError>> + use<> {
         let (view, group) = (self.view.clone(), self.label.group);
         let max_bytes = self.context.settings.snapshot_chunk_bytes;
-        let job = move || read_page(&*view, group, from, max_bytes);
+        let job = move || read_page(&*view, group, from, before, max_bytes);
         self.context.host.offload(job)
     }
 }
 
-fn read_page(view: &dyn View, group: GroupId, from: Cursor, max_bytes: usize) -> Page {
+fn read_page(
+    view: &dyn View,
+    group: GroupId,
+    from: Cursor,
+    before: Digest,
+    max_bytes: usize,
+) -> Result<Page, DiskError> {
     let (first_space, mut start) = from;
-    let mut records = Vec::new();
+    let (mut records, mut count, mut rest) = (Vec::new(), 0, None);
     for (place, space) in Space::REPLICATED.into_iter().enumerate().skip(first_space) {
-        let mut rest = None;
         view.scan(group, space, &start, None, &mut |key, value| {
             if !records.is_empty() && records.len() + key.len() + value.len() > max_bytes {
                 rest = Some((place, key.to_vec()));
@@ -200,12 +230,17 @@ fn read_page(view: &dyn View, group: GroupId, from: Cursor, max_bytes: usize) ->
             codec::encode_into(&space, &mut records);
             push_bytes(&mut records, key);
             push_bytes(&mut records, value);
+            count += 1;
             ControlFlow::Continue(())
         })?;
         if rest.is_some() {
-            return Ok((records.into(), rest));
+            break;
         }
         start.clear();
     }
-    Ok((records.into(), None))
+    Ok(Page {
+        digest: before.then(count, &records),
+        records: records.into(),
+        rest,
+    })
 }

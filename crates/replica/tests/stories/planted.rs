@@ -6,7 +6,7 @@ use base::probe;
 
 use crate::{disks, moves, restarts, snapshots};
 
-const CATCHERS: [(&str, fn()); 14] = [
+const CATCHERS: [(&str, fn()); 17] = [
     (
         "acknowledge-before-fsync",
         disks::a_follower_acknowledges_only_what_it_has_synced,
@@ -22,6 +22,14 @@ const CATCHERS: [(&str, fn()); 14] = [
     (
         "discard-on-stale-word",
         moves::a_node_that_hears_late_of_its_removal_keeps_a_replica_that_was_taken_back,
+    ),
+    (
+        "go-by-the-highest-configuration",
+        moves::a_configuration_that_lost_to_a_rival_holds_up_no_restart_of_everything,
+    ),
+    (
+        "join-two-shipments",
+        snapshots::a_snapshot_that_is_sent_again_after_a_compaction_skips_no_key,
     ),
     (
         "leave-half-a-snapshot-unmarked",
@@ -62,6 +70,10 @@ const CATCHERS: [(&str, fn()); 14] = [
     (
         "vote-by-own-old-log",
         restarts::a_replica_that_is_behind_votes_as_if_it_had_the_best_log,
+    ),
+    (
+        "vouch-for-a-half-taught-replica",
+        moves::a_true_word_for_replicas_that_are_half_taught_again_loses_nothing,
     ),
 ];
 

@@ -7,7 +7,7 @@ use futures_lite::future::or;
 use sim::{Layout, Load, Mix, Skew, Trial};
 use simhost::Sim;
 
-use crate::stage::{MILLISECOND, SECOND};
+use crate::stage::{Bob, MILLISECOND, SECOND, tell};
 
 /// What transfers may be told by a cluster in which nothing ever fails.
 const ORDINARY: [&str; 3] = ["concurrent update", "deadlock", "check constraint"];
@@ -58,6 +58,24 @@ fn a_rolling_restart_fails_no_transaction() {
             }
         });
     }
+}
+
+#[test]
+fn no_node_may_stop_while_another_copy_applies_what_its_disk_has_not_synced() {
+    tell(async |bank| {
+        let (admin, leader) = (bank.cluster.admin(), bank.leader(Bob));
+        let mut nodes = bank.cluster.data_nodes.iter();
+        let hung = nodes.find(|it| it.name() != leader.name()).unwrap();
+        hung.drive().set_latency(3600 * SECOND..=3600 * SECOND);
+        bank.teller().await.add(Bob, 1).await.unwrap();
+        for _ in 0..10 {
+            let outcome = admin.may_stop(leader.name(), Duration::ZERO).await;
+            assert!(matches!(outcome, Err(node::SpareError::Needed { .. })));
+            bank.sim.sleep(SECOND / 2).await;
+        }
+        hung.drive().mend();
+        admin.may_stop(leader.name(), 10 * SECOND).await.unwrap();
+    });
 }
 
 /// Ends once each lead has also gone back to where it was.

@@ -1,5 +1,6 @@
 //! Carries the exchanges of [`tls::enrolment`] over TCP: a node's first certificate, and each next.
 
+use std::collections::VecDeque;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -15,6 +16,8 @@ use crate::{Door, handshakes, secure, sockets};
 
 /// How long one exchange may take.
 const TIMEOUT: Duration = Duration::from_secs(5);
+/// The same, at the second try. An oracle whose port is flooded answers its callers in order.
+const QUEUEING_TIMEOUT: Duration = Duration::from_secs(30);
 /// The pause before the oracles are asked again, and between looks at a node's files.
 pub const PAUSE: Duration = Duration::from_millis(500);
 /// The pause after a renewal has failed. A certificate that is due has half its life left.
@@ -61,22 +64,26 @@ async fn meet_init(
     applicant.apply(&mut stream).await.map(Some)
 }
 
-/// Asks each oracle in turn. Fails with what each has said.
+/// Asks each oracle in turn, and then more patiently those that were slow. Fails with what each has said.
 async fn apply(
     applicant: &Applicant,
     credentials: &Credentials,
     oracles: &[Address],
 ) -> Result<(), String> {
     let mut reasons = Vec::new();
-    for oracle in oracles {
+    let mut tries = VecDeque::from_iter(oracles.iter().map(|it| (it, TIMEOUT)));
+    while let Some((oracle, patience)) = tries.pop_front() {
         let (applicant, credentials, at) = (applicant.clone(), credentials.clone(), oracle.clone());
         let exchange = async move {
             let socket = sockets::dial(&at).await?;
             let (mut stream, _) = credentials.call(socket, Purpose::Enrol).await?;
             applicant.apply(&mut stream).await
         };
-        match handshakes::call(async { timeout(TIMEOUT, exchange).await? }).await {
+        match handshakes::call(async move { timeout(patience, exchange).await? }).await {
             Ok(()) => return Ok(()),
+            Err(error) if error.kind() == io::ErrorKind::TimedOut && patience == TIMEOUT => {
+                tries.push_back((oracle, QUEUEING_TIMEOUT));
+            }
             Err(error) => reasons.push(format!("{oracle}: {error}")),
         }
     }

@@ -45,7 +45,11 @@ impl Target {
     ) -> anyhow::Result<T> {
         let (oracles, operator) = self.resolve()?;
         let credentials = operator.map(|it| it.credentials()).transpose()?;
-        let ask = async move |host| request(Admin::new(&host, &oracles)).await;
+        let ask = async move |host| {
+            let admin = Admin::new(&host, &oracles);
+            admin.await_turn().await;
+            request(admin).await
+        };
         host::run(credentials.clone(), ask)?.map_err(|error| explain(error, credentials.as_ref()))
     }
 }

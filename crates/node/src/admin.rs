@@ -11,6 +11,7 @@ mod vouch;
 use std::time::Duration;
 
 use base::{Address, Host, Instant};
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use placement::messages::{AskReport, PATIENCE};
 use placement::{ClusterStatus, Report, Survey, Unavailable};
 use rpc::Links;
@@ -42,6 +43,14 @@ impl Admin {
             links: Links::new(host),
             seeds: oracles.to_vec(),
         }
+    }
+
+    /// Waits until one of the oracles has let this process in, or none is going to. The port of
+    /// one that is flooded takes longer over that than any request waits.
+    pub async fn await_turn(&self) {
+        let turn = async |oracle| self.links.to(oracle).await_turn(&self.host).await;
+        let mut turns = FuturesUnordered::from_iter(self.seeds.iter().map(|it| turn(it)));
+        while let Some(Err(_)) = turns.next().await {}
     }
 
     /// Works with no leader of the map, and before `init`.

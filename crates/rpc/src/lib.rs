@@ -9,6 +9,7 @@
 //! down, the link takes a *detour* through a *relay*: any other node that still reaches the peer.
 
 mod detour;
+mod dialer;
 mod frame;
 pub mod fuzz;
 mod link;
@@ -24,6 +25,7 @@ mod wire;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub use dialer::MAX_QUEUEING;
 pub use frame::{Label, labels};
 pub use link::Link;
 pub use links::Links;

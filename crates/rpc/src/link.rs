@@ -3,12 +3,12 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{Address, codec};
+use base::{Address, Host, codec};
 
 use crate::detour::Detour;
 use crate::relay::{Probe, Relayed};
 use crate::wire::{Terms, Wire, observer_of};
-use crate::{CallError, Message, Request};
+use crate::{CallError, MAX_QUEUEING, Message, Request};
 
 #[derive(Clone)]
 pub struct Link {
@@ -46,6 +46,26 @@ impl Link {
     /// Whether the node's server answers an empty request within `patience`.
     pub async fn answers(&self, patience: Duration) -> bool {
         self.call(&crate::relay::Probe, patience).await.is_ok()
+    }
+
+    /// Waits for the node's first answer, for as long as it may be keeping this caller in its
+    /// queue. Fails at once if nothing listens there.
+    pub async fn await_turn(&self, host: &Host) -> Result<(), CallError> {
+        let deadline = host.now() + MAX_QUEUEING;
+        let mut last = Ok(());
+        loop {
+            let answer = self.call(&Probe, MAX_QUEUEING).await;
+            // A wire that begins again drops its calls, which looks like one refusal.
+            let is_queued = match answer {
+                Err(CallError::Silent) => true,
+                Err(CallError::Unreachable) => last == Err(CallError::Silent),
+                _ => return Ok(()),
+            };
+            if !is_queued || host.now() > deadline {
+                return answer;
+            }
+            last = answer;
+        }
     }
 
     /// Sends `message`, or loses it.

@@ -17,6 +17,7 @@ use futures_lite::future::or;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
+use crate::dialer::Dialer;
 use crate::frame::{Body, CallId, Label, Parcels};
 use crate::outages::Outages;
 use crate::outbox::Outbox;
@@ -61,6 +62,7 @@ struct State {
     outages: Outages,
     pacer: Option<Rc<Pacer>>,
     address: Address,
+    dialer: Dialer,
     outbox: Outbox,
     calls: RefCell<HashMap<CallId, Call>>,
     last_call: Cell<CallId>,
@@ -124,6 +126,7 @@ impl Wire {
             outages,
             pacer,
             address: to.clone(),
+            dialer: Dialer::default(),
             calls: RefCell::default(),
             last_call: Cell::new(0),
             connection: Cell::new(Phase::Unused),
@@ -271,7 +274,7 @@ impl State {
     }
 
     async fn converse(&self) -> io::Result<()> {
-        let connection = self.host.network().connect(&self.address).await?;
+        let connection = self.dialer.connect(&self.host, &self.address).await?;
         let outgoing = connection.outgoing;
         let pacer = self.pacer.as_deref();
         let sending = (self.outbox).pour_into(outgoing, &self.host, &self.cluster, pacer);

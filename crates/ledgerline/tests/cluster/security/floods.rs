@@ -3,11 +3,13 @@
 use std::fs;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 
+use super::fleet::Fleet;
 use crate::bank::Bank;
 use crate::fixture::{TestCluster, eventually};
 use crate::login::any_server;
@@ -112,6 +114,46 @@ async fn during_a_flood_of_an_oracles_port_transfers_go_on_and_an_operator_gets_
     bank.carries_on().await;
     drop(crowd);
     bank.close().await;
+}
+
+/// An address that leads to `port`, but only once a caller has waited there, as behind a crowd.
+async fn queue_for(port: String, wait: Duration) -> (String, JoinSet<()>) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, mut queue) = (listener.local_addr().unwrap(), JoinSet::new());
+    queue.spawn(async move {
+        let mut callers = JoinSet::new();
+        while let Ok((mut caller, _)) = listener.accept().await {
+            let port = port.clone();
+            callers.spawn(async move {
+                tokio::time::sleep(wait).await;
+                let mut node = TcpStream::connect(port).await?;
+                tokio::io::copy_bidirectional(&mut caller, &mut node).await
+            });
+        }
+    });
+    (address.to_string(), queue)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_operator_keeps_its_place_in_a_queue_that_outlasts_a_links_patience() {
+    let cluster = TestCluster::start().await;
+    let oracle = cluster.oracle_addresses()[0].to_string();
+    let (address, _queue) = queue_for(oracle, Duration::from_secs(5)).await;
+    let mut status = cluster.with_environment(crate::fixture::BINARY);
+    status.args(["status", "--join", &address]);
+    eventually("it answers", || {
+        status.output().unwrap().status.success().then_some(())
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_new_node_enrols_and_joins_from_the_back_of_a_long_queue() {
+    let mut fleet = Fleet::found("").await;
+    let oracle = fleet.plan.oracle_addresses()[0].to_string();
+    let (address, _queue) = queue_for(oracle, Duration::from_secs(6)).await;
+    fleet.start("data-4", &format!("{} --join {address}", fleet.token("")));
+    fleet.all_up(9, "").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,0 +1,64 @@
+//! Makes a wire's connections, without ever losing its place in the peer's queue of callers.
+//!
+//! A wire gives up on a silent attempt within seconds, since a fresh one gets through a mended
+//! partition soonest. But a peer whose port is flooded is silent too, and answers its callers in
+//! order: one that always began again would never reach the front. So the oldest attempt is kept,
+//! and each later one races it.
+
+use std::cell::RefCell;
+use std::future::{pending, poll_fn};
+use std::io;
+use std::task::ready;
+use std::time::Duration;
+
+use base::network::Connection;
+use base::{Address, Host, Instant, LocalFuture};
+use futures_lite::future::or;
+
+/// The longest that a caller waits for its turn at a peer's port.
+pub const MAX_QUEUEING: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub struct Dialer {
+    oldest: RefCell<Option<Attempt>>,
+}
+
+struct Attempt {
+    began: Instant,
+    outcome: LocalFuture<'static, io::Result<Connection>>,
+}
+
+impl Dialer {
+    /// If this is dropped, the next call carries on with the oldest attempt.
+    pub async fn connect(&self, host: &Host, to: &Address) -> io::Result<Connection> {
+        let (began, outcome) = (host.now(), host.network().connect(to));
+        let oldest = self.oldest.take();
+        let Some(oldest) = oldest.filter(|it| began - it.began < MAX_QUEUEING) else {
+            self.oldest.replace(Some(Attempt { began, outcome }));
+            return self.outcome_of_oldest().await;
+        };
+        self.oldest.replace(Some(oldest));
+        let oldest_succeeds = async {
+            match self.outcome_of_oldest().await {
+                Ok(connection) => Ok(connection),
+                Err(_out_of_date) => pending().await,
+            }
+        };
+        let outcome = or(oldest_succeeds, outcome).await;
+        if outcome.is_ok() {
+            self.oldest.take();
+        }
+        outcome
+    }
+
+    async fn outcome_of_oldest(&self) -> io::Result<Connection> {
+        poll_fn(|context| {
+            let mut oldest = self.oldest.borrow_mut();
+            let attempt = oldest.as_mut().expect("a wire connects once at a time");
+            let outcome = ready!(attempt.outcome.as_mut().poll(context));
+            *oldest = None;
+            outcome.into()
+        })
+        .await
+    }
+}

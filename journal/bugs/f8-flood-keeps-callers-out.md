@@ -1,0 +1,20 @@
+# F8. A flood of an oracle's port kept out the operator and restarted nodes
+
+Status: mended
+
+**How it showed.** `during_a_flood_of_an_oracles_port_transfers_go_on_and_an_operator_gets_in` failed on a busy machine. Behind
+3,800 callers, every `status` failed, and a restarted coordinator never served.
+
+**Cause.** A port answers its callers in the order of the kernel's queue, and a caller could not tell that wait from a dead peer.
+A command gave up after 0.6 s, a link after 2 s and an enrolment after 5 s. Each then joined the back of the queue, so once the
+queue was longer than that, no number of tries got in. The test passed only while the machine had the cores to keep its queue
+under 0.6 s.
+
+**Fix.** A wire keeps its oldest attempt to connect for 30 s, and its fresh attempts race that one (`rpc/src/dialer.rs`). Calls
+still fail after 0.6 s of silence, so failovers are as quick as before. A command first waits until one oracle has let it in. An
+enrolment tries a slow oracle again, for 30 s.
+
+**Test.** `security::floods::an_operator_keeps_its_place_…` and `a_new_node_enrols_and_joins_from_the_back_of_a_long_queue`, whose
+queues are of a fixed length in time.
+
+**Cost.** A command whose oracles are all silent, and not merely refusing, fails after 30 s instead of 0.6 s.

@@ -14,6 +14,10 @@ under 0.6 s.
 still fail after 0.6 s of silence, so failovers are as quick as before. A command first waits until one oracle has let it in. An
 enrolment tries a slow oracle again, for 30 s.
 
+**A second cause, in the test.** Its crowd ran on the same two threads as its auditor. Where the test's own process was the slowest
+part, as on one busy core, each of the auditor's steps waited seconds behind the crowd's handshakes, and no audit ended. The crowd
+now has two threads of its own. Its size and manners, and the test's patience, are as they were.
+
 **Test.** `security::floods::an_operator_keeps_its_place_…` and `a_new_node_enrols_and_joins_from_the_back_of_a_long_queue`, whose
 queues are of a fixed length in time.
 

@@ -49,7 +49,7 @@ impl Admin {
     /// one that is flooded takes longer over that than any request waits.
     pub async fn await_turn(&self) {
         let turn = async |oracle| self.links.to(oracle).await_turn(&self.host).await;
-        let mut turns = FuturesUnordered::from_iter(self.seeds.iter().map(|it| turn(it)));
+        let mut turns = FuturesUnordered::from_iter(self.seeds.iter().map(turn));
         while let Some(Err(_)) = turns.next().await {}
     }
 

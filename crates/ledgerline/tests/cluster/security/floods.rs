@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinSet;
 
 use super::fleet::Fleet;
@@ -56,10 +57,26 @@ async fn loiter(address: &str, is_sql: bool, manner: Manner) -> std::io::Result<
     until_closed(socket).await
 }
 
+/// The threads of a crowd, which leaves when this is dropped. On the test's own, the auditor and
+/// each newcomer would wait behind thousands of handshakes at every step, whatever the cluster did.
+struct Crowd(Option<Runtime>);
+
+impl Drop for Crowd {
+    fn drop(&mut self) {
+        // An ordinary drop would block, which async callers must not.
+        if let Some(threads) = self.0.take() {
+            threads.shutdown_background();
+        }
+    }
+}
+
 /// Keeps a crowd at `address`, each of whom comes back at once, and returns when as many again have
 /// been sent away.
-async fn flood(address: String, is_sql: bool, manners: &[Manner]) -> JoinSet<()> {
-    let (mut crowd, dropped) = (JoinSet::new(), Arc::new(AtomicUsize::new(0)));
+async fn flood(address: String, is_sql: bool, manners: &[Manner]) -> Crowd {
+    let mut threads = Builder::new_multi_thread();
+    let threads = threads.worker_threads(2).enable_all().build().unwrap();
+    let crowd = threads.handle().clone();
+    let (threads, dropped) = (Crowd(Some(threads)), Arc::new(AtomicUsize::new(0)));
     for &manner in manners.iter().cycle().take(CROWD) {
         let (address, dropped) = (address.clone(), dropped.clone());
         crowd.spawn(async move {
@@ -71,7 +88,7 @@ async fn flood(address: String, is_sql: bool, manners: &[Manner]) -> JoinSet<()>
     }
     let has_turned_over = || (dropped.load(Ordering::Relaxed) > CROWD).then_some(());
     eventually("the crowd is sent away", has_turned_over).await;
-    crowd
+    threads
 }
 
 fn descriptors(cluster: &TestCluster, name: &str) -> usize {

@@ -28,13 +28,15 @@ the planted bug `salvage-and-await-the-lost`.
 
 ## What each group must make up for
 
-- **The map** may lack changes that nodes have acted on. Running nodes hold only committed versions, so the newest of those is
-  taken. Its version leaps too. An oracle that has restarted alone used to wait for a second to confirm its charter. It now opens its
+- **The map** may lack changes that nodes have acted on. Nodes hold only committed versions, and data nodes save each before they act on it, so the newest of those is
+  taken. Its version leaps too, as do its rosters and ids (`placement/src/map/restore.rs`). An oracle that has restarted alone used to wait for a second to confirm its charter. It now opens its
   replicas after 5 s, so that there is something to ask.
 - **The oracle** may lack reservations. The wall clock would usually cover that, but no promise may rest on a clock. Each shard now
   reports its latest commit or lease, and the oracle resumes a minute above all of them. The minute is a guess at timestamps that were
   issued and never reached a shard. The catalog's epoch leaps, so that no coordinator trusts its cache.
 - **A shard** may have missed a split, and would serve rows that its heir serves too. It gives up every slot from the next shard's first.
+  It may have missed a definition, so the catalog's epoch leaps before it serves. That has coordinators check their caches, and voids the graves of
+  dropped tables. It may have missed draws of OIDs, so it counts its salvages, and each adds 2^24 to them.
 
 ## Prepared rows whose home lost its decision
 
@@ -47,6 +49,5 @@ checker and the drill (`--schedule losses`) both demand that.
 ## What is left
 
 - Two lost copies that still run, cut off from the map but not from some coordinator that is too, go on serving it. Only switching them off prevents that.
-- After a power cut nobody holds a newer map than the last oracle's. If that had missed a move, a data node may discard a replica that the old map does not give it.
 - If the last copy of an heir missed the end of its own split, or that of a source died before telling its heir, the heir has no slots. The command says so, and cannot mend it.
 - The seeded search has no such fault: with other faults about, it cannot know that the survivor lacks nothing.

@@ -17,8 +17,7 @@ Afterwards, check whatever must hold across rows.";
 const ORACLE_LOSSES: &str = "\
 Timestamps will go on a minute above the latest that any shard has used. No rows are lost by that.";
 const MAP_LOSSES: &str = "\
-The map will be the newest that any running node has. If all have restarted, it may lack a node
-that joined, or a move or split that was made, just before the loss.";
+The map will be the newest that any running node has, in memory or on its disk.";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -49,6 +48,13 @@ fn describe(plan: &RecoveryPlan) -> String {
     ];
     let mut parts = vec![copies.join("\n")];
     parts.extend(losses.iter().filter(|it| it.0).map(|it| it.1.to_owned()));
+    if !plan.unheard.is_empty() {
+        let names = Vec::from_iter(plan.unheard.iter().map(String::as_str)).join(", ");
+        parts.push(format!(
+            "These data nodes do not answer, and may know of a later move or split: {names}.\n\
+             Start any that you can first."
+        ));
+    }
     if !plan.evicted.is_empty() {
         let names = Vec::from_iter(plan.evicted.iter().map(String::as_str)).join(", ");
         parts.push(format!(

@@ -10,7 +10,7 @@ use shard::{Router, Shards};
 use storage::Disk;
 
 use crate::charter::{Charter, Stance};
-use crate::follower::Follower;
+use crate::follower::{Follower, SavedMap};
 use crate::founding::Notary;
 use crate::identity::Identity;
 use crate::{Config, Front, StartError, council, cutoff, stop};
@@ -124,6 +124,7 @@ impl Assembly {
         let keeper = Keeper::serve(host, links, server, reporter, config.oracles());
         let Membership { cluster, node: id } = notary.settle(links, reporter).await?;
         links.set_cluster(cluster);
+        reporter.note_cluster(cluster);
         host.spawn(notary.clone().keep_up(links.clone(), keeper.clone()));
 
         let replicas = self.replicas(id, disk);
@@ -166,23 +167,13 @@ impl Assembly {
         } = &self;
         let placement = self.join(identity.as_ref()).await?;
         let membership = placement.membership();
-        let identity = match identity {
-            Some(identity) => identity,
-            None => {
-                let identity = Identity::new(reporter.profile(), membership, None);
-                identity.save(&*disk.log).await?;
-                identity
-            }
-        };
-        let log = disk.log.clone();
-        host.spawn(council::remember(
-            host.clone(),
-            placement.clone(),
-            log,
-            identity,
-        ));
+        let identity =
+            identity.unwrap_or_else(|| Identity::new(reporter.profile(), membership, None));
+        let mut saved = SavedMap::new(disk.log.clone(), identity);
+        saved.advance(placement.map()).await?;
         self.await_map(&placement, |map| !map.shards().is_empty())
             .await;
+        saved.advance(placement.map()).await?;
 
         let id = membership.node;
         let store = disk.store.clone();
@@ -198,7 +189,7 @@ impl Assembly {
         let shards = Shards::start(host, &replicas, store, server, router, oracle, settings);
         let reported = shards.clone();
         reporter.report_shards(move || reported.reports());
-        Follower::start(host, placement.clone(), &replicas, shards);
+        Follower::start(host, placement.clone(), saved, &replicas, shards);
         Ok(Node {
             placement: Some(placement),
             ..self.started(id, Some(replicas))
@@ -228,7 +219,12 @@ impl Assembly {
             server,
             reporter,
         } = self;
-        let mut seeds = identity.map_or(Vec::new(), |it| it.oracles.clone());
+        let saved = identity.and_then(|it| it.map.clone());
+        let saved = saved.filter(|_| !base::planted!("start-without-the-saved-map"));
+        let mut seeds = saved.as_ref().map_or(Vec::new(), |map| map.oracles());
+        if let Some(saved) = saved {
+            reporter.offer_map(move || saved.clone());
+        }
         seeds.retain(|it| !config.join.contains(it));
         seeds.extend_from_slice(&config.join);
         let known = identity.map(|it| it.membership);

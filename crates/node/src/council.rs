@@ -7,10 +7,8 @@ use base::{GroupId, Host};
 use placement::Council;
 use replica::Replicas;
 use rpc::Links;
-use storage::Log;
 
 use crate::founding::Notary;
-use crate::identity::Identity;
 
 /// Aims this oracle's replicas at each new roster.
 pub(crate) async fn follow(notary: Rc<Notary>, replicas: Replicas) {
@@ -22,21 +20,6 @@ pub(crate) async fn follow(notary: Rc<Notary>, replicas: Replicas) {
             replicas.aim(group, council.roster(group));
         }
         known = Some(council.version());
-    }
-}
-
-/// Notes the oracles on a data node's disk whenever they change.
-pub(crate) async fn remember(
-    host: Host,
-    placement: placement::Client,
-    log: Rc<dyn Log>,
-    mut identity: Identity,
-) {
-    let mut known = 0;
-    loop {
-        let map = placement.map_when(|it| it.council_version() > known).await;
-        (known, identity.oracles) = (map.council_version(), map.oracles());
-        host.or_halt(identity.save(&*log).await);
     }
 }
 

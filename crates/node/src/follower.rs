@@ -1,17 +1,52 @@
 //! Keeps a data node's replicas as the map would have them.
 //!
-//! It remembers nothing. On each version of the map it says all that it wants again, and the
-//! replicas ignore what they have heard before or what their own logs have overtaken.
+//! It saves each version of the map before it acts on it, so that what it has done outlives the
+//! oracles. On each it says all that it wants again, and the replicas ignore what they have heard
+//! before or what their own logs have overtaken.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use base::{Host, NodeId};
 use placement::{ClusterMap, Stage};
 use replica::Replicas;
 use shard::Shards;
+use storage::Log;
+
+use crate::StartError;
+use crate::identity::Identity;
 
 /// Only a leader acts on a split, and the lead may come to this node at any time.
 const REMINDER: Duration = Duration::from_millis(100);
+
+/// The version of the map that is on a data node's disk, which is the only one that it acts on.
+pub(crate) struct SavedMap {
+    log: Rc<dyn Log>,
+    identity: Identity,
+}
+
+impl SavedMap {
+    pub fn new(log: Rc<dyn Log>, identity: Identity) -> Self {
+        Self { log, identity }
+    }
+
+    /// Fails, and writes nothing, if to go by `map` might erase a replica that it never knew of.
+    pub async fn advance(&mut self, map: Rc<ClusterMap>) -> Result<(), StartError> {
+        if let Some(saved) = &self.identity.map {
+            if *saved == map {
+                return Ok(());
+            }
+            map.check_succeeds(saved, self.identity.membership.node)?;
+        }
+        self.identity.map = Some(map);
+        Ok(self.identity.save(&*self.log).await?)
+    }
+
+    fn get(&self) -> Rc<ClusterMap> {
+        let map = self.identity.map.clone();
+        map.expect("a node saves the map with which it joins")
+    }
+}
 
 pub(crate) struct Follower {
     id: NodeId,
@@ -20,26 +55,32 @@ pub(crate) struct Follower {
 }
 
 impl Follower {
-    /// Opens what the map now gives this node, and follows later versions in the background.
-    pub fn start(host: &Host, placement: placement::Client, replicas: &Replicas, shards: Shards) {
+    /// Opens what the saved map gives this node, and follows later versions in the background.
+    pub fn start(
+        host: &Host,
+        placement: placement::Client,
+        mut saved: SavedMap,
+        replicas: &Replicas,
+        shards: Shards,
+    ) {
         let this = Self {
             id: placement.membership().node,
             replicas: replicas.clone(),
             shards,
         };
-        let mut map = placement.map();
-        this.follow(&map);
-        let sleeper = host.clone();
+        this.follow(&saved.get());
+        let own_host = host.clone();
         host.spawn(async move {
             loop {
+                let map = saved.get();
                 let newer = placement.map_when(|it| it.version() > map.version());
                 let newer = match this.press_splits(&map) {
-                    true => sleeper.timeout(REMINDER, newer).await.ok(),
+                    true => own_host.timeout(REMINDER, newer).await.ok(),
                     false => Some(newer.await),
                 };
                 if let Some(newer) = newer {
-                    map = newer;
-                    this.follow(&map);
+                    own_host.or_halt(saved.advance(newer).await);
+                    this.follow(&saved.get());
                 }
             }
         });
@@ -57,9 +98,10 @@ impl Follower {
         }
     }
 
-    /// The map may be older than an open replica's log. So that is told which roster leaves it out,
-    /// and stays if it has logged a later one. The first map, which finds no replica open, is newer
-    /// than the disk: its leader confirmed it after this node started.
+    /// The map may be older than an open replica's log. So that is told which roster the group has
+    /// reached without it, and stays if it has logged a later one. The first map, which finds no
+    /// replica open, is newer than the disk: its leader confirmed it after this node started, and it
+    /// succeeds the one that gave this node its replicas.
     fn discard_the_unwanted(&self, map: &ClusterMap) {
         for group in self.replicas.held() {
             let Some(id) = group.shard() else {
@@ -67,7 +109,7 @@ impl Follower {
             };
             match map.group_of(id) {
                 Some(shard) if !shard.is_held_by(self.id) => {
-                    self.replicas.discard(group, shard.roster);
+                    self.replicas.discard(group, shard.reached);
                 }
                 None if map.has_abandoned(id) => self.replicas.discard(group, u64::MAX),
                 _ => {}

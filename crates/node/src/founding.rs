@@ -109,6 +109,9 @@ impl Notary {
             };
             self.has_told_founder.set(false);
             let own = self.stance.borrow().clone();
+            if let Some(charter) = &own.charter {
+                reporter.note_cluster(charter.cluster);
+            }
             heard = ask(links, others(&own, &heard).iter(), purpose).await;
             match next_step(&own, &heard) {
                 Step::Proceed(charter) => return self.keep(charter).await,
@@ -151,7 +154,7 @@ impl Notary {
     pub async fn keep_up(self: Rc<Self>, links: Links, keeper: Keeper) {
         loop {
             let known = self.charter_when(|_| true).await;
-            keeper.note_oracles(known.council.addresses());
+            keeper.note_council(known.council.clone());
             let from_map = pin!(learn_from_map(known.clone(), &keeper));
             let from_others = pin!(self.learn_from_others(known.clone(), &links));
             let (charter, _) = select(from_map, from_others).await.factor_first();

@@ -49,6 +49,7 @@ fn bodies_of(method: Method) -> Bodies {
         Method::Snapshot => replica::fuzz::SNAPSHOT,
         Method::Timestamps => oracle::fuzz::TIMESTAMPS,
         Method::ChangeCatalog => oracle::fuzz::CHANGE_CATALOG,
+        Method::LeapCatalog => oracle::fuzz::LEAP_CATALOG,
         Method::Heartbeat => placement::fuzz::HEARTBEAT,
         Method::Waits => Bodies::request::<shard::deadlock::Waits>(),
         Method::Hold => Bodies::request::<shard::history::Hold>(),

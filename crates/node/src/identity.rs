@@ -1,7 +1,9 @@
 //! Whose disk this is. The record lives in the log, so it is copied or lost along with the data.
 
-use base::{Address, GroupId, codec};
-use placement::{Membership, Profile, Role};
+use std::rc::Rc;
+
+use base::{GroupId, codec};
+use placement::{ClusterMap, Membership, Profile, Role};
 use serde::{Deserialize, Serialize};
 use storage::{DiskError, Durability, Log, LogChange};
 
@@ -18,8 +20,9 @@ pub(crate) struct Identity {
     name: String,
     /// Only an oracle keeps one.
     pub charter: Option<Charter>,
-    /// A data node's latest word on the oracles, in case all that `--join` names are replaced.
-    pub oracles: Vec<Address>,
+    /// Only a data node keeps one: the latest that it has acted on. It names the oracles, should those
+    /// of `--join` be gone, and may be newer than what the last oracle has.
+    pub map: Option<Rc<ClusterMap>>,
 }
 
 impl Identity {
@@ -29,7 +32,7 @@ impl Identity {
             role: profile.role,
             name: profile.name.clone(),
             charter,
-            oracles: Vec::new(),
+            map: None,
         }
     }
 

@@ -13,7 +13,7 @@ use futures_lite::future::or;
 use rpc::{CallError, Link, Links};
 
 use crate::protocol::{
-    ChangeCatalog, NotPrimary, Reply, Second, Timestamps, UnconfirmedTimestamps,
+    ChangeCatalog, LeapCatalog, NotPrimary, Reply, Second, Timestamps, UnconfirmedTimestamps,
 };
 use crate::{CatalogEpoch, Stamp};
 
@@ -126,16 +126,27 @@ impl Client {
         self.0.ask_primary(ask).await
     }
 
+    /// Starts an epoch that [has leapt](CatalogEpoch::has_leapt_since) since all before it.
+    pub async fn leap_catalog(&self) -> Result<Stamp, Unavailable> {
+        let ask = async |primary: &Link| primary.call(&LeapCatalog, CALL_PATIENCE).await;
+        self.0.ask_primary(ask).await
+    }
+
     /// The way to each oracle node.
     pub fn links(&self) -> Vec<Link> {
         self.0.oracles.borrow().clone()
     }
 
-    /// From now on, looks for the primary among these.
+    /// From now on, looks for the primary among these, and heeds no other. One that has been given up
+    /// may still run, and take itself to be the primary.
     pub fn follow(&self, oracles: Vec<Address>) {
         assert!(!oracles.is_empty(), "a cluster has oracles");
         let links = oracles.iter().map(|address| self.0.links.to(address));
         self.0.oracles.replace(links.collect());
+        let primary = self.0.primary.borrow().clone();
+        if !self.0.is_heeded(&primary) {
+            self.0.primary.replace(self.0.links.to(&oracles[0]));
+        }
     }
 
     fn batch_with_room(&self) -> Rc<Batch> {
@@ -222,6 +233,7 @@ impl State {
         for attempt in 0usize.. {
             let asked = self.primary.borrow().clone();
             let hint = match ask(&asked).await {
+                Ok(Ok(_)) if !self.is_heeded(&asked) => None,
                 Ok(Ok(stamp)) => {
                     self.primary.replace(asked);
                     return Ok(stamp);
@@ -246,6 +258,11 @@ impl State {
         }
         base::rare!("oracle: no primary within a batch's patience");
         Err(Unavailable)
+    }
+
+    fn is_heeded(&self, oracle: &Link) -> bool {
+        (self.oracles.borrow().iter()).any(|it| it.address() == oracle.address())
+            || base::planted!("keep-to-an-evicted-primary")
     }
 
     fn next_to_ask(&self, last: &Link, hint: Option<Address>) -> Link {

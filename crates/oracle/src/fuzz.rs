@@ -3,9 +3,10 @@
 use rpc::fuzz::{Bodies, round_trip};
 
 use crate::machine::Command;
-use crate::protocol::{ChangeCatalog, Second, Timestamps, UnconfirmedTimestamps};
+use crate::protocol::{ChangeCatalog, LeapCatalog, Second, Timestamps, UnconfirmedTimestamps};
 
 pub const TIMESTAMPS: Bodies = Bodies::request::<Timestamps>();
+pub const LEAP_CATALOG: Bodies = Bodies::request::<LeapCatalog>();
 pub const CHANGE_CATALOG: Bodies = Bodies::request::<ChangeCatalog>();
 pub const UNCONFIRMED_TIMESTAMPS: Bodies = Bodies::request::<UnconfirmedTimestamps>();
 pub const SECOND: Bodies = Bodies::request::<Second>();

@@ -45,6 +45,23 @@ impl Stamp {
 )]
 pub struct CatalogEpoch(pub u64);
 
+impl CatalogEpoch {
+    /// Far more changes to the catalog than are made while anyone compares two epochs.
+    const LEAST_LEAP: u64 = 1_000_000_000;
+
+    /// Whether a group has gone on from its last copy since `earlier`, so that a change to the catalog
+    /// which was made then may have been lost in part.
+    pub fn has_leapt_since(self, earlier: Self) -> bool {
+        self.0.saturating_sub(earlier.0) >= Self::LEAST_LEAP
+    }
+
+    /// How far to leap at the time `now`. Epochs are counted more slowly than timestamps, so to catch
+    /// up with those is to pass any epoch that a last copy has missed, and any leap.
+    fn leap_at(self, now: Timestamp) -> u64 {
+        now.0.saturating_sub(self.0).max(Self::LEAST_LEAP)
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Settings {
     /// How far ahead a primary reserves timestamps, and so how far a failover may jump.

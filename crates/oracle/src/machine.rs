@@ -12,14 +12,14 @@ use serde::{Deserialize, Serialize};
 use storage::{Batch, DiskError, Space, View};
 
 use crate::primary::Primary;
-use crate::protocol::{ChangeCatalog, NotPrimary, Second, Timestamps, UnconfirmedTimestamps};
+use crate::protocol::{
+    ChangeCatalog, LeapCatalog, NotPrimary, Second, Timestamps, UnconfirmedTimestamps,
+};
 use crate::{CatalogEpoch, Settings};
 
 const LIMITS_KEY: &[u8] = b"limits";
 /// Allows for timestamps that were issued and that no shard had yet seen.
 const SALVAGE_MARGIN: Duration = Duration::from_secs(60);
-/// Far more changes to the catalog than the last copy can have missed.
-const EPOCHS_LEAPT: u64 = 1_000_000_000;
 
 /// No primary has issued anything above these.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -31,7 +31,8 @@ pub struct Limits {
 #[derive(Serialize, Deserialize)]
 pub enum Command {
     Reserve(Timestamp),
-    ChangeCatalog,
+    /// Adds this many to the epoch.
+    ChangeCatalog(u64),
     /// The last command of a primary that hands over, with the last timestamp that it issued.
     Retire(Timestamp),
     /// The last copy goes on alone, and may have missed any of the above.
@@ -76,6 +77,8 @@ pub fn serve(
     server.serve(move |Timestamps { count }| {
         (door.clone()).ask(async move |primary: Rc<Primary>| primary.timestamps(count).await)
     });
+    let door = same_door.clone();
+    server.serve(move |LeapCatalog| door.clone().ask(Primary::leap_catalog));
     server.serve(move |ChangeCatalog| same_door.clone().ask(Primary::change_catalog));
     replicas.open(group, Box::new(machine));
 }
@@ -133,12 +136,12 @@ impl StateMachine for Machine {
     fn apply(&mut self, command: &[u8], _: &mut Batch) {
         match self.host.or_halt(codec::decode(command)) {
             Command::Reserve(ceiling) => self.limits.ceiling = self.limits.ceiling.max(ceiling),
-            Command::ChangeCatalog => self.limits.catalog.0 += 1,
+            Command::ChangeCatalog(epochs) => self.limits.catalog.0 += epochs,
             Command::Retire(issued) => self.limits.ceiling = issued,
             Command::Salvage { .. } if base::planted!("salvage-the-oracle-as-it-was") => {}
             Command::Salvage { last_used } => {
                 self.limits.ceiling = self.limits.ceiling.max(last_used) + SALVAGE_MARGIN;
-                self.limits.catalog.0 += EPOCHS_LEAPT;
+                self.limits.catalog.0 += self.limits.catalog.leap_at(self.limits.ceiling);
             }
         }
     }

@@ -59,12 +59,21 @@ impl Primary {
     }
 
     pub async fn change_catalog(self: Rc<Self>) -> Result<Stamp, Deposed> {
+        self.skip_epochs(1).await
+    }
+
+    pub async fn leap_catalog(self: Rc<Self>) -> Result<Stamp, Deposed> {
+        let now = self.issue(1).await?;
+        self.skip_epochs(self.catalog.get().leap_at(now)).await
+    }
+
+    async fn skip_epochs(self: &Rc<Self>, epochs: u64) -> Result<Stamp, Deposed> {
         // Committing an entry confirms the term as well.
-        let command = codec::encode(&Command::ChangeCatalog);
+        let command = codec::encode(&Command::ChangeCatalog(epochs));
         self.leadership.propose(command).await?;
         let timestamp = self.issue(1).await?;
         if !base::planted!("schema-change-keeps-epoch") {
-            self.catalog.update(|epoch| CatalogEpoch(epoch.0 + 1));
+            self.catalog.update(|epoch| CatalogEpoch(epoch.0 + epochs));
         }
         let catalog = self.catalog.get();
         Ok(Stamp { timestamp, catalog })

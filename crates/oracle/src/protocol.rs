@@ -27,6 +27,10 @@ pub struct Second;
 #[derive(Serialize, Deserialize)]
 pub struct ChangeCatalog;
 
+/// The same, for an epoch that [has leapt](crate::CatalogEpoch::has_leapt_since).
+#[derive(Serialize, Deserialize)]
+pub struct LeapCatalog;
+
 /// Names the oracle that most likely is the primary, if that is known.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct NotPrimary(pub Option<Address>);
@@ -46,6 +50,14 @@ impl Message for ChangeCatalog {
 }
 
 impl Request for ChangeCatalog {
+    type Reply = Reply;
+}
+
+impl Message for LeapCatalog {
+    const METHOD: Method = Method::LeapCatalog;
+}
+
+impl Request for LeapCatalog {
     type Reply = Reply;
 }
 

@@ -3,7 +3,7 @@
 //! A node is known by its name and address, so one that has lost its disk gets its old id back.
 //! Only a coordinator, which holds nothing, can lose its name or address to a newcomer.
 
-use base::{Address, ClusterId, NodeId};
+use base::{Address, ClusterId, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::{ClusterMap, NodeInfo, Profile, Role, Standing};
@@ -49,7 +49,11 @@ pub enum Refusal {
         .0.as_ref().map_or("with no --zone".into(), |zone| format!("with --zone {zone}"))
     )]
     OtherZone(Option<String>),
-    #[error("the cluster has no record of this node; start it as a data node on an empty folder")]
+    #[error(
+        "the cluster has no record of this node\n\
+         hint: keep the folder, which may have commits that `ledgerline recover` went on without, \
+         and start it as a data node on an empty one"
+    )]
     Unknown,
     #[error(
         "this node has been removed from the cluster\n\
@@ -65,6 +69,12 @@ pub enum Refusal {
          start a node on an empty folder, under a new name and address"
     )]
     Evicted,
+    #[error(
+        "this node was given a copy of shard {0} by a version of the cluster map that has been lost\n\
+         hint: keep the folder, which may have commits that the cluster went on without, and start \
+         the node on an empty one"
+    )]
+    AheadOfTheMap(ShardId),
 }
 
 impl Refusal {

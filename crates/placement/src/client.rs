@@ -8,7 +8,7 @@ use base::{Address, Host, NodeId, Signal};
 use rpc::{Links, Server};
 
 use crate::edition::{Edition, Update};
-use crate::messages::{AskMap, Heartbeat, JOIN_PATIENCE, Join, News, PATIENCE, Setback};
+use crate::messages::{Heartbeat, JOIN_PATIENCE, Join, News, PATIENCE, Setback};
 use crate::{ClusterMap, ClusterStatus, Membership, Refusal, Reporter, Survey, Unavailable};
 
 pub(crate) const HEARTBEAT: Duration = Duration::from_millis(500);
@@ -52,15 +52,12 @@ impl Client {
         links.set_cluster(map.cluster());
         let client = Self::of(host, links, id, map);
         let this = client.clone();
-        server.on_request(move |News { steps }, responder| {
-            this.absorb(Update::Steps(steps));
+        server.on_request(move |News { update }, responder| {
+            this.absorb(update);
             responder.reply(&this.map().version());
         });
         let this = client.clone();
-        server.on_request(move |AskMap { above }, responder| {
-            let map = this.map();
-            responder.reply(&(map.version() > above).then(|| ClusterMap::clone(&map)));
-        });
+        reporter.offer_map(move || this.map());
         host.spawn(client.clone().beat(reporter.clone()));
         Ok(client)
     }

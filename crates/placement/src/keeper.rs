@@ -26,7 +26,7 @@ use crate::edition::Edition;
 use crate::messages::{
     AskView, Divide, Heartbeat, HeartbeatReply, Join, JoinReply, LayOut, Setback, Stand, View,
 };
-use crate::{ClusterMap, Reporter, Settings, Standing};
+use crate::{ClusterMap, Council, Reporter, Settings, Standing};
 
 /// The pause between looks at whether every group has started. Each reads every report.
 const ESTABLISH_PAUSE: Duration = Duration::from_millis(50);
@@ -38,6 +38,8 @@ struct State {
     host: Host,
     links: Links,
     oracles: RefCell<Vec<Address>>,
+    /// The latest that this node has synced, which its replica may have yet to apply.
+    council: RefCell<Option<Council>>,
     /// What this replica has applied. `None` until the node knows its cluster.
     edition: RefCell<Option<Edition>>,
     /// As it stood when the replica opened.
@@ -62,6 +64,7 @@ impl Keeper {
             host: host.clone(),
             links: links.clone(),
             oracles: oracles.into(),
+            council: RefCell::default(),
             edition: RefCell::default(),
             founding: Cell::new(Founding::Allowed),
             leadership: RefCell::default(),
@@ -103,6 +106,7 @@ impl Keeper {
             .spawn(self.0.clone().seat_oracles(replicas.clone()));
         self.0.host.spawn(self.0.clone().make_rounds(settings));
         self.0.host.spawn(self.0.clone().herald());
+        self.0.host.spawn(self.0.clone().seek_strays());
     }
 
     /// Waits for this replica to apply a version of which `holds` is true.
@@ -112,8 +116,9 @@ impl Keeper {
     }
 
     /// From now on, sends whoever asks to these.
-    pub fn note_oracles(&self, oracles: Vec<Address>) {
-        self.0.oracles.replace(oracles);
+    pub fn note_council(&self, council: Council) {
+        self.0.oracles.replace(council.addresses());
+        self.0.council.replace(Some(council));
     }
 }
 
@@ -200,9 +205,16 @@ impl State {
         let roll = self.roll.borrow();
         let heard = roll.fresh(self.host.now());
         reports.extend(heard.map(|(age, report)| (age, report.clone())));
+        let mut map = self.map().ok();
+        if let (Some(map), Some(council)) = (&mut map, &*self.council.borrow())
+            && council.version() > map.council_version()
+            && !base::planted!("show-the-oracles-as-last-flushed")
+        {
+            Rc::make_mut(map).adopt_council(council);
+        }
         View {
             oracles: self.oracles.borrow().clone(),
-            map: self.map().ok(),
+            map,
             established: self.is_established() || self.founding.get() == Founding::Over,
             reports,
         }

@@ -4,7 +4,10 @@ mod change;
 mod council;
 mod node;
 mod relays;
+mod restore;
 mod shard;
+
+use std::ops::Range;
 
 use base::{ClusterId, GroupId, NodeId, ShardId, Slot};
 use replica::{Founding, GroupSpec, Member, Roster};
@@ -33,6 +36,8 @@ pub struct ClusterMap {
     /// No id is used twice.
     next_node: NodeId,
     next_shard: ShardId,
+    /// The versions that were skipped whenever the map went on from its last copy.
+    skipped: Vec<Range<u64>>,
 }
 
 impl ClusterMap {
@@ -50,6 +55,7 @@ impl ClusterMap {
             established: false,
             next_node: NodeId(oracles.len() as u32 + 1),
             next_shard: ShardId(0),
+            skipped: Vec::new(),
         }
     }
 

@@ -8,7 +8,7 @@ use replica::{Salvage, VouchError};
 use rpc::{Message, Method, Request};
 use serde::{Deserialize, Serialize};
 
-use crate::edition::{Step, Update};
+use crate::edition::Update;
 use crate::{ClusterMap, Membership, Refusal, Report, Standing};
 
 /// How long a caller waits for an answer. Short, so that one lost heartbeat is soon made good.
@@ -74,7 +74,7 @@ pub(crate) struct HeartbeatReply {
 /// Tells a node of changes to the map. The reply is the version that it then holds.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct News {
-    pub steps: Vec<Step>,
+    pub update: Update,
 }
 
 /// Asks the map's leader to place the shards, unless that is done. The reply is their number.
@@ -114,6 +114,7 @@ pub(crate) struct AskView;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct View {
     pub oracles: Vec<Address>,
+    /// What its replica has applied, but with the latest council that it knows.
     pub map: Option<Rc<ClusterMap>>,
     /// An oracle may know this before its replica of the map has caught up.
     pub established: bool,
@@ -138,7 +139,8 @@ pub struct Recover {
     pub order: Salvage,
 }
 
-/// Asks a data node or coordinator for its copy of the map, if its version is above this.
+/// Asks a data node or coordinator for its copy of the map, if its version is above this. A data node
+/// that has yet to start gives the one that it has saved.
 #[derive(Serialize, Deserialize)]
 pub struct AskMap {
     pub above: u64,
@@ -166,4 +168,4 @@ request!(AskReport, Report, Report);
 request!(AskView, View, View);
 request!(Vouch, Vouch, Option<Vec<Result<(), VouchError>>>);
 request!(Recover, Recover, bool);
-request!(AskMap, Map, Option<ClusterMap>);
+request!(AskMap, Map, Option<Rc<ClusterMap>>);

@@ -1,16 +1,16 @@
 //! How a node speaks for itself, from the moment it listens and whatever it is waiting for.
 
-use std::cell::{OnceCell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::fmt::Display;
 use std::rc::Rc;
 
-use base::{Address, BootId, GroupId, Host};
+use base::{Address, BootId, ClusterId, GroupId, Host};
 use replica::{ReplicaStatus, Replicas, Sickness, VouchError};
 use rpc::{Outages, Server};
 use serde::{Deserialize, Serialize};
 
-use crate::messages::{AskReport, Recover, Vouch};
-use crate::{Profile, ShardReport};
+use crate::messages::{AskMap, AskReport, Recover, Vouch};
+use crate::{ClusterMap, Profile, ShardReport};
 
 /// A node that is cut off from a whole cluster names only this many of its peers.
 const MAX_UNREACHABLE: usize = 16;
@@ -19,6 +19,10 @@ const MAX_UNREACHABLE: usize = 16;
 pub struct Report {
     pub profile: Profile,
     pub boot: BootId,
+    /// `None` until its disk, or else an oracle, has told it.
+    pub cluster: Option<ClusterId>,
+    /// Of a data node's or a coordinator's copy of the map. Zero if it has none.
+    pub map_version: u64,
     /// What the node is waiting for, until it has started.
     pub starting: Option<String>,
     pub replicas: Vec<ReplicaStatus>,
@@ -37,10 +41,14 @@ impl Report {
 #[derive(Clone)]
 pub struct Reporter(Rc<State>);
 
+type MapSource = Box<dyn Fn() -> Rc<ClusterMap>>;
+
 struct State {
     profile: Profile,
     boot: BootId,
     outages: Outages,
+    cluster: Cell<Option<ClusterId>>,
+    map: RefCell<Option<MapSource>>,
     starting: RefCell<Option<String>>,
     replicas: OnceCell<Replicas>,
     shards: RefCell<Box<dyn Fn() -> Vec<ShardReport>>>,
@@ -52,12 +60,18 @@ impl Reporter {
             profile,
             boot: BootId(host.random()),
             outages,
+            cluster: Cell::default(),
+            map: RefCell::default(),
             starting: RefCell::new(Some("it is starting".into())),
             replicas: OnceCell::new(),
             shards: RefCell::new(Box::new(Vec::new)),
         }));
         let this = reporter.clone();
         server.on_request(move |AskReport, responder| responder.reply(&this.report()));
+        let this = reporter.clone();
+        server.on_request(move |AskMap { above }, responder| {
+            responder.reply(&this.map().filter(|map| map.version() > above));
+        });
         let this = reporter.clone();
         server.on_request(move |Vouch { boot }, responder| {
             responder.reply(&(boot == this.0.boot).then(|| this.vouch()));
@@ -82,6 +96,20 @@ impl Reporter {
         }
     }
 
+    pub fn note_cluster(&self, cluster: ClusterId) {
+        self.0.cluster.set(Some(cluster));
+    }
+
+    /// Gives the reporter the way to the newest version of the map that this node has.
+    pub fn offer_map(&self, map: impl Fn() -> Rc<ClusterMap> + 'static) {
+        self.note_cluster(map().cluster());
+        self.0.map.replace(Some(Box::new(map)));
+    }
+
+    fn map(&self) -> Option<Rc<ClusterMap>> {
+        self.0.map.borrow().as_ref().map(|map| map())
+    }
+
     /// Gives a data node's reporter the way to ask its shards how they are.
     pub fn report_shards(&self, reports: impl Fn() -> Vec<ShardReport> + 'static) {
         *self.0.shards.borrow_mut() = Box::new(reports);
@@ -103,6 +131,8 @@ impl Reporter {
         Report {
             profile: self.0.profile.clone(),
             boot: self.0.boot,
+            cluster: self.0.cluster.get(),
+            map_version: self.map().map_or(0, |map| map.version()),
             starting: self.0.starting.borrow().clone(),
             replicas: replicas.map(Replicas::statuses).unwrap_or_default(),
             shards: self.0.shards.borrow()(),

@@ -68,6 +68,9 @@ pub enum Method {
 
     // From a home to the leader of another shard.
     Inquire,
+
+    // From an operator to the primary oracle.
+    LeapCatalog,
 }
 
 impl Method {
@@ -75,7 +78,13 @@ impl Method {
     pub fn is_administrative(self) -> bool {
         matches!(
             self,
-            Self::Found | Self::LayOut | Self::Vouch | Self::Stand | Self::Divide | Self::Recover
+            Self::Found
+                | Self::LayOut
+                | Self::Vouch
+                | Self::Stand
+                | Self::Divide
+                | Self::Recover
+                | Self::LeapCatalog
         )
     }
 
@@ -93,6 +102,7 @@ impl Method {
                 | Self::Stand
                 | Self::Divide
                 | Self::Recover
+                | Self::LeapCatalog
                 | Self::Map
         )
     }

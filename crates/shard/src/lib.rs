@@ -62,7 +62,7 @@ use std::time::Duration;
 
 pub use deadlock::serve_deadlock_detector;
 pub use router::Router;
-pub use shards::{Shards, salvage_command};
+pub use shards::{Shards, salvage_commands};
 pub use spill::BulkLane;
 pub use versions::{Version, Versions};
 

@@ -33,6 +33,7 @@ const LAST_COMMIT: u8 = b'c';
 const LEASE: u8 = b'l';
 const PART: u8 = b'p';
 const PURGE: u8 = b'g';
+const SALVAGES: u8 = b'v';
 pub const SPILL: u8 = b'x';
 
 #[derive(Serialize, Deserialize)]
@@ -50,7 +51,7 @@ pub enum Command {
     Advance(Bounds),
     /// A dropped table no longer counts towards the shard's size.
     Bury(TableId),
-    /// The rows of a table that was dropped by this time are leftovers.
+    /// A table was dropped by this time, and its versions up to then are leftovers.
     Purge(TableId, Timestamp),
     /// Followed by the rows.
     Spill(TxnId),
@@ -66,6 +67,8 @@ pub enum Command {
         served: Timestamp,
         bequest_bytes: usize,
     },
+    /// The shard goes on from its last copy.
+    Salvage,
 }
 
 /// Finishes a part that is a committed addition, by writing the version that it comes to.
@@ -131,6 +134,8 @@ pub struct Replicated {
     /// The latest that it has decided or finished. Only the recovery of a lost oracle needs this.
     pub last_commit: Timestamp,
     pub bounds: Bounds,
+    /// How often its slots have gone on from a last copy, in which a sequence may have gone back.
+    pub salvages: u32,
     /// The dropped tables of which this replica may still store rows. Each replica removes its own.
     pub purging: BTreeMap<TableId, Timestamp>,
     /// The last key that this replica has deleted of a table that it has yet to finish purging.
@@ -184,6 +189,7 @@ impl Replicated {
             lease: Timestamp::ZERO,
             last_commit: Timestamp::ZERO,
             bounds: Bounds::default(),
+            salvages: 0,
             purging: BTreeMap::new(),
             last_purged: None,
             is_sieve_stale: false,
@@ -208,6 +214,9 @@ impl Replicated {
         }
         if let Some(bounds) = store.get(self.group, Space::State, &[BOUNDS])? {
             self.bounds = codec::decode(&bounds)?;
+        }
+        if let Some(salvages) = store.get(self.group, Space::State, &[SALVAGES])? {
+            self.salvages = codec::decode(&salvages)?;
         }
         self.spills.replace(Spills::load(store, self.group)?);
         self.spills.borrow_mut().forget(self.bounds.horizon);
@@ -251,6 +260,10 @@ impl Replicated {
         batch.put(group, Space::State, &[&[HOLDING]], &[&holding]);
         let bounds = codec::encode(&self.bounds);
         batch.put(group, Space::State, &[&[BOUNDS]], &[&bounds]);
+        if self.salvages > 0 {
+            let salvages = codec::encode(&self.salvages);
+            batch.put(group, Space::State, &[&[SALVAGES]], &[&salvages]);
+        }
         for id in self.stale.drain(..) {
             batch.delete(group, Space::State, &[&[PART], &codec::encode(&id)]);
         }
@@ -288,6 +301,8 @@ impl Replicated {
                 // A replica that started in the middle of a bequest has only its end.
                 self.bequest.1 = (self.bequest.0.len() == bequest_bytes).then_some(term);
             }
+            Command::Salvage if base::planted!("salvage-without-counting") => {}
+            Command::Salvage => self.salvages += 1,
             Command::Advance(to) => self.advance(to),
             Command::Bury(table) => self.holding.sizes.forget(table),
             Command::Purge(table, dropped_by) => self.begin_purge(table, dropped_by, batch),
@@ -387,6 +402,7 @@ impl Replicated {
         let (id, time) = (codec::encode(&table), codec::encode(&dropped_by));
         batch.put(self.group, Space::State, &[&[PURGE], &id], &[&time]);
         self.purging.insert(table, dropped_by);
+        self.last_purged.take_if(|(of, _)| *of == table);
         self.is_sieve_stale = true;
     }
 

@@ -18,14 +18,18 @@ use crate::spill::BulkLane;
 use crate::split::Step;
 use crate::{Router, Settings};
 
-/// What the last copy of a shard must apply, given the shard that holds the slots just above its own.
-pub fn salvage_command(map: &ClusterMap, next: &ShardInfo) -> Vec<u8> {
-    let (shard, slots) = (next.id, next.slots);
-    let replicas = next.holders().map(|id| map.node(id).address.clone());
-    codec::encode(&Command::Split(Step::Relinquish(Heir {
-        route: Route { shard, slots },
-        replicas: replicas.collect(),
-    })))
+/// What the last copy of a shard must apply, given any shard that holds the slots just above its own.
+pub fn salvage_commands(map: &ClusterMap, next: Option<&ShardInfo>) -> Vec<Vec<u8>> {
+    let relinquish = next.map(|next| {
+        let (shard, slots) = (next.id, next.slots);
+        let replicas = next.holders().map(|id| map.node(id).address.clone());
+        Command::Split(Step::Relinquish(Heir {
+            route: Route { shard, slots },
+            replicas: replicas.collect(),
+        }))
+    });
+    let commands = relinquish.into_iter().chain([Command::Salvage]);
+    commands.map(|command| codec::encode(&command)).collect()
 }
 
 /// What all the leaders on a data node share.

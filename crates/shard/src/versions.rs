@@ -49,6 +49,11 @@ pub fn split(stored: &[u8]) -> Result<(Timestamp, Option<&[u8]>), DiskError> {
     Ok((committed, (!row.is_empty()).then_some(row)))
 }
 
+/// Whether a stored version bears a timestamp after `moment`.
+pub fn is_later(stored: &[u8], moment: Timestamp) -> bool {
+    split(stored).is_ok_and(|(committed, _)| committed > moment)
+}
+
 /// The slot of the row whose version a stored key holds, if it holds one.
 pub fn slot_of(space: Space, key: &[u8]) -> Option<Slot> {
     match space {

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use base::{Key, KeySpan, SlotRange, TableId, Timestamp};
-use shard::history::grave;
+use shard::history::grave_key;
 use shard::protocol::Reads;
 
 /// Past this, the table with the most notes is noted whole. The notes travel with the decision.
@@ -113,7 +113,7 @@ pub fn note_graves(reads: &mut Reads) {
     reads.keys.retain(|key| key.table() != TableId::GRAVES);
     let scanned = reads.spans.iter().map(|(_, span)| table_of(span));
     let tables: BTreeSet<_> = reads.keys.iter().map(Key::table).chain(scanned).collect();
-    (reads.keys).extend(tables.into_iter().map(|table| grave(table).0));
+    (reads.keys).extend(tables.into_iter().map(grave_key));
 }
 
 fn table_of(span: &KeySpan) -> TableId {

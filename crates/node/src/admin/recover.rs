@@ -1,17 +1,19 @@
 //! Brings back every group that has lost its majority for good, from the best copy that is left.
 //!
 //! The order matters. The map comes first, since data nodes need it to start, and it takes in the
-//! newest version that any running node has. The lost nodes are then evicted, before any shard goes on
-//! without them. The oracle comes last, since only the shards know which timestamps have been used.
+//! newest version that any running node has, in memory or on its disk. The lost nodes are then evicted,
+//! and the catalog's epoch leaps, before any shard goes on without them. The oracle comes last, since
+//! only the shards know which timestamps have been used.
 //!
 //! Each round acts on a fresh survey, so the command may be interrupted and run again.
 
 use std::collections::BTreeSet;
 
 use base::{GroupId, ShardId, Timestamp};
-use placement::messages::{AskMap, PATIENCE, Recover};
+use placement::messages::{PATIENCE, Recover};
 use placement::{
-    ClusterMap, Finding, NodeInfo, Prognosis, Role, ShardInfo, ShardReport, Standing, Survey,
+    ClusterMap, Finding, NodeInfo, Prognosis, Report, Role, ShardInfo, ShardReport, Standing,
+    Survey,
 };
 use replica::Salvage;
 
@@ -24,6 +26,8 @@ pub struct RecoveryPlan {
     pub groups: Vec<LastCopy>,
     /// The names of the nodes that will be shut out for good.
     pub evicted: BTreeSet<String>,
+    /// If the map is to be recovered, the data nodes that do not answer, and may have a newer one.
+    pub unheard: BTreeSet<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -53,6 +57,22 @@ pub enum RecoverError {
          hint: restart the leader of the shard that it split from, which may yet hand them over"
     )]
     Unborn(ShardId),
+    #[error(
+        "the last copy of the cluster map may have missed a move or a split, and no node that would \
+         know of it answers\n\
+         hint: start {0}. If the disks of all of them are lost, start one on an empty folder"
+    )]
+    Unwitnessed(String),
+    #[error(
+        "shard {0} has split, and no node that is running has a cluster map that says so\n\
+         hint: its heir's rows are in the folders of the data nodes that are down; keep those"
+    )]
+    Uncharted(ShardId),
+    #[error(
+        "{0} is running, and has not heard which oracles are given up, so it might still use them\n\
+         hint: stop it, or let it reach the oracle that is left, and then run this again"
+    )]
+    Stray(String),
 }
 
 impl Admin {
@@ -74,11 +94,13 @@ impl Admin {
             if let Some(map) = &survey.map {
                 let findings = survey.findings(map);
                 let scene = Scene::new(&survey, map, &findings, &done);
+                scene.check_witnesses()?;
                 let news = scene.plan().without(&agreed);
                 if news != RecoveryPlan::default() {
                     confirm(&news).then_some(()).ok_or(RecoverError::Declined)?;
                     agreed.groups.extend(news.groups);
                     agreed.evicted.extend(news.evicted);
+                    agreed.unheard.extend(news.unheard);
                     deadline = self.host.now() + RECOVERY_PATIENCE;
                     continue;
                 }
@@ -108,14 +130,17 @@ impl Admin {
             }
             return done;
         }
+        let has_shards = (scene.last_copies.iter()).any(|(it, _)| it.group.shard().is_some());
+        if has_shards && !self.leap_catalog(scene).await {
+            return done;
+        }
         for &(finding, survivor) in &scene.last_copies {
             let commands = match finding.group.shard() {
                 Some(shard) => scene.commands_for_shard(shard),
-                None if finding.group == GroupId::MAP => {
-                    let newest = self.newest_map(survey, scene.map).await;
-                    newest.salvage_commands(finding.down.iter().map(|it| it.id))
+                None if finding.group == GroupId::MAP && survey.best_informed().is_none() => {
+                    (scene.map).salvage_commands(finding.down.iter().map(|it| it.id))
                 }
-                None if scene.has_heard_every_shard() => {
+                None if scene.has_heard_every_shard() && scene.stray().is_none() => {
                     oracle::salvage_commands(scene.last_used(|_| true))
                 }
                 None => continue,
@@ -140,17 +165,18 @@ impl Admin {
         reply.unwrap_or(false)
     }
 
-    /// Data nodes and coordinators hold only committed versions, which the last oracle may lack.
-    async fn newest_map(&self, survey: &Survey, known: &ClusterMap) -> ClusterMap {
-        let mut newest = known.clone();
-        let started = survey.reports.values().filter(|it| it.starting.is_none());
-        for report in started.filter(|it| it.profile.role != Role::Oracle) {
-            let (link, above) = (self.links.to(&report.profile.address), newest.version());
-            if let Ok(Some(map)) = link.call(&AskMap { above }, PATIENCE).await {
-                newest = map;
+    /// A shard's copy may lack changes to the catalog. So before it serves, whatever was concluded from
+    /// the catalog must be put in doubt. An oracle that is itself recovered does that as it goes on.
+    async fn leap_catalog(&self, scene: &Scene<'_>) -> bool {
+        match scene.findings[1].prognosis {
+            Prognosis::LastCopy(_) | Prognosis::NoCopy => true,
+            Prognosis::Unclear | Prognosis::Viable => false,
+            Prognosis::Led if base::planted!("salvage-within-an-epoch") => true,
+            Prognosis::Led => {
+                let oracle = oracle::Client::new(&self.host, &self.links, scene.map.oracles());
+                oracle.leap_catalog().await.is_ok()
             }
         }
-        newest
     }
 }
 
@@ -162,6 +188,7 @@ impl RecoveryPlan {
         };
         self.groups.retain(|it| !is_agreed(it));
         self.evicted.retain(|it| !agreed.evicted.contains(it));
+        self.unheard.retain(|it| !agreed.unheard.contains(it));
         self
     }
 }
@@ -234,10 +261,56 @@ impl<'a> Scene<'a> {
                 .filter(|it| *it > Timestamp::ZERO),
         };
         let lost = self.last_copies.iter().flat_map(|(it, _)| &it.down);
+        let is_unheard =
+            |it: &&NodeInfo| self.is_last_copy(GroupId::MAP) && self.survey.of(it).is_none();
+        let unheard = self.map.nodes_of(Role::Data).filter(is_unheard);
         RecoveryPlan {
             groups: self.last_copies.iter().map(describe).collect(),
             evicted: lost.map(|it| it.name.clone()).collect(),
+            unheard: unheard.map(|it| it.name.clone()).collect(),
         }
+    }
+
+    fn is_last_copy(&self, group: GroupId) -> bool {
+        self.last_copies.iter().any(|(it, _)| it.group == group)
+    }
+
+    /// A shard's holders save the map before they act on it, so one of them must be asked for it.
+    fn check_witnesses(&self) -> Result<(), RecoverError> {
+        if !self.is_last_copy(GroupId::MAP) {
+            return Ok(());
+        }
+        // An oracle that has restarted may not even have applied the layout.
+        if self.survey.reports.keys().all(|it| it.role != Role::Data) {
+            return Err(RecoverError::Unwitnessed("the data nodes".into()));
+        }
+        let is_heard = |node| self.survey.of(self.map.node(node)).is_some();
+        let mut shards = self.map.shards().iter();
+        let Some(shard) = shards.find(|it| !it.holders().any(is_heard)) else {
+            return Ok(());
+        };
+        let holders = Vec::from_iter(shard.holders().map(|it| self.map.node(it).name.as_str()));
+        let holders = format!("{}, which hold shard {}", holders.join(", "), shard.id);
+        Err(RecoverError::Unwitnessed(holders))
+    }
+
+    /// A node that serves, and whose map is from before the oracles were given up.
+    fn stray(&self) -> Option<&NodeInfo> {
+        let restored = self.map.restored_at()?;
+        let is_behind = |it: &Report| it.starting.is_none() && it.map_version < restored;
+        let mut nodes = self.map.members().filter(|it| it.role != Role::Oracle);
+        nodes.find(|it| self.survey.of(it).is_some_and(is_behind))
+    }
+
+    /// A shard whose log has given up slots that the map neither gives nor promises to another.
+    fn uncharted(&self) -> Option<ShardId> {
+        let is_short = |report: &&ShardReport| {
+            let (Some(held), Some(shard)) = (report.slots, self.map.shard(report.shard)) else {
+                return false;
+            };
+            held.last < shard.slots.last && self.map.split_of(shard.id).is_none()
+        };
+        self.reports().find(is_short).map(|report| report.shard)
     }
 
     /// The copy may have missed a split. If so, it must let go of the slots that another shard now serves.
@@ -255,7 +328,7 @@ impl<'a> Scene<'a> {
             .groups()
             .filter(|it| it.slots.first > own.slots.first);
         let next = above.filter(has_inherited).min_by_key(|it| it.slots.first);
-        Vec::from_iter(next.map(|next| shard::salvage_command(self.map, next)))
+        shard::salvage_commands(self.map, next)
     }
 
     /// Why this command cannot give every group a leader, if that is clear yet.
@@ -276,10 +349,17 @@ impl<'a> Scene<'a> {
     /// `None` while there is more to do, or to wait for.
     fn outcome(&self, agreed: &RecoveryPlan, is_late: bool) -> Option<Result<(), RecoverError>> {
         if !is_all_led(self.survey, self.findings) {
-            return self.obstacle(agreed).map(Err);
+            let stray = self
+                .stray()
+                .filter(|_| is_late && self.is_last_copy(GroupId::ORACLE));
+            let stray = stray.map(|it| RecoverError::Stray(it.name.clone()));
+            return stray.or_else(|| self.obstacle(agreed)).map(Err);
         }
         if agreed.groups.is_empty() {
             return Some(Err(RecoverError::NothingLost));
+        }
+        if let Some(shard) = self.uncharted() {
+            return is_late.then_some(Err(RecoverError::Uncharted(shard)));
         }
         let has_slots = |id| {
             self.reports()

@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::panic::UnwindSafe;
 use std::time::Duration;
 
 use base::Address;
@@ -28,6 +29,17 @@ pub fn tell(story: impl AsyncFn(&Cluster)) {
         println!("seed {seed}");
         let sim = &Sim::new(seed);
         sim.run(story(&Cluster::new(sim)));
+    }
+}
+
+/// The story must pass, and must fail with each of `bugs` planted.
+pub fn tell_catching(bugs: &[&'static str], story: impl AsyncFn(&Cluster) + Copy + UnwindSafe) {
+    tell(story);
+    for bug in bugs {
+        base::probe::plant(Some(bug));
+        let outcome = std::panic::catch_unwind(move || tell(story));
+        base::probe::plant(None);
+        assert!(outcome.is_err(), "{bug} went unnoticed");
     }
 }
 
@@ -117,7 +129,10 @@ impl<'a> Cluster<'a> {
 
     /// Starts the coordinator afresh, and connects to it.
     pub async fn connect(&self) -> Connection<Stream> {
-        let name = "coordinator-1";
+        self.connect_through("coordinator-1").await
+    }
+
+    pub async fn connect_through(&self, name: &str) -> Connection<Stream> {
         let node = self.launch(name, self.config(name)).await.unwrap();
         let (client, server) = (self.machine("client"), self.machine(name));
         let (near, far) = self.sim.network().stream(&client, &server);

@@ -4,12 +4,14 @@ use base::{GroupId, ShardId};
 use futures_util::future::join;
 use node::{RecoverError, RecoveryPlan, Refusal, SplitOrder, StartError};
 
-use crate::cluster::{A_WHILE, Cluster, DATA, ORACLES, everyone, has_leaders, integers, tell};
+use crate::cluster::{
+    A_WHILE, Cluster, DATA, ORACLES, everyone, has_leaders, integers, tell, tell_catching,
+};
 
-const COUNT: &str = "SELECT count(*), sum(n) FROM t";
+pub const COUNT: &str = "SELECT count(*), sum(n) FROM t";
 
 /// Founds the cluster, with twenty rows of one each.
-async fn fill(cluster: &Cluster<'_>) {
+pub async fn fill(cluster: &Cluster<'_>) {
     cluster.found().await;
     let fill = "CREATE TABLE t (id int PRIMARY KEY, n int); \
                 INSERT INTO t SELECT id, 1 FROM generate_series(1, 20) id";
@@ -17,11 +19,11 @@ async fn fill(cluster: &Cluster<'_>) {
     cluster.healthy().await;
 }
 
-async fn count(cluster: &Cluster<'_>) -> [i64; 2] {
+pub async fn count(cluster: &Cluster<'_>) -> [i64; 2] {
     integers(&mut cluster.connect().await, COUNT).await
 }
 
-async fn add_to_every_row(cluster: &Cluster<'_>) {
+pub async fn add_to_every_row(cluster: &Cluster<'_>) {
     let mut connection = cluster.connect().await;
     connection.query("UPDATE t SET n = n + 1").await.unwrap();
 }
@@ -51,29 +53,20 @@ async fn advice(cluster: &Cluster<'_>) -> Vec<String> {
     commands
 }
 
-async fn recover(cluster: &Cluster<'_>) -> RecoveryPlan {
+pub async fn recover(cluster: &Cluster<'_>) -> RecoveryPlan {
     cluster.sim.network().heal();
     assert_eq!(advice(cluster).await, ["ledgerline recover"]);
     cluster.admin().recover(|_| true).await.unwrap()
 }
 
 /// Starts `new` nodes, and waits until they have taken the places of the evicted.
-async fn replace(cluster: &Cluster<'_>, new: &[&str]) {
+pub async fn replace(cluster: &Cluster<'_>, new: &[&str]) {
     cluster.start(new);
     cluster.sim.sleep(A_WHILE).await;
     let status = cluster.healthy().await;
     let shards = status.shards.iter().map(|shard| &shard.group);
     let mut groups = shards.chain([&status.oracle, &status.map]);
     assert!(groups.all(|it| it.replicas.len() == 3), "{status:#?}");
-}
-
-/// The story must pass, and must fail with `bug` planted.
-fn tell_catching(bug: &'static str, story: impl AsyncFn(&Cluster) + Copy + std::panic::UnwindSafe) {
-    tell(story);
-    base::probe::plant(Some(bug));
-    let outcome = std::panic::catch_unwind(move || tell(story));
-    base::probe::plant(None);
-    assert!(outcome.is_err(), "{bug} went unnoticed");
 }
 
 #[test]
@@ -161,7 +154,7 @@ fn two_lost_oracles_that_come_back_together_are_turned_away() {
 
 #[test]
 fn a_stale_oracle_issues_no_timestamp_twice_and_its_map_forgets_no_node() {
-    tell_catching("salvage-the-oracle-as-it-was", async |cluster| {
+    tell_catching(&["salvage-the-oracle-as-it-was"], async |cluster| {
         fill(cluster).await;
         leave_behind(cluster, "oracle-1", ORACLES);
         // So that its wall clock cannot make up for what it misses.
@@ -184,7 +177,7 @@ fn a_stale_oracle_issues_no_timestamp_twice_and_its_map_forgets_no_node() {
 /// The lost copies had committed more than the last one has, and come back without restarting.
 #[test]
 fn copies_that_were_only_frozen_cannot_add_to_the_new_history() {
-    tell_catching("salvage-and-await-the-lost", async |cluster| {
+    tell_catching(&["salvage-and-await-the-lost"], async |cluster| {
         fill(cluster).await;
         leave_behind(cluster, "data-2", DATA);
         cluster.settled().await;
@@ -213,7 +206,7 @@ fn copies_that_were_only_frozen_cannot_add_to_the_new_history() {
 
 #[test]
 fn a_last_copy_that_missed_a_split_lets_go_of_what_the_heir_serves() {
-    tell_catching("salvage-with-ceded-slots", async |cluster| {
+    tell_catching(&["salvage-with-ceded-slots"], async |cluster| {
         fill(cluster).await;
         let newcomers = ["data-4", "data-5", "data-6"];
         cluster.start(&newcomers);

@@ -7,26 +7,26 @@ use std::time::Duration;
 use futures_util::future::select;
 use node::{Admin, Config, NodeState, Objection, Refusal, Spread, StartError};
 
-use crate::cluster::{A_WHILE, Cluster, DATA, has_leaders, node, tell};
+use crate::cluster::{A_WHILE, Cluster, DATA, has_leaders, node, tell, tell_catching};
 
 /// For a node that is told of just one oracle.
-fn through(cluster: &Cluster, name: &str, oracle: &str) -> Config {
+pub fn through(cluster: &Cluster, name: &str, oracle: &str) -> Config {
     Config {
         join: vec![cluster.machine(oracle).address()],
         ..cluster.config(name)
     }
 }
 
-fn admin(cluster: &Cluster, oracle: &str) -> Admin {
+pub fn admin(cluster: &Cluster, oracle: &str) -> Admin {
     Admin::new(&cluster.sim.host(), &[cluster.machine(oracle).address()])
 }
 
-async fn add_spare(cluster: &Cluster<'_>, name: &str, oracle: &str) {
+pub async fn add_spare(cluster: &Cluster<'_>, name: &str, oracle: &str) {
     let config = through(cluster, name, oracle);
     cluster.launch(name, config).await.unwrap();
 }
 
-async fn remove(cluster: &Cluster<'_>, name: &str, oracle: &str) -> Result<(), Objection> {
+pub async fn remove(cluster: &Cluster<'_>, name: &str, oracle: &str) -> Result<(), Objection> {
     let admin = admin(cluster, oracle);
     let removal = admin.remove(name, Spread::Keep, |_| {});
     cluster.sim.host().timeout(A_WHILE, removal).await.unwrap()
@@ -216,4 +216,17 @@ fn a_replacement_whose_newcomer_dies_can_be_called_off_or_given_another() {
             cluster.healthy().await;
         });
     }
+}
+
+#[test]
+fn a_data_node_that_was_told_of_one_oracle_restarts_while_that_is_dead() {
+    tell_catching(&["start-without-the-saved-map"], async |cluster| {
+        cluster.found().await;
+        let config = || through(cluster, "data-4", "oracle-1");
+        cluster.launch("data-4", config()).await.unwrap();
+        cluster.crash(&["oracle-1"]);
+        let restart = cluster.launch("data-4", config());
+        let restart = cluster.sim.host().timeout(A_WHILE, restart).await;
+        restart.expect("it waits for the dead oracle").unwrap();
+    });
 }

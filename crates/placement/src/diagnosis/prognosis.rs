@@ -3,7 +3,7 @@
 use base::{GroupId, NodeId, Term};
 use replica::{Remnant, ReplicaStatus, Role};
 
-use crate::{ClusterMap, NodeInfo, Survey};
+use crate::{ClusterMap, NodeInfo, Report, Survey};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Prognosis {
@@ -22,7 +22,8 @@ pub enum Prognosis {
 pub struct Finding<'a> {
     pub group: GroupId,
     pub prognosis: Prognosis,
-    /// The members that are down or out of reach.
+    /// The members that are down or out of reach, and any oracle that has started on an empty folder
+    /// and not learnt its cluster. That one waits for two others, and so may wait for ever.
     pub down: Vec<&'a NodeInfo>,
     /// The members that wait to be shown that their disks are not old, and can be vouched for.
     pub doubted: Vec<&'a NodeInfo>,
@@ -45,8 +46,10 @@ impl Survey {
     }
 
     fn finding<'a>(&self, group: GroupId, members: Vec<&'a NodeInfo>) -> Finding<'a> {
-        let (up, down): (Vec<_>, Vec<_>) =
-            members.into_iter().partition(|it| self.of(it).is_some());
+        let is_blank =
+            |it: &Report| self.established && group.shard().is_none() && it.cluster.is_none();
+        let is_up = |node: &&NodeInfo| self.of(node).is_some_and(|it| !is_blank(it));
+        let (up, down): (Vec<_>, Vec<_>) = members.into_iter().partition(is_up);
         let replica = |node: &&'a NodeInfo| Some((*node, self.of(node)?.replica(group)?));
         let replicas: Vec<_> = up.iter().filter_map(replica).collect();
         let term = replicas.iter().map(|(_, it)| it.term).max();

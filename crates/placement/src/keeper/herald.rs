@@ -4,18 +4,22 @@
 //! small cluster that is everyone at once. In a large one, heartbeats bring the rest up to date.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
 use base::NodeId;
+use futures_util::future::join_all;
 
 use super::State;
-use crate::Role;
+use crate::edition::Update;
 use crate::messages::{News, PATIENCE};
+use crate::{ClusterMap, NodeInfo, Role};
 
 const MAX_TOLD_IN_A_ROUND: usize = 32;
 const ROUND_PAUSE: Duration = Duration::from_millis(100);
+/// The pause between searches for nodes that have yet to hear that the map was restored.
+const SEARCH_PAUSE: Duration = Duration::from_millis(500);
 
 /// The version that each node is known to hold. One that is being told is left out until it
 /// answers, so a dead node is told only once.
@@ -41,6 +45,41 @@ impl State {
         }
     }
 
+    /// Oracles that were given up may still run, and a node that hears from those asks no other. So
+    /// once the map has been restored, its leader goes to the nodes that do not come to it.
+    pub(super) async fn seek_strays(self: Rc<Self>) {
+        let mut found = BTreeSet::new();
+        loop {
+            let restored = || {
+                self.leader()
+                    .and(self.map())
+                    .ok()
+                    .filter(|it| it.restored_at().is_some())
+            };
+            let map = self.news.wait_for(restored).await;
+            let since = map.restored_at();
+            let nodes = map.members().filter(|it| it.role != Role::Oracle);
+            let strays: Vec<_> = nodes
+                .filter(|it| !found.contains(&(it.id, since)))
+                .collect();
+            let versions = join_all(strays.iter().map(|it| self.bring_up_to(&map, it))).await;
+            let told = strays.iter().zip(versions).filter(|(_, it)| *it >= since);
+            found.extend(told.map(|(node, _)| (node.id, since)));
+            self.host.sleep(SEARCH_PAUSE).await;
+        }
+    }
+
+    /// Returns the version that `node` then holds. Only one that answers is sent the map.
+    async fn bring_up_to(&self, map: &ClusterMap, node: &NodeInfo) -> Option<u64> {
+        let link = self.links.to(&node.address);
+        let tell = |update| link.call(&News { update }, PATIENCE);
+        let version = tell(Update::Steps(Vec::new())).await.ok()?;
+        if Some(version) >= map.restored_at() {
+            return Some(version);
+        }
+        tell(Update::Whole(map.clone().into())).await.ok()
+    }
+
     /// Returns how many nodes it found to tell.
     fn tell_some(self: &Rc<Self>) -> usize {
         let (edition, mut audience) = (self.edition(), self.audience.0.borrow_mut());
@@ -57,7 +96,11 @@ impl State {
             let Some(steps) = edition.steps_since(version) else {
                 continue;
             };
-            let answer = self.links.to(&node.address).call(&News { steps }, PATIENCE);
+            let update = Update::Steps(steps);
+            let answer = self
+                .links
+                .to(&node.address)
+                .call(&News { update }, PATIENCE);
             self.host.spawn(async move {
                 if let Ok(version) = answer.await {
                     keeper.audience.note(id, version);

@@ -3,15 +3,12 @@
 //! A change may be applied long after it was thought of, by a leader that knew less. So each says
 //! what it took for granted, and does nothing if that no longer holds.
 
-use base::{NodeId, ShardId, SlotRange, codec};
+use base::{NodeId, ShardId, SlotRange};
 use serde::{Deserialize, Serialize};
 
 use super::{ClusterMap, NodeInfo, Profile, Role, ShardInfo, Split, Stage, Standing};
 use crate::admission::Verdict;
 use crate::{MAX_SHARDS, REPLICAS};
-
-/// Far more versions than the last copy of the map can have missed.
-const VERSIONS_LEAPT: u64 = 1_000_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Change {
@@ -62,14 +59,6 @@ pub(crate) enum Change {
 }
 
 impl ClusterMap {
-    /// What the last copy of the map must apply, given that this is the newest version to be found.
-    pub fn salvage_commands(self, lost: impl Iterator<Item = NodeId>) -> Vec<Vec<u8>> {
-        let (from, to) = (Standing::Active, Standing::Evicted);
-        let evictions = lost.map(|node| Change::Stand { node, from, to });
-        let changes = [Change::Restore(self.into())].into_iter().chain(evictions);
-        changes.map(|change| codec::encode(&change)).collect()
-    }
-
     /// Makes `change`, unless an earlier one has overtaken it. Of two that race, the first stands.
     pub(crate) fn apply(&mut self, change: Change) {
         let made = match change {
@@ -97,16 +86,6 @@ impl ClusterMap {
             Change::Restore(found) => self.restore(*found),
         };
         self.version += u64::from(made.is_some());
-    }
-
-    fn restore(&mut self, found: Self) -> Option<()> {
-        (found.cluster == self.cluster).then(|| {
-            if found.version > self.version {
-                *self = found;
-            }
-            self.version += VERSIONS_LEAPT;
-            self.revise_council();
-        })
     }
 
     /// Whatever its standing was, since the operator may have seen an old one.

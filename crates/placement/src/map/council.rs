@@ -177,6 +177,22 @@ impl ClusterMap {
         self.council().addresses()
     }
 
+    /// Takes in a council that is later than this version's. An oracle syncs each council at once, and
+    /// after a restart may have applied less of the map than that.
+    pub(crate) fn adopt_council(&mut self, council: &Council) {
+        if council.version() <= self.council_version() {
+            return;
+        }
+        self.seating = council.seating.clone();
+        for oracle in &council.oracles {
+            match self.nodes.binary_search_by_key(&oracle.id, |node| node.id) {
+                Ok(place) => self.nodes[place] = oracle.clone(),
+                Err(place) => self.nodes.insert(place, oracle.clone()),
+            }
+            self.next_node = self.next_node.max(NodeId(oracle.id.0 + 1));
+        }
+    }
+
     /// Notes that the change being applied concerns the oracles.
     pub(super) fn revise_council(&mut self) {
         self.seating.version = self.version + 1;

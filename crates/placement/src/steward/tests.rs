@@ -68,6 +68,8 @@ impl Watch {
                     requests_per_second: Some(self.requests_per_second),
                 });
                 Report {
+                    cluster: None,
+                    map_version: 0,
                     sickness: None,
                     unreachable: Vec::new(),
                     profile: node.profile(),

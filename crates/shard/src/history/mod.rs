@@ -21,7 +21,7 @@ use std::time::Duration;
 
 pub(crate) use bounds::Bounds;
 pub(crate) use graves::Graves;
-pub use graves::grave;
+pub use graves::{grave, grave_key};
 pub(crate) use reckoner::Reckon;
 pub use reckoner::{Hold, Terms, serve_reckoner};
 pub(crate) use rounds::go_round;

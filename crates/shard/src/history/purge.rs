@@ -10,41 +10,56 @@
 //!
 //! So a replica that is away for any length of time still learns what to purge, from its log or a snapshot.
 //!
+//! A purge also waits until every shard has *outlived* the drop, since one that went down just after it
+//! may yet lose it. Should one have begun, it takes no version that is later than the drop.
+//!
 //! A search for a table's rows may step over any number of deletions, so it runs off the node's thread.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::rc::Rc;
 
 use base::{GroupId, KeySpan, SlotRange, TableId, Timestamp};
 use storage::{Batch, DiskError, Space, View, Visitor};
 
-use super::graves::{self, grave};
+use super::graves::{self, grave_key};
 use crate::machine::Command;
 use crate::seat::Seat;
-use crate::versions::RowWrite;
+use crate::versions::{self, RowWrite};
 
 /// The most keys that one replica deletes by itself in one round, and the most graves that a leader does.
 const MAX_DELETIONS: usize = 2048;
 /// Finding a key reads its row. So a round also ends after this much.
 const MAX_READ_BYTES: usize = 4 << 20;
 
+/// Tables, each with the time by which it was dropped.
+type Drops = BTreeMap<TableId, Timestamp>;
+
 impl Seat {
     /// Logs whatever is due about dropped tables. Returns how far this shard's slots are cleared.
-    pub(super) async fn clear_dropped_tables(&self) -> Option<(SlotRange, Timestamp)> {
+    pub(super) async fn clear_dropped_tables(
+        &self,
+        outlived: Timestamp,
+    ) -> Option<(SlotRange, Timestamp)> {
         let (leader, (slots, settled)) = (self.leader()?, self.settled()?);
         let (graves, mut unmarked) = (&self.node.graves, Vec::new());
         let mut cleared = {
             let (state, dropped) = (self.state.borrow(), graves.dropped());
             let sized = state.holding.sizes.tables();
-            for table in sized.filter(|table| dropped.contains_key(table)) {
+            let is_dropped =
+                |table: &TableId| dropped.get(table).is_some_and(|it| !graves.is_void(it));
+            for table in sized.filter(is_dropped) {
                 drop(leader.log(&Command::Bury(table)));
             }
-            let horizon = state.row_horizon();
+            let horizon = match base::planted!("purge-while-a-shard-is-down") {
+                true => state.row_horizon(),
+                false => state.row_horizon().min(outlived),
+            };
             let final_below = horizon.min(settled);
             let mut cleared = graves.known_through().min(final_below);
             for (&table, dropped) in dropped.iter().filter(|it| it.1.by > self.cleared.get()) {
-                if dropped.by < horizon && !state.purging.contains_key(&table) {
+                let is_marked = state.purging.get(&table) >= Some(&dropped.by);
+                if dropped.by < horizon && !is_marked && !graves.is_void(dropped) {
                     unmarked.push((table, dropped.after, dropped.by));
                 }
                 if dropped.by >= final_below {
@@ -54,11 +69,14 @@ impl Seat {
             cleared
         };
         let inhabited = self
-            .with_rows(unmarked.iter().map(|it| it.0).collect())
+            .with_rows(unmarked.iter().map(|it| (it.0, it.2)).collect())
             .await;
         // After a split, the sieve may have taken the ceded rows from under the search.
         self.leader().filter(|it| Rc::ptr_eq(it, &leader))?;
-        for (table, after, by) in unmarked.into_iter().filter(|it| inhabited.contains(&it.0)) {
+        for (table, after, by) in unmarked
+            .into_iter()
+            .filter(|it| inhabited.contains_key(&it.0))
+        {
             drop(leader.log(&Command::Purge(table, by)));
             cleared = cleared.min(after);
         }
@@ -72,10 +90,12 @@ impl Seat {
         if due.is_empty() || !self.may_purge() {
             return;
         }
-        let last = self.state.borrow().last_purged.clone();
+        let (last, marked) = (self.state.borrow().last_purged.clone(), due.clone());
         let found = self.search(move |rows| rows.next_purge(&due, last)).await;
-        // A snapshot may have brought the rows back.
-        if self.loads.get() != loads || !self.may_purge() {
+        // A snapshot may have brought the rows back, or a second drop have condemned more.
+        let is_same =
+            |(table, by): (&TableId, _)| self.state.borrow().purging.get(table) == Some(by);
+        if self.loads.get() != loads || !self.may_purge() || !marked.iter().all(is_same) {
             return;
         }
         let (mut state, mut batch) = (self.state.borrow_mut(), found.deletions);
@@ -93,13 +113,13 @@ impl Seat {
     }
 
     /// The marked tables to which nothing can write any more.
-    fn due_purges(&self) -> Vec<TableId> {
+    fn due_purges(&self) -> Drops {
         let Some((_, settled)) = self.settled() else {
-            return Vec::new();
+            return Drops::new();
         };
         let state = self.state.borrow();
         let due = state.purging.iter().filter(|(_, by)| **by < settled);
-        due.map(|(table, _)| *table).collect()
+        due.map(|(table, by)| (*table, *by)).collect()
     }
 
     /// A replica that waits may be taking in a snapshot. During a split, the heir may have been
@@ -124,7 +144,10 @@ impl Seat {
             cleared
         };
         let spent = dropped.iter().filter(|(_, it)| it.by <= cleared);
-        for key in spent.map(|(table, _)| grave(*table).0).take(MAX_DELETIONS) {
+        for key in spent
+            .map(|(table, _)| grave_key(*table))
+            .take(MAX_DELETIONS)
+        {
             // One that is being dug a second time is left for a later round.
             let old = leader
                 .latest(&key)
@@ -140,14 +163,14 @@ impl Seat {
         }
     }
 
-    /// Those of `tables` of which the store has any rows.
-    async fn with_rows(&self, mut tables: BTreeSet<TableId>) -> BTreeSet<TableId> {
+    /// Those of `tables` of which the store has any rows from before the drop.
+    async fn with_rows(&self, mut tables: Drops) -> Drops {
         if tables.is_empty() {
             return tables;
         }
         self.search(move |rows| {
-            for table in tables.clone() {
-                if rows.is_empty(table)? {
+            for (table, by) in tables.clone() {
+                if rows.is_empty(table, by)? {
                     tables.remove(&table);
                 }
             }
@@ -186,9 +209,9 @@ struct PurgeStep {
 }
 
 impl StoredRows {
-    fn is_empty(&self, table: TableId) -> Result<bool, DiskError> {
+    fn is_empty(&self, table: TableId, by: Timestamp) -> Result<bool, DiskError> {
         let mut is_empty = true;
-        self.visit(table, None, &mut |_, _| {
+        self.visit(table, by, None, &mut |_, _| {
             is_empty = false;
             ControlFlow::Break(())
         })?;
@@ -198,13 +221,13 @@ impl StoredRows {
     /// Goes through `tables` in order, passing over the keys of one that come before `last`.
     fn next_purge(
         &self,
-        tables: &[TableId],
+        tables: &Drops,
         mut last: Option<(TableId, Vec<u8>)>,
     ) -> Result<PurgeStep, DiskError> {
         let (mut step, mut read_bytes) = (PurgeStep::default(), 0);
-        for &table in tables {
+        for (&table, &by) in tables {
             let from = last.take_if(|(of, _)| *of == table).map(|(_, key)| key);
-            self.visit(table, from, &mut |key, row| {
+            self.visit(table, by, from, &mut |key, row| {
                 step.deletions.delete(self.group, Space::Latest, &[key]);
                 read_bytes += row.len();
                 if step.deletions.len() < MAX_DELETIONS && read_bytes < MAX_READ_BYTES {
@@ -221,15 +244,20 @@ impl StoredRows {
         Ok(step)
     }
 
-    /// Visits the rows of `table`, from its start or from a key.
+    /// Visits the rows that `table` had `by` a time, from its start or from a key.
     fn visit(
         &self,
         table: TableId,
+        by: Timestamp,
         from: Option<Vec<u8>>,
         visit: &mut Visitor<'_>,
     ) -> Result<(), DiskError> {
         let span = KeySpan::table(table);
         let (start, end) = (from.unwrap_or(span.start), Some(&span.end[..]));
-        (self.store).scan(self.group, Space::Latest, &start, end, visit)
+        let mut visit_old = |key: &[u8], row: &[u8]| match versions::is_later(row, by) {
+            true => ControlFlow::Continue(()),
+            false => visit(key, row),
+        };
+        (self.store).scan(self.group, Space::Latest, &start, end, &mut visit_old)
     }
 }

@@ -57,6 +57,8 @@ pub struct Reckon {
     pub goal: Timestamp,
     /// For each replica, the time below which nothing is prepared in its slots, or ever will be.
     pub settled: Vec<(SlotRange, Timestamp)>,
+    /// For each replica, its cutoff.
+    pub cutoffs: Vec<(SlotRange, Timestamp)>,
     /// For each leader, the time through which its slots need no dropped table's grave.
     pub cleared: Vec<(SlotRange, Timestamp)>,
 }
@@ -69,6 +71,8 @@ pub struct Reckoning {
     pub bounds: Option<Bounds>,
     /// No shard needs the grave of a table that was dropped by this time.
     pub cleared: Timestamp,
+    /// Every shard has logged a cutoff this high, and so was up after this time.
+    pub outlived: Timestamp,
 }
 
 impl Message for Reckon {
@@ -114,6 +118,7 @@ struct Reckoner {
     leaps: Leaps,
     mark: Mark,
     cleared: Mark,
+    outlived: Mark,
 }
 
 impl Reckoner {
@@ -133,6 +138,7 @@ impl Reckoner {
             now,
             goal,
             settled,
+            cutoffs,
             cleared,
         } = news;
         self.now = cmp::max_by_key(self.now, now, |stamp| stamp.timestamp);
@@ -141,11 +147,15 @@ impl Reckoner {
         for (slots, below) in settled {
             self.mark.note(slots, below);
         }
+        for (slots, cutoff) in cutoffs {
+            self.outlived.note(slots, cutoff);
+        }
         for (slots, through) in cleared {
             self.cleared.note(slots, through);
         }
         Reckoning {
             cleared: self.cleared.reached,
+            outlived: self.outlived.reached,
             repeat_after: self.settings.round(),
             now: self.now,
             bounds: (self.rounds >= LISTENING_ROUNDS).then(|| self.bounds(at)),
@@ -190,5 +200,6 @@ impl Reckoner {
         });
         self.mark.rise();
         self.cleared.rise();
+        self.outlived.rise();
     }
 }

@@ -32,6 +32,7 @@ pub async fn go_round(node: Rc<DataNode>, seats: impl Fn() -> Vec<Rc<Seat>>) {
             news.goal = news.now.timestamp;
         }
         news.settled = seats().iter().filter_map(|seat| seat.settled()).collect();
+        news.cutoffs = seats().iter().filter_map(|seat| seat.cutoff()).collect();
 
         let answers = ask_reckoners(&node, &news).await;
         if let Some(bounds) = (answers.iter().filter_map(|it| it.bounds)).reduce(cautious) {
@@ -49,7 +50,8 @@ pub async fn go_round(node: Rc<DataNode>, seats: impl Fn() -> Vec<Rc<Seat>>) {
                 .max()
                 .unwrap_or_default();
             has_changed = node.graves.refresh(&node.router, now, cleared).await;
-            news.cleared = tend_graves(&seats(), cleared).await;
+            let outlived = answers.iter().map(|it| it.outlived).max();
+            news.cleared = tend_graves(&seats(), cleared, outlived.unwrap_or_default()).await;
         }
         let pause = answers.iter().map(|answer| answer.repeat_after).min();
         node.host.sleep(pause.unwrap_or(PATIENCE)).await;
@@ -57,12 +59,16 @@ pub async fn go_round(node: Rc<DataNode>, seats: impl Fn() -> Vec<Rc<Seat>>) {
 }
 
 /// Returns how far the slots of this node's leaders are cleared.
-async fn tend_graves(seats: &[Rc<Seat>], cleared: Timestamp) -> Vec<(SlotRange, Timestamp)> {
+async fn tend_graves(
+    seats: &[Rc<Seat>],
+    cleared: Timestamp,
+    outlived: Timestamp,
+) -> Vec<(SlotRange, Timestamp)> {
     let mut reached = Vec::new();
     for seat in seats {
         seat.delete_graves(cleared);
         seat.finish_purges().await;
-        reached.extend(seat.clear_dropped_tables().await);
+        reached.extend(seat.clear_dropped_tables(outlived).await);
     }
     reached
 }
@@ -93,6 +99,11 @@ impl Seat {
         {
             drop(leader.advance(to));
         }
+    }
+
+    fn cutoff(&self) -> Option<(SlotRange, Timestamp)> {
+        let state = self.state.borrow();
+        Some((state.holding.slots()?, state.bounds.cutoff))
     }
 
     /// Its slots, and the time below which nothing is prepared in them, or ever will be.

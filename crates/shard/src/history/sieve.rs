@@ -1,6 +1,6 @@
 //! Tells, from a stored key and value alone, that nobody whom the shard still serves needs them.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use base::{SlotRange, TableId, Timestamp};
 use storage::{Sieve, Space};
@@ -13,7 +13,7 @@ pub struct Leftovers {
     bounds: Bounds,
     /// The horizon, or the start of a spill that some snapshot may not show, if that is earlier.
     row_horizon: Timestamp,
-    purging: BTreeSet<TableId>,
+    purging: BTreeMap<TableId, Timestamp>,
     /// None while an heir is receiving, and nothing is dropped.
     slots: Option<SlotRange>,
 }
@@ -23,14 +23,15 @@ impl Leftovers {
         Self {
             bounds: state.bounds,
             row_horizon: state.row_horizon(),
-            purging: state.purging.keys().copied().collect(),
+            purging: state.purging.clone(),
             slots: state.holding.slots(),
         }
     }
 
-    fn is_being_purged(&self, key: &[u8]) -> bool {
+    fn is_being_purged(&self, key: &[u8], value: &[u8]) -> bool {
         let table = key.first_chunk().map(|id| TableId(u64::from_be_bytes(*id)));
-        table.is_some_and(|table| self.purging.contains(&table))
+        let dropped_by = table.and_then(|table| self.purging.get(&table));
+        dropped_by.is_some_and(|by| !versions::is_later(value, *by))
     }
 }
 
@@ -42,7 +43,7 @@ impl Sieve for Leftovers {
         let is_past = |moment: Timestamp| moment < self.row_horizon;
         match space {
             _ if self.has_moved(space, key) => true,
-            Space::Latest | Space::History if self.is_being_purged(key) => true,
+            Space::Latest | Space::History if self.is_being_purged(key, value) => true,
             Space::Latest => {
                 versions::split(value).is_ok_and(|(at, row)| row.is_none() && is_past(at))
             }
@@ -61,5 +62,29 @@ impl Sieve for Leftovers {
     fn has_moved(&self, space: Space, key: &[u8]) -> bool {
         let slot = versions::slot_of(space, key);
         (self.slots.zip(slot)).is_some_and(|(held, slot)| !held.contains(slot))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use base::{Key, Slot};
+
+    use super::*;
+
+    #[test]
+    fn a_purge_takes_no_version_that_is_later_than_the_drop() {
+        let table = TableId(20_000);
+        let sieve = Leftovers {
+            bounds: Bounds::default(),
+            row_horizon: Timestamp::ZERO,
+            purging: [(table, Timestamp(7))].into(),
+            slots: Some(SlotRange::ALL),
+        };
+        let key = Key::new(table, b"row", Slot(1));
+        let drops = |committed: u64| {
+            let version = [&committed.to_be_bytes()[..], b"values"].concat();
+            sieve.drops(Space::Latest, key.as_bytes(), &version)
+        };
+        assert_eq!([7, 8].map(drops), [true, false]);
     }
 }

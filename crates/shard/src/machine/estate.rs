@@ -17,6 +17,7 @@ use crate::split::{Item, Parcel, Sizes, Step};
 pub struct Estate {
     lease: Timestamp,
     bounds: Bounds,
+    salvages: u32,
     sizes: Sizes,
     purging: BTreeMap<TableId, Timestamp>,
 }
@@ -33,6 +34,7 @@ impl Replicated {
         let Self {
             lease,
             bounds,
+            salvages,
             parts,
             group: _,
             // The source goes on reporting it.
@@ -55,6 +57,7 @@ impl Replicated {
         list(&Item::Estate(Estate {
             lease,
             bounds,
+            salvages: *salvages,
             sizes: holding.sizes.scaled_to(bytes),
             purging: purging.clone(),
         }));
@@ -139,7 +142,7 @@ impl Replicated {
                 Item::Estate(estate) => {
                     self.take_parts();
                     (self.lease, self.bounds) = (estate.lease, estate.bounds);
-                    self.holding.sizes = estate.sizes;
+                    (self.salvages, self.holding.sizes) = (estate.salvages, estate.sizes);
                     for (table, dropped_by) in estate.purging {
                         self.begin_purge(table, dropped_by, batch);
                     }

@@ -74,6 +74,7 @@ pub async fn advance(leader: Rc<Leader>, request: Advance) -> Result<Advanced, R
         run,
         lease: lease?,
         leader: (leader.shard, leader.term()),
+        salvages: leader.salvages,
     })
 }
 

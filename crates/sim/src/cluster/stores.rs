@@ -73,7 +73,7 @@ impl Cluster {
     fn check_only_leftovers_were_taken(&self, sifted: &BTreeSet<Record>) -> Result<(), String> {
         let graves = self.graves_ever_dug();
         let is_dropped = |(space, key, _): &Record| {
-            let grave = Key::from_bytes(key).map(|key| shard::history::grave(key.table()).0);
+            let grave = Key::from_bytes(key).map(|key| shard::history::grave_key(key.table()));
             *space == Space::Latest && grave.is_some_and(|grave| graves.contains(&grave))
         };
         match (sifted.iter()).find(|it| !inspect::is_history(it) && !is_dropped(it)) {
@@ -88,7 +88,7 @@ impl Cluster {
     }
 
     pub fn has_grave(&self, table: TableId) -> bool {
-        let (key, _) = shard::history::grave(table);
+        let key = shard::history::grave_key(table);
         let group = self.map().shard_for(key.slot()).id.into();
         let store = self.holders(group)[0].drive().inspect();
         let store = &*store;

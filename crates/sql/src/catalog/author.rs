@@ -244,7 +244,7 @@ impl<'a> Author<'a> {
             .discarded
             .iter()
             .copied()
-            .map(stored::grave)
+            .map(|id| stored::grave(id, self.txn.catalog_epoch()))
             .collect();
         let mut draft = self.draft.borrow().clone();
         draft.note_definition(*actor, committed, before);

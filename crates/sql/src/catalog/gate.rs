@@ -70,9 +70,8 @@ impl Drop for Leftover {
             let _left_if_not = match kind {
                 Kind::Gate(entry, gate) => catalogs.remove_gate(entry, gate).await,
                 Kind::Counter(storage) => {
-                    catalogs
-                        .commit_apart(vec![stored::grave(storage)], &[])
-                        .await
+                    let grave = stored::grave(storage, catalogs.coordinator.likely_catalog());
+                    catalogs.commit_apart(vec![grave], &[]).await
                 }
                 Kind::Index { database, index } => catalogs.abandon(database, index).await,
             };

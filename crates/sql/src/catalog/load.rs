@@ -8,7 +8,7 @@ use imbl::OrdMap;
 use schema::{Catalog, Object, Oid};
 use txn::Reader;
 
-use super::news::News;
+use super::news::{Bookmark, News};
 use super::stored::{self, CLUSTER, Entry};
 use crate::Failure;
 
@@ -17,8 +17,8 @@ pub struct Loaded {
     pub catalog: Rc<Catalog>,
     /// Of each row that it was made from.
     revisions: OrdMap<Entry, i64>,
-    /// The counts of the cluster's [`News`] and of its own.
-    counts: [i64; 2],
+    /// In the cluster's [`News`] and in its own.
+    bookmarks: [Bookmark; 2],
 }
 
 impl Loaded {
@@ -26,7 +26,7 @@ impl Loaded {
         Self {
             catalog: Catalog::new(database).into(),
             revisions: OrdMap::new(),
-            counts: [0; 2],
+            bookmarks: Default::default(),
         }
     }
 
@@ -38,11 +38,14 @@ impl Loaded {
             News::decode(CLUSTER, rows[0].as_ref())?,
             News::decode(database, rows[1].as_ref())?,
         );
-        let mut changed = match shared.since(self.counts[0]).zip(own.since(self.counts[1])) {
+        let mut changed = match shared
+            .since(self.bookmarks[0])
+            .zip(own.since(self.bookmarks[1]))
+        {
             Some((shared, own)) => shared.chain(own).collect(),
             None => self.compare(reader).await?,
         };
-        self.counts = [shared.count, own.count];
+        self.bookmarks = [shared.bookmark(), own.bookmark()];
         changed.sort();
         changed.dedup();
         let keys: Vec<Key> = changed.iter().map(|entry| entry.key()).collect();

@@ -2,6 +2,9 @@
 //! is nearly up to date reads only those rows, however large the catalog is.
 //!
 //! It is written last, just before the commit, so two changes wait for each other only that long.
+//!
+//! A shard that goes on from its last copy may lose changes, and the count then goes over the same
+//! numbers again. So each entry bears its transaction, by which a coordinator knows its own past.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -19,9 +22,17 @@ const MAX_ENTRIES: usize = 64;
 
 pub struct News {
     /// How many entries there have ever been.
-    pub count: i64,
-    /// The latest last.
-    recent: VecDeque<Entry>,
+    count: i64,
+    /// The latest last, each with the id of the transaction that made it.
+    recent: VecDeque<(Entry, i64)>,
+}
+
+/// How far someone has read the news.
+#[derive(Clone, Copy, Default)]
+pub struct Bookmark {
+    count: i64,
+    /// The id of the transaction that made the last entry, if there was one.
+    author: Option<i64>,
 }
 
 impl News {
@@ -29,7 +40,7 @@ impl News {
         key::encode(TableId::CATALOG_NEWS, [&integer(database)])
     }
 
-    /// Its row is the count, then the `Oid` of each entry: negated, if it is a gate.
+    /// Its row is the count, then for each entry its `Oid`, negated if it is a gate, and its author.
     pub fn decode(database: Oid, row: Option<&Bytes>) -> Result<Self, SqlError> {
         let values = row.map_or(Ok(vec![0.into()]), |row| row::decode(row))?;
         let entry = |value: &Value| match *value {
@@ -41,7 +52,14 @@ impl News {
         let [Value::Integer(count), entries @ ..] = &values[..] else {
             return Err(damaged("its news has no count"));
         };
-        let (count, recent) = (*count, entries.iter().map(entry).collect::<Result<_, _>>()?);
+        let signed = |pair: &[Value]| match pair {
+            [number, Value::Integer(author)] => Ok((entry(number)?, *author)),
+            _ => Err(damaged("its news has no author")),
+        };
+        let (count, recent) = (
+            *count,
+            entries.chunks(2).map(signed).collect::<Result<_, _>>()?,
+        );
         Ok(Self { count, recent })
     }
 
@@ -52,14 +70,23 @@ impl News {
         };
         let numbers = [self.count]
             .into_iter()
-            .chain(self.recent.iter().map(number));
+            .chain((self.recent.iter()).flat_map(|(entry, author)| [number(entry), *author]));
         row::encode(&Vec::from_iter(numbers.map(Value::from)))
     }
 
-    /// What has changed since the count was `known`, if that is in the past and still remembered.
-    pub fn since(&self, known: i64) -> Option<impl Iterator<Item = Entry>> {
-        let missed = usize::try_from(self.count.checked_sub(known)?).ok()?;
-        (missed <= self.recent.len()).then(|| self.recent.iter().rev().take(missed).copied())
+    pub fn bookmark(&self) -> Bookmark {
+        let (count, author) = (self.count, self.recent.back().map(|(_, author)| *author));
+        Bookmark { count, author }
+    }
+
+    /// What has changed since `known`, if that is in the past of this news, and still remembered.
+    pub fn since(&self, known: Bookmark) -> Option<impl Iterator<Item = Entry>> {
+        let missed = usize::try_from(self.count.checked_sub(known.count)?).ok()?;
+        let latest_first = || self.recent.iter().rev();
+        let author = latest_first().nth(missed).map(|(_, author)| *author);
+        let is_own_past = author == known.author || base::planted!("go-by-the-count-of-the-news");
+        (missed <= self.recent.len() && is_own_past)
+            .then(|| latest_first().take(missed).map(|(entry, _)| *entry))
     }
 }
 
@@ -79,7 +106,9 @@ pub async fn announce(
             .await?;
         let mut news = News::decode(database, found[0].row())?;
         news.count += entries.len() as i64;
-        news.recent.extend(entries);
+        let author = txn.id().start().0.cast_signed();
+        news.recent
+            .extend(entries.into_iter().map(|entry| (entry, author)));
         news.recent
             .drain(..news.recent.len().saturating_sub(MAX_ENTRIES));
         txn.write(vec![(key, Change::Put(Some(news.encode())))])

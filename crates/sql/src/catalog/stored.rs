@@ -14,7 +14,7 @@ use bytes::Bytes;
 use schema::{Catalog, Object, Oid};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use txn::{Change, Order, OwnWrites, Reader, Scan};
+use txn::{CatalogEpoch, Change, Order, OwnWrites, Reader, Scan};
 use value::{
     Columns, Expr, Output, Padding, Selected, Selection, SqlError, SqlState, Value, key, row,
 };
@@ -121,9 +121,9 @@ pub fn key_of(catalog: &Catalog, claim: &Claim) -> Key {
     }
 }
 
-/// Has the shards reclaim whatever is stored under `id`.
-pub fn grave(id: TableId) -> (Key, Change) {
-    let (key, row) = txn::grave(id);
+/// Has the shards reclaim whatever is stored under `id`, which was found to be unused in `epoch`.
+pub fn grave(id: TableId, epoch: CatalogEpoch) -> (Key, Change) {
+    let (key, row) = txn::grave(id, epoch);
     (key, Change::Put(Some(row)))
 }
 

@@ -1,0 +1,188 @@
+//! The oracles that are left know less of the map than the cluster has acted on.
+
+use base::ShardId;
+use node::{RecoverError, Refusal, SplitOrder, Spread, StartError};
+
+use crate::cluster::{A_WHILE, Cluster, DATA, ORACLES, integers, tell, tell_catching};
+use crate::last_copy::{COUNT, add_to_every_row, count, fill, recover, replace};
+use crate::oracles::{add_spare, admin, remove, through};
+
+const NEWCOMERS: [&str; 3] = ["data-4", "data-5", "data-6"];
+
+fn cut_power(cluster: &Cluster<'_>, of: &[&[&str]]) {
+    (of.concat().iter()).for_each(|name| cluster.machine(name).cut_power());
+}
+
+/// While oracle-3 is down, every shard moves to nodes that it has never heard of. Then the power fails.
+async fn move_all_unknown_to_an_oracle(cluster: &Cluster<'_>) {
+    fill(cluster).await;
+    cluster.crash(&["oracle-3"]);
+    cluster.start(&NEWCOMERS);
+    cluster.sim.sleep(A_WHILE / 5).await;
+    for name in DATA {
+        let drain = cluster.admin().drain(name, Spread::Keep).await.unwrap();
+        drain.finish(|_| {}).await.unwrap();
+    }
+    cluster.sim.sleep(A_WHILE / 5).await;
+    cut_power(cluster, &[&ORACLES, &DATA, &NEWCOMERS, &["coordinator-1"]]);
+}
+
+#[test]
+fn the_moves_that_the_last_oracle_missed_are_found_on_the_data_nodes_disks() {
+    tell_catching(&["start-without-the-saved-map"], async |cluster| {
+        move_all_unknown_to_an_oracle(cluster).await;
+        cluster.start(&[&["oracle-3"][..], &DATA, &NEWCOMERS].concat());
+        recover(cluster).await;
+        replace(cluster, &["oracle-4", "oracle-5", "coordinator-1"]).await;
+        assert_eq!(count(cluster).await, [20, 20]);
+    });
+}
+
+#[test]
+fn the_map_is_not_recovered_while_no_holder_of_some_shard_can_be_asked() {
+    tell(async |cluster| {
+        move_all_unknown_to_an_oracle(cluster).await;
+        // The second time, the drained know where the shards went, and not what has happened since.
+        for starting in [&["oracle-3"][..], &DATA] {
+            cluster.start(starting);
+            cluster.settled().await;
+            let refused = cluster.admin().recover(|_| true).await;
+            assert!(matches!(refused, Err(RecoverError::Unwitnessed(_))));
+        }
+        cluster.start(&NEWCOMERS);
+        recover(cluster).await;
+        assert_eq!(count(cluster).await, [20, 20]);
+    });
+}
+
+#[test]
+fn a_split_that_the_last_oracle_missed_strands_no_rows() {
+    tell_catching(&["start-without-the-saved-map"], async |cluster| {
+        fill(cluster).await;
+        cluster.crash(&["oracle-3"]);
+        cluster.sim.sleep(A_WHILE / 5).await;
+        let (shard, at, onto) = (ShardId(1), None, Vec::new());
+        let heir = cluster.admin().split(&SplitOrder { shard, at, onto }).await;
+        cluster.admin().await_heir(heir.unwrap()).await.unwrap();
+        cut_power(cluster, &[&ORACLES, &DATA, &["coordinator-1"]]);
+        cluster.start(&[&["oracle-3"][..], &DATA].concat());
+        recover(cluster).await;
+        assert_eq!(count(cluster).await, [20, 20]);
+    });
+}
+
+#[test]
+fn a_node_that_was_given_a_shard_by_a_lost_map_stays_out_and_erases_nothing() {
+    tell(async |cluster| {
+        fill(cluster).await;
+        cluster
+            .launch("data-4", cluster.config("data-4"))
+            .await
+            .unwrap();
+        cluster.sim.sleep(A_WHILE / 10).await;
+        cluster.crash(&["oracle-3", "data-3"]);
+        let drain = cluster.admin().drain("data-3", Spread::Keep).await.unwrap();
+        drain.finish(|_| {}).await.unwrap();
+        add_to_every_row(cluster).await;
+        cut_power(cluster, &[&ORACLES, &DATA, &["data-4", "coordinator-1"]]);
+
+        cluster.start(&["oracle-3", "data-3"]);
+        assert!(recover(cluster).await.unheard.contains("data-4"));
+        let refusal = cluster.refusal("data-4", cluster.config("data-4")).await;
+        assert!(matches!(
+            refusal,
+            StartError::Refused(Refusal::AheadOfTheMap(_))
+        ));
+    });
+}
+
+async fn replace_oracle(cluster: &Cluster<'_>, old: &str, new: &str) {
+    add_spare(cluster, new, "oracle-1").await;
+    remove(cluster, old, "oracle-1").await.unwrap();
+    cluster.healthy().await;
+}
+
+#[test]
+fn oracles_that_replaced_others_are_vouched_for_after_a_power_cut() {
+    tell_catching(&["show-the-oracles-as-last-flushed"], async |cluster| {
+        fill(cluster).await;
+        replace_oracle(cluster, "oracle-3", "oracle-4").await;
+        replace_oracle(cluster, "oracle-2", "oracle-5").await;
+        let back = ["oracle-4", "oracle-5"];
+        cut_power(cluster, &[&["oracle-1", "coordinator-1"], &back, &DATA]);
+        for name in back {
+            drop(cluster.launch(name, through(cluster, name, "oracle-1")));
+        }
+        // The data nodes are not up yet, so only the oracles can say who they are.
+        cluster.sim.sleep(A_WHILE).await;
+        let admin = admin(cluster, "oracle-4");
+        let status = admin.status().await.unwrap();
+        assert_eq!(status.map.replicas, ["oracle-1", "oracle-4", "oracle-5"]);
+        cluster.start(&DATA[1..]);
+        admin.vouch_for_all().await.unwrap();
+    });
+}
+
+#[test]
+fn the_last_oracle_may_be_one_that_replaced_another() {
+    tell(async |cluster| {
+        fill(cluster).await;
+        replace_oracle(cluster, "oracle-3", "oracle-4").await;
+        cut_power(cluster, &[&ORACLES, &["oracle-4", "coordinator-1"], &DATA]);
+        drop(cluster.launch("oracle-4", through(cluster, "oracle-4", "oracle-1")));
+        cluster.start(&DATA);
+        cluster.sim.sleep(A_WHILE).await;
+        let plan = admin(cluster, "oracle-4").recover(|_| true).await.unwrap();
+        assert_eq!(Vec::from_iter(plan.evicted), ["oracle-1", "oracle-2"]);
+    });
+}
+
+#[test]
+fn an_oracle_that_missed_a_replacement_gives_up_those_that_hold_the_seats_now() {
+    tell(async |cluster| {
+        fill(cluster).await;
+        let old = cluster.machine("oracle-3").drive().copy();
+        replace_oracle(cluster, "oracle-2", "oracle-4").await;
+        cut_power(cluster, &[&ORACLES, &["oracle-4", "coordinator-1"], &DATA]);
+        cluster.machine("oracle-3").drive().restore(&old);
+        cluster.start(&[&["oracle-3"][..], &DATA].concat());
+        let evicted = recover(cluster).await.evicted;
+        assert_eq!(Vec::from_iter(evicted), ["oracle-1", "oracle-4"]);
+        replace(cluster, &["oracle-5", "oracle-6", "coordinator-1"]).await;
+        assert_eq!(count(cluster).await, [20, 20]);
+    });
+}
+
+#[test]
+fn an_oracle_on_an_empty_folder_counts_as_lost_if_no_two_others_can_refill_it() {
+    tell(async |cluster| {
+        fill(cluster).await;
+        cluster.wipe(&ORACLES[..2]);
+        cluster.start(&["oracle-1"]);
+        recover(cluster).await;
+        cluster.crash(&["oracle-1"]);
+        replace(cluster, &["oracle-4", "oracle-5"]).await;
+        assert_eq!(count(cluster).await, [20, 20]);
+    });
+}
+
+#[test]
+fn a_coordinator_that_reaches_the_last_oracle_leaves_the_evicted_that_still_run() {
+    tell_catching(&["keep-to-an-evicted-primary"], async |cluster| {
+        fill(cluster).await;
+        let mut between = cluster.connect_through("coordinator-2").await;
+        let others = [&["oracle-3", "coordinator-1"][..], &DATA].concat();
+        let mut others = Vec::from_iter(others.iter().map(|it| cluster.machine(it)));
+        others.push(cluster.machine("operator"));
+        for evicted in &ORACLES[..2] {
+            (cluster.sim.network()).isolate(&cluster.machine(evicted), &others);
+        }
+        cluster.sim.sleep(A_WHILE / 2).await;
+        let (operator, last) = (cluster.machine("operator"), cluster.machine("oracle-3"));
+        let admin = node::Admin::new(&operator.host(), &[last.address()]);
+        let recovery = operator.run(async move { admin.recover(|_| true).await });
+        recovery.await.unwrap();
+        add_to_every_row(cluster).await;
+        assert_eq!(integers(&mut between, COUNT).await, [20, 40]);
+    });
+}

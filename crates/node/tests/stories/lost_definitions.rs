@@ -1,0 +1,122 @@
+//! A shard goes on from a copy that lacks a definition, or a draw of OIDs, which other shards have seen.
+
+use std::time::Duration;
+
+use base::ShardId;
+use simhost::Stream;
+use workload::connection::Connection;
+
+use crate::cluster::{A_WHILE, Cluster, ORACLES, integers, tell_catching};
+
+const DATA: [&str; 5] = ["data-1", "data-2", "data-3", "data-4", "data-5"];
+/// Of the five. The graves are at shard 0.
+const CATALOG: ShardId = ShardId(3);
+const OIDS: ShardId = ShardId(1);
+const RETENTION: Duration = Duration::from_secs(10);
+const COUNT: &str = "SELECT count(*) FROM t";
+
+/// Founds a cluster in which a table `t` has a hundred rows.
+async fn fill(cluster: &Cluster<'_>) -> Connection<Stream> {
+    for name in ORACLES {
+        let mut config = cluster.config(name);
+        config.settings.history.retention = RETENTION;
+        drop(cluster.launch(name, config));
+    }
+    cluster.start(&DATA);
+    cluster.sim.sleep(A_WHILE / 10).await;
+    cluster.init().await.unwrap();
+    let mut connection = cluster.connect().await;
+    let fill = "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 100)";
+    connection.query(fill).await.unwrap();
+    cluster.healthy().await;
+    connection
+}
+
+/// One copy of `shard` misses all that is done `meanwhile`, and then the other two are lost.
+async fn lose_two_copies(
+    cluster: &Cluster<'_>,
+    shard: ShardId,
+    meanwhile: impl Future<Output = ()>,
+) {
+    let status = cluster.admin().status().await.unwrap();
+    let shard = status.shards.iter().find(|it| it.id == shard).unwrap();
+    let names = Vec::from_iter(shard.group.replicas.iter().map(String::as_str));
+    let (last, lost) = names.split_last().unwrap();
+    cluster.crash(&[last]);
+    cluster.sim.sleep(A_WHILE / 10).await;
+    meanwhile.await;
+    cluster.crash(lost);
+    cluster.start(&[last]);
+    cluster.sim.sleep(A_WHILE / 5).await;
+}
+
+async fn recover(cluster: &Cluster<'_>) {
+    cluster.admin().recover(|_| true).await.unwrap();
+}
+
+async fn run(connection: &mut Connection<Stream>, sql: &str) {
+    connection.query(sql).await.unwrap();
+}
+
+#[test]
+fn a_coordinator_forgets_a_definition_that_was_lost() {
+    let bugs = &["salvage-within-an-epoch", "go-by-the-count-of-the-news"];
+    tell_catching(bugs, async |cluster| {
+        let mut first = fill(cluster).await;
+        let mut second = cluster.connect_through("coordinator-2").await;
+        let create = "CREATE TABLE orders (id int PRIMARY KEY); CREATE TABLE items (id int)";
+        lose_two_copies(cluster, CATALOG, async {
+            run(&mut first, create).await;
+            run(&mut first, "SELECT * FROM orders").await;
+            run(&mut second, "SELECT * FROM orders").await;
+        })
+        .await;
+        recover(cluster).await;
+        // The second finds the catalog shorter than it was, and the first finds it as long.
+        assert!(second.query("SELECT * FROM items").await.is_err());
+        run(&mut second, create).await;
+        run(&mut first, "INSERT INTO orders VALUES (1)").await;
+        let found = integers(&mut second, "SELECT count(*) FROM orders").await;
+        assert_eq!(found, [1]);
+    });
+}
+
+#[test]
+fn a_table_whose_truncation_was_lost_keeps_its_rows_however_long_the_shard_was_down() {
+    let bugs = &["heed-a-void-grave", "purge-while-a-shard-is-down"];
+    tell_catching(bugs, async |cluster| {
+        let mut connection = fill(cluster).await;
+        lose_two_copies(cluster, CATALOG, run(&mut connection, "TRUNCATE t")).await;
+        cluster.sim.sleep(3 * RETENTION).await;
+        recover(cluster).await;
+        let mut connection = cluster.connect().await;
+        run(
+            &mut connection,
+            "INSERT INTO t SELECT generate_series(101, 200)",
+        )
+        .await;
+        cluster.sim.sleep(3 * RETENTION).await;
+        assert_eq!(integers(&mut connection, COUNT).await, [200]);
+    });
+}
+
+#[test]
+fn a_new_table_gets_no_oid_that_the_last_copy_of_the_counter_had_not_seen_drawn() {
+    tell_catching(&["salvage-without-counting"], async |cluster| {
+        fill(cluster).await;
+        // Each coordinator that starts draws a block.
+        lose_two_copies(cluster, OIDS, async {
+            for name in ["a", "b"] {
+                let create = format!("CREATE TABLE {name} AS SELECT generate_series(1, 100) id");
+                run(&mut cluster.connect().await, &create).await;
+            }
+        })
+        .await;
+        recover(cluster).await;
+        let mut connection = cluster.connect().await;
+        run(&mut connection, "CREATE TABLE c (id int)").await;
+        let tables = "SELECT count(*), (SELECT count(*) FROM c) FROM pg_tables \
+                      WHERE tablename IN ('a', 'b', 'c')";
+        assert_eq!(integers(&mut connection, tables).await, [3, 0]);
+    });
+}

@@ -1,0 +1,16 @@
+# A18. A coordinator took timestamps from two evicted oracles that still ran, though it reached the survivor
+
+Status: mended
+
+**How it showed.** It read a minute in the past, and missed acknowledged commits, for as long as the two ran.
+
+**Cause.** A node keeps to the leader of the map and to the primary for as long as they answer, and the evicted pair had both. Even once it had
+the new map, the oracle's client kept its primary.
+
+**Fix.** The leader of a restored map goes to every node that has not come to it, until each has that map. The client then heeds no oracle that
+the map does not name, even for a request that is under way. `recover` lets the last oracle issue timestamps only once every node that it can see has
+the map, and otherwise names the one that has not. Comparing terms would have helped only a client that happened to ask the survivor.
+
+A coordinator that can reach neither the survivor nor the operator cannot be told. That is why `recover` asks that the lost be switched off.
+
+**Test.** `last_map::a_coordinator_that_reaches_the_last_oracle_leaves_the_evicted_that_still_run`, with the planted bug `keep-to-an-evicted-primary`.

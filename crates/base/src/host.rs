@@ -8,9 +8,9 @@ use std::task::{Context, Waker};
 use std::time::Duration;
 
 use futures_lite::future;
-use tokio::sync::{Mutex, oneshot};
+use tokio::sync::{Mutex, OwnedMutexGuard, oneshot};
 
-use crate::effort::{self, Fault};
+use crate::effort::{self, Fault, memory};
 use crate::network::Network;
 use crate::{Instant, Limits};
 
@@ -75,10 +75,16 @@ pub struct TimedOut;
 
 /// A handle on the [`World`] of one thread of one process.
 #[derive(Clone)]
-pub struct Host(Rc<dyn World>, Rc<SliceQueue>);
+pub struct Host(Rc<dyn World>, Rc<Queues>);
 
-/// Where tasks that have had a slice of effort wait for their next, first come first served.
-type SliceQueue = Mutex<()>;
+/// Each is first come, first served.
+#[derive(Default)]
+struct Queues {
+    /// Where tasks that have had a slice of effort wait for their next.
+    slices: Mutex<()>,
+    /// Where those wait whose jobs must [run alone](effort::elsewhere_alone).
+    alone: Arc<Mutex<()>>,
+}
 
 impl Host {
     pub fn new(world: Rc<dyn World>) -> Self {
@@ -135,8 +141,12 @@ impl Host {
     /// Lets other tasks run, after a slice of effort. Only one of the tasks that wait here goes on
     /// in each turn, so however many they are, they lengthen a turn by one slice.
     pub async fn give_way(&self) {
-        let _first_in_line = self.1.lock().await;
+        let _first_in_line = self.1.slices.lock().await;
         self.end_of_turn(Phase::Send).await;
+    }
+
+    pub(crate) async fn await_turn_alone(&self) -> OwnedMutexGuard<()> {
+        self.1.alone.clone().lock_owned().await
     }
 
     /// Runs `work` so that it can [pause](effort::pause), and so that a panic ends only `work`.
@@ -163,7 +173,7 @@ impl Host {
     }
 
     /// Runs `job` off this thread. It is abandoned if it panics, if it would spend more than
-    /// `budget`, or if the future is dropped.
+    /// `budget`, if the node cannot afford its [`memory`], or if the future is dropped.
     pub fn compute_in<T, Job>(
         &self,
         pool: Pool,
@@ -178,11 +188,17 @@ impl Host {
         let watch = Arc::downgrade(&caller);
         let is_unwanted =
             move || watch.strong_count() == 0 && !crate::planted!("finish-unwanted-jobs");
-        let run = move || drop(done.send(effort::run_job(budget, Box::new(is_unwanted), job)));
+        let run = move || {
+            let work = || effort::run_job(budget, Box::new(is_unwanted), job);
+            drop(done.send(memory::growth_of(work)));
+        };
         self.0.offload(pool, Box::new(run));
         async move {
             let _waiting = caller;
-            result.await.expect("an offloaded job is answered")
+            let (outcome, bytes) = result.await.expect("an offloaded job is answered");
+            // What the job has made is now its caller's.
+            memory::note_allocated(bytes);
+            outcome
         }
     }
 

@@ -1,13 +1,79 @@
-//! The few controls of jemalloc that a node uses.
+//! The few controls of jemalloc that a node uses, and the counting of what it allocates.
 
+use std::alloc::{GlobalAlloc, Layout};
 use std::ffi::{CString, c_uint};
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::time::Duration;
 use std::{io, ptr, thread};
+
+use base::effort::memory;
 
 /// jemalloc serves buffers of this size and more from an arena of their own.
 const LARGE_BYTES: usize = 8 << 20;
 /// About how long a large buffer that has been freed stays mapped.
 const KEEP_LARGE_FOR: Duration = Duration::from_secs(2);
+
+/// Purges every arena: jemalloc calls that number `MALLCTL_ARENAS_ALL`.
+const PURGE_ALL: &str = "arena.4096.purge";
+
+/// An allocator that tells [`memory`] what each thread takes and frees.
+pub struct Counted<A>(pub A);
+
+// SAFETY: Every call is passed on unchanged, and the counting neither allocates nor panics.
+#[expect(unsafe_code, reason = "an allocator's interface is unsafe")]
+unsafe impl<A: GlobalAlloc> GlobalAlloc for Counted<A> {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        memory::note_allocated(layout.size());
+        unsafe { self.0.alloc(layout) }
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        memory::note_allocated(layout.size());
+        unsafe { self.0.alloc_zeroed(layout) }
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        memory::note_freed(layout.size());
+        unsafe { self.0.dealloc(pointer, layout) }
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, bytes: usize) -> *mut u8 {
+        memory::note_resized(layout.size(), bytes);
+        unsafe { self.0.realloc(pointer, layout, bytes) }
+    }
+}
+
+/// Has statements fail that would take the process far past `memory_bytes`. The global allocator
+/// must be [`Counted`].
+pub fn limit_to(memory_bytes: usize) -> io::Result<()> {
+    let statm = File::open("/proc/self/statm")?;
+    let gauge = move |tight_bytes| {
+        let held_bytes = || anonymous_bytes(&statm).unwrap_or(0);
+        match held_bytes() {
+            bytes if bytes < tight_bytes => bytes,
+            _ => {
+                let _nothing_depends_on_it = control::<(), ()>(PURGE_ALL, None, None);
+                held_bytes()
+            }
+        }
+    };
+    memory::limit_to(memory_bytes, Box::new(gauge));
+    Ok(())
+}
+
+/// What is resident, less what the system can read again from files.
+fn anonymous_bytes(statm: &File) -> Option<usize> {
+    let mut text = [0; 128];
+    let length = statm.read_at(&mut text, 0).ok()?;
+    let mut pages = str::from_utf8(&text[..length]).ok()?.split(' ').skip(1);
+    let mut next = || pages.next()?.parse::<usize>().ok();
+    Some(next()?.checked_sub(next()?)? * rustix::param::page_size())
+}
 
 /// Lets large buffers be reused for a moment after they are freed.
 ///

@@ -25,4 +25,4 @@ pub use cores::avoid_interrupted_core;
 pub use door::Door;
 pub use lobby::Ticket;
 pub use machine::run;
-pub use sockets::Acceptor;
+pub use sockets::{Acceptor, until_hung_up};

@@ -147,3 +147,21 @@ fn tune(stream: TcpStream) -> io::Result<TcpStream> {
     sockopt::set_tcp_keepintvl(&stream, KEEPALIVE_INTERVAL)?;
     Ok(stream)
 }
+
+/// Resolves once the peer of a socket has closed or reset it, however much is still unread.
+pub async fn until_hung_up(socket: std::os::fd::RawFd) {
+    const LOOK_EVERY: Duration = Duration::from_millis(100);
+    loop {
+        tokio::time::sleep(LOOK_EVERY).await;
+        let mut asked = libc::pollfd {
+            fd: socket,
+            events: libc::POLLRDHUP,
+            revents: 0,
+        };
+        // SAFETY: The call is given one entry, and is told so.
+        #[expect(unsafe_code, reason = "the socket belongs to the stream that reads it")]
+        if unsafe { libc::poll(&raw mut asked, 1, 0) } > 0 {
+            return;
+        }
+    }
+}

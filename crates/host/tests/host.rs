@@ -239,3 +239,20 @@ fn recursion_that_is_too_deep_fails_before_the_stack_overflows() {
     let outcome = host::run(None, async |host| host.contain(async { descend(0) }).await);
     assert_eq!(outcome.unwrap(), Err(Fault::TooDeep));
 }
+
+#[test]
+fn work_is_never_suspended_under_the_borrow_of_a_shared_cell() {
+    let outcome = host::run(None, async |host| {
+        let cell = base::SharedCell::new(0);
+        let borrower = host.contain(async {
+            let mut count = cell.borrow_mut();
+            let costly = || base::effort::spend(2 * SLICE as usize);
+            base::effort::progress(2 * SLICE as usize);
+            base::effort::isolate(costly, || costly);
+            base::effort::elsewhere(costly);
+            *count += 1;
+        });
+        futures_lite::future::zip(borrower, async { *cell.borrow() }).await
+    });
+    assert_eq!(outcome.unwrap(), (Ok(()), 1));
+}

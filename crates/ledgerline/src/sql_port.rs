@@ -3,12 +3,13 @@
 
 use std::io;
 use std::net::{self, SocketAddr};
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::Duration;
 
 use base::Address;
 use host::{Acceptor, Door, Ticket};
-use postgres::{Authenticator, Caller, Opening, Seats, Service};
+use postgres::{Authenticator, Caller, HangUp, Opening, Seats, Service};
 use tls::Credentials;
 use tokio::net::TcpStream;
 
@@ -99,11 +100,20 @@ async fn greet(
     }))
 }
 
+/// The connection keeps this beside its socket, and so for no longer than that is open.
+fn watch(socket: &net::TcpStream) -> HangUp {
+    let descriptor = socket.as_raw_fd();
+    Some(Box::new(move || Box::pin(host::until_hung_up(descriptor))))
+}
+
 impl Client {
     /// Must be called on the thread of `service`.
     pub fn hand_to(self, service: &Service) {
         let served = match self {
-            Self::Insecure(socket) => TcpStream::from_std(socket).map(|it| service.serve(it)),
+            Self::Insecure(socket) => {
+                let hang_up = watch(&socket);
+                TcpStream::from_std(socket).map(|it| service.serve_watched(it, hang_up))
+            }
             Self::Secure(client, mut ticket, authenticator) => {
                 let caller = Caller {
                     authenticator,
@@ -112,8 +122,12 @@ impl Client {
                     end_point: client.end_point,
                     eviction: Box::pin(async move { ticket.revoked().await }),
                 };
-                let stream = client.stream.map_socket(TcpStream::from_std);
-                stream.map(|it| service.serve_secure(it, caller))
+                let mut hang_up = None;
+                let stream = client.stream.map_socket(|socket| {
+                    hang_up = watch(&socket);
+                    TcpStream::from_std(socket)
+                });
+                stream.map(|it| service.serve_secure(it, hang_up, caller))
             }
         };
         if let Err(error) = served {

@@ -4,11 +4,11 @@
 //! a timestamp older than the request. The exception says so: [`Client::recent`] gives a timestamp
 //! that is only good for a name.
 
-use std::cell::{Cell, OnceCell, RefCell};
+use std::cell::{Cell, OnceCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{Address, Host, Instant, Signal, Timestamp};
+use base::{Address, Host, Instant, SharedCell, Signal, Timestamp};
 use futures_lite::future::or;
 use rpc::{CallError, Link, Links};
 
@@ -42,13 +42,13 @@ pub struct Client(Rc<State>);
 struct State {
     host: Host,
     links: Links,
-    oracles: RefCell<Vec<Link>>,
+    oracles: SharedCell<Vec<Link>>,
     /// The oracle to ask first.
-    primary: RefCell<Link>,
+    primary: SharedCell<Link>,
     /// Which of the others to ask beside it. This moves on whenever one lets a batch down.
     standby: Cell<usize>,
     /// The batch that new requests join.
-    gathering: RefCell<Option<Rc<Batch>>>,
+    gathering: SharedCell<Option<Rc<Batch>>>,
     in_flight: Cell<usize>,
     landed: Signal,
     spares: Cell<Spares>,
@@ -74,10 +74,10 @@ impl Client {
         Self(Rc::new(State {
             host: host.clone(),
             links: links.clone(),
-            oracles: RefCell::new(oracles.iter().map(|it| links.to(it)).collect()),
+            oracles: SharedCell::new(oracles.iter().map(|it| links.to(it)).collect()),
             primary: links.to(&oracles[0]).into(),
             standby: Cell::new(host.random() as u8 as usize),
-            gathering: RefCell::default(),
+            gathering: SharedCell::default(),
             in_flight: Cell::new(0),
             landed: Signal::default(),
             spares: Cell::default(),

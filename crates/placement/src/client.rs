@@ -1,10 +1,9 @@
 //! A node's side of the map: it joins, and then its heartbeats keep its copy fresh.
 
-use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{Address, Host, NodeId, Signal};
+use base::{Address, Host, NodeId, SharedCell, Signal};
 use rpc::{Links, Server};
 
 use crate::edition::{Edition, Update};
@@ -23,7 +22,7 @@ struct State {
     id: NodeId,
     host: Host,
     links: Links,
-    edition: RefCell<Edition>,
+    edition: SharedCell<Edition>,
     changed: Signal,
 }
 
@@ -67,7 +66,7 @@ impl Client {
             id,
             host: host.clone(),
             links: links.clone(),
-            edition: RefCell::new(Edition::new(map)),
+            edition: SharedCell::new(Edition::new(map)),
             changed: Signal::default(),
         });
         let client = Rc::downgrade(&state);

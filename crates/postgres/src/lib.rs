@@ -27,3 +27,4 @@ mod wire;
 pub use authentication::{Authenticator, Caller};
 pub use negotiation::{Opening, negotiate};
 pub use service::{Seats, Service, Settings, refusal_for_lack_of_room};
+pub use socket::HangUp;

@@ -18,6 +18,7 @@ use value::{SqlError, SqlState};
 use crate::admission::Admission;
 use crate::authentication::Caller;
 use crate::socket;
+use crate::socket::HangUp;
 use crate::startup;
 use crate::wire::Replies;
 
@@ -69,7 +70,16 @@ impl Service {
 
     /// Serves one client, in a task of its own, until it leaves. It is asked for no password.
     pub fn serve(&self, stream: impl AsyncRead + AsyncWrite + Unpin + 'static) {
-        let (input, output) = socket::split(Box::new(stream));
+        self.serve_watched(stream, None);
+    }
+
+    /// The same, for a stream that can tell when its client has gone.
+    pub fn serve_watched(
+        &self,
+        stream: impl AsyncRead + AsyncWrite + Unpin + 'static,
+        hang_up: HangUp,
+    ) {
+        let (input, output) = socket::split(Box::new(stream), hang_up);
         self.host
             .spawn(startup::serve(self.clone(), None, input, output));
     }
@@ -78,9 +88,10 @@ impl Service {
     pub fn serve_secure(
         &self,
         stream: impl AsyncRead + AsyncWrite + Unpin + 'static,
+        hang_up: HangUp,
         caller: Caller,
     ) {
-        let (input, output) = socket::split(Box::new(stream));
+        let (input, output) = socket::split(Box::new(stream), hang_up);
         self.host.spawn(startup::serve(
             self.clone(),
             Some(Box::new(caller)),

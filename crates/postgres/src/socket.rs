@@ -10,6 +10,7 @@ use std::mem::{self, MaybeUninit};
 use std::pin::Pin;
 use std::task::{Poll, ready};
 
+use base::LocalFuture;
 use bytes::Bytes;
 use sql::{Charge, Memory};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf, ReadHalf, WriteHalf};
@@ -33,10 +34,14 @@ pub trait Stream: AsyncRead + AsyncWrite + Unpin {}
 
 impl<T: AsyncRead + AsyncWrite + Unpin> Stream for T {}
 
-pub fn split(stream: Box<dyn Stream>) -> (Input, Output) {
+/// Waits, without reading, until the client of a stream has gone. Not every stream can tell.
+pub type HangUp = Option<Box<dyn Fn() -> LocalFuture<'static, ()>>>;
+
+pub fn split(stream: Box<dyn Stream>, hang_up: HangUp) -> (Input, Output) {
     let (reader, writer) = tokio::io::split(stream);
     let input = Input {
         reader,
+        hang_up,
         framer: Framer::default(),
         charge: Charge::default(),
     };
@@ -58,6 +63,7 @@ pub fn chargeable(bytes: usize) -> usize {
 
 pub struct Input {
     reader: ReadHalf<Box<dyn Stream>>,
+    hang_up: HangUp,
     framer: Framer,
     charge: Charge,
 }
@@ -109,7 +115,11 @@ impl Input {
                 return error;
             }
         }
-        pending().await
+        match &self.hang_up {
+            Some(hang_up) => hang_up().await,
+            None => pending().await,
+        }
+        Error::Closed
     }
 
     fn may_grow(&mut self) -> bool {

@@ -5,11 +5,11 @@
 //! are timed out, and their callers repeat them by the detour. No request is kept for repeating,
 //! so a link that works pays nothing. If the peer is dead, no relay is found and nothing changes.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::Host;
+use base::{Host, SharedCell};
 use futures_util::future::select_ok;
 
 use crate::relay::{Probe, Relayed};
@@ -22,7 +22,7 @@ const SEARCH_PAUSE: Duration = Duration::from_millis(200);
 pub struct Detour {
     /// Whether the link has been used since the last search. If not, another would be wasted.
     is_wanted: Cell<bool>,
-    way: RefCell<Option<Relayed>>,
+    way: SharedCell<Option<Relayed>>,
 }
 
 impl Detour {
@@ -34,7 +34,7 @@ impl Detour {
     ) -> Rc<Self> {
         let detour = Rc::new(Self {
             is_wanted: Cell::new(false),
-            way: RefCell::default(),
+            way: SharedCell::default(),
         });
         host.spawn(detour.clone().watch(wire.clone(), host.clone(), candidates));
         detour

@@ -1,9 +1,8 @@
 //! A node's links to its peers, made when first needed.
 
-use std::cell::RefCell;
 use std::rc::Rc;
 
-use base::{Address, ClusterId, HashMap, Host};
+use base::{Address, ClusterId, HashMap, Host, SharedCell};
 
 use crate::detour::Detour;
 use crate::pacer::Pacer;
@@ -17,8 +16,8 @@ pub struct Links(Rc<State>);
 struct State {
     endpoint: Endpoint,
     pacer: Rc<Pacer>,
-    links: RefCell<HashMap<(Address, Lane), Link>>,
-    relays: RefCell<Box<Relays>>,
+    links: SharedCell<HashMap<(Address, Lane), Link>>,
+    relays: SharedCell<Box<Relays>>,
 }
 
 /// Names the nodes that might relay to a peer.
@@ -38,8 +37,8 @@ impl Links {
                 outages,
             },
             pacer: Rc::default(),
-            links: RefCell::default(),
-            relays: RefCell::new(Box::new(|_| Vec::new())),
+            links: SharedCell::default(),
+            relays: SharedCell::new(Box::new(|_| Vec::new())),
         }))
     }
 

@@ -1,11 +1,14 @@
 //! Parcels waiting for one connection, gathered into frames.
+//!
+//! Wide replies wait apart, and go one at a time between the other frames. So however many want a
+//! wide row, the rest wait for one copy of it at most, and are never refused on its account.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::io;
 
 use base::network::Outgoing;
-use base::{ClusterId, Host, Limits, Phase, Signal};
+use base::{ClusterId, Host, Limits, Phase, SharedCell, Signal};
 
 use crate::CallError;
 use crate::frame::{self, Body, HEADER_BYTES, Label};
@@ -16,11 +19,15 @@ const FULL_FRAMES_IN_LARGEST: usize = 256;
 /// With this much unsent, further parcels are refused.
 const MAX_QUEUED_BYTES: usize = 128 << 20;
 const NEW_FRAME_BYTES: usize = 2 << 10;
+/// A reply is wide if it is longer than this, which is more than a page of ordinary rows.
+const WIDE_BYTES: usize = 2 << 20;
 
 pub struct Outbox {
     limits: Limits,
-    frames: RefCell<VecDeque<Vec<u8>>>,
+    frames: SharedCell<VecDeque<Vec<u8>>>,
     queued_bytes: Cell<usize>,
+    /// Each is a frame of its own.
+    wide_replies: SharedCell<VecDeque<Vec<u8>>>,
     filled: Signal,
 }
 
@@ -28,8 +35,9 @@ impl Outbox {
     pub fn new(limits: Limits) -> Self {
         Self {
             limits,
-            frames: RefCell::default(),
+            frames: SharedCell::default(),
             queued_bytes: Cell::default(),
+            wide_replies: SharedCell::default(),
             filled: Signal::default(),
         }
     }
@@ -54,13 +62,25 @@ impl Outbox {
             frame.shrink_to_fit();
             return Err(CallError::TooLarge);
         }
-        self.queued_bytes.update(|sum| sum + frame.len() - before);
+        if matches!(label, Label::Reply(_)) && frame.len() - before > WIDE_BYTES {
+            let earlier = frame[..before].to_vec();
+            let mut wide = std::mem::replace(frame, earlier);
+            let mut queue = self.wide_replies.borrow_mut();
+            if queue.iter().map(Vec::len).sum::<usize>() > MAX_QUEUED_BYTES {
+                return Err(CallError::Overloaded);
+            }
+            wide.drain(HEADER_BYTES..before);
+            queue.push_back(wide);
+        } else {
+            self.queued_bytes.update(|sum| sum + frame.len() - before);
+        }
         self.filled.notify();
         Ok(())
     }
 
     pub fn clear(&self) {
         self.frames.borrow_mut().clear();
+        self.wide_replies.borrow_mut().clear();
         self.queued_bytes.set(0);
     }
 
@@ -73,7 +93,8 @@ impl Outbox {
         pacer: Option<&Pacer>,
     ) -> io::Result<()> {
         loop {
-            let is_filled = || !self.frames.borrow().is_empty();
+            let is_filled =
+                || !self.frames.borrow().is_empty() || !self.wide_replies.borrow().is_empty();
             self.filled.wait_until(is_filled).await;
             if let Some(pacer) = pacer {
                 pacer.await_slot(host).await;
@@ -85,6 +106,33 @@ impl Outbox {
                 let sent = frame.len() - HEADER_BYTES;
                 self.queued_bytes.update(|sum| sum - sent);
             }
+            let wide = self.wide_replies.borrow_mut().pop_front();
+            if let Some(mut frame) = wide {
+                frame::seal(&mut frame, cluster.get());
+                connection.send(&frame).await?;
+            }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::frame::Verbatim;
+
+    #[test]
+    fn wide_replies_neither_crowd_out_nor_go_ahead_of_a_small_one() {
+        let (outbox, wide) = (Outbox::new(Limits::default()), vec![0; 15 << 20]);
+        let is_taken = |id: &u64| outbox.push(Label::Reply(*id), &Verbatim(&wide)).is_ok();
+        assert_eq!((1..20).filter(is_taken).count(), 9);
+        assert_eq!(outbox.push(Label::Reply(20), &()), Ok(()));
+        let labels = |mut frame: Vec<u8>| {
+            frame::seal(&mut frame, None);
+            Vec::from_iter(frame::labels(&frame))
+        };
+        let first = Vec::from_iter(outbox.frames.take().into_iter().flat_map(labels));
+        assert_eq!(first, [Label::Reply(20)]);
+        let later = outbox.wide_replies.take().into_iter().flat_map(labels);
+        assert!(later.eq((1..10).map(Label::Reply)));
     }
 }

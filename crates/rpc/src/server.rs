@@ -1,6 +1,5 @@
 //! The receiving side: accepts connections and hands each parcel to its method's handler.
 
-use std::cell::RefCell;
 use std::future::poll_fn;
 use std::io;
 use std::marker::PhantomData;
@@ -9,9 +8,11 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use base::codec::{self, Malformed};
+use base::effort::{self, BUDGET, Fault, SLICE};
+use base::host::Pool;
 use base::network::{Connection, Incoming, Listener};
 use base::waiting::Observer;
-use base::{Address, ClusterId, HashMap};
+use base::{Address, ClusterId, HashMap, SharedCell};
 use futures_lite::future::or;
 use serde::Serialize;
 use tokio::sync::oneshot;
@@ -24,6 +25,8 @@ use crate::{CallError, Links, Message, Method, Request};
 
 /// The pause after a failure to accept, such as having no file descriptor left.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+/// No body of this length takes long to decode.
+const MAX_CHEAP_BODY_BYTES: usize = 16 << 10;
 
 /// Decodes a body and acts on it. A request comes with the way back to its caller.
 type Handler = dyn Fn(&[u8], Option<Caller>) -> Result<(), Malformed>;
@@ -31,14 +34,14 @@ type Handler = dyn Fn(&[u8], Option<Caller>) -> Result<(), Malformed>;
 #[derive(Clone)]
 pub struct Server {
     links: Links,
-    handlers: Rc<RefCell<HashMap<Method, Rc<Handler>>>>,
+    handlers: Rc<SharedCell<HashMap<Method, Rc<Handler>>>>,
 }
 
 /// The other end of one connection.
 struct Peer {
     outbox: Outbox,
     /// A handler learns that its call is cancelled when the call's entry is dropped.
-    cancellable: RefCell<HashMap<CallId, oneshot::Sender<()>>>,
+    cancellable: SharedCell<HashMap<CallId, oneshot::Sender<()>>>,
 }
 
 struct Caller {
@@ -136,6 +139,39 @@ impl Server {
         });
     }
 
+    /// As [`on_request`](Self::on_request), for a request that may hold a client's values. If one
+    /// proves costly to decode, that is done off the thread, and later ones may overtake it.
+    pub fn on_costly_request<R: Request + Send>(
+        &self,
+        handle: impl Fn(R, Responder<R::Reply>) + 'static,
+    ) {
+        let host = self.links.endpoint().host.clone();
+        let reply = PhantomData;
+        let handle = Rc::new(move |request, caller| handle(request, Responder { caller, reply }));
+        self.on(R::METHOD, move |body, caller| {
+            let Some(caller) = caller else {
+                return Ok(());
+            };
+            let decoded = match body.len() <= MAX_CHEAP_BODY_BYTES {
+                true => Ok(codec::decode(body)),
+                false => effort::within(SLICE, || codec::decode(body)),
+            };
+            if let Ok(request) = decoded {
+                return request.map(|request| handle(request, caller));
+            }
+            let (body, handle) = (body.to_vec(), handle.clone());
+            let decoding = host.compute_in(Pool::Moderate, BUDGET, move || codec::decode(&body));
+            host.spawn(async move {
+                match decoding.await {
+                    Ok(Ok(request)) => handle(request, caller),
+                    Err(Fault::OutOfMemory) => caller.answer(Err::<&(), _>(CallError::TooLarge)),
+                    _ => caller.answer(Err::<&(), _>(CallError::Malformed)),
+                }
+            });
+            Ok(())
+        });
+    }
+
     /// Answers each `R` in a task of its own.
     pub fn serve<R: Request, Work>(&self, answer: impl Fn(R) -> Work + 'static)
     where
@@ -176,7 +212,7 @@ impl Server {
         let Endpoint { host, cluster, .. } = self.links.endpoint();
         let peer = Rc::new(Peer {
             outbox: Outbox::new(host.limits()),
-            cancellable: RefCell::default(),
+            cancellable: SharedCell::default(),
         });
         let sending = peer
             .outbox

@@ -3,7 +3,7 @@
 //! Patience is counted in ticks that this node has run, not in time that has passed, so a node
 //! that was paused itself does not wake up and blame its peers.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::future::poll_fn;
 use std::io;
 use std::rc::Rc;
@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use base::network::Incoming;
 use base::waiting::Observer;
-use base::{Address, ClusterId, HashMap, Host, Signal};
+use base::{Address, ClusterId, HashMap, Host, SharedCell, Signal};
 use bytes::Bytes;
 use futures_lite::future::or;
 use serde::{Deserialize, Serialize};
@@ -64,7 +64,7 @@ struct State {
     address: Address,
     dialer: Dialer,
     outbox: Outbox,
-    calls: RefCell<HashMap<CallId, Call>>,
+    calls: SharedCell<HashMap<CallId, Call>>,
     last_call: Cell<CallId>,
     connection: Cell<Phase>,
     /// Ticks since something was sent, if nothing has been heard since.
@@ -127,7 +127,7 @@ impl Wire {
             pacer,
             address: to.clone(),
             dialer: Dialer::default(),
-            calls: RefCell::default(),
+            calls: SharedCell::default(),
             last_call: Cell::new(0),
             connection: Cell::new(Phase::Unused),
             unanswered_ticks: Cell::new(None),

@@ -40,13 +40,16 @@ impl Shards {
         self.serve_heirs(server, split::inherit);
     }
 
-    fn serve<V: Verb, Work>(&self, server: &Server, work: fn(Rc<Leader>, V) -> Work)
+    fn serve<V: Verb + Send, Work>(&self, server: &Server, work: fn(Rc<Leader>, V) -> Work)
     where
         Work: Future<Output = Result<V::Answer, Refusal>> + 'static,
     {
         let shards = self.clone();
-        server.on_request(move |ToShard { route, verb }, responder| {
+        server.on_costly_request(move |ToShard { route, verb }, responder| {
             let (host, shards) = (&shards.node.host, shards.clone());
+            if V::wants_receipt(&verb, host.limits()) {
+                responder.say_waiting();
+            }
             host.start(async move {
                 if !V::IS_CANCELLABLE {
                     let answer = pin!(shards.answer(route, verb, work));

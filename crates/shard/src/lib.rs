@@ -57,6 +57,7 @@ mod uncommitted;
 mod verbs;
 mod versions;
 mod waits;
+mod wide_rows;
 
 use std::time::Duration;
 

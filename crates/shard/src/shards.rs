@@ -16,6 +16,7 @@ use crate::protocol::{Heir, Route};
 use crate::seat::{Machine, Seat};
 use crate::spill::BulkLane;
 use crate::split::Step;
+use crate::wide_rows::WideRows;
 use crate::{Router, Settings};
 
 /// What the last copy of a shard must apply, given any shard that holds the slots just above its own.
@@ -44,6 +45,7 @@ pub struct DataNode {
     /// The sum of all the participants' footprints.
     pub locked_bytes: Rc<Cell<usize>>,
     pub bulk_lane: BulkLane,
+    pub wide_rows: WideRows,
     pub page_turns: PageTurns,
 }
 
@@ -73,6 +75,7 @@ impl Shards {
             graves: Graves::default(),
             locked_bytes: Rc::default(),
             bulk_lane: BulkLane::new(host),
+            wide_rows: WideRows::default(),
             page_turns: PageTurns::default(),
         };
         let shards = Self {

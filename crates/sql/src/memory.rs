@@ -14,8 +14,8 @@
 //! holding less                 always
 //! ```
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use base::Host;
@@ -32,6 +32,7 @@ pub struct Memory(Arc<Pool>);
 struct Pool {
     held_bytes: AtomicUsize,
     limit_bytes: usize,
+    plans: OnceLock<Memory>,
 }
 
 impl Memory {
@@ -42,7 +43,14 @@ impl Memory {
         Self(Arc::new(Pool {
             held_bytes: AtomicUsize::new(0),
             limit_bytes,
+            plans: OnceLock::new(),
         }))
+    }
+
+    /// A smaller pool beside this one, for what cached plans take beyond the price of their text.
+    /// They outlive their clients, and so must not use up what running statements need.
+    pub(crate) fn room_for_plans(&self) -> &Self {
+        (self.0.plans).get_or_init(|| Self::new(self.0.limit_bytes / 8))
     }
 
     pub fn limit_bytes(&self) -> usize {

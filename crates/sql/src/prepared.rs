@@ -1,11 +1,10 @@
 //! Parsed statements and their plans, shared by all of a coordinator's connections.
 
-use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use base::HashMap;
+use base::{HashMap, SharedCell};
 use txn::CatalogEpoch;
 use value::{SqlError, Type, Value};
 
@@ -34,7 +33,7 @@ pub struct Prepared {
     statement: Statement,
     pub(crate) declared: Vec<Option<Type>>,
     pub(crate) inference: Inference,
-    pub(crate) plans: RefCell<Plans>,
+    pub(crate) plans: SharedCell<Plans>,
     pub(crate) track_record: Rc<TrackRecord>,
     /// For all the statements of its text.
     charge: Rc<Charge>,
@@ -66,19 +65,25 @@ impl Prepared {
 
 /// The ways in which one statement has been planned lately.
 #[derive(Default)]
-pub struct Plans(ByEpoch<VecDeque<(Outlook, Rc<Plan>)>>);
+pub struct Plans(ByEpoch<VecDeque<(Outlook, Rc<Plan>, Charge)>>);
 
 impl Plans {
     pub fn get(&self, epoch: CatalogEpoch, outlook: &Outlook) -> Option<&Rc<Plan>> {
         let found = self.0.get(epoch)?.iter().find(|it| it.0 == *outlook);
-        found.map(|(_, plan)| plan)
+        found.map(|(_, plan, _)| plan)
     }
 
-    pub fn insert(&mut self, epoch: CatalogEpoch, outlook: &Outlook, plan: &Rc<Plan>) {
+    pub fn insert(
+        &mut self,
+        epoch: CatalogEpoch,
+        outlook: &Outlook,
+        plan: &Rc<Plan>,
+        charge: Charge,
+    ) {
         if self.get(epoch, outlook).is_none() {
             let plans = self.0.get_or_insert_with(epoch, VecDeque::new);
             plans.truncate(MAX_OUTLOOKS - 1);
-            plans.push_front((outlook.clone(), plan.clone()));
+            plans.push_front((outlook.clone(), plan.clone(), charge));
         }
     }
 }
@@ -209,7 +214,7 @@ pub fn script(
             statement,
             declared: declared.to_vec(),
             inference,
-            plans: RefCell::default(),
+            plans: SharedCell::default(),
             track_record: Rc::default(),
             charge: charge.clone(),
         })

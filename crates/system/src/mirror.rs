@@ -1,10 +1,9 @@
 //! A catalog as one connection sees it: what its names mean, and how to write them.
 
-use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::rc::Rc;
 
-use base::HashMap;
+use base::{HashMap, SharedCell};
 use schema::{Catalog, Constraint, Enum, Index, Namespace, Oid, Rights, Role, Table};
 use value::identifier::quote;
 use value::{Modifier, Type};
@@ -15,16 +14,20 @@ use crate::{Relation, Row, Rows};
 
 /// How many mirrors a coordinator's thread keeps, with whatever rows each has computed.
 const MAX_MIRRORS: usize = 4;
+/// Rows that would take a mirror past this are made again for each statement.
+const MAX_MIRROR_BYTES: usize = 64 << 20;
+/// What those that a thread keeps besides its latest may hold together.
+const MAX_EARLIER_BYTES: usize = 32 << 20;
 
 pub struct Mirror {
     pub(crate) namespace: Namespace,
-    rows: RefCell<HashMap<u32, Rc<Rows>>>,
+    rows: SharedCell<HashMap<u32, Rc<Rows>>>,
 }
 
 /// Those used lately, the latest first. A tool asks about each table in turn, and would otherwise
 /// have every table described afresh each time.
 #[derive(Default)]
-pub struct Mirrors(RefCell<VecDeque<Rc<Mirror>>>);
+pub struct Mirrors(SharedCell<VecDeque<Rc<Mirror>>>);
 
 impl Mirrors {
     pub fn get(&self, namespace: &Namespace) -> Rc<Mirror> {
@@ -37,6 +40,9 @@ impl Mirrors {
         let kept = kept.and_then(|position| mirrors.remove(position));
         let mirror = kept.unwrap_or_else(|| Mirror::new(namespace.clone()).into());
         mirrors.truncate(MAX_MIRRORS - 1);
+        while mirrors.iter().map(|it| it.size_bytes()).sum::<usize>() > MAX_EARLIER_BYTES {
+            mirrors.pop_back();
+        }
         mirrors.push_front(mirror.clone());
         mirror
     }
@@ -46,17 +52,25 @@ impl Mirror {
     pub fn new(namespace: Namespace) -> Self {
         Self {
             namespace,
-            rows: RefCell::default(),
+            rows: SharedCell::default(),
         }
     }
 
     /// The rows of a relation whose [`Source`](crate::Source) is the catalog.
     pub fn rows(&self, relation: Relation, compute: fn(&Self) -> Vec<Row>) -> Rc<Rows> {
-        let mut rows = self.rows.borrow_mut();
-        let entry = rows.entry(relation.oid());
-        entry
-            .or_insert_with(|| Rc::new(compute(self).into()))
-            .clone()
+        if let Some(rows) = self.rows.borrow().get(&relation.oid()) {
+            return rows.clone();
+        }
+        // Making them may pause, so other sessions may be making them too.
+        let rows = Rc::new(Rows::from(compute(self)));
+        if self.size_bytes() + rows.size_bytes() <= MAX_MIRROR_BYTES {
+            self.rows.borrow_mut().insert(relation.oid(), rows.clone());
+        }
+        rows
+    }
+
+    fn size_bytes(&self) -> usize {
+        self.rows.borrow().values().map(|it| it.size_bytes()).sum()
     }
 
     pub(crate) fn catalog(&self) -> &Catalog {

@@ -52,7 +52,7 @@ macro_rules! relation {
             let mut types = [$($crate::cell::type_named(stringify!($ty))),*].into_iter().cycle();
             let mut ty = || types.next().expect("a relation has columns");
             let rows = $all.into_iter().map(|$shown| vec![$(relation!(@ ty(), $($cell)?)),*]);
-            rows.collect()
+            rows.inspect(|row| base::effort::progress(size_of_val(&row[..]))).collect()
         }))
     };
     ($name:ident $oid:literal: $($column:ident $ty:ident),*) => {

@@ -7,11 +7,14 @@ use value::Value;
 
 use crate::Row;
 
+const EFFORT_FOR_AN_ENTRY: usize = 64;
+
 /// The positions of the rows that have each value in one column.
 type Lookup = HashMap<Value, Vec<usize>>;
 
 pub struct Rows {
     rows: Vec<Row>,
+    size_bytes: usize,
     /// For each column, made when it is first asked for.
     lookups: Vec<OnceCell<Lookup>>,
 }
@@ -19,11 +22,20 @@ pub struct Rows {
 impl From<Vec<Row>> for Rows {
     fn from(rows: Vec<Row>) -> Self {
         let lookups = vec![OnceCell::new(); rows.first().map_or(0, Vec::len)];
-        Self { rows, lookups }
+        let size_bytes = rows.iter().map(|it| value::row::held_bytes(it)).sum();
+        Self {
+            rows,
+            size_bytes,
+            lookups,
+        }
     }
 }
 
 impl Rows {
+    pub(crate) fn size_bytes(&self) -> usize {
+        self.size_bytes
+    }
+
     pub fn all(&self) -> &[Row] {
         &self.rows
     }
@@ -34,13 +46,14 @@ impl Rows {
         let Some(lookup) = self.lookups.get(column) else {
             return &[];
         };
-        let lookup = lookup.get_or_init(|| {
-            let mut lookup = Lookup::default();
+        let lookup = lookup.get().unwrap_or_else(|| {
+            // This may pause, and another session may then fill the cell first.
+            let mut made = Lookup::default();
             for (position, row) in self.rows.iter().enumerate() {
-                let positions = lookup.entry(row[column].clone()).or_default();
-                positions.push(position);
+                base::effort::progress(EFFORT_FOR_AN_ENTRY);
+                made.entry(row[column].clone()).or_default().push(position);
             }
-            lookup
+            lookup.get_or_init(|| made)
         });
         lookup.get(value).map_or(&[], Vec::as_slice)
     }

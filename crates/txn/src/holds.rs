@@ -2,11 +2,11 @@
 //!
 //! If they do not hear, the snapshot falls below the horizon, and its transaction is told so.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{HashMap, Host, Signal, Timestamp};
+use base::{HashMap, Host, SharedCell, Signal, Timestamp};
 use shard::history::{Hold, Terms};
 
 /// The pause between holds, until a reckoner has said how often it wants to hear.
@@ -16,7 +16,7 @@ const PATIENCE: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub struct Holds {
     /// How often each is held.
-    snapshots: RefCell<HashMap<Timestamp, usize>>,
+    snapshots: SharedCell<HashMap<Timestamp, usize>>,
     terms: Cell<Option<Terms>>,
     heard: Signal,
 }

@@ -1,10 +1,9 @@
 //! Counts a statement's reads and writes of rows at the shards, for EXPLAIN ANALYZE.
 
-use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use base::ShardId;
+use base::{ShardId, SharedCell};
 
 #[derive(Clone, Debug, Default)]
 pub struct Traffic {
@@ -16,10 +15,10 @@ pub struct Traffic {
 
 /// Usually absent, and then it costs nothing.
 #[derive(Clone, Default)]
-pub(crate) struct Meter(Option<Rc<RefCell<Traffic>>>);
+pub(crate) struct Meter(Option<Rc<SharedCell<Traffic>>>);
 
 /// Requests that are on their way, until this is dropped, and their place in a chain.
-pub(crate) struct Trip(Option<(Rc<RefCell<Traffic>>, usize)>);
+pub(crate) struct Trip(Option<(Rc<SharedCell<Traffic>>, usize)>);
 
 impl Meter {
     pub fn running() -> Self {

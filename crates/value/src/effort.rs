@@ -12,6 +12,8 @@ use crate::{SqlError, SqlState, Value};
 pub(crate) const BYTE: usize = 8;
 /// The most that may be held at once for the sake of one row: two of the largest arrays, and more.
 const MAX_HELD_BYTES: usize = 160 << 20;
+/// The most that a request's expressions and parameters may take once decoded: two of the largest arrays.
+const MAX_SENT_BYTES: usize = 128 << 20;
 
 /// Calls a pure function of some values, on another thread if it proves costly.
 #[inline]
@@ -46,10 +48,26 @@ impl From<Fault> for SqlError {
                 SqlState::STATEMENT_TOO_COMPLEX,
                 "stack depth limit exceeded",
             ),
+            Fault::OutOfMemory => Self::new(SqlState::OUT_OF_MEMORY, "out of memory")
+                .with_detail("The statement would have taken a node far past its --memory.")
+                .with_hint(
+                    "Ask for less at once, try again later, or give the nodes more --memory.",
+                ),
             Fault::Bug(message) => Self::internal(format!("internal error: {message}"))
                 .with_hint("This is a bug in Ledgerline. Please report it, with the node's log."),
         }
     }
+}
+
+/// Fails if a shard would need too much memory for a program of this size and its parameters. What
+/// is shared here is decoded there once for each use, and one byte of a message can become fifty.
+pub fn check_sendable(program_bytes: usize, parameters: &[Value]) -> Result<(), SqlError> {
+    if program_bytes + parameters.iter().map(Value::size_bytes).sum::<usize>() <= MAX_SENT_BYTES {
+        return Ok(());
+    }
+    let message = "the expressions and parameters that a shard must be sent are too large";
+    let detail = format!("They may take {MAX_SENT_BYTES} bytes of its memory.");
+    Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).with_detail(detail))
 }
 
 /// What has been computed for one row, and is still held.

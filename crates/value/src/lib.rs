@@ -48,7 +48,7 @@ pub use aggregate::{Accumulator, Aggregate, AggregateFunction, Duplicates, Sprea
 pub use base::Direction;
 pub use composite::{Array, Dimension, Field, Record};
 pub use constraints::{Check, Constraints, NotNull};
-pub use effort::Held;
+pub use effort::{Held, check_sendable};
 pub use error::{Provenance, Report, SqlError, SqlState};
 pub use expr::{
     Advice, Advisory, Arithmetic, Columns, Comparison, Expr, Guarded, Inquiry, Operation, Service,

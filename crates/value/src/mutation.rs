@@ -46,6 +46,20 @@ pub struct Assignment {
 }
 
 impl Mutation {
+    /// About how much memory it takes at a shard.
+    pub fn size_bytes(&self) -> usize {
+        let mut exprs = Vec::from_iter(&self.filter);
+        if let Action::Update {
+            assignments,
+            constraints,
+        } = &self.action
+        {
+            exprs.extend(assignments.iter().map(|it| &it.value));
+            exprs.extend(constraints.checks.iter().map(|it| &it.condition));
+        }
+        self.padding.size_bytes() + exprs.into_iter().map(Expr::size_bytes).sum::<usize>()
+    }
+
     pub fn matches(&self, row: &[u8], parameters: &[Value]) -> Result<bool, SqlError> {
         let filter = self.filter.as_ref();
         filter.map_or(Ok(true), |filter| {

@@ -27,6 +27,24 @@ pub enum Output {
     },
 }
 
+impl Selection {
+    /// About how much memory it takes at a shard.
+    pub fn size_bytes(&self) -> usize {
+        let sum = |exprs: &[Expr]| exprs.iter().map(Expr::size_bytes).sum::<usize>();
+        let of_aggregate = |it: &Aggregate| sum(&it.arguments) + sum(it.filter.as_slice());
+        let output = match &self.output {
+            Output::Rows { columns, limit, .. } => match limit {
+                Some(Limit::First(count) | Limit::Top(count)) => sum(columns) + count.size_bytes(),
+                None => sum(columns),
+            },
+            Output::Groups { keys, aggregates } => {
+                sum(keys) + aggregates.iter().map(of_aggregate).sum::<usize>()
+            }
+        };
+        self.padding.size_bytes() + sum(self.filter.as_slice()) + output
+    }
+}
+
 /// How many rows are wanted, any `OFFSET` included. The count reads only parameters. If it is
 /// anything but a whole number of rows it limits nothing: complaining is up to the coordinator.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -156,8 +156,15 @@ impl Value {
     }
 }
 
+/// Hashing and comparing a narrower value is part of what its row is charged.
+const MIN_WIDE_BYTES: usize = 256;
+
 impl Hash for Value {
+    /// A wide value is charged for, and the statement may pause first.
     fn hash<H: Hasher>(&self, hasher: &mut H) {
+        if let bytes @ MIN_WIDE_BYTES.. = self.size_bytes() {
+            base::effort::progress(bytes);
+        }
         match self {
             Self::Integer(integer)
             | Self::Label(Label {

@@ -11,14 +11,16 @@ use std::cell::RefCell;
 use std::future::poll_fn;
 use std::marker::PhantomData;
 use std::mem;
-use std::pin::pin;
+use std::pin::Pin;
 use std::ptr::NonNull;
 use std::rc::Rc;
+use std::sync::Mutex;
 use std::task::{Context, Poll};
 
 use corosensei::stack::{DefaultStack, Stack};
 use corosensei::{Coroutine, CoroutineResult, Yielder};
 
+use super::shared::is_any_borrowed;
 use super::{BOUNDARY, BUDGET, Boundary, Fault, SLICE, is_slice_spent, spend, start_slice, within};
 use crate::{Host, LocalFuture};
 
@@ -57,13 +59,28 @@ impl Handle {
         BOUNDARY.set(boundary);
         start_slice();
     }
+
+    fn wait_for<T: 'static>(self, wait: impl AsyncFnOnce(Host) -> T + 'static) -> T {
+        let outcome = Rc::new(RefCell::new(None));
+        let slot = outcome.clone();
+        self.suspend(Box::new(|host| {
+            Box::pin(async move { drop(slot.replace(Some(wait(host).await))) })
+        }));
+        outcome.take().expect("the wait has ended")
+    }
+}
+
+/// The running code's fiber, if that may be suspended now.
+#[inline]
+fn suspendable() -> Option<Handle> {
+    BOUNDARY.get().fiber.filter(|_| !is_any_borrowed())
 }
 
 /// Under [`Host::contain`], lets other tasks run if this one has had its slice, and stops recursion
-/// that is too deep. The caller must not hold a borrow of anything that other tasks use.
+/// that is too deep. Whatever those tasks also use must be in a [`SharedCell`](super::SharedCell).
 #[inline]
 pub fn pause() {
-    let Some(fiber) = BOUNDARY.get().fiber else {
+    let Some(fiber) = suspendable() else {
         return;
     };
     let on_the_stack = 0_u8;
@@ -108,7 +125,7 @@ where
     T: Send + 'static,
     Job: Fn() -> T + Send + Sync + 'static,
 {
-    let Some(fiber) = BOUNDARY.get().fiber else {
+    let Some(fiber) = suspendable() else {
         return work();
     };
     pause();
@@ -125,10 +142,25 @@ where
 
 /// Runs a pure `job` that is known to be costly: off the thread if this is under [`Host::contain`].
 pub fn elsewhere<T: Send + 'static>(job: impl Fn() -> T + Send + Sync + 'static) -> T {
-    match BOUNDARY.get().fiber {
+    match suspendable() {
         Some(fiber) => await_job(fiber, Box::new(job)).unwrap_or_else(|fault| fault.raise()),
         None => job(),
     }
+}
+
+/// As [`elsewhere`], for a job that takes much memory and cannot be stopped. A process runs one such
+/// job at a time.
+pub fn elsewhere_alone<T: Send + 'static>(job: impl Fn() -> T + Send + Sync + 'static) -> T {
+    static RUNNING: Mutex<()> = Mutex::new(());
+    let Some(fiber) = suspendable() else {
+        return job();
+    };
+    // Each serving thread sends one at a time, so that those that wait do not fill the pool.
+    let turn = fiber.wait_for(async |host| host.await_turn_alone().await);
+    elsewhere(move || {
+        let (_turn, _running) = (&turn, RUNNING.lock());
+        job()
+    })
 }
 
 #[cold]
@@ -136,16 +168,13 @@ fn await_job<T: Send + 'static>(
     fiber: Handle,
     job: Box<dyn Fn() -> T + Send + Sync>,
 ) -> Result<T, Fault> {
-    let outcome = Rc::new(RefCell::new(None));
-    let slot = outcome.clone();
-    fiber.suspend(Box::new(|host| {
-        Box::pin(async move { drop(slot.replace(Some(host.compute(BUDGET, job).await))) })
-    }));
-    outcome.take().expect("the wait has ended")
+    fiber.wait_for(async move |host| host.compute(BUDGET, job).await)
 }
 
-pub(crate) async fn contain<T>(host: &Host, work: impl Future<Output = T>) -> Result<T, Fault> {
-    let mut work = pin!(work);
+pub(super) async fn contain<T>(
+    host: &Host,
+    mut work: Pin<&mut impl Future<Output = T>>,
+) -> Result<T, Fault> {
     loop {
         let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
         let (mut outcome, mut was_suspended) = (Ok(Poll::Pending), false);

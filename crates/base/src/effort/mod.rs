@@ -12,19 +12,26 @@
 //! A price can be far too low. So the real host also lends a clock, which ends a slice that has
 //! lasted too long. It decides only when a task gives way, and never what a statement comes to.
 //!
+//! The last two also stop work that grows while its node is short of [`memory`].
+//!
 //! Each boundary also turns a panic inside it into a [`Fault`]. Anywhere else a panic ends the
 //! process. So code inside a boundary must change no state that others share and that unwinding
 //! could leave half changed, and the log is never applied inside one.
 
 mod fiber;
+pub mod memory;
+mod shared;
 mod slice;
 
 use std::any::Any;
 use std::cell::{Cell, RefCell};
 use std::panic::{self, AssertUnwindSafe};
+use std::pin::pin;
 
-pub(crate) use fiber::contain;
-pub use fiber::{elsewhere, isolate, on_thread_stack, pause, progress};
+use crate::Host;
+
+pub use fiber::{elsewhere, elsewhere_alone, isolate, on_thread_stack, pause, progress};
+pub use shared::{Borrowed, SharedCell};
 pub use slice::{is_slice_spent, start_slice, time_slices};
 
 /// About a millisecond: what one task may spend before others get the thread.
@@ -40,8 +47,27 @@ thread_local! {
     /// All that this thread has ever spent.
     static SPENT: Cell<u64> = const { Cell::new(0) };
     static BOUNDARY: Cell<Boundary> = const { Cell::new(Boundary::NONE) };
-    /// Tells whether the job that this thread runs, if any, has lost its caller.
-    static IS_UNWANTED: RefCell<Option<Box<dyn Fn() -> bool>>> = const { RefCell::new(None) };
+    static JOB: RefCell<Option<Job>> = const { RefCell::new(None) };
+}
+
+/// The offloaded job that a thread is running.
+struct Job {
+    /// Tells whether it has lost its caller.
+    is_unwanted: Box<dyn Fn() -> bool>,
+    net_bytes_at_start: i64,
+}
+
+impl Job {
+    fn held_bytes(&self) -> usize {
+        usize::try_from(memory::net_bytes() - self.net_bytes_at_start).unwrap_or(0)
+    }
+
+    fn check(&self) -> Result<(), Fault> {
+        match (self.is_unwanted)() {
+            true => Err(Fault::TooCostly),
+            false => memory::afford(self.held_bytes()),
+        }
+    }
 }
 
 /// Why a computation was stopped before its end.
@@ -51,6 +77,8 @@ pub enum Fault {
     TooCostly,
     #[error("it has used up its stack")]
     TooDeep,
+    #[error("it has grown while its node is short of memory")]
+    OutOfMemory,
     /// It panicked, with this message.
     #[error("{0}")]
     Bug(String),
@@ -148,9 +176,11 @@ pub fn foresee(units: usize) {
 #[cold]
 fn check(spent: u64) {
     let boundary = BOUNDARY.get();
-    let is_unwanted = || IS_UNWANTED.with_borrow(|ask| ask.as_ref().is_some_and(|ask| ask()));
-    if spent > boundary.limit || is_unwanted() {
+    if spent > boundary.limit {
         Fault::TooCostly.raise();
+    }
+    if let Some(Err(fault)) = JOB.with_borrow(|job| job.as_ref().map(Job::check)) {
+        fault.raise();
     }
     BOUNDARY.set(Boundary {
         next_check: boundary.limit.min(spent + SLICE),
@@ -189,10 +219,17 @@ pub(crate) fn run_job<T>(
     if is_unwanted() {
         return Err(Fault::TooCostly);
     }
-    IS_UNWANTED.set(Some(is_unwanted));
+    JOB.set(Some(Job {
+        is_unwanted,
+        net_bytes_at_start: memory::net_bytes(),
+    }));
     let outcome = within(budget, job);
-    IS_UNWANTED.set(None);
+    JOB.set(None);
     outcome
+}
+
+pub(crate) async fn contain<T>(host: &Host, work: impl Future<Output = T>) -> Result<T, Fault> {
+    memory::bounded(fiber::contain(host, pin!(work))).await
 }
 
 /// Whether a panic of the running code will be caught at a boundary.

@@ -64,6 +64,7 @@ impl<'a> Editor<'a> {
 
     pub fn put(&mut self, object: impl Into<Object>) {
         let object = object.into();
+        base::effort::progress(effort_to_copy(&object));
         self.touched.insert(object.oid());
         Rc::make_mut(&mut self.names.catalog).put(object);
     }
@@ -238,4 +239,16 @@ pub fn wrong_kind(name: &str, wanted: Kind) -> SqlError {
     let article = if wanted == Kind::Index { "an" } else { "a" };
     let message = format!("\"{name}\" is not {article} {}", wanted.word());
     SqlError::new(SqlState::WRONG_OBJECT_TYPE, message)
+}
+
+/// The price of looking at one column, or at one grant.
+pub const EFFORT_FOR_AN_ENTRY: usize = 64;
+
+/// The price of copying an object, or of searching its columns.
+pub fn effort_to_copy(object: &Object) -> usize {
+    let columns = match object {
+        Object::Table(table) => table.columns.len(),
+        _ => object.column_acls().len(),
+    };
+    EFFORT_FOR_AN_ENTRY * (16 + columns)
 }

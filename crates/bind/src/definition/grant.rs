@@ -1,5 +1,6 @@
 //! GRANT and REVOKE of privileges on objects that exist.
 
+use base::effort;
 use schema::{
     Acl, Extent, Object, Oid, Privileges, Protection, Relation, Role, Securable, denied_for,
 };
@@ -7,7 +8,7 @@ use syntax::ast::QualifiedName;
 use syntax::ast::definition::{Behavior, Grant, GrantTarget, Kind, NamedPrivilege, Verb};
 use value::{SqlError, SqlState};
 
-use super::editor::{Editor, SYSTEM_SCHEMAS, wrong_kind};
+use super::editor::{EFFORT_FOR_AN_ENTRY, Editor, SYSTEM_SCHEMAS, effort_to_copy, wrong_kind};
 use super::refuse;
 use crate::Bound;
 
@@ -98,6 +99,7 @@ impl Editor<'_> {
                 want(Extent::Whole, self.applicable(named, &object, kind)?);
             }
             for column in &named.columns {
+                effort::progress(effort_to_copy(&object));
                 want(
                     column_extent(&object, column)?,
                     privileges_of(named, Securable::Column)?,
@@ -158,6 +160,7 @@ impl Editor<'_> {
         (verb, wanted): (Verb, Privileges),
         grantees: &[Oid],
     ) -> Bound<Privileges> {
+        effort::progress(effort_to_copy(object));
         let protection = object.protection().expect("it can be granted on");
         let whole = protection.effective_acl().into_owned();
         let column = object
@@ -221,6 +224,7 @@ impl Editor<'_> {
 
     pub fn edit_acl(&self, acl: &mut Acl, edit: Edit<'_>) -> Bound<()> {
         for &grantee in edit.grantees {
+            effort::progress(EFFORT_FOR_AN_ENTRY * (1 + acl.grants().len()));
             let mut grant = schema::Grant::new(grantee, edit.grantor, edit.privileges);
             match edit.verb {
                 Verb::Grant => acl.add(grant),
@@ -249,6 +253,7 @@ impl Editor<'_> {
     ) -> Bound<()> {
         let mut ahead = vec![grant];
         while let Some(grant) = ahead.pop() {
+            effort::progress(EFFORT_FOR_AN_ENTRY * (1 + acl.grants().len()));
             let lost = acl.subtract(grant) - self.options_in(acl, grant.grantee, owner);
             for passed_on in acl
                 .grants()

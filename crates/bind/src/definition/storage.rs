@@ -7,6 +7,7 @@ use value::sequence::Position;
 use value::{SqlError, SqlState};
 
 use super::Hold;
+use super::editor::EFFORT_FOR_AN_ENTRY;
 use super::editor::{Editor, wrong_kind};
 use crate::Bound;
 
@@ -29,7 +30,9 @@ impl Editor<'_> {
         while let Some(&parent) = tables.get(next) {
             next += 1;
             self.require(Privileges::TRUNCATE, parent)?;
+            base::effort::progress(EFFORT_FOR_AN_ENTRY);
             for (child, ..) in catalog.referrers(parent) {
+                base::effort::progress(tables.len());
                 if tables.contains(&child.oid) {
                     continue;
                 }

@@ -13,8 +13,8 @@ use tokio_postgres::{Client, Error};
 use crate::fixture::{BINARY, TestCluster};
 use crate::login;
 
-const COORDINATOR: &str = "coordinator-1";
-const MEMORY_MIB: usize = 384;
+pub const COORDINATOR: &str = "coordinator-1";
+pub const MEMORY_MIB: usize = 384;
 /// Only so that a broken server fails its test instead of hanging it.
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -27,12 +27,12 @@ async fn start(defaults: &[(&str, &str)]) -> (TestCluster, Client) {
     (cluster, client)
 }
 
-async fn start_small() -> (TestCluster, Client) {
+pub async fn start_small() -> (TestCluster, Client) {
     start(&[("LEDGERLINE_MEMORY", &format!("{MEMORY_MIB}MiB"))]).await
 }
 
 /// A newcomer prepares, writes and reads.
-async fn assert_serves_a_bystander(cluster: &TestCluster) {
+pub async fn assert_serves_a_bystander(cluster: &TestCluster) {
     let bystander = cluster.connect(0).await;
     let update = "UPDATE t SET n = n + 1 WHERE id = $1";
     assert_eq!(bystander.execute(update, &[&2]).await.unwrap(), 1);
@@ -41,7 +41,11 @@ async fn assert_serves_a_bystander(cluster: &TestCluster) {
 }
 
 fn assert_kept_within_memory(cluster: &TestCluster) {
-    let pid = cluster.pid(COORDINATOR).unwrap();
+    assert_took_at_most(cluster, COORDINATOR, MEMORY_MIB);
+}
+
+pub fn assert_took_at_most(cluster: &TestCluster, node: &str, most_mib: usize) {
+    let pid = cluster.pid(node).unwrap();
     let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
     let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:"));
     let peak_kib: usize = peak
@@ -50,13 +54,13 @@ fn assert_kept_within_memory(cluster: &TestCluster) {
         .parse()
         .unwrap();
     assert!(
-        peak_kib >> 10 <= MEMORY_MIB,
-        "it took {} MiB",
+        peak_kib >> 10 <= most_mib,
+        "{node} took {} MiB",
         peak_kib >> 10
     );
 }
 
-fn state(error: &Error) -> &str {
+pub fn state(error: &Error) -> &str {
     error.code().unwrap_or_else(|| panic!("{error:?}")).code()
 }
 
@@ -77,7 +81,7 @@ async fn restart_data_nodes(cluster: &TestCluster) {
 }
 
 /// A bare socket that has logged in.
-fn log_in(cluster: &TestCluster) -> TcpStream {
+pub fn log_in(cluster: &TestCluster) -> TcpStream {
     let mut socket = TcpStream::connect(("127.0.0.1", cluster.sql_port(0))).unwrap();
     socket.set_read_timeout(Some(PATIENCE)).unwrap();
     socket
@@ -87,7 +91,7 @@ fn log_in(cluster: &TestCluster) -> TcpStream {
     socket
 }
 
-fn query(text: &[u8]) -> Vec<u8> {
+pub fn query(text: &[u8]) -> Vec<u8> {
     [
         b"Q",
         &(text.len() as u32 + 5).to_be_bytes()[..],
@@ -97,7 +101,7 @@ fn query(text: &[u8]) -> Vec<u8> {
     .concat()
 }
 
-fn read_until_ready(socket: &mut TcpStream) -> String {
+pub fn read_until_ready(socket: &mut TcpStream) -> String {
     let mut replies = Vec::new();
     while !(replies.split_last()).is_some_and(|(_, rest)| rest.ends_with(b"Z\0\0\0\x05")) {
         let mut buffer = [0; 4096];

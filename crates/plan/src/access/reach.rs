@@ -45,7 +45,7 @@ impl Access {
                 .map(|bound| bound.ends(self.types[way.fixed.len()], parameters))
                 .collect::<Result<Vec<_>, _>>()?;
             let prefixes = self.prefixes(way, parameters)?;
-            spans.extend(prefixes.iter().map(|prefix| self.span(prefix, &ends)));
+            spans.extend(paced(&prefixes).map(|prefix| self.span(prefix, &ends)));
         }
         spans.retain(|span| !span.keys.is_empty());
         spans.sort_by(|a, b| a.keys.start.cmp(&b.keys.start));
@@ -58,7 +58,7 @@ impl Access {
         let mut keys = Vec::new();
         for way in &self.ways {
             let prefixes = self.prefixes(way, parameters)?;
-            keys.extend(prefixes.iter().map(|it| key::encode(self.storage, it)));
+            keys.extend(paced(&prefixes).map(|it| key::encode(self.storage, it)));
         }
         keys.sort_unstable();
         keys.dedup();
@@ -73,6 +73,7 @@ impl Access {
             let longer =
                 |prefix: &Prefix, value: &Value| prefix.iter().chain([value]).cloned().collect();
             prefixes = (prefixes.iter())
+                .inspect(|_| base::effort::progress(size_of::<Prefix>() * values.len()))
                 .flat_map(|prefix| values.iter().map(|value| longer(prefix, value)))
                 .collect();
         }
@@ -94,6 +95,11 @@ impl Access {
         let slot = prefix.first().map(key::slot);
         Span { keys, slot }
     }
+}
+
+/// One long value may be in every prefix, so the statement can be stopped between any two.
+fn paced(prefixes: &[Prefix]) -> impl Iterator<Item = &Prefix> {
+    (prefixes.iter()).inspect(|it| base::effort::progress(value::row::held_bytes(it)))
 }
 
 impl Span {

@@ -1,6 +1,5 @@
 //! Chooses how a write is carried out.
 
-use base::codec;
 use bind::algebra::{Lock, LockStrength, LockTarget, LockWait, Recheck, Relation};
 use bind::{Choice, Insertion, WriteKind};
 use schema::Table;
@@ -142,7 +141,7 @@ impl Planner {
             guard,
             if_moved: if_moved(table, changing.choice.filter.as_slice()),
             hoisted,
-            mutation_bytes: codec::encode(&mutation).len(),
+            mutation_bytes: mutation.size_bytes(),
             mutation: mutation.into(),
         }))
     }

@@ -129,4 +129,9 @@ impl Mutate {
         let change = Change::Mutate(self.mutation.clone(), parameters.clone());
         batch.add_heavy(key, change, self.mutation_bytes);
     }
+
+    /// Fails if it is too large to be sent with these parameters.
+    pub fn check_sendable(&self, parameters: &[Value]) -> Result<(), value::SqlError> {
+        value::check_sendable(self.mutation_bytes, parameters)
+    }
 }

@@ -208,6 +208,9 @@ impl<'a> Rows<'a> {
 
 impl Shape for Rows<'_> {
     fn gap(&mut self, rows: LateRows) -> Option<Gap> {
+        if !rows.are_cheap_to_show() {
+            return None;
+        }
         if let Destination::Portal { wanted, .. } = &mut self.destination {
             *wanted = wanted.checked_sub(rows.count())?;
         }

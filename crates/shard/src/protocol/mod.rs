@@ -8,7 +8,7 @@ mod write;
 use std::sync::Arc;
 use std::time::Duration;
 
-use base::{Address, Direction, Key, KeySpan, ShardId, Slot, SlotRange, Timestamp, TxnId};
+use base::{Address, Direction, Key, KeySpan, Limits, ShardId, Slot, SlotRange, Timestamp, TxnId};
 use bytes::Bytes;
 use oracle::{CatalogEpoch, Stamp};
 use rpc::{Message, Method, Request};
@@ -40,6 +40,13 @@ pub trait Verb: Serialize + DeserializeOwned + 'static {
     /// Whether its work is dropped once its caller has stopped waiting. It must be safe to drop at
     /// any of its waits.
     const IS_CANCELLABLE: bool = false;
+    /// Whether some of its kind [want a receipt](Self::wants_receipt).
+    const HAS_RECEIPTS: bool = false;
+
+    /// Whether its caller is told at once that it has arrived, and is waiting for its answer.
+    fn wants_receipt(&self, _: Limits) -> bool {
+        false
+    }
 }
 
 /// A shard, and all the slots that the caller takes it to hold.
@@ -69,7 +76,7 @@ impl<V: Verb> Message for ToShard<V> {
 impl<V: Verb> Request for ToShard<V> {
     type Reply = Result<V::Answer, Refusal>;
     const IS_CANCELLABLE: bool = V::IS_CANCELLABLE;
-    const MAY_WAIT: bool = V::WAITS_FOR_LOCKS;
+    const MAY_WAIT: bool = V::WAITS_FOR_LOCKS || V::HAS_RECEIPTS;
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -255,6 +262,12 @@ impl Verb for Scan {
     const EVALUATES: bool = true;
     const IS_CANCELLABLE: bool = true;
     const PATIENCE: Duration = Duration::from_secs(8);
+    const HAS_RECEIPTS: bool = true;
+
+    /// Large scans take turns to be sent: those of more than 256 KiB, by default.
+    fn wants_receipt(&self, limits: Limits) -> bool {
+        self.selection.size_bytes() > limits.frame_bytes / 256
+    }
 }
 
 /// Asks a home, for each writer, whether it committed at or below `snapshot`. A "no" is final.

@@ -17,6 +17,7 @@ pub struct PackedSelection(Bytes);
 impl PackedSelection {
     /// Spends effort in proportion to their size.
     pub fn new(selection: &Selection, parameters: &[Value]) -> Result<Self, SqlError> {
+        value::check_sendable(selection.size_bytes(), parameters)?;
         let bytes = codec::encode_metered(&(selection, parameters), MAX_FRAME_BYTES);
         let bytes = bytes.ok_or_else(|| too_large("a request to a shard", MAX_FRAME_BYTES))?;
         Ok(Self(bytes.into()))

@@ -6,12 +6,11 @@
 mod atlas;
 mod verify;
 
-use std::cell::RefCell;
 use std::iter;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{Address, HashMap, HashSet, Host, ShardId, Slot, SlotRange};
+use base::{Address, HashMap, HashSet, Host, ShardId, SharedCell, Slot, SlotRange};
 use rpc::{CallError, Link, Links};
 use value::{SqlError, SqlState};
 
@@ -32,11 +31,11 @@ struct State {
     links: Links,
     lane: fn(&Links, &Address) -> Link,
     placement: placement::Client,
-    atlas: RefCell<Atlas>,
+    atlas: SharedCell<Atlas>,
     /// The replica of each shard that is asked first.
-    guesses: RefCell<HashMap<ShardId, Link>>,
+    guesses: SharedCell<HashMap<ShardId, Link>>,
     /// The shards at which a request has gone unanswered since one was last answered.
-    silent: RefCell<HashSet<ShardId>>,
+    silent: SharedCell<HashSet<ShardId>>,
 }
 
 impl Router {
@@ -63,9 +62,9 @@ impl Router {
             links: links.clone(),
             lane,
             placement,
-            atlas: RefCell::default(),
-            guesses: RefCell::default(),
-            silent: RefCell::default(),
+            atlas: SharedCell::default(),
+            guesses: SharedCell::default(),
+            silent: SharedCell::default(),
         }))
     }
 

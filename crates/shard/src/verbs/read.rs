@@ -2,7 +2,9 @@
 
 use std::rc::Rc;
 
+use base::effort::memory::afford;
 use base::{Key, Timestamp};
+use value::SqlError;
 
 use crate::leader::Leader;
 use crate::protocol::{Caller, Found, Read, ReadNewest, Refusal};
@@ -10,6 +12,8 @@ use crate::spill::Sight;
 use crate::versions::Version;
 
 pub async fn read(leader: Rc<Leader>, Read { caller, keys }: Read) -> Result<Vec<Found>, Refusal> {
+    let wide_rows = &leader.node.wide_rows;
+    wide_rows.await_turn(&leader.node.host, &keys).await;
     leader
         .admit(caller, |floors, at| floors.raise_rows(&keys, at))
         .await?;
@@ -17,15 +21,19 @@ pub async fn read(leader: Rc<Leader>, Read { caller, keys }: Read) -> Result<Vec
     let (mut page, mut bytes) = (Vec::with_capacity(keys.len()), 0);
     for key in &keys {
         let found = leader.find(caller, &sight, key)?;
-        bytes += match &found {
+        let row_bytes = match &found {
             Found::Certain(row) => row.as_ref().map_or(0, |row| row.len()),
             Found::InDoubt(doubt) => doubt.size_bytes(),
         };
+        wide_rows.note(key, row_bytes);
+        bytes += row_bytes;
         page.push(found);
         if bytes >= leader.node.settings.page_bytes {
             break;
         }
     }
+    // It may wait long to be sent, behind others.
+    afford(bytes).map_err(SqlError::from)?;
     Ok(page)
 }
 

@@ -200,6 +200,11 @@ pub(super) async fn first_answer(
     participant.while_writing(answer).await?
 }
 
+/// A write keeps its changes while it waits, and its answer until the next, for however long.
+fn afford(bytes: usize) -> Result<(), Refusal> {
+    effort::memory::afford(bytes).map_err(|fault| Refusal::Sql(fault.into()))
+}
+
 impl Writer<'_> {
     /// A failure leaves the transaction as it stands, for a rewind. That may also come sooner, and
     /// then this takes not one step further.
@@ -224,6 +229,7 @@ impl Writer<'_> {
     async fn change_rows(&self, changes: Vec<(Key, Change)>) -> Result<(), Refusal> {
         let (leader, participant) = (self.leader, self.participant);
         let seen = self.caller.snapshot.max(participant.txn.start());
+        afford(changes.iter().map(|(_, change)| change.size_bytes()).sum())?;
         leader.lease_for(seen).await;
         let mut preview = leader.preview(&changes).await;
         participant.check_writing()?;
@@ -260,6 +266,7 @@ impl Writer<'_> {
             if is_stale {
                 return Ok(());
             }
+            afford(echoed_bytes)?;
             leader.make_room(participant, self.footing).await?;
             if effort::is_slice_spent() && place + 1 < count {
                 Box::pin(leader.node.host.give_way()).await;

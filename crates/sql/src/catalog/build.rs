@@ -30,6 +30,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const MAX_FAILURES: u32 = 50;
 /// How many times in a row a build may be adopted, if none of those takes its backfill further.
 const MAX_ADOPTIONS: i64 = 3;
+/// A backfill gathers no more rows than take this much. It reads each of them a second time.
+const MAX_WAITING_BYTES: usize = 8 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Build {
@@ -253,11 +255,17 @@ impl Catalogs {
             _ => return Ok(()),
         };
         let (mut rows, mut waiting) = (TableRows::from(&reader, table, start), Vec::new());
+        let mut waiting_bytes = 0;
         loop {
             let page = rows.next().await?;
             let is_last = page.is_none();
-            waiting.extend(page.into_iter().flatten());
-            if is_last || waiting.len() >= BATCHES_AT_ONCE * self.batch_rows {
+            for values in page.into_iter().flatten() {
+                waiting_bytes += row::held_bytes(&values);
+                waiting.push(values);
+            }
+            let is_full = waiting.len() >= BATCHES_AT_ONCE * self.batch_rows;
+            if is_last || is_full || waiting_bytes >= MAX_WAITING_BYTES {
+                waiting_bytes = 0;
                 self.backfill(table, index, &waiting).await?;
                 let Some(last) = waiting.drain(..).next_back().filter(|_| !is_last) else {
                     return Ok(());

@@ -1,9 +1,8 @@
 //! Each database's catalog, loaded once for each epoch however many connections want it.
 
-use std::cell::RefCell;
 use std::rc::Rc;
 
-use base::{HashMap, Host};
+use base::{HashMap, Host, SharedCell};
 use bind::definition::Step;
 use schema::{Catalog, Database, Oid};
 use tokio::sync::OnceCell;
@@ -23,7 +22,7 @@ pub struct Catalogs {
     pub(super) oids: Rc<Oids>,
     /// How many rows one step of an index's build takes on.
     pub(super) batch_rows: usize,
-    databases: Rc<RefCell<HashMap<Oid, Cached>>>,
+    databases: Rc<SharedCell<HashMap<Oid, Cached>>>,
 }
 
 #[derive(Default)]

@@ -4,11 +4,11 @@
 //! drop asks for that lock outright. The lock guards against mistakes only: it dies with its shard's
 //! leader and is then taken again, and a session whose database is dropped meanwhile gets 3D000.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use base::{HashMap, Host, Key, Signal, TableId};
+use base::{HashMap, Host, Key, SharedCell, Signal, TableId};
 use futures_lite::future::or;
 use schema::{Database, Oid};
 use txn::{Aim, Change, Coordinator, IfHeld, Mode, SessionLocks, Transaction, TxnError};
@@ -28,7 +28,7 @@ const FORCE_HINT: &str = "WITH (FORCE) drops it whoever is connected.";
 pub struct Occupancy {
     host: Host,
     coordinator: Coordinator,
-    occupants: RefCell<HashMap<Oid, Weak<Occupant>>>,
+    occupants: SharedCell<HashMap<Oid, Weak<Occupant>>>,
 }
 
 /// Keeps a database from being dropped, until the last session that shares it has gone.
@@ -47,7 +47,7 @@ impl Occupancy {
         Self {
             host: host.clone(),
             coordinator: coordinator.clone(),
-            occupants: RefCell::default(),
+            occupants: SharedCell::default(),
         }
     }
 

@@ -13,7 +13,7 @@ use super::{Context, Row};
 use crate::Failure;
 
 /// The most lookups that one statement has under way, give or take one for each level of nesting.
-const MAX_LOOKUPS: usize = 256;
+pub const MAX_LOOKUPS: usize = 256;
 
 #[derive(Default)]
 pub struct Gatherer {

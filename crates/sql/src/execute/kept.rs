@@ -10,18 +10,36 @@ use value::Value;
 
 use super::Row;
 use super::explain::Activities;
+use super::gather::MAX_LOOKUPS;
 use super::stream::{Probed, Spool};
 use super::subquery::Answer;
 use super::watch::Watch;
 
 type Shared<K, V> = RefCell<HashMap<K, Rc<V>>>;
 
+/// Twice as many as the lookups that a statement has under way, each of which may need one.
+const SPOOLS_IN_A_GENERATION: usize = 2 * MAX_LOOKUPS;
+
+/// One common table's rows, by its arguments: inside a correlated subquery, each outer row has its own.
+#[derive(Default)]
+struct Spools {
+    young: HashMap<Bytes, Rc<Mutex<Spool>>>,
+    old: HashMap<Bytes, Rc<Mutex<Spool>>>,
+}
+
+impl Spools {
+    fn get(&mut self, arguments: Bytes) -> Rc<Mutex<Spool>> {
+        let revive = |key: &Bytes| self.old.remove(key).unwrap_or_default();
+        (self.young.entry(arguments).or_insert_with_key(revive)).clone()
+    }
+}
+
 #[derive(Default)]
 pub struct Kept {
     /// Of the subqueries that are not correlated.
     answers: Shared<usize, OnceCell<Rc<Answer>>>,
-    /// By common table and arguments.
-    spools: Shared<(usize, Bytes), Mutex<Spool>>,
+    /// By common table.
+    spools: RefCell<HashMap<usize, Spools>>,
     /// By the identity of the node.
     probed: Shared<usize, Probed>,
     described: Shared<u32, OnceCell<Rc<system::Rows>>>,
@@ -45,8 +63,19 @@ impl Kept {
     }
 
     pub fn spool(&self, common_table: usize, arguments: &[Value]) -> Rc<Mutex<Spool>> {
-        let key = (common_table, value::row::encode(arguments));
-        self.spools.borrow_mut().entry(key).or_default().clone()
+        let key = value::row::encode(arguments);
+        (self.spools.borrow_mut().entry(common_table).or_default()).get(key)
+    }
+
+    /// Lets go of the spools of this table that have not been asked for lately. A reader that came
+    /// back to one would run its query again, so that must have no effects.
+    pub fn forget_old_spools(&self, common_table: usize) {
+        if let Some(spools) = self.spools.borrow_mut().get_mut(&common_table)
+            && spools.young.len() >= SPOOLS_IN_A_GENERATION
+        {
+            spools.old.retain(|_, spool| Rc::strong_count(spool) > 1);
+            spools.old.extend(spools.young.drain());
+        }
     }
 
     pub fn probed(&self, probe: &Rc<plan::Probe>) -> Rc<Probed> {

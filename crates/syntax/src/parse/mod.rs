@@ -75,13 +75,19 @@ pub fn parse_stored(text: &str) -> Parsed<Vec<Statement>> {
     elsewhere_if_long(text, parse)
 }
 
+/// The grammar can take a thousand times a text's length in memory, so longer ones take turns.
+const MAX_SIDE_BY_SIDE_BYTES: usize = 32 << 10;
+
 /// The grammar cannot pause, so a long text is read off the thread.
 fn elsewhere_if_long<T: Send + 'static>(text: &str, read: fn(&str) -> T) -> T {
     if text.len() <= MAX_SHORT_BYTES {
         return read(text);
     }
     let text = text.to_owned();
-    effort::elsewhere(move || read(&text))
+    match text.len() <= MAX_SIDE_BY_SIDE_BYTES {
+        true => effort::elsewhere(move || read(&text)),
+        false => effort::elsewhere_alone(move || read(&text)),
+    }
 }
 
 /// A type's name, written alone.

@@ -2,10 +2,9 @@
 //!
 //! Shards keep their rows in one order, so where one splits both halves go on from the same key.
 
-use std::cell::RefCell;
 use std::rc::Rc;
 
-use base::{LocalFuture, SlotRange};
+use base::{LocalFuture, SharedCell, SlotRange};
 use futures_lite::future::or;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -27,7 +26,7 @@ const LARGE_PAGE_BYTES: usize = 512 << 10;
 
 pub type Request = ToShard<protocol::Scan>;
 /// Those of the latest page that had doubts. A large writer's rows fill many pages in a row.
-type LatestVerdicts = Rc<RefCell<Rc<Verdicts>>>;
+type LatestVerdicts = Rc<SharedCell<Rc<Verdicts>>>;
 
 /// The pages that are on their way, each under the number of a lane. Dropping this stops them.
 pub struct Fetches {

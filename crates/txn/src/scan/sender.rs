@@ -1,22 +1,22 @@
 //! Sends one scan's requests, so that a selection of many megabytes holds up nobody else.
 //!
 //! The selection is encoded once, and off the thread if it is large. Large requests then take turns,
-//! since every other client's messages queue behind them on the same links.
+//! since every other client's messages queue behind them on the same links. A turn ends when its
+//! request has arrived, however long the page then takes.
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use base::Host;
 use base::effort::{self, BUDGET, Fault, SLICE};
-use shard::protocol::{PackedSelection, Page, Refusal};
+use base::waiting::Observer;
+use shard::protocol::{PackedSelection, Page, Refusal, Verb};
 use tokio::sync::OnceCell;
 use value::{Selection, Selector, SqlError, Value};
 
 use super::Scan;
 use super::fetch::Request;
 use crate::coordinator::Shared;
-
-/// A request is large if it is more than this fraction of the largest frame: 256 KiB.
-const LARGE_REQUESTS_IN_A_FRAME: usize = 256;
 
 pub struct Sender {
     selection: Arc<Selection>,
@@ -42,13 +42,14 @@ impl Sender {
     pub async fn call(&self, shared: &Shared, request: &mut Request) -> Result<Page, Refusal> {
         let packed = self.packed.get_or_init(|| self.pack(&shared.host)).await;
         request.verb.selection = packed.clone()?;
-        let bytes = request.verb.selection.size_bytes();
-        let is_large = bytes > shared.host.limits().frame_bytes / LARGE_REQUESTS_IN_A_FRAME;
-        let _room = match is_large && !base::planted!("send-large-scans-at-once") {
-            true => Some(shared.bulk_lane.enter(bytes).await),
-            false => None,
-        };
-        shared.router.call(request).await
+        let is_large = request.verb.wants_receipt(shared.host.limits());
+        if !is_large || base::planted!("send-large-scans-at-once") {
+            return shared.router.call(request).await;
+        }
+        let room = shared.bulk_lane.enter(request.verb.selection.size_bytes());
+        let (room, receipt) = (Cell::new(Some(room.await)), Observer::default());
+        let mut call = Box::pin(shared.router.call(request));
+        receipt.watch(call.as_mut(), || room.set(None)).await
     }
 
     async fn pack(&self, host: &Host) -> Result<PackedSelection, SqlError> {

@@ -11,7 +11,8 @@ use self::spread::Moments;
 pub use self::spread::Spread;
 use crate::effort::BYTE;
 use crate::{
-    Arithmetic, Columns, Expr, Function, Numeric, SortKey, SqlError, Type, Value, compare_rows, row,
+    Arithmetic, Columns, Expr, Function, Held, Numeric, SortKey, SqlError, Type, Value,
+    compare_rows, row,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -121,7 +122,11 @@ impl Accumulator {
             [] => self.add(&[]),
             [only] => self.add(&[only.evaluate(row, parameters)?]),
             several => {
-                let values = several.iter().map(|it| it.evaluate(row, parameters));
+                let mut held = Held::default();
+                let values = several.iter().map(|it| {
+                    let value = it.evaluate(row, parameters)?;
+                    held.add(value.size_bytes()).map(|()| value)
+                });
                 self.add(&values.collect::<Result<SmallVec<[_; 4]>, _>>()?)
             }
         }

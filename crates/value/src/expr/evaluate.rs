@@ -83,20 +83,22 @@ impl<R: Columns + ?Sized> Scope<'_, R> {
             (Operation::Least, _) => self.extreme(Ordering::Less, operands),
             (Operation::In, [needle, candidates @ ..]) => {
                 let needle = self.value(needle)?;
-                let is_needle = |it| Comparison::Equal.test(&needle, &self.value(it)?);
+                let inner = self.holding(&needle)?;
+                let is_needle = |it| Comparison::Equal.test(&needle, &inner.value(it)?);
                 settle(true, candidates.iter().map(is_needle))
             }
             (Operation::Arithmetic(arithmetic, ty), [left, right]) => {
-                match [self.value(left)?, self.value(right)?] {
+                match self.pair(left, right)? {
                     both @ [Value::Numeric(_), _] => {
                         effort::call(&both, move |it| arithmetic.apply(ty, &it[0], &it[1]))
                     }
                     [left, right] => arithmetic.apply(ty, &left, &right),
                 }
             }
-            (Operation::Compare(comparison), [left, right]) => Ok(comparison
-                .test(&self.value(left)?, &self.value(right)?)?
-                .into()),
+            (Operation::Compare(comparison), [left, right]) => {
+                let [left, right] = self.pair(left, right)?;
+                Ok(comparison.test(&left, &right)?.into())
+            }
             _ => self.apply_eagerly(operation, operands),
         }
     }
@@ -127,6 +129,24 @@ impl<R: Columns + ?Sized> Scope<'_, R> {
         }
     }
 
+    /// The scope for what is computed while `value` is kept.
+    #[inline]
+    fn holding(&self, value: &Value) -> Result<Self, SqlError> {
+        let mut inner = Scope { ..*self };
+        inner.held.add(value.size_bytes())?;
+        Ok(inner)
+    }
+
+    #[inline]
+    fn pair(&self, left: &Expr, right: &Expr) -> Result<[Value; 2], SqlError> {
+        let left = self.value(left)?;
+        let right = match right {
+            Expr::Apply(..) => self.holding(&left)?.value(right)?,
+            _ => self.value(right)?,
+        };
+        Ok([left, right])
+    }
+
     fn truth(&self, expr: &Expr) -> Result<Option<bool>, SqlError> {
         self.value(expr)?.truth()
     }
@@ -154,18 +174,19 @@ impl<R: Columns + ?Sized> Scope<'_, R> {
             return Err(SqlError::ill_typed());
         };
         let subject = self.value(subject)?;
+        let inner = self.holding(&subject)?;
         for [equal, then] in arms {
-            if Comparison::Equal.test(&subject, &self.value(equal)?)? == Some(true) {
-                return self.value(then);
+            if Comparison::Equal.test(&subject, &inner.value(equal)?)? == Some(true) {
+                return inner.value(then);
             }
         }
-        self.value(otherwise)
+        inner.value(otherwise)
     }
 
     fn extreme(&self, direction: Ordering, operands: &[Expr]) -> Result<Value, SqlError> {
-        self.present(operands).try_fold(Value::Null, |best, value| {
-            let value = value?;
-            let is_better = compare(&value, &best)?.is_none_or(|order| order == direction);
+        operands.iter().try_fold(Value::Null, |best, operand| {
+            let value = self.holding(&best)?.value(operand)?;
+            let is_better = compare(&value, &best)?.map_or(best.is_null(), |it| it == direction);
             Ok(if is_better { value } else { best })
         })
     }

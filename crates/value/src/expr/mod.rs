@@ -180,6 +180,15 @@ impl Expr {
         1 + self.operands().iter().map(Self::node_count).sum::<usize>()
     }
 
+    /// About how much memory it takes once it has travelled, when its constants share nothing.
+    pub fn size_bytes(&self) -> usize {
+        size_of::<Self>()
+            + match self {
+                Self::Constant(value) => value.size_bytes(),
+                _ => self.operands().iter().map(Self::size_bytes).sum(),
+            }
+    }
+
     pub fn depth(&self) -> usize {
         1 + self.operands().iter().map(Self::depth).max().unwrap_or(0)
     }

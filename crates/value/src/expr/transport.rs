@@ -76,6 +76,7 @@ fn read<'de, A: SeqAccess<'de>>(nodes: &mut A, depth: usize) -> Result<Expr, A::
     if depth > Expr::MAX_DEPTH {
         return Err(Error::custom("an expression is too deep"));
     }
+    base::effort::spend(size_of::<Expr>());
     Ok(match nodes.next_element()? {
         None => return Err(Error::custom("an expression ends early")),
         Some(Node::Column(index)) => Expr::Column(index),

@@ -108,7 +108,7 @@ impl Jsonb {
         self.0.bytes as usize
     }
 
-    /// The form in rows and messages, which is the text.
+    /// The form in stored rows, which is the text.
     pub fn to_bytes(&self) -> Vec<u8> {
         let print = |jsonb: &Self| {
             base::effort::spend(BYTE * jsonb.heap_bytes());

@@ -108,9 +108,9 @@ impl<'a> Field<'a> {
         self.value_within(MAX_LEVELS).ok_or_else(malformed)
     }
 
-    /// As [`value`](Self::value), for a caller that must not pause.
-    pub(crate) fn value_in_place(self) -> Option<Value> {
-        self.value_within(MAX_LEVELS)
+    /// As [`value`](Self::value), for one of the commonest kinds, which have no parts. It never pauses.
+    pub(crate) fn plain_value(self) -> Option<Value> {
+        (self.tag <= TEXT).then(|| self.value_within(0))?
     }
 
     /// Charges for a long field, and reads it on another thread if that proves costly.

@@ -2,7 +2,8 @@
 //!
 //! A float or a uuid is its bytes. A value with parts is a row of those parts: an array's are its
 //! type, its bounds and its elements, and a record's are each field's name, type and value.
-//! Arrays and records travel between nodes in this form too, which bounds their depth.
+//! Arrays and records travel between nodes in this form too, which bounds their depth. A `jsonb` in
+//! them then goes as its parts, since printing and parsing it could hold up both nodes' threads.
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
@@ -27,6 +28,20 @@ const LABEL: u8 = 25;
 const ARRAY: u8 = 26;
 const RECORD: u8 = 27;
 const INET: u8 = 28;
+const JSONB_IN_PARTS: u8 = 29;
+
+/// Writes one part of an array or a record.
+type Push = fn(&mut RowWriter, &Value);
+
+fn push_to_send(row: &mut RowWriter, value: &Value) {
+    let mut field = |tag, payload: &[u8]| row.copy(Field { tag, payload });
+    match value {
+        Value::Jsonb(jsonb) => field(JSONB_IN_PARTS, &jsonb.to_parts()),
+        Value::Array(array) => field(ARRAY, &array_parts(array, push_to_send).0),
+        Value::Record(record) => field(RECORD, &record_parts(record, push_to_send).0),
+        _ => row.push(value),
+    }
+}
 
 pub(super) fn write(value: &Value, row: &mut RowWriter) {
     let mut field = |tag, payload: &[u8]| row.copy(Field { tag, payload });
@@ -50,8 +65,8 @@ pub(super) fn write(value: &Value, row: &mut RowWriter) {
             LABEL,
             &joined([it.number.into(), Value::Text(it.name.clone())]).0,
         ),
-        Value::Array(array) => field(ARRAY, &array_parts(array).0),
-        Value::Record(record) => field(RECORD, &record_parts(record).0),
+        Value::Array(array) => field(ARRAY, &array_parts(array, RowWriter::push).0),
+        Value::Record(record) => field(RECORD, &record_parts(record, RowWriter::push).0),
         Value::Null
         | Value::Boolean(_)
         | Value::Integer(_)
@@ -74,6 +89,7 @@ pub(super) fn read(Field { tag, payload }: Field<'_>, levels: usize) -> Option<V
         TIMESTAMP => Value::Timestamp(Timestamp(micros()?)),
         TIMESTAMP_TZ => Value::TimestampTz(Timestamp(micros()?)),
         JSONB => Jsonb::from_bytes(payload)?.into(),
+        JSONB_IN_PARTS => Jsonb::from_parts(payload)?.into(),
         INTERVAL | LABEL => match (tag, &parts(payload, levels.checked_sub(1))?[..]) {
             (INTERVAL, [months, days, micros]) => Value::Interval(Interval {
                 months: small(months)?,
@@ -93,8 +109,12 @@ pub(super) fn read(Field { tag, payload }: Field<'_>, levels: usize) -> Option<V
 }
 
 fn joined(parts: impl IntoIterator<Item = Value>) -> RowWriter {
+    joined_by(RowWriter::push, parts)
+}
+
+fn joined_by(push: Push, parts: impl IntoIterator<Item = Value>) -> RowWriter {
     let mut row = RowWriter::default();
-    parts.into_iter().for_each(|part| row.push(&part));
+    parts.into_iter().for_each(|part| push(&mut row, &part));
     row
 }
 
@@ -121,10 +141,10 @@ fn type_in(part: &Value) -> Option<Type> {
     base::codec::decode(bytes).ok()
 }
 
-fn array_parts(array: &Array) -> RowWriter {
+fn array_parts(array: &Array, push: Push) -> RowWriter {
     let shape = array.shape().into_iter().map(Value::Integer);
     let head = [type_part(array.ty())].into_iter().chain(shape);
-    joined(head.chain(array.elements().iter().cloned()))
+    joined_by(push, head.chain(array.elements().iter().cloned()))
 }
 
 fn array(payload: &[u8], levels: usize) -> Option<Array> {
@@ -142,15 +162,18 @@ fn array(payload: &[u8], levels: usize) -> Option<Array> {
     Array::new(type_in(ty)?, &dimensions?, elements.to_vec()).ok()
 }
 
-fn record_parts(record: &Record) -> RowWriter {
+fn record_parts(record: &Record, push: Push) -> RowWriter {
     let fields = record.fields().iter().zip(record.values());
-    joined(fields.flat_map(|(field, value)| {
-        [
-            field.name.as_str().into(),
-            type_part(field.ty),
-            value.clone(),
-        ]
-    }))
+    joined_by(
+        push,
+        fields.flat_map(|(field, value)| {
+            [
+                field.name.as_str().into(),
+                type_part(field.ty),
+                value.clone(),
+            ]
+        }),
+    )
 }
 
 fn record(payload: &[u8], levels: usize) -> Option<Record> {
@@ -172,13 +195,15 @@ macro_rules! travels_as_parts {
     ($ty:ty, $write:ident, $read:ident) => {
         impl Serialize for $ty {
             fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-                serializer.serialize_bytes(&$write(self).0)
+                serializer.serialize_bytes(&$write(self, push_to_send).0)
             }
         }
 
         impl<'de> Deserialize<'de> for $ty {
             fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-                let read = $read(&bytes::Bytes::deserialize(deserializer)?, MAX_LEVELS);
+                let parts = bytes::Bytes::deserialize(deserializer)?;
+                base::effort::spend(base::codec::EFFORT_FOR_A_BYTE * parts.len());
+                let read = $read(&parts, MAX_LEVELS);
                 read.ok_or_else(|| de::Error::custom("a value's parts are malformed"))
             }
         }
@@ -187,3 +212,19 @@ macro_rules! travels_as_parts {
 
 travels_as_parts!(Array, array_parts, array);
 travels_as_parts!(Record, record_parts, record);
+
+#[cfg(test)]
+mod tests {
+    use base::{codec, effort};
+
+    use super::*;
+
+    #[test]
+    fn documents_in_an_array_travel_without_being_printed() {
+        let document: Jsonb = r#"{"a": [1e131071, 1.50, null, []], "b": "x"}"#.parse().unwrap();
+        let documents = vec![document.into(), Value::Null];
+        let array = Value::from(Array::list(Type::Jsonb.array().unwrap(), documents).unwrap());
+        let sent = effort::within(0, || codec::encode(&array)).unwrap();
+        assert!(codec::decode::<Value>(&sent).unwrap().is_identical(&array));
+    }
+}

@@ -135,6 +135,10 @@ impl Source for Sharing {
             Some(spool) => spool,
             None => {
                 let arguments = (cx.evaluate_alone(&common.arguments, &self.parameters)).await?;
+                let body = &cx.run.annex.common_tables[common.index].body;
+                if matches!(body, CommonBody::Query(node) if !node.has_effects) {
+                    cx.run.kept.forget_old_spools(common.index);
+                }
                 let spool = cx.run.kept.spool(common.index, &arguments);
                 (spool.lock().await.start(cx, common.index, arguments)).await?;
                 self.spool.insert(spool)

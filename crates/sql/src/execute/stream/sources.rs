@@ -81,6 +81,7 @@ impl Source for Describing {
         };
         let has_key = |row: &&Row| keyed.clone().all(|(&column, value)| row[column] == *value);
         let found = found.into_iter().filter(has_key);
+        let found = found.inspect(|_| cx.breathe(1));
         Ok(Some(found.map(|row| pick(row, &system.columns)).collect()))
     }
 }
@@ -180,12 +181,15 @@ impl Source for Expanding {
             let values = values.await?;
             self.waiting.extend(rows.into_iter().zip(values));
         }
-        let mut rows = Vec::new();
-        while rows.len() < wanted {
+        let (mut rows, mut bytes) = (Vec::new(), 0);
+        while rows.len() < wanted && bytes < Pace::BYTES {
             cx.breathe(1);
             match &mut self.current {
                 Some(current) => match current.next(&self.set)? {
-                    Some(row) => rows.push(row),
+                    Some(row) => {
+                        bytes += row::held_bytes(&row[current.row.len()..]);
+                        rows.push(row);
+                    }
                     None => self.current = None,
                 },
                 None => match self.waiting.pop_front() {

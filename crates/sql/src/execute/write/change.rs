@@ -28,6 +28,7 @@ impl<S: RowSink> Writer<'_, '_, S> {
             true => parameters.clone(),
             false => Box::pin(self.cx.bind(&mutate.hoisted, parameters)).await?,
         };
+        mutate.check_sendable(&parameters)?;
         let mut batch = Batch::default();
         match &mutate.keys {
             Keys::Named(access) => {

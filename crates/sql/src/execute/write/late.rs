@@ -9,6 +9,11 @@ use value::{Expr, SqlError, Type, Value, key};
 
 use crate::execute::Row;
 
+/// Bounds on a late row: on its fields whose types have no fixed size, and on each constant.
+const MAX_LONG_FIELDS: usize = 32;
+const MAX_USES_OF_A_LONG_COLUMN: usize = 3;
+const MAX_KNOWN_BYTES: usize = 1 << 10;
+
 #[derive(Default)]
 pub struct LateRows(pub(in crate::execute) Vec<Vec<Field>>);
 
@@ -63,25 +68,51 @@ impl LateRows {
         self.0.len()
     }
 
+    /// Whether their text is sure to be of about the size of the stored rows. It is written after the
+    /// commit, when the statement can no longer be paused or fail. An array or a `jsonb` may print
+    /// thousands of times larger than it is stored, and any long value may be asked for many times.
+    pub fn are_cheap_to_show(&self) -> bool {
+        self.0.iter().all(|row| {
+            let mut long = Vec::new();
+            row.iter().all(|field| match field {
+                Field::Known(value) => value.size_bytes() <= MAX_KNOWN_BYTES,
+                Field::Late { table, output, .. } => is_cheap(output, table, &mut long),
+            })
+        })
+    }
+
     /// The rows, given all that the commit has brought back.
     pub fn resolve(&self, echoes: &[Bytes]) -> Result<Vec<Row>, SqlError> {
         let missing = || SqlError::internal("a commit brought back too few rows");
-        let mut decoded = (usize::MAX, Row::new());
-        let mut resolve = |field: &Field| match field {
+        let resolve = |field: &Field| match field {
             Field::Known(value) => Ok(value.clone()),
             Field::Late {
                 table,
                 echo,
                 output,
             } => {
-                if decoded.0 != *echo {
-                    decoded = (*echo, table.decode(echoes.get(*echo).ok_or_else(missing)?)?);
-                }
-                output.evaluate(&decoded.1, &[])
+                let row = table.padding.fill(echoes.get(*echo).ok_or_else(missing)?)?;
+                output.evaluate(&*row, &[])
             }
         };
         let rows = self.0.iter();
-        rows.map(|row| row.iter().map(&mut resolve).collect())
-            .collect()
+        rows.map(|row| row.iter().map(resolve).collect()).collect()
+    }
+}
+
+/// Adds to `long` the columns that `output` reads whose types have no fixed size.
+fn is_cheap(output: &Expr, table: &Table, long: &mut Vec<usize>) -> bool {
+    match output {
+        &Expr::Column(place) => match table.columns[place].ty {
+            Type::Array(_) | Type::Jsonb => false,
+            ty if ty.size_bytes() > 0 => true,
+            _ => {
+                long.push(place);
+                let uses = long.iter().filter(|it| **it == place).count();
+                uses <= MAX_USES_OF_A_LONG_COLUMN && long.len() <= MAX_LONG_FIELDS
+            }
+        },
+        Expr::Constant(value) => value.size_bytes() <= MAX_KNOWN_BYTES,
+        _ => (output.operands().iter()).all(|it| is_cheap(it, table, long)),
     }
 }

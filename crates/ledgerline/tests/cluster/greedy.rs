@@ -1,0 +1,104 @@
+//! Statements that would take far more memory than a node has, in ways that their text does not show.
+
+use std::io::Write;
+
+use futures_util::future::join_all;
+
+use crate::contained::{
+    COORDINATOR, MEMORY_MIB, assert_serves_a_bystander, assert_took_at_most, log_in, query,
+    read_until_ready, start_small, state,
+};
+
+fn list(text: &str, count: usize) -> String {
+    vec![text; count].join(", ")
+}
+
+#[tokio::test]
+async fn what_nobody_counts_fails_its_statement_before_it_fills_the_coordinator() {
+    let (cluster, client) = start_small().await;
+    let setup =
+        "CREATE TABLE k (a text, b int, PRIMARY KEY (a, b)); SET client_min_messages = error";
+    client.batch_execute(setup).await.unwrap();
+    let numbers = Vec::from_iter((0..300).map(|it| it.to_string())).join(", ");
+    for statement in [
+        format!("SELECT * FROM k WHERE a = repeat('x', 4000000) AND b IN ({numbers})"),
+        "SELECT count(pg_advisory_unlock(g)) FROM generate_series(1, 15000000) g".to_owned(),
+        format!(
+            "SELECT {} FROM (SELECT array_fill(1e-16383, ARRAY[1000]) AS a OFFSET 0) s",
+            list("a", 70)
+        ),
+    ] {
+        let error = client.batch_execute(&statement).await.unwrap_err();
+        assert_eq!(state(&error), "53200", "{statement:.60}");
+        assert_took_at_most(&cluster, COORDINATOR, 2 * MEMORY_MIB);
+        assert_serves_a_bystander(&cluster).await;
+    }
+}
+
+#[tokio::test]
+async fn what_can_be_done_a_little_at_a_time_stays_within_memory() {
+    let (cluster, client) = start_small().await;
+    let subquery = "WITH w AS (SELECT repeat('x', 50000) || g AS x) SELECT min(x) || (SELECT max(x) FROM w) > '' FROM w";
+    let series = list("generate_series(1e131000, 1e131000 + 3000)", 4);
+    for statement in [
+        "CREATE TABLE wide (id int PRIMARY KEY, n int, body text)",
+        "INSERT INTO wide SELECT g, g, repeat('x', 100000) FROM generate_series(1, 2200) g",
+        "CREATE INDEX ON wide (n)",
+        &format!("SELECT count(*) FROM generate_series(1, 10000) g WHERE ({subquery})"),
+        &format!("SELECT count(*) FROM ROWS FROM ({series})"),
+    ] {
+        client.batch_execute(statement).await.expect(statement);
+        assert_took_at_most(&cluster, COORDINATOR, MEMORY_MIB);
+    }
+}
+
+#[tokio::test]
+async fn the_huge_plans_of_short_statements_are_not_all_kept() {
+    let (cluster, client) = start_small().await;
+    let nest = "(".repeat(16) + "(g > 0)" + &" BETWEEN false AND true)".repeat(16);
+    for number in 0..30 {
+        let statement = format!("SELECT {nest} AS x{number} FROM generate_series(1, 0) g");
+        client.batch_execute(&statement).await.unwrap();
+    }
+    assert_took_at_most(&cluster, COORDINATOR, MEMORY_MIB);
+}
+
+#[tokio::test]
+async fn a_data_node_keeps_only_so_many_answers_with_a_wide_row() {
+    let (cluster, client) = start_small().await;
+    let setup = "CREATE TABLE wide (id int PRIMARY KEY, body text); \
+                 INSERT INTO wide VALUES (1, repeat('x', 10000000))";
+    client.batch_execute(setup).await.unwrap();
+    let (lockers, mut refused) = (join_all((0..90).map(|_| cluster.connect(0))).await, 0);
+    for locker in &lockers {
+        let locking = locker.batch_execute("BEGIN; SELECT id FROM wide WHERE id = 1 FOR SHARE");
+        refused += usize::from(locking.await.is_err_and(|error| state(&error) == "53200"));
+    }
+    assert!(refused > 0);
+    assert_serves_a_bystander(&cluster).await;
+    for node in ["data-1", "data-2", "data-3"] {
+        assert_took_at_most(&cluster, node, 2 * MEMORY_MIB);
+    }
+}
+
+#[tokio::test]
+async fn a_client_that_dies_behind_a_long_pipeline_loses_its_locks() {
+    let (cluster, rival) = start_small().await;
+    let mut socket = log_in(&cluster);
+    let update = "UPDATE t SET n = 1 WHERE id = 1";
+    socket
+        .write_all(&query(format!("BEGIN; {update}").as_bytes()))
+        .unwrap();
+    read_until_ready(&mut socket);
+    let pipeline = [
+        query(b"SELECT 1"),
+        query(b"SELECT pg_sleep(3600)"),
+        query(b"SELECT 1").repeat(25_000),
+    ];
+    socket.write_all(&pipeline.concat()).unwrap();
+    // With an answer left unread, closing resets the connection.
+    socket.peek(&mut [0]).unwrap();
+    drop(socket);
+    let update = format!("SET lock_timeout = '60s'; {update}");
+    rival.batch_execute(&update).await.unwrap();
+}

@@ -1,0 +1,162 @@
+//! Statements that are heavy in some way fail or succeed alone: in their messages, in what they
+//! read of the catalog, or in the loops that they run.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::join;
+use rpc::{Label, Method};
+use simhost::Fate;
+
+use crate::stage::{Alice, Bank, Bob, Carol, MILLISECOND, SECOND, state, tell};
+
+fn list(text: &str, count: usize) -> String {
+    vec![text; count].join(", ")
+}
+
+/// Counts the requests of one kind that are sent from now on.
+fn count_requests(bank: &Bank, method: Method) -> Rc<Cell<usize>> {
+    let sent = Rc::new(Cell::new(0));
+    let counter = sent.clone();
+    bank.cluster.network.intercept(move |frame| {
+        let is_meant = |label: &Label| matches!(label, Label::Request(it, _) if *it == method);
+        counter.update(|count| count + rpc::labels(frame.bytes).filter(is_meant).count());
+        Fate::Deliver
+    });
+    sent
+}
+
+#[test]
+fn an_array_of_large_documents_is_sent_while_others_use_the_same_link() {
+    tell(async |bank| {
+        let (mut writer, mut bystander) = (bank.teller().await, bank.teller().await);
+        let table =
+            "CREATE TABLE t (id bigint PRIMARY KEY, docs jsonb[]); INSERT INTO t VALUES (bob)";
+        writer.run(table).await.unwrap();
+        bank.cluster.coordinators[0].delay_offloaded_work(50 * MILLISECOND);
+        let update = "UPDATE t SET docs = (SELECT ARRAY[jsonb_agg(g)] FROM generate_series(1, 5000) g) WHERE id = bob";
+        let transfers = async {
+            for _ in 0..50 {
+                bystander.add(Bob, 1).await.unwrap();
+                bank.sim.sleep(10 * MILLISECOND).await;
+            }
+        };
+        join(writer.run(update), transfers).await.0.unwrap();
+        let read = "SELECT jsonb_array_length(docs[1]) FROM t";
+        assert_eq!(writer.run(read).await.unwrap().integers(), [[5000]]);
+    });
+}
+
+#[test]
+fn the_catalogs_can_be_read_while_another_session_waits_for_a_long_view() {
+    tell(async |bank| {
+        let (mut first, mut second) = (bank.teller().await, bank.teller().await);
+        let create = format!("CREATE VIEW v AS VALUES {}", list("(1)", 5000));
+        first.run(&create).await.unwrap();
+        bank.cluster.coordinators[0].delay_offloaded_work(SECOND);
+        let views = "SELECT count(*) FROM pg_views WHERE viewname = 'v'";
+        let waiting = bank.stalled(100 * MILLISECOND, first.run(views)).await;
+        assert_eq!(second.run(views).await.unwrap().integers(), [[1]]);
+        assert_eq!(waiting.await.unwrap().integers(), [[1]]);
+    });
+}
+
+#[test]
+fn copies_of_a_constant_that_would_fill_a_data_node_are_not_sent() {
+    tell(async |bank| {
+        let mut teller = bank.teller().await;
+        let nulls = format!("'[{}]'::jsonb", list("null", 20_000));
+        let is_among = format!("{nulls} IN ({})", list("to_jsonb(balance)", 200));
+        for (method, statement) in [
+            (
+                Method::Write,
+                "UPDATE accounts SET balance = 0 WHERE id = bob AND",
+            ),
+            (Method::Scan, "SELECT count(*) FROM accounts WHERE"),
+        ] {
+            let sent = count_requests(bank, method);
+            let outcome = teller.run(&format!("{statement} {is_among}")).await;
+            assert_eq!((&*state(outcome), sent.get()), ("54000", 0));
+        }
+    });
+}
+
+#[test]
+fn a_write_that_is_costly_to_decode_is_decoded_off_the_thread() {
+    tell(async |bank| {
+        let (mut writer, mut bystander) = (bank.teller().await, bank.teller().await);
+        bank.leader(Bob).delay_offloaded_work(SECOND);
+        let nulls = list("null", 200_000);
+        let update = format!(
+            "UPDATE accounts SET balance = 7 WHERE id = bob \
+             AND CASE WHEN balance >= 0 THEN true ELSE '[{nulls}]' @> to_jsonb(balance) END"
+        );
+        let update = bank.stalled(500 * MILLISECOND, writer.run(&update)).await;
+        bank.promptly(bystander.add(Carol, 1)).await.unwrap();
+        update.await.unwrap();
+        assert_eq!(bank.balances().await, [100, 7]);
+    });
+}
+
+#[test]
+fn rows_whose_text_may_be_huge_are_not_left_until_after_the_commit() {
+    tell(async |bank| {
+        let mut teller = bank.teller().await;
+        let table = "CREATE TABLE t (id int PRIMARY KEY, n int, body text, a numeric[]); \
+                     INSERT INTO t VALUES (1, 0, 'x', '{1}')";
+        teller.run(table).await.unwrap();
+        for (outputs, is_blind) in [("n, body", true), ("a", false), (&list("body", 9), false)] {
+            let update = format!("UPDATE t SET n = n + 1 WHERE id = 1 RETURNING {outputs}");
+            teller.run(&update).await.unwrap();
+            let fused = count_requests(bank, Method::Fused);
+            teller.run(&update).await.unwrap();
+            assert_eq!(fused.get() > 0, is_blind, "{outputs}");
+        }
+        assert_eq!(
+            teller.run("SELECT n FROM t").await.unwrap().integers(),
+            [[6]]
+        );
+    });
+}
+
+#[test]
+fn loops_over_wide_values_and_wide_tables_heed_a_timeout() {
+    let columns = Vec::from_iter((0..400).map(|it| format!("c{it}")));
+    let wide = "(SELECT repeat('x', 100000) AS body OFFSET 0) w, generate_series(1, 4000)";
+    let (tables, granted) = (list("w", 20), columns.join(", "));
+    for statement in [
+        format!("SELECT count(*) FROM (SELECT DISTINCT body FROM {wide}) s"),
+        format!("SELECT count(*) FROM (SELECT body FROM {wide} EXCEPT ALL SELECT 'x') s"),
+        format!("GRANT SELECT ({granted}) ON {tables} TO public"),
+        format!("TRUNCATE {}", list("w", 8000)),
+    ] {
+        tell(async |bank| {
+            let mut teller = bank.teller().await;
+            let create = format!("CREATE TABLE w ({} int)", columns.join(" int, "));
+            teller.run(&create).await.unwrap();
+            bank.sim.set_computing(simhost::Computing {
+                unit_of_effort: Duration::from_nanos(1),
+                ..Default::default()
+            });
+            teller.run("SET statement_timeout = 100").await.unwrap();
+            assert_eq!(state(teller.run(&statement).await), "57014");
+        });
+    }
+}
+
+#[test]
+fn a_large_scan_makes_way_for_the_next_once_it_has_arrived() {
+    tell(async |bank| {
+        let (mut slow, mut quick) = (bank.teller().await, bank.teller().await);
+        let table = "CREATE TABLE t (a bigint, b int, body text, PRIMARY KEY (a, b))";
+        slow.run(table).await.unwrap();
+        assert_ne!(bank.leader(Alice).name(), bank.leader(Bob).name());
+        bank.leader(Bob).delay_offloaded_work(10 * SECOND);
+        let long = "x".repeat(300_000);
+        let scan = |of| format!("SELECT b FROM t WHERE a = {of} AND body = '{long}'");
+        let (of_bob, of_alice) = (scan("bob"), scan("alice"));
+        let _costly = bank.stalled(100 * MILLISECOND, slow.run(&of_bob)).await;
+        bank.within(SECOND, quick.run(&of_alice)).await.unwrap();
+    });
+}

@@ -13,6 +13,12 @@ use syntax::ast::{Call, CallArguments};
 
 impl Scope<'_> {
     pub fn call(&mut self, call: &Call) -> Bound<Typed> {
+        if call.is_variadic && (call.over.is_some() || signature::is_aggregate(&call.function.name))
+        {
+            return Err(SqlError::unsupported(
+                "VARIADIC in an aggregate or a window function",
+            ));
+        }
         if let Some(over) = &call.over {
             return self.window_call(call, over);
         }
@@ -38,7 +44,10 @@ impl Scope<'_> {
         {
             return Ok(answer);
         }
-        let arguments = self.bind_all(arguments)?;
+        let mut arguments = self.bind_all(arguments)?;
+        if call.is_variadic {
+            spread_last(&mut arguments)?;
+        }
         // The signatures are those of `pg_catalog`, so a name in any other schema matches none.
         match schema {
             Schema::Postgres => self.plain_call(name, arguments, &call.names),
@@ -71,7 +80,12 @@ impl Scope<'_> {
                 .ty
                 .is_none_or(|from| signature::coercion(from, to).is_some())
         {
-            return Ok(Typed::new(self.convert(arguments.remove(0), to)?, to));
+            let mut value = arguments.remove(0);
+            // For a client's parameter PostgreSQL chooses the function that takes a moment.
+            if matches!(to, Type::Date | Type::Timestamp) && self.inputs.is_undeclared(&value) {
+                value = Typed::new(self.convert(value, Type::TimestampTz)?, Type::TimestampTz);
+            }
+            return Ok(Typed::new(self.convert_explicitly(value, to)?, to));
         }
         if name == "aclexplode" && arguments.len() == 1 {
             arguments = vec![self.plain_call("_pg_acl_lines", arguments, &[])?];
@@ -171,6 +185,18 @@ impl Scope<'_> {
         };
         Ok((aggregate, signature.returns))
     }
+}
+
+/// Puts the elements of a VARIADIC array in its place, once they have been given one type.
+fn spread_last(arguments: &mut Vec<Typed>) -> Bound<()> {
+    let Some(Expr::Apply(Operation::Array(ty), elements)) = arguments.pop().map(|it| it.expr)
+    else {
+        return Err(SqlError::unsupported(
+            "VARIADIC before anything but ARRAY[...] of one dimension",
+        ));
+    };
+    arguments.extend(elements.into_iter().map(|it| Typed::new(it, ty.scalar())));
+    Ok(())
 }
 
 fn wrong_kind(message: impl Into<String>) -> SqlError {

@@ -4,7 +4,7 @@ use value::signature::{self, Coercion, Signature};
 use value::time::Style;
 use value::{Expr, Modifier, Operation, Service, SqlError, SqlState, Type, Value, wire};
 
-use crate::scope::{Scope, Typed};
+use crate::scope::{Clause, Scope, Typed};
 use crate::type_name::named_type;
 use crate::{Bound, TimeLiterals};
 use schema::Column;
@@ -159,7 +159,18 @@ impl Scope<'_> {
             let message = format!("cannot cast type {from} to {to}");
             return Err(SqlError::new(SqlState::CANNOT_COERCE, message));
         }
-        self.convert(typed, to)
+        let from = typed.ty;
+        let expr = self.convert(typed, to)?;
+        // Widening an integer takes no operation, but a definition must remember that it was asked for.
+        let is_widened = from.is_some_and(|from| {
+            from.is_integer() && to.is_integer() && from.size_bytes() < to.size_bytes()
+        });
+        Ok(
+            match is_widened && matches!(self.clause(), Clause::Stored(_)) {
+                true => Expr::Apply(Operation::Written(to), vec![expr]),
+                false => expr,
+            },
+        )
     }
 
     /// Converts as an assignment would. `refusal` is given the type, if that cannot be.

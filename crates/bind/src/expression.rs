@@ -229,18 +229,3 @@ pub fn number(digits: &str) -> Bound<(Value, Type)> {
         }
     })
 }
-
-/// Whether two expressions always give the same answer, down to how it is shown.
-pub fn identical(left: &Expr, right: &Expr) -> bool {
-    fn same_digits(left: &Expr, right: &Expr) -> bool {
-        match (left, right) {
-            (Expr::Constant(left), Expr::Constant(right)) => left.is_identical(right),
-            _ => left
-                .operands()
-                .iter()
-                .zip(right.operands())
-                .all(|(left, right)| same_digits(left, right)),
-        }
-    }
-    left == right && same_digits(left, right)
-}

@@ -1,7 +1,8 @@
 //! A statement's parameters: the client's, and then the slots that it fills itself.
 
-use value::{SqlError, SqlState, Type};
+use value::{Expr, SqlError, SqlState, Type};
 
+use crate::scope::Typed;
 use crate::{Bound, TimeLiterals};
 
 /// BETWEEN and CASE repeat their subject, so nesting them multiplies an expression's size.
@@ -24,8 +25,10 @@ pub struct Inputs {
     parameters: Vec<Option<Type>>,
     slots: usize,
     expressions: usize,
-    /// Whether `set_config` has been called so far.
+    /// Whether the statement is known to call `set_config`.
     pub sets_variables: bool,
+    /// Whether a `current_setting` was bound before that was known.
+    pub has_steady_variables: bool,
     pub time_literals: TimeLiterals,
 }
 
@@ -38,6 +41,7 @@ impl Inputs {
             slots: 0,
             expressions: 0,
             sets_variables: false,
+            has_steady_variables: false,
             time_literals: TimeLiterals::Absolute,
         }
     }
@@ -51,6 +55,12 @@ impl Inputs {
             Inference::FirstUse => self.parameters[index],
             Inference::EachUse => self.declared.get(index).copied().flatten(),
         }
+    }
+
+    /// Whether `value` is a parameter of no type so far, and does not stand for a quoted literal.
+    pub fn is_undeclared(&self, value: &Typed) -> bool {
+        self.inference == Inference::FirstUse
+            && matches!((value.ty, &value.expr), (None, Expr::Parameter(_)))
     }
 
     pub fn infer(&mut self, index: usize, ty: Type) -> Bound<()> {
@@ -86,6 +96,20 @@ impl Inputs {
         }
         let message = format!("statement has more than {MAX_EXPRESSIONS} expressions");
         Err(SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, message))
+    }
+
+    /// Those with which to bind the statement again, if it showed too late what its start depends on.
+    pub fn for_another_try(&self) -> Option<Self> {
+        // Slots are numbered after the parameters, and only now do we know how many those are.
+        let are_slots_wrong = self.slots > 0 && self.parameters.len() > self.declared.len();
+        (are_slots_wrong || (self.sets_variables && self.has_steady_variables)).then(|| {
+            let mut declared = self.declared.clone();
+            declared.resize(self.parameters.len(), None);
+            Self {
+                sets_variables: self.sets_variables,
+                ..Self::new(&declared, self.inference)
+            }
+        })
     }
 
     pub fn finish(self) -> Bound<Vec<Type>> {

@@ -80,19 +80,24 @@ pub fn bind(
     declared: &[Option<Type>],
     inference: Inference,
 ) -> Bound<BoundStatement> {
-    let mut inputs = Inputs::new(declared, inference);
+    bind_with(statement, names, Inputs::new(declared, inference))
+}
+
+fn bind_with(
+    statement: &Statement,
+    names: &Namespace,
+    mut inputs: Inputs,
+) -> Bound<BoundStatement> {
     let mut scope = Scope::new(names, &mut inputs);
     let (mut work, columns) =
         work(statement, &mut scope).map_err(|it| type_name::name_enums(names, it))?;
     let needs = std::mem::take(&mut scope.needs);
     let nested = scope.finish(work.relation_mut());
     let (slots, time_literals) = (inputs.count(), inputs.time_literals);
+    let again = inputs.for_another_try();
     let parameters = inputs.finish()?;
-    if slots > parameters.len() && parameters.len() > declared.len() {
-        // Slots are numbered after the parameters, and only now do we know how many those are.
-        let mut declared = declared.to_vec();
-        declared.resize(parameters.len(), None);
-        return bind(statement, names, &declared, inference);
+    if let Some(inputs) = again {
+        return bind_with(statement, names, inputs);
     }
     Ok(BoundStatement {
         description: Description {

@@ -72,6 +72,16 @@ pub fn name_enums(names: &Namespace, mut error: SqlError) -> SqlError {
     error
 }
 
+/// An enum's values, in their order.
+pub fn labels_of(enumeration: &Enum) -> Bound<Array> {
+    base::effort::progress(EFFORT_FOR_A_LABEL * enumeration.labels.len());
+    let labels = enumeration.labels.iter().map(|it| {
+        let (number, name) = (it.rank, it.name.as_str().into());
+        Label { number, name }.into()
+    });
+    Array::list(array_of(Type::Enum(enumeration.oid.0))?, labels.collect())
+}
+
 impl Scope<'_> {
     /// The enum that `ty` is, or is an array of, and its values in their order.
     pub fn labels(&self, ty: Type) -> Bound<(Rc<Enum>, Value)> {
@@ -85,15 +95,7 @@ impl Scope<'_> {
         if let Some(labels) = self.enum_labels.borrow().get(&found.oid) {
             return Ok((found.clone(), labels.clone()));
         }
-        base::effort::progress(EFFORT_FOR_A_LABEL * found.labels.len());
-        let labels = found.labels.iter().map(|it| {
-            Label {
-                number: it.rank,
-                name: it.name.as_str().into(),
-            }
-            .into()
-        });
-        let labels = Value::from(Array::list(ty, labels.collect())?);
+        let labels = Value::from(labels_of(found)?);
         (self.enum_labels.borrow_mut()).insert(found.oid, labels.clone());
         Ok((found.clone(), labels))
     }

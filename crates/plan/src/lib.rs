@@ -15,6 +15,7 @@
 mod access;
 mod build;
 mod expr;
+mod interplay;
 mod node;
 mod outline;
 mod picks;
@@ -77,7 +78,8 @@ pub fn plan(mut statement: BoundStatement, catalog: &Rc<Catalog>) -> Planned<Pla
         Work::Load(load) => Root::Load(Load::new(load, catalog).into()),
         Work::Utility => Root::Utility,
     };
-    let annex = planner.finish()?;
+    let mut annex = planner.finish()?;
+    annex.goes_row_by_row = interplay::must_go_row_by_row(&root, &annex);
     let written = written_by(&root, &annex);
     let root = match statement.is_explained {
         true => Root::Explain(root.into()),

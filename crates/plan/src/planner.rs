@@ -6,7 +6,7 @@ use std::rc::Rc;
 use base::{HashMap, TableId};
 use bind::algebra::{self, CommonTableBody, Nested, Relation, SubqueryKind};
 use schema::{Catalog, Table};
-use value::{Expr, Operation, SqlError, SqlState, Value, Volatility};
+use value::{Expr, Operation, Service, SqlError, SqlState, Value, Volatility};
 
 use crate::build::{Demand, Estimate, Need};
 use crate::expr::Id;
@@ -27,6 +27,8 @@ pub struct Annex {
     pub read: Vec<TableId>,
     /// The tables whose rows it may lock, other than to write them.
     pub locked: Vec<Rc<Table>>,
+    /// Whether each row must pass all the steps that have effects before the next one starts.
+    pub goes_row_by_row: bool,
 }
 
 /// As [in the algebra](algebra::Subquery).
@@ -182,10 +184,8 @@ impl Planner {
 
     /// The slot that is to hold `value`, having added that to `bindings`.
     pub(crate) fn bind(&mut self, value: &Expr, bindings: &mut Vec<Binding>) -> Expr {
-        // Constants are told apart by more than `==`, by which 1.0 is 1.00.
-        let is_same = |it: &Expr| it == value && format!("{it:?}") == format!("{value:?}");
         let mut latest = self.slots.iter().enumerate().rev().take(MAX_SLOTS_SEARCHED);
-        let known = latest.find(|(_, it)| it.as_ref().is_some_and(is_same));
+        let known = latest.find(|(_, it)| it.as_ref() == Some(value));
         let slot = match known {
             Some((place, _)) => self.first_slot + place,
             None => self.new_slot(Some(value.clone())),
@@ -216,6 +216,16 @@ impl Planner {
                 let subquery = &self.subqueries[index];
                 subquery.has_effects && !subquery.slots.is_empty()
             }
+            _ => false,
+        })
+    }
+
+    /// Whether the expression must be evaluated even if nothing reads its value.
+    pub(crate) fn must_run(&self, expr: &Expr) -> bool {
+        expr.contains(&|operation| match operation {
+            Operation::Service(Service::ChangingVariable) => false,
+            Operation::Service(service) => service.volatility() == Volatility::Volatile,
+            Operation::Subquery(index) => self.subqueries[index].has_effects,
             _ => false,
         })
     }
@@ -282,6 +292,7 @@ impl Annex {
             common_tables: Vec::new(),
             read: Vec::new(),
             locked: Vec::new(),
+            goes_row_by_row: false,
         }
     }
 

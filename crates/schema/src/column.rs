@@ -77,7 +77,7 @@ impl Column {
         let call = |service, operands| Expr::Apply(Operation::Service(service), operands);
         match (self.presence, &self.source) {
             (Presence::Hidden, _) => call(Service::RowKey, Vec::new()),
-            (Presence::Visible, Source::Default(default)) => default.clone(),
+            (Presence::Visible, Source::Default(default)) => default.unmarked(),
             (Presence::Visible, Source::Identity(_, sequence)) => {
                 let sequence = Expr::Constant(Value::Integer(sequence.0.into()));
                 // No call in SQL has this second operand, which waives the privilege to draw.

@@ -106,7 +106,7 @@ impl Table {
         let checks = self.constraints.iter().filter_map(|it| match &it.rule {
             Rule::Check(condition) => Some(Check {
                 name: it.name.clone(),
-                condition: condition.clone(),
+                condition: condition.unmarked(),
             }),
             _ => None,
         });

@@ -70,6 +70,10 @@ impl Modifier {
             Value::Numeric(numeric) => Precision::unpack(self.0.saturating_sub(HEADER_BYTES))
                 .fit(&numeric)?
                 .into(),
+            // The fields say what a bare number counts, so they must be at hand when it is read.
+            Value::Text(text) if ty == Type::Interval => {
+                self.fit_time(&self.parse_interval(&text)?.into())?
+            }
             Value::Text(text) if text.len() <= self.length() => Value::Text(text),
             Value::Text(text) => self.cut(ty, &text, place)?.into(),
             Value::Padded(text) => {

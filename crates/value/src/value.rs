@@ -116,12 +116,24 @@ impl Value {
 
     /// Whether nothing can tell the two apart. 1.0 and 1.00 are only equal, and so are 0 and -0.
     pub fn is_identical(&self, other: &Self) -> bool {
-        match self {
-            _ if self != other => false,
-            Self::Null | Self::Boolean(_) | Self::Integer(_) | Self::Text(_) | Self::Uuid(_) => {
-                true
+        let all = |left: &[Self], right: &[Self]| {
+            left.len() == right.len() && left.iter().zip(right).all(|(a, b)| a.is_identical(b))
+        };
+        match (self, other) {
+            (Self::Array(left), Self::Array(right)) => {
+                Arc::ptr_eq(left, right)
+                    || (left.dimensions() == right.dimensions()
+                        && all(left.elements(), right.elements()))
             }
-            _ => self.to_string() == other.to_string(),
+            (Self::Record(left), Self::Record(right)) => {
+                left.fields() == right.fields() && all(left.values(), right.values())
+            }
+            _ if self != other => false,
+            (Self::Label(left), Self::Label(right)) => left.name == right.name,
+            (Self::Padded(left), Self::Padded(right)) => left.0 == right.0,
+            (Self::Numeric(_) | Self::Real(_) | Self::Double(_), _)
+            | (Self::Interval(_) | Self::Jsonb(_), _) => self.to_string() == other.to_string(),
+            _ => true,
         }
     }
 

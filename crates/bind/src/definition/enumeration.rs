@@ -3,16 +3,19 @@
 //! A stored value is a label's rank and its name. Ranks never change, so adding a label touches no
 //! row, but renaming one rewrites every table that may hold it.
 
-use schema::{Enum, Label, Oid, Relation, Rule, Source, Table, ViewSource};
+use std::sync::Arc;
+
+use schema::{Enum, IndexState, Label, Oid, Relation, Rule, Source, Table, ViewSource};
 use syntax::ast::QualifiedName;
 use syntax::ast::definition::LabelPlace;
-use value::{Expr, SqlError, SqlState, Type, Value};
+use value::{Array, Expr, Operation, SqlError, SqlState, Type, Value};
 
 use super::editor::Editor;
 use super::expression::quote_literal;
 use super::naming::MAX_NAME_BYTES;
 use super::refuse;
 use crate::Bound;
+use crate::type_name::labels_of;
 
 /// Room for 32,000 labels, and for some forty in turn to be put between the last two. Ranks start
 /// from their enum's `Oid`, which tells them from any other enum's.
@@ -53,8 +56,27 @@ impl Editor<'_> {
     pub fn add_label(&mut self, oid: Oid, name: &str, place: &LabelPlace) -> Bound<()> {
         let mut enumeration = self.enumeration(oid);
         self.insert_label(&mut enumeration, name, place)?;
+        let labels = Arc::new(labels_of(&enumeration)?);
         self.put(enumeration);
+        self.revise_expressions(|it| relist(it, &labels));
         Ok(())
+    }
+
+    /// Edits the expressions that tables keep. An index whose own are changed is built again.
+    fn revise_expressions(&mut self, revise: impl Fn(&mut Expr)) {
+        for table in self.before().tables() {
+            let mut revised = Table::clone(table);
+            for_each_expression(&mut revised, &revise);
+            if revised == **table {
+                continue;
+            }
+            for (index, old) in revised.indexes.iter_mut().zip(&table.indexes) {
+                if index != old {
+                    (index.id, index.state) = (self.new_storage(), IndexState::Ready);
+                }
+            }
+            self.put(revised);
+        }
     }
 
     fn insert_label(
@@ -101,22 +123,15 @@ impl Editor<'_> {
         let (number, name) = (enumeration.labels[at].rank, to.into());
         let label = Value::Label(value::Label { number, name });
         self.put(enumeration);
+        self.revise_expressions(|it| relabel(it, &label));
         for table in self.before().tables() {
-            let mut renamed = Table::clone(table);
-            let mut is_changed = false;
-            for_each_expression(&mut renamed, |it| is_changed |= relabel(it, &label));
             for (position, column) in table.visible_columns() {
                 if column.ty.scalar() == Type::Enum(oid.0) {
                     let value = self.relabelled(table, position, to)?;
-                    let conversion = self.conversion(table.oid);
-                    conversion.values.insert(position, value);
-                    conversion.must_rewrite = true;
+                    self.conversion(table.oid).values.insert(position, value);
+                    self.conversion(table.oid).must_rewrite = true;
+                    self.touched.insert(table.oid);
                 }
-            }
-            // Labels are equal if their ranks are, so it takes a new version to show a change.
-            if is_changed || self.conversions.contains_key(&table.oid) {
-                renamed.version.0 += 1;
-                self.put(renamed);
             }
         }
         Ok(())
@@ -166,24 +181,43 @@ fn for_each_expression(table: &mut Table, mut visit: impl FnMut(&mut Expr)) {
     }
 }
 
-/// Spells `label` anew wherever `expr` has it, and says whether it does anywhere.
-fn relabel(expr: &mut Expr, label: &Value) -> bool {
+/// Spells `label` anew wherever `expr` has it.
+fn relabel(expr: &mut Expr, label: &Value) {
     match expr {
-        Expr::Constant(Value::Array(array)) if array.elements().contains(label) => {
-            let renamed = |it: &Value| Ok(if it == label { label } else { it }.clone());
-            let renamed = array.map(array.ty(), renamed);
-            *expr = Expr::Constant(renamed.expect("its shape is the same").into());
-            true
-        }
-        Expr::Constant(value) if value == label => {
-            *value = label.clone();
-            true
-        }
-        Expr::Apply(_, operands) => {
-            (operands.iter_mut()).fold(false, |has, it| relabel(it, label) | has)
-        }
-        _ => false,
+        Expr::Constant(value) => *value = relabelled(value, label),
+        Expr::Apply(_, operands) => operands.iter_mut().for_each(|it| relabel(it, label)),
+        _ => {}
     }
+}
+
+/// Labels are equal if their ranks are, whatever their names.
+fn relabelled(value: &Value, label: &Value) -> Value {
+    match value {
+        Value::Array(array) if array.elements().contains(label) => {
+            let renamed = array.map(array.ty(), |it| Ok(relabelled(it, label)));
+            renamed.expect("its shape is the same").into()
+        }
+        _ if value == label => label.clone(),
+        _ => value.clone(),
+    }
+}
+
+/// Brings an enum's list of labels up to date in each call to which the binder gave it.
+fn relist(expr: &mut Expr, labels: &Arc<Array>) {
+    let Expr::Apply(operation, operands) = expr else {
+        return;
+    };
+    let list = match *operation {
+        Operation::Function(function, _) if function.needs_labels() => operands.last_mut(),
+        Operation::Function(function, _) if function.name() == "enum_in" => operands.get_mut(1),
+        _ => None,
+    };
+    if let Some(Expr::Constant(Value::Array(list))) = list
+        && list.ty() == labels.ty()
+    {
+        *list = labels.clone();
+    }
+    operands.iter_mut().for_each(|it| relist(it, labels));
 }
 
 fn place_of(enumeration: &Enum, name: &str) -> Bound<usize> {

@@ -33,7 +33,9 @@ impl Editor<'_> {
     }
 
     pub fn default(&self, value: &Expression, column: &Column) -> Bound<Expr> {
-        self.stored("DEFAULT expressions", None, |it| it.assigned(value, column))
+        self.stored("DEFAULT expressions", None, |it| {
+            it.source_of(value, column)
+        })
     }
 
     /// The default of a serial column.
@@ -51,7 +53,7 @@ impl Editor<'_> {
     pub fn generated(&self, value: &Expression, table: &Table, at: usize) -> Bound<Expr> {
         let place = "column generation expressions";
         let value = self.stored(place, Some(table), |it| {
-            it.assigned(value, &table.columns[at])
+            it.source_of(value, &table.columns[at])
         })?;
         immutable(value, "generation expression")
     }
@@ -59,7 +61,7 @@ impl Editor<'_> {
     /// What `USING` makes of a row of `table`, for `column`.
     pub fn transformed(&self, value: &Expression, table: &Table, column: &Column) -> Bound<Expr> {
         self.stored("transform expressions", Some(table), |it| {
-            it.assigned(value, column)
+            Ok(it.assigned(value, column)?.unmarked())
         })
     }
 
@@ -80,6 +82,11 @@ impl Editor<'_> {
             let value = scope.bind(value)?;
             scope.settle(value)
         })?;
+        // The key's type says as much as a mark at its root would.
+        let value = match value {
+            Expr::Apply(Operation::Written(_), mut operands) => operands.remove(0),
+            other => other,
+        };
         Ok((immutable(value, "index expression")?, ty))
     }
 
@@ -128,6 +135,18 @@ impl Editor<'_> {
             scope.add_table(&Rc::new(table.clone()), None);
         }
         bind(&mut scope)
+    }
+}
+
+impl Scope<'_> {
+    /// Binds a default or a generation expression. A cast at its root is marked, so that it is not
+    /// taken for the one that storing the value implies.
+    fn source_of(&mut self, value: &Expression, column: &Column) -> Bound<Expr> {
+        let mut typed = self.bind(value)?;
+        if let Expr::Apply(Operation::Cast(ty), _) = typed.expr {
+            typed.expr = Expr::Apply(Operation::Written(ty), vec![typed.expr]);
+        }
+        self.assign(typed, column)
     }
 }
 

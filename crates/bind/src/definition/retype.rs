@@ -12,7 +12,7 @@ use super::editor::Editor;
 use super::expression::columns_read;
 use super::foreign_key::check_types;
 use super::index::key_on;
-use super::{options, sequence};
+use super::{options, refuse, sequence};
 use crate::Bound;
 
 impl Editor<'_> {
@@ -27,17 +27,47 @@ impl Editor<'_> {
         self.check_nothing_computes_from(table, at)?;
         let (old, (ty, modifier)) = (table.clone(), self.type_named(type_name)?);
         check_storable(&old.columns[at].name, ty)?;
+        self.check_type_is_as_stored(table, at)?;
+        if using.is_some() && matches!(old.columns[at].source, Source::Generated(_)) {
+            let message = "cannot specify USING when altering type of generated column";
+            return refuse(SqlState::INVALID_COLUMN_DEFINITION, message);
+        }
         let column = &mut table.columns[at];
         (column.ty, column.modifier) = (ty, modifier);
         column.collation = options::collation(collation, ty)?;
         let value = self.converted(table, at, using)?;
-        if !is_as_stored(&value, at, &old.columns[at], modifier) {
-            let conversion = self.conversion(table.oid);
+        let conversion = self.conversion(table.oid);
+        // It takes the place of any earlier `USING` in the same statement.
+        if conversion.values.contains_key(&at)
+            || !is_as_stored(&value, at, &old.columns[at], modifier)
+        {
             conversion.values.insert(at, value);
             conversion.must_rewrite = true;
         }
         self.retype_source(&old, table, at)?;
         self.retype_readers(&old, table, at)
+    }
+
+    /// Rows are converted once, from the types that they had before the statement.
+    fn check_type_is_as_stored(&self, table: &Table, at: usize) -> Bound<()> {
+        let original = self.before().table(table.oid).expect("it is being altered");
+        let Column {
+            name, ty, modifier, ..
+        } = &table.columns[at];
+        match original.columns.get(at) {
+            Some(was) if (was.ty, was.modifier) == (*ty, *modifier) => Ok(()),
+            Some(_) => {
+                let message = format!("cannot alter type of column \"{name}\" twice");
+                refuse(SqlState::FEATURE_NOT_SUPPORTED, message)
+            }
+            None => {
+                let message = format!(
+                    "column \"{name}\" of relation \"{}\" does not exist",
+                    table.name
+                );
+                refuse(SqlState::UNDEFINED_COLUMN, message)
+            }
+        }
     }
 
     fn check_nothing_computes_from(&self, table: &Table, at: usize) -> Bound<()> {

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use schema::{Column, ForeignKey, Oid, Presence, Rule, Sequence, Table};
+use schema::{Column, ForeignKey, Oid, Presence, Rule, Sequence, Source, Table};
 use value::{Expr, Type, Value};
 
 use super::editor::Editor;
+use super::expression::columns_read;
 
 /// Each names objects of the new catalog.
 pub enum Work {
@@ -17,11 +18,12 @@ pub enum Work {
         value: Expr,
     },
     /// Copies every row to the table's new storage, entries and all. `values` read the old row.
-    /// Generated columns are then computed.
+    /// Generated columns are then computed, but for those that are `kept`.
     Rewrite {
         from: Rc<Table>,
         table: Oid,
         values: Vec<Expr>,
+        kept: Vec<usize>,
     },
     NotNull {
         table: Oid,
@@ -127,10 +129,18 @@ impl Editor<'_> {
                 }
             });
             let (from, values) = (old.clone(), values.collect());
+            // A value that is stored is converted like any other, unless its inputs have changed.
+            let is_converted = |it: &usize| self.conversions[&table].values.contains_key(it);
+            let is_kept = |position: &usize| {
+                matches!(&new.columns[*position].source, Source::Generated(value)
+                    if !columns_read(value).iter().any(is_converted))
+            };
+            let kept = (0..old.columns.len()).filter(is_kept).collect();
             return work.push(Work::Rewrite {
                 from,
                 table,
                 values,
+                kept,
             });
         }
         let new = self.table(table);

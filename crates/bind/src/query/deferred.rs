@@ -10,7 +10,6 @@ use super::order::Ordering;
 use super::rewrite::contains;
 use crate::Bound;
 use crate::algebra::{WindowCall, aggregate_exprs};
-use crate::expression::identical;
 use crate::scope::Scope;
 
 const FIRST_COLUMN: usize = 1 << 30;
@@ -50,12 +49,6 @@ impl Deferred {
                 .collect(),
         }
     }
-
-    fn is_identical(&mut self, other: &mut Self) -> bool {
-        self == other
-            && (self.exprs_mut().into_iter().zip(other.exprs_mut()))
-                .all(|(one, other)| identical(one, other))
-    }
 }
 
 impl Scope<'_> {
@@ -68,7 +61,7 @@ impl Scope<'_> {
     pub(super) fn defer(&mut self, mut call: Deferred) -> Bound<Expr> {
         let is_volatile = call.exprs_mut().iter().any(|it| self.has_effects(it));
         let calls = &mut self.level_mut().deferred;
-        let known = (calls.iter_mut()).position(|it| !is_volatile && it.is_identical(&mut call));
+        let known = calls.iter().position(|it| !is_volatile && *it == call);
         let index = known.unwrap_or_else(|| {
             calls.push(call);
             calls.len() - 1

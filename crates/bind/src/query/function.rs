@@ -97,7 +97,11 @@ impl Scope<'_> {
         let (ty, modifier) = named_type(&self.names, ty)?;
         self.mention(ty.scalar().oid());
         let input = Expr::Column(source).member_as_input(name, ty);
-        let mut expr = self.convert(Typed::new(input, Type::Text), ty)?;
+        let mut expr = match (ty, modifier) {
+            // Fitting reads it, since the fields say what a bare number counts.
+            (Type::Interval, Some(_)) => input,
+            _ => self.convert(Typed::new(input, Type::Text), ty)?,
+        };
         if let Some(modifier) = modifier {
             expr = Expr::Apply(Operation::Fit(ty, modifier), vec![expr]);
         }

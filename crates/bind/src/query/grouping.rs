@@ -10,7 +10,6 @@ use super::rewrite::{contains, place};
 use super::{Deferred, Outputs};
 use crate::Bound;
 use crate::algebra::Relation;
-use crate::expression::identical;
 use crate::scope::{Clause, Scope};
 
 /// The different keys that a GROUP BY names.
@@ -34,12 +33,12 @@ impl Keys {
     fn add(&mut self, Key { expr, ty, output }: Key) -> Bound<usize> {
         check_ordered(ty)?;
         let mut known = self.exprs.iter().zip(&self.outputs);
-        if let Some(position) = known.position(|it| identical(it.0, &expr) && *it.1 == output) {
+        if let Some(position) = known.position(|it| *it.0 == expr && *it.1 == output) {
             self.is_conflated |= self.types[position] != ty;
             return Ok(position);
         }
         let mut known = self.exprs.iter().zip(&self.types);
-        self.is_conflated |= known.any(|it| identical(it.0, &expr) && *it.1 != ty);
+        self.is_conflated |= known.any(|it| *it.0 == expr && *it.1 != ty);
         self.exprs.push(expr);
         self.types.push(ty);
         self.outputs.push(output);
@@ -142,11 +141,11 @@ impl Scope<'_> {
             } else {
                 let typed = self.bind(key)?;
                 let (expr, ty) = self.settle(typed)?;
-                let position = outputs.exprs.iter().position(|it| identical(it, &expr));
+                let position = outputs.exprs.iter().position(|it| *it == expr);
                 (expr, ty, position)
             };
         self.forbid_deferred(&expr)?;
-        let output = output.filter(|_| outputs.has_grouping_sets);
+        let output = output.filter(|_| outputs.has_grouping_sets || self.has_effects(&expr));
         Ok(Key { expr, ty, output })
     }
 
@@ -246,7 +245,7 @@ impl Scope<'_> {
     }
 
     fn regroup(&self, expr: &mut Expr, layout: &Layout<'_>) -> Bound<()> {
-        if let Some(key) = layout.keys.iter().position(|key| identical(key, expr)) {
+        if let Some(key) = layout.keys.iter().position(|key| key == expr) {
             *expr = Expr::Column(key);
         } else if let Some(index) = Deferred::index(expr) {
             if let Some(column) = &layout.calls[index] {

@@ -9,7 +9,6 @@ use super::rewrite::columns_of;
 use super::sets::expand_sets;
 use crate::Bound;
 use crate::algebra::{Join, JoinKind, Relation};
-use crate::expression::identical;
 
 /// PostgreSQL's limit.
 const MAX_SETS: usize = 4096;
@@ -37,7 +36,7 @@ impl Groups {
 
     /// The value of `GROUPING(arguments)` in each set.
     pub fn masks(&self, arguments: &[Expr]) -> Bound<Vec<i64>> {
-        let key = |argument| self.keys.iter().position(|key| identical(key, argument));
+        let key = |argument| self.keys.iter().position(|key| key == argument);
         let Some(keys) = arguments.iter().map(key).collect::<Option<Vec<_>>>() else {
             let message =
                 "arguments to GROUPING must be grouping expressions of the associated query level";

@@ -4,9 +4,9 @@
 //! otherwise.
 
 use syntax::ast::Materialization;
-use value::{Expr, Operation, Volatility};
+use value::{Expr, Operation, Service, Volatility};
 
-use super::rewrite::{contains, each_operator, replace};
+use super::rewrite::{each_operator, replace};
 use crate::Bound;
 use crate::algebra::{CommonTable, CommonTableBody, Nested, Relation};
 use crate::scope::Scope;
@@ -27,20 +27,25 @@ pub fn is_volatile(expr: &Expr) -> bool {
 impl Scope<'_> {
     /// Whether computing `expr` twice may differ from computing it once.
     pub fn has_effects(&self, expr: &Expr) -> bool {
-        is_volatile(expr)
-            || contains(expr, &|part| {
-                matches!(part, Expr::Apply(Operation::Subquery(index), _)
-                    if self.nested.subqueries[*index].has_effects)
-            })
+        expr.contains(&|it| self.is_effect(it))
+    }
+
+    fn is_effect(&self, operation: Operation) -> bool {
+        match operation {
+            Operation::Service(it) => it.volatility() == Volatility::Volatile,
+            Operation::Subquery(index) => self.nested.subqueries[index].has_effects,
+            _ => false,
+        }
     }
 
     pub(super) fn relation_has_effects(&self, relation: &mut Relation) -> bool {
-        let mut found = false;
-        each_operator(relation, &mut |operator| {
-            found |= matches!(operator, Relation::Lock(_))
-                || operator.exprs_mut().iter().any(|it| self.has_effects(it));
-        });
-        found
+        locks_or_calls(relation, &|it| self.is_effect(it))
+    }
+
+    /// Whether a WITH query has effects. Reading a setting is none, even beside `set_config`.
+    pub(super) fn must_run_apart(&self, query: &mut Relation) -> bool {
+        let setting = Operation::Service(Service::ChangingVariable);
+        locks_or_calls(query, &|it| it != setting && self.is_effect(it))
     }
 
     /// Replaces a read of a common table by a copy of its query.
@@ -99,6 +104,15 @@ impl Usage {
     fn is_inlined(&self) -> bool {
         self.reads == 1 && !self.has_effects && self.materialization != Materialization::Always
     }
+}
+
+fn locks_or_calls(relation: &mut Relation, test: &impl Fn(Operation) -> bool) -> bool {
+    let mut found = false;
+    each_operator(relation, &mut |operator| {
+        found |= matches!(operator, Relation::Lock(_))
+            || operator.exprs_mut().iter().any(|it| it.contains(test));
+    });
+    found
 }
 
 fn put_in_place(read: &mut Relation, tables: &[CommonTable]) {

@@ -33,8 +33,9 @@ mod view;
 mod window;
 mod with;
 
+use schema::Column;
 use syntax::ast::{self, Locking, QueryBody};
-use value::{Expr, Type};
+use value::{Expr, Type, Value};
 
 pub use budget::Budget;
 pub use deferred::Deferred;
@@ -81,11 +82,18 @@ impl Scope<'_> {
     }
 
     /// Likewise, but a column whose type is unknown takes that of its place in `targets`.
-    pub fn insert_source(&mut self, query: &ast::Query, targets: &[Type]) -> Bound<Query> {
-        let source = self.nested(|scope| scope.unsettled(query, Surroundings::default()))?;
+    pub fn insert_source(&mut self, query: &ast::Query, targets: &[&Column]) -> Bound<Query> {
+        let mut source = self.nested(|scope| scope.unsettled(query, Surroundings::default()))?;
         let mut types: Vec<_> = source.query.columns.iter().map(|it| it.ty).collect();
-        for &(position, _) in &source.unknowns {
-            types[position] = targets.get(position).copied().unwrap_or(Type::Text);
+        for (position, unknown) in &mut source.unknowns {
+            let target = targets.get(*position);
+            types[*position] = target.map_or(Type::Text, |it| it.ty);
+            // The column's fields say what a bare number counts.
+            if let Expr::Constant(Value::Text(text)) = unknown
+                && let Some((Type::Interval, Some(fields))) = target.map(|it| (it.ty, it.modifier))
+            {
+                *unknown = Expr::Constant(fields.parse_interval(text)?.into());
+            }
         }
         self.convert_query(source, &types)
     }

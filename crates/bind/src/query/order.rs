@@ -11,7 +11,6 @@ use super::rewrite::{columns_of, contains, place};
 use super::sets::{expand_sets, holds_set};
 use crate::Bound;
 use crate::algebra::{Limit, Relation};
-use crate::expression::identical;
 use crate::scope::{Clause, Scope, syntax_error};
 
 /// A sort key that is not yet a column.
@@ -70,10 +69,10 @@ impl Scope<'_> {
         self.settle_output(outputs, position)?;
         check_width(outputs.exprs.len())?;
         check_ordered(ty)?;
-        if outputs.has_grouping_sets {
+        if outputs.has_grouping_sets || self.has_effects(&outputs.exprs[position]) {
             return Ok(position);
         }
-        // Outputs that are identical count as one.
+        // Outputs that are the same, and have no effects, count as one.
         let expr = outputs.exprs[position].clone();
         Ok(place(&mut outputs.exprs, expr))
     }
@@ -202,7 +201,13 @@ impl Finish {
         for key in &mut self.order {
             let is_distinct = (self.distinct.iter().flatten()).any(|&it| it == key.column);
             let output = &mut outputs[key.column];
-            key.column = place(&mut row, output.clone());
+            key.column = match is_volatile(output) {
+                true => {
+                    row.push(output.clone());
+                    row.len() - 1
+                }
+                false => place(&mut row, output.clone()),
+            };
             on.extend(is_distinct.then_some(key.column));
             if self.lock.is_none() {
                 *output = Expr::Column(key.column);
@@ -272,7 +277,7 @@ pub fn output_named(clause: &str, item: &Expression, outputs: &Outputs) -> Bound
             let Some(first) = named.next() else {
                 return Ok(None);
             };
-            if named.all(|other| identical(&outputs.exprs[first], &outputs.exprs[other])) {
+            if named.all(|other| outputs.exprs[first] == outputs.exprs[other]) {
                 return Ok(Some(first));
             }
             let message = format!("{clause} \"{name}\" is ambiguous");

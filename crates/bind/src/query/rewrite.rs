@@ -3,7 +3,6 @@
 use value::Expr;
 
 use crate::algebra::Relation;
-use crate::expression::identical;
 
 /// Whether `expr`, or anything inside it, passes `test`.
 pub fn contains(expr: &Expr, test: &impl Fn(&Expr) -> bool) -> bool {
@@ -47,7 +46,7 @@ pub fn fill_slots(expr: &mut Expr, bindings: &[(usize, Expr)]) {
 
 /// Where `expr` is in `list`, at whose end it is put if need be.
 pub fn place(list: &mut Vec<Expr>, expr: Expr) -> usize {
-    let known = list.iter().position(|known| identical(known, &expr));
+    let known = list.iter().position(|known| *known == expr);
     known.unwrap_or_else(|| {
         list.push(expr);
         list.len() - 1

@@ -42,6 +42,7 @@ impl Scope<'_> {
             }
             callee => callee,
         };
+        self.inputs.has_steady_variables |= callee == Operation::Service(Service::Variable);
         let mut result = Typed::new(Expr::Apply(callee, operands), signature.returns);
         if returns_set(&result.expr) && !matches!(self.clause(), Clause::Results | Clause::Sets(_))
         {

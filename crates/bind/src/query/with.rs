@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use syntax::ast::{self, Materialization, QualifiedName, WithBody};
-use value::{Expr, SqlError, SqlState};
+use value::{Expr, Operation, Service, SqlError, SqlState};
 
 use super::inline::Usage;
 use super::recursion::WorkingRead;
@@ -100,7 +100,7 @@ impl Scope<'_> {
         }
         let (height, has_effects) = match &mut body {
             CommonTableBody::Query(query) => {
-                (self.budget.height(query)?, self.relation_has_effects(query))
+                (self.budget.height(query)?, self.must_run_apart(query))
             }
             CommonTableBody::Write(_) => (self.budget.tallest + 1, true),
         };
@@ -108,7 +108,11 @@ impl Scope<'_> {
         let captures = captures
             .into_iter()
             .map(|Capture { slot, value }| (slot, value));
-        let (slots, arguments) = captures.unzip();
+        let (mut slots, mut arguments): (Vec<_>, Vec<_>) = captures.unzip();
+        if has_effects && let Some(run) = self.name_of_run(&arguments) {
+            slots.push(self.inputs.slot());
+            arguments.push(run);
+        }
         self.usages.push(Usage {
             reads: 0,
             has_effects,
@@ -125,6 +129,27 @@ impl Scope<'_> {
             arguments,
             working_reads: self.working_reads.split_off(reads),
         })))
+    }
+
+    /// A value that is drawn anew for each outer row from which any of `arguments` comes. The rows of
+    /// a WITH query are kept by its arguments, and one with effects must run again even for equal ones.
+    fn name_of_run(&mut self, arguments: &[Expr]) -> Option<Expr> {
+        let mut wanted = arguments.to_vec();
+        for depth in (1..self.levels.len()).rev() {
+            for Capture { slot, value } in &self.levels[depth].captures {
+                if !wanted.contains(&Expr::Parameter(*slot)) {
+                    continue;
+                }
+                if value.reads_columns() {
+                    // Its operand has it drawn where that outer row is read.
+                    let draw =
+                        Expr::Apply(Operation::Service(Service::RowKey), vec![value.clone()]);
+                    return Some(self.carry(depth - 1, draw));
+                }
+                wanted.push(value.clone());
+            }
+        }
+        None
     }
 
     fn with_body(

@@ -106,6 +106,10 @@ impl Scope<'_> {
                 }
             }
         }
+        // As in PostgreSQL, effects happen in the order of the table's columns.
+        if assignments.iter().any(|it| self.has_effects(&it.value)) {
+            assignments.sort_by_key(|it| it.column);
+        }
         let assigned = Vec::from_iter(assignments.iter().map(|it| it.column));
         self.need_on(subject, Privileges::UPDATE, &assigned);
         Ok(assignments)

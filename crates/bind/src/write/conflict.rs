@@ -66,10 +66,11 @@ impl Scope<'_> {
         let predicate = self.filter(predicate.as_ref())?;
         let known: Vec<_> = predicate.iter().flat_map(conjuncts).collect();
         let suits = |index: &&Index| {
-            let keys = || index.keys.iter().map(|key| &key.value);
-            keys().all(|key| wanted.contains(key))
-                && wanted.iter().all(|it| keys().any(|key| key == it))
-                && (index.predicate.iter().flat_map(conjuncts)).all(|it| known.contains(&it))
+            let keys = Vec::from_iter(index.keys.iter().map(|key| key.value.unmarked()));
+            let mut conditions = index.predicate.iter().flat_map(conjuncts);
+            keys.iter().all(|key| wanted.contains(key))
+                && wanted.iter().all(|it| keys.contains(it))
+                && conditions.all(|it| known.contains(&&it.unmarked()))
         };
         let arbiters: Vec<_> = unique.filter(suits).map(|index| index.oid).collect();
         if arbiters.is_empty() {

@@ -54,10 +54,17 @@ impl Scope<'_> {
             );
             scope.add_subject(&subject, insert.table.alias.as_deref());
             let on_conflict = insert.on_conflict.as_ref();
-            let completion = complete(&table, filled);
+            let (mut given, mut completion) = (given, complete(&table, filled));
+            let draws_keys = draws_keys(&table, &completion);
+            if let Relation::Values(rows) = &mut given
+                && let (InsertSource::Values(_), [row]) = (&insert.source, &mut rows[..])
+                && row.iter().any(|it| scope.has_effects(it))
+            {
+                merge_defaults(row, &mut completion);
+            }
             let insertion = Insertion {
                 given,
-                draws_keys: draws_keys(&table, &completion),
+                draws_keys,
                 completion,
                 on_conflict: (on_conflict.map(|it| scope.on_conflict(it, &subject))).transpose()?,
             };
@@ -69,7 +76,8 @@ impl Scope<'_> {
         })
     }
 
-    /// A column for which every row says DEFAULT is as good as left out.
+    /// A column for which every row says DEFAULT is as good as left out, unless another value in
+    /// those rows may see what that default does.
     fn listed(
         &mut self,
         insert: &ast::Insert,
@@ -82,11 +90,13 @@ impl Scope<'_> {
             return Err(syntax_error("VALUES lists must all be the same length"));
         }
         check_width(&insert.columns, width, targets)?;
-        let mut kept = Vec::new();
+        let (mut kept, mut defaulted) = (Vec::new(), Vec::new());
         for (place, &target) in targets[..width].iter().enumerate() {
-            let is_given = rows.iter().any(|row| row[place] != Expression::Default);
-            if is_given && takes_value(&table.columns[target], insert.overriding)? {
-                kept.push(place);
+            let column = &table.columns[target];
+            if rows.iter().any(|row| row[place] != Expression::Default) {
+                kept.extend(takes_value(column, insert.overriding)?.then_some(place));
+            } else if is_defaulted_in_list(column, insert.overriding) {
+                defaulted.push(place);
             }
         }
         self.enter(match rows.len() {
@@ -95,12 +105,23 @@ impl Scope<'_> {
         });
         let mut given = Vec::with_capacity(rows.len());
         for row in rows {
-            let mut values = Vec::with_capacity(kept.len());
-            for (place, (value, &target)) in row.iter().zip(targets).enumerate() {
-                let value = self.assigned(value, &table.columns[target])?;
-                values.extend(kept.binary_search(&place).is_ok().then_some(value));
-            }
-            given.push(values);
+            let values = row.iter().zip(targets);
+            let values =
+                values.map(|(value, &target)| self.assigned(value, &table.columns[target]));
+            given.push(values.collect::<Bound<Vec<_>>>()?);
+        }
+        let has_effects = |row: &Vec<Expr>| kept.iter().any(|&it| self.has_effects(&row[it]));
+        if rows.len() > 1 && given.iter().any(has_effects) {
+            kept.extend(defaulted);
+            kept.sort_unstable();
+        }
+        for row in &mut given {
+            let mut places = 0..;
+            row.retain(|_| {
+                places
+                    .next()
+                    .is_some_and(|it| kept.binary_search(&it).is_ok())
+            });
         }
         let filled = kept.iter().map(|&place| targets[place]);
         let filled = filled.zip((0..).map(Expr::Column)).collect();
@@ -119,8 +140,8 @@ impl Scope<'_> {
         table: &Table,
         targets: &[usize],
     ) -> Bound<Given> {
-        let types: Vec<_> = targets.iter().map(|&it| table.columns[it].ty).collect();
-        let query = self.insert_source(query, &types)?;
+        let columns = Vec::from_iter(targets.iter().map(|&it| &table.columns[it]));
+        let query = self.insert_source(query, &columns)?;
         check_width(&insert.columns, query.columns.len(), targets)?;
         let mut filled = Vec::new();
         for (value, &target) in query.values(0).into_iter().zip(targets) {
@@ -206,6 +227,28 @@ pub(super) fn generated_always(column: &Column, message: String) -> SqlError {
     };
     let detail = format!("Column \"{}\" is {kind}.", column.name);
     SqlError::new(SqlState::GENERATED_ALWAYS, message).with_detail(detail)
+}
+
+/// Whether PostgreSQL works out a column's DEFAULT in its place among several rows of VALUES.
+fn is_defaulted_in_list(column: &Column, overriding: Option<Overriding>) -> bool {
+    match (&column.source, overriding) {
+        (Source::Identity(..), Some(Overriding::UserValue))
+        | (Source::Identity(Identity::Always, _), None)
+        | (Source::Generated(_) | Source::Null, _) => false,
+        (Source::Identity(..) | Source::Default(_), _) => true,
+    }
+}
+
+/// Makes one listed row a whole one, so that values and defaults are worked out in the order of the
+/// table's columns. A `currval` then sees the number of a serial column to its left.
+fn merge_defaults(row: &mut Vec<Expr>, completion: &mut Vec<Expr>) {
+    let unchanged = (0..completion.len()).map(Expr::Column).collect();
+    let whole = std::mem::replace(completion, unchanged).into_iter();
+    let value = |source| match source {
+        Expr::Column(place) => row[place].clone(),
+        default => default,
+    };
+    *row = whole.map(value).collect();
 }
 
 /// Gives each column that is not `filled` its default.

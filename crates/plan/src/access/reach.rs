@@ -1,6 +1,7 @@
 //! Turns an access and its parameters into keys and spans.
 
 use std::ops::Bound::{self as End, Excluded, Included, Unbounded};
+use std::ops::RangeInclusive;
 
 use base::{Key, KeySpan, Slot};
 use smallvec::SmallVec;
@@ -199,21 +200,37 @@ fn local_times(moment: &Value, zone: Option<Value>, ty: Type) -> Option<[Value; 
 }
 
 fn like_ends(pattern: Value) -> [End<Value>; 2] {
-    let Value::Text(pattern) = pattern else {
-        return [Included(Value::Null), Unbounded];
-    };
-    let (mut prefix, mut characters) = (String::new(), pattern.chars());
-    while let Some(character) = characters.next().filter(|it| !"%_".contains(*it)) {
-        prefix.extend(match character {
-            '\\' => characters.next(),
-            plain => Some(plain),
+    match pattern {
+        Value::Text(text) => {
+            prefix_ends(text.chars(), char::MAX, |it| String::from_iter(it).into())
+        }
+        Value::Bytes(bytes) => prefix_ends(bytes.iter().copied(), u8::MAX, |it| it.into()),
+        Value::Null => [Included(Value::Null), Unbounded],
+        _ => [Unbounded, Unbounded],
+    }
+}
+
+/// Bounds whatever starts as `pattern` does, which is made of characters or of bytes.
+fn prefix_ends<Unit: Copy + PartialEq + From<u8>>(
+    mut pattern: impl Iterator<Item = Unit>,
+    greatest: Unit,
+    value: fn(&[Unit]) -> Value,
+) -> [End<Value>; 2]
+where
+    RangeInclusive<Unit>: Iterator<Item = Unit>,
+{
+    let (mut prefix, wildcards) = (Vec::new(), [b'%', b'_'].map(Unit::from));
+    while let Some(unit) = pattern.next().filter(|it| !wildcards.contains(it)) {
+        prefix.extend(match unit == Unit::from(b'\\') {
+            true => pattern.next(),
+            false => Some(unit),
         });
     }
-    let lower = Included(prefix.as_str().into());
+    let lower = Included(value(&prefix));
     while let Some(last) = prefix.pop() {
-        if let Some(following) = (last..=char::MAX).nth(1) {
+        if let Some(following) = (last..=greatest).nth(1) {
             prefix.push(following);
-            return [lower, Excluded(prefix.into())];
+            return [lower, Excluded(value(&prefix))];
         }
     }
     [lower, Unbounded]

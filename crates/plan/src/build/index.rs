@@ -24,7 +24,7 @@ impl Planner {
     /// The way through this index, and the provisos on which it gives the right rows.
     pub(super) fn by_index(&mut self, task: &Task<'_>, place: usize) -> Option<(Built, Vec<Expr>)> {
         let (index, first) = (&task.scan.table.indexes[place], task.scan.first);
-        let named = |expr: &Expr| renumber(expr, |position| first + position);
+        let named = |expr: &Expr| renumber(&expr.unmarked(), |position| first + position);
         let (mut demand, mut provisos) = (task.demand.clone(), Vec::new());
         for part in index.predicate.iter().flat_map(conjuncts) {
             provisos.extend(implied(&named(part), &mut demand.conditions)?);
@@ -92,8 +92,7 @@ fn in_terms_of(computed: &[(Id, Expr)], expr: &Expr, provisos: &mut Vec<Expr>) -
 /// The provisos on which what is `asked` is the same as what is `stored`, if it can be.
 fn matched(stored: &Expr, asked: &Expr) -> Option<Vec<Expr>> {
     match (stored, asked) {
-        // Values that are equal may give different results, as do 1.0 and 1.00, or a month and 30 days.
-        (Expr::Constant(a), Expr::Constant(b)) => a.is_identical(b).then(Vec::new),
+        // Other values that are equal may give different results, as do a month and 30 days.
         (Expr::Constant(Value::Text(_) | Value::Integer(_) | Value::Label(_)), _)
             if !asked.reads_columns() && !matches!(asked, Expr::Constant(_)) =>
         {

@@ -84,7 +84,7 @@ impl Planner {
         });
         let passed = (below.columns.iter()).filter(|&&id| definition(id).is_none());
         let computed =
-            (added.iter()).filter(|(id, it)| below.columns.contains(id) || self.is_volatile(it));
+            (added.iter()).filter(|(id, it)| below.columns.contains(id) || self.must_run(it));
         let outputs: Vec<_> = (passed.map(|&id| (id, Expr::Column(id))))
             .chain(computed.cloned())
             .collect();

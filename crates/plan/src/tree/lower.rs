@@ -3,12 +3,12 @@
 use std::rc::Rc;
 
 use bind::algebra::{self, Relation, SetCall, SetOperator};
-use value::{Duplicates, Expr, SortKey};
+use value::{Duplicates, Expr, Operation, Service, SortKey};
 
 use super::{
     Grouping, Limit, Lock, Member, Ordered, ProjectSet, Region, Scan, Shaped, Tree, Window,
 };
-use crate::expr::{Id, conjuncts, renumber};
+use crate::expr::{Id, conjuncts, renumber, rewrite};
 use crate::{JoinKind, Planned, Planner};
 
 impl Shaped {
@@ -56,7 +56,8 @@ impl Planner {
             }
             Relation::Project { input, outputs } => {
                 let input = planner.lower(input)?;
-                let outputs = outputs.iter().map(|it| input.name(it)).collect();
+                let output = |it| planner.with_settings_read_here(input.name(it), &input.tree);
+                let outputs = outputs.iter().map(output).collect();
                 Ok(planner.computed(input.tree, outputs))
             }
             Relation::ProjectSet(set) => planner.lower_project_set(set),
@@ -102,6 +103,18 @@ impl Planner {
             _ => unreachable!("it has inputs"),
         };
         Shaped::new(tree, columns)
+    }
+
+    /// PostgreSQL merges a plain view or subquery into its reader, so a setting that it shows is read
+    /// after any `set_config` to the left of that column.
+    fn with_settings_read_here(&self, output: Expr, input: &Tree) -> Expr {
+        let is_setting = |it| it == Operation::Service(Service::ChangingVariable);
+        rewrite(&output, &mut |part| match part {
+            Expr::Column(id) => definition_in(input, *id)
+                .filter(|it| it.contains(&is_setting) && !self.must_run(it))
+                .cloned(),
+            _ => None,
+        })
     }
 
     /// A tree whose columns are the values of these expressions.
@@ -327,5 +340,20 @@ impl Grouping {
         let each =
             (self.aggregates.iter_mut()).map(|it| it.arguments.iter_mut().chain(&mut it.filter));
         self.keys.iter_mut().chain(each.flatten())
+    }
+}
+
+/// How `tree` computes a column, if only filters and inner joins come after that.
+fn definition_in(tree: &Tree, id: Id) -> Option<&Expr> {
+    match tree {
+        Tree::Compute { input, added } => match added.iter().find(|(it, _)| *it == id) {
+            Some((_, definition)) => Some(definition),
+            None => definition_in(input, id),
+        },
+        Tree::Region(region) => (region.members.iter())
+            .filter(|it| it.kind == JoinKind::Inner && it.bindings.is_empty())
+            .find(|it| it.shaped.columns.contains(&id))
+            .and_then(|it| definition_in(&it.shaped.tree, id)),
+        _ => None,
     }
 }

@@ -81,6 +81,20 @@ impl Connection<'_> {
         Ok(())
     }
 
+    /// A portal must show no write that comes after its Bind. Binding takes no snapshot, so each
+    /// query that is waiting is started before `statement` writes, and is then shielded as a cursor.
+    pub(super) async fn start_queries_before(
+        &mut self,
+        statement: &Statement,
+    ) -> Result<(), Error> {
+        if statement.writes().is_some() {
+            for name in self.progress.portals.unstarted_queries() {
+                Box::pin(self.cursor(&name)).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// The portal's query, which is started if it has not been.
     async fn cursor(&mut self, name: &str) -> Result<Rc<Cursor>, Error> {
         self.session.refuse_if_failed()?;
@@ -97,6 +111,7 @@ impl Connection<'_> {
                 origin: Origin::Bound(&statement.description),
                 parameters,
             };
+            self.start_queries_before(prepared.statement()).await?;
             let cursor = self.open(call).await?;
             (self.progress.portals).advance(name, Stage::Open(cursor.clone()));
             return Ok(cursor);

@@ -38,6 +38,7 @@ impl Connection<'_> {
         if !matches!(statement, Statement::Session(_) | Statement::Cursor(_)) {
             self.take_turn().await?;
         }
+        self.start_queries_before(statement).await?;
         let tag = match statement {
             Statement::Session(statement) => self.control(statement, rows).await,
             // These are boxed so that they do not swell the future of every other statement.

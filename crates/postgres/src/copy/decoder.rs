@@ -141,6 +141,8 @@ impl Decoder {
             match self.dialect.layout {
                 _ if matches!(line, b"\\." | b"\\.\r") => self.stage = Stage::Ended,
                 _ if self.stage == Stage::Header && self.dialect.header == Header::Present => {}
+                // For any other table an empty line has one field.
+                _ if self.columns.is_empty() && matches!(line, b"" | b"\r") => {}
                 Layout::Csv => csv::split(line, &self.dialect, &self.null_rules, &mut self.record)?,
                 _ => text::split(line, &self.dialect, &mut self.record)?,
             }

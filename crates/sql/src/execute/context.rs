@@ -113,6 +113,14 @@ impl<'a> Context<'a> {
         self.executor.settings.max_batch_rows
     }
 
+    /// The same, for a step that may have effects.
+    pub fn step_rows(&self) -> usize {
+        match self.run.annex.goes_row_by_row {
+            true => 1,
+            false => self.batch_rows(),
+        }
+    }
+
     /// Makes `share` as large as `bytes`, or fails with 53200.
     pub fn hold(&self, share: &mut Share, bytes: usize) -> Result<(), SqlError> {
         let (executor, statement) = (self.executor, &self.run.kept.held_bytes);

@@ -13,6 +13,7 @@ use plan::Binding;
 use value::{Columns, Expr, Held, Operation, Service, SqlError, Value, Volatility};
 
 use super::memory::Hoard;
+use super::services::oid_named;
 use super::{Context, Parameters, Row};
 use crate::Failure;
 
@@ -38,6 +39,9 @@ struct Calls {
     /// How many of those this replay has used.
     replayed: usize,
     suspended: Option<(Operation, Row)>,
+    /// What the subqueries with effects have given this row, in any of its expressions. The binder
+    /// repeats a call for each column that it takes from it, as in `SET (a, b) = (SELECT ..)`.
+    once: Vec<(usize, Value)>,
 }
 
 struct Replay<'a, 'c, R: ?Sized> {
@@ -56,6 +60,11 @@ impl<R: Columns + ?Sized> Columns for Replay<'_, '_, R> {
         if calls.replayed == calls.answers.len() {
             let answer = match operation {
                 Operation::Service(service) => self.cx.services().answer(service, operands)?,
+                Operation::Subquery(index)
+                    if let Some((_, known)) = calls.once.iter().find(|it| it.0 == index) =>
+                {
+                    Some(known.clone())
+                }
                 Operation::Subquery(index) => self.cx.recall_subquery(index, operands)?,
                 _ => return Err(SqlError::internal("only a call can be asked for")),
             };
@@ -89,7 +98,7 @@ impl Context<'_> {
             }
             return Ok(all);
         }
-        let together = match calls_are_independent(exprs) {
+        let together = match self.calls_are_independent(exprs) {
             true => rows.len().max(1),
             false => 1,
         };
@@ -202,7 +211,13 @@ impl Context<'_> {
                 };
                 assert_eq!(answers.len(), places.len(), "each call gets one answer");
                 for (place, answer) in places.into_iter().zip(answers) {
-                    progress[place].calls.get_mut().answers.push(answer);
+                    let calls = progress[place].calls.get_mut();
+                    if let Operation::Subquery(index) = operation
+                        && self.has_effects_each_time(index)
+                    {
+                        calls.once.push((index, answer.clone()));
+                    }
+                    calls.answers.push(answer);
                 }
             }
         }
@@ -236,24 +251,36 @@ impl Context<'_> {
         }
         Ok(None)
     }
-}
 
-/// Whether none can see what another did, as `currval` does after `nextval`.
-fn calls_are_independent(exprs: &[Expr]) -> bool {
-    use Service::{ClockTime, NextValue, Random, RandomUuid, RowKey};
-    let (mut unseen, mut sequences, mut others) = (Vec::from_iter(exprs), HashSet::default(), 0);
-    while let Some(expr) = unseen.pop() {
-        unseen.extend(expr.operands());
-        let Expr::Apply(Operation::Service(service), operands) = expr else {
-            continue;
-        };
-        match (service, &operands[..]) {
-            (ClockTime | Random | RandomUuid | RowKey, _) => {}
-            (NextValue, [Expr::Constant(sequence), ..]) if sequences.insert(sequence) => {}
-            _ => others += usize::from(service.volatility() == Volatility::Volatile),
-        }
+    fn has_effects_each_time(&self, subquery: usize) -> bool {
+        let subquery = &self.run.annex.subqueries[subquery];
+        subquery.node.has_effects && !subquery.slots.is_empty()
     }
-    others + sequences.len().min(1) <= 1
+
+    /// Whether none can see what another did, as `currval` does after `nextval`.
+    fn calls_are_independent(&self, exprs: &[Expr]) -> bool {
+        use Service::{ClockTime, NextValue, Random, RandomUuid, RowKey};
+        let (mut unseen, mut sequences, mut others) =
+            (Vec::from_iter(exprs), HashSet::default(), 0);
+        while let Some(expr) = unseen.pop() {
+            unseen.extend(expr.operands());
+            match expr {
+                Expr::Apply(Operation::Service(service), operands) => {
+                    match (service, &operands[..]) {
+                        (ClockTime | Random | RandomUuid | RowKey, _) => {}
+                        (NextValue, [Expr::Constant(sequence), ..])
+                            if sequences.insert(oid_named(sequence)) => {}
+                        _ => others += usize::from(service.volatility() == Volatility::Volatile),
+                    }
+                }
+                Expr::Apply(Operation::Subquery(index), _) => {
+                    others += usize::from(self.has_effects_each_time(*index));
+                }
+                _ => {}
+            }
+        }
+        others + sequences.len().min(1) <= 1
+    }
 }
 
 /// A copy of the parameters, with each of the values in its slot.

@@ -290,6 +290,8 @@ impl Session {
         if let Statement::Definition(definition) = prepared.statement()
             && is_alone
             && definition.commits_apart()
+            // What follows it in a pipeline may yet fail, and must then take it back.
+            && (lookahead == Lookahead::Sync || definition.stands_alone().is_some())
         {
             return Box::pin(self.define_apart(definition, sink)).await;
         }

@@ -84,6 +84,8 @@ pub struct Call {
     pub arguments: CallArguments,
     /// Those of the last arguments, if they are written `name => value`.
     pub names: Vec<String>,
+    /// Whether the last argument is an array that stands for several.
+    pub is_variadic: bool,
     /// An aggregate's `ORDER BY`, after its arguments or in `WITHIN GROUP`.
     pub order: Vec<OrderBy>,
     pub within_group: bool,

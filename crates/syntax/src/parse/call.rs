@@ -2,7 +2,6 @@
 
 use pg_query::NodeEnum;
 use pg_query::protobuf as pg;
-use value::SqlError;
 
 use super::expression::{expression, optional, required};
 use super::{Parsed, node, refuse, select, syntax_error, window};
@@ -37,14 +36,6 @@ pub fn call(function: pg::FuncCall) -> Parsed<Expression> {
             }
         });
     }
-    if func_variadic {
-        let Some(Expression::Array(elements)) = arguments.pop() else {
-            return Err(SqlError::unsupported(
-                "VARIADIC before anything but ARRAY[...]",
-            ));
-        };
-        arguments.extend(elements);
-    }
     Ok(Expression::Call(Box::new(Call {
         function: node::qualified_name(node::each(funcname, node::word)?)?,
         arguments: match (agg_star, agg_distinct) {
@@ -53,6 +44,7 @@ pub fn call(function: pg::FuncCall) -> Parsed<Expression> {
             (false, false) => CallArguments::All(arguments),
         },
         names,
+        is_variadic: func_variadic,
         order: node::each(agg_order, select::order_by)?,
         within_group: agg_within_group,
         filter: optional(agg_filter)?.map(Box::new),
@@ -72,6 +64,7 @@ pub fn keyword_function(function: &pg::SqlValueFunction) -> Expression {
         },
         arguments: CallArguments::All(Vec::from_iter(digits)),
         names: Vec::new(),
+        is_variadic: false,
         order: Vec::new(),
         within_group: false,
         filter: None,

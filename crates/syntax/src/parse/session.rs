@@ -2,7 +2,7 @@
 
 use pg_query::NodeEnum;
 use pg_query::protobuf as pg;
-use value::SqlError;
+use value::{Expr, Modifier, Operation, SqlError, Type};
 
 use super::{Parsed, expression, node, spelling};
 use crate::ast::{
@@ -47,6 +47,12 @@ fn setting(node: NodeEnum) -> Parsed<String> {
         return node::constant_text(node);
     };
     let offset = node::constant_text(node::present(node::present(cast.arg)?.node)?)?;
+    let fields = expression::type_name(cast.type_name)?.modifiers;
+    let Some(fields) = Modifier::new(Type::Interval, &fields)? else {
+        return Ok(format!("INTERVAL '{offset}'"));
+    };
+    let fit = Operation::Fit(Type::Interval, fields);
+    let offset = Expr::Apply(fit, vec![Expr::Constant(offset.into())]).evaluate_alone(&[])?;
     Ok(format!("INTERVAL '{offset}'"))
 }
 

@@ -134,6 +134,7 @@ impl Printer<'_> {
             (Cast(ty) | Service(self::Service::Reference(ty)), [operand, ..]) => {
                 self.conversion(operand, ty)
             }
+            (Written(ty), [operand]) => self.print(operand, Some(ty)),
             (Function(function, ty), [text, ..]) if function.name() == "enum_in" => {
                 self.cast(self.print(text, None), ty, None)
             }
@@ -252,8 +253,12 @@ impl Printer<'_> {
     fn arithmetic(&self, symbol: &str, ty: Type, operands: &[Expr]) -> Printed {
         // Integers of two widths give the wider, so only one operand need be of the result's type.
         let is_evident = operands.iter().any(|it| self.type_of(it) == Some(ty));
+        // A constant may have been written as of that type, and has kept no trace of it.
+        let widened = operands
+            .iter()
+            .position(|it| matches!(it, Expr::Constant(_)));
         let wanted = |place: usize| match self.type_of(&operands[place]) {
-            Some(own) if own.is_integer() && (is_evident || place > 0) => None,
+            Some(own) if own.is_integer() && (is_evident || place != widened.unwrap_or(0)) => None,
             _ => Some(ty),
         };
         self.infix(symbol, Shape::of_operator(symbol), operands, wanted)

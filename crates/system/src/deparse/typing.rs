@@ -17,6 +17,7 @@ impl Printer<'_> {
         match operation {
             Arithmetic(_, ty) | Function(_, ty) | Cast(ty) | Fit(ty, _) | Cut(ty, _) => Some(ty),
             Array(ty) | Matrix(ty) | Store(ty) | Service(value::Service::Reference(ty)) => Some(ty),
+            Written(ty) => Some(ty),
             Case => {
                 let results = operands.iter().skip(1).step_by(2);
                 self.common_type(results.chain(operands.last()))

@@ -14,7 +14,9 @@ pub(crate) use self::cast::{cast, style};
 pub use self::service::{Advice, Advisory, Guarded, Inquiry, Service, Sharing, Volatility};
 use crate::{Function, Modifier, SqlError, Type, Value};
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// Two are equal only if they always give the same answer, down to how it is shown. So constants
+/// must be [identical](Value::is_identical): `'1 month'` is not `'30 days'`, nor 1.0 the same as 1.00.
+#[derive(Clone, Debug)]
 pub enum Expr {
     /// A column of the input row, counted from 0.
     Column(usize),
@@ -23,6 +25,22 @@ pub enum Expr {
     Constant(Value),
     Apply(Operation, Vec<Expr>),
 }
+
+impl PartialEq for Expr {
+    fn eq(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Column(left), Self::Column(right))
+            | (Self::Parameter(left), Self::Parameter(right)) => left == right,
+            (Self::Constant(left), Self::Constant(right)) => left.is_identical(right),
+            (Self::Apply(left, these), Self::Apply(right, those)) => {
+                left == right && these == those
+            }
+            _ => false,
+        }
+    }
+}
+
+impl Eq for Expr {}
 
 /// What to do with a list of operands. Negative forms, such as `NOT IN`, are wrapped in `Not`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,6 +97,9 @@ pub enum Operation {
     Service(Service),
     /// One of the statement's subqueries, given the values that it reads from outside. Likewise.
     Subquery(usize),
+    /// Gives its operand. In a definition it marks where a cast to this type was written, which must
+    /// outlast a change of a column's type. See [`Expr::unmarked`].
+    Written(Type),
 }
 
 /// An operator that gives a boolean.
@@ -209,6 +230,19 @@ impl Expr {
     /// Whether a shard could evaluate it.
     pub fn is_pure(&self) -> bool {
         !self.contains(&|it| matches!(it, Operation::Service(_) | Operation::Subquery(_)))
+    }
+
+    /// The same without its marks of [written](Operation::Written) casts, as a query would have it.
+    pub fn unmarked(&self) -> Self {
+        match self {
+            Self::Apply(Operation::Written(_), operands) if let [only] = &operands[..] => {
+                only.unmarked()
+            }
+            Self::Apply(operation, operands) => {
+                Self::Apply(*operation, operands.iter().map(Self::unmarked).collect())
+            }
+            _ => self.clone(),
+        }
     }
 
     pub fn time_zone() -> Self {

@@ -6,6 +6,7 @@
 //!
 //! Left out: `time with time zone`, and date styles other than `ISO, MDY`.
 
+mod backzone;
 mod calendar;
 mod convert;
 mod date;

@@ -5,6 +5,7 @@ use std::sync::{Arc, LazyLock};
 
 use jiff::tz::{self, AmbiguousOffset, TimeZone, TimeZoneDatabase};
 
+use super::backzone::{self, Era};
 use super::calendar::CYCLE_DAYS;
 use super::{DAY, Interval, SECOND, Timestamp};
 use crate::{SqlError, SqlState};
@@ -102,7 +103,8 @@ pub struct Zone(Rules);
 enum Rules {
     /// With what its time is called, unless that is UTC or of no interest.
     Fixed(Offset, Option<Arc<str>>),
-    Changing(TimeZone),
+    /// With the early eras that those rules have wrong.
+    Changing(TimeZone, &'static [Era]),
 }
 
 impl Default for Zone {
@@ -146,7 +148,8 @@ impl Zone {
             return Ok(Self::UTC);
         }
         if let Some(zone) = DATABASE.get(name).ok().filter(|it| !it.is_unknown()) {
-            return Ok(Self(Rules::Changing(zone)));
+            let eras = backzone::eras(zone.iana_name().unwrap_or(name));
+            return Ok(Self(Rules::Changing(zone, eras)));
         }
         let (abbreviation, offset) = split_abbreviation(name);
         if let Some(Offset(west)) = Offset::from_clock(offset) {
@@ -159,10 +162,12 @@ impl Zone {
             ",M3.2.0,M11.1.0"
         };
         let posix = TimeZone::posix(&(name.to_ascii_uppercase() + dates));
-        posix.map(|zone| Self(Rules::Changing(zone))).map_err(|_| {
-            let message = format!("time zone \"{name}\" not recognized");
-            SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message)
-        })
+        posix
+            .map(|zone| Self(Rules::Changing(zone, &[])))
+            .map_err(|_| {
+                let message = format!("time zone \"{name}\" not recognized");
+                SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message)
+            })
     }
 
     /// A zone as `AT TIME ZONE` names it, which may also be by an abbreviation.
@@ -182,7 +187,10 @@ impl Zone {
     pub(super) fn abbreviation(&self, instant: Timestamp) -> String {
         match &self.0 {
             Rules::Fixed(_, abbreviation) => abbreviation.as_deref().unwrap_or("UTC").to_owned(),
-            Rules::Changing(zone) => {
+            Rules::Changing(_, eras) if let Some(era) = era_at(eras, instant) => {
+                era.abbreviation.to_owned()
+            }
+            Rules::Changing(zone, _) => {
                 let info = zone.to_offset_info(for_jiff(instant.0.into()));
                 info.abbreviation().to_owned()
             }
@@ -192,7 +200,10 @@ impl Zone {
     pub(super) fn offset(&self, instant: Timestamp) -> Offset {
         match &self.0 {
             Rules::Fixed(offset, _) => *offset,
-            Rules::Changing(zone) => {
+            Rules::Changing(_, eras) if let Some(era) = era_at(eras, instant) => {
+                Offset(era.seconds_east)
+            }
+            Rules::Changing(zone, _) => {
                 Offset(zone.to_offset(for_jiff(instant.0.into())).seconds().into())
             }
         }
@@ -214,7 +225,10 @@ impl Zone {
         let local = i128::from(days) * i128::from(DAY) + i128::from(micros);
         let east = match &self.0 {
             Rules::Fixed(offset, _) => offset.0,
-            Rules::Changing(zone) => {
+            Rules::Changing(zone, eras) if let Some(era) = era_showing(zone, eras, local) => {
+                era.seconds_east
+            }
+            Rules::Changing(zone, _) => {
                 let shown = tz::Offset::UTC.to_datetime(for_jiff(local));
                 match zone.to_ambiguous_timestamp(shown).offset() {
                     AmbiguousOffset::Unambiguous { offset }
@@ -233,6 +247,21 @@ impl Zone {
         }
         self.instant(0, local.0)
     }
+}
+
+fn era_at(eras: &[Era], instant: Timestamp) -> Option<&Era> {
+    let second = for_jiff(instant.0.into()).as_second();
+    eras.get(eras.partition_point(|era| era.end <= second))
+}
+
+/// The era in which clocks show `local`: the first whose successor has yet to reach that time.
+fn era_showing<'e>(zone: &TimeZone, eras: &'e [Era], local: i128) -> Option<&'e Era> {
+    let end = jiff::Timestamp::from_second(eras.last()?.end).ok()?;
+    let afterwards = i64::from(zone.to_offset(end).seconds());
+    let successors = (eras[1..].iter().map(|era| era.seconds_east)).chain([afterwards]);
+    let second = for_jiff(local).as_second();
+    let mut pairs = eras.iter().zip(successors);
+    pairs.find_map(|(era, next)| (second < era.end + next).then_some(era))
 }
 
 /// Splits `<+03>-03` or `GMT+3` before the offset.

@@ -67,3 +67,20 @@ fn a_copy_that_waits_for_its_data_can_be_cancelled() {
         "ERROR 57014, idle"
     );
 }
+
+#[test]
+fn an_empty_line_is_a_row_of_a_table_with_no_columns() {
+    let server = Server::shared();
+    let mut client = server.connect();
+    client.run("DROP TABLE IF EXISTS ticks; CREATE TABLE ticks ()");
+    for (options, data, answer) in [
+        ("", "\n\n", "COPY 2"),
+        ("CSV", "\r\n", "COPY 1"),
+        ("", "x\n", "ERROR 22P04"),
+    ] {
+        let copy = format!("COPY ticks FROM STDIN {options}");
+        assert_eq!(client.simple(&copy).reply(), "copy in");
+        let replies = client.copy_data(data).copy_done().replies();
+        assert_eq!(replies, format!("{answer}, idle"));
+    }
+}

@@ -159,3 +159,52 @@ fn a_prepared_statement_never_returns_columns_other_than_those_described() {
         "ERROR 0A000, idle"
     );
 }
+
+#[test]
+fn a_portal_shows_no_write_that_came_after_its_bind() {
+    let server = Server::shared();
+    let mut client = server.with_accounts("bound");
+    client.parse("all", "SELECT balance FROM bound ORDER BY id");
+    client.parse("empty", "UPDATE bound SET balance = 0");
+    assert_eq!(client.sync().outcomes(), "idle");
+    // Before the transaction's first write, and after it.
+    client.run("BEGIN");
+    client.bind("first", "all", &[]).sync().outcomes();
+    client.run("DELETE FROM bound WHERE id = 1");
+    client.bind("second", "all", &[]).bind("", "all", &[]);
+    client.bind("write", "empty", &[]).execute("write", 0);
+    assert_eq!(
+        client.execute("", 0).sync().outcomes(),
+        "UPDATE 2, (100), (100), SELECT 2, in block"
+    );
+    client.run("INSERT INTO bound VALUES (4, 7)");
+    assert_eq!(
+        client
+            .execute("first", 0)
+            .execute("second", 5)
+            .sync()
+            .outcomes(),
+        "(100), (100), (100), SELECT 3, (100), (100), SELECT 2, in block"
+    );
+    client.run("ROLLBACK");
+    // In a pipeline that arrives whole, and could otherwise commit without a snapshot.
+    client.bind("early", "all", &[]);
+    client.statement("INSERT INTO bound VALUES (4, 7)");
+    assert_eq!(
+        client.execute("early", 0).sync().outcomes(),
+        "INSERT 0 1, (100), (100), (100), SELECT 3, idle"
+    );
+}
+
+#[test]
+fn a_pipeline_that_fails_takes_back_the_index_at_its_head() {
+    let server = Server::shared();
+    let mut client = server.with_accounts("headed");
+    client.statement("CREATE UNIQUE INDEX headed_once ON headed (id, balance)");
+    client.statement("UPDATE headed SET balance = -1");
+    assert_eq!(client.sync().outcomes(), "CREATE INDEX, ERROR 23514, idle");
+    assert_eq!(
+        client.query("SELECT to_regclass('headed_once') IS NULL AS gone"),
+        "[gone], (t), SELECT 1, idle"
+    );
+}

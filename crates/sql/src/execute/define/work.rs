@@ -7,7 +7,7 @@ use base::Key;
 use bind::Inference;
 use bind::definition::{Alteration, Work};
 use plan::{Annex, Root, Target};
-use schema::{Catalog, Index, Namespace, Object, Oid, Relation, Sequence, Table};
+use schema::{Catalog, Index, Namespace, Object, Oid, Relation, Sequence, Source, Table};
 use syntax::ast::{Query, Statement};
 use txn::{Change, Reader, Transaction, TxnError};
 use value::{Expr, SqlError, key};
@@ -102,9 +102,11 @@ impl Context<'_> {
                 from,
                 table,
                 values,
+                kept,
             } => {
-                self.rewrite(&from, table_in(catalog, table), &values)
-                    .await?
+                let mut to = Table::clone(table_in(catalog, table));
+                (kept.into_iter()).for_each(|it| to.columns[it].source = Source::Null);
+                self.rewrite(&from, to, &values).await?
             }
             Work::NotNull { table, column } => {
                 self.validate_not_null(table_in(catalog, table), column)
@@ -132,9 +134,8 @@ impl Context<'_> {
         Ok(None)
     }
 
-    async fn rewrite(&self, from: &Table, to: &Table, values: &[Expr]) -> Result<(), Failure> {
+    async fn rewrite(&self, from: &Table, mut to: Table, values: &[Expr]) -> Result<(), Failure> {
         // Old rows need not meet a rule that has never been validated.
-        let mut to = to.clone();
         let unvalidated = |name: &str| to.constraint_named(name).is_some_and(|it| !it.is_validated);
         let mut rules = to.row_rules.clone();
         rules.checks.retain(|check| !unvalidated(&check.name));

@@ -15,7 +15,7 @@ use schema::Catalog;
 use value::{Columns, Expr, Held, Operation, Service, SqlError, Value, time};
 
 pub use draws::Draws;
-pub use sequence::Sequences;
+pub use sequence::{Sequences, oid_named};
 
 use super::{Context, Executor, Row};
 use crate::{Caller, Failure};

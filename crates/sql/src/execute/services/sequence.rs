@@ -266,7 +266,7 @@ impl Executor {
     }
 }
 
-fn oid_named(operand: &Value) -> Option<Oid> {
+pub fn oid_named(operand: &Value) -> Option<Oid> {
     match operand {
         Value::Label(Label { number, .. }) | Value::Integer(number) => Some(Oid(*number as u32)),
         _ => None,

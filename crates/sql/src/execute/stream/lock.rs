@@ -74,7 +74,10 @@ impl Locking {
                 let values = target.table.decode(newest)?;
                 for &(at, column) in &target.fills {
                     let read = mem::replace(&mut candidate.row[at], values[column].clone());
-                    if is_newer && target.lateral.contains(&at) && read != values[column] {
+                    if is_newer
+                        && target.lateral.contains(&at)
+                        && !read.is_identical(&values[column])
+                    {
                         let conflict = TxnError::Conflict(keys[place].clone());
                         return Err(cx.failure_in(&target.table, conflict));
                     }

@@ -163,7 +163,7 @@ impl Stream {
     async fn pull(&mut self, cx: &Context<'_>, wanted: usize) -> Pulled {
         cx.breathe(1);
         let asked = match self.node.has_effects {
-            true => wanted,
+            true => wanted.min(cx.step_rows()),
             false => wanted.max(GROWTH * self.last_asked).min(cx.batch_rows()),
         };
         self.last_asked = asked;

@@ -27,7 +27,7 @@ impl<S: RowSink> Writer<'_, '_, S> {
             bytes += row::held_bytes(&values);
             rows.push(values);
             if place + 1 == listed.len()
-                || rows.len() >= self.cx.batch_rows()
+                || rows.len() >= self.cx.step_rows()
                 || bytes >= MAX_LISTED_BYTES
             {
                 self.insert_given(insert, mem::take(&mut rows)).await?;
@@ -48,7 +48,7 @@ impl<S: RowSink> Writer<'_, '_, S> {
 
     async fn insert_found(&mut self, insert: &Insert, query: &Node) -> Result<(), Failure> {
         let mut found = Stream::open(query, self.parameters);
-        while let Some(rows) = found.next(self.cx).await? {
+        while let Some(rows) = found.take(self.cx, self.cx.step_rows()).await? {
             self.insert_given(insert, rows).await?;
         }
         Ok(())

@@ -67,7 +67,11 @@ impl<S: RowSink> Writer<'_, '_, S> {
                 let newest =
                     newest.unwrap_or_else(|| Ok(vec![Value::Null; table.columns.len()]))?;
                 let seen: Row = row.splice(..newest.len(), newest).collect();
-                if !row.starts_with(&seen) {
+                if !seen
+                    .iter()
+                    .zip(&row)
+                    .all(|(then, now)| then.is_identical(now))
+                {
                     changed.push(row);
                     continue;
                 }

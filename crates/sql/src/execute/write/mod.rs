@@ -160,7 +160,9 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
 
     /// The next rows of a stream that locks them, or for which they will be locked.
     async fn next_to_lock(&mut self, stream: &mut Stream) -> Result<Option<Vec<Row>>, Failure> {
-        let rows = stream.take(self.cx, self.pace.rows).await?;
+        let rows = stream
+            .take(self.cx, self.pace.rows.min(self.cx.step_rows()))
+            .await?;
         (self.pace).observe(rows.iter().flatten().map(|it| row::held_bytes(it)));
         Ok(rows)
     }
@@ -177,7 +179,8 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
         let (effects, rows) = (&self.effects, self.cx.batch_rows());
         effects.batch.is_full(rows)
             || effects.arrivals.is_full(rows)
-            || effects.departures.len().max(self.to_return.len()) >= rows
+            || effects.departures.len() >= rows
+            || self.to_return.len() >= self.cx.step_rows()
     }
 
     /// Sends what has gathered, but for arrivals that must wait for the end of the write.

@@ -32,6 +32,9 @@ A writer that is stuck in its commit is given a second and then passed over: the
 The price is three epochs for each change to an existing table. Each makes every coordinator plan again, and sends the
 blind transactions that straddle it round again as ordinary ones.
 
+That covered only the tables that a transaction wrote. What it reads is covered by [C1](bugs/c1-old-rows-under-new-definitions.md)
+and [C2](bugs/c2-commit-checked-only-what-it-wrote.md).
+
 ## A change is a pure function
 
 A statement only edits a copy of the catalog. Its locks, gates, graves and work on rows all follow from the difference

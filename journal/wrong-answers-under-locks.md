@@ -68,8 +68,6 @@ These came to light meanwhile, and are left as they are.
 - **KEY SHARE may give a newer version than PostgreSQL does.** A shard does not remember in which mode a committed writer
   held its row. The newest committed version is a right answer at READ COMMITTED, and the older one may not be.
 - **A row that is deleted and inserted again counts as updated.** The result is that of running the waiter afterwards.
-- **A `setval` after an ALTER SEQUENCE that is rolled back stands**, like any other `setval`. PostgreSQL happens to undo it.
-  Refusing it would break migrations that widen a sequence and then set it to the table's greatest key.
 
 ## A unique column as a key
 
@@ -87,6 +85,8 @@ An update that changes a unique column locks its row outright, in a round of its
 goes by the values, since ORMs assign every column. The same race then found no orphan in 1,341 audits.
 
 ## An ALTER SEQUENCE that is rolled back
+
+*This was replaced: every ALTER now copies the counter. See [C8](bugs/c8-draw-under-an-old-definition.md).*
 
 The counter is outside any transaction, so draws under a reversed increment moved it back for good. PostgreSQL copies the
 counter at every ALTER. Here a draw checks the catalog beside its request, not after it, so one could land on the old

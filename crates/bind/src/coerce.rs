@@ -135,6 +135,7 @@ impl Scope<'_> {
 
     pub fn cast(&mut self, expression: &Expression, name: &TypeName) -> Bound<Typed> {
         let (to, modifier) = named_type(&self.names, name)?;
+        self.need_type(to);
         self.mention(to.scalar().oid());
         let typed = match (expression, to, modifier) {
             (Expression::Array(elements), Type::Array(_), _) => self.array(elements, Some(to))?,

@@ -3,6 +3,7 @@
 use std::rc::Rc;
 
 use schema::{Extent, Need, Oid, Privileges, Use, View};
+use value::Type;
 
 use crate::ResultColumn;
 use crate::query::Views;
@@ -63,6 +64,13 @@ impl Scope<'_> {
     pub fn need_view(&mut self, view: &Rc<View>) {
         if self.needs.views.iter().all(|it| it.oid != view.oid) {
             self.needs.views.push(view.clone());
+        }
+    }
+
+    /// Notes that the statement names this type.
+    pub fn need_type(&mut self, ty: Type) {
+        if let Type::Enum(oid) = ty.scalar() {
+            self.needs.types.insert(Oid(oid));
         }
     }
 

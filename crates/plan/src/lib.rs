@@ -25,11 +25,12 @@ mod tag;
 mod tree;
 mod write;
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use bind::algebra::{Nested, Relation};
 use bind::{BoundStatement, Description, ResultColumn, Work};
-use schema::{Catalog, Permit, Table};
+use schema::{Catalog, Oid, Permit, Table};
 
 pub use access::{Access, Reach, Span};
 pub use node::*;
@@ -48,6 +49,8 @@ pub struct Plan {
     pub annex: Rc<Annex>,
     /// The tables whose rows it may write or lock, or look into for a foreign key.
     pub written: Vec<Rc<Table>>,
+    /// Those, and every other relation, schema and type on whose definition it rests.
+    pub used: Vec<Oid>,
     pub permit: Rc<Permit>,
     pub shortcuts: Shortcuts,
     pub picks: Option<Picks>,
@@ -81,6 +84,8 @@ pub fn plan(mut statement: BoundStatement, catalog: &Rc<Catalog>) -> Planned<Pla
     let mut annex = planner.finish()?;
     annex.goes_row_by_row = interplay::must_go_row_by_row(&root, &annex);
     let written = written_by(&root, &annex);
+    let named = statement.permit.needs().objects();
+    let used = BTreeSet::from_iter(named.chain(written.iter().map(|table| table.oid)));
     let root = match statement.is_explained {
         true => Root::Explain(root.into()),
         false => root,
@@ -88,6 +93,7 @@ pub fn plan(mut statement: BoundStatement, catalog: &Rc<Catalog>) -> Planned<Pla
     Ok(Plan {
         description: Rc::new(statement.description),
         written,
+        used: used.into_iter().collect(),
         shortcuts: Shortcuts::of(&root, &annex),
         picks,
         root,

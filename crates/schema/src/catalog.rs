@@ -238,6 +238,10 @@ impl Catalog {
         self.gates.get(&table).copied()
     }
 
+    pub fn has_gates(&self) -> bool {
+        !self.gates.is_empty()
+    }
+
     pub fn schema_named(&self, name: &str) -> Option<&Rc<Schema>> {
         self.schema(*self.schemas.get(name)?)
     }

@@ -21,6 +21,7 @@ mod constraint;
 mod entry;
 mod enumeration;
 mod index;
+mod meaning;
 mod namespace;
 mod object;
 mod permit;

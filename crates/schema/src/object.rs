@@ -29,6 +29,11 @@ impl Oid {
         Self(self.0 + 2)
     }
 
+    /// That under which the gate is kept for the readers of the table or view that has this one.
+    pub fn of_readers_gate(self) -> Self {
+        Self(self.0 + 1)
+    }
+
     /// The type that has this OID, if it is a type's. Whether there is such an enum is not checked.
     pub fn as_type(self) -> Option<Type> {
         match self

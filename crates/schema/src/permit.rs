@@ -96,9 +96,21 @@ pub struct Needs {
     pub uses: BTreeSet<Need>,
     /// The views that it was bound through, as they then were.
     pub views: Vec<Rc<View>>,
+    /// The enums that it names.
+    pub types: BTreeSet<Oid>,
 }
 
 impl Needs {
+    /// Every object that the statement names, or reaches through a view. Some come more than once.
+    pub fn objects(&self) -> impl Iterator<Item = Oid> {
+        let named = self.uses.iter().filter_map(|need| match need.what {
+            Use::Object(oid, ..) => Some(oid),
+            Use::Reserved(..) => None,
+        });
+        let views = self.views.iter().map(|view| view.oid);
+        named.chain(views).chain(self.types.iter().copied())
+    }
+
     pub fn check(&self, role: Oid, catalog: &Catalog) -> Result<(), SqlError> {
         let own = catalog.rights(role);
         if !self.are_current(catalog) && !own.acts_as(Role::READ_ALL_DATA) {

@@ -39,6 +39,15 @@ pub struct Owner {
 }
 
 impl Sequence {
+    /// Whether it has the counter and the name that it had as `earlier`.
+    pub fn continues(&self, earlier: &Self) -> bool {
+        self.id == earlier.id && self.is_named_as(earlier)
+    }
+
+    pub fn is_named_as(&self, other: &Self) -> bool {
+        (self.schema, &self.name) == (other.schema, &other.name)
+    }
+
     pub fn progression(&self) -> Progression {
         Progression {
             origin: self.origin,

@@ -23,9 +23,9 @@ pub struct Table {
     pub version: Version,
     /// What was planned for an earlier version than this may not commit.
     pub oldest_writer: Version,
-    /// The version that the last LOCK against writers left. A writer at READ COMMITTED that planned
-    /// for an earlier one has not seen what the lock's holder did, and may not commit.
-    pub last_locked: Version,
+    /// Nor may the writes, to any table, of one who read an earlier version than this. It moves
+    /// with each change or LOCK for which PostgreSQL would have waited until that reader ended.
+    pub oldest_reader: Version,
     /// Every position of a stored row, hidden and dropped ones too.
     pub columns: Vec<Column>,
     /// The columns by which rows are stored: the primary key, or else the hidden column.
@@ -60,7 +60,8 @@ pub enum Persistence {
     Unlogged,
 }
 
-/// Holds a table's writers back while a transaction changes its definition.
+/// Holds a table's writers back while a transaction changes its definition. A second one, under
+/// [`Oid::of_readers_gate`], holds back those who read a table or a view and write anywhere.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Gate {
     pub keeper: TxnId,
@@ -82,7 +83,7 @@ impl Table {
             id,
             version: Version::default(),
             oldest_writer: Version::default(),
-            last_locked: Version::default(),
+            oldest_reader: Version::default(),
             columns: Vec::new(),
             key: Vec::new(),
             primary_index: None,

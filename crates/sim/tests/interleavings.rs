@@ -43,10 +43,10 @@ fn locking_a_table_that_has_changed_since_the_snapshot_commits_no_write_of_the_o
     );
     let schema = "CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 1)";
     for (change, lock, expected) in [
-        (unique, strong, ["LOCK TABLE", "23505"]),
-        (unique, weak, ["CREATE TABLE", "23505"]),
-        (check, strong, ["LOCK TABLE", "23514"]),
-        (check, weak, ["CREATE TABLE", "23514"]),
+        (unique, strong, ["LOCK TABLE", "40001"]),
+        (unique, weak, ["CREATE TABLE", "40001"]),
+        (check, strong, ["LOCK TABLE", "40001"]),
+        (check, weak, ["CREATE TABLE", "40001"]),
         ("TRUNCATE t", strong, ["40001", "25P02"]),
         ("TRUNCATE t", weak, ["CREATE TABLE", "40001"]),
     ] {

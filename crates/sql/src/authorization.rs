@@ -47,6 +47,11 @@ impl Clearance {
         (self.confirmed_at, self.renewed) = (Some(now), None);
     }
 
+    /// Notes that what runs next is not the statement that was last judged.
+    pub fn forget_judge(&mut self) {
+        self.judge = None;
+    }
+
     /// Has the next statement renew the lease.
     pub fn expire(&mut self) {
         (self.confirmed_at, self.renewed) = (None, None);

@@ -4,7 +4,7 @@
 
 use std::rc::Rc;
 
-use schema::{Catalog, Index};
+use schema::{Catalog, Index, Object};
 use txn::{Interruption, TxnError};
 use value::{SqlError, SqlState};
 
@@ -180,8 +180,7 @@ impl Failure {
     }
 
     pub(crate) fn restarted_sequence(name: &str) -> Self {
-        let detail =
-            format!("Sequence \"{name}\" was restarted after this transaction drew from it.");
+        let detail = format!("Sequence \"{name}\" was altered or dropped under this transaction.");
         let (error, cause) = (conflict().with_detail(detail), Cause::Conflict);
         Self { error, cause }
     }
@@ -212,12 +211,44 @@ impl Failure {
         Self { error, cause }
     }
 
+    /// The same of an object of any kind.
+    pub(crate) fn redefined(object: Option<&Object>) -> Self {
+        let object = match object {
+            None => return Self::concurrent_definition(None),
+            Some(Object::Table(table)) => return Self::concurrent_definition(Some(table)),
+            Some(object) => object,
+        };
+        let (kind, name) = (object.kind_word(), object.name());
+        let detail = format!(
+            "The definition of {kind} \"{name}\" was changed after this transaction began."
+        );
+        let (error, cause) = (conflict().with_detail(detail), Cause::Conflict);
+        Self { error, cause }
+    }
+
+    /// A transaction's own rewrite of `table` has copied rows that its snapshot does not show.
+    pub(crate) fn rewritten_past_snapshot(table: Option<&Rc<Table>>) -> Self {
+        let name = table.map_or("", |it| &it.name);
+        let error = conflict().with_table(name).with_detail(format!(
+            "Rows of table \"{name}\" were changed after this transaction began, and before it \
+             rewrote the table."
+        ));
+        let cause = Cause::Conflict;
+        Self { error, cause }
+    }
+
     /// The failure of a commit that was only in aid of another transaction, and can be repeated.
     pub(crate) fn of_side_effect(error: TxnError) -> Self {
         match error {
             TxnError::OutcomeUnknown => TxnError::Interrupted(Interruption::LocksLost).into(),
             error => error.into(),
         }
+    }
+
+    pub(crate) fn index_under_construction(index: &str) -> Self {
+        let detail = format!("Another session is still building index \"{index}\".");
+        let (error, cause) = (conflict().with_detail(detail), Cause::Conflict);
+        Self { error, cause }
     }
 
     pub(crate) fn unfinished_build(index: &str) -> Self {

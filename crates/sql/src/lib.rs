@@ -33,6 +33,7 @@ mod session;
 mod variables;
 
 pub use bind::{Description, ResultColumn};
+pub use catalog::Shield;
 pub use engine::{Engine, Settings};
 pub use execute::{LateRows, Loader};
 pub use failure::{Cause, Failure};

@@ -17,10 +17,13 @@ const FIRST_PAUSE: Duration = Duration::from_millis(2);
 const LONGEST_PAUSE: Duration = Duration::from_millis(40);
 /// A commit that takes longer is stuck, most likely with its coordinator, and is not waited for.
 const COMMIT_PATIENCE: Duration = Duration::from_secs(1);
+/// How long [`IfHeld::Evict`] waits, which is as long as it does for a row.
+const EVICTION_PATIENCE: Duration = Duration::from_secs(5);
 
 impl Transaction {
     /// Returns once no other that has already begun is found to hold any, twice running: the pause
-    /// between lets a first write that is on its way arrive.
+    /// between lets a first write that is on its way arrive. With [`IfHeld::Evict`] it also returns
+    /// after a while if some are, and the caller must see to it that those cannot commit.
     pub async fn outwait_holders(
         &self,
         tables: &[TableId],
@@ -50,7 +53,9 @@ impl Transaction {
             }
             if were_none {
                 pause = FIRST_PAUSE;
-            } else if if_held != IfHeld::Wait && pause == LONGEST_PAUSE {
+            } else if if_held == IfHeld::Evict && host.now() - began >= EVICTION_PATIENCE {
+                return Ok(());
+            } else if !if_held.waits() && pause == LONGEST_PAUSE {
                 return Err(TxnError::Held(key));
             } else if self.lock_timeout.is_some_and(|it| host.now() - began >= it) {
                 return Err(TxnError::LockTimeout(key));

@@ -8,9 +8,9 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use base::{Key, Timestamp};
+use base::{Key, KeySpan, SlotRange, TableId, Timestamp};
 use futures_util::future::try_join;
-use shard::protocol::{Change, Footing, OnConflict, Reach};
+use shard::protocol::{Change, Footing, OnConflict, Reach, Reads};
 
 use crate::notes::Notes;
 use crate::{Reader, Transaction, TxnError};
@@ -68,6 +68,20 @@ impl Transaction {
         match &self.snapshot.read_set {
             Some(read_set) if is_plain && may_move(&read_set.borrow()) => OnConflict::Refresh,
             _ => self.on_conflict,
+        }
+    }
+
+    /// Whether another has changed any row of `table` since the snapshot.
+    pub async fn has_missed_changes_to(&self, table: TableId) -> Result<bool, TxnError> {
+        let now = (self.shared.while_holding_locks(self.shared.oracle.now())).await?;
+        let reads = Reads {
+            snapshot: self.snapshot(),
+            keys: Vec::new(),
+            spans: vec![(SlotRange::ALL, KeySpan::table(table))],
+        };
+        match self.verify(&reads, now.timestamp).await {
+            Err(TxnError::StaleRead(_)) => Ok(true),
+            verdict => verdict.map(|()| false),
         }
     }
 

@@ -149,6 +149,11 @@ impl Transaction {
         matches!(self.reach, Reach::Catalog)
     }
 
+    /// Whether it holds locks and has changed nothing, so that its commit takes no timestamp.
+    pub fn has_only_locked(&self) -> bool {
+        self.has_pins && self.home.is_none()
+    }
+
     pub fn reader(&self) -> Reader {
         Reader {
             shared: self.shared.clone(),

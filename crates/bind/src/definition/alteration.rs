@@ -23,7 +23,9 @@ pub struct Alteration {
     pub urgent: BTreeSet<Claim>,
     /// The tables whose writers must be held back, from before the work until the commit.
     pub gated: Vec<Oid>,
-    /// The sequences that will give other numbers, from which nobody else may draw until the commit.
+    /// The tables and views whose readers must not commit a write anywhere, for as long.
+    pub seized: Vec<Oid>,
+    /// The sequences that will give other numbers or lose their names, from which nobody else may draw until the commit.
     pub restarted: Vec<Oid>,
     /// The tables whose defaults draw from those. Their open writers are let finish first.
     pub numbered: Vec<TableId>,
@@ -31,6 +33,8 @@ pub struct Alteration {
     pub work: Vec<Work>,
     /// Storage that nothing will refer to.
     pub discarded: Vec<TableId>,
+    /// The index that IF NOT EXISTS has found, if that is still being built and so may never exist.
+    pub awaited_index: Option<Oid>,
     /// The first that it has not used.
     pub next_free: Oid,
     pub access_changes: Vec<AccessChange>,
@@ -66,6 +70,7 @@ impl Editor<'_> {
         let is_changed = |oid: &Oid| before.object(*oid) != self.catalog().object(*oid);
         let mut changed: BTreeSet<Oid> = self.touched.iter().copied().filter(is_changed).collect();
         let fenced = self.tables_to_fence(&changed);
+        let seized = self.relations_to_seize(&changed);
         for &oid in &fenced {
             changed.insert(oid);
             if self.catalog().table(oid).is_some() {
@@ -77,7 +82,12 @@ impl Editor<'_> {
         }
         let locked = self.mark_locked_tables();
         changed.extend(&locked);
-        let claims = self.claims(&changed, &fenced);
+        for &oid in &seized {
+            if self.catalog().table(oid).is_some() {
+                self.change_table(oid, |_, table| table.oldest_reader = table.version);
+            }
+        }
+        let claims = self.claims(&changed, &fenced, &work);
         let gated = fenced.iter().chain(&locked);
         // Nothing waits for the writers of a database that is dropped: their commits fail.
         let is_left = self
@@ -87,24 +97,27 @@ impl Editor<'_> {
             .is_some();
         let gated = gated.filter(|oid| is_left && before.table(**oid).is_some());
         let is_restarted = |oid: &Oid| {
-            let both = before.sequence(*oid).zip(self.catalog().sequence(*oid));
-            both.is_some_and(|(old, new)| {
-                old.id != new.id || old.progression() != new.progression()
-            })
+            let new = self.catalog().sequence(*oid);
+            let old = before.sequence(*oid).filter(|_| is_left);
+            old.is_some_and(|old| new.is_none_or(|new| !new.continues(old)))
         };
         let restarted = Vec::from_iter(changed.iter().copied().filter(is_restarted));
+        let kept = restarted.iter().copied();
+        let kept = Vec::from_iter(kept.filter(|oid| self.catalog().sequence(*oid).is_some()));
         let access_change = |oid: &Oid| AccessChange::between(before, self.catalog(), *oid);
         Alteration {
             urgent: self.urgent(&changed, &claims),
             access_changes: changed.iter().filter_map(access_change).collect(),
-            numbered: numbered_by(before, &restarted),
+            numbered: numbered_by(before, &kept),
             restarted,
             gated: BTreeSet::from_iter(gated.copied()).into_iter().collect(),
+            seized: seized.into_iter().filter(|_| is_left).collect(),
             discarded: discarded(before, self.catalog(), &changed),
             changed: changed.into_iter().collect(),
             catalog: self.names.catalog,
             claims,
             work,
+            awaited_index: self.awaited_index,
             next_free: self.next_free,
             notices: self.notices,
             warnings: self.warnings,
@@ -123,7 +136,12 @@ impl Editor<'_> {
                 });
                 if is_restricted && rights.has_attribute(|it| it.creates_roles) {
                     let is_of_roles = |claim: &&Claim| match claim {
-                        Claim::Object(oid) => before.cluster().role(*oid).is_some(),
+                        Claim::Object(oid) => {
+                            matches!(
+                                before.object(*oid),
+                                Some(Object::Role(_) | Object::Setting(_))
+                            )
+                        }
                         Claim::Name(..) => true,
                     };
                     urgent.extend(claims.keys().filter(is_of_roles).cloned());
@@ -134,6 +152,15 @@ impl Editor<'_> {
             {
                 urgent.insert(Claim::Object(oid));
             }
+        }
+        if !urgent.is_empty() {
+            // The revocation takes effect only with the rest of its statement, as in DROP OWNED.
+            let is_in_charge = |claim: &&Claim| match claim {
+                Claim::Object(oid) => (before.object(*oid).and_then(|it| it.owner()))
+                    .is_some_and(|owner| rights.acts_as(owner)),
+                Claim::Name(..) => false,
+            };
+            urgent.extend(claims.keys().filter(is_in_charge).cloned());
         }
         urgent
     }
@@ -146,7 +173,7 @@ impl Editor<'_> {
         for &oid in &locked {
             self.change_table(oid, |_, table| {
                 table.version = Version(table.version.0 + 1);
-                table.last_locked = table.version;
+                table.oldest_writer = table.version;
             });
         }
         locked
@@ -171,7 +198,26 @@ impl Editor<'_> {
         fenced
     }
 
-    fn claims(&self, changed: &BTreeSet<Oid>, fenced: &BTreeSet<Oid>) -> BTreeMap<Claim, Hold> {
+    /// Those for whose readers PostgreSQL would wait. Each such table is also fenced or locked.
+    fn relations_to_seize(&self, changed: &BTreeSet<Oid>) -> BTreeSet<Oid> {
+        let (before, after) = (self.before(), self.catalog());
+        let is_seized = |oid: &Oid| match before.relation(*oid) {
+            Some(Relation::Table(old)) => {
+                (after.table(*oid)).is_none_or(|new| matters_to_readers(old, new))
+            }
+            Some(Relation::View(old)) => after.view(*oid).is_none_or(|new| !new.is_like(old)),
+            _ => false,
+        };
+        let seized = changed.iter().copied().filter(is_seized);
+        seized.chain(self.seized.iter().copied()).collect()
+    }
+
+    fn claims(
+        &self,
+        changed: &BTreeSet<Oid>,
+        fenced: &BTreeSet<Oid>,
+        work: &[Work],
+    ) -> BTreeMap<Claim, Hold> {
         let (before, mut claims) = (self.before(), BTreeMap::new());
         let mut claim = |claim, hold: Hold| {
             let exists = |oid| before.object(oid).is_some();
@@ -203,8 +249,8 @@ impl Editor<'_> {
             let Some(new) = self.catalog().object(oid) else {
                 continue;
             };
-            for dependency in dependencies(self.catalog(), &new) {
-                claim(Claim::Object(dependency.on.object), Hold::Rely);
+            for dependency in self.dependencies_to_hold(&new, work) {
+                claim(Claim::Object(dependency), Hold::Rely);
             }
             for role in new.roles().into_iter().filter(|it| *it >= Oid::FIRST_FREE) {
                 claim(Claim::Object(role), Hold::Rely);
@@ -217,6 +263,23 @@ impl Editor<'_> {
             }
         }
         claims
+    }
+
+    /// A change of access leaves alone what the object relied on already. A revocation would
+    /// otherwise wait for locks on other owners' objects, from which it may not evict.
+    fn dependencies_to_hold(&self, new: &Object, work: &[Work]) -> BTreeSet<Oid> {
+        let (before, after) = (self.before(), self.catalog());
+        let of = |catalog, object| {
+            BTreeSet::from_iter(dependencies(catalog, object).iter().map(|it| it.on.object))
+        };
+        match &before.object(new.oid()) {
+            Some(old)
+                if work.is_empty() && AccessChange::between(before, after, new.oid()).is_some() =>
+            {
+                &of(after, new) - &of(before, old)
+            }
+            _ => of(after, new),
+        }
     }
 }
 
@@ -282,6 +345,15 @@ fn matters_to_writers(old: &Table, new: &Table) -> bool {
     old != new
 }
 
+/// Indexes and new foreign keys change nothing that a query gives.
+fn matters_to_readers(old: &Table, new: &Table) -> bool {
+    let mut new = new.clone();
+    new.indexes.clone_from(&old.indexes);
+    let is_old = |oid| old.constraints.iter().any(|it| it.oid == oid);
+    (new.constraints).retain(|it| it.foreign_key().is_none() || is_old(it.oid));
+    essence(old) != essence(&new)
+}
+
 /// A table less all that only describes it.
 fn essence(table: &Table) -> Table {
     let mut table = Table {
@@ -289,7 +361,7 @@ fn essence(table: &Table) -> Table {
         acl: None,
         version: Version::default(),
         oldest_writer: Version::default(),
-        last_locked: Version::default(),
+        oldest_reader: Version::default(),
         persistence: Persistence::Permanent,
         options: Vec::new(),
         comment: None,

@@ -26,6 +26,11 @@ pub struct Editor<'a> {
     pub conversions: BTreeMap<Oid, Conversion>,
     /// What the statement asks to hold, besides what it changes.
     pub held: BTreeMap<Oid, Hold>,
+    /// The tables that it locks against readers too.
+    pub seized: BTreeSet<Oid>,
+    /// The sequences that it has given options, even if those change nothing.
+    pub retuned: BTreeSet<Oid>,
+    pub awaited_index: Option<Oid>,
     pub notices: Vec<String>,
     pub warnings: Vec<SqlError>,
 }
@@ -39,6 +44,9 @@ impl<'a> Editor<'a> {
             touched: BTreeSet::new(),
             conversions: BTreeMap::new(),
             held: BTreeMap::new(),
+            seized: BTreeSet::new(),
+            retuned: BTreeSet::new(),
+            awaited_index: None,
             notices: Vec::new(),
             warnings: Vec::new(),
         }

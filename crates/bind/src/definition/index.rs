@@ -51,7 +51,14 @@ impl Editor<'_> {
         }
         options::set(Kind::Index, &mut index.options, &create.options)?;
         let attached = self.attach_index(table.oid, index, create.name.as_deref());
-        self.excuse(create.if_not_exists, attached).map(drop)
+        if self.excuse(create.if_not_exists, attached)?.is_none()
+            && let Some(name) = &create.name
+            && let Some(Relation::Index(_, found)) = self.before().relation_in(table.schema, name)
+            && !found.is_complete()
+        {
+            self.awaited_index = Some(found.oid);
+        }
+        Ok(())
     }
 
     pub fn attach_index(&mut self, oid: Oid, mut index: Index, name: Option<&str>) -> Bound<()> {

@@ -161,6 +161,9 @@ impl Editor<'_> {
             }
         }
         check(&it, restart.map(|first| first.unwrap_or(it.start)))?;
+        if (options.iter()).any(|it| !matches!(it, SequenceOption::OwnedBy(_))) {
+            self.retuned.insert(it.oid);
+        }
         self.put(it);
         Ok(())
     }

@@ -101,6 +101,9 @@ impl Editor<'_> {
         }
         while let Some((oid, role)) = ahead.pop() {
             (self.before().rights(role)).require(any_of, &self.object(oid), Extent::Whole)?;
+            if lock.mode == TableLock::AccessExclusive && self.catalog().table(oid).is_some() {
+                self.seized.insert(oid);
+            }
             if self.held.insert(oid, hold).is_none()
                 && let Some(view) = self.catalog().view(oid)
             {

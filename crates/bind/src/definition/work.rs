@@ -91,15 +91,15 @@ impl Editor<'_> {
         work
     }
 
-    /// A sequence that turns round gets a new counter, as if it had been restarted. Otherwise a
-    /// rollback would leave the old counter behind numbers that it has already given.
+    /// A sequence that is altered gets a new counter, as if it had been restarted. So a counter is
+    /// only ever moved under one definition, and a rollback finds the old one as it was.
     fn settle_sequence(&mut self, old: &Rc<Sequence>, work: &mut Vec<Work>) {
         let (from, sequence) = (old.clone(), old.oid);
         let new = self.catalog().sequence(sequence);
         let Some(new) = new.filter(|new| new.id == old.id).cloned() else {
             return;
         };
-        if new.increment.signum() != old.increment.signum() {
+        if new.progression() != old.progression() || self.retuned.contains(&sequence) {
             let id = self.new_storage();
             self.put(Sequence {
                 id,

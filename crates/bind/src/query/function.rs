@@ -95,6 +95,7 @@ impl Scope<'_> {
         (name, ty): &(String, TypeName),
     ) -> Bound<(Expr, ResultColumn)> {
         let (ty, modifier) = named_type(&self.names, ty)?;
+        self.need_type(ty);
         self.mention(ty.scalar().oid());
         let input = Expr::Column(source).member_as_input(name, ty);
         let mut expr = match (ty, modifier) {

@@ -1,6 +1,6 @@
 //! ON CONFLICT: which unique indexes it means, and what it does to the row in the way.
 
-use schema::{Index, Oid, Privileges, Table};
+use schema::{Index, IndexState, Oid, Privileges, Table};
 use syntax::ast::{self, Arbiter, Expression};
 use value::{Expr, Operation, SqlError, SqlState};
 
@@ -35,7 +35,11 @@ impl Scope<'_> {
         let table = &subject.table;
         let unique = (table.all_indexes()).filter(|it| it.is_unique() && it.is_complete());
         let arbiters = match &clause.arbiter {
-            Arbiter::All => unique.map(|index| index.oid).collect(),
+            // An index that is being built already refuses the duplicates that it has entries for.
+            Arbiter::All => (table.all_indexes())
+                .filter(|it| it.is_unique() && it.state >= IndexState::WriteOnly)
+                .map(|index| index.oid)
+                .collect(),
             Arbiter::Constraint(name) => {
                 let index = index_of_constraint(table, name)?;
                 let keys = table.index(index).and_then(Index::columns);

@@ -54,10 +54,15 @@ impl Reference {
     /// `None` unless `constraint`, which is one of `child`'s, is a foreign key.
     pub fn new(child: &Rc<Table>, constraint: &Constraint, catalog: &Catalog) -> Option<Self> {
         let key = constraint.foreign_key()?;
-        let parent = catalog.table(key.parent)?;
-        let index = parent.index(key.parent_index)?;
+        // A key that did not resolve must fail its statement, and never go unchecked.
+        let parent = catalog.table(key.parent).expect("references are whole");
+        let index = (parent.index(key.parent_index)).expect("references are whole");
         let place = |column| key.parent_columns.iter().position(|it| *it == column);
-        let places = index.columns()?.into_iter().map(place);
+        let places = index
+            .columns()
+            .expect("a key is of columns")
+            .into_iter()
+            .map(place);
         let referring = key
             .columns
             .iter()
@@ -73,7 +78,10 @@ impl Reference {
             child: child.clone(),
             parent: parent.clone(),
             referring: referring.collect(),
-            index: (index.id, places.collect::<Option<_>>()?),
+            index: (
+                index.id,
+                places.map(|it| it.expect("they are its columns")).collect(),
+            ),
         })
     }
 

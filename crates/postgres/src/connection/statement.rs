@@ -162,11 +162,12 @@ impl Connection<'_> {
         call: Call<'_>,
         shape: &mut impl Shape,
     ) -> Result<CommandTag, Error> {
-        let stop = interruption(
-            &self.service.host,
-            &self.seat,
-            self.session.statement_timeout(),
-        );
+        let (timeout, shield) = (self.session.statement_timeout(), self.session.shield());
+        let stop = async {
+            let stopped = interruption(&self.service.host, &self.seat, timeout).await;
+            shield.lowered().await;
+            stopped
+        };
         let mut answer = Answer::new(
             self.service,
             self.output,

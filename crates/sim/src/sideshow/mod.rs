@@ -9,6 +9,7 @@ mod definitions;
 mod hot_rows;
 mod isolation;
 mod locks;
+mod migrations;
 mod payments;
 mod savepoints;
 mod sizes;
@@ -42,6 +43,7 @@ pub const BILLS: &[Bill] = &[
     definitions::REWRITES,
     hot_rows::HOT_ROWS,
     payments::PAYMENTS,
+    migrations::MIGRATIONS,
 ];
 
 /// How a sideshow is named and made.

@@ -211,6 +211,86 @@ fn an_index_that_fails_or_is_cancelled_leaves_nothing_behind() {
 }
 
 #[test]
+fn a_statement_that_commits_by_itself_has_no_effect_if_it_times_out() {
+    let databases = "SELECT count(*) FROM pg_database WHERE datname = 'shop'";
+    let indexes = "SELECT count(*) FROM pg_class WHERE relname = 'by_balance'";
+    tell(async |bank| {
+        let (mut owner, mut watcher) = (bank.teller().await, bank.holder("COMMIT").await);
+        for (statement, look) in [
+            ("CREATE DATABASE shop", databases),
+            ("DROP DATABASE shop", databases),
+            ("CREATE INDEX by_balance ON accounts (balance)", indexes),
+        ] {
+            let before = count(&mut watcher, look).await;
+            for timeout_ms in 1.. {
+                let hurry = format!("SET statement_timeout = {timeout_ms}");
+                owner.run(&hurry).await.unwrap();
+                let Err(failure) = owner.run(statement).await else {
+                    break;
+                };
+                assert_eq!(failure.state(), Some("57014"));
+                bank.sim.sleep(200 * MILLISECOND).await;
+                let after = count(&mut watcher, look).await;
+                assert_eq!(after, before, "{statement} in {timeout_ms} ms");
+            }
+            assert_ne!(count(&mut watcher, look).await, before);
+        }
+    });
+}
+
+#[test]
+fn if_not_exists_waits_until_the_index_that_it_finds_is_built() {
+    let create = "CREATE UNIQUE INDEX IF NOT EXISTS one_each ON accounts (balance) WHERE id > 1000";
+    let twins = "INSERT INTO accounts VALUES (1001, 5), (1002, 5)";
+    tell(async |bank| {
+        let (mut first, mut second) = (bank.teller().await, bank.holder("COMMIT").await);
+        let mut writer = bank.holder(DEBIT).await;
+        let built = bank.stalled(SECOND, first.run(create)).await;
+        assert_eq!(state(bank.reader().await.run(create).await), "40001");
+        let found = bank.stalled(SECOND, second.run(create)).await;
+        writer.run("COMMIT").await.unwrap();
+        found.await.unwrap();
+        assert_eq!(state(second.run(twins).await), "23505");
+        built.await.unwrap();
+    });
+}
+
+#[test]
+fn do_nothing_passes_over_a_duplicate_in_an_index_that_is_being_built() {
+    tell(async |bank| {
+        let (mut owner, mut first) = (bank.teller().await, bank.holder(DEBIT).await);
+        let create = "CREATE UNIQUE INDEX ON accounts (balance) WHERE id > 1000";
+        let built = bank.stalled(SECOND, owner.run(create)).await;
+        // Each of two writers holds the build at one of its steps.
+        let mut second = bank
+            .holder("SELECT FROM accounts WHERE id = bob FOR UPDATE")
+            .await;
+        first.run("COMMIT").await.unwrap();
+        bank.sim.sleep(SECOND).await;
+        let twins = "INSERT INTO accounts VALUES (1001, 5), (1002, 5) ON CONFLICT DO NOTHING";
+        assert_eq!(first.run(twins).await.unwrap().count(), 1);
+        second.run("COMMIT").await.unwrap();
+        built.await.unwrap();
+    });
+}
+
+#[test]
+fn a_build_waits_as_its_session_would() {
+    let create = "CREATE INDEX ON accounts (balance)";
+    tell(async |bank| {
+        let (mut owner, mut writer) = (bank.teller().await, bank.holder(DEBIT).await);
+        owner.run("SET lock_timeout = 200").await.unwrap();
+        assert_eq!(state(bank.within(SECOND, owner.run(create)).await), "55P03");
+        assert_eq!(count(&mut owner, "SELECT count(*) FROM pg_index").await, 1);
+
+        let lock = "RESET lock_timeout; SELECT pg_advisory_lock(1)";
+        owner.run(lock).await.unwrap();
+        let _waiting = (bank.stalled(SECOND, writer.run("SELECT pg_advisory_xact_lock(1)"))).await;
+        assert_eq!(state(bank.within(SECOND, owner.run(create)).await), "40P01");
+    });
+}
+
+#[test]
 fn a_connection_starts_with_the_settings_of_its_database_and_over_those_its_role() {
     tell(async |bank| {
         let (mut owner, level) = (bank.teller().await, "default_transaction_isolation");

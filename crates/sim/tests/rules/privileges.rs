@@ -6,6 +6,8 @@ use std::future::pending;
 use std::pin::pin;
 
 use futures_lite::future::zip;
+use shard::protocol::{Prepare, Verb};
+use simhost::Fate;
 
 use crate::stage::*;
 
@@ -201,6 +203,93 @@ fn a_role_cannot_put_off_its_revocation_by_holding_a_lock() {
             assert!(clerk.run(READ).await.is_err());
         });
     }
+}
+
+#[test]
+fn nor_by_holding_anything_else_that_the_revocation_needs() {
+    let setup = "CREATE VIEW shown AS TABLE accounts; GRANT ALL ON shown TO clerk; \
+        CREATE TABLE own (id int); ALTER TABLE own OWNER TO clerk; \
+        CREATE ROLE temp; ALTER ROLE temp SET work_mem = '1MB'";
+    for (hold, revocation) in [
+        ("LOCK shown", "REVOKE ALL ON shown FROM clerk"),
+        ("INSERT INTO own VALUES (1)", "DROP OWNED BY clerk"),
+        (
+            "SET ROLE temp; ALTER ROLE temp RESET work_mem",
+            "DROP ROLE temp",
+        ),
+    ] {
+        tell(async |bank| {
+            let mut clerk = clerk(bank).await;
+            bank.teller().await.run(setup).await.unwrap();
+            clerk.run(&format!("BEGIN; {hold}")).await.unwrap();
+            bank.within(8 * SECOND, revoke(bank, revocation)).await;
+            assert!(clerk.run("COMMIT").await.is_err(), "{hold}");
+        });
+    }
+}
+
+#[test]
+fn a_definition_brings_back_no_privilege_on_a_table_that_has_been_rewritten() {
+    tell(async |bank| {
+        let mut clerk = clerk(bank).await;
+        clerk.run("BEGIN; SELECT 1").await.unwrap();
+        revoke(bank, &format!("{}; TRUNCATE accounts", REVOCATIONS[0])).await;
+        let define = "ALTER ROLE clerk SET work_mem = '1MB'";
+        clerk.run(define).await.unwrap();
+        assert_eq!(state(clerk.run(READ).await), REFUSED);
+    });
+}
+
+#[test]
+fn a_definition_that_has_waited_is_not_made_as_a_role_that_the_session_has_lost() {
+    tell(async |bank| {
+        let mut clerk = clerk(bank).await;
+        let give = "ALTER TABLE accounts OWNER TO staff";
+        bank.teller().await.run(give).await.unwrap();
+        let mut holder = bank.holder("COMMENT ON TABLE accounts IS 'held'").await;
+        let assume = "RESET ROLE; SET SESSION AUTHORIZATION clerk; SET ROLE staff";
+        clerk.run(assume).await.unwrap();
+        let grant = clerk.run("GRANT ALL ON accounts TO clerk");
+        let grant = bank.stalled(SECOND, grant).await;
+        revoke(bank, REVOCATIONS[1]).await;
+        holder.run("ROLLBACK").await.unwrap();
+        assert_eq!(state(grant.await), REFUSED);
+    });
+}
+
+#[test]
+fn a_definition_whose_commit_is_slow_does_not_commit_after_its_revocation() {
+    tell(async |bank| {
+        let mut clerk = clerk(bank).await;
+        let define = "BEGIN; ALTER ROLE clerk SET work_mem = '1MB'";
+        clerk.run(define).await.unwrap();
+        clerk.add(Bob, 10).await.unwrap();
+        let (cluster, prepare) = (&bank.cluster, Passage::Sent(Prepare::METHOD));
+        divert(cluster, &cluster.coordinators[1], prepare, Fate::Hold);
+        let commit = bank.stalled(50 * MILLISECOND, clerk.run("COMMIT")).await;
+        let mut owner = bank.teller().await;
+        let release = async {
+            bank.sim.sleep(200 * MILLISECOND).await;
+            cluster.network.release();
+        };
+        let ((committed, revoked), ()) = zip(zip(commit, owner.run(REVOCATIONS[0])), release).await;
+        committed.and(revoked).unwrap();
+        let last = "SELECT ledgerline.last_commit_timestamp()";
+        let (committed, revoked) = (clerk.run(last).await, owner.run(last).await);
+        assert!(committed.unwrap().integers() < revoked.unwrap().integers());
+    });
+}
+
+#[test]
+fn an_open_transaction_is_told_of_todays_privileges() {
+    tell(async |bank| {
+        let mut clerk = clerk(bank).await;
+        clerk.run("BEGIN; SELECT 1").await.unwrap();
+        revoke(bank, REVOCATIONS[1]).await;
+        let ask = "SELECT pg_has_role('staff', 'member')::int, \
+            has_table_privilege('accounts', 'select')::int";
+        assert_eq!(clerk.run(ask).await.unwrap().integers(), [[0, 0]]);
+    });
 }
 
 #[test]

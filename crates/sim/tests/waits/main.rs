@@ -2,6 +2,7 @@
 
 mod cursors;
 mod databases;
+mod migrations;
 mod moved_rows;
 mod pair;
 mod range_locks;

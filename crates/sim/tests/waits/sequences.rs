@@ -125,11 +125,11 @@ fn a_change_of_direction_goes_on_from_where_the_sequence_stood() {
 }
 
 #[test]
-fn a_sequence_cycles_only_once_that_can_no_longer_be_rolled_back() {
+fn a_cycle_that_is_rolled_back_repeats_no_number() {
     tell(SCHEMA, async |pair| {
         pair.first("SELECT setval('s', 5)").await;
         pair.first("BEGIN; ALTER SEQUENCE s MAXVALUE 5 CYCLE").await;
-        assert_eq!(pair.first("SELECT nextval('s')").await, "0A000");
+        assert_eq!(pair.first("SELECT nextval('s')").await, "1");
         assert_eq!(pair.first("ROLLBACK; SELECT nextval('s')").await, "6");
         pair.first("BEGIN; ALTER SEQUENCE s MAXVALUE 6 CYCLE RESTART 6")
             .await;
@@ -137,5 +137,44 @@ fn a_sequence_cycles_only_once_that_can_no_longer_be_rolled_back() {
         pair.first("ROLLBACK; ALTER SEQUENCE s MAXVALUE 6 CYCLE")
             .await;
         assert_eq!(pair.second("SELECT nextval('s')").await, "1");
+    });
+}
+
+#[test]
+fn a_draw_under_an_old_definition_does_not_send_the_counter_round() {
+    tell("CREATE SEQUENCE s MAXVALUE 5 CYCLE", async |pair| {
+        pair.second("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+            .await;
+        pair.first("ALTER SEQUENCE s NO CYCLE NO MAXVALUE").await;
+        pair.first("SELECT nextval('s') FROM generate_series(1, 8)")
+            .await;
+        assert_eq!(pair.second("SELECT nextval('s')").await, "9");
+        assert_eq!(pair.first("SELECT nextval('s')").await, "10");
+    });
+}
+
+#[test]
+fn a_number_does_not_commit_once_another_sequence_can_take_the_name() {
+    for change in ["DROP SEQUENCE s", "ALTER SEQUENCE s RENAME TO old"] {
+        for ending in ["COMMIT", "SELECT 1"] {
+            let schema = "CREATE SEQUENCE s; CREATE TABLE other (id bigint)";
+            tell(schema, async |pair| {
+                pair.second("BEGIN; INSERT INTO other VALUES (nextval('s'))")
+                    .await;
+                pair.first(&format!("BEGIN; {change}; CREATE SEQUENCE s; {ending}"))
+                    .await;
+                assert_eq!(pair.second("COMMIT").await, "40001", "{change}; {ending}");
+            });
+        }
+    }
+}
+
+#[test]
+fn an_alter_that_changes_nothing_still_reserves_a_block_of_numbers() {
+    tell(SCHEMA, async |pair| {
+        let reserve = "BEGIN; ALTER SEQUENCE s INCREMENT BY 1; SELECT nextval('s')";
+        assert_eq!(pair.first(reserve).await, "1");
+        let release = "SELECT setval('s', 100); COMMIT";
+        assert_eq!(pair.waiting("SELECT nextval('s')", release).await, "101");
     });
 }

@@ -31,16 +31,21 @@ fn a_writer_that_a_lock_did_not_wait_for_does_not_commit_what_it_decided_before(
 }
 
 #[test]
-fn a_writer_with_one_snapshot_commits_after_a_lock_has_come_and_gone() {
-    tell(SCHEMA, async |pair| {
-        pair.second("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE t")
-            .await;
-        pair.first("BEGIN; LOCK t; COMMIT").await;
-        assert_eq!(
-            pair.second("INSERT INTO t VALUES ('x'); COMMIT").await,
-            "COMMIT"
-        );
-    });
+fn nor_does_one_with_a_single_snapshot() {
+    for level in ["REPEATABLE READ", "SERIALIZABLE"] {
+        for mode in ["SHARE"].into_iter().chain(MODES) {
+            tell(SCHEMA, async |pair| {
+                pair.second(&format!(
+                    "BEGIN ISOLATION LEVEL {level}; UPDATE t SET n = 1"
+                ))
+                .await;
+                pair.first(&format!("BEGIN; LOCK t IN {mode} MODE; COMMIT"))
+                    .await;
+                let insert = "INSERT INTO t VALUES ('x'); COMMIT";
+                assert_eq!(pair.second(insert).await, "40001", "{level}, {mode}");
+            });
+        }
+    }
 }
 
 #[test]

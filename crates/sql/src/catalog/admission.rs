@@ -5,13 +5,15 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::Timestamp;
+use base::{Timestamp, TxnId};
 use bind::definition::{Claim, Hold};
-use schema::{Catalog, Gate, Oid, Permit, Table, Version};
-use txn::{IfHeld, Isolation, Transaction, TxnError};
+use plan::Plan;
+use schema::{Catalog, Gate, Oid, Permit, SearchPath, Version};
+use txn::{IfHeld, Transaction, TxnError};
 
-use super::news::announce;
-use super::stored::Entry;
+use super::news::announce_holding;
+use super::stored::{CLUSTER, Entry};
+use super::uses::Basis;
 use super::{Author, Catalogs, Draft};
 use crate::Failure;
 
@@ -40,28 +42,38 @@ impl From<TxnError> for Refusal {
 }
 
 impl Draft {
-    /// Admits a statement that was planned under `catalog` and writes `tables`, unless it must wait.
-    pub fn admit_at_once(
-        &mut self,
-        catalog: &Catalog,
-        tables: &[Rc<Table>],
-        txn: &Transaction,
-    ) -> bool {
-        let is_free = |table: &Rc<Table>| !self.must_hold(catalog, table.oid, txn);
-        let is_admitted = tables.iter().all(is_free);
+    /// Admits a statement, unless it must wait or its transaction has changed the catalog.
+    pub fn admit_at_once(&mut self, plan: &Plan, path: &SearchPath, txn: &Transaction) -> bool {
+        let is_admitted = !self.has_changes() && self.awaited(plan, txn).is_empty();
         if is_admitted {
-            self.admit(tables);
+            let (catalog, path) = (plan.annex.catalog.clone(), path.clone());
+            self.admit(plan, &Basis { catalog, path });
         }
         is_admitted
     }
 
-    fn admit(&mut self, tables: &[Rc<Table>]) {
+    fn admit(&mut self, plan: &Plan, basis: &Basis) {
         self.has_read = true;
-        for table in tables {
+        self.note_uses(plan, basis);
+        for table in &plan.written {
             if self.admitted.iter().all(|(oid, _)| *oid != table.oid) {
                 self.admitted.push((table.oid, table.version));
             }
         }
+    }
+
+    /// The definitions that it must lock before `plan` runs. One that only reads locks none.
+    fn awaited(&self, plan: &Plan, txn: &Transaction) -> BTreeMap<Oid, Hold> {
+        if plan.written.is_empty() && self.admitted.is_empty() && !txn.has_changed_catalog() {
+            return BTreeMap::new();
+        }
+        let catalog = &plan.annex.catalog;
+        let read = self.contested(&plan.used, catalog, txn.id()).into_iter();
+        let written = plan.written.iter().map(|table| table.oid);
+        let written = written.filter(|oid| self.must_hold(catalog, *oid, txn));
+        let mut holds = BTreeMap::from_iter(read.map(|oid| (oid, Hold::Rely)));
+        holds.extend(written.map(|oid| (oid, Hold::Write)));
+        holds
     }
 
     /// Has the commit check that a statement which writes is still allowed.
@@ -80,7 +92,7 @@ impl Draft {
                 .filter_map(|(oid, _)| catalog.gate(*oid));
             !gate.is_closed && gates.any(|other| other.keeper == gate.keeper)
         };
-        // A commit that changes the catalog is not checked, so it must keep its tables as they are.
+        // One that changes the catalog keeps its tables as they are, so that a change waits for it.
         // One that has imported its snapshot may be long out of date, and should hear so at once.
         let is_needed = txn.has_imported_snapshot()
             || txn.has_changed_catalog()
@@ -88,18 +100,35 @@ impl Draft {
         is_needed && !self.holds(&Claim::Object(table), Hold::Write)
     }
 
-    /// Fails unless all that it has written may be committed under `catalog`.
-    pub(super) fn check_admitted(
-        &self,
-        catalog: &Rc<Catalog>,
-        isolation: Isolation,
-    ) -> Result<(), Failure> {
-        self.check_drawn(catalog)?;
+    /// Fails unless all that it has done may be committed on top of `committed`.
+    pub(super) fn check_admitted(&self, committed: &Rc<Catalog>) -> Result<(), Failure> {
+        let outcome = self.over(committed);
+        self.check_drawn(committed)?;
         let mut admitted = self.admitted.iter();
-        match admitted.find(|(oid, version)| !admits(catalog, *oid, *version, isolation)) {
-            None => check_permits(&self.permits, catalog),
-            Some((oid, _)) => Err(Failure::concurrent_definition(catalog.table(*oid))),
+        if let Some((oid, _)) = admitted.find(|(oid, version)| !admits(&outcome, *oid, *version)) {
+            return Err(Failure::concurrent_definition(outcome.table(*oid)));
         }
+        check_permits(&self.permits, &outcome)?;
+        self.check_uses(committed)
+    }
+
+    /// The same for a commit at this moment, which must also pass no closed gate.
+    fn check_commit(&self, committed: &Rc<Catalog>, txn: TxnId) -> Result<(), Failure> {
+        // A gate of its own may be left from a savepoint that was rolled back. One whose table it
+        // has locked has no keeper.
+        let bars = |gate: Gate| gate.is_closed && gate.keeper != txn;
+        let is_shut = |oid: &Oid| {
+            committed.gate(*oid).is_some_and(bars) && !self.holds(&Claim::Object(*oid), Hold::Write)
+        };
+        let contested = self.contested(&[], committed, txn);
+        if let Some(oid) = self.relied_on().filter(is_shut).chain(contested).next()
+            && !base::planted!("commit-past-a-closed-gate")
+        {
+            base::rare!("sql: a writer finds a gate closed at its commit");
+            return Err(Failure::redefined(committed.object(oid).as_ref()));
+        }
+        self.check_admitted(committed)?;
+        self.check_warrants(committed)
     }
 
     fn has_written(&self) -> bool {
@@ -121,33 +150,28 @@ pub(super) fn check_permits(permits: &[Rc<Permit>], catalog: &Rc<Catalog>) -> Re
     })
 }
 
-fn admits(catalog: &Catalog, table: Oid, planned: Version, isolation: Isolation) -> bool {
-    // At the other levels PostgreSQL too lets a writer go by a snapshot from before the lock.
-    let minds_locks = isolation == Isolation::ReadCommitted;
-    catalog.table(table).is_some_and(|it| {
-        it.oldest_writer <= planned && (it.last_locked <= planned || !minds_locks)
-    })
+pub(super) fn admits(catalog: &Catalog, table: Oid, planned: Version) -> bool {
+    (catalog.table(table)).is_some_and(|it| it.oldest_writer <= planned)
 }
 
 impl Author<'_> {
-    /// Waits for whoever is changing `relations`, and keeps them as the returned catalog has them.
+    /// Waits for whoever is changing these relations, and keeps them as the returned catalog has them.
     pub async fn pass_gates(
         &mut self,
         known: &Catalog,
-        relations: &[Oid],
+        holds: &BTreeMap<Oid, Hold>,
     ) -> Result<Rc<Catalog>, Failure> {
         let (catalogs, database) = (self.catalogs, self.database);
-        let claims = relations
-            .iter()
-            .map(|oid| (Claim::Object(*oid), Hold::Write));
+        let claims = holds.iter().map(|(oid, hold)| (Claim::Object(*oid), *hold));
         let claims: BTreeMap<_, _> = claims.collect();
         self.hold(known, &claims, |_| IfHeld::Wait).await?;
         let (latest, _) = catalogs.latest(database).await?;
-        let gated = relations
-            .iter()
-            .filter_map(|oid| Some((*oid, latest.gate(*oid)?)));
+        let writers = holds.iter().filter(|(_, hold)| **hold >= Hold::Write);
+        let readers = holds.keys().map(|oid| oid.of_readers_gate());
+        let gates = writers.map(|(oid, _)| *oid).chain(readers);
+        let gates = gates.filter_map(|oid| Some((oid, latest.gate(oid)?)));
         // No gate's keeper could have let us have that lock, unless it is gone.
-        for (oid, gate) in gated.filter(|(_, gate)| gate.keeper != self.txn.id()) {
+        for (oid, gate) in gates.filter(|(_, gate)| gate.keeper != self.txn.id()) {
             base::rare!("sql: a writer takes away an abandoned gate");
             catalogs
                 .remove_gate(Entry::gate(database, oid), gate)
@@ -158,68 +182,77 @@ impl Author<'_> {
 }
 
 impl Catalogs {
-    /// Waits until no change to `tables` is under way.
+    /// Waits until no change that would fail the transaction is under way, and admits `plan` if what
+    /// it uses is then as its snapshot has it.
     pub async fn admit(
         &self,
         database: Oid,
-        (known, tables): (&Catalog, &[Rc<Table>]),
+        (plan, path): (&Plan, SearchPath),
         draft: &RefCell<Draft>,
         txn: &mut Transaction,
     ) -> Result<Admission, Failure> {
-        base::rare!("sql: a writer waits for a table's definition");
-        let mut author = Author::new(self, database, draft, txn);
-        let oids = Vec::from_iter(tables.iter().map(|it| it.oid));
-        let latest = author.pass_gates(known, &oids).await?;
-        let latest = draft.borrow().over(&latest);
-        let Some(changed) = tables
-            .iter()
-            .find(|it| !admits(&latest, it.oid, it.version, author.txn.isolation()))
-        else {
-            draft.borrow_mut().admit(tables);
-            return Ok(Admission::Granted);
+        let has_changes = draft.borrow().has_changes();
+        let catalog = match has_changes {
+            true => self.committed(database, txn).await?,
+            false => plan.annex.catalog.clone(),
         };
-        let is_read_committed = author.txn.isolation() == Isolation::ReadCommitted;
-        if !is_read_committed && !author.may_move_snapshot() {
-            return Err(Failure::concurrent_definition(Some(changed)));
+        let basis = Basis { catalog, path };
+        draft.borrow().check_snapshot_suits(plan, &basis, txn)?;
+        let awaited = draft.borrow().awaited(plan, txn);
+        if !awaited.is_empty() {
+            base::rare!("sql: a writer waits for a table's definition");
+            let mut author = Author::new(self, database, draft, txn);
+            let latest = author.pass_gates(&plan.annex.catalog, &awaited).await?;
+            if let Err(failure) = basis.check_plan(plan, &latest) {
+                if !draft.borrow().may_move_snapshot(txn) {
+                    return Err(failure);
+                }
+                txn.move_snapshot().await?;
+                return Ok(Admission::PlanAgain);
+            }
         }
-        author.txn.move_snapshot().await?;
-        Ok(Admission::PlanAgain)
+        draft.borrow_mut().admit(plan, &basis);
+        Ok(Admission::Granted)
     }
 
-    /// Commits, provided that at that moment its tables still take what it has written.
+    /// Checks a commit that will not be checked at its timestamp. One that only locked has none. That
+    /// of a change to the catalog starts an epoch, so it keeps other changes from coming in between.
+    async fn check_ahead(
+        &self,
+        database: Oid,
+        draft: &Draft,
+        txn: &mut Transaction,
+    ) -> Result<(), Failure> {
+        let has_premises = draft.has_written() || draft.has_warrants() || !draft.uses.is_empty();
+        if txn.has_changed_catalog() {
+            let entries = draft.own.iter().flat_map(|own| own.entries.iter().copied());
+            let held = Vec::from_iter([CLUSTER, database].into_iter().filter(|_| has_premises));
+            announce_holding(txn, entries, &held).await?;
+        }
+        if has_premises {
+            let (latest, _) = self.latest(database).await?;
+            draft.check_commit(&latest, txn.id())?;
+        }
+        Ok(())
+    }
+
+    /// Commits, provided that at that moment all that it has used is still as it planned for.
     pub async fn commit(
         &self,
         database: Oid,
         draft: Draft,
         mut txn: Transaction,
     ) -> Result<Option<Timestamp>, Failure> {
-        let (id, isolation) = (txn.id(), txn.isolation());
+        let id = txn.id();
         let check = async |at_commit: &Transaction| {
             if !draft.has_written() || base::planted!("commit-under-any-schema") {
                 return Ok(());
             }
-            let catalog = self.committed(database, at_commit).await?;
-            // A gate of its own is left from a savepoint that was rolled back, and is being removed.
-            let bars = |gate: Gate| gate.is_closed && gate.keeper != id;
-            let is_shut = |oid: &Oid| catalog.gate(*oid).is_some_and(bars);
-            if let Some(oid) = draft.relied_on().find(is_shut)
-                && !base::planted!("commit-past-a-closed-gate")
-            {
-                base::rare!("sql: a writer finds a gate closed at its commit");
-                return Err(Failure::concurrent_definition(catalog.table(oid)));
-            }
-            draft.check_admitted(&catalog, isolation)
+            draft.check_commit(&self.committed(database, at_commit).await?, id)
         };
-        if txn.has_changed_catalog() && (draft.has_written() || draft.has_warrants()) {
-            // Its locks keep its tables as they are now, which need not be as its snapshot has them.
-            let (latest, _) = Box::pin(self.latest(database)).await?;
-            let outcome = draft.over(&latest);
-            draft.check_admitted(&outcome, isolation)?;
-            draft.check_warrants(&latest, &outcome)?;
-        }
-        if let Some(own) = &draft.own {
+        if txn.has_changed_catalog() || (txn.has_only_locked() && !draft.admitted.is_empty()) {
             // Boxed, so that a plain commit stays a small future.
-            Box::pin(announce(&mut txn, own.entries.iter().copied())).await?;
+            Box::pin(self.check_ahead(database, &draft, &mut txn)).await?;
         }
         draft.leftovers().for_each(|it| it.note_committing());
         let check = async |at_commit: &Transaction| check(at_commit).await.map_err(Refusal::Check);

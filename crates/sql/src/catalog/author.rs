@@ -3,18 +3,17 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
-use std::time::Duration;
 
 use base::Key;
-use bind::definition::{AcceptSetting, Alteration, Circumstances, Claim, Hold, Step, define};
+use bind::definition::{AcceptSetting, Alteration, Circumstances, Claim, Hold, Step, Work, define};
 use schema::{Actor, Catalog, Namespace, Object, Oid, Relation, SearchPath, Table};
-use txn::{Aim, Change, IfHeld, Isolation, Lock, Mode, Transaction};
+use txn::{Aim, Change, IfHeld, Lock, Mode, Transaction};
 use value::time::Zone;
 
 use super::gate::{Kind, Leftover};
 use super::oids::Oids;
 use super::stored::{self, Entry};
-use super::{Catalogs, Draft, build};
+use super::{Catalogs, Draft, Sponsor, build};
 use crate::Failure;
 
 /// How often a change may find, once it has its locks, that it needs others.
@@ -60,6 +59,8 @@ pub struct Settled {
     /// What `before` is, without the transaction's own changes.
     committed: Rc<Catalog>,
     actor: Actor,
+    /// The tables whose rewrites will copy rows that the snapshot does not show.
+    newer_rows: Vec<Oid>,
 }
 
 impl Settled {
@@ -93,6 +94,8 @@ impl<'a> Author<'a> {
             let draft = self.draft.borrow().clone();
             let names = request.names_in(draft.still_over(&committed, self.txn).await?);
             stored::check_exists(&names.catalog)?;
+            // It may have waited for a lock since its statement was allowed to begin.
+            request.actor.check(&names.catalog)?;
             let other_databases = self.catalogs.others(request.step, &names.catalog).await?;
             let define_from = |first_free| {
                 let circumstances = Circumstances {
@@ -105,7 +108,7 @@ impl<'a> Author<'a> {
                 define(request.step, circumstances)
             };
             let mut alteration = define_from(Oids::TRIAL)?;
-            self.claim_written_tables(&mut alteration);
+            self.claim_what_it_relies_on(&committed, &mut alteration);
             let if_held = |claim: &Claim| match alteration.urgent.contains(claim) {
                 true => IfHeld::Evict,
                 false => request.if_held,
@@ -118,44 +121,61 @@ impl<'a> Author<'a> {
                 alteration = define_from(catalogs.oids.take(count, &catalogs.coordinator).await?)?;
             }
             if !alteration.changed.is_empty() || !alteration.gated.is_empty() {
-                self.draft
-                    .borrow()
-                    .check_admitted(&names.catalog, self.txn.isolation())?;
+                self.draft.borrow().check_admitted(&committed)?;
             }
-            self.shut_out(&committed, &alteration.gated, request.if_held)
-                .await?;
-            if !alteration.numbered.is_empty() {
-                (self
-                    .txn
-                    .outwait_holders(&alteration.numbered, request.if_held))
-                .await?;
+            (self.hold_others_back(&committed, &alteration, request.if_held)).await?;
+            let newer_rows = self.catch_up(&committed, &alteration).await?;
+            // What it makes is its own already, for its work may draw from a new sequence.
+            let (before, changed) = (names.catalog, alteration.changed.iter());
+            for oid in changed.filter(|it| before.object(**it).is_none()) {
+                let mut draft = self.draft.borrow_mut();
+                (draft.own_mut().held).insert(Claim::Object(*oid), Hold::Replace);
             }
-            // Only now, for the writers that were waited for may have had to draw.
-            self.shut_out(&committed, &alteration.restarted, request.if_held)
-                .await?;
-            self.catch_up(&committed, &alteration).await?;
-            let before = names.catalog;
             return Ok(Settled {
                 before,
                 alteration,
                 committed,
                 actor: request.actor,
+                newer_rows,
             });
         }
         Err(Failure::concurrent_definition(None))
     }
 
-    /// Its commit will not be checked, so the tables that it has written must stay as they are.
-    fn claim_written_tables(&self, alteration: &mut Alteration) {
+    /// Returns once nobody whom `alteration` would fail can commit.
+    async fn hold_others_back(
+        &mut self,
+        committed: &Catalog,
+        alteration: &Alteration,
+        if_held: IfHeld,
+    ) -> Result<(), Failure> {
+        let is_urgent = |oid: &Oid| alteration.urgent.contains(&Claim::Object(*oid));
+        let if_held = match !alteration.urgent.is_empty() && alteration.gated.iter().all(is_urgent)
+        {
+            true => IfHeld::Evict,
+            false => if_held,
+        };
+        let gated = (&alteration.gated[..], &alteration.seized[..]);
+        self.shut_out(committed, gated, if_held).await?;
+        if !alteration.numbered.is_empty() {
+            (self.txn.outwait_holders(&alteration.numbered, if_held)).await?;
+        }
+        // Only now, for the writers that were waited for may have had to draw.
+        (self.shut_out(committed, (&alteration.restarted, &[]), if_held)).await
+    }
+
+    /// From now on a change to what it has written waits for it. It waits itself for any change that
+    /// is under way to what it has read, which would fail its commit.
+    fn claim_what_it_relies_on(&self, committed: &Catalog, alteration: &mut Alteration) {
         if alteration.changed.is_empty() && alteration.gated.is_empty() {
             return;
         }
-        for oid in self.draft.borrow().relied_on() {
-            let hold = alteration
-                .claims
-                .entry(Claim::Object(oid))
-                .or_insert(Hold::Write);
-            *hold = Hold::Write.max(*hold);
+        let draft = self.draft.borrow();
+        let read = draft.contested(&[], committed, self.txn.id()).into_iter();
+        let written = draft.relied_on().map(|oid| (oid, Hold::Write));
+        for (oid, least) in written.chain(read.map(|oid| (oid, Hold::Rely))) {
+            let hold = alteration.claims.entry(Claim::Object(oid)).or_insert(least);
+            *hold = least.max(*hold);
         }
     }
 
@@ -197,19 +217,17 @@ impl<'a> Author<'a> {
         Ok(!lacking.is_empty())
     }
 
-    pub(super) fn may_move_snapshot(&self) -> bool {
-        !self.draft.borrow().has_read && !self.txn.has_imported_snapshot()
-    }
-
     /// Moves the snapshot past the writers that have been waited for, if nobody can tell. If it must
     /// stay, the tables that are being changed must not have been rewritten or replaced since.
+    /// Returns those that are to be rewritten, and have rows that it does not show.
     async fn catch_up(
         &mut self,
         committed: &Catalog,
         alteration: &Alteration,
-    ) -> Result<(), Failure> {
-        if self.may_move_snapshot() || self.txn.isolation() == Isolation::ReadCommitted {
-            return Ok(self.txn.move_snapshot().await?);
+    ) -> Result<Vec<Oid>, Failure> {
+        if self.draft.borrow().may_move_snapshot(self.txn) {
+            self.txn.move_snapshot().await?;
+            return Ok(Vec::new());
         }
         let then = self.catalogs.committed(self.database, self.txn).await?;
         let mut tables = alteration
@@ -223,10 +241,19 @@ impl<'a> Author<'a> {
             };
             (then.table(table.oid).or(namesake)).is_some_and(|old| old.id != table.id)
         };
-        match tables.find(is_elsewhere) {
-            Some(rewritten) => Err(Failure::concurrent_definition(Some(rewritten))),
-            None => Ok(()),
+        if let Some(rewritten) = tables.find(is_elsewhere) {
+            return Err(Failure::concurrent_definition(Some(rewritten)));
         }
+        let mut newer_rows = Vec::new();
+        for work in &alteration.work {
+            if let Work::Rewrite { from, .. } = work
+                && committed.table(from.oid).is_some_and(|it| it.id == from.id)
+                && self.txn.has_missed_changes_to(from.id).await?
+            {
+                newer_rows.push(from.oid);
+            }
+        }
+        Ok(newer_rows)
     }
 
     pub async fn store(&mut self, settled: &Settled) -> Result<(), Failure> {
@@ -235,6 +262,7 @@ impl<'a> Author<'a> {
             alteration,
             committed,
             actor,
+            newer_rows,
         } = settled;
         let (database, after) = (self.database, &alteration.catalog);
         if alteration.changed.is_empty() {
@@ -248,16 +276,9 @@ impl<'a> Author<'a> {
             .collect();
         let mut draft = self.draft.borrow().clone();
         draft.note_definition(*actor, committed, before);
-        let user = before.cluster().role_name(actor.login);
-        let place = before
-            .cluster()
-            .database(database)
-            .map_or("", |it| &it.name);
-        let logged = alteration
-            .access_changes
-            .iter()
-            .map(|it| (it.clone(), user.clone(), place.to_owned()));
-        draft.own_mut().access_changes.extend(logged);
+        let own = draft.own_mut();
+        own.note_access_changes(&alteration.access_changes, *actor, before);
+        own.newer_rows.extend(newer_rows.iter().copied());
         for &oid in &alteration.changed {
             let (old, new) = (before.object(oid), after.object(oid));
             let object = new.as_ref().or(old.as_ref()).expect("it has changed");
@@ -276,12 +297,6 @@ impl<'a> Author<'a> {
             }
             // Its own writes are to the version that it has just made, and need no other's leave.
             draft.admitted.retain(|(table, _)| *table != oid);
-            draft.drawn.retain(|(sequence, _)| *sequence != oid);
-            draft
-                .own_mut()
-                .held
-                .entry(Claim::Object(oid))
-                .or_insert(Hold::Replace);
             draft.own_mut().objects.insert(oid, new);
         }
         self.write(changes).await?;
@@ -300,19 +315,21 @@ impl<'a> Author<'a> {
 }
 
 impl Catalogs {
-    /// Takes a step that involves no rows, in a transaction of its own.
+    /// Takes a step that involves no rows, in a transaction of its own. It leaves the sponsor's shield
+    /// raised, unless it fails before its commit.
     pub async fn alter_apart(
         &self,
         database: Oid,
         request: &Request<'_>,
-        lock_timeout: Option<Duration>,
+        sponsor: &Sponsor,
     ) -> Result<Settled, Failure> {
-        let (mut txn, draft) = (self.coordinator.begin().await?, RefCell::default());
-        txn.set_lock_timeout(lock_timeout);
+        sponsor.shield.lower();
+        let (mut txn, draft) = (self.begin_for(sponsor).await?, RefCell::default());
         let mut author = Author::new(self, database, &draft, &mut txn);
         let settled = author.settle(request).await?;
         assert!(settled.alteration.work.is_empty(), "it involves no rows");
         author.store(&settled).await?;
+        sponsor.shield.raise();
         self.commit(database, draft.take(), txn).await?;
         Ok(settled)
     }

@@ -12,7 +12,7 @@ use schema::{Entry, Index, Table};
 use txn::{Aim, Change, IfHeld, Lock, Mode, Written};
 use value::{Value, row};
 
-use super::{Catalogs, duplicate_in};
+use super::{Catalogs, Sponsor, duplicate_in};
 use crate::Failure;
 
 /// A writer that wants an entry may wait for one transaction of this many bytes.
@@ -30,6 +30,7 @@ impl Catalogs {
         table: &Table,
         index: &Index,
         rows: &[Vec<Value>],
+        sponsor: &Sponsor,
     ) -> Result<(), Failure> {
         let (mut batches, mut bytes) = (vec![Vec::new()], 0);
         for values in rows {
@@ -44,14 +45,16 @@ impl Catalogs {
                 bytes = 0;
             }
         }
+        let nobody = Sponsor::default();
         for together in batches.chunks(BATCHES_AT_ONCE) {
             let attempts = together
                 .iter()
-                .map(|it| self.enter(table, index, it, IfHeld::Skip));
-            // Holding no other lock while it waits, it is never part of a deadlock.
+                .map(|it| self.enter(table, index, it, IfHeld::Skip, &nobody));
+            // It holds no other lock while it waits, so only its sponsor's can make a deadlock.
             for held in try_join_all(attempts).await?.concat() {
                 base::rare!("sql: a backfill waits for one entry");
-                self.enter(table, index, &[held], IfHeld::Wait).await?;
+                self.enter(table, index, &[held], IfHeld::Wait, sponsor)
+                    .await?;
             }
         }
         Ok(())
@@ -64,8 +67,9 @@ impl Catalogs {
         index: &Index,
         wanted: &[Wanted],
         if_held: IfHeld,
+        sponsor: &Sponsor,
     ) -> Result<Vec<Wanted>, Failure> {
-        let mut txn = self.coordinator.begin().await?;
+        let mut txn = self.begin_for(sponsor).await?;
         let (mode, aim) = (Mode::Update, Aim::Key);
         let lock =
             |(_, entry): &Wanted| (entry.key.clone(), Change::Lock(Lock { mode, aim, if_held }));

@@ -21,10 +21,12 @@ use value::{SqlError, SqlState, Value, key, row};
 use super::author::Settled;
 use super::backfill::BATCHES_AT_ONCE;
 use super::gate::{Kind, Leftover};
-use super::{Catalogs, Request, TableRows, stored};
+use super::{Catalogs, Request, Sponsor, TableRows, stored};
 use crate::{Cause, Failure};
 
 const LOOK_FOR_ORPHANS_EVERY: Duration = Duration::from_secs(2);
+/// How long a statement that has failed waits to remove its index, before it leaves that for later.
+const REMOVAL_LOCK_TIMEOUT: Duration = Duration::from_millis(100);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// After this many failures in a row, a builder leaves the build to whoever can do better.
 const MAX_FAILURES: u32 = 50;
@@ -37,6 +39,23 @@ const MAX_WAITING_BYTES: usize = 8 << 20;
 struct Build {
     database: Oid,
     index: Oid,
+}
+
+/// The part that a coordinator takes in a build.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Part {
+    /// Its session has declared the index, and removes it if it gives up.
+    Founder,
+    /// Its session waits for another's index. It takes the steps too, so that its waits are its own.
+    Helper,
+    Adopter,
+}
+
+#[derive(PartialEq, Eq)]
+pub enum Built {
+    Wholly,
+    /// The index that the statement found and waited for has gone, so it must start again.
+    InVain,
 }
 
 enum Progress {
@@ -78,31 +97,60 @@ impl Build {
 }
 
 impl Catalogs {
-    /// Builds the index that `settled` has declared, if any. If this is dropped, so is the index.
+    /// Builds the index that `settled` has declared or found unfinished, if any. If this is dropped,
+    /// so is an index that it has declared.
     pub async fn build(
         &self,
         Settled {
             before, alteration, ..
         }: &Settled,
-    ) -> Result<(), Failure> {
+        sponsor: &Sponsor,
+    ) -> Result<Built, Failure> {
         let tables = alteration
             .changed
             .iter()
             .filter_map(|oid| alteration.catalog.table(*oid));
         let mut indexes = tables.flat_map(|table| &table.indexes);
-        let Some(new) = indexes.find(|it| before.relation(it.oid).is_none()) else {
-            return Ok(());
+        let new = indexes.find(|it| before.relation(it.oid).is_none());
+        let (index, part) = match (new, alteration.awaited_index) {
+            (Some(new), _) => (new.oid, Part::Founder),
+            (None, Some(index)) => (index, Part::Helper),
+            (None, None) => return Ok(Built::Wholly),
         };
-        let (database, index) = (before.database(), new.oid);
-        let unless_ended = Leftover::new(self, Kind::Index { database, index });
-        let ending = self
-            .see_through(Build { database, index }, IfHeld::Wait)
-            .await;
-        unless_ended.note_committed();
-        ending.map_err(|failure| match failure.cause {
-            Cause::Refused => failure,
-            _ => Failure::unfinished_build(&new.name),
-        })
+        let database = before.database();
+        let unless_ended =
+            (part == Part::Founder).then(|| Leftover::new(self, Kind::Index { database, index }));
+        sponsor.shield.lower();
+        let build = Build { database, index };
+        let failure = match self.see_through(build, part, sponsor).await {
+            Ok(Progress::Void) if part == Part::Helper => return Ok(Built::InVain),
+            Ok(Progress::Void) => {
+                let message = "the index was removed while it was being built";
+                let error = SqlError::new(SqlState::SERIALIZATION_FAILURE, message);
+                let detail = "It was dropped, or another coordinator found it impossible.";
+                return Err(error.with_detail(detail).into());
+            }
+            Ok(_) => {
+                unless_ended.iter().for_each(Leftover::note_committed);
+                return Ok(Built::Wholly);
+            }
+            Err(failure) => failure,
+        };
+        if !matches!(failure.cause, Cause::Refused | Cause::Deadlock) {
+            unless_ended.iter().for_each(Leftover::note_committed);
+            let name = alteration.catalog.relation(index).map(Relation::name);
+            return Err(Failure::unfinished_build(name.unwrap_or_default()));
+        }
+        if let Some(unless_ended) = &unless_ended {
+            let hasty = Sponsor {
+                lock_timeout: Some(REMOVAL_LOCK_TIMEOUT),
+                ..Sponsor::default()
+            };
+            if (self.step(database, Step::Abandon(index), &hasty).await).is_ok() {
+                unless_ended.note_committed();
+            }
+        }
+        Err(failure)
     }
 
     pub(super) async fn adopt_orphaned_builds(self) {
@@ -130,56 +178,64 @@ impl Catalogs {
             // Whoever has only just declared one is given time to begin.
             let earlier = std::mem::replace(&mut suspects, rows.iter().filter_map(build).collect());
             for build in suspects.iter().filter(|it| earlier.contains(it)) {
-                let _tried_again_if_not = self.see_through(*build, IfHeld::Skip).await;
+                let _tried_again_if_not = self
+                    .see_through(*build, Part::Adopter, &Sponsor::default())
+                    .await;
             }
         }
     }
 
-    /// Ends a build, one way or the other, unless another is at it or the cluster is unwell.
-    async fn see_through(&self, build: Build, if_held: IfHeld) -> Result<(), Failure> {
+    /// Ends a build, one way or the other, unless another is at it, the cluster is unwell or the
+    /// sponsor will wait no longer.
+    async fn see_through(
+        &self,
+        build: Build,
+        part: Part,
+        sponsor: &Sponsor,
+    ) -> Result<Progress, Failure> {
         let (mut lease, mut failures) = (None, 0);
+        // Unless the session's locks are part of a deadlock, the step's failure has broken it.
+        let has_locks = sponsor.locks.guard_commits();
         loop {
             let attempt = async {
-                if lease.is_none() {
+                if lease.is_none() && part != Part::Helper {
                     let (mut txn, mode, aim) =
                         (self.coordinator.begin().await?, Mode::Update, Aim::Key);
+                    let if_held = IfHeld::Skip;
                     let lock = (build.key("lock"), Change::Lock(Lock { mode, aim, if_held }));
-                    if txn.write(vec![lock]).await? == [Written::Skipped] {
-                        return Ok(None);
-                    }
-                    if if_held == IfHeld::Skip {
-                        self.adopt(build).await?;
+                    let is_taken = txn.write(vec![lock]).await? != [Written::Skipped];
+                    match part {
+                        Part::Adopter if !is_taken => return Ok(None),
+                        Part::Adopter => self.adopt(build).await?,
+                        Part::Founder | Part::Helper => {}
                     }
                     lease = Some(txn);
                 }
-                let step = self.host.contain(self.take_step(build, &mut failures));
+                let step = (self.host).contain(self.take_step(build, sponsor, &mut failures));
                 step.await.map_err(SqlError::from)?.map(Some)
             };
-            match attempt.await {
-                Ok(Some(Progress::Made)) => failures = 0,
-                Ok(Some(Progress::Complete) | None) => return Ok(()),
-                Ok(Some(Progress::Void)) => {
-                    let message = "the index was removed while it was being built";
-                    let error = SqlError::new(SqlState::SERIALIZATION_FAILURE, message);
-                    let detail = "It was dropped, or another coordinator found it impossible.";
-                    return Err(error.with_detail(detail).into());
+            let failure = match attempt.await {
+                Ok(Some(Progress::Made)) => {
+                    failures = 0;
+                    continue;
                 }
-                Err(failure)
-                    if failure.cause == Cause::Refused
-                        && failure.error.state != SqlState::SNAPSHOT_TOO_OLD =>
-                {
-                    base::rare!("sql: an index that cannot be built is removed");
-                    return self
-                        .abandon(build.database, build.index)
-                        .await
-                        .and(Err(failure));
+                Ok(ended) => return Ok(ended.unwrap_or(Progress::Made)),
+                Err(failure) => failure,
+            };
+            let is_refused = failure.cause == Cause::Refused
+                && failure.error.state != SqlState::SNAPSHOT_TOO_OLD;
+            if is_refused {
+                base::rare!("sql: an index that cannot be built is removed");
+                if part == Part::Adopter {
+                    self.abandon(build.database, build.index).await?;
                 }
-                Err(failure) if failures >= MAX_FAILURES => return Err(failure),
-                Err(_) => {
-                    failures += 1;
-                    self.host.sleep(self.host.jitter(RETRY_PAUSE)).await;
-                }
+                return Err(failure);
             }
+            if failures >= MAX_FAILURES || (failure.cause == Cause::Deadlock && has_locks) {
+                return Err(failure);
+            }
+            failures += 1;
+            self.host.sleep(self.host.jitter(RETRY_PAUSE)).await;
         }
     }
 
@@ -209,39 +265,51 @@ impl Catalogs {
         self.abandon(build.database, build.index).await
     }
 
-    async fn take_step(&self, build: Build, failures: &mut u32) -> Result<Progress, Failure> {
+    /// The sponsor's shield is lowered only once the index is seen to be unfinished, so that a
+    /// statement is never reported as cancelled after its last step may have committed.
+    async fn take_step(
+        &self,
+        build: Build,
+        sponsor: &Sponsor,
+        failures: &mut u32,
+    ) -> Result<Progress, Failure> {
         let (catalog, _) = self.latest(build.database).await?;
         let (table, index) = match catalog.relation(build.index) {
             Some(Relation::Index(table, index)) if !index.is_complete() => (table, index),
             ended => {
+                sponsor.shield.raise();
                 let removal = (build.key("build"), Change::Put(None));
                 self.note(vec![removal, build.forget_adoptions()]).await?;
                 return Ok(ended.map_or(Progress::Void, |_| Progress::Complete));
             }
         };
+        sponsor.shield.lower();
         match index.state {
             IndexState::Backfilling => {
-                self.backfill_the_rest(build, table, index, failures)
+                self.backfill_the_rest(build, (table, index), sponsor, failures)
                     .await?
             }
             _ => {
-                self.coordinator
-                    .begin()
+                self.begin_for(sponsor)
                     .await?
                     .outwait_holders(&[table.id], IfHeld::Wait)
                     .await?
             }
         }
-        self.step(build.database, Step::Advance(index.oid, index.state))
-            .await?;
+        self.step(
+            build.database,
+            Step::Advance(index.oid, index.state),
+            sponsor,
+        )
+        .await?;
         Ok(Progress::Made)
     }
 
     async fn backfill_the_rest(
         &self,
         build: Build,
-        table: &Rc<Table>,
-        index: &Index,
+        (table, index): (&Rc<Table>, &Index),
+        sponsor: &Sponsor,
         failures: &mut u32,
     ) -> Result<(), Failure> {
         let reader = self.coordinator.begin().await?.reader();
@@ -266,7 +334,7 @@ impl Catalogs {
             let is_full = waiting.len() >= BATCHES_AT_ONCE * self.batch_rows;
             if is_last || is_full || waiting_bytes >= MAX_WAITING_BYTES {
                 waiting_bytes = 0;
-                self.backfill(table, index, &waiting).await?;
+                self.backfill(table, index, &waiting, sponsor).await?;
                 let Some(last) = waiting.drain(..).next_back().filter(|_| !is_last) else {
                     return Ok(());
                 };
@@ -278,10 +346,11 @@ impl Catalogs {
     }
 
     pub(super) async fn abandon(&self, database: Oid, index: Oid) -> Result<(), Failure> {
-        self.step(database, Step::Abandon(index)).await
+        self.step(database, Step::Abandon(index), &Sponsor::default())
+            .await
     }
 
-    async fn step(&self, database: Oid, step: Step<'_>) -> Result<(), Failure> {
+    async fn step(&self, database: Oid, step: Step<'_>, sponsor: &Sponsor) -> Result<(), Failure> {
         let request = Request {
             step,
             actor: schema::Actor::default(),
@@ -291,7 +360,9 @@ impl Catalogs {
             accept_setting: &|_, _| Err(SqlError::internal("a build sets nothing")),
             if_held: IfHeld::Wait,
         };
-        self.alter_apart(database, &request, None).await.map(drop)
+        self.alter_apart(database, &request, sponsor)
+            .await
+            .map(drop)
     }
 
     async fn note(&self, changes: Vec<(Key, Change)>) -> Result<(), Failure> {

@@ -3,15 +3,15 @@
 
 use std::rc::Rc;
 
-use base::TableId;
 use bind::definition::{AccessChange, Claim, Hold};
 use imbl::{OrdMap, OrdSet, Vector};
-use schema::{Catalog, IndexState, Object, Oid, Permit, Table, Version};
+use schema::{Actor, Catalog, IndexState, Object, Oid, Permit, Sequence, Table, Version};
 use smallvec::SmallVec;
 use txn::{CatalogEpoch, Isolation, Transaction};
 
 use super::gate::Leftover;
 use super::stored::Entry;
+use super::uses::Basis;
 use super::warrant::Warrant;
 use super::{Catalogs, snapshot_epoch};
 use crate::Failure;
@@ -21,8 +21,10 @@ use crate::Failure;
 pub struct Draft {
     /// The tables that it may have written, each with the oldest version that it planned for.
     pub(super) admitted: SmallVec<[(Oid, Version); 4]>,
-    /// The sequences that it has drawn from, each with the counter that gave the numbers.
-    pub(super) drawn: SmallVec<[(Oid, TableId); 1]>,
+    /// The sequences that it has drawn from, each as it was committed when it gave the numbers.
+    pub(super) drawn: SmallVec<[Rc<Sequence>; 1]>,
+    /// All that its statements have rested on.
+    pub(super) uses: OrdMap<Oid, Basis>,
     /// Those of its statements that write or lock, since it last changed the catalog.
     pub(super) permits: SmallVec<[Rc<Permit>; 4]>,
     /// Until it has, it can move to a later snapshot without anyone being the wiser.
@@ -43,11 +45,36 @@ pub struct Own {
     pub access_changes: Vector<(AccessChange, String, String)>,
     /// One for each definition that a revocation could yet undo.
     pub warrants: Vector<Warrant>,
-    /// What its statements see, and the epoch that that is based on.
-    pub view: Option<(CatalogEpoch, Rc<Catalog>)>,
+    /// The tables into whose new storage it has copied rows that its snapshot does not show.
+    pub newer_rows: OrdSet<Oid>,
+    pub view: Option<Viewpoint>,
+}
+
+/// The catalog that a transaction went on to when it last changed it.
+#[derive(Clone)]
+pub struct Viewpoint {
+    epoch: CatalogEpoch,
+    /// That of the epoch, which may be later than the snapshot's.
+    pub committed: Rc<Catalog>,
+    /// What its statements see.
+    visible: Rc<Catalog>,
 }
 
 impl Own {
+    /// Notes changes that `actor` is making to `catalog`, to be logged at the commit.
+    pub fn note_access_changes(
+        &mut self,
+        changes: &[AccessChange],
+        actor: Actor,
+        catalog: &Catalog,
+    ) {
+        let user = catalog.cluster().role_name(actor.login);
+        let database = catalog.cluster().database(catalog.database());
+        let place = database.map_or("", |it| &it.name);
+        let logged = |it: &AccessChange| (it.clone(), user.clone(), place.to_owned());
+        self.access_changes.extend(changes.iter().map(logged));
+    }
+
     pub fn has_revoked(&self) -> bool {
         self.access_changes.iter().any(|it| it.0.is_revocation)
     }
@@ -73,7 +100,7 @@ impl Draft {
     /// The tables and sequences that must not be changed under it before it commits.
     pub fn relied_on(&self) -> impl Iterator<Item = Oid> {
         let tables = self.admitted.iter().map(|(oid, _)| *oid);
-        tables.chain(self.drawn.iter().map(|(oid, _)| *oid))
+        tables.chain(self.drawn.iter().map(|it| it.oid))
     }
 
     pub(super) fn holds(&self, claim: &Claim, hold: Hold) -> bool {
@@ -83,6 +110,10 @@ impl Draft {
 
     pub(super) fn leftovers(&self) -> impl Iterator<Item = &Rc<Leftover>> {
         self.own.iter().flat_map(|own| &own.leftovers)
+    }
+
+    pub(super) fn has_changes(&self) -> bool {
+        self.own.as_ref().is_some_and(|own| !own.objects.is_empty())
     }
 
     /// `committed`, with its own changes.
@@ -96,7 +127,7 @@ impl Draft {
         committed: &Rc<Catalog>,
         txn: &Transaction,
     ) -> Result<Rc<Catalog>, Failure> {
-        if self.own.as_ref().is_some_and(|own| !own.objects.is_empty()) {
+        if self.has_changes() {
             Box::pin(txn.confirm_locks()).await?;
         }
         Ok(self.over(committed))
@@ -105,11 +136,22 @@ impl Draft {
     /// Whether `txn`'s statements see an older catalog than that of `epoch`.
     pub fn is_behind(&self, epoch: CatalogEpoch, txn: &Transaction) -> bool {
         snapshot_epoch(txn)
-            .is_none_or(|seen| seen < epoch && self.view().is_none_or(|it| it.0 < epoch))
+            .is_none_or(|seen| seen < epoch && self.view().is_none_or(|it| it.epoch < epoch))
     }
 
-    fn view(&self) -> Option<&(CatalogEpoch, Rc<Catalog>)> {
+    fn view(&self) -> Option<&Viewpoint> {
         self.own.as_ref()?.view.as_ref()
+    }
+
+    /// Its viewpoint, unless `txn`'s snapshot has since moved past that.
+    pub(super) fn view_in(&self, txn: &Transaction) -> Option<&Viewpoint> {
+        (self.view()).filter(|it| Some(it.epoch) >= snapshot_epoch(txn))
+    }
+
+    /// Whether nobody could tell, or would mind, if `txn` went on to a later snapshot.
+    pub(super) fn may_move_snapshot(&self, txn: &Transaction) -> bool {
+        txn.isolation() == Isolation::ReadCommitted
+            || (!self.has_read && !txn.has_imported_snapshot())
     }
 }
 
@@ -121,10 +163,8 @@ impl Catalogs {
         draft: &Draft,
         txn: &Transaction,
     ) -> Result<Rc<Catalog>, Failure> {
-        if let Some((epoch, view)) = draft.view()
-            && Some(*epoch) >= snapshot_epoch(txn)
-        {
-            return Ok(view.clone());
+        if let Some(view) = draft.view_in(txn) {
+            return Ok(view.visible.clone());
         }
         let committed = self.committed(database, txn).await?;
         super::stored::check_exists(&committed)?;
@@ -136,24 +176,29 @@ impl Catalogs {
         &self,
         database: Oid,
         draft: &mut Draft,
-        txn: &Transaction,
+        txn: &mut Transaction,
     ) -> Result<(), Failure> {
-        let (latest, epoch) = self.latest(database).await?;
-        let mut view = draft.still_over(&latest, txn).await?;
-        if txn.isolation() != Isolation::ReadCommitted {
-            let then = self.committed(database, txn).await?;
-            let own = draft.own_mut();
-            for old in then.tables() {
-                let is_own = own.objects.contains_key(&old.oid);
-                if let Some(table) = view
-                    .table(old.oid)
-                    .and_then(|it| fit_to_snapshot(it, old, is_own))
-                {
-                    Rc::make_mut(&mut view).put(table.into());
-                }
+        let may_move = draft.may_move_snapshot(txn);
+        if may_move {
+            txn.move_snapshot().await?;
+        }
+        let then = self.committed(database, txn).await?;
+        let (committed, epoch) = match may_move {
+            true => (then.clone(), txn.catalog_epoch()),
+            false => self.latest(database).await?,
+        };
+        let mut visible = draft.still_over(&committed, txn).await?;
+        for old in then.tables().filter(|_| !may_move) {
+            let table = visible.table(old.oid).filter(|it| it.id == old.id);
+            if let Some(table) = table.and_then(|it| fit_to_snapshot(it, old)) {
+                Rc::make_mut(&mut visible).put(table.into());
             }
         }
-        draft.own_mut().view = Some((epoch, view));
+        draft.own_mut().view = Some(Viewpoint {
+            epoch,
+            committed,
+            visible,
+        });
         Ok(())
     }
 }
@@ -174,11 +219,7 @@ pub(super) fn overlay<'a>(
 }
 
 /// What to show of `table`, if not itself, to one who reads rows as of when it was `old`.
-fn fit_to_snapshot(table: &Rc<Table>, old: &Rc<Table>, is_own: bool) -> Option<Table> {
-    if table.id != old.id {
-        // Another's new storage is empty as of the snapshot. The old can be read, but not written.
-        return (!is_own).then(|| Table::clone(old));
-    }
+fn fit_to_snapshot(table: &Rc<Table>, old: &Rc<Table>) -> Option<Table> {
     let was_ready = |id| old.indexes.iter().any(|it| it.id == id && it.is_readable());
     let is_ahead = |index: &schema::Index| index.is_readable() && !was_ready(index.id);
     table.indexes.iter().any(is_ahead).then(|| {

@@ -5,13 +5,15 @@
 //! dealt with as for any other. The keeper waits for the old writers, closes the gate, and deletes it
 //! in its own transaction: so if it commits, the gate has been closed from then until that moment.
 //!
-//! A sequence that is being restarted has one too, which is closed from the start.
+//! A sequence that is being restarted has one too, which is closed from the start. So is a *readers'
+//! gate*, which stands in for PostgreSQL's ACCESS EXCLUSIVE lock on a table or a view. It holds back
+//! only those readers that also write, since what they write may rest on what they have read.
 
 use std::cell::Cell;
 use std::rc::Rc;
 
 use base::{Key, TableId};
-use schema::{Catalog, Gate, Oid, Sequence};
+use schema::{Catalog, Gate, Oid};
 use txn::{Change, IfHeld, Written};
 
 use super::news::announce;
@@ -80,33 +82,28 @@ impl Drop for Leftover {
 }
 
 impl Draft {
-    /// Whether it has changed which numbers `sequence` gives, but has kept the counter that a
-    /// rollback would go back to.
-    pub fn shares_counter_of(&self, sequence: &Sequence) -> bool {
-        let kinds = || self.leftovers().filter_map(|it| it.kind.get());
-        kinds().any(|kind| matches!(kind, Kind::Gate(entry, _) if entry.oid == sequence.oid))
-            && !kinds().any(|kind| matches!(kind, Kind::Counter(id) if id == sequence.id))
+    fn keeps_gate(&self, database: Oid, oid: Oid) -> bool {
+        (self.leftovers()).any(|it| it.is_gate(Entry::gate(database, oid)))
     }
 }
 
 impl Author<'_> {
-    /// Returns once nobody else can commit a write to `relations`, or begin to draw from them. It
-    /// has locked their definitions.
+    /// Returns once nobody else can commit a write to `relations`, or begin to draw from them, or
+    /// commit any write after reading one of `seized`. It has locked their definitions.
     pub(super) async fn shut_out(
         &mut self,
         committed: &Catalog,
-        relations: &[Oid],
+        (relations, seized): (&[Oid], &[Oid]),
         if_held: IfHeld,
     ) -> Result<(), Failure> {
-        let is_shut = |table| {
-            self.draft
-                .borrow()
-                .leftovers()
-                .any(|it| it.is_gate(Entry::gate(self.database, table)))
-        };
-        let is_due = |oid: &Oid| !is_shut(*oid) && committed.relation(*oid).is_some();
-        let relations: Vec<_> = relations.iter().copied().filter(is_due).collect();
-        if relations.is_empty() {
+        let is_shut = |oid| self.draft.borrow().keeps_gate(self.database, oid);
+        let exists = |oid: &Oid| committed.relation(*oid).is_some();
+        let relations = relations.iter().copied().filter(exists);
+        let relations = Vec::from_iter(relations.filter(|oid| !is_shut(*oid)));
+        let seized = seized.iter().copied().filter(exists);
+        let seized = seized.map(Oid::of_readers_gate).filter(|it| !is_shut(*it));
+        let gates = Vec::from_iter(relations.iter().copied().chain(seized));
+        if gates.is_empty() {
             return Ok(());
         }
         let (catalogs, database) = (self.catalogs, self.database);
@@ -119,13 +116,13 @@ impl Author<'_> {
             is_closed: true,
             ..open
         };
-        let entries: Vec<_> = relations
+        let entries: Vec<_> = gates
             .iter()
             .map(|oid| Entry::gate(database, *oid))
             .collect();
         let leftover = |entry: &Entry| Rc::new(Leftover::new(catalogs, Kind::Gate(*entry, open)));
         let leftovers: Vec<_> = entries.iter().map(leftover).collect();
-        let put = |gate| {
+        let put = |entries: &[Entry], gate| {
             entries
                 .iter()
                 .map(|it| it.put(&gate))
@@ -135,17 +132,20 @@ impl Author<'_> {
         let tables = relations.iter().filter_map(|oid| committed.table(*oid));
         let storage: Vec<_> = tables.map(|it| it.id).collect();
         if !storage.is_empty() {
-            catalogs.commit_apart(put(open)?, &entries).await?;
+            let writers = &entries[..relations.len()];
+            catalogs.commit_apart(put(writers, open)?, writers).await?;
             self.txn.outwait_holders(&storage, if_held).await?;
         }
-        catalogs.commit_apart(put(closed)?, &entries).await?;
+        catalogs
+            .commit_apart(put(&entries, closed)?, &entries)
+            .await?;
 
         self.txn.changes_catalog();
         let removals = entries.iter().map(|it| it.remove(&closed));
         let removed = self.txn.write(removals.collect::<Result<_, _>>()?).await?;
         if let Some(missing) = removed.iter().position(|it| !it.has_changed_row()) {
             base::rare!("sql: a gate is taken away from its keeper");
-            let table = committed.table(relations[missing]);
+            let table = committed.table(gates[missing]);
             return Err(Failure::concurrent_definition(table));
         }
         let mut draft = self.draft.borrow_mut();

@@ -4,13 +4,14 @@
 //! the same ones, so they share a cache that is never invalidated, only outgrown. A transaction's
 //! own changes lie over that, in its [`Draft`].
 //!
-//! Three rules keep definitions and rows in step:
+//! Four rules keep definitions and rows in step:
 //! - Whoever changes a definition first locks all that the change depends on, and works it out from
 //!   the latest catalog (`author`).
 //! - A writer commits only if, at its commit timestamp, each of its tables still admits the version
 //!   that it planned for (`admission`). That is what makes a change safe.
 //! - A change waits for the writers that it would fail, and holds new ones back (`gate`). That is
 //!   only courtesy, until it has to read the table: then the closed gate fails whoever slipped by.
+//! - What a transaction only reads must not change under it either, if it goes on to write (`uses`).
 
 mod admission;
 mod author;
@@ -26,13 +27,16 @@ mod news;
 mod occupancy;
 mod oids;
 mod rows;
+mod sponsor;
 mod stored;
+mod uses;
 mod warrant;
 
 use txn::{CatalogEpoch, Transaction};
 
 pub use admission::{Admission, PRIVILEGE_LEASE};
 pub use author::{Author, Request, Settled};
+pub use build::Built;
 pub use by_epoch::ByEpoch;
 pub use cache::Catalogs;
 pub use draft::Draft;
@@ -40,6 +44,7 @@ pub use draws::with_sequences;
 pub use occupancy::{Occupancy, Occupant};
 pub use rows::{TableRows, duplicate_in};
 pub use schema::Table;
+pub use sponsor::{Shield, Sponsor};
 
 /// The epoch whose cached plans `txn` may use and add to. A transaction that has changed the
 /// catalog sees one that is nobody else's, and has none.

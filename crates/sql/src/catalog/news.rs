@@ -2,6 +2,7 @@
 //! is nearly up to date reads only those rows, however large the catalog is.
 //!
 //! It is written last, just before the commit, so two changes wait for each other only that long.
+//! Its lock also keeps the catalog as it is for a commit that is checked before it has its timestamp.
 //!
 //! A shard that goes on from its last copy may lose changes, and the count then goes over the same
 //! numbers again. So each entry bears its transaction, by which a coordinator knows its own past.
@@ -95,12 +96,25 @@ pub async fn announce(
     txn: &mut Transaction,
     entries: impl IntoIterator<Item = Entry>,
 ) -> Result<(), Failure> {
-    let mut by_database = BTreeMap::<_, Vec<_>>::new();
+    announce_holding(txn, entries, &[]).await
+}
+
+/// The same, and no other change to the catalogs of `databases` then commits before `txn` ends.
+pub async fn announce_holding(
+    txn: &mut Transaction,
+    entries: impl IntoIterator<Item = Entry>,
+    databases: &[Oid],
+) -> Result<(), Failure> {
+    let mut by_database = BTreeMap::from_iter(databases.iter().map(|it| (*it, Vec::new())));
     for entry in entries {
         by_database.entry(entry.database).or_default().push(entry);
     }
     for (database, entries) in by_database {
         let key = News::key(database);
+        if entries.is_empty() {
+            (txn.write(vec![(key, Change::lock(Mode::Share, Aim::Key))])).await?;
+            continue;
+        }
         let found = txn
             .write(vec![(key.clone(), Change::lock(Mode::Update, Aim::Key))])
             .await?;

@@ -1,4 +1,4 @@
-//! Judges a transaction that has changed the catalog again, just before it commits.
+//! Judges a transaction that has changed the catalog again, once no other change can commit first.
 //!
 //! What a transaction takes from itself must not fail what it did earlier: it may fill a table, and
 //! then give that table away. So only what others have committed since can count against it.
@@ -68,12 +68,8 @@ impl Draft {
         (self.own.as_ref()).is_some_and(|own| !own.warrants.is_empty())
     }
 
-    /// `outcome` is `latest` with all of the transaction's own changes.
-    pub(super) fn check_warrants(
-        &self,
-        latest: &Rc<Catalog>,
-        outcome: &Rc<Catalog>,
-    ) -> Result<(), Failure> {
+    pub(super) fn check_warrants(&self, latest: &Rc<Catalog>) -> Result<(), Failure> {
+        let outcome = &self.over(latest);
         let mut warrants = self.own.iter().flat_map(|own| &own.warrants);
         warrants.try_for_each(|warrant| warrant.check(latest, outcome))
     }

@@ -106,23 +106,18 @@ impl Executor {
         caller
             .authorize(&plan.permit, Planned::JustNow, &self.catalogs, txn)
             .await?;
-        let (draft, tables) = (&caller.draft, &plan.written);
-        if !tables.is_empty() {
+        let (draft, path) = (&caller.draft, caller.variables.search_path().into());
+        if !plan.written.is_empty() {
             draft.borrow_mut().rely_on(&plan.permit);
         }
-        if matches!(plan.root, Root::Utility)
-            || draft
-                .borrow_mut()
-                .admit_at_once(&plan.annex.catalog, tables, txn)
+        if matches!(plan.root, Root::Utility) || draft.borrow_mut().admit_at_once(plan, &path, txn)
         {
             return Ok(Admission::Granted);
         }
-        Box::pin(self.catalogs.admit(
-            caller.database_oid,
-            (&plan.annex.catalog, tables),
-            draft,
-            txn,
-        ))
+        Box::pin(
+            self.catalogs
+                .admit(caller.database_oid, (plan, path), draft, txn),
+        )
         .await
     }
 }

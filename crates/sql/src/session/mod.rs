@@ -108,6 +108,7 @@ impl Session {
             connection_id: 0,
             last_commit: None,
             locks: Default::default(),
+            shield: Default::default(),
             has_lasting_effect: Default::default(),
             sequences: Default::default(),
             draws: Default::default(),
@@ -158,6 +159,12 @@ impl Session {
 
     pub fn statement_timeout(&self) -> Option<Duration> {
         self.caller.variables.timeouts().statement
+    }
+
+    /// What a cancel or a timeout of the next statement must wait for.
+    pub fn shield(&self) -> crate::Shield {
+        self.caller.shield.lower();
+        self.caller.shield.clone()
     }
 
     /// The mildest kind of message that the client wants to hear.

@@ -148,6 +148,7 @@ impl Session {
         let statement = self.statement(&execute.name)?.clone();
         self.open_implicit_block();
         let names = self.names().await?;
+        self.caller.clearance.get_mut().forget_judge();
         let arguments = bind::arguments(execute, &statement.description.parameters, &names)?;
         let services = Services {
             executor: self.engine.executor(),

@@ -8,10 +8,10 @@ use std::ops::RangeInclusive;
 
 /// Advisory locks count as the rows of a table with this name.
 const ADVISORY: &str = "advisory locks";
-const DEFINING: [&str; 5] = ["alter", "create", "drop", "lock", "truncate"];
+const DEFINING: [&str; 6] = ["alter", "comment", "create", "drop", "lock", "truncate"];
 const WRITING: [&str; 4] = ["delete", "insert", "merge", "update"];
-/// The word after any of these names a table or an index.
-const BEFORE_A_TABLE: [&str; 11] = [
+/// The word after any of these names a table, a view or an index.
+const BEFORE_A_TABLE: [&str; 12] = [
     "copy",
     "exists",
     "from",
@@ -23,6 +23,7 @@ const BEFORE_A_TABLE: [&str; 11] = [
     "table",
     "truncate",
     "update",
+    "view",
 ];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -48,7 +49,7 @@ pub struct Footprint {
     rows: Option<Vec<RangeInclusive<i64>>>,
 }
 
-/// Tables that have had an index or a foreign key, through which any of their rows may collide.
+/// Tables that have had an index, a foreign key or a view, through which any of their rows may collide.
 #[derive(Default)]
 pub struct Linked(BTreeSet<String>);
 
@@ -156,7 +157,7 @@ impl Words {
 
 impl Linked {
     pub fn learn(&mut self, statement: &Words) {
-        let links = ["index", "references", "unique"];
+        let links = ["index", "references", "unique", "view"];
         if statement.access() == Access::Define && links.iter().any(|it| statement.has(it)) {
             self.0.extend(statement.tables());
         }

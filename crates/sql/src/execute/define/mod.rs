@@ -13,7 +13,7 @@ use txn::{IfHeld, Transaction};
 use value::{SqlError, SqlState};
 
 use super::Executor;
-use crate::catalog::{Author, Request, Settled};
+use crate::catalog::{Author, Built, Request, Settled, Sponsor};
 use crate::{Caller, CommandTag, Failure, RowSink, variables};
 
 impl Executor {
@@ -28,6 +28,11 @@ impl Executor {
         let request = request(Step::Run(&definition.command), caller);
         let mut settled = author.settle(&request).await?;
         refuse_if_checks_are_pending(definition, &settled, caller)?;
+        if let Some(index) = settled.alteration.awaited_index {
+            // The build may be waiting for this transaction.
+            let name = settled.before.relation(index).map_or("", |it| it.name());
+            return Err(Failure::index_under_construction(name));
+        }
         let alteration = &mut settled.alteration;
         self.work_on_rows(alteration, caller, author.txn).await?;
         alteration.notices.drain(..).for_each(|it| sink.notice(it));
@@ -40,8 +45,7 @@ impl Executor {
             && let Some(query) = &create.source
             && let Some(table) = settled.new_table()
         {
-            let names = caller.names_in(Rc::clone(&settled.before));
-            let count = self.fill(table, query, &names, caller, txn).await?;
+            let count = self.fill(table, query, caller, txn).await?;
             return Ok(CommandTag::Select(count));
         }
         Ok(CommandTag::Plain(definition.tag))
@@ -77,9 +81,17 @@ impl Executor {
             }
         }
         let request = request(Step::Begin(&definition.command), caller);
-        let lock_timeout = caller.variables.timeouts().lock;
-        let mut settled = (self.catalogs.alter_apart(database, &request, lock_timeout)).await?;
-        self.catalogs.build(&settled).await?;
+        let sponsor = Sponsor {
+            lock_timeout: caller.variables.timeouts().lock,
+            locks: caller.locks.clone(),
+            shield: caller.shield.clone(),
+        };
+        let mut settled = loop {
+            let settled = (self.catalogs.alter_apart(database, &request, &sponsor)).await?;
+            if self.catalogs.build(&settled, &sponsor).await? == Built::Wholly {
+                break settled;
+            }
+        };
         (settled.alteration.notices.drain(..)).for_each(|it| sink.notice(it));
         Ok(CommandTag::Plain(definition.tag))
     }

@@ -7,7 +7,7 @@ use base::Key;
 use bind::Inference;
 use bind::definition::{Alteration, Work};
 use plan::{Annex, Root, Target};
-use schema::{Catalog, Index, Namespace, Object, Oid, Relation, Sequence, Source, Table};
+use schema::{Catalog, Index, Object, Oid, Relation, Sequence, Source, Table};
 use syntax::ast::{Query, Statement};
 use txn::{Change, Reader, Transaction, TxnError};
 use value::{Expr, SqlError, key};
@@ -48,21 +48,29 @@ impl Executor {
         &self,
         table: &Rc<Table>,
         query: &Query,
-        names: &Namespace,
         caller: &Caller,
         txn: &mut Transaction,
     ) -> Result<u64, Failure> {
         let statement = Statement::Select(query.clone().into());
-        let plan = plan::plan(
-            bind::bind(&statement, names, &[], Inference::FirstUse)?,
-            &names.catalog,
-        )?;
+        let plan = loop {
+            // The query is bound as any other would be now, but cannot name the table that it fills.
+            let mut names = self.names(caller, txn).await?;
+            Rc::make_mut(&mut names.catalog).remove(table.oid);
+            let bound = bind::bind(&statement, &names, &[], Inference::FirstUse)?;
+            let plan = plan::plan(bound, &names.catalog)?;
+            if self.admit(&plan, caller, txn).await? == Admission::Granted {
+                break plan;
+            }
+        };
+        caller.draft.borrow_mut().rely_on(&plan.permit);
+        let given = plan.description.columns.iter().flatten();
+        let made = table.visible_columns().map(|(_, it)| (it.ty, it.modifier));
+        if !given.map(|it| (it.ty, it.modifier)).eq(made) {
+            return Err(Failure::concurrent_definition(None));
+        }
         let Root::Query(root) = &plan.root else {
             return Err(SqlError::internal("a table is filled from a query").into());
         };
-        if self.admit(&plan, caller, txn).await? == Admission::PlanAgain {
-            return Err(Failure::concurrent_definition(None));
-        }
         let run = Run::new(&plan.annex, &Arc::default(), txn);
         let cx = Context::new(self, caller, &run, txn);
         let given = table

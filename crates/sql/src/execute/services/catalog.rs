@@ -22,6 +22,13 @@ impl Services<'_> {
         self.executor.mirrors.get(&names)
     }
 
+    /// That of the catalog by which the statement was judged, since a view may pick its rows by
+    /// what a role is allowed.
+    pub(super) fn todays_mirror(&self) -> Rc<Mirror> {
+        let names = self.caller.names_in(self.caller.judge_or(self.catalog));
+        self.executor.mirrors.get(&names)
+    }
+
     /// `current_setting(name, missing_ok)`
     pub(super) fn variable(&self, operands: &[Value]) -> Result<Value, SqlError> {
         match operands {

@@ -12,7 +12,7 @@ use std::time::Duration;
 use base::{Host, Timestamp};
 use plan::{NewRow, Target};
 use schema::Catalog;
-use value::{Columns, Expr, Held, Operation, Service, SqlError, Value, time};
+use value::{Columns, Expr, Held, Inquiry, Operation, Service, SqlError, Value, time};
 
 pub use draws::Draws;
 pub use sequence::{Sequences, oid_named};
@@ -53,6 +53,9 @@ impl Services<'_> {
             Service::ConnectionId => i64::from(self.caller.connection_id).into(),
             Service::Variable | Service::ChangingVariable => self.variable(operands)?,
             Service::SetVariable => self.set_variable(operands)?,
+            Service::Catalog(inquiry @ Inquiry::Privilege(_)) => {
+                self.todays_mirror().answer(inquiry, operands)?
+            }
             Service::Catalog(inquiry) => self.mirror().answer(inquiry, operands)?,
             Service::Reference(ty) => {
                 (self.mirror()).reference(ty, operands.first().unwrap_or(&Value::Null))?

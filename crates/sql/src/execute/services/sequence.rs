@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use base::HashMap;
+use bind::definition::Hold;
 use futures_lite::future::zip;
 use schema::{Catalog, Oid, Privileges, Sequence};
 use txn::Counter;
@@ -26,17 +27,33 @@ pub struct Sequences {
 }
 
 impl Context<'_> {
-    /// A sequence is outside any snapshot, and so is its definition: one that has been restarted
-    /// must not go on from where it was. That is rare, so the check goes beside the draw.
+    /// A sequence is outside any snapshot, and so is its definition. One that has been altered has a
+    /// new counter, which goes on from where the old one stood once its gate was closed. So a number
+    /// counts only if that is known not to have happened before it was drawn.
     pub(super) async fn next_values(&self, calls: &[Row]) -> Result<Vec<Value>, Failure> {
-        let known = self.services();
-        let (values, catalog) = zip(known.next_values(calls), self.newest_catalog(calls)).await;
-        let catalog = &catalog?;
-        let newest = Services { catalog, ..known };
-        let is_unchanged = |call: &Row| known.sequence(call) == newest.sequence(call);
-        match Rc::ptr_eq(catalog, &self.run.catalog) || calls.iter().all(is_unchanged) {
-            true => values,
-            false => newest.next_values(calls).await,
+        // A writer's commit is checked too, so its draw need not wait for that.
+        let is_writer = self.caller.draft.borrow().is_writer();
+        let mut catalog = self.run.catalog.clone();
+        loop {
+            let known = Services {
+                catalog: &catalog,
+                ..self.services()
+            };
+            let (draw, check) = (known.next_values(calls), self.newest_catalog(calls));
+            let (values, latest) = match is_writer {
+                true => zip(draw, check).await,
+                false => (draw.await, check.await),
+            };
+            let latest = latest?;
+            let newest = Services {
+                catalog: &latest,
+                ..known
+            };
+            let is_unchanged = |call: &Row| known.sequence(call) == newest.sequence(call);
+            if Rc::ptr_eq(&latest, &catalog) || calls.iter().all(is_unchanged) {
+                return values;
+            }
+            catalog = latest;
         }
     }
 
@@ -63,7 +80,7 @@ impl Context<'_> {
                 .filter(|it| !draft.borrow().is_changing(*it)),
         );
         let is_author = self.txn().await.has_changed_catalog();
-        // The commit of one that changes the catalog is not checked, so it locks what it relies on.
+        // One that changes the catalog locks what it relies on, so that a restart waits for it.
         let must_lock = |oid: &Oid| {
             let draft = draft.borrow();
             let is_unseen = self.caller.is_in_block && draft.is_unseen_drawer(*oid);
@@ -82,7 +99,7 @@ impl Context<'_> {
         if others.iter().any(|oid| latest.gate(*oid).is_some()) {
             latest = self.lock_sequences(&others).await?;
         }
-        draft.borrow_mut().note_draw(&latest, &others)?;
+        draft.borrow_mut().note_draw((known, &latest), &others)?;
         Ok(match is_author {
             true => with_sequences(known, &latest, &others),
             false => latest,
@@ -94,7 +111,8 @@ impl Context<'_> {
         let (catalogs, database) = (&self.executor.catalogs, self.caller.database_oid);
         let mut txn = self.txn().await;
         let mut author = Author::new(catalogs, database, &self.caller.draft, &mut txn);
-        Box::pin(author.pass_gates(&self.run.catalog, sequences)).await
+        let holds = sequences.iter().map(|oid| (*oid, Hold::Write)).collect();
+        Box::pin(author.pass_gates(&self.run.catalog, &holds)).await
     }
 }
 
@@ -151,21 +169,9 @@ impl Services<'_> {
         }
     }
 
-    /// A cycle that only an uncommitted definition allows is refused, since a rollback would leave
-    /// the counter behind numbers that it has already given.
     async fn advance(&self, sequence: &Sequence, wanted: u64) -> Result<Run, Failure> {
-        let is_barred = sequence.cycles && self.caller.draft.borrow().shares_counter_of(sequence);
-        let mut counter = counter(sequence);
-        counter.progression.cycles &= !is_barred;
-        match self.executor.coordinator.draw(counter, wanted).await? {
-            Some(run) => Ok(run),
-            None if is_barred => {
-                let feature = "cycling a sequence in the transaction that has altered it";
-                let hint = "Commit first, or give ALTER SEQUENCE a RESTART.";
-                Err(SqlError::unsupported(feature).with_hint(hint).into())
-            }
-            None => Err(exhausted(sequence).into()),
-        }
+        let drawn = self.executor.coordinator.draw(counter(sequence), wanted);
+        drawn.await?.ok_or_else(|| exhausted(sequence).into())
     }
 
     async fn set_value(&self, operands: &[Value]) -> Result<Value, Failure> {

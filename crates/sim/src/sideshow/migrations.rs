@@ -1,0 +1,128 @@
+//! Migrations beside open transactions, at all three levels.
+//!
+//! Orders are written through two views, while the table beneath is exchanged for another. A shelf
+//! always holds three rows, however it is rebuilt, and is read by transactions that define things.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+
+use async_trait::async_trait;
+
+use super::{Bill, Halt, Sideshow, Stage, demand};
+
+pub const MIGRATIONS: Bill = Bill {
+    name: "migrations",
+    catches: &[
+        "commit-whatever-was-read",
+        "read-old-rows-under-a-new-definition",
+    ],
+    make: |_| Box::<Migrations>::default(),
+};
+
+const LEVELS: [&str; 3] = ["READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"];
+const STOCK: &str = "INSERT INTO shelf VALUES (1), (2), (3)";
+
+#[derive(Default)]
+struct Migrations {
+    last_number: Cell<i64>,
+    acknowledged: RefCell<Vec<i64>>,
+}
+
+impl Migrations {
+    fn next_number(&self) -> i64 {
+        self.last_number.update(|number| number + 1);
+        self.last_number.get()
+    }
+
+    async fn order(&self, stage: &mut Stage<'_>) -> Result<(), Halt> {
+        let number = self.next_number();
+        let (begin, insert) = (
+            begin(stage),
+            format!("INSERT INTO orders VALUES ({number})"),
+        );
+        let define = format!("COMMENT ON TABLE bystander IS '{number}'");
+        let texts: &[&str] = match stage.random.below(4) {
+            0 => &[&insert],
+            1 => &[&begin, &insert, &define, "COMMIT"],
+            _ => &[&begin, &insert, "COMMIT"],
+        };
+        stage.attempt(texts, &[]).await?;
+        self.acknowledged.borrow_mut().push(number);
+        Ok(())
+    }
+
+    /// The lock keeps two moves from crossing.
+    async fn move_orders(&self, stage: &mut Stage<'_>) -> Result<(), Halt> {
+        let (from, to) = stage.random.pick(&[("east", "west"), ("west", "east")]);
+        let replace = format!(
+            "BEGIN ISOLATION LEVEL READ COMMITTED; LOCK mover;
+             CREATE OR REPLACE VIEW depot AS TABLE {to}"
+        );
+        let copy =
+            format!("WITH moved AS (DELETE FROM {from} RETURNING id) INSERT INTO {to} TABLE moved");
+        let ending = stage.random.pick(&["COMMIT", "COMMIT", "ROLLBACK"]);
+        (stage.attempt(&[&replace, &copy, ending], &[]).await).map(drop)
+    }
+
+    async fn rebuild_shelf(&self, stage: &mut Stage<'_>) -> Result<(), Halt> {
+        let change = match stage.random.below(3) {
+            0 => format!("TRUNCATE shelf; {STOCK}"),
+            1 => format!("DROP TABLE shelf; CREATE TABLE shelf (n int); {STOCK}"),
+            _ => "ALTER TABLE shelf ALTER n TYPE int USING n + 0".to_owned(),
+        };
+        let begin = begin(stage);
+        (stage.attempt(&[&begin, &change, "COMMIT"], &[]).await).map(drop)
+    }
+
+    async fn count_shelf(&self, stage: &mut Stage<'_>) -> Result<(), Halt> {
+        let (begin, copy) = (begin(stage), format!("copy_{}", self.next_number()));
+        let (define, table) = match stage.random.below(3) {
+            0 => ("LOCK bystander IN SHARE MODE".to_owned(), "shelf"),
+            1 => (format!("CREATE TABLE {copy} ()"), "shelf"),
+            _ => (format!("CREATE TABLE {copy} AS TABLE shelf"), &*copy),
+        };
+        stage.attempt(&[&begin, &define], &[]).await?;
+        let count = format!("SELECT count(*) FROM {table}");
+        let count = stage.client.integer(&count).await?;
+        stage.client.execute("ROLLBACK").await?;
+        demand(count == 3, || {
+            format!("after {define}, {table} has {count} of its 3 rows")
+        })
+    }
+}
+
+fn begin(stage: &Stage<'_>) -> String {
+    let level = stage.random.pick(&LEVELS);
+    format!("BEGIN ISOLATION LEVEL {level}; SELECT 1")
+}
+
+#[async_trait(?Send)]
+impl Sideshow for Migrations {
+    async fn open(&self, stage: &mut Stage<'_>) -> Result<(), Halt> {
+        let tables = format!(
+            "CREATE TABLE east (id int PRIMARY KEY); CREATE TABLE west (id int PRIMARY KEY);
+             CREATE VIEW depot AS TABLE east; CREATE VIEW orders AS TABLE depot;
+             CREATE TABLE mover (); CREATE TABLE bystander (); CREATE TABLE shelf (n int); {STOCK}"
+        );
+        stage.client.execute(&tables).await?;
+        Ok(())
+    }
+
+    async fn act(&self, stage: &mut Stage<'_>) -> Result<(), Halt> {
+        match stage.random.below(10) {
+            0 => self.judge(stage).await,
+            1 => self.move_orders(stage).await,
+            2 | 3 => self.rebuild_shelf(stage).await,
+            4 | 5 => self.count_shelf(stage).await,
+            _ => self.order(stage).await,
+        }
+    }
+
+    async fn judge(&self, stage: &mut Stage<'_>) -> Result<(), Halt> {
+        let acknowledged = self.acknowledged.borrow().clone();
+        let shown = stage.client.execute("TABLE orders").await?.integers();
+        let shown = BTreeSet::from_iter(shown.concat());
+        let lost = acknowledged.iter().find(|order| !shown.contains(order));
+        demand(lost.is_none(), || format!("order {lost:?} is lost"))
+    }
+}

@@ -1,0 +1,179 @@
+//! A migration beside an open transaction: either it waits, or that transaction gets 40001.
+
+use crate::pair::tell;
+
+const SNAPSHOT: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1";
+const LEVELS: [&str; 3] = ["READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"];
+const SCHEMA: &str = "
+    CREATE TYPE state AS ENUM ('open', 'paid');
+    CREATE TABLE t (id int, v int, s state); INSERT INTO t VALUES (1, 1, 'open'), (2, 2, 'open');
+    CREATE TABLE spare (LIKE t); CREATE TABLE log (n int); CREATE TABLE apart ();
+    CREATE VIEW inner_view AS TABLE t; CREATE VIEW outer_view AS TABLE inner_view;
+    CREATE SCHEMA blue; CREATE TABLE blue.u (n int); CREATE SCHEMA green; CREATE TABLE green.u (n int)";
+const DEFINE: &str = "CREATE TABLE own (n int)";
+const SWAP: &str = "ALTER TABLE t RENAME TO old; ALTER TABLE spare RENAME TO t";
+const SWAP_SCHEMAS: &str = "ALTER SCHEMA blue RENAME TO old; ALTER SCHEMA green RENAME TO blue";
+const REPLACE_VIEW: &str = "CREATE OR REPLACE VIEW inner_view AS TABLE spare";
+
+#[test]
+fn a_transaction_that_has_defined_something_uses_nothing_that_is_newer_than_its_snapshot() {
+    for (change, statement) in [
+        ("TRUNCATE t", "TABLE t"),
+        (SWAP, "TABLE t"),
+        ("DROP TABLE spare; CREATE TABLE spare ()", "TABLE spare"),
+        ("CREATE TABLE new AS TABLE t", "TABLE new"),
+        ("ALTER TYPE state RENAME VALUE 'open' TO 'due'", "TABLE t"),
+        ("ALTER TYPE state RENAME TO phase", "SELECT 'open'::phase"),
+        (REPLACE_VIEW, "TABLE outer_view"),
+        (SWAP_SCHEMAS, "TABLE blue.u"),
+        (
+            "DROP TABLE blue.u",
+            "SET search_path = blue, green; TABLE u",
+        ),
+        (
+            "ALTER TABLE spare ADD PRIMARY KEY (id); ALTER TABLE log ADD FOREIGN KEY (n) REFERENCES spare",
+            "INSERT INTO log VALUES (999)",
+        ),
+    ] {
+        for own in [DEFINE, "LOCK apart"] {
+            tell(SCHEMA, async |pair| {
+                pair.second(SNAPSHOT).await;
+                pair.first(change).await;
+                assert!(pair.second(own).await.ends_with("TABLE"));
+                assert_eq!(pair.second(statement).await, "40001", "{change}; {own}");
+            });
+        }
+    }
+}
+
+#[test]
+fn it_still_reads_a_table_that_has_only_gained_an_index_or_a_comment() {
+    tell(SCHEMA, async |pair| {
+        pair.second(SNAPSHOT).await;
+        pair.first("CREATE INDEX ON t (v)").await;
+        pair.first("COMMENT ON TABLE t IS 'x'; ALTER TYPE state ADD VALUE 'void'")
+            .await;
+        let copy = "CREATE TABLE copy AS SELECT id FROM t WHERE v = 2 AND s = 'open'::state";
+        assert_eq!(pair.second(copy).await, "SELECT 1");
+        assert_eq!(pair.second("COMMIT").await, "COMMIT");
+    });
+}
+
+#[test]
+fn create_table_as_does_not_copy_storage_that_is_newer_than_its_snapshot() {
+    tell(SCHEMA, async |pair| {
+        pair.second(SNAPSHOT).await;
+        pair.first("ALTER TABLE t ADD PRIMARY KEY (id)").await;
+        assert_eq!(pair.second("CREATE TABLE copy AS TABLE t").await, "40001");
+    });
+}
+
+#[test]
+fn a_transaction_does_not_use_the_newer_rows_that_its_own_rewrite_has_copied() {
+    for (rival, next, answer) in [
+        ("UPDATE t SET v = 0", "UPDATE t SET v = 11", "40001"),
+        ("DELETE FROM t WHERE id = 1", "TABLE t", "40001"),
+        ("UPDATE t SET v = 0", "COMMIT", "COMMIT"),
+        (
+            "INSERT INTO log VALUES (1)",
+            "UPDATE t SET v = 11",
+            "UPDATE 2",
+        ),
+    ] {
+        tell(SCHEMA, async |pair| {
+            pair.second(SNAPSHOT).await;
+            pair.first(rival).await;
+            let rewrite = "ALTER TABLE t ADD PRIMARY KEY (id)";
+            assert_eq!(pair.second(rewrite).await, "ALTER TABLE");
+            assert_eq!(pair.second(next).await, answer, "{rival}; {next}");
+        });
+    }
+}
+
+#[test]
+fn no_write_commits_once_what_it_rests_on_has_changed_or_is_being_changed() {
+    for (used, change) in [
+        ("INSERT INTO outer_view VALUES (3)", REPLACE_VIEW),
+        ("TABLE outer_view", REPLACE_VIEW),
+        ("TABLE t", SWAP),
+        ("TABLE t", "ALTER TABLE t DROP s CASCADE"),
+        ("TABLE t", "LOCK t"),
+    ] {
+        for (level, write) in LEVELS.into_iter().zip([
+            "INSERT INTO log VALUES (1)",
+            "INSERT INTO log VALUES (1)",
+            DEFINE,
+        ]) {
+            for ending in ["COMMIT", "SELECT 1"] {
+                tell(SCHEMA, async |pair| {
+                    pair.second(&format!("BEGIN ISOLATION LEVEL {level}; {used}; {write}"))
+                        .await;
+                    pair.first(&format!("BEGIN; {change}; {ending}")).await;
+                    let answer = pair.second("COMMIT").await;
+                    assert_eq!(answer, "40001", "{level}: {used}; {change}; {ending}");
+                });
+            }
+        }
+    }
+}
+
+#[test]
+fn no_write_commits_in_a_table_that_its_name_no_longer_leads_to() {
+    for (write, change) in [
+        ("INSERT INTO blue.u VALUES (1)", SWAP_SCHEMAS),
+        (
+            "SET search_path = blue, public; INSERT INTO log VALUES (1)",
+            "CREATE TABLE blue.log (n int)",
+        ),
+    ] {
+        tell(SCHEMA, async |pair| {
+            pair.second(SNAPSHOT).await;
+            pair.first(change).await;
+            assert_eq!(pair.second(write).await, "INSERT 0 1");
+            assert_eq!(pair.second("COMMIT").await, "40001", "{change}");
+        });
+    }
+}
+
+#[test]
+fn a_writer_waits_to_read_what_another_has_locked_against_readers() {
+    for copy in [
+        "INSERT INTO log SELECT count(*) FROM t RETURNING n",
+        "INSERT INTO log VALUES (9); SELECT count(*) FROM t",
+    ] {
+        tell(SCHEMA, async |pair| {
+            pair.first("BEGIN; LOCK t; DELETE FROM t").await;
+            assert_eq!(pair.second("SELECT count(*) FROM t").await, "2");
+            assert_eq!(pair.waiting(copy, "COMMIT").await, "0");
+        });
+    }
+}
+
+#[test]
+fn a_reader_commits_its_writes_beside_what_would_not_wait_for_it_in_postgres() {
+    for change in [
+        "LOCK t IN EXCLUSIVE MODE",
+        "CREATE UNIQUE INDEX ON t (id)",
+        "GRANT SELECT ON t, inner_view TO PUBLIC",
+        "CREATE TABLE blue.t ()",
+        "ALTER TABLE t ADD extra int; ROLLBACK; BEGIN",
+    ] {
+        tell(SCHEMA, async |pair| {
+            pair.second("BEGIN; TABLE outer_view").await;
+            pair.first(&format!("BEGIN; {change}; COMMIT")).await;
+            let write = "INSERT INTO log VALUES (1); COMMIT";
+            assert_eq!(pair.second(write).await, "COMMIT", "{change}");
+        });
+    }
+}
+
+#[test]
+fn one_who_locked_a_row_in_a_tables_old_storage_is_told_at_its_commit() {
+    tell(SCHEMA, async |pair| {
+        pair.second(SNAPSHOT).await;
+        pair.first("ALTER TABLE t ADD PRIMARY KEY (id)").await;
+        pair.first("BEGIN; SELECT FROM t FOR UPDATE").await;
+        pair.second("SELECT FROM t FOR UPDATE SKIP LOCKED").await;
+        assert_eq!(pair.second("COMMIT").await, "40001");
+    });
+}

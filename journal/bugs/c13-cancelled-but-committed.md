@@ -1,0 +1,16 @@
+# C13. DROP DATABASE answered 57014, and the database was gone
+
+Status: mended
+
+**How it showed.** With a short `statement_timeout`. CREATE DATABASE and CREATE INDEX could take effect in the same way.
+
+**Cause.** These commit within their statements, and a cancel or a timeout dropped the statement wherever it stood.
+
+**Fix.** The statement raises a *shield* before it commits, and the connection holds a cancel back while that is up
+(`sql/src/catalog/sponsor.rs`). A build lowers it only when it sees that its index is still unfinished, so after the last
+step the statement reports success.
+
+**Test.** `a_statement_that_commits_by_itself_has_no_effect_if_it_times_out`, in `crates/sim/tests/rules/definitions.rs`,
+which tries every timeout until one is long enough.
+
+**Cost.** A cancel waits for such a commit, as it does for COMMIT.

@@ -1,5 +1,8 @@
 # Early lock release, and escrow by declaration
 
+**The passing on of a row at the prepare was removed. `d6066e1` is the last commit that had it.** The holders of one row could become visible
+out of order ([B6](bugs/b6-holders-out-of-order.md)). Reservable columns remain, and so does the release of a lock before its version is stored.
+
 ## The problem
 
 When every transfer pays one account, a statement at a time, the row's lock sets the rate. It was held for 14

@@ -1,5 +1,8 @@
 # The commit timestamp is asked for as the prepares leave
 
+**Removed, with the floors that it needed. `d6066e1` is the last commit that had it.** A timestamp that is taken before a row is locked can
+fall below a snapshot that has moved ([B1](bugs/b1-commit-below-a-moved-snapshot.md)). Every commit now takes its timestamp after its prepares.
+
 ## The problem
 
 On the fleet, latency hardly depended on load. A pipelined transfer made seven round trips one after

@@ -1,5 +1,8 @@
 # A commit takes one durable round
 
+**Removed. `d6066e1` is the last commit that had it.** It made readers wait for shards that they do not read, and turned safe aborts into
+unknown outcomes ([B17](bugs/b17-reader-waits-for-a-witness.md)). A commit takes two rounds again.
+
 ## The problem
 
 With a pool of 64 connections, throughput is the inverse of latency, and latency is the count of hops. A commit took

@@ -1,5 +1,8 @@
 # A statement does not wait for its snapshot
 
+**Guessed snapshots and buffered rows were removed. `d6066e1` is the last commit that had them.** Each could show half of a transfer
+([B3](bugs/b3-guessed-snapshots.md), [B4](bugs/b4-buffered-row-of-a-lost-lock.md)). What this says of whole transactions and of the oracle's round trip still holds, but for the counts of hops.
+
 ## The problem
 
 With 64 connections an interactive transfer ran at a third of PostgreSQL's rate. Latency was the count of

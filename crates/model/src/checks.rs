@@ -24,16 +24,6 @@ pub fn all() -> Vec<Property<Protocol>> {
             |_, world: &World| world.has_failed_over && world.reader.answer() == Some([1, 1]),
         ),
         Property::sometimes(
-            "a commit is recovered, if any is staged",
-            |protocol: &Protocol, world: &World| {
-                let is_recovered = |writer: usize| {
-                    let phase = world.writers[writer].phase;
-                    matches!(phase, Phase::Running(..)) && commit(world, writer).is_some()
-                };
-                protocol.stages == [false; 2] || BOTH.into_iter().any(is_recovered)
-            },
-        ),
-        Property::sometimes(
             "a reader has a commit timestamp replaced",
             |_, world: &World| {
                 let is_replaced = |writer: usize| match world.writers[writer].phase {
@@ -47,16 +37,13 @@ pub fn all() -> Vec<Property<Protocol>> {
 }
 
 fn commit(world: &World, writer: usize) -> Option<Timestamp> {
-    if let Phase::Acknowledged(at) = world.writers[writer].phase {
-        return Some(at);
-    }
     match world.decision(writer)? {
         Outcome::Committed(at) => Some(at),
         Outcome::Aborted => None,
     }
 }
 
-/// Either row at `time`, by the commits that are logged or acknowledged so far.
+/// Either row at `time`, by the decisions logged so far.
 fn truth(world: &World, time: Timestamp) -> Row {
     BOTH.map(|writer| commit(world, writer).is_some_and(|at| at <= time).into())
 }
@@ -91,9 +78,6 @@ fn clients_are_told_the_truth(world: &World) -> bool {
     BOTH.into_iter()
         .all(|writer| match world.writers[writer].phase {
             Phase::Ended(Outcome::Committed(at)) => commit(world, writer) == Some(at),
-            Phase::Acknowledged(at) => {
-                (world.decision(writer)).is_none_or(|it| it == Outcome::Committed(at))
-            }
             Phase::Ended(Outcome::Aborted) => commit(world, writer).is_none(),
             _ => true,
         })

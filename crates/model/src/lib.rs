@@ -5,27 +5,24 @@
 //! coordinator for dead. One shard may change its leader, and the old one, not knowing, goes on
 //! answering readers under its lease. A home may forget a decision that is finished everywhere.
 //!
-//! A writer may *stage* its commit, which then takes one durable round: see [`staging`].
+//! A read is compared with the homes' decisions, then and ever after. If each read is right by
+//! that one standard then any set of reads is whole, so one read is enough.
 //!
-//! A read is compared with what clients were told and homes decided, then and ever after. If each
-//! read is right by that one standard then any set of reads is whole, so one read is enough.
-//!
-//! [`guess`] is a model of its own, of statements that do not wait for their snapshot.
+//! [`refresh`] is a model of its own, of a snapshot that moves.
+//! [`hot_row`] is a model of its own, of how a row passes between writers and adders.
 //! [`split`] is a model of its own, of how a row passes from one shard to another.
-//! [`hot_row`] is a model of its own, of how a row passes on before its holder has ended.
 //!
 //! Raft and the oracle are taken on trust: logging is one step, and timestamps are a counter. This
 //! crate shares no code with the database, so a change to the protocol must be made here too.
 //! [`members`] is a model of its own, of the part of Raft that is ours.
 
 mod checks;
-pub mod guess;
 pub mod hot_row;
 pub mod members;
 mod reader;
+pub mod refresh;
 mod shard;
 pub mod split;
-pub mod staging;
 #[cfg(test)]
 mod tests;
 mod writer;
@@ -45,8 +42,6 @@ const BOTH: [usize; 2] = [0, 1];
 #[derive(Clone, Copy)]
 pub struct Protocol {
     pub footings: [Footing; 2],
-    /// Which writers send their commit timestamps with their prepares.
-    pub stages: [bool; 2],
     pub without: Option<Rule>,
 }
 
@@ -77,21 +72,7 @@ pub enum Rule {
     BlindWritersArriveOnce,
     DecisionsOutliveTheirRows,
     ForgottenProvesNothing,
-    ReadsRaiseTheFloor,
-    CommitsRaiseTheFloor,
-    SuccessorsRaiseTheFloor,
-    AcceptanceIsAboveTheFloor,
-    AcceptanceIsAboveTheNote,
-    QuestionsRecoverStagedCommits,
-    CleanUpRecoversStagedCommits,
-    CleanUpRaisesTheHomesFloor,
-    DenialsRaiseTheFloor,
-    DenialsStayWithinTheLease,
-    OnlyAPresentHomeBelievesADenial,
-    FinishesWaitForTheDecision,
-    HomesFinishOnlyWhatTheyHaveDecided,
-    StagedAbortsGoToTheHome,
-    AcceptedTimestampsAreNeverReplaced,
+    TimestampsFollowThePrepares,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -126,12 +107,8 @@ pub enum Step {
     Writer(usize, writer::Step),
     /// The leader of this shard does something of its own accord.
     Shard(usize, shard::Step),
-    /// The home of this writer tries to learn whether its staged commit was accepted.
-    Recovery(usize, staging::Inquiry),
     Reader(reader::Step),
     Failover(usize),
-    /// The deposed home of this writer hears that it has committed, and forgets that it accepted.
-    DeposedFinish(usize),
 }
 
 impl World {
@@ -143,19 +120,13 @@ impl World {
     /// Drops what no step will read again, so that states that are alike are equal.
     fn tidy(&mut self) {
         for (number, shard) in self.shards.iter_mut().enumerate() {
-            if !self.writers.iter().any(|it| it.may_meet_floor(number)) {
-                shard.floor = 0;
-            }
             if !self.writers[number].may_meet_note() {
                 shard.note = 0;
             }
         }
-        for (writer, home) in self.shards.iter_mut().enumerate() {
-            home.is_void &= home.decision.is_none() && home.accepted[writer];
-        }
-        // It answers only homes, and the reader, who takes a row once.
+        // It answers only the reader, who takes a row once.
         if let Some(Deposed { shard, .. }) = &mut self.deposed {
-            (shard.floor, shard.note, shard.earlier_lease) = (0, 0, None);
+            (shard.note, shard.earlier_lease) = (0, None);
             if self.reader.has_read() {
                 (shard.versions, shard.holds) = Default::default();
             }
@@ -181,7 +152,6 @@ impl Protocol {
     fn unaided_steps(&self, world: &World, steps: &mut Vec<Step>) {
         for shard in BOTH {
             self.shard_steps(world, shard, |step| steps.push(Step::Shard(shard, step)));
-            self.inquiries(world, shard, |step| steps.push(Step::Recovery(shard, step)));
         }
         self.reader_steps(world, |step| steps.push(Step::Reader(step)));
     }
@@ -203,7 +173,6 @@ impl Model for Protocol {
         if !world.has_failed_over {
             steps.extend(BOTH.map(Step::Failover));
         }
-        steps.extend(self.deposed_finish(world).map(Step::DeposedFinish));
     }
 
     fn next_state(&self, world: &World, step: Step) -> Option<World> {
@@ -211,12 +180,10 @@ impl Model for Protocol {
         match step {
             Step::Writer(writer, step) => self.take_writer_step(&mut world, writer, step),
             Step::Shard(shard, step) => self.take_shard_step(&mut world, shard, step),
-            Step::Recovery(writer, inquiry) => self.inquire(&mut world, writer, inquiry),
             Step::Reader(step) => self.take_reader_step(&mut world, step),
-            Step::DeposedFinish(writer) => world.deposed.as_mut()?.shard.accepted[writer] = false,
             Step::Failover(shard) => self.fail_over(&mut world, shard),
         }
-        if !self.may_turn_to_deposed(&world) && !self.may_inquire_of_deposed(&world) {
+        if !self.may_turn_to_deposed(&world) {
             world.deposed = None;
         }
         world.tidy();

@@ -46,11 +46,9 @@ impl Protocol {
         let deposed = world
             .deposed
             .iter()
-            .filter(|_| self.may_turn_to_deposed(world))
             .map(|it| (it.number, &it.shard, Leader::Deposed));
         for (number, shard, leader) in present.into_iter().chain(deposed) {
-            let must_wait = shard.deciding.is_some() && self.keeps(Rule::QuestionsWaitForDecisions)
-                || self.must_recover(world, number, shard);
+            let must_wait = shard.deciding.is_some() && self.keeps(Rule::QuestionsWaitForDecisions);
             if reader.row.is_none() {
                 offer(Step::Read(number, leader));
             } else if reader.doubts[number] != Hold::Free && !must_wait {
@@ -76,14 +74,9 @@ impl Protocol {
             Step::Begin => world.reader.snapshot = Some(world.timestamp()),
             Step::Read(number, leader) => {
                 let shard = leader.of(world, number);
-                if self.keeps(Rule::ReadsRaiseTheFloor) {
-                    shard.floor = shard.floor.max(snapshot);
-                }
-                let (mut row, holds, accepted) =
-                    (shard.row_at(snapshot), shard.holds, shard.accepted);
+                let (mut row, holds) = (shard.row_at(snapshot), shard.holds);
                 for writer in BOTH {
                     let may_pass = world.writers[writer].start > snapshot
-                        || accepted[writer] && world.writers[writer].staged > Some(snapshot)
                         || !self.keeps(Rule::ReadersAskAboutPreparedRows);
                     match holds[writer] {
                         Hold::Unfolded { at, .. } if at <= snapshot => row[writer] += 1,
@@ -120,7 +113,7 @@ impl Protocol {
 }
 
 impl Leader {
-    pub(crate) fn of(self, world: &mut World, number: usize) -> &mut Shard {
+    fn of(self, world: &mut World, number: usize) -> &mut Shard {
         match (self, &mut world.deposed) {
             (Self::Deposed, Some(deposed)) => &mut deposed.shard,
             _ => &mut world.shards[number],

@@ -13,10 +13,6 @@ pub struct Shard {
     /// In the order in which they were written.
     pub versions: SmallVec<[(Timestamp, Row); 2]>,
     pub holds: [Hold; 2],
-    /// Whether each writer's staged timestamp is logged with its hold.
-    pub accepted: [bool; 2],
-    /// The other shard has denied accepting this home's writer.
-    pub is_void: bool,
     pub decision: Option<Outcome>,
     /// The mark has passed its writer, so the decision is not known, and no shard prepares that.
     pub is_forgotten: bool,
@@ -24,8 +20,6 @@ pub struct Shard {
     pub deciding: Option<Outcome>,
     /// Its writer may not commit at or below this.
     pub note: Timestamp,
-    /// Nor may any writer that prepares from now on.
-    pub floor: Timestamp,
     /// Until the oracle is known to have passed it.
     pub earlier_lease: Option<Timestamp>,
 }
@@ -76,7 +70,6 @@ impl Shard {
     }
 
     fn finish(&mut self, writer: usize, outcome: Outcome) {
-        self.accepted[writer] = false;
         let other = &mut self.holds[1 - writer];
         if let Hold::Unfolded { is_behind, .. } = other {
             *is_behind = false;
@@ -107,11 +100,6 @@ impl Protocol {
                     (Phase::Ended(outcome), _) | (_, Some(outcome)) => {
                         offer(Step::Finish(writer, outcome));
                     }
-                    (Phase::Acknowledged(at), _)
-                        if !self.keeps(Rule::FinishesWaitForTheDecision) =>
-                    {
-                        offer(Step::Finish(writer, Outcome::Committed(at)));
-                    }
                     _ if !self.keeps(Rule::CleanUpAsksTheHome) => offer(Step::Dismiss(writer)),
                     _ => {}
                 },
@@ -126,8 +114,7 @@ impl Protocol {
         }
         let is_prepared = |it: &Shard| matches!(it.holds[number], Hold::Prepared(_));
         let is_open = shard.decision.is_none() || !self.keeps(Rule::FirstDecisionStands);
-        let may_abort = |it: &Shard| is_prepared(it) && self.may_abandon(number, it, shard);
-        if world.shards.iter().any(may_abort) && is_open && self.may_decide(shard) {
+        if world.shards.iter().any(is_prepared) && is_open && self.may_decide(shard) {
             offer(Step::BeginAbort);
         }
         if shard.deciding.is_some() {
@@ -154,23 +141,10 @@ impl Protocol {
         let shard = &mut world.shards[number];
         match step {
             Step::Dismiss(writer) => shard.finish(writer, Outcome::Aborted),
-            Step::BeginAbort => {
-                if self.keeps(Rule::CleanUpRaisesTheHomesFloor) {
-                    let staged = world.writers[number].staged;
-                    shard.floor = shard.floor.max(staged.unwrap_or_default());
-                }
-                shard.deciding = Some(Outcome::Aborted);
-            }
+            Step::BeginAbort => shard.deciding = Some(Outcome::Aborted),
             Step::Forget => shard.is_forgotten = true,
             Step::LogDecision => (shard.decision, shard.note) = (shard.deciding.take(), 0),
-            Step::Finish(writer, outcome) => {
-                if let Outcome::Committed(at) = outcome
-                    && self.keeps(Rule::CommitsRaiseTheFloor)
-                {
-                    shard.floor = shard.floor.max(at);
-                }
-                shard.finish(writer, outcome);
-            }
+            Step::Finish(writer, outcome) => shard.finish(writer, outcome),
             Step::Fold(writer, at) => {
                 let (_, mut row) = shard.newest();
                 row[writer] += 1;
@@ -180,9 +154,6 @@ impl Protocol {
             Step::OutlastEarlierLease(lease) => {
                 shard.earlier_lease = None;
                 world.time = world.time.max(lease);
-                if self.keeps(Rule::SuccessorsRaiseTheFloor) {
-                    shard.floor = world.time;
-                }
             }
         }
     }
@@ -201,10 +172,9 @@ impl Protocol {
             Hold::Prepared(_) => hold,
             Hold::Unfolded { .. } => Hold::Prepared(None),
         });
-        (shard.deciding, shard.is_void) = (None, false);
+        shard.deciding = None;
         shard.earlier_lease = Some(lease);
         let has_floor = shard.decision.is_none() && self.keeps(Rule::EarlierLeasesAreAFloor);
         shard.note = if has_floor { lease } else { 0 };
-        shard.floor = 0;
     }
 }

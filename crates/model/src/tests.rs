@@ -5,45 +5,26 @@ use crate::checks::{READ, SAVED, TOLD, VERSIONS};
 use crate::members::{KEPT, ONE_LEADER, Swap, SwapRule};
 use crate::{Protocol, Rule};
 
-fn check_every_state(footings: [Footing; 2], stages: [bool; 2]) {
-    let protocol = Protocol {
-        footings,
-        stages,
-        without: None,
-    };
-    let checker = protocol.checker().spawn_dfs().join();
-    let states = checker.unique_state_count();
-    println!("{footings:?}, staging {stages:?}: {states} states");
+fn check_every_state(footings: [Footing; 2]) {
+    let without = None;
+    let checker = Protocol { footings, without }.checker().spawn_dfs().join();
+    println!("{footings:?}: {} states", checker.unique_state_count());
     checker.assert_properties();
-}
-
-fn assert_breaks(rule: Rule, footing: Footing, stages: [bool; 2], promise: &'static str) {
-    let protocol = Protocol {
-        footings: [footing; 2],
-        stages,
-        without: Some(rule),
-    };
-    let checker = protocol.checker();
-    let checker = checker.finish_when(HasDiscoveries::AnyOf([promise].into()));
-    let Some(path) = checker.spawn_bfs().join().discovery(promise) else {
-        panic!("{rule:?} is not needed for this: {promise}");
-    };
-    println!("without {rule:?}: {:?}", path.into_actions());
 }
 
 #[test]
 fn two_writers_that_lock_their_rows_keep_every_promise() {
-    check_every_state([Snapshot, Snapshot], [false; 2]);
+    check_every_state([Snapshot, Snapshot]);
 }
 
 #[test]
 fn two_writers_that_add_side_by_side_keep_every_promise() {
-    check_every_state([Blind, Blind], [false; 2]);
+    check_every_state([Blind, Blind]);
 }
 
 #[test]
 fn a_writer_of_each_kind_keeps_every_promise() {
-    check_every_state([Snapshot, Blind], [false; 2]);
+    check_every_state([Snapshot, Blind]);
 }
 
 #[test]
@@ -65,49 +46,16 @@ fn without_any_one_rule_a_promise_breaks() {
         (Rule::BlindWritersArriveOnce, Blind, VERSIONS),
         (Rule::DecisionsOutliveTheirRows, Snapshot, SAVED),
         (Rule::ForgottenProvesNothing, Snapshot, READ),
-        (Rule::ReadsRaiseTheFloor, Snapshot, READ),
-        (Rule::CommitsRaiseTheFloor, Blind, VERSIONS),
-        (Rule::SuccessorsRaiseTheFloor, Snapshot, READ),
+        (Rule::TimestampsFollowThePrepares, Snapshot, READ),
+        (Rule::TimestampsFollowThePrepares, Blind, VERSIONS),
     ] {
-        assert_breaks(rule, footing, [false; 2], promise);
-    }
-}
-
-#[test]
-fn two_writers_that_lock_their_rows_and_stage_keep_every_promise() {
-    check_every_state([Snapshot, Snapshot], [true; 2]);
-}
-
-#[test]
-#[ignore = "120 million states, and ten minutes"]
-fn two_writers_that_add_side_by_side_and_stage_keep_every_promise() {
-    check_every_state([Blind, Blind], [true; 2]);
-}
-
-#[test]
-fn a_writer_that_stages_keeps_every_promise_beside_one_that_does_not() {
-    check_every_state([Snapshot, Blind], [false, true]);
-}
-
-#[test]
-fn without_any_one_rule_of_staging_a_promise_breaks() {
-    for (rule, footing, promise) in [
-        (Rule::AcceptanceIsAboveTheFloor, Snapshot, READ),
-        (Rule::AcceptanceIsAboveTheNote, Snapshot, READ),
-        (Rule::QuestionsRecoverStagedCommits, Snapshot, READ),
-        (Rule::CleanUpRecoversStagedCommits, Snapshot, TOLD),
-        (Rule::CleanUpRaisesTheHomesFloor, Snapshot, TOLD),
-        (Rule::DenialsRaiseTheFloor, Snapshot, READ),
-        (Rule::DenialsStayWithinTheLease, Blind, TOLD),
-        (Rule::OnlyAPresentHomeBelievesADenial, Snapshot, READ),
-        (Rule::FinishesWaitForTheDecision, Snapshot, TOLD),
-        (Rule::HomesFinishOnlyWhatTheyHaveDecided, Snapshot, READ),
-        (Rule::StagedAbortsGoToTheHome, Snapshot, TOLD),
-        (Rule::AcceptedTimestampsAreNeverReplaced, Snapshot, TOLD),
-        (Rule::SuccessorsRaiseTheFloor, Blind, READ),
-        (Rule::CommitsRaiseTheFloor, Blind, VERSIONS),
-    ] {
-        assert_breaks(rule, footing, [true; 2], promise);
+        let (footings, without) = ([footing; 2], Some(rule));
+        let checker = Protocol { footings, without }.checker();
+        let checker = checker.finish_when(HasDiscoveries::AnyOf([promise].into()));
+        let Some(path) = checker.spawn_bfs().join().discovery(promise) else {
+            panic!("{rule:?} is not needed for this: {promise}");
+        };
+        println!("without {rule:?}: {:?}", path.into_actions());
     }
 }
 

@@ -7,22 +7,16 @@ use crate::{BOTH, Outcome, Protocol, Rule, Timestamp, World};
 pub struct Writer {
     pub start: Timestamp,
     pub phase: Phase,
-    /// The commit timestamp that goes with its prepares.
-    pub staged: Option<Timestamp>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub enum Phase {
     #[default]
     Idle,
-    /// With what it has been told by each shard, and a commit timestamp that no floor has ruled out.
+    /// With what it has been told by each shard, and its commit timestamp once it has one.
     Running([Progress; 2], Option<Timestamp>),
     /// It has this commit timestamp, and may have asked for the decision.
     Proposing(Timestamp),
-    /// Both shards have accepted this timestamp, and its client has been told that it committed.
-    Acknowledged(Timestamp),
-    /// It has staged, and asked its home for an abort.
-    Withdrawing,
     /// What its client and its shards are told.
     Ended(Outcome),
 }
@@ -32,8 +26,6 @@ pub enum Progress {
     Untouched,
     Written,
     Prepared,
-    /// Prepared, with the staged timestamp.
-    Accepted,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -46,31 +38,11 @@ pub enum Step {
     /// A blind writer's write and prepare, in one message.
     Fuse(usize),
     TakeCommitTimestamp,
-    Stage,
-    Acknowledge(Timestamp),
-    /// Asks the home to log the commit that the client knows of.
-    Ratify(Timestamp),
-    Withdraw,
     Propose(Timestamp),
     End(Outcome),
 }
 
-impl Progress {
-    fn is_prepared(self) -> bool {
-        matches!(self, Self::Prepared | Self::Accepted)
-    }
-}
-
 impl Writer {
-    /// Whether it may yet prepare at `shard` with a commit timestamp that the floor could rule out.
-    pub fn may_meet_floor(&self, shard: usize) -> bool {
-        match self.phase {
-            Phase::Idle => true,
-            Phase::Running(progress, _) => !progress[shard].is_prepared(),
-            _ => false,
-        }
-    }
-
     /// Whether it may yet ask its home for a decision.
     pub fn may_meet_note(&self) -> bool {
         !matches!(self.phase, Phase::Ended(_))
@@ -82,38 +54,19 @@ impl Protocol {
         match world.writers[writer].phase {
             Phase::Idle => {
                 // Writers of one kind are mirror images, so it is enough that the first starts first.
-                let is_mirrored = writer == 1
-                    && (self.footings[0], self.stages[0]) == (self.footings[1], self.stages[1]);
+                let is_mirrored = writer == 1 && self.footings[0] == self.footings[1];
                 if !(is_mirrored && world.writers[0].phase == Phase::Idle) {
                     offer(Step::Begin);
                 }
             }
-            Phase::Running(progress, early) => {
-                let has_written = self.is_blind(writer) || !progress.contains(&Progress::Untouched);
-                let staged = world.writers[writer].staged;
-                if self.stages[writer] && staged.is_none() && has_written {
-                    offer(Step::Stage);
-                } else {
-                    // To save states, one that stages takes its second timestamp only at the end.
-                    let is_due = !self.stages[writer] || progress.iter().all(|it| it.is_prepared());
-                    if early.is_none() && has_written && is_due {
-                        offer(Step::TakeCommitTimestamp);
-                    }
-                    let next = |it: usize| self.next_request(world, writer, it, progress[it]);
-                    BOTH.into_iter().filter_map(next).for_each(&mut offer);
+            Phase::Running(progress, stamp) => {
+                let is_due = progress == [Progress::Prepared; 2]
+                    || !self.keeps(Rule::TimestampsFollowThePrepares);
+                if stamp.is_none() && is_due {
+                    offer(Step::TakeCommitTimestamp);
                 }
-                self.staged_steps(world, writer, progress, &mut offer);
-            }
-            Phase::Acknowledged(at) => {
-                let home = &world.shards[writer];
-                if home.decision.is_none() && home.deciding.is_none() {
-                    offer(Step::Ratify(at));
-                }
-            }
-            Phase::Withdrawing => {
-                let known = world.decision(writer);
-                let known = known.filter(|_| !world.shards[writer].is_forgotten);
-                known.map(Step::End).into_iter().for_each(&mut offer);
+                let next = |shard: usize| self.next_request(world, writer, shard, progress[shard]);
+                BOTH.into_iter().filter_map(next).for_each(&mut offer);
             }
             // Its client is told that the outcome is unknown.
             Phase::Proposing(_) if world.shards[writer].is_forgotten => {}
@@ -133,9 +86,7 @@ impl Protocol {
         }
         // It may give up for any reason: a conflict, a lost lock, a deadlock, a shard out of reach.
         match world.writers[writer].phase {
-            Phase::Running(progress, _) if self.may_abort_alone(world, writer, progress) => {
-                offer(Step::End(Outcome::Aborted));
-            }
+            Phase::Running(..) => offer(Step::End(Outcome::Aborted)),
             Phase::Proposing(_) if !self.keeps(Rule::UnknownIsNotAborted) => {
                 offer(Step::End(Outcome::Aborted));
             }
@@ -178,11 +129,8 @@ impl Protocol {
                 (may_write && may_prepare).then_some(Step::Fuse(number))
             }
             Progress::Untouched => may_write.then_some(Step::Write(number)),
-            Progress::Written if self.stages[writer] && world.writers[writer].staged.is_none() => {
-                None
-            }
             Progress::Written => (has_lock && may_prepare).then_some(Step::Prepare(number)),
-            Progress::Prepared | Progress::Accepted => None,
+            Progress::Prepared => None,
         }
     }
 
@@ -190,45 +138,36 @@ impl Protocol {
         let Writer {
             mut start,
             mut phase,
-            mut staged,
         } = world.writers[writer];
         match (step, &mut phase) {
             (Step::Begin, _) => {
                 // A blind writer's name may be of any age, and the oldest leaves the most in doubt.
-                if !self.is_blind(writer) {
-                    start = world.timestamp();
-                }
+                start = if self.is_blind(writer) {
+                    0
+                } else {
+                    world.timestamp()
+                };
                 phase = Phase::Running([Progress::Untouched; 2], None);
             }
             (Step::Write(shard), Phase::Running(progress, _)) => {
                 progress[shard] = Progress::Written;
                 self.lock(world, writer, shard);
             }
-            (Step::Fuse(shard) | Step::Prepare(shard), Phase::Running(progress, early)) => {
+            (Step::Fuse(shard) | Step::Prepare(shard), Phase::Running(progress, _)) => {
                 if step == Step::Fuse(shard) {
                     self.lock(world, writer, shard);
                 }
-                progress[shard] = self.vote(world, writer, shard);
-                early.take_if(|at| *at <= world.shards[shard].floor);
+                progress[shard] = Progress::Prepared;
                 world.shards[shard].prepare(writer);
             }
             (Step::Repeat(shard), _) => {
                 self.lock(world, writer, shard);
                 world.shards[shard].prepare(writer);
             }
-            (Step::TakeCommitTimestamp, Phase::Running(_, early)) => {
-                *early = Some(world.timestamp())
+            (Step::TakeCommitTimestamp, Phase::Running(_, stamp)) => {
+                *stamp = Some(world.timestamp())
             }
-            (Step::Stage, _) => staged = Some(world.timestamp()),
-            (Step::Acknowledge(at), _) => phase = Phase::Acknowledged(at),
-            (Step::Withdraw, _) => {
-                world.shards[writer].deciding = Some(Outcome::Aborted);
-                phase = Phase::Withdrawing;
-            }
-            (Step::Ratify(at), _) if self.keeps(Rule::AcceptedTimestampsAreNeverReplaced) => {
-                world.shards[writer].deciding = Some(Outcome::Committed(at));
-            }
-            (Step::Propose(at) | Step::Ratify(at), _) => {
+            (Step::Propose(at), _) => {
                 let is_too_low = at <= world.shards[writer].note;
                 let at = if is_too_low { world.timestamp() } else { at };
                 world.shards[writer].deciding = Some(Outcome::Committed(at));
@@ -238,16 +177,10 @@ impl Protocol {
                 unreachable!("only a running writer writes")
             }
         }
-        if let Phase::Running(progress, Some(at)) = phase
-            && progress.iter().all(|it| it.is_prepared())
-        {
+        if let Phase::Running([Progress::Prepared, Progress::Prepared], Some(at)) = phase {
             phase = Phase::Proposing(at);
         }
-        world.writers[writer] = Writer {
-            start,
-            phase,
-            staged,
-        };
+        world.writers[writer] = Writer { start, phase };
     }
 
     fn lock(&self, world: &mut World, writer: usize, shard: usize) {

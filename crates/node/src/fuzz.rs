@@ -71,13 +71,11 @@ fn bodies_of(method: Method) -> Bodies {
         Method::Inherit => shard::fuzz::INHERIT,
         Method::Advance => Bodies::request::<ToShard<verb::Advance>>(),
         Method::Holders => Bodies::request::<ToShard<verb::Holders>>(),
-        Method::Inquire => Bodies::request::<ToShard<verb::Inquire>>(),
         Method::Relay => Bodies::RELAY,
         Method::Probe => Bodies::PROBE,
         Method::Pulse => replica::fuzz::PULSE,
         Method::Recover => Bodies::request::<map::Recover>(),
         Method::Map => Bodies::request::<map::AskMap>(),
-        Method::ReadNewest => Bodies::request::<ToShard<verb::ReadNewest>>(),
         Method::UnconfirmedTimestamps => oracle::fuzz::UNCONFIRMED_TIMESTAMPS,
         Method::Second => oracle::fuzz::SECOND,
     };

@@ -13,6 +13,7 @@
 //! This crate does no I/O, and knows nothing of sessions or of which node holds a row.
 
 mod access;
+mod blind;
 mod build;
 mod expr;
 mod interplay;
@@ -20,7 +21,6 @@ mod node;
 mod outline;
 mod picks;
 mod planner;
-mod shortcut;
 mod tag;
 mod tree;
 mod write;
@@ -37,7 +37,6 @@ pub use node::*;
 pub use outline::{Outline, Outliner};
 pub use picks::Picks;
 pub use planner::{Annex, CommonBody, CommonTable, Planner, Subquery};
-pub use shortcut::{Keyed, Shortcuts};
 pub use tag::CommandTag;
 pub use write::*;
 
@@ -52,7 +51,8 @@ pub struct Plan {
     /// Those, and every other relation, schema and type on whose definition it rests.
     pub used: Vec<Oid>,
     pub permit: Rc<Permit>,
-    pub shortcuts: Shortcuts,
+    /// Whether it can be part of a blind transaction.
+    pub is_blind: bool,
     pub picks: Option<Picks>,
 }
 
@@ -94,7 +94,7 @@ pub fn plan(mut statement: BoundStatement, catalog: &Rc<Catalog>) -> Planned<Pla
         description: Rc::new(statement.description),
         written,
         used: used.into_iter().collect(),
-        shortcuts: Shortcuts::of(&root, &annex),
+        is_blind: blind::is_blind_statement(&root, &annex),
         picks,
         root,
         annex: Rc::new(annex),

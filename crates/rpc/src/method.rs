@@ -59,15 +59,9 @@ pub enum Method {
     Recover,
     Map,
 
-    // To the leader of a shard.
-    ReadNewest,
-
     // To the oracle nodes.
     UnconfirmedTimestamps,
     Second,
-
-    // From a home to the leader of another shard.
-    Inquire,
 
     // From an operator to the primary oracle.
     LeapCatalog,

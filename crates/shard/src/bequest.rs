@@ -38,6 +38,7 @@ struct Bequeathed {
     stay: Stay,
     stage: Stage,
     is_standing: bool,
+    seniority: TxnId,
     writes: u32,
     last_write: LastWrite,
     /// A lock with no write is one that a failed transaction keeps for its rerun.
@@ -103,7 +104,7 @@ impl Leader {
             if let Stage::Preparing { home } = participant.stage() {
                 let leader = self.clone();
                 self.spawn(async move {
-                    let _aborted = verbs::log_changes(&leader, &participant, home, None).await;
+                    let _aborted = verbs::log_changes(&leader, &participant, home).await;
                 });
             }
         }
@@ -114,6 +115,7 @@ impl Leader {
         let participant = locks.enlist(bequeathed.txn);
         participant.stay.set(bequeathed.stay);
         participant.is_standing.set(bequeathed.is_standing);
+        participant.seniority.set(bequeathed.seniority);
         participant.journal.replace(bequeathed.journal);
         participant.enter(bequeathed.stage);
         participant.writes.set(bequeathed.writes);
@@ -175,6 +177,7 @@ fn describe(participant: &Participant, locks: &Locks) -> Option<Bequeathed> {
         txn,
         stay: participant.stay.get(),
         is_standing: participant.is_standing.get(),
+        seniority: participant.seniority.get(),
         writes: participant.writes.get(),
         last_write: participant.last_write.borrow().interrupted(),
         locks: held.collect(),

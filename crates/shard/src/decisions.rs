@@ -32,17 +32,8 @@ impl Undecided {
 
     /// Waits until no decision on `txn` is on its way to the log.
     pub async fn at_rest(&self, txn: TxnId) {
-        self.decided.wait_until(|| !self.is_deciding(txn)).await;
-    }
-
-    pub fn is_deciding(&self, txn: TxnId) -> bool {
-        self.deciding.borrow().contains(&txn)
-    }
-
-    /// Whether nothing that this home has said, or is logging, keeps `txn` from committing at `at`.
-    pub fn admits(&self, txn: TxnId, at: Timestamp) -> bool {
-        let note = self.notes.borrow().get(&txn).copied();
-        at > self.floor.get() && Some(at) > note && !self.is_deciding(txn)
+        let is_at_rest = || !self.deciding.borrow().contains(&txn);
+        self.decided.wait_until(is_at_rest).await;
     }
 
     /// Binds `txn` to commit above `snapshot`, if at all.

@@ -21,7 +21,6 @@ const HOLD_PATIENCE: Duration = Duration::from_secs(1);
 impl Shards {
     pub(crate) fn listen(&self, server: &Server) {
         self.serve(server, verbs::read);
-        self.serve(server, verbs::read_newest);
         self.serve(server, verbs::scan);
         self.serve(server, verbs::ask);
         self.serve(server, verbs::write);
@@ -31,7 +30,6 @@ impl Shards {
         self.serve(server, verbs::fused);
         self.serve(server, verbs::verify);
         self.serve(server, verbs::decide);
-        self.serve(server, verbs::inquire);
         self.serve(server, verbs::keep_alive);
         self.serve(server, verbs::holders);
         self.serve(server, verbs::advance);

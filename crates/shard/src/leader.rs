@@ -12,7 +12,6 @@ use tokio::sync::Notify;
 use crate::arrivals::Arrivals;
 use crate::bequest::Bequest;
 use crate::decisions::Undecided;
-use crate::floors::Floors;
 use crate::history::Bounds;
 use crate::lease::Lease;
 use crate::locks::{Adder, Locks, Tally, Want};
@@ -34,7 +33,6 @@ pub struct Leader {
     pub salvages: u32,
     pub leadership: Leadership,
     pub lease: Lease,
-    pub floors: RefCell<Floors>,
     pub bounds: Cell<Bounds>,
     pub locks: RefCell<Locks>,
     pub spills: Rc<RefCell<Spills>>,
@@ -68,7 +66,6 @@ impl Leader {
             salvages: state.salvages,
             leadership,
             lease: Lease::inherit(state.lease),
-            floors: RefCell::default(),
             bounds: state.bounds.into(),
             locks: Locks::new(node.host.random()).into(),
             spills: state.spills.clone(),
@@ -104,7 +101,6 @@ impl Leader {
             home,
             changes,
             pins,
-            staging,
         }: Part,
     ) {
         base::rare!("shard: a new leader inherits prepared rows");
@@ -113,9 +109,6 @@ impl Leader {
         participant.enter(Stage::Prepared { home });
         // News of its outcome has likely gone to the old leader, so it is asked for at once.
         participant.silent_sweeps.set(u32::MAX);
-        if let Some(staging) = staging.filter(|_| !base::planted!("inherit-no-staging")) {
-            participant.staging.get_or_init(|| staging);
-        }
         if let Some(pins) = pins {
             locks.inherit_pins(&participant, *pins);
         }
@@ -233,16 +226,8 @@ impl Leader {
         Ok(participant.clone())
     }
 
-    /// Waits until `reader` may be answered from this leader's locks and store. Whatever prepares
-    /// from now on at the rows whose floors `raise` raises must commit above its snapshot.
-    pub async fn admit(
-        self: &Rc<Self>,
-        reader: Caller,
-        raise: impl FnOnce(&mut Floors, Timestamp),
-    ) -> Result<(), Refusal> {
-        if !base::planted!("leave-a-read-off-the-floor") {
-            raise(&mut self.floors.borrow_mut(), reader.snapshot);
-        }
+    /// Waits until `reader` may be answered from this leader's locks and store.
+    pub async fn admit(self: &Rc<Self>, reader: Caller) -> Result<(), Refusal> {
         self.lease_for(reader.snapshot).await;
         self.check_horizon(reader.snapshot)?;
         if let Some(progress) = reader.progress {

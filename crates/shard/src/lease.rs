@@ -19,8 +19,8 @@ const MAX_PAUSE: Duration = Duration::from_millis(100);
 pub struct Lease {
     /// The highest snapshot at which an earlier leader may answer.
     pub inherited: Timestamp,
-    /// A timestamp above that, and issued since this leader began. `None` until there is one.
-    outlasted_at: Cell<Option<Timestamp>>,
+    /// Whether the oracle is known to have passed that.
+    is_inherited_over: Cell<bool>,
     logged: Cell<Timestamp>,
     proposed: Cell<Timestamp>,
     served: Cell<Timestamp>,
@@ -31,7 +31,7 @@ impl Lease {
     pub fn inherit(until: Timestamp) -> Self {
         Self {
             inherited: until,
-            outlasted_at: Cell::default(),
+            is_inherited_over: Cell::default(),
             logged: until.into(),
             proposed: until.into(),
             served: until.into(),
@@ -46,21 +46,13 @@ impl Lease {
 
     /// The timestamp at or below which no later leader will commit anything.
     pub fn until(&self) -> Timestamp {
-        match base::planted!("overstate-the-lease") {
-            true => Timestamp(u64::MAX),
-            false => self.logged.get(),
-        }
-    }
-
-    /// What [`Self::outlast_earlier_leaders`] returns, if it would not wait.
-    pub fn outlasted_at(&self) -> Option<Timestamp> {
-        self.outlasted_at.get()
+        self.logged.get()
     }
 
     /// Waits until every timestamp still to be issued is above every earlier leader's lease.
-    /// Returns one that is above all the snapshots and commits that they can have seen.
-    pub async fn outlast_earlier_leaders(&self) -> Timestamp {
-        self.changed.wait_for(|| self.outlasted_at.get()).await
+    pub async fn outlast_earlier_leaders(&self) {
+        let is_over = || self.is_inherited_over.get();
+        self.changed.wait_until(is_over).await;
     }
 }
 
@@ -88,21 +80,18 @@ impl Leader {
 
     /// Asks the oracle until it has passed the inherited lease.
     pub async fn watch_inherited_lease(self: Rc<Self>) {
-        let outlasted_at = loop {
-            if base::planted!("ignore-earlier-lease") {
-                break Timestamp::ZERO;
-            }
+        while !base::planted!("ignore-earlier-lease") {
             let Ok(now) = self.node.oracle.now().await else {
                 continue;
             };
             let Some(left) = self.lease.inherited.0.checked_sub(now.timestamp.0) else {
-                break now.timestamp;
+                break;
             };
             base::rare!("shard: a new leader waits out an earlier lease");
             let pause = Duration::from_nanos(left).clamp(MAX_PAUSE / 20, MAX_PAUSE);
             self.node.host.sleep(pause).await;
-        };
-        self.lease.outlasted_at.set(Some(outlasted_at));
+        }
+        self.lease.is_inherited_over.set(true);
         self.lease.changed.notify();
     }
 }

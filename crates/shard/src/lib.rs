@@ -14,8 +14,7 @@
 //!   acknowledged until the oracle has passed every earlier leader's lease.
 //! - Only the very next leader to serve takes up what a leader bequeaths.
 //! - A transaction has at most one decision, logged at its home. None means undecided, unless the
-//!   transaction is below the mark, where it means nothing, or every participant has accepted its
-//!   commit timestamp. No shard finishes a commit before its decision is in the home's log.
+//!   transaction is below the mark, where it means nothing.
 //! - Nothing is answered at a snapshot below the horizon, and nothing is prepared below the cutoff.
 //! - A slot is served by at most one shard, whose own log says so. Slots never come back to it.
 //! - A sequence's row is outside all of that: it is overwritten in place, and no snapshot reads it.
@@ -30,7 +29,6 @@ mod bequest;
 pub mod deadlock;
 mod decisions;
 mod dispatch;
-mod floors;
 mod folder;
 mod footprint;
 pub mod fuzz;
@@ -51,7 +49,6 @@ mod seat;
 mod shards;
 mod spill;
 mod split;
-mod staging;
 mod sweeper;
 mod uncommitted;
 mod verbs;

@@ -20,7 +20,7 @@ pub use self::estate::Estate;
 use crate::bequest::Bequest;
 use crate::history::Bounds;
 use crate::locks::Pins;
-use crate::protocol::{Outcome, Staging};
+use crate::protocol::Outcome;
 use crate::spill::{Spills, Undo};
 use crate::split::{Holding, Step};
 use crate::versions::RowWrite;
@@ -93,27 +93,6 @@ pub struct Part<Write = (Key, RowWrite)> {
     pub changes: Changes<Write>,
     /// These go with its writes, even if there are none.
     pub pins: Option<Box<Pins>>,
-    /// Only the last part of a prepare can have this. It follows the rest, and takes no room if absent.
-    #[serde(skip)]
-    pub staging: Option<Staging>,
-}
-
-impl<Write: Serialize> Part<Write> {
-    pub fn encode_into(&self, bytes: &mut Vec<u8>) {
-        codec::encode_into(self, bytes);
-        if let Some(staging) = &self.staging {
-            codec::encode_into(staging, bytes);
-        }
-    }
-}
-
-impl Part {
-    fn decode(mut bytes: &[u8]) -> Result<Self, Malformed> {
-        let part = codec::take(&mut bytes)?;
-        let staging = (!bytes.is_empty()).then(|| codec::decode(bytes));
-        let staging = staging.transpose()?;
-        Ok(Self { staging, ..part })
-    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -157,7 +136,7 @@ pub struct Replicated {
 
 type LoggedWrite<'a> = (Key, RowWrite<&'a [u8]>);
 /// A part of one small row needs no allocation.
-type PartBytes = SmallVec<[u8; 88]>;
+type PartBytes = SmallVec<[u8; 64]>;
 
 type Records<Id> = Vec<(Result<Id, Malformed>, PartBytes)>;
 
@@ -437,7 +416,7 @@ impl Replicated {
     pub fn parts(&self) -> impl Iterator<Item = Result<(PartId, Part), Malformed>> {
         let parts: BTreeMap<_, _> = self.parts.iter().collect();
         let parts = parts.into_iter();
-        parts.map(|(id, part)| Ok((*id, Part::decode(&part.bytes)?)))
+        parts.map(|(id, part)| Ok((*id, codec::decode(&part.bytes)?)))
     }
 }
 

@@ -1,6 +1,6 @@
 //! One transaction's stay at one leader.
 
-use std::cell::{Cell, OnceCell, RefCell};
+use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 
 use base::{Key, Signal, Slot, Timestamp, TxnId};
@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use crate::footprint::Footprint;
 use crate::journal::Journal;
 use crate::locks::{Adder, PinnedKeys, Place, Vigil};
-use crate::protocol::{Caller, Edit, Effect, Mode, Progress, Refusal, Staging, Stay, Written};
+use crate::protocol::{Caller, Edit, Effect, Mode, Progress, Refusal, Stay, Written};
 
 pub struct Participant {
     pub txn: TxnId,
@@ -23,17 +23,12 @@ pub struct Participant {
     pub journal: RefCell<Journal>,
     /// The number of the part that holds its writes and pins, once that is on its way to the log.
     pub part: Cell<Option<u32>>,
-    /// The commit timestamp that came with its prepare, if that was accepted.
-    pub staging: OnceCell<Staging>,
-    pub recovery: Cell<Recovery>,
     /// The tallies that it has added to.
     pub additions: RefCell<SmallVec<[Addition; 1]>>,
     /// The lock that it is queued for.
     pub awaited: RefCell<Option<(Key, Mode)>>,
     /// Or the transaction whose spilled or blanketed row it waits for, and that row.
     pub behind: RefCell<Option<Box<(TxnId, Key)>>>,
-    /// The slot of the latest row that it has waited for.
-    pub contended: Cell<Option<Slot>>,
     /// Why its wait has been ended for it.
     pub turned_away: Cell<Option<Box<Refusal>>>,
     /// What else holds locks for its session.
@@ -75,16 +70,6 @@ pub enum Stage {
     Finishing { home: Slot },
     /// It holds nothing any more. Requests that were waiting get this refusal.
     Gone(Refusal),
-}
-
-/// How far its home has got with finding out whether a staged commit stands.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub enum Recovery {
-    #[default]
-    NotBegun,
-    Running,
-    /// It is decided, or some participant will never accept it.
-    Over,
 }
 
 /// What its latest write request has done, for a copy that comes again.
@@ -153,12 +138,9 @@ impl Participant {
             pinned: RefCell::default(),
             journal: RefCell::default(),
             part: Cell::default(),
-            staging: OnceCell::new(),
-            recovery: Cell::default(),
             additions: RefCell::default(),
             awaited: RefCell::default(),
             behind: RefCell::default(),
-            contended: Cell::default(),
             turned_away: Cell::default(),
             companions: RefCell::default(),
             is_standing: Cell::default(),
@@ -186,19 +168,13 @@ impl Participant {
         self.changed.notify();
     }
 
-    pub fn accepted_at(&self) -> Option<Timestamp> {
-        self.staging.get().map(|staging| staging.at)
-    }
-
-    pub fn end_recovery(&self) {
-        if self.recovery.replace(Recovery::Over) == Recovery::Running {
-            self.changed.notify();
-        }
-    }
-
     /// Whether it has yet to begin to commit.
     pub fn is_running(&self) -> bool {
         matches!(*self.stage.borrow(), Stage::Writing | Stage::Failed(_))
+    }
+
+    pub fn is_earlier_run_of(&self, rerun: &Self) -> bool {
+        self.txn < rerun.txn && self.seniority == rerun.seniority && !self.is_standing.get()
     }
 
     pub fn is_waiting(&self) -> bool {
@@ -213,13 +189,6 @@ impl Participant {
 
     pub fn is_companion(&self, txn: TxnId) -> bool {
         (self.companions.borrow().as_ref()).is_some_and(|companions| companions.contains(&txn))
-    }
-
-    /// Visits the rows that it writes, pins or adds to, and holds in memory.
-    pub fn for_each_row(&self, mut visit: impl FnMut(&Key)) {
-        self.keys.borrow().iter().for_each(&mut visit);
-        self.pinned.borrow().keys().iter().for_each(&mut visit);
-        (self.additions.borrow().iter()).for_each(|addition| visit(&addition.key));
     }
 
     pub fn adds_to(&self, key: &Key) -> bool {
@@ -270,8 +239,7 @@ impl Participant {
     }
 
     /// One of its changes as a reader must heed it, unless it is sure to commit above the reader's
-    /// snapshot: it commits above its own start, above any snapshot read before it prepared, and
-    /// not below a timestamp that it has staged.
+    /// snapshot: it commits above its own start, and above any snapshot read before it prepared.
     pub fn edit_for(&self, snapshot: Timestamp, effect: impl FnOnce() -> Effect) -> Option<Edit> {
         let home = match *self.stage.borrow() {
             Stage::Preparing { home } | Stage::Prepared { home } | Stage::Finishing { home } => {
@@ -279,8 +247,7 @@ impl Participant {
             }
             Stage::Writing | Stage::Failed(_) | Stage::Gone(_) => return None,
         };
-        let may_be_seen = self.txn.start() < snapshot && self.accepted_at() <= Some(snapshot);
-        (may_be_seen && !base::planted!("skip-prepared-row")).then(|| Edit {
+        (self.txn.start() < snapshot && !base::planted!("skip-prepared-row")).then(|| Edit {
             writer: self.txn,
             home,
             effect: effect(),

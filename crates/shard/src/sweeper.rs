@@ -74,11 +74,7 @@ impl Leader {
     /// Asks the home for an abort, which loses to a commit already there, and applies the answer.
     async fn settle(self: Rc<Self>, participant: Rc<Participant>, home: base::Slot) {
         let (router, txn) = (&self.node.router, participant.txn);
-        let decide = match participant.accepted_at() {
-            Some(at) if !base::planted!("abandon-a-staged-commit") => Decide::abandoned(txn, at),
-            _ => Decide::abort(txn),
-        };
-        let outcome = match router.call_at(home, decide).await {
+        let outcome = match router.call_at(home, Decide::abort(txn)).await {
             Ok(_) if base::planted!("abort-without-the-home") => Outcome::Aborted,
             Ok(outcome) => outcome,
             // If this still leads, the rows were never finished, and so never counted as prepared.

@@ -58,7 +58,7 @@ fn shortcut(bug: &str) -> Option<Fault> {
         "admit-a-blind-write-twice" | "reuse-a-stay" => Fault::BadNetwork,
         "vote-by-own-old-log" => Fault::LoseLastCopy,
         "import-under-todays-schema" => Fault::StepClock,
-        "decline-too-soon" | "leave-a-commit-off-the-floor" => Fault::SlowDisk,
+        "decline-too-soon" => Fault::SlowDisk,
         "leave-half-a-snapshot-unmarked" => Fault::InterruptSnapshot,
         "rerun-unknown-outcome" | "roll-back-unknown-outcome" => Fault::Maroon,
         "honour-an-old-bequest" | "prepare-without-pins" | "restart-an-interrupted-write" => {
@@ -69,13 +69,12 @@ fn shortcut(bug: &str) -> Option<Fault> {
         | "leave-an-heir-waiting"
         | "shorten-a-lease-too-far"
         | "split-without-decisions"
-        | "split-without-the-lease"
-        | "split-without-the-staging" => Fault::HarrySplit,
+        | "split-without-the-lease" => Fault::HarrySplit,
         "trust-messages-of-an-earlier-boot" => Fault::Haunt,
         "forgotten-is-undecided" => Fault::Freeze,
-        "commit-without-the-sessions-locks" | "verify-without-reading-at-the-commit" => {
-            Fault::DelayPrepares
-        }
+        "commit-without-the-sessions-locks"
+        | "stamp-before-the-prepares"
+        | "verify-without-reading-at-the-commit" => Fault::DelayPrepares,
         _ => return None,
     })
 }

@@ -71,9 +71,7 @@ impl Caller {
         if txn.is_speculative() && base::planted!("authorize-no-blind-write") {
             return Ok(());
         }
-        // A write that needs no shard does not wait for its snapshot either.
-        let has_own_snapshot =
-            txn.isolation() == Isolation::ReadCommitted && !txn.knows_locked_rows();
+        let has_own_snapshot = txn.isolation() == Isolation::ReadCommitted;
         let is_fresh = planned == Planned::JustNow && has_own_snapshot
             || confirmed_at.is_some_and(|then| catalogs.now() < then + PRIVILEGE_LEASE)
             || base::planted!("keep-the-snapshots-privileges");

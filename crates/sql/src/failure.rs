@@ -28,9 +28,6 @@ pub enum Cause {
     Interrupted,
     /// It may have committed, so it must never be run again.
     OutcomeUnknown,
-    /// The same, and its provisional answers may be wrong. No statement can be blamed for that, so
-    /// they must be taken back and the connection ended.
-    AnswersUnknown,
 }
 
 impl From<SqlError> for Failure {

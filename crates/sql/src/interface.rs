@@ -55,6 +55,8 @@ pub struct Caller {
     pub(crate) is_in_block: bool,
     pub(crate) sequences: RefCell<Rc<Sequences>>,
     pub(crate) draws: RefCell<Draws>,
+    /// Is set whenever a statement asks for a time later than its transaction's start.
+    pub(crate) has_read_clock: Cell<bool>,
     pub(crate) deferred: RefCell<Deferred>,
     pub(crate) watches: RefCell<Watches>,
     /// The cursors that it has declared, of which those that are open live.
@@ -132,9 +134,6 @@ pub trait RowSink {
 
     /// Says that nothing may reach the client yet. Rows that cannot be held fail the statement.
     fn withhold(&mut self) {}
-
-    /// Takes back the columns, before any rows have been given.
-    fn retract(&mut self) {}
 
     /// Says that the statement has done less than it was asked to.
     fn warning(&mut self, warning: &SqlError) {

@@ -1,24 +1,21 @@
 //! Two-phase commit: prepare everywhere, take a timestamp, have the home log the decision.
 //!
-//! Most commits take the timestamp first and [stage](crate::staging) it, so that their clients need
-//! not wait for the decision. The others ask for it as the prepares leave. Either way it serves
-//! unless some shard had already seen a later one at those rows, and then another is taken.
+//! The timestamp is asked for only once every prepare has been answered. A reader that passed one of
+//! the rows before that had its snapshot already, so the commit is above it. A later reader meets the
+//! prepared row, and asks the home.
 //!
 //! A transaction's *premises* must hold at that very timestamp: that its writes suit the schema, and
 //! if it is serializable, that what it read has not changed.
 
 use std::cell::RefCell;
-use std::future::ready;
 use std::mem;
 use std::sync::Arc;
-use std::time::Duration;
 
-use base::{Slot, SlotRange, Timestamp};
+use base::{Slot, Timestamp};
 use futures_util::future::try_join_all;
-use oracle::{Stamp, Unavailable};
+use oracle::Stamp;
 use shard::protocol::{
-    Decide, Floor, Footing, Grounds, IfOlder, Outcome, Premises, Prepare, Progress, Reach, Reads,
-    Refusal,
+    Decide, Footing, IfOlder, Outcome, Premises, Prepare, Reach, Reads, Refusal,
 };
 
 use crate::deal::tell_all;
@@ -29,9 +26,6 @@ use crate::{Interruption, Isolation, Transaction, TxnError};
 
 /// How often a commit is proposed, when readers push it past the timestamp that it checked.
 const MAX_ATTEMPTS: u32 = 16;
-/// An older transaction takes two rounds. It would gain little by one, and may be so old that its
-/// home could not say that it had aborted.
-const MAX_STAGED_AGE: Duration = Duration::from_secs(1);
 
 impl Transaction {
     /// Returns the commit timestamp, or `None` if no row was changed. It heeds no change of schema.
@@ -59,82 +53,38 @@ impl Transaction {
             }
             return Ok(None);
         };
-        let home = self.contended.unwrap_or(home);
         if let Some(locks) = self.company.guards() {
             Box::pin(self.take_up(locks)).await?;
         }
-        // A row's turn passes on at the prepare, which therefore must not wait for a timestamp.
-        let may_stage = self.reach == Reach::Rows
-            && self.reads_to_check().is_none()
-            && !self.turns.are_pending();
-        let committed = match may_stage {
-            true => self.commit_staged(home, check).await,
-            false => Box::pin(self.commit_in_two_rounds(home, check)).await,
+        let early = base::planted!("stamp-before-the-prepares").then(|| self.shared.oracle.now());
+        self.prepare(home).await?;
+        let stamp = match early {
+            Some(early) if self.reach == Reach::Rows => early.await.map_err(TxnError::from)?,
+            _ => self.commit_stamp().await?,
         };
-        match committed {
-            Ok(at) => Ok(Some(at)),
-            Err(error) => Box::pin(self.withdraw()).await?.map(Some).ok_or(error),
-        }
+        self.decide(home, stamp, check).await.map(Some)
     }
 
-    async fn commit_staged<E: From<TxnError>>(
-        &mut self,
-        home: Slot,
-        check: impl AsyncFn(&Transaction) -> Result<(), E>,
-    ) -> Result<Timestamp, E> {
-        let stamp = self.shared.while_holding_locks(self.shared.oracle.now());
-        let stamp = stamp.await.map_err(TxnError::from)?;
-        let has_old_plans =
-            self.may_have_old_plans(stamp) && !base::planted!("stage-under-a-new-schema");
-        let floor = match has_old_plans || self.id.start() + MAX_STAGED_AGE < stamp.timestamp {
-            true => Box::pin(self.prepare(home)).await?,
-            false => self.stage(home, stamp.timestamp).await?,
-        };
-        match self.ending.committed_at() {
-            Some(at) => Ok(at),
-            None => Box::pin(self.decide(home, floor, ready(Ok(stamp)), check)).await,
-        }
-    }
-
-    async fn commit_in_two_rounds<E: From<TxnError>>(
-        &mut self,
-        home: Slot,
-        check: impl AsyncFn(&Transaction) -> Result<(), E>,
-    ) -> Result<Timestamp, E> {
-        let early = self.shared.oracle.now();
-        let floor = self.prepare(home).await?;
-        self.decide(home, floor, early, check).await
-    }
-
-    pub(crate) async fn prepare(&self, home: Slot) -> Result<Floor, TxnError> {
+    async fn prepare(&self, home: Slot) -> Result<(), TxnError> {
         let prepares = self.progress.iter().map(|(slots, progress)| {
-            let prepare = self.to_prepare(home, slots, progress);
+            let prepare = Prepare {
+                txn: self.id,
+                progress,
+                home,
+            };
             tell_all(&self.shared.router, slots, prepare)
         });
-        let floors = try_join_all(prepares).await?.into_iter().flatten();
-        Ok(floors.max().unwrap_or_default())
+        try_join_all(prepares).await?;
+        Ok(())
     }
 
-    pub(crate) fn to_prepare(&self, home: Slot, slots: SlotRange, progress: Progress) -> Prepare {
-        Prepare {
-            txn: self.id,
-            progress,
-            home,
-            buffered: self.buffer.dirty_rows(slots),
-            staging: None,
-        }
-    }
-
-    /// Commits a transaction that is prepared at all of its shards. If this fails, and it was
-    /// staged, it must be [withdrawn](Self::withdraw).
+    /// Commits a transaction that all of its shards had prepared before `stamp` was taken.
     pub(crate) async fn decide<E: From<TxnError>>(
         &mut self,
         home: Slot,
-        floor: Floor,
-        early: impl Future<Output = Result<Stamp, Unavailable>>,
+        mut stamp: Stamp,
         check: impl AsyncFn(&Transaction) -> Result<(), E>,
     ) -> Result<Timestamp, E> {
-        let mut stamp = self.commit_stamp(floor, early).await?;
         let mut reads = self.take_reads();
         self.watch_graves(stamp, &mut reads);
         if !self.needs_no_check(stamp, &reads) {
@@ -153,7 +103,7 @@ impl Transaction {
                 if attempts == MAX_ATTEMPTS {
                     return Err(TxnError::Overtaken.into());
                 }
-                stamp = self.commit_stamp(floor, self.shared.oracle.now()).await?;
+                stamp = self.commit_stamp().await?;
                 self.watch_graves(stamp, &mut reads);
                 self.check_premises(stamp, &reads, &check).await?;
                 Ok(self.propose(home, stamp, &reads, attempts).await)
@@ -183,22 +133,8 @@ impl Transaction {
         }
     }
 
-    async fn commit_stamp(
-        &self,
-        floor: Floor,
-        early: impl Future<Output = Result<Stamp, Unavailable>>,
-    ) -> Result<Stamp, TxnError> {
-        let stamp = async {
-            if self.reach == Reach::Rows
-                && let Ok(early) = early.await
-            {
-                if early.timestamp > floor.0 {
-                    return Ok(early);
-                }
-                base::rare!("txn: an early commit timestamp is too low");
-            }
-            self.reach.commit_stamp(&self.shared.oracle).await
-        };
+    pub(crate) async fn commit_stamp(&self) -> Result<Stamp, TxnError> {
+        let stamp = self.reach.commit_stamp(&self.shared.oracle);
         Ok(self.shared.while_holding_locks(stamp).await?)
     }
 
@@ -275,7 +211,6 @@ impl Transaction {
         let decide = Decide {
             txn: self.id,
             proposal: Outcome::Committed(stamp.timestamp),
-            grounds: Grounds::Chosen,
             reach: self.reach,
             premises: Premises {
                 catalog: (self.reach == Reach::Rows).then_some(stamp.catalog),

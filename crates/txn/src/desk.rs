@@ -3,6 +3,7 @@
 //! Threads that each kept their own links would each send their own packets, and a coordinator runs
 //! out of packets before it runs out of cores. A blind transaction is plain data, so it can cross.
 
+use std::future::pending;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -34,9 +35,11 @@ impl Desk {
             observer: Observer::current(),
             answer,
         });
-        outcome
-            .await
-            .unwrap_or(Err(BlindError::OutcomeUnknown(None)))
+        match outcome.await {
+            Ok(outcome) => outcome,
+            // The process is ending. No statement may be answered, since any of them may have failed.
+            Err(_) => pending().await,
+        }
     }
 }
 

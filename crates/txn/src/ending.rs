@@ -2,9 +2,7 @@
 //!
 //! Any of this may be lost with the coordinator. Its shards then ask its home, a second later.
 
-use base::{Slot, SlotRange, Timestamp, TxnId};
-use shard::Router;
-use shard::protocol::{Decide, Finish, Outcome};
+use shard::protocol::{Finish, Outcome};
 
 use crate::Transaction;
 
@@ -12,11 +10,6 @@ use crate::Transaction;
 pub(crate) enum Ending {
     /// Its shards are told this.
     Finish(Outcome),
-    /// It is staged, so its home is asked for an abort, and its shards are told the answer.
-    Withdraw { home: Slot },
-    /// It has committed in one round. Its shards are told only once its home has logged that, since
-    /// one that has finished can no longer bear witness.
-    Ratify { home: Slot, at: Timestamp },
     /// A decision has been asked for, and only the home can say what came of that.
     Unknown,
 }
@@ -28,13 +21,6 @@ impl Ending {
             false => Self::Unknown,
         }
     }
-
-    pub fn committed_at(self) -> Option<Timestamp> {
-        match self {
-            Self::Finish(Outcome::Committed(at)) | Self::Ratify { at, .. } => Some(at),
-            Self::Finish(Outcome::Aborted) | Self::Withdraw { .. } | Self::Unknown => None,
-        }
-    }
 }
 
 impl Transaction {
@@ -44,29 +30,17 @@ impl Transaction {
         let Some(enlisted) = self.shared.writers.borrow_mut().remove(&txn) else {
             return;
         };
-        let (home, decide) = match self.ending {
-            Ending::Finish(outcome) => return finish(router, enlisted, txn, outcome),
-            Ending::Unknown => return,
-            Ending::Withdraw { home } => (home, Decide::abort(txn)),
-            Ending::Ratify { home, at } => (home, Decide::accepted(txn, at)),
+        let Ending::Finish(outcome) = self.ending else {
+            return;
         };
-        let router = router.clone();
-        self.shared.host.spawn(async move {
-            if let Ok(outcome) = router.call_at(home, decide).await {
-                finish(&router, enlisted, txn, outcome);
-            }
-        });
+        for route in enlisted.into_iter().flat_map(|slots| router.routes(slots)) {
+            router.send(route, Finish { txn, outcome });
+        }
     }
 }
 
 impl Drop for Transaction {
     fn drop(&mut self) {
         self.release();
-    }
-}
-
-fn finish(router: &Router, enlisted: Vec<SlotRange>, txn: TxnId, outcome: Outcome) {
-    for route in enlisted.into_iter().flat_map(|slots| router.routes(slots)) {
-        router.send(route, Finish { txn, outcome });
     }
 }

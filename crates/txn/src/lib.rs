@@ -4,11 +4,12 @@
 //! READ COMMITTED takes a snapshot for each statement, and SERIALIZABLE checks its notes at its commit.
 //!
 //! Invariants:
-//! - The commit timestamp is above the floor that each shard gave when it prepared.
-//! - A client is told of a commit once every shard has accepted its timestamp, or its home has
-//!   logged it. Its shards are told only after the second.
-//! - Once a commit is staged or a decision has been asked for, it fails only on the home's word, or
-//!   on a refusal that no copy can escape. Otherwise the outcome is unknown, and nothing is rolled back.
+//! - A statement has its snapshot before it reads or locks anything, and only a shard answers for a row.
+//! - The commit timestamp is taken after every shard has answered its prepare. So it is above every
+//!   snapshot that could have seen the old rows.
+//! - A client is told of a commit only once its home has logged it.
+//! - Once a decision has been asked for, only the home's answer says how the transaction ended.
+//!   Without one the outcome is unknown, and nothing is rolled back.
 //! - Whatever a session commits while it has advisory locks was guarded by them without a break.
 //! - A read settles each prepared row that it meets with the writer's home, and waits for no
 //!   coordinator.
@@ -16,7 +17,6 @@
 //! Nothing here is durable. This crate knows nothing of SQL or tables, and never reruns anything.
 
 mod blind;
-mod buffer;
 mod commit;
 mod coordinator;
 mod deal;
@@ -25,7 +25,6 @@ mod doubts;
 mod ending;
 mod error;
 mod footholds;
-mod guess;
 mod holds;
 mod notes;
 mod outwait;
@@ -37,17 +36,13 @@ mod scan;
 mod sequence;
 mod session_locks;
 mod snapshot;
-mod staging;
 mod traffic;
 mod transaction;
-mod turns;
 
 pub use blind::{Blind, BlindCommit, BlindError, Upserts};
-pub use buffer::Buffering;
 pub use coordinator::Coordinator;
 pub use desk::Desk;
 pub use error::{Interruption, TxnError};
-pub use guess::Verdict;
 pub use oracle::CatalogEpoch;
 pub use reader::Reader;
 pub use scan::{Order, OwnWrites, Pages, Scan};

@@ -12,7 +12,6 @@ use crate::coordinator::Shared;
 use crate::deal::{across_splits, deal, in_order};
 use crate::doubts::{Verdicts, rereading};
 use crate::footholds::Footholds;
-use crate::guess::Guess;
 use crate::pieces::piece_length;
 use crate::snapshot::Snapshot;
 use crate::traffic::Meter;
@@ -46,9 +45,9 @@ impl Reader {
         moved_to.unwrap_or(self.snapshot.timestamp)
     }
 
-    /// Whether it was made before its statement had a snapshot.
-    pub fn is_guess(&self) -> bool {
-        self.snapshot.guess.is_some()
+    /// Whether its transaction is speculative, so that it can read nothing.
+    pub fn is_speculative(&self) -> bool {
+        !self.snapshot.is_readable
     }
 
     /// What this one reads is not in the read set, and shows none of its transaction's writes.
@@ -57,15 +56,12 @@ impl Reader {
         self.snapshot.timestamp = self.snapshot();
         self.snapshot.read_set = None;
         self.written_tables.clear();
-        self.snapshot.guess = self.snapshot.guess.and_then(|_| Guess::lost());
         self
     }
 
     /// The row at each key, if there is one.
     pub async fn get(&self, keys: &[Key]) -> Result<Vec<Option<Bytes>>, TxnError> {
-        if let Some(guess) = &self.snapshot.guess {
-            return Ok(vec![Box::pin(self.get_on_a_guess(guess, keys)).await?]);
-        }
+        self.snapshot.check_readable()?;
         let (_under_way, mut rows) = (self.begin_read(), Vec::with_capacity(keys.len()));
         for keys in keys.chunks(MAX_READ_KEYS) {
             self.snapshot.note_keys(keys);

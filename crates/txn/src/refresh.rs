@@ -63,7 +63,6 @@ impl Transaction {
         };
         let is_plain = self.footing == Footing::Snapshot
             && self.reach == Reach::Rows
-            && self.snapshot.guess.is_none()
             && !self.snapshot.is_imported;
         match &self.snapshot.read_set {
             Some(read_set) if is_plain && may_move(&read_set.borrow()) => OnConflict::Refresh,

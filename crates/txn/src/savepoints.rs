@@ -126,7 +126,8 @@ impl Transaction {
         self.rewind(&everywhere, Savepoint::START).await
     }
 
-    pub(crate) fn check_settled(&self) -> Result<(), TxnError> {
+    /// Fails if a write or a rollback has ended midway, so that its shards may lack some of its changes.
+    pub fn check_settled(&self) -> Result<(), TxnError> {
         match self.savepoints.activity {
             Activity::Settled => Ok(()),
             _ => Err(TxnError::Interrupted(Interruption::LocksLost)),

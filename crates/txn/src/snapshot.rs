@@ -14,7 +14,6 @@ use base::{Key, KeySpan, SlotRange, Timestamp};
 use oracle::{CatalogEpoch, Stamp};
 
 use crate::coordinator::Shared;
-use crate::guess::Guess;
 use crate::holds::Held;
 use crate::refresh::ReadSet;
 use crate::{Interruption, Transaction, TxnError};
@@ -34,8 +33,8 @@ pub struct Snapshot {
     pub is_imported: bool,
     held: Option<Rc<Held>>,
     pub read_set: Option<Rc<RefCell<ReadSet>>>,
-    /// Present while the timestamp only stands in for a snapshot, and must not be read at.
-    pub guess: Option<Rc<Guess>>,
+    /// A speculative transaction has no timestamp to read at.
+    pub is_readable: bool,
 }
 
 impl Snapshot {
@@ -47,7 +46,7 @@ impl Snapshot {
             is_imported: false,
             held: None,
             read_set: None,
-            guess: None,
+            is_readable: true,
         }
     }
 
@@ -66,11 +65,10 @@ impl Snapshot {
         self.read_set = read_set;
     }
 
-    /// Fails if it is only a guess.
     pub fn check_readable(&self) -> Result<(), TxnError> {
-        match self.guess {
-            None => Ok(()),
-            Some(_) => Err(TxnError::Interrupted(Interruption::NeedsSnapshot)),
+        match self.is_readable {
+            true => Ok(()),
+            false => Err(TxnError::Interrupted(Interruption::NeedsSnapshot)),
         }
     }
 
@@ -146,7 +144,6 @@ impl Transaction {
     /// meanwhile is not checked at the commit, so whatever depends on it needs a lock. Above READ
     /// COMMITTED, to change a row that only the peek shows as it is now is still a conflict.
     pub async fn peek(&mut self) -> Result<(), TxnError> {
-        self.flush().await?;
         let fresh = self.fresh_snapshot().await?;
         self.set_aside.push(mem::replace(&mut self.snapshot, fresh));
         Ok(())
@@ -163,11 +160,8 @@ impl Transaction {
         }
     }
 
-    async fn fresh_snapshot(&mut self) -> Result<Snapshot, TxnError> {
-        if self.is_speculative() {
-            self.snapshot.check_readable()?;
-        }
-        self.own_added_rows().await?;
+    async fn fresh_snapshot(&self) -> Result<Snapshot, TxnError> {
+        self.snapshot.check_readable()?;
         let shared = &self.shared;
         let stamp = shared.while_holding_locks(shared.oracle.now()).await?;
         Ok(Snapshot::held(shared, stamp))

@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 use std::slice::from_ref;
+use std::sync::Arc;
 use std::time::Duration;
 
 use base::{Key, Slot, SlotRange, TableId, Timestamp, TxnId};
@@ -17,7 +18,6 @@ use smallvec::SmallVec;
 use tokio::sync::oneshot;
 use value::{SqlError, SqlState};
 
-use crate::buffer::Buffer;
 use crate::coordinator::Shared;
 use crate::deal::{deal, in_order, tell_all};
 use crate::ending::Ending;
@@ -27,7 +27,6 @@ use crate::savepoints::{Activity, Savepoints};
 use crate::session_locks::Company;
 use crate::snapshot::Snapshot;
 use crate::traffic::{Meter, Traffic};
-use crate::turns::Turns;
 use crate::{Blind, Isolation, OwnWrites, Pages, Reader, Scan, TxnError};
 
 /// A shard logs a span of keys for each table in which a large transaction has rows or locks.
@@ -54,17 +53,11 @@ pub struct Transaction {
     pub(crate) has_pins: bool,
     pub(crate) footing: Footing,
     pub(crate) progress: Footholds,
-    pub(crate) buffer: Buffer,
-    pub(crate) turns: Turns,
     /// While it is speculative, its changes are only gathered here.
     pub(crate) gathered: Option<Blind>,
-    /// The shortest lease that a shard has answered a write under, since this was last reset.
-    pub(crate) least_lease: Timestamp,
     meter: Meter,
     /// Where its decision will be logged: with the first row that it changed.
     pub(crate) home: Option<Slot>,
-    /// Or here, with the latest row that it has waited for, since the home's locks are released first.
-    pub(crate) contended: Option<Slot>,
     pub(crate) reach: Reach,
     written_tables: SmallVec<[TableId; 4]>,
     /// The transaction of which this is a rerun, and a line whose dropping ends that one.
@@ -94,13 +87,9 @@ impl Transaction {
             has_pins: false,
             footing,
             progress: Footholds::default(),
-            buffer: Buffer::default(),
-            turns: Turns::default(),
             gathered: None,
-            least_lease: Timestamp::ZERO,
             meter: Meter::default(),
             home: None,
-            contended: None,
             reach: Reach::Rows,
             written_tables: SmallVec::new(),
             predecessor: None,
@@ -110,6 +99,16 @@ impl Transaction {
 
     pub fn id(&self) -> TxnId {
         self.id
+    }
+
+    /// Its own id, unless it is a rerun.
+    pub fn first_run(&self) -> TxnId {
+        self.seniority
+    }
+
+    /// Makes it a rerun, which takes no lock that an earlier run has left for a rival's.
+    pub fn set_first_run(&mut self, first_run: TxnId) {
+        self.seniority = first_run;
     }
 
     /// The epoch in which it began.
@@ -129,6 +128,8 @@ impl Transaction {
     /// Notes that it will not be run again, whatever it meets.
     pub fn forgo_rerun(&mut self) {
         self.on_conflict = OnConflict::Fail;
+        // Only one that may yet be run again needs its rows to itself.
+        self.predecessor = None;
     }
 
     /// Has its changes wait for each row and then work on the newest version, as at READ COMMITTED.
@@ -193,35 +194,18 @@ impl Transaction {
         found_by: &Reader,
         changes: Vec<(Key, Change)>,
     ) -> impl Future<Output = Result<Vec<Written>, TxnError>> {
-        let snapshot = match found_by.is_guess() {
-            true => self.snapshot(),
-            false => found_by.snapshot(),
-        };
-        self.write_as_of(snapshot, changes)
+        self.write_as_of(found_by.snapshot(), changes)
     }
 
     async fn write_as_of(
         &mut self,
-        mut snapshot: Timestamp,
-        changes: Vec<(Key, Change)>,
-    ) -> Result<Vec<Written>, TxnError> {
-        self.check_settled()?;
-        if self.turns.is_snapshot_early {
-            // Its statement could no longer be run again, were this write to pass over a row.
-            Box::pin(self.refresh()).await?;
-            snapshot = self.snapshot();
-        }
-        match &mut self.gathered {
-            Some(blind) => blind.gather(changes),
-            None => self.write_through_buffer(snapshot, changes).await,
-        }
-    }
-
-    pub(crate) async fn write_at_shards(
-        &mut self,
         snapshot: Timestamp,
         mut changes: Vec<(Key, Change)>,
     ) -> Result<Vec<Written>, TxnError> {
+        self.check_settled()?;
+        if let Some(blind) = &mut self.gathered {
+            return blind.gather(changes);
+        }
         self.savepoints.activity = Activity::Writing;
         self.reserve_only_the_unread(&mut changes);
         let slots: Vec<_> = changes.iter().map(|(key, _)| key.slot()).collect();
@@ -257,6 +241,23 @@ impl Transaction {
             written.extend(self.write_found(found_by, run).await?);
         }
         Ok(written)
+    }
+
+    /// An addition to a row that has been read may depend on what was seen. So above READ COMMITTED
+    /// it is an ordinary update, and conflicts with others, even if its columns are reservable.
+    fn reserve_only_the_unread(&self, changes: &mut [(Key, Change)]) {
+        let Some(read_set) = &self.snapshot.read_set else {
+            return;
+        };
+        for (key, change) in changes {
+            if let Change::Mutate(mutation, _) = change
+                && mutation.is_reservable
+                && read_set.borrow().notes.covers(key)
+                && !base::planted!("reserve-what-was-read")
+            {
+                Arc::make_mut(mutation).is_reservable = false;
+            }
+        }
     }
 
     /// A serializable transaction may have chosen a key because its snapshot lacks it. If so it
@@ -339,11 +340,8 @@ impl Transaction {
             match try_join_all(writes.iter().map(|write| router.call(write))).await {
                 Err(Refusal::Ceded(_)) => {}
                 answers => {
-                    let fates = writes.into_iter().zip(answers?).map(|(write, mut wrote)| {
-                        self.turns.note(&write.verb.changes, &mut wrote.written);
+                    let fates = writes.into_iter().zip(answers?).map(|(write, wrote)| {
                         self.progress.set(write.route.slots, wrote.progress);
-                        self.least_lease = self.least_lease.min(wrote.lease);
-                        self.contended = wrote.contended.or(self.contended);
                         Fate::of_share(write.verb.changes, wrote.written)
                     });
                     return Ok(in_order(fates, &order));

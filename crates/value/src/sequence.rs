@@ -78,6 +78,12 @@ impl Run {
     pub fn count_left(self) -> u64 {
         self.left
     }
+
+    /// Where a sequence stands that has just given these numbers, of which there must be some.
+    pub fn end(self) -> Position {
+        let span = self.increment.wrapping_mul((self.left - 1).cast_signed());
+        Position::After(self.next.wrapping_add(span))
+    }
 }
 
 impl Position {

@@ -1,8 +1,8 @@
 //! Three transactions pass one row between them, each letting go of it as early as it may.
 //!
-//! A writer lets go when its outcome arrives, before the store has its version. An adder passes its
-//! turn on when it prepares, and one that adds to a reservable column takes no turn. A commit may
-//! take any timestamp above its floor, and news of it may come at any time. How readers learn of
+//! A writer lets go when its outcome arrives, before the store has its version. So does an adder,
+//! unless its column is reservable, and then it takes no turn. A commit may take any timestamp above
+//! those issued before its prepare, and news of it may come at any time. How readers learn of
 //! outcomes, and what a new leader does, is [`Protocol`](crate::Protocol)'s business.
 
 #[cfg(test)]
@@ -14,7 +14,7 @@ use stateright::{Model, Property};
 
 pub const WHOLE: &str = "each snapshot shows the commits up to it, made one by one";
 pub const NO_OVERDRAFT: &str = "no snapshot shows less than nothing";
-pub const ONE_TURN: &str = "of those who took the row as a lock, only one is running";
+pub const IN_ORDER: &str = "those who took the row as a lock commit in that order";
 pub const MUTEX: &str = "whoever looks about under the lock sees all who commit before it";
 pub const FOLDS_GO_ON: &str = "only a prepared addition holds up a fold";
 
@@ -32,14 +32,13 @@ pub struct HotRow {
 pub enum Rule {
     WritersSeeUnstoredVersions,
     ReadersSeeUnstoredVersions,
-    AFinishRaisesTheFloor,
-    TheTurnPassesOnlyAtThePrepare,
+    ATurnLastsUntilTheOutcome,
     ALookWaitsForPredecessors,
     ALookKeepsTheRowToTheEnd,
     RunningDebitsCount,
     AFoldWaitsForThePrepared,
     AFoldPassesTheRunning,
-    TheFloorIsTakenAtThePrepare,
+    TheTimestampFollowsThePrepare,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -70,6 +69,7 @@ struct Writer {
     has_turn: bool,
     /// The new row, if it has the row to itself.
     write: Option<i8>,
+    /// The last timestamp that had been issued when it could first ask for its own.
     floor: u8,
     committed: Option<u8>,
     /// Whose commits it saw when it looked about.
@@ -81,7 +81,6 @@ struct Writer {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct World {
     writers: [Writer; WRITERS],
-    floor: u8,
     /// Timestamps and balances, in the order of the log.
     stored: Vec<(u8, i8)>,
     unstored: VecDeque<(u8, i8)>,
@@ -106,15 +105,16 @@ impl Writer {
     fn is_in_doubt(&self) -> bool {
         matches!(self.stage, Stage::Prepared | Stage::Decided)
     }
-
-    fn runs_in_turn(&self) -> bool {
-        self.stage == Stage::Running && self.has_turn
-    }
 }
 
 impl World {
     fn holders(&self) -> impl Iterator<Item = &Writer> {
         self.writers.iter().filter(|it| it.holds())
+    }
+
+    fn last_timestamp(&self) -> u8 {
+        let committed = self.writers.iter().filter_map(|it| it.committed);
+        committed.max().unwrap_or(0)
     }
 
     /// The balance that the last version at or below `snapshot` has.
@@ -161,7 +161,8 @@ impl HotRow {
         let bars = |it: &Writer| {
             manner == Manner::Write
                 || it.write.is_some()
-                || it.runs_in_turn() && self.keeps(Rule::TheTurnPassesOnlyAtThePrepare)
+                || (it.has_turn || manner == Manner::AddInTurn)
+                    && (it.stage == Stage::Running || self.keeps(Rule::ATurnLastsUntilTheOutcome))
         };
         let counts =
             |it: &&Writer| it.stage != Stage::Running || self.keeps(Rule::RunningDebitsCount);
@@ -209,9 +210,6 @@ impl HotRow {
         let writer = &mut world.writers[number];
         writer.stage = Stage::Ended;
         let Some(at) = writer.committed else { return };
-        if self.keeps(Rule::AFinishRaisesTheFloor) {
-            world.floor = world.floor.max(at);
-        }
         match writer.write {
             Some(row) => world.unstored.push_back((at, row)),
             None => (writer.stage, writer.behind) = (Stage::Unfolded, behind),
@@ -243,7 +241,7 @@ impl Model for HotRow {
                     amount,
                     has_turn: manner != Manner::AddBeside,
                     write: (manner == Manner::Write).then_some(newest + amount),
-                    floor: before.floor,
+                    floor: before.last_timestamp(),
                     ..Writer::default()
                 };
             }
@@ -256,8 +254,8 @@ impl Model for HotRow {
             }
             Step::Prepare(number) => {
                 world.writers[number].stage = Stage::Prepared;
-                if self.keeps(Rule::TheFloorIsTakenAtThePrepare) {
-                    world.writers[number].floor = before.floor;
+                if self.keeps(Rule::TheTimestampFollowsThePrepare) {
+                    world.writers[number].floor = before.last_timestamp();
                 }
             }
             Step::Decide(number, outcome) => {
@@ -283,8 +281,9 @@ impl Model for HotRow {
             Property::always(NO_OVERDRAFT, |_, world: &World| {
                 (0..=LAST_TIMESTAMP).all(|at| world.true_balance(at) >= 0)
             }),
-            Property::always(ONE_TURN, |_, world: &World| {
-                world.holders().filter(|it| it.runs_in_turn()).count() <= 1
+            Property::always(IN_ORDER, |_, world: &World| {
+                let in_turn = world.writers.iter().filter(|it| it.has_turn);
+                in_turn.filter_map(|it| it.committed).is_sorted()
             }),
             Property::always(MUTEX, |_, world: &World| {
                 world.writers.iter().all(|it| match (it.saw, it.committed) {

@@ -1,9 +1,9 @@
 use stateright::{Checker, HasDiscoveries, Model};
 
-use super::{FOLDS_GO_ON, HotRow, MUTEX, NO_OVERDRAFT, ONE_TURN, Rule, WHOLE};
+use super::{FOLDS_GO_ON, HotRow, IN_ORDER, MUTEX, NO_OVERDRAFT, Rule, WHOLE};
 
 #[test]
-fn a_row_that_is_passed_on_early_keeps_every_promise() {
+fn a_hot_row_keeps_every_promise() {
     let checker = HotRow { without: None }.checker().spawn_dfs().join();
     println!("{} states", checker.unique_state_count());
     checker.assert_properties();
@@ -14,14 +14,13 @@ fn without_any_one_rule_a_hot_row_goes_wrong() {
     for (rule, promise) in [
         (Rule::WritersSeeUnstoredVersions, WHOLE),
         (Rule::ReadersSeeUnstoredVersions, WHOLE),
-        (Rule::AFinishRaisesTheFloor, WHOLE),
-        (Rule::TheTurnPassesOnlyAtThePrepare, ONE_TURN),
+        (Rule::ATurnLastsUntilTheOutcome, IN_ORDER),
         (Rule::ALookWaitsForPredecessors, MUTEX),
         (Rule::ALookKeepsTheRowToTheEnd, MUTEX),
         (Rule::RunningDebitsCount, NO_OVERDRAFT),
         (Rule::AFoldWaitsForThePrepared, WHOLE),
         (Rule::AFoldPassesTheRunning, FOLDS_GO_ON),
-        (Rule::TheFloorIsTakenAtThePrepare, WHOLE),
+        (Rule::TheTimestampFollowsThePrepare, WHOLE),
     ] {
         let without = Some(rule);
         let checker = HotRow { without }.checker();

@@ -75,11 +75,6 @@ impl Access {
         self.ways.iter().all(|way| self.is_whole(way))
     }
 
-    /// Whether whole keys are [named](Self::names_whole_keys), and never more than one.
-    pub(crate) fn names_one_key(&self) -> bool {
-        (0..self.types.len()).all(|position| self.has_one_value(position))
-    }
-
     pub(crate) fn is_whole(&self, way: &Way) -> bool {
         way.fixed.len() == self.types.len() && !way.fixed.contains(&Candidates::Null)
     }

@@ -11,7 +11,7 @@ use value::{SqlError, SqlState, Type, Value, row};
 
 use crate::copy::Encoder;
 use crate::service::Service;
-use crate::socket::{Gap, Mark, Output, chargeable};
+use crate::socket::{Gap, Output, chargeable};
 use crate::wire::{Formats, Replies};
 
 /// About what a running statement has read ahead from the shards. That is counted only while its
@@ -35,7 +35,6 @@ pub struct Answer<'a, S> {
     output: &'a mut Output,
     least_severity: Severity,
     shape: &'a mut S,
-    start: Mark,
     is_withheld: bool,
 }
 
@@ -47,7 +46,6 @@ impl<'a, S> Answer<'a, S> {
         shape: &'a mut S,
     ) -> Self {
         Self {
-            start: output.mark(),
             is_withheld: false,
             service,
             output,
@@ -114,10 +112,6 @@ impl<S: Shape> RowSink for Answer<'_, S> {
 
     fn withhold(&mut self) {
         self.is_withheld = true;
-    }
-
-    fn retract(&mut self) {
-        self.output.rewind(self.start);
     }
 
     fn notice(&mut self, message: String) {

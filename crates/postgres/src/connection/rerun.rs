@@ -84,15 +84,6 @@ impl Connection<'_> {
         }
     }
 
-    /// Takes back answers that will never be known to be right, before the connection is ended.
-    pub(super) fn retract(&mut self, attempt: Attempt) {
-        base::rare!("postgres: a connection ends, since its transaction's answers are unknown");
-        let start = attempt
-            .start
-            .expect("provisional answers never outlast their batch");
-        self.output.rewind(start.output);
-    }
-
     fn go_back(&mut self, start: Start, cause: Cause) {
         self.session.rewind(start.session, cause);
         self.progress = start.progress;
@@ -111,6 +102,6 @@ fn is_worth_a_rerun(cause: Cause) -> bool {
     match cause {
         Cause::Conflict | Cause::Deadlock | Cause::Interrupted => true,
         Cause::OutcomeUnknown => base::planted!("rerun-unknown-outcome"),
-        Cause::AnswersUnknown | Cause::Refused => false,
+        Cause::Refused => false,
     }
 }

@@ -5,20 +5,15 @@ use std::rc::Rc;
 use base::Key;
 use value::Reservation;
 
-use super::{Adder, Adding, Hold, Lock, Locks, Temper, Want};
+use super::{Adder, Adding, Hold, Lock, Locks, Tally, Temper, Want};
 use crate::participant::Participant;
 use crate::protocol::Mode;
 use crate::versions::RowWrite;
 
 impl Locks {
-    /// Whether a tally would take such an addition now, if it fitted and nobody were waiting.
-    pub fn is_open_to(&self, key: &Key, adder: Adder) -> bool {
-        (self.get(key).and_then(Lock::shared)).is_some_and(|tally| tally.admits(adder))
-    }
-
-    /// Whether an addition that has just been given the row should open a tally.
-    pub fn is_worth_sharing(&mut self, key: &Key, adder: Adder) -> bool {
-        adder != Adder::InTurn || self.lock(key).queue.would_gain_by_early_release()
+    /// Whether a tally would take an addition now, if it fitted and nobody were waiting.
+    pub fn is_open_to(&self, key: &Key) -> bool {
+        (self.get(key).and_then(Lock::shared)).is_some_and(Tally::admits_more)
     }
 
     /// Adds to a tally that `holder` is in already. Those who wait for it cannot go first.
@@ -30,7 +25,7 @@ impl Locks {
         max_bytes: usize,
     ) -> bool {
         let tally = self.tally(key);
-        let has_room = tally.admits(adding.adder) && tally.bytes() < max_bytes;
+        let has_room = tally.admits_more() && tally.bytes() < max_bytes;
         match tally.judge(adding.mutation, adding.parameters) {
             Reservation::Granted(increment) if has_room => {
                 let place = tally.reserve(holder, increment, adding.adder);
@@ -69,8 +64,8 @@ impl Locks {
     }
 
     /// Keeps newcomers out of a tally, for as long as it has open additions.
-    pub fn take_turn(&mut self, key: &Key) {
-        self.tally(key).take_turn();
+    pub fn close_tally(&mut self, key: &Key) {
+        self.tally(key).close();
     }
 
     /// Replaces a tally that holds only `holder`'s additions with the write that they come to.
@@ -79,12 +74,12 @@ impl Locks {
         holder.keys.borrow_mut().push(key.clone());
         let lock = self.lock(key);
         lock.holders.hold = Hold::Exclusive(holder.clone(), Mode::NoKeyUpdate, Some(write));
-        lock.queue.note_early_release_wasted();
     }
 
-    /// Makes one addition of all that `holder` has open on each row, and passes its turns on.
+    /// Makes one addition of all that `holder` has open on each row.
     ///
-    /// Folds heed them only from now on, so its floor must be taken in this same instant.
+    /// Folds heed them only from now on. Its commit timestamp is yet to be taken, so it will be above
+    /// every commit whose news has come.
     pub fn prepare_additions(&mut self, holder: &Rc<Participant>) {
         let first_open = || {
             let additions = holder.additions.borrow();
@@ -97,11 +92,8 @@ impl Locks {
             holder.additions.replace(elsewhere.into());
             let place = (self.tally(&key)).prepare(holder, here.iter().map(|it| it.place));
             let queue = &mut self.lock(&key).queue;
-            queue.was_early_release_wasted = false;
             queue.note_turn();
-            if !base::planted!("keep-the-turn-after-the-prepare") {
-                queue.nudge();
-            }
+            queue.nudge();
             holder.note_addition(key, place, Adder::Committing);
         }
     }

@@ -24,9 +24,6 @@ pub const DEFERRING_SWEEPS: u32 = 2;
 /// A queue in which nobody has had a turn for this long is waiting for one long transaction.
 const STILL_SWEEPS: u32 = 10;
 
-/// Once two adders in a row have had to own the row after all, this many take it as an ordinary lock.
-const PLAIN_TURNS: u8 = 32;
-
 #[derive(Default)]
 pub struct Queue {
     pub(super) waiters: VecDeque<Waiter>,
@@ -34,10 +31,6 @@ pub struct Queue {
     turns: u32,
     /// Whether the last to be given it wanted it to itself.
     was_exclusive: bool,
-    /// How many more adders will not try to release the row early.
-    plain_turns: u8,
-    /// Whether the last adder that tried to had to own it after all.
-    pub(super) was_early_release_wasted: bool,
 }
 
 pub(super) struct Waiter {
@@ -88,19 +81,6 @@ impl Queue {
 
     pub fn len(&self) -> usize {
         self.waiters.len()
-    }
-
-    /// Is asked once for each adder that is given the row. Early release costs a round trip if the
-    /// adder goes on to look about, so it is not tried where that is the habit.
-    pub(super) fn would_gain_by_early_release(&mut self) -> bool {
-        self.plain_turns = self.plain_turns.saturating_sub(1);
-        self.plain_turns == 0 && !self.waiters.is_empty()
-    }
-
-    pub(super) fn note_early_release_wasted(&mut self) {
-        if mem::replace(&mut self.was_early_release_wasted, true) {
-            self.plain_turns = PLAIN_TURNS;
-        }
     }
 
     pub(super) fn join(&mut self, participant: &Rc<Participant>, want: Want, temper: Temper) {

@@ -10,7 +10,6 @@ use super::queue::Waiter;
 use super::{Adder, Hold, Lock, Locks, Tally, Want};
 use crate::machine::{Fold, PartId};
 use crate::participant::{Addition, Participant};
-use crate::protocol::Written;
 
 /// A change that only adds to its row, and whose sum nobody needs to see.
 #[derive(Clone, Copy)]
@@ -18,15 +17,6 @@ pub struct Adding<'a> {
     pub mutation: &'a Mutation,
     pub parameters: &'a [Value],
     pub adder: Adder,
-}
-
-impl Adding<'_> {
-    pub fn written(self) -> Written {
-        match self.adder {
-            Adder::InTurn => Written::AddedInTurn,
-            Adder::Committing | Adder::Beside => Written::Mutated,
-        }
-    }
 }
 
 impl Locks {

@@ -5,11 +5,11 @@
 //!
 //! News of their commits arrives in any order, but versions must be written in timestamp order. So
 //! a committed increment is *folded* into a version only when none can still commit below it. Those
-//! that could are the ones that were already here when its news came: any later arrival is given a
-//! floor above it. Until then, readers add it for themselves.
+//! that could are the ones that were already here when its news came: any later arrival has yet to
+//! take its timestamp. Until then, readers add it for themselves.
 //!
 //! The addition of a transaction that is still running is *open*. It holds its room within the bounds,
-//! but holds up no fold: it gets its floor only when it prepares, and counts as arriving then.
+//! but holds up no fold: it takes its timestamp only after it prepares, and counts as arriving then.
 //!
 //! So one addition whose home is down holds up the folding of all that follow. Once a tally is
 //! full, newcomers queue for the row, and it takes no more memory than their connections do.
@@ -42,8 +42,6 @@ pub type Place = u64;
 pub enum Adder {
     /// Its client has asked to commit.
     Committing,
-    /// It is open, and keeps all later additions out.
-    InTurn,
     /// It is open, and its columns are reservable.
     Beside,
 }
@@ -56,7 +54,7 @@ pub struct Tally {
     /// In order of arrival.
     open: VecDeque<Reserved>,
     /// Whether the holder of the open additions keeps newcomers out.
-    is_turn_taken: bool,
+    is_closed: bool,
     /// Those that are committing, in order of arrival.
     undecided: VecDeque<Reserved>,
     /// In order of commit.
@@ -89,7 +87,7 @@ impl Tally {
             newest: (committed, row),
             next_place: 0,
             open: VecDeque::new(),
-            is_turn_taken: false,
+            is_closed: false,
             undecided: VecDeque::new(),
             committed: VecDeque::new(),
             folded: 0,
@@ -127,15 +125,12 @@ impl Tally {
         (self.undecided.front().into_iter().chain(&self.open)).map(|it| &it.holder)
     }
 
-    /// A turn begins only once all others have asked to commit.
-    pub fn admits(&self, adder: Adder) -> bool {
-        self.open.is_empty()
-            || !self.is_turn_taken && adder != Adder::InTurn
-            || base::planted!("add-out-of-turn")
+    pub fn admits_more(&self) -> bool {
+        self.open.is_empty() || !self.is_closed
     }
 
-    pub fn take_turn(&mut self) {
-        self.is_turn_taken = true;
+    pub fn close(&mut self) {
+        self.is_closed = true;
     }
 
     /// The place of the next addition to arrive.
@@ -166,7 +161,7 @@ impl Tally {
         adder: Adder,
     ) -> Place {
         self.bounds.reserve(&increment).expect(WITHIN_BOUNDS);
-        self.is_turn_taken = adder == Adder::InTurn || self.is_turn_taken && !self.open.is_empty();
+        self.is_closed &= !self.open.is_empty();
         self.enter(holder, increment, adder)
     }
 
@@ -188,7 +183,7 @@ impl Tally {
         self.bytes += cost(&increment);
         let list = match adder {
             Adder::Committing => &mut self.undecided,
-            Adder::InTurn | Adder::Beside => &mut self.open,
+            Adder::Beside => &mut self.open,
         };
         list.push_back(Reserved {
             place,

@@ -167,7 +167,7 @@ impl Replicated {
 
 /// As much of a part as lies within `slots`, if any does.
 fn share(part: &[u8], slots: SlotRange) -> Result<Option<Vec<u8>>, Malformed> {
-    let mut part = Part::decode(part)?;
+    let mut part: Part = codec::decode(part)?;
     let is_within = |key: &Key| slots.contains(key.slot());
     let is_any = match &mut part.changes {
         Changes::Writes(writes) => {
@@ -181,14 +181,5 @@ fn share(part: &[u8], slots: SlotRange) -> Result<Option<Vec<u8>>, Malformed> {
         pins.retain(|slot| slots.contains(slot));
     }
     let is_any = is_any || part.pins.as_ref().is_some_and(|pins| !pins.is_empty());
-    if !is_any {
-        // Either half may be the home or the witness, so both keep what was accepted.
-        if part.staging.is_none() || base::planted!("split-without-the-staging") {
-            return Ok(None);
-        }
-        part.changes = Changes::Writes(Vec::new());
-    }
-    let mut bytes = Vec::new();
-    part.encode_into(&mut bytes);
-    Ok(Some(bytes))
+    Ok(is_any.then(|| codec::encode(&part)))
 }

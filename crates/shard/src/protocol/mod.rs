@@ -2,7 +2,6 @@
 
 mod packed;
 mod sequence;
-mod staging;
 mod write;
 
 use std::sync::Arc;
@@ -18,7 +17,6 @@ use value::{Increment, Selected, SqlError, SqlState};
 
 pub use self::packed::PackedSelection;
 pub use self::sequence::{Advance, Advanced, Motion};
-pub use self::staging::{Grounds, Inquire, Staging};
 pub use self::write::{
     ALWAYS_UNDOABLE, Aim, Attest, Change, Footing, IfHeld, Lock, Mode, OnConflict, Rewind,
     Savepoint, Savepoints, Write, Written, Wrote, move_marker,
@@ -213,20 +211,6 @@ impl Verb for Read {
     const METHOD: Method = Method::Read;
 }
 
-/// Reads the newest version of one row, for a reader that is still waiting for its snapshot. The
-/// caller gives some recent timestamp in place of that, so that the lease is renewed.
-#[derive(Serialize, Deserialize)]
-pub struct ReadNewest {
-    pub caller: Caller,
-    pub key: Key,
-}
-
-impl Verb for ReadNewest {
-    /// With the lease, as in [`Wrote`].
-    type Answer = (Found, Timestamp);
-    const METHOD: Method = Method::ReadNewest;
-}
-
 /// Runs a selection over the first page of a span.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Scan {
@@ -282,42 +266,32 @@ impl Verb for Ask {
     const METHOD: Method = Method::Ask;
 }
 
-/// Logs a transaction's writes, so that it can commit whatever happens to this leader.
+/// Logs a transaction's writes, so that it can commit whatever happens to this leader. Any
+/// timestamp that is taken after the answer is above every snapshot that passed over those rows.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Prepare {
     pub txn: TxnId,
     pub progress: Progress,
     /// A slot rather than a shard, since shards split.
     pub home: Slot,
-    /// What the coordinator has made of rows that the transaction had locked. These are written
-    /// first. Any that belong to another shard are ignored.
-    pub buffered: Vec<(Key, Bytes)>,
-    pub staging: Option<Staging>,
 }
 
-/// What a transaction must commit above, for the sake of one shard: every snapshot and commit that
-/// had touched its rows there when it prepared. Any timestamp taken afterwards is high enough.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Floor(pub Timestamp);
-
 impl Verb for Prepare {
-    type Answer = Floor;
+    type Answer = ();
     const METHOD: Method = Method::Prepare;
 }
 
 /// All of a blind transaction's [`Write`]s at one shard, and its [`Prepare`]. These go to every
-/// shard at once, in no order, so waiting for a lock could make a deadlock. They wait only for an
-/// older transaction whose commit timestamp the shard has accepted.
+/// shard at once, in no order, so waiting for a lock could make a deadlock. They wait for none.
 #[derive(Serialize, Deserialize)]
 pub struct Fused {
     pub txn: TxnId,
     pub home: Slot,
     pub changes: Vec<(Key, Change)>,
-    pub staging: Option<Staging>,
 }
 
 impl Verb for Fused {
-    type Answer = (Floor, Vec<Written>);
+    type Answer = Vec<Written>;
     const METHOD: Method = Method::Fused;
 }
 
@@ -332,7 +306,6 @@ pub enum Outcome {
 pub struct Decide {
     pub txn: TxnId,
     pub proposal: Outcome,
-    pub grounds: Grounds,
     pub reach: Reach,
     /// What the home must uphold, if it replaces the commit timestamp.
     pub premises: Premises,
@@ -394,7 +367,6 @@ impl Decide {
         Self {
             txn,
             proposal: Outcome::Aborted,
-            grounds: Grounds::Chosen,
             reach: Reach::Rows,
             premises: Premises::default(),
         }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use base::{Key, Slot, TableId, Timestamp, TxnId};
+use base::{Key, TableId, TxnId};
 use bytes::Bytes;
 use rpc::Method;
 use serde::{Deserialize, Serialize};
@@ -103,9 +103,6 @@ pub enum Change {
     /// so that an index's backfill cannot put the row there meanwhile.
     Remove(Bytes),
     Lock(Lock),
-    /// If the transaction has [added in turn](Written::AddedInTurn), waits for all who added before
-    /// it to end, and keeps the row to its own end. Otherwise it does nothing.
-    Own,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -165,8 +162,6 @@ pub enum Written {
     Existing(Bytes),
     /// Put, or else updated or deleted by a mutation that wants no echo.
     Mutated,
-    /// Updated by an addition that may have been let in before earlier ones have ended.
-    AddedInTurn,
     /// The new row.
     Updated(Bytes),
     /// The old row, of an update.
@@ -199,10 +194,6 @@ pub fn move_marker(key: &Key) -> Key {
 pub struct Wrote {
     pub progress: Progress,
     pub written: Vec<Written>,
-    /// No later leader commits anything at or below this, so up to it the rows were the newest.
-    pub lease: Timestamp,
-    /// The slot of the latest row here that the transaction has had to wait for.
-    pub contended: Option<Slot>,
 }
 
 impl Verb for Write {
@@ -250,7 +241,7 @@ impl Change {
             | Self::Put(Some(row))
             | Self::Remove(row) => row.len(),
             Self::Mutate(_, parameters) => parameters.iter().map(Value::size_bytes).sum(),
-            Self::Put(None) | Self::Lock(_) | Self::Own => 0,
+            Self::Put(None) | Self::Lock(_) => 0,
         }
     }
 }
@@ -269,10 +260,10 @@ impl Mode {
 
 impl Written {
     pub fn has_changed_row(&self) -> bool {
-        use Written::{AddedInTurn, Deleted, Inserted, Mutated, Replaced, Updated};
+        use Written::{Deleted, Inserted, Mutated, Replaced, Updated};
         matches!(
             self,
-            Inserted | Mutated | AddedInTurn | Updated(_) | Replaced(_) | Deleted(_)
+            Inserted | Mutated | Updated(_) | Replaced(_) | Deleted(_)
         )
     }
 
@@ -294,7 +285,7 @@ impl Written {
             | Self::LockedNewer(row) => Some(row),
             Self::Locked(row) => row.as_ref(),
             Self::Unmatched | Self::Skipped | Self::Moved | Self::Stale => None,
-            Self::Inserted | Self::Mutated | Self::AddedInTurn => None,
+            Self::Inserted | Self::Mutated => None,
         }
     }
 }

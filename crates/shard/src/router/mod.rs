@@ -10,7 +10,7 @@ use std::iter;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{Address, HashMap, HashSet, Host, ShardId, SharedCell, Slot, SlotRange};
+use base::{Address, HashMap, Host, ShardId, SharedCell, Slot, SlotRange};
 use rpc::{CallError, Link, Links};
 use value::{SqlError, SqlState};
 
@@ -34,8 +34,6 @@ struct State {
     atlas: SharedCell<Atlas>,
     /// The replica of each shard that is asked first.
     guesses: SharedCell<HashMap<ShardId, Link>>,
-    /// The shards at which a request has gone unanswered since one was last answered.
-    silent: SharedCell<HashSet<ShardId>>,
 }
 
 impl Router {
@@ -64,7 +62,6 @@ impl Router {
             placement,
             atlas: SharedCell::default(),
             guesses: SharedCell::default(),
-            silent: SharedCell::default(),
         }))
     }
 
@@ -80,11 +77,6 @@ impl Router {
             let last = route.slots.last;
             (last < slots.last).then(|| self.route(Slot(last.0 + 1)))
         })
-    }
-
-    /// Whether the latest attempt to reach the shard's leader succeeded.
-    pub fn is_answering(&self, shard: ShardId) -> bool {
-        !self.0.silent.borrow().contains(&shard)
     }
 
     /// Takes a shard's word for whom it has ceded slots to.
@@ -143,10 +135,7 @@ impl Router {
                     }
                 }
                 Ok(Err(Refusal::AskAgain)) => {}
-                Ok(answer) => {
-                    self.0.silent.borrow_mut().remove(&route.shard);
-                    return answer;
-                }
+                Ok(answer) => return answer,
                 Err(CallError::TooLarge) => {
                     let what = "a request to a shard, or its reply,";
                     return Err(too_large(what, host.limits().frame_bytes).into());
@@ -166,7 +155,6 @@ impl Router {
                 }
                 Err(_) => self.redirect(route.shard, &link, None),
             }
-            self.0.silent.borrow_mut().insert(route.shard);
             match deadline {
                 None => deadline = Some(host.now() + PATIENCE),
                 Some(deadline) if host.now() < deadline => {

@@ -3,30 +3,25 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{Timestamp, TxnId};
-use futures_util::future::try_join_all;
-
 use crate::leader::Leader;
 use crate::protocol::{Ask, Outcome, Refusal};
 
 pub async fn ask(leader: Rc<Leader>, Ask { snapshot, writers }: Ask) -> Result<Vec<bool>, Refusal> {
     leader.lease_for(snapshot).await;
-    let answer = |writer| is_visible(&leader, writer, snapshot);
-    try_join_all(writers.into_iter().map(answer)).await
-}
-
-async fn is_visible(
-    leader: &Rc<Leader>,
-    writer: TxnId,
-    snapshot: Timestamp,
-) -> Result<bool, Refusal> {
-    while base::planted!("wait-for-the-coordinator") && leader.decision(writer)?.is_none() {
-        leader.node.host.sleep(Duration::from_millis(1)).await;
+    let mut is_visible = Vec::with_capacity(writers.len());
+    for writer in writers {
+        while base::planted!("wait-for-the-coordinator") && leader.decision(writer)?.is_none() {
+            leader.node.host.sleep(Duration::from_millis(1)).await;
+        }
+        if !base::planted!("answer-while-deciding") {
+            leader.undecided.at_rest(writer).await;
+        }
+        let decision = leader.decision(writer)?;
+        // The reader will take the older version, so this commit must land above its snapshot.
+        if decision.is_none() && !base::planted!("missing-decision-is-abort") {
+            leader.undecided.note(writer, snapshot);
+        }
+        is_visible.push(matches!(decision, Some(Outcome::Committed(at)) if at <= snapshot));
     }
-    let decision = leader.resolve(writer, snapshot).await?;
-    // The reader will take the older version, so this commit must land above its snapshot.
-    if decision.is_none() && !base::planted!("missing-decision-is-abort") {
-        leader.undecided.note(writer, snapshot);
-    }
-    Ok(matches!(decision, Some(Outcome::Committed(at)) if at <= snapshot))
+    Ok(is_visible)
 }

@@ -63,13 +63,9 @@ impl Writer<'_> {
         if change.is_key_share() && participant.adds_to(key) {
             return Ok(Written::Locked(None));
         }
-        let has_added = participant.has_open_addition(key);
-        if matches!(change, Change::Own) && !has_added {
-            return Ok(Written::Unmatched);
-        }
         leader.come_back_to(participant, key).await?;
         self.note_in_journal(key);
-        if has_added {
+        if participant.has_open_addition(key) {
             return match Box::pin(self.change_added_row(key, change)).await {
                 Err(Refusal::Conflict(_)) if self.may_refresh() => Ok(Written::Stale),
                 outcome => outcome,
@@ -261,7 +257,6 @@ impl Writer<'_> {
                 let mark = mode.map_or(Mark::Nothing, Mark::Pin);
                 (mark, Written::Existing(row.clone()))
             }
-            (Change::Own, _) => (Mark::Nothing, Written::Unmatched),
             (Change::Put(new), _) => (Mark::Row(new), Written::Mutated),
             (Change::Remove(old), row) if row == Some(&old) => (Mark::Row(None), Written::Mutated),
             (Change::Remove(_), _) if base::planted!("remove-what-is-absent-unlocked") => {
@@ -350,7 +345,7 @@ impl Writer<'_> {
             Change::Put(_) | Change::Remove(_) | Change::Lock(Lock { aim: Aim::Key, .. }) => {
                 Ok(None)
             }
-            Change::InsertOrFind(_, Some(_)) | Change::Own => Ok(None),
+            Change::InsertOrFind(_, Some(_)) => Ok(None),
             Change::Insert(_) | Change::InsertOrFind(_, None) => {
                 let is_changing = leader.locks.borrow().has_writer(key)
                     || leader.spiller(key, self.participant.txn).is_some();

@@ -10,7 +10,7 @@ use futures_lite::future::or;
 use value::{Action, Reservation};
 
 use super::write::{IfLocked, Writer};
-use crate::locks::{Adder, Adding, Held, Tally, Temper, Want};
+use crate::locks::{Adding, Held, Tally, Temper, Want};
 use crate::participant::{Participant, Stage};
 use crate::protocol::{Aim, Change, IfHeld, Mode, OnConflict, Refusal, Written};
 
@@ -38,7 +38,7 @@ impl Writer<'_> {
 
     pub(super) async fn await_claim(&self, key: &Key, change: &Change) -> Result<Claim, Refusal> {
         if self.if_locked == IfLocked::Refuse {
-            return self.await_commits(key, change).await;
+            return Err(Refusal::Busy);
         }
         if let Some(written) = self.foregone(key, change)? {
             return Ok(Claim::Settled(written));
@@ -56,7 +56,6 @@ impl Writer<'_> {
         claim: impl Future<Output = Result<Claim, Refusal>>,
     ) -> Result<Claim, Refusal> {
         let (leader, participant) = (self.leader, self.participant);
-        participant.contended.set(Some(key.slot()));
         participant.waiting_sweeps.set(0);
         participant.turned_away.take();
         let is_for_a_key = matches!(change, Change::Lock(lock) if lock.aim == Aim::Key);
@@ -81,31 +80,6 @@ impl Writer<'_> {
             locks.lower(participant, key, before);
         }
         claim
-    }
-
-    /// Lets a fused write wait for older holders whose commit timestamps have been accepted. Its own
-    /// client's last transaction may be one. They wait only for older ones still, so this cannot
-    /// be a deadlock.
-    async fn await_commits(&self, key: &Key, change: &Change) -> Result<Claim, Refusal> {
-        let (own, mode) = (self.participant, self.want(change).mode());
-        let is_worth_it = |it: &Rc<Participant>| it.accepted_at().is_some() && it.txn < own.txn;
-        let blockers = || self.leader.locks.borrow().blockers(own, key, mode);
-        loop {
-            let holders = blockers();
-            let holder = holders.first().filter(|_| holders.iter().all(is_worth_it));
-            let holder = holder.ok_or(Refusal::Busy)?;
-            base::rare!("shard: a fused write waits for a staged commit");
-            let has_let_go =
-                || (blockers().iter().all(|it| it.txn != holder.txn)).then_some(Ok(()));
-            or(
-                own.while_writing(|| None),
-                holder.changed.wait_for(has_let_go),
-            )
-            .await?;
-            if let Some(claim) = self.try_claim(key, change)? {
-                return Ok(claim);
-            }
-        }
     }
 
     async fn wait(&self, key: &Key, change: &Change, before: Held) -> Result<Claim, Refusal> {
@@ -160,12 +134,14 @@ impl Writer<'_> {
         }
     }
 
+    /// An earlier run of the same transaction is no rival. It is about to end, and is waited for.
     fn is_held_by_the_running(&self, key: &Key, mode: Mode) -> bool {
         let locks = self.leader.locks.borrow();
         let keeper = self.keeper(key, mode);
         let keeper = keeper.and_then(|txn| locks.participant(txn));
         let blockers = locks.blockers(self.participant, key, mode);
-        blockers.iter().chain(keeper).any(|it| it.is_running())
+        let mut holders = blockers.iter().chain(keeper);
+        holders.any(|it| it.is_running() && !it.is_earlier_run_of(self.participant))
     }
 
     fn is_barred_only_by_range(&self, key: &Key, mode: Mode) -> bool {
@@ -195,8 +171,7 @@ impl Writer<'_> {
             waiting.enter(Stage::Failed(Refusal::LocksLost));
         }
         let is_earlier_run = |holder: &Rc<Participant>| {
-            let is_kin = holder.txn < rerun.txn && holder.seniority == rerun.seniority;
-            (holder.txn == predecessor || is_kin && !holder.is_standing.get())
+            (holder.txn == predecessor || holder.is_earlier_run_of(rerun))
                 && matches!(holder.stage(), Stage::Writing | Stage::Failed(_))
                 && !self.leader.has_spilled(holder.txn)
         };
@@ -210,30 +185,29 @@ impl Writer<'_> {
         let locks = &self.leader.locks;
         let has_locked = before.write.is_some() || before.pin > Some(Mode::KeyShare);
         if let Some(adding @ Adding { adder, .. }) = self.adding(change).filter(|_| !has_locked)
-            && { locks.borrow_mut().is_worth_sharing(key, adder) }
             && self.is_meant(key, adder)
             && let Some(tally) = self.leader.open_tally(key).filter(Tally::is_narrow)
             && let Reservation::Granted(increment) = tally.judge(adding.mutation, adding.parameters)
         {
             (locks.borrow_mut()).share(self.participant, tally, (increment, adder));
-            return Claim::Settled(adding.written());
+            return Claim::Settled(Written::Mutated);
         }
         Claim::Granted(before)
     }
 
     fn try_add(&self, key: &Key, change: &Change) -> Option<Result<Claim, Refusal>> {
         let (adding, locks) = (self.adding(change)?, &self.leader.locks);
-        if !locks.borrow().is_open_to(key, adding.adder) || !self.is_meant(key, adding.adder) {
+        if !locks.borrow().is_open_to(key) || !self.is_meant(key, adding.adder) {
             return None;
         }
         let max_bytes = self.leader.node.settings.max_tally_bytes;
         let added = (locks.borrow_mut()).try_add(self.participant, key, adding, max_bytes)?;
-        Some((added.map(|()| Claim::Settled(adding.written()))).map_err(Refusal::from))
+        Some((added.map(|()| Claim::Settled(Written::Mutated))).map_err(Refusal::from))
     }
 
     pub(super) fn want(&self, change: &Change) -> Want {
         match change {
-            _ if (self.adding(change)).is_some_and(|it| it.adder != Adder::InTurn) => Want::Add,
+            _ if self.adding(change).is_some() => Want::Add,
             Change::Lock(lock) => Want::Pin(lock.mode),
             Change::Mutate(mutation, _) if matches!(mutation.action, Action::Delete) => {
                 Want::Write(Mode::Update)

@@ -19,17 +19,9 @@ pub async fn finish(leader: Rc<Leader>, Finish { txn, outcome }: Finish) {
     match participant.stage() {
         Stage::Writing | Stage::Failed(_) => {}
         Stage::Preparing { home } | Stage::Prepared { home } => {
-            if outcome != Outcome::Aborted && leader.has_missed_decision(&participant, home) {
-                return;
-            }
             participant.enter(Stage::Finishing { home });
         }
         Stage::Finishing { .. } | Stage::Gone(_) => return,
-    }
-    if let Outcome::Committed(at) = outcome
-        && !base::planted!("leave-a-commit-off-the-floor")
-    {
-        leader.raise_floors_of(&participant, at);
     }
     for addition in participant.additions.take() {
         finish_addition(&leader, txn, addition, outcome);

@@ -4,20 +4,15 @@ use std::rc::Rc;
 
 use crate::leader::Leader;
 use crate::protocol::{
-    Caller, Floor, Footing, Fused, OnConflict, Prepare, Progress, Refusal, Write, Written,
+    Caller, Footing, Fused, OnConflict, Prepare, Progress, Refusal, Write, Written,
 };
 use crate::verbs::prepare;
 use crate::verbs::write::{IfLocked, write_rows};
 
 pub async fn fused(
     leader: Rc<Leader>,
-    Fused {
-        txn,
-        home,
-        changes,
-        staging,
-    }: Fused,
-) -> Result<(Floor, Vec<Written>), Refusal> {
+    Fused { txn, home, changes }: Fused,
+) -> Result<Vec<Written>, Refusal> {
     let write = Write {
         caller: Caller {
             txn,
@@ -47,8 +42,7 @@ pub async fn fused(
         txn,
         progress,
         home,
-        buffered: Vec::new(),
-        staging,
     };
-    Ok((prepare(leader, request).await?, written))
+    prepare(leader, request).await?;
+    Ok(written)
 }

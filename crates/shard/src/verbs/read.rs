@@ -1,22 +1,20 @@
-//! Reads rows by key, at the caller's snapshot or as they are now.
+//! Reads rows by key, at the caller's snapshot.
 
 use std::rc::Rc;
 
+use base::Key;
 use base::effort::memory::afford;
-use base::{Key, Timestamp};
 use value::SqlError;
 
 use crate::leader::Leader;
-use crate::protocol::{Caller, Found, Read, ReadNewest, Refusal};
+use crate::protocol::{Caller, Found, Read, Refusal};
 use crate::spill::Sight;
 use crate::versions::Version;
 
 pub async fn read(leader: Rc<Leader>, Read { caller, keys }: Read) -> Result<Vec<Found>, Refusal> {
     let wide_rows = &leader.node.wide_rows;
     wide_rows.await_turn(&leader.node.host, &keys).await;
-    leader
-        .admit(caller, |floors, at| floors.raise_rows(&keys, at))
-        .await?;
+    leader.admit(caller).await?;
     let sight = leader.sight(caller);
     let (mut page, mut bytes) = (Vec::with_capacity(keys.len()), 0);
     for key in &keys {
@@ -35,21 +33,6 @@ pub async fn read(leader: Rc<Leader>, Read { caller, keys }: Read) -> Result<Vec
     // It may wait long to be sent, behind others.
     afford(bytes).map_err(SqlError::from)?;
     Ok(page)
-}
-
-/// A prepared row is in doubt however young its writer is, since that may have been acknowledged.
-pub async fn read_newest(
-    leader: Rc<Leader>,
-    ReadNewest { mut caller, key }: ReadNewest,
-) -> Result<(Found, Timestamp), Refusal> {
-    leader
-        .admit(caller, |floors, at| floors.raise_row(&key, at))
-        .await?;
-    if !base::planted!("read-the-newest-as-of-a-guess") {
-        caller.snapshot = Timestamp(u64::MAX - 1);
-    }
-    let found = leader.find(caller, &leader.sight(caller), &key)?;
-    Ok((found, leader.lease.until()))
 }
 
 impl Leader {

@@ -1,11 +1,8 @@
 //! Additions by transactions whose clients are still at work, and what they do to the row next.
 //!
-//! Such an addition is an *open* reservation in the row's tally, until its transaction prepares.
-//!
-//! - One to reservable columns goes beside any others. This is escrow (O'Neil, 1986).
-//! - Any other may be meant as a lock, so it takes the row's *turn*, and no addition comes after it
-//!   until it prepares. The next need not wait for its outcome, which is early lock release. No abort
-//!   cascades, since the next one has seen nothing of the row.
+//! Such an addition is an *open* reservation in the row's tally, until its transaction prepares. It
+//! goes beside any others, which is escrow (O'Neil, 1986). Only one to reservable columns may: any
+//! other could be meant as a lock, so it is an ordinary write and holds its row until its outcome.
 //!
 //! A transaction that wants any more of the row waits until the tally holds only its own additions,
 //! and those then become an ordinary write.
@@ -33,8 +30,7 @@ impl Writer<'_> {
         let adder = match self.footing {
             Footing::Blind => Adder::Committing,
             Footing::Newest | Footing::Snapshot if is_reservable => Adder::Beside,
-            Footing::Newest => Adder::InTurn,
-            Footing::Snapshot | Footing::Peek | Footing::Standing => return None,
+            Footing::Newest | Footing::Snapshot | Footing::Peek | Footing::Standing => return None,
         };
         let is_possible = mutation.echo == Echo::Nothing
             && mutation.is_additive()
@@ -119,7 +115,7 @@ impl Writer<'_> {
         let latest = leader.latest(key).ok_or(Refusal::LocksLost)?;
         if self.is_unseen(&latest) && !base::planted!("overwrite-what-was-added-unseen") {
             // If it can move its snapshot and try again, the row must not change meanwhile.
-            leader.locks.borrow_mut().take_turn(key);
+            leader.locks.borrow_mut().close_tally(key);
             return Err(Refusal::Conflict(key.clone()));
         }
         let mut row = latest.row.clone().ok_or(Refusal::LocksLost)?;

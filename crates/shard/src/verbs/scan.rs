@@ -35,11 +35,7 @@ const BRIEF_EFFORT: u64 = 4 * SLICE;
 const BRIEF_EFFORT_FOR_A_ROW: u64 = 1024;
 
 pub async fn scan(leader: Rc<Leader>, mut request: Scan) -> Result<Page, Refusal> {
-    leader
-        .admit(request.caller, |floors, at| {
-            floors.raise_span(&request.span, at)
-        })
-        .await?;
+    leader.admit(request.caller).await?;
     let (uncommitted, cut) = uncommitted_rows(&leader, &request);
     if let Some(cut) = &cut {
         base::rare!("shard: locks cut a page short");

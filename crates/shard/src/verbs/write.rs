@@ -9,7 +9,6 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use base::{Key, Phase, TxnId, effort};
-use bytes::Bytes;
 use futures_lite::future::or;
 
 use crate::leader::Leader;
@@ -42,39 +41,9 @@ pub(super) struct Writer<'a> {
 }
 
 pub async fn write(leader: Rc<Leader>, request: Write) -> Result<Wrote, Refusal> {
-    let (txn, if_locked) = (request.caller.txn, IfLocked::Wait(request.on_conflict));
+    let if_locked = IfLocked::Wait(request.on_conflict);
     let (progress, written) = write_rows(&leader, request, if_locked).await?;
-    Ok(Wrote {
-        progress,
-        written,
-        lease: leader.lease.until(),
-        contended: (leader.locks.borrow().participant(txn)).and_then(|it| it.contended.get()),
-    })
-}
-
-/// Writes rows that the transaction has locked, and so need not wait for. Doing so twice is harmless.
-pub async fn put_rows(
-    leader: &Rc<Leader>,
-    participant: &Rc<Participant>,
-    caller: Caller,
-    rows: Vec<(Key, Bytes)>,
-) -> Result<(), Refusal> {
-    let writer = Writer {
-        leader,
-        participant,
-        caller,
-        footing: Footing::Newest,
-        if_locked: IfLocked::Refuse,
-        lock_timeout: None,
-        predecessor: None,
-        noted_under: None,
-    };
-    for (key, row) in rows {
-        if leader.slots.contains(key.slot()) && participant.check_writing().is_ok() {
-            writer.change(&key, Change::Put(Some(row)), || None).await?;
-        }
-    }
-    Ok(())
+    Ok(Wrote { progress, written })
 }
 
 pub async fn write_rows(
@@ -253,13 +222,7 @@ impl Writer<'_> {
                     .then_some(())
                     .ok_or(Refusal::Busy);
             }
-            let outcome = self.change(&key, change, || preview.take(place)).await;
-            // A fused write tells nothing of a row unless it keeps it locked. Any other may have
-            // been a read, but only now, so that a waiter does not spoil the holder's timestamp.
-            if self.if_locked != IfLocked::Refuse {
-                leader.floors.borrow_mut().raise_row(&key, seen);
-            }
-            let outcome = outcome?;
+            let outcome = self.change(&key, change, || preview.take(place)).await?;
             echoed_bytes += outcome.row().map_or(0, |row| row.len());
             let is_stale = outcome == Written::Stale;
             (participant.last_write.borrow_mut().rows).push((key.slot(), outcome));

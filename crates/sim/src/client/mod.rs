@@ -73,8 +73,6 @@ pub struct Client {
     parsing: Vec<String>,
     names_used: u64,
     in_transaction: bool,
-    /// Whether the server has hung up after saying that an outcome is unknown. Nothing more is sent.
-    is_dismissed: bool,
     /// The process id and the secret that the server gave it, to be shown in a cancel.
     cancel_key: (i32, i32),
 }
@@ -94,7 +92,6 @@ impl Client {
             parsing: Vec::new(),
             names_used: 0,
             in_transaction: false,
-            is_dismissed: false,
             cancel_key: (0, 0),
         };
         let options = [("user", "ledgerline"), ("database", database)];
@@ -103,10 +100,6 @@ impl Client {
             Some(failure) => Err(failure),
             None => Ok(client),
         }
-    }
-
-    pub fn is_dismissed(&self) -> bool {
-        self.is_dismissed
     }
 
     /// Whether the server last said that a transaction block is open, failed or not.
@@ -218,11 +211,6 @@ impl Client {
     }
 
     async fn exchange_on_record(&mut self, sql: String, copied_rows: &str) -> Replies {
-        if self.is_dismissed {
-            let mut replies = Replies::default();
-            replies.failure = Some(Failure::Disconnected);
-            return replies;
-        }
         self.recorder.sent(sql);
         let replies = self.exchange(copied_rows).await;
         self.recorder.answered(&replies, self.in_transaction);
@@ -235,8 +223,7 @@ impl Client {
         loop {
             match self.next_message().await {
                 None => {
-                    let failure = replies.failure.get_or_insert(Failure::Disconnected);
-                    self.is_dismissed = failure.state() == Some("40003");
+                    replies.failure.get_or_insert(Failure::Disconnected);
                     return replies;
                 }
                 Some(Message::ReadyForQuery(ready)) => {

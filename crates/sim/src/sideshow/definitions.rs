@@ -24,11 +24,7 @@ pub const INDEX_BUILDS: Bill = Bill {
 
 pub const NEW_RULES: Bill = Bill {
     name: "new-rules",
-    catches: &[
-        "commit-under-any-schema",
-        "stage-under-a-new-schema",
-        "tell-no-parent-of-a-new-child",
-    ],
+    catches: &["commit-under-any-schema", "tell-no-parent-of-a-new-child"],
     make: |_| Box::new(Rules),
 };
 

@@ -1,4 +1,4 @@
-//! Rows that are passed on early or added to side by side, judged by their books and as locks.
+//! Rows that many add to, in turn or side by side, judged by their books and as locks.
 //!
 //! Every change to an account's `balance` or `visits` goes with an entry, so in every view, a
 //! transaction's own included, they equal the sums of its entries. `balance` may be reservable.
@@ -18,9 +18,7 @@ use crate::client::Failure;
 pub const HOT_ROWS: Bill = Bill {
     name: "hot-rows",
     catches: &[
-        "add-out-of-turn",
         "hide-own-additions",
-        "look-about-before-owning",
         "overwrite-what-was-added-unseen",
         "reserve-any-column",
         "rewind-no-addition",

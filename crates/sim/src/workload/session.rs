@@ -45,7 +45,6 @@ impl Session<'_> {
         self.record.ended = self.now();
         self.record.failure = result.err();
         if self.record.failure == Some(Failure::Disconnected)
-            || self.client.is_dismissed()
             || self.record.plan.ending == Ending::Abandon
         {
             return Err(HungUp);

@@ -92,9 +92,7 @@ fn the_next_holder_sees_a_commit_that_was_under_way_when_the_lock_was_lost() {
             Passage::Sent(Method::Decide),
             Fate::Hold,
         );
-        // Only a commit in two rounds waits for its decision.
-        let begin = "BEGIN ISOLATION LEVEL SERIALIZABLE";
-        locker.run(begin).await.unwrap();
+        locker.run("BEGIN").await.unwrap();
         locker.add(Alice, -1).await.unwrap();
         let committing = bank.stalled(SECOND / 10, locker.run("COMMIT")).await;
         bank.kill_leader(Bob).await;

@@ -90,7 +90,7 @@ fn a_decision_that_goes_unanswered_is_unknown_and_neither_rerun_nor_rolled_back(
             Fate::Lose,
         );
         let mut teller = bank.teller().await;
-        let outcome = teller.transfer_in_two_rounds().await;
+        let outcome = teller.transfer(&[(Alice, -10), (Bob, 10)]).await;
         assert_eq!(state(outcome), "40003");
         bank.settled().await;
         assert_eq!(bank.balances().await, [90, 110]);
@@ -112,7 +112,7 @@ fn a_commit_that_loses_to_a_logged_abort_is_run_again_under_a_new_name() {
             cluster.heal();
         };
         let mut teller = bank.teller().await;
-        let transfer = teller.transfer_in_two_rounds();
+        let transfer = teller.transfer(&[(Alice, -10), (Bob, 10)]);
         zip(transfer, freeze_until_aborted).await.0.unwrap();
         assert_eq!(bank.balances().await, [90, 110]);
     });

@@ -125,8 +125,6 @@ fn a_write_that_notices_its_rewind_only_after_the_prepare_leaves_the_transaction
                 ..before
             },
             home: bank.key(Alice).slot(),
-            buffered: Vec::new(),
-            staging: None,
         };
         let prepared = link.call(&ToShard { route, verb }, SECOND);
         rewound.await.unwrap().unwrap();

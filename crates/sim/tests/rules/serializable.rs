@@ -6,7 +6,7 @@ use base::Timestamp;
 use futures_lite::future::{or, zip};
 use node::Settings;
 use rpc::Method;
-use shard::protocol::{Floor, IfOlder, Rows, Verify};
+use shard::protocol::{IfOlder, Rows, Verify};
 use simhost::{Conditions, Fate};
 
 use crate::stage::{
@@ -28,12 +28,20 @@ fn check_of_bob(bank: &Bank, reader: &Puppet, commit: Timestamp) -> Verify {
 
 #[test]
 fn a_writer_that_prepares_after_a_check_commits_above_it() {
-    tell_catching(&["verify-without-reading-at-the-commit"], async |bank| {
-        let (reader, writer) = (bank.begin().await, bank.locked_transfer().await);
+    tell_catching(&["stamp-before-the-prepares"], async |bank| {
+        let (cluster, reader) = (&bank.cluster, bank.begin().await);
+        let mut writer = bank.reader().await;
+        writer.add(Bob, 10).await.unwrap();
+        let prepare = Passage::Sent(Method::Prepare);
+        divert(cluster, &cluster.coordinators[1], prepare, Fate::Hold);
+        let committing = bank.stalled(SECOND / 50, writer.run("COMMIT")).await;
         let commit = bank.now().await;
         let check = check_of_bob(bank, &reader, commit);
         bank.call(Bob, check).await.unwrap();
-        assert!(writer.floor(Bob).await.unwrap() >= Floor(commit));
+        cluster.heal();
+        committing.await.unwrap();
+        bank.settled().await;
+        assert!(bank.history(Bob)[1].0 > commit);
     });
 }
 

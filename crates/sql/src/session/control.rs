@@ -49,7 +49,7 @@ impl Session {
                 }
                 "ROLLBACK"
             }
-            SessionStatement::Savepoint(name) => Box::pin(self.set_savepoint(name)).await?,
+            SessionStatement::Savepoint(name) => self.set_savepoint(name)?,
             SessionStatement::Release(name) => self.release_savepoint(name).map(|()| "RELEASE")?,
             SessionStatement::RollbackTo(name) => {
                 rolled_back_to = Some(Box::pin(self.roll_back_to(name)).await?);

@@ -113,7 +113,7 @@ impl Course {
         };
         let coordinator = engine.coordinator();
         let plan = engine.ready_plan(prepared, caller, coordinator.likely_catalog());
-        if plan.is_some_and(|it| it.shortcuts.is_blind) && prepared.track_record.is_worth_a_try() {
+        if plan.is_some_and(|it| it.is_blind) && prepared.track_record.is_worth_a_try() {
             caller.clearance.borrow_mut().start(engine.host().now());
             *self = Self::Speculating(Box::new(Speculation {
                 transaction: coordinator.speculate(prepared.track_record.upserts.get()),
@@ -139,9 +139,14 @@ impl Course {
         let transaction = &mut speculation.transaction;
         let epoch = transaction.catalog_epoch();
         let plan = engine.ready_plan(invocation.prepared, invocation.caller, epoch);
-        let plan = (plan.filter(|it| it.shortcuts.is_blind)).ok_or_else(Failure::needs_snapshot)?;
+        let plan = (plan.filter(|it| it.is_blind)).ok_or_else(Failure::needs_snapshot)?;
         sink.withhold();
+        invocation.caller.has_read_clock.set(false);
         let tag = engine.execute(invocation, transaction, sink).await?;
+        if invocation.caller.has_read_clock.get() {
+            // That time may be meant to follow a lock, and none is taken until the commit.
+            return Err(Failure::needs_snapshot());
+        }
         let rounds = transaction.gathered().map_or(0, Blind::rounds);
         speculation.answers.push(Answer { plan, tag, rounds });
         Ok(Some(tag))
@@ -180,13 +185,8 @@ impl Course {
                 *echoes = Some(commit.echoes);
                 return Ok(Some(commit.timestamp));
             }
-            Err(BlindError::OutcomeUnknown(None)) => {
-                let mut failure = Failure::from(TxnError::OutcomeUnknown);
-                failure.cause = crate::Cause::AnswersUnknown;
-                return Err(failure);
-            }
             Err(BlindError::OutcomeUnknown(known)) => {
-                *echoes = known;
+                *echoes = Some(known);
                 return Err(TxnError::OutcomeUnknown.into());
             }
             Err(BlindError::OutOfPatience)

@@ -24,11 +24,6 @@ impl Guess {
         matches!(self, Self::Made(_))
     }
 
-    /// Whether a statement that is planned for `epoch` would confirm the guess, if there is one.
-    pub fn agrees_with(self, epoch: CatalogEpoch) -> bool {
-        !matches!(self, Self::Made(guessed) if guessed != epoch)
-    }
-
     /// Holds the guess against the epoch of a timestamp that is taken after it was made.
     pub fn check(&mut self, epoch: Option<CatalogEpoch>) -> Result<(), Failure> {
         match *self {

@@ -4,13 +4,13 @@
 //! statement that touches data. Until then the session can be saved in a [`Checkpoint`], from which
 //! that transaction may be run afresh. Nothing here knows how the client speaks.
 
-mod ahead;
 mod control;
 mod course;
 mod cursors;
 mod guess;
 mod identity;
 mod idle;
+mod lookahead;
 mod savepoints;
 mod snapshot;
 mod statements;
@@ -19,6 +19,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use base::TxnId;
 use bytes::Bytes;
 use txn::Transaction;
 use value::time::Style;
@@ -26,10 +27,10 @@ use value::{SqlError, SqlState, Value};
 
 use crate::catalog::Occupant;
 pub use crate::execute::SavepointNumber;
-pub use ahead::Lookahead;
 pub use control::Completion;
 pub(crate) use course::TrackRecord;
 pub use cursors::Cursor;
+pub use lookahead::Lookahead;
 pub use statements::Described;
 
 use crate::execute::Sequences;
@@ -65,8 +66,6 @@ pub struct Session {
     transaction: Option<Transaction>,
     /// Or it is here, after an error under a savepoint.
     recovery: Option<Recovery>,
-    /// Whether it was taken to describe a statement, and will also do to run one.
-    is_snapshot_unused: bool,
     cursors: Cursors,
     course: Course,
     /// The rows that a blind commit has brought back, until the connection takes them.
@@ -74,6 +73,8 @@ pub struct Session {
     guess: Guess,
     /// A transaction that has met a conflict or a deadlock, until its rerun begins.
     predecessor: Option<Transaction>,
+    /// The first run of a transaction that is about to be run again, for whatever cause.
+    first_run: Option<TxnId>,
     /// Keeps its database from being dropped.
     _occupant: Option<Rc<Occupant>>,
 }
@@ -112,6 +113,7 @@ impl Session {
             has_lasting_effect: Default::default(),
             sequences: Default::default(),
             draws: Default::default(),
+            has_read_clock: Default::default(),
             deferred: Default::default(),
             is_in_block: false,
             watches: Default::default(),
@@ -133,12 +135,12 @@ impl Session {
             state,
             transaction: None,
             recovery: None,
-            is_snapshot_unused: false,
             cursors: Cursors::default(),
             course: Course::Open,
             echoes: None,
             guess: Guess::Allowed,
             predecessor: None,
+            first_run: None,
             _occupant: occupant,
         })
     }
@@ -235,7 +237,6 @@ impl Session {
 
     /// The client is being answered, so there is no going back to any checkpoint.
     pub fn note_answered(&mut self) {
-        self.is_snapshot_unused = false;
         self.caller.draws.take();
         self.transaction
             .iter_mut()
@@ -247,6 +248,7 @@ impl Session {
         self.cursors.close_all();
         self.recovery = None;
         let mut failed = self.transaction.take();
+        self.first_run = (failed.as_ref().map(Transaction::first_run)).or(self.first_run);
         if cause == Cause::Deadlock {
             failed.iter_mut().for_each(Transaction::release);
         }
@@ -323,12 +325,6 @@ impl Session {
             return Ok(tag);
         }
         self.caller.draws.get_mut().keep();
-        let (is_first, call) = (self.transaction.is_none(), (prepared, origin, parameters));
-        if self.guess_snapshot(prepared, lookahead)
-            && let Some(outcome) = self.execute_on_a_guess(call, is_first, sink).await
-        {
-            return outcome;
-        }
         self.take_snapshot().await?;
         let transaction = self.transaction.as_mut().expect("it has a snapshot");
         let invocation = Invocation {
@@ -493,7 +489,7 @@ impl Session {
         self.state.block = Block::Idle;
         self.cursors.close_all();
         self.transaction = None;
-        self.predecessor = None;
+        (self.predecessor, self.first_run) = (None, None);
         self.course = Course::Open;
         self.guess = Guess::Allowed;
         self.caller.draws.take();

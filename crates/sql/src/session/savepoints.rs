@@ -80,13 +80,10 @@ impl Session {
         self.state.savepoints.last_set
     }
 
-    pub(super) async fn set_savepoint(&mut self, name: &str) -> Result<&'static str, Failure> {
+    pub(super) fn set_savepoint(&mut self, name: &str) -> Result<&'static str, Failure> {
         self.refuse_if_failed()?;
         self.refuse_outside_block("SAVEPOINT")?;
         self.course.turn_ordinary()?;
-        if let Some(transaction) = &mut self.transaction {
-            transaction.flush().await?;
-        }
         let savepoints = &mut self.state.savepoints;
         if savepoints.len() >= MAX_SAVEPOINTS {
             let message =
@@ -188,7 +185,6 @@ impl Session {
         self.caller.deferred = stack[depth].deferred.clone().into();
         (self.caller.watches.get_mut()).go_back_to(stack[depth].number);
         self.caller.draft.get_mut().go_back_to(&stack[depth].draft);
-        self.is_snapshot_unused = false;
     }
 
     pub(super) fn refuse_outside_block(&self, name: &str) -> Result<(), SqlError> {

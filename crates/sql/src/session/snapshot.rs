@@ -15,24 +15,27 @@ use crate::Failure;
 impl Session {
     /// Readies the block's transaction for a statement. It begins now, if this is its first.
     pub(super) async fn take_snapshot(&mut self) -> Result<(), Failure> {
-        if self.transaction.is_some() {
+        if let Some(transaction) = &self.transaction {
+            transaction.check_settled()?;
             self.refresh_snapshot().await?;
         } else {
             (self.caller.clearance.get_mut()).start(self.engine.host().now());
-            let transaction = match self.predecessor.take() {
+            let mut transaction = match self.predecessor.take() {
                 Some(failed) => self.engine.coordinator().begin_again(failed).await?,
                 None => self.engine.begin().await?,
             };
+            if let Some(first_run) = self.first_run.take() {
+                transaction.set_first_run(first_run);
+            }
             self.adopt(transaction);
         }
-        self.is_snapshot_unused = false;
         self.caller.is_in_block = self.state.block == Block::Explicit;
         let transaction = self.transaction.as_mut().expect("it has begun");
         transaction.set_lock_timeout(self.caller.variables.timeouts().lock);
         self.guess.check_snapshot(transaction)
     }
 
-    pub(super) fn adopt(&mut self, mut transaction: Transaction) -> &mut Transaction {
+    fn adopt(&mut self, mut transaction: Transaction) -> &mut Transaction {
         transaction.isolate(self.isolation());
         transaction.join(&self.caller.locks);
         (0..self.state.savepoints.len()).for_each(|_| transaction.set_savepoint());
@@ -43,11 +46,9 @@ impl Session {
     pub(super) async fn refresh_snapshot(&mut self) -> Result<(), Failure> {
         if let Some(transaction) = &mut self.transaction
             && transaction.isolation() == Isolation::ReadCommitted
-            && !self.is_snapshot_unused
             && !base::planted!("keep-the-first-statements-snapshot")
         {
             Box::pin(transaction.refresh()).await?;
-            self.is_snapshot_unused = true;
         }
         Ok(())
     }

@@ -9,11 +9,9 @@ use value::{SqlError, SqlState, Type, Value};
 use super::course::Course;
 use super::guess::Guess;
 use super::{Session, control};
-use crate::catalog::{Table, shared_epoch};
 use crate::execute::Services;
 use crate::{Charge, Description, Failure, Prepared, ResultColumn};
 use bind::{Preparation, TimeLiterals};
-use plan::Keyed;
 use schema::Namespace;
 use syntax::ast::{Execute, Prepare, Statement};
 
@@ -210,9 +208,6 @@ impl Session {
         if let Some(description) = self.guess_description(prepared) {
             return Ok(description);
         }
-        if let Some(description) = self.settled_description(prepared) {
-            return Ok(description);
-        }
         self.refresh_snapshot().await?;
         match &self.transaction {
             Some(transaction) => {
@@ -228,21 +223,6 @@ impl Session {
                     .await
             }
         }
-    }
-
-    /// The description that an open transaction has had lately, if a newer schema could not make it
-    /// wrong: the statement returns no rows, or those of tables that the transaction is writing.
-    /// Whatever else has changed is found when the statement is run.
-    fn settled_description(&self, prepared: &Prepared) -> Option<Rc<Description>> {
-        let epoch = shared_epoch(self.transaction.as_ref()?)?;
-        let plan = self.engine.ready_plan(prepared, &self.caller, epoch)?;
-        let draft = self.caller.draft.borrow();
-        let is_written = |table: &Rc<Table>| draft.relied_on().any(|oid| oid == table.oid);
-        let is_settled = plan.description.columns.is_none() || plan.written.iter().all(is_written);
-        (plan.shortcuts.keyed == Some(Keyed::Writes)
-            && epoch == self.engine.coordinator().likely_catalog()
-            && is_settled)
-            .then(|| plan.description.clone())
     }
 
     fn guess_description(&mut self, prepared: &Prepared) -> Option<Rc<Description>> {

@@ -17,7 +17,6 @@ use futures_util::future::try_join_all;
 use self::checked::CheckedSpan;
 pub use self::checked::CheckedSpans;
 use self::judge::{Finding, Judge, Rivals};
-use crate::floors::Floors;
 use crate::leader::Leader;
 use crate::participant::Stage;
 use crate::protocol::{Ask, Caller, IfOlder, Refusal, Rows, Verify};
@@ -34,11 +33,7 @@ pub async fn verify(leader: Rc<Leader>, request: Verify) -> Result<Option<Vec<u8
     };
     let (earlier, reader) = (at(request.snapshot), at(request.commit));
     if !base::planted!("verify-without-reading-at-the-commit") {
-        let raise = |floors: &mut Floors, at| match &request.rows {
-            Rows::Keys(keys) => floors.raise_rows(keys, at),
-            Rows::Span(_, span) => floors.raise_span(span, at),
-        };
-        leader.admit(reader, raise).await?;
+        leader.admit(reader).await?;
     }
     let judge = || Judge::new(reader, leader.sight(earlier), leader.sight(reader));
     let (mut rivals, rest) = match request.rows {

@@ -1,8 +1,8 @@
 //! Transfers in each form that applications write, beside readers that hold them to account.
 //!
-//! The forms are those that have fast paths: a transaction sent whole, a statement sent on a guess at
-//! its snapshot, a locked row that is written back, and a snapshot that moves past a conflict. Each
-//! wallet counts its changes, so [`Books`] can judge every row that a client is shown.
+//! The forms are a transaction sent whole, one sent a statement at a time, a locked row that is written
+//! back, and a snapshot that moves past a conflict. Each wallet counts its changes,
+//! so [`Books`] can judge every row that a client is shown.
 
 mod books;
 mod defaults;
@@ -19,17 +19,7 @@ use crate::client::{Protocol, Replies, Reply, Request};
 
 pub const PAYMENTS: Bill = Bill {
     name: "payments",
-    catches: &[
-        "flush-nothing",
-        "guess-at-one-of-several-reads",
-        "keep-a-write-of-a-lost-guess",
-        "leave-a-passed-row-unnoted",
-        "pass-over-a-row-as-of-a-guess",
-        "prepare-without-buffered-rows",
-        "read-the-newest-as-of-a-guess",
-        "refresh-without-checking",
-        "trust-a-statements-guessed-schema",
-    ],
+    catches: &["leave-a-passed-row-unnoted", "refresh-without-checking"],
     make: Payments::draw,
 };
 

@@ -1,6 +1,4 @@
 //! A coordinator stops at each point of a commit. Readers do not notice, and writers soon go on.
-//!
-//! Most commits are staged, so at the points around `Decide` their clients have been told already.
 
 use std::cell::Cell;
 use std::rc::Rc;

@@ -296,20 +296,3 @@ fn writers_pause_for_a_few_rounds_and_not_for_a_lease() {
         assert_eq!(bank.balance(upper).await, 100 + transfers % 2);
     });
 }
-
-#[test]
-fn an_accepted_commit_is_recovered_though_its_witness_has_ceded_all_of_its_rows() {
-    tell_catching(&["split-without-the-staging"], async |bank| {
-        let (transfer, [_, upper]) = (bank.begin().await, bank.halves());
-        transfer.add(Alice, -10).await.unwrap();
-        transfer.add(upper, 10).await.unwrap();
-        let at = bank.now().await;
-        assert!(transfer.stage(Alice, at).await && transfer.stage(upper, at).await);
-        bank.split_off(upper).await;
-        bank.split_off(Alice).await;
-        assert_eq!(bank.balance(upper).await, 110);
-        transfer.fall_silent();
-        bank.settled().await;
-        assert_eq!(bank.history(Alice).last(), Some(&(at, 90)));
-    });
-}

@@ -6,9 +6,9 @@ use std::rc::Rc;
 
 use base::{KeySpan, Timestamp, TxnId};
 use shard::protocol::{
-    Aim, Ask, Caller, Change, Decide, Finish, Floor, Footing, Found, Fused, KEEP_ALIVE_EVERY,
-    KeepAlive, Mode, OnConflict, Outcome, PackedSelection, Prepare, Progress, Read, Refusal, Route,
-    Scan, Staging, ToShard, Write,
+    Aim, Ask, Caller, Change, Decide, Finish, Footing, Found, Fused, KEEP_ALIVE_EVERY, KeepAlive,
+    Mode, OnConflict, Outcome, PackedSelection, Prepare, Progress, Read, Refusal, Route, Scan,
+    ToShard, Write,
 };
 use sim::Member;
 use value::{
@@ -59,13 +59,6 @@ impl Bank<'_> {
         transfer
     }
 
-    /// The same, with a commit timestamp that both have accepted.
-    pub async fn accepted_transfer(&self) -> (Puppet<'_>, Timestamp) {
-        let (transfer, at) = (self.locked_transfer().await, self.now().await);
-        assert!(transfer.stage(Alice, at).await && transfer.stage(Bob, at).await);
-        (transfer, at)
-    }
-
     /// A blind addition to Bob, prepared.
     pub async fn prepared_addition(&self, amount: i64) -> Result<Puppet<'_>, Refusal> {
         let addition = self.begin_blind().await;
@@ -102,10 +95,6 @@ impl<'a> Puppet<'a> {
             progress: RefCell::default(),
             life: Some(life).into(),
         }
-    }
-
-    pub fn id(&self) -> TxnId {
-        self.id
     }
 
     pub fn snapshot(&self) -> Timestamp {
@@ -147,7 +136,6 @@ impl<'a> Puppet<'a> {
             txn: self.id,
             home: self.bank.key(Alice).slot(),
             changes: vec![self.change(account, amount)],
-            staging: None,
         }
     }
 
@@ -162,46 +150,10 @@ impl<'a> Puppet<'a> {
     }
 
     pub async fn prepare(&self, account: Account) -> Result<(), Refusal> {
-        self.floor(account).await.map(drop)
-    }
-
-    /// Prepares, and returns what it must commit above.
-    pub async fn floor(&self, account: Account) -> Result<Floor, Refusal> {
-        self.prepare_with(account, None).await
-    }
-
-    /// Prepares as one of two participants, and says whether `at` was accepted.
-    pub async fn stage(&self, account: Account, at: Timestamp) -> bool {
-        let floor = self.prepare_with(account, Some(self.staging(account, at)));
-        floor.await.unwrap().accepts(at)
-    }
-
-    /// The same, for a blind addition.
-    pub async fn fuse(&self, account: Account, amount: i64, at: Timestamp) -> bool {
-        let fused = Fused {
-            staging: Some(self.staging(account, at)),
-            ..self.fused(account, amount)
-        };
-        self.bank.call(account, fused).await.unwrap().0.accepts(at)
-    }
-
-    fn staging(&self, account: Account, at: Timestamp) -> Staging {
-        let witness = (account == Alice).then(|| self.bank.shard(Bob).slots.first);
-        let witnesses = witness.into_iter().collect();
-        Staging { at, witnesses }
-    }
-
-    async fn prepare_with(
-        &self,
-        account: Account,
-        staging: Option<Staging>,
-    ) -> Result<Floor, Refusal> {
         let prepare = Prepare {
             txn: self.id,
             progress: self.caller(account).progress.unwrap(),
             home: self.bank.key(Alice).slot(),
-            buffered: Vec::new(),
-            staging,
         };
         self.bank.call(account, prepare).await
     }

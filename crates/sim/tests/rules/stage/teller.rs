@@ -53,14 +53,6 @@ impl Teller {
         self.pipeline(additions, "COMMIT").await.last()
     }
 
-    /// Sends a transfer of 10 from Alice to Bob whose commit takes two rounds, since it has reads to check.
-    pub async fn transfer_in_two_rounds(&mut self) -> Result<Reply, Failure> {
-        let sql = "BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT FROM accounts WHERE id = carol; \
-            UPDATE accounts SET balance = balance - 10 WHERE id = alice; \
-            UPDATE accounts SET balance = balance + 10 WHERE id = bob; COMMIT";
-        self.run(sql).await
-    }
-
     /// Sends `BEGIN`, the additions and `ending` in one write.
     pub async fn pipeline(&mut self, additions: &[(Account, i64)], ending: &str) -> Replies {
         let additions = additions.iter().map(|&(to, sum)| self.addition(to, sum));

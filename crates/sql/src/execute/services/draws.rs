@@ -1,6 +1,7 @@
 //! Keeps the numbers that a statement has drawn from sequences, in case it is run again unseen.
 //!
-//! Its second run is given the same numbers. Otherwise a client could tell, by the gaps.
+//! Its second run is given the same numbers, so that a lone client sees no gaps. But only if nobody
+//! has drawn from that sequence since: numbers that are drawn under a lock must follow its order.
 
 use std::collections::VecDeque;
 use std::rc::Rc;
@@ -39,7 +40,8 @@ impl Draws {
         }
     }
 
-    /// The numbers that an earlier run got at this point, if it asked for the same.
+    /// The numbers that an earlier run got at this point, if it asked for the same. They may be
+    /// used only if their sequence still stands at their end.
     pub fn repeat(&mut self, sequence: &Rc<Sequence>, wanted: u64) -> Option<Run> {
         let draw = self.returned.pop_front()?;
         if draw.sequence != *sequence || draw.wanted != wanted {

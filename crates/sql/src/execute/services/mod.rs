@@ -39,6 +39,9 @@ impl Services<'_> {
         operands: &[Value],
     ) -> Result<Option<Value>, SqlError> {
         let host = &self.executor.host;
+        if matches!(service, Service::StatementTime | Service::ClockTime) {
+            self.caller.has_read_clock.set(true);
+        }
         Ok(Some(match service {
             Service::TimeZone => Value::Text(self.caller.variables.style_name()),
             Service::Now => Value::TimestampTz(self.caller.block_time),
@@ -120,7 +123,7 @@ impl Context<'_> {
         service: Service,
         calls: Vec<Row>,
     ) -> Result<Vec<Value>, Failure> {
-        if self.run.reader.is_guess() && service != Service::NextValue {
+        if self.run.reader.is_speculative() && !self.may_serve_blind(service).await {
             return Err(Failure::needs_snapshot());
         }
         let for_all = |value: Value| Ok(vec![value; calls.len()]);
@@ -158,6 +161,13 @@ impl Context<'_> {
 
             _ => Err(unanswered().into()),
         }
+    }
+
+    /// A blind transaction takes its locks only at its commit. So it may draw a number only before
+    /// its first write, or the number would come ahead of a lock that it was meant to follow.
+    async fn may_serve_blind(&self, service: Service) -> bool {
+        service == Service::NextValue
+            && (self.txn().await.gathered()).is_some_and(|blind| blind.rounds() == 0)
     }
 }
 

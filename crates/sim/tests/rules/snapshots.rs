@@ -1,11 +1,12 @@
-//! A statement that is sent beside the request for its snapshot shows only what that bears out.
+//! A statement has its snapshot before it reads or locks anything, however warm its coordinator is.
 
+use futures_lite::future::zip;
 use node::Settings;
 use rpc::Method;
 use simhost::Fate;
 
 use crate::stage::{
-    Bank, Bob, LEASE, MILLISECOND, Passage, SECOND, Teller, divert, tell_catching, tell_with,
+    Alice, Bank, Bob, LEASE, MILLISECOND, Passage, SECOND, Teller, divert, tap, tell, tell_with,
 };
 
 const READ_BOB: &str = "SELECT balance FROM accounts WHERE id = bob";
@@ -20,69 +21,69 @@ async fn integer(teller: &mut Teller, sql: &str) -> i64 {
 /// A client of the first coordinator, which has plans for `statements` and a recent timestamp, and
 /// a client of the second.
 async fn rehearsed(bank: &Bank<'_>, statements: &[&str]) -> (Teller, Teller) {
-    let (mut guesser, mut other) = (bank.teller().await, bank.reader().await);
+    let (mut teller, mut other) = (bank.teller().await, bank.reader().await);
     other.run("ROLLBACK").await.unwrap();
     for sql in statements {
-        guesser
+        teller
             .run(&format!("BEGIN; {sql}; ROLLBACK"))
             .await
             .unwrap();
     }
-    (guesser, other)
+    (teller, other)
 }
 
 #[test]
-fn a_lone_read_sees_a_commit_that_is_newer_than_its_guess() {
-    tell_catching(&["read-the-newest-as-of-a-guess"], async |bank| {
-        let (mut guesser, mut other) = rehearsed(bank, &[READ_BOB]).await;
+fn a_lone_read_sees_a_commit_that_is_newer_than_its_coordinators_last_timestamp() {
+    tell(async |bank| {
+        let (mut teller, mut other) = rehearsed(bank, &[READ_BOB]).await;
         other.add(Bob, 5).await.unwrap();
-        assert_eq!(integer(&mut guesser, READ_BOB).await, 105);
+        assert_eq!(integer(&mut teller, READ_BOB).await, 105);
     });
 }
 
 #[test]
 fn a_lone_read_sees_a_commit_whose_row_is_still_prepared() {
-    tell_catching(&["read-the-newest-as-of-a-guess"], async |bank| {
-        let (mut guesser, _) = rehearsed(bank, &[READ_BOB]).await;
+    tell(async |bank| {
+        let (mut teller, _) = rehearsed(bank, &[READ_BOB]).await;
         bank.prepared_transfer().await.commit().await;
-        assert_eq!(integer(&mut guesser, READ_BOB).await, 110);
+        assert_eq!(integer(&mut teller, READ_BOB).await, 110);
     });
 }
 
 #[test]
 fn the_first_of_several_reads_is_at_the_snapshot() {
-    tell_catching(&["guess-at-one-of-several-reads"], async |bank| {
-        let (mut guesser, mut other) = rehearsed(bank, &[READ_BOB]).await;
+    tell(async |bank| {
+        let (mut teller, mut other) = rehearsed(bank, &[READ_BOB]).await;
         other.add(Bob, 5).await.unwrap();
-        guesser.run("BEGIN").await.unwrap();
-        assert_eq!(integer(&mut guesser, READ_BOB).await, 105);
-        assert_eq!(integer(&mut guesser, READ_BOB).await, 105);
+        teller.run("BEGIN").await.unwrap();
+        assert_eq!(integer(&mut teller, READ_BOB).await, 105);
+        assert_eq!(integer(&mut teller, READ_BOB).await, 105);
     });
 }
 
-/// The guesser's timestamp is within the lease of a deposed leader, whose successor has since
-/// committed above that. Returns the guesser, which still takes the old leader for Bob's.
+/// The last timestamp of the teller's coordinator is within the lease of a deposed leader, whose successor has since
+/// committed above that. Returns the teller, which still takes the old leader for Bob's.
 async fn behind_a_deposed_leader(bank: &Bank<'_>, sql: &str) -> Teller {
-    let (mut guesser, _) = rehearsed(bank, &[sql]).await;
+    let (mut teller, _) = rehearsed(bank, &[sql]).await;
     let coordinator = &bank.cluster.coordinators[0];
-    guesser.run("SELECT 1").await.unwrap();
+    teller.run("SELECT 1").await.unwrap();
     coordinator.set_clock_rate(0);
     bank.depose(bank.group(Bob)).await;
     bank.sim.sleep(LEASE + SECOND).await;
     let transfer = bank.prepared_transfer().await;
     transfer.commit().await;
     coordinator.set_clock_rate(100);
-    guesser
+    teller
 }
 
 #[test]
 fn a_deposed_leaders_row_is_not_shown_to_a_reader_or_a_writer() {
     for (begin, sql, right) in [("", READ_BOB, 110), (READ_COMMITTED, ADD_TO_BOB, 111)] {
-        tell_catching(&["overstate-the-lease"], async |bank| {
-            let mut guesser = behind_a_deposed_leader(bank, sql).await;
+        tell(async |bank| {
+            let mut teller = behind_a_deposed_leader(bank, sql).await;
             let statement = async {
-                guesser.run(begin).await.unwrap_or_default();
-                guesser.run(sql).await
+                teller.run(begin).await.unwrap_or_default();
+                teller.run(sql).await
             };
             let answer = bank.sim.host().timeout(SECOND, statement).await;
             if let Ok(Ok(reply)) = answer {
@@ -93,13 +94,46 @@ fn a_deposed_leaders_row_is_not_shown_to_a_reader_or_a_writer() {
 }
 
 #[test]
+fn a_first_lock_whose_snapshot_is_slow_to_come_shows_no_half_of_a_transfer() {
+    let lock_bob = format!("{READ_BOB} FOR UPDATE");
+    tell(async |bank| {
+        let (mut teller, mut other) = rehearsed(bank, &[&lock_bob]).await;
+        let cluster = &bank.cluster;
+        teller.run("BEGIN").await.unwrap();
+        (cluster.oracles.iter()).for_each(|oracle| oracle.set_clock_rate(10));
+        let lost = [
+            Method::UnconfirmedTimestamps,
+            Method::Timestamps,
+            Method::KeepAlive,
+        ];
+        tap(cluster, &cluster.coordinators[0], move |seen| {
+            match lost.iter().any(|it| seen.contains(&Passage::Sent(*it))) {
+                true => Fate::Lose,
+                false => Fate::Deliver,
+            }
+        });
+        let transfer = async {
+            bank.sim.sleep(20 * MILLISECOND).await;
+            other.transfer(&[(Bob, -10), (Alice, 10)]).await.unwrap();
+            cluster.network.intercept(|_| Fate::Deliver);
+        };
+        let (bob, ()) = zip(teller.run(&lock_bob), transfer).await;
+        let alice = teller.run(&READ_BOB.replace("bob", "alice")).await;
+        if let (Ok(bob), Ok(alice)) = (bob, alice) {
+            let [bob, alice] = [bob, alice].map(|reply| reply.integers()[0][0]);
+            assert_eq!(bob + alice, 200, "one snapshot has {bob} and {alice}");
+        }
+    });
+}
+
+#[test]
 fn a_row_that_a_first_write_passes_over_is_judged_at_the_snapshot() {
     let tax = "UPDATE accounts SET balance = balance - 1 WHERE id = bob AND balance > 100";
-    tell_catching(&["pass-over-a-row-as-of-a-guess"], async |bank| {
-        let (mut guesser, mut other) = rehearsed(bank, &[tax]).await;
+    tell(async |bank| {
+        let (mut teller, mut other) = rehearsed(bank, &[tax]).await;
         other.add(Bob, 5).await.unwrap();
-        guesser.run("BEGIN").await.unwrap();
-        assert_eq!(guesser.run(tax).await.unwrap().count(), 1);
+        teller.run("BEGIN").await.unwrap();
+        assert_eq!(teller.run(tax).await.unwrap().count(), 1);
     });
 }
 
@@ -107,17 +141,17 @@ fn a_row_that_a_first_write_passes_over_is_judged_at_the_snapshot() {
 fn a_first_addition_to_a_reservable_column_finds_no_row_that_its_snapshot_lacks() {
     let add = "UPDATE accounts SET balance = balance + 1 WHERE id = bob";
     let declare = "ALTER TABLE accounts ALTER balance SET (reservable = true)";
-    tell_catching(&["reserve-on-a-guess"], async |bank| {
+    tell(async |bank| {
         bank.teller().await.run(declare).await.unwrap();
-        let (mut guesser, mut other) = rehearsed(bank, &[add, add]).await;
+        let (mut teller, mut other) = rehearsed(bank, &[add, add]).await;
         other
             .run("DELETE FROM accounts WHERE id = bob")
             .await
             .unwrap();
-        guesser.run("BEGIN").await.unwrap();
+        teller.run("BEGIN").await.unwrap();
         let (cluster, write) = (&bank.cluster, Passage::Sent(Method::Write));
         divert(cluster, &cluster.coordinators[0], write, Fate::Hold);
-        let adding = bank.stalled(20 * MILLISECOND, guesser.run(add)).await;
+        let adding = bank.stalled(20 * MILLISECOND, teller.run(add)).await;
         other
             .run("INSERT INTO accounts (id, balance) VALUES (bob, 7)")
             .await
@@ -128,12 +162,12 @@ fn a_first_addition_to_a_reservable_column_finds_no_row_that_its_snapshot_lacks(
 }
 
 #[test]
-fn a_first_write_that_is_newer_than_its_guess_is_no_conflict() {
-    tell_catching(&[], async |bank| {
-        let (mut guesser, mut other) = rehearsed(bank, &[ADD_TO_BOB]).await;
+fn a_first_write_to_a_row_that_has_just_changed_is_no_conflict() {
+    tell(async |bank| {
+        let (mut teller, mut other) = rehearsed(bank, &[ADD_TO_BOB]).await;
         other.add(Bob, 5).await.unwrap();
-        guesser.run("BEGIN").await.unwrap();
-        assert_eq!(integer(&mut guesser, ADD_TO_BOB).await, 106);
+        teller.run("BEGIN").await.unwrap();
+        assert_eq!(integer(&mut teller, ADD_TO_BOB).await, 106);
     });
 }
 
@@ -141,15 +175,15 @@ fn a_first_write_that_is_newer_than_its_guess_is_no_conflict() {
 async fn write_to_a_swapped_table(bank: &Bank<'_>) {
     let fee = "INSERT INTO fees SELECT id, 1 FROM accounts WHERE false; \
                INSERT INTO fees VALUES (1, 1), (2, 1), (3, 1), (4, 1), (5, 1), (6, 1)";
-    let (mut guesser, mut other) = rehearsed(bank, &[]).await;
+    let (mut teller, mut other) = rehearsed(bank, &[]).await;
     let tables = "CREATE TABLE fees (id int PRIMARY KEY, n int); CREATE TABLE spare (LIKE fees)";
-    guesser.run(tables).await.unwrap();
-    guesser
+    teller.run(tables).await.unwrap();
+    teller
         .run(&format!("BEGIN; {fee}; ROLLBACK"))
         .await
         .unwrap();
     let both = "UPDATE accounts SET balance = 7 WHERE id IN (alice, bob)";
-    guesser
+    teller
         .run(&format!("{READ_COMMITTED}; {both}"))
         .await
         .unwrap();
@@ -159,48 +193,44 @@ async fn write_to_a_swapped_table(bank: &Bank<'_>) {
     other.run(swap).await.unwrap();
     bank.cluster.coordinators[0].set_clock_rate(100);
     let (_, insert) = fee.split_once("; ").unwrap();
-    guesser.run(insert).await.unwrap();
-    guesser.run("COMMIT").await.unwrap();
+    teller.run(insert).await.unwrap();
+    teller.run("COMMIT").await.unwrap();
     assert_eq!(integer(&mut other, "SELECT count(*) FROM fees").await, 6);
     assert_eq!(integer(&mut other, "SELECT count(*) FROM old").await, 0);
     assert_eq!(bank.balances().await, [7, 7]);
 }
 
 #[test]
-fn a_write_that_was_planned_for_an_old_schema_is_undone_and_planned_again() {
-    let bugs = [
-        "trust-a-statements-guessed-schema",
-        "keep-a-write-of-a-lost-guess",
-    ];
-    tell_catching(&bugs, write_to_a_swapped_table);
+fn a_write_goes_to_the_table_that_has_its_name_at_its_snapshot() {
+    tell(write_to_a_swapped_table);
 }
 
 #[test]
-fn a_lost_guess_is_undone_at_a_shard_that_is_short_of_memory() {
+fn a_few_changes_are_undone_at_a_shard_that_is_short_of_memory() {
     let mut settings = Settings::default();
     settings.shard.max_note_bytes = 1;
-    tell_with(
-        settings,
-        &["forget-a-short-journal"],
-        write_to_a_swapped_table,
-    );
+    tell_with(settings, &["forget-a-short-journal"], async |bank| {
+        let mut teller = bank.holder(ADD_TO_BOB).await;
+        let undone = format!("SAVEPOINT s; {ADD_TO_BOB}; ROLLBACK TO s; COMMIT");
+        teller.run(&undone).await.unwrap();
+        assert_eq!(bank.balances().await, [100, 101]);
+    });
 }
 
-/// Bob's row is changed in the buffer, and the guess is lost by the write to the index that follows.
 #[test]
-fn a_buffered_update_whose_guess_is_then_lost_is_made_once() {
+fn an_update_of_a_locked_row_is_made_once_though_the_schema_has_changed() {
     let lock = format!("{READ_COMMITTED}; {READ_BOB} FOR UPDATE");
-    tell_catching(&["keep-a-buffered-row-of-a-lost-guess"], async |bank| {
+    tell(async |bank| {
         let index = "CREATE INDEX by_balance ON accounts (balance)";
         bank.teller().await.run(index).await.unwrap();
-        let (mut guesser, mut other) = rehearsed(bank, &[ADD_TO_BOB]).await;
-        guesser.run(&lock).await.unwrap();
+        let (mut teller, mut other) = rehearsed(bank, &[ADD_TO_BOB]).await;
+        teller.run(&lock).await.unwrap();
 
         bank.cluster.coordinators[0].set_clock_rate(0);
         other.run("CREATE TABLE news (id int)").await.unwrap();
         bank.cluster.coordinators[0].set_clock_rate(100);
-        assert_eq!(integer(&mut guesser, ADD_TO_BOB).await, 101);
-        guesser.run("COMMIT").await.unwrap();
+        assert_eq!(integer(&mut teller, ADD_TO_BOB).await, 101);
+        teller.run("COMMIT").await.unwrap();
         assert_eq!(bank.balances().await, [100, 101]);
         let check = "SELECT ledgerline.check_index('by_balance')";
         other.run(check).await.unwrap();
@@ -209,14 +239,14 @@ fn a_buffered_update_whose_guess_is_then_lost_is_made_once() {
 
 #[test]
 fn nothing_is_shown_before_the_oracle_has_answered() {
-    tell_catching(&[], async |bank| {
-        let (mut guesser, _) = rehearsed(bank, &[READ_BOB]).await;
+    tell(async |bank| {
+        let (mut teller, _) = rehearsed(bank, &[READ_BOB]).await;
         let (cluster, answer) = (
             &bank.cluster,
             Passage::Answered(Method::UnconfirmedTimestamps),
         );
         divert(cluster, &cluster.coordinators[0], answer, Fate::Hold);
-        let read = integer(&mut guesser, READ_BOB);
+        let read = integer(&mut teller, READ_BOB);
         let read = bank.stalled(50 * MILLISECOND, read).await;
         cluster.network.release();
         assert_eq!(read.await, 100);
@@ -226,7 +256,7 @@ fn nothing_is_shown_before_the_oracle_has_answered() {
 #[test]
 fn a_statement_that_is_run_again_unseen_leaves_no_gap_in_a_sequence() {
     let insert = "INSERT INTO notes (n) VALUES (1) RETURNING id";
-    tell_catching(&[], async |bank| {
+    tell(async |bank| {
         let mut teller = bank.teller().await;
         let table = "CREATE TABLE notes (id serial PRIMARY KEY, n int)";
         teller.run(table).await.unwrap();
@@ -236,5 +266,21 @@ fn a_statement_that_is_run_again_unseen_leaves_no_gap_in_a_sequence() {
             teller.run(&script).await.unwrap();
         }
         assert_eq!(integer(&mut teller, insert).await, 4);
+    });
+}
+
+#[test]
+fn a_statement_sees_what_the_last_holder_of_its_lock_wrote_whatever_was_prepared_before() {
+    let lock = format!("{READ_BOB} FOR UPDATE");
+    let sum = "SELECT sum(balance)::bigint FROM accounts";
+    tell(async |bank| {
+        let (mut teller, _) = rehearsed(bank, &[&lock, sum]).await;
+        let deposit = "UPDATE accounts SET balance = 105 WHERE id = alice";
+        let mut holder = bank.holder(&format!("{lock}; {deposit}")).await;
+        let earlier = format!("{READ_COMMITTED}; SELECT 1; PREPARE p AS SELECT 2; COMMIT");
+        let batch = format!("{earlier}; {READ_COMMITTED}; {lock}; {sum}");
+        let summing = bank.stalled(SECOND / 10, teller.run(&batch)).await;
+        holder.run("COMMIT").await.unwrap();
+        assert_eq!(summing.await.unwrap().integers(), [[305]]);
     });
 }

@@ -60,7 +60,9 @@ fn a_client_that_has_seen_only_begin_gets_a_new_snapshot() {
 fn a_pipeline_whose_replies_were_flushed_is_not_run_again() {
     let server = Server::shared();
     let mut client = server.with_accounts("seen");
-    client.statement(&credit("seen", 2)).flush();
+    // It reads the row that it will lose, or its snapshot could simply move past the change.
+    let credit_if_seen = credit("seen", 2) + " AND EXISTS (SELECT FROM seen WHERE id = 1)";
+    client.statement(&credit_if_seen).flush();
     assert_eq!(
         [(); 3].map(|()| client.reply()),
         ["parsed", "bound", "UPDATE 1"]

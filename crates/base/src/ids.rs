@@ -65,6 +65,7 @@ impl TableId {
     pub const CATALOG_NEWS: Self = Self(7);
     pub const MOVE_MARKERS: Self = Self(8);
     pub const DATABASE_USE: Self = Self(9);
+    pub const REPLACEMENT_MARKERS: Self = Self(12);
 }
 
 impl GroupId {

@@ -4,7 +4,6 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use base::{GroupId, HashMap, Key, ShardId, SlotRange, Term, Timestamp, TxnId, codec};
-use bytes::Bytes;
 use futures_lite::future::or;
 use replica::{Deposed, Leadership};
 use tokio::sync::Notify;
@@ -140,9 +139,8 @@ impl Leader {
 
     /// The same for an inherited addition, whose row is gone only if its table has been dropped.
     pub fn reopen_tally(&self, key: &Key) -> Tally {
-        let on_nothing = || Tally::new(Timestamp::ZERO, Bytes::new());
         let tally = self.latest_stored(key).and_then(Tally::on);
-        tally.unwrap_or_else(on_nothing)
+        tally.unwrap_or_default()
     }
 
     pub fn end(&self) {

@@ -1,6 +1,8 @@
 //! Savepoints. Setting and releasing one sends nothing: each write says which are in force, and the
 //! shards keep the notes. A rollback goes to those that were written to since.
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use base::{Slot, SlotRange};
@@ -40,7 +42,7 @@ struct Level {
     reach: Reach,
     has_pins: bool,
     /// The rows that it has read and kept locked since. A rollback leaves them merely read.
-    guarded_reads: Notes,
+    guarded_reads: Rc<RefCell<Notes>>,
 }
 
 impl Savepoints {
@@ -60,15 +62,16 @@ impl Savepoints {
     }
 
     /// Where to note a row that is read and kept locked, if a rollback could release it.
-    pub fn guarded_reads(&mut self) -> Option<&mut Notes> {
-        Some(&mut self.levels.last_mut()?.guarded_reads)
+    pub fn guarded_reads(&self) -> Option<&Rc<RefCell<Notes>>> {
+        Some(&self.levels.last()?.guarded_reads)
     }
 
     fn keep(&mut self, count: usize) {
         let released = self.levels.split_off(count);
         self.touch(released.iter().flat_map(|it| &it.touched).copied());
         if let Some(guarded_reads) = self.guarded_reads() {
-            (released.into_iter()).for_each(|level| guarded_reads.absorb(level.guarded_reads));
+            let mut notes = guarded_reads.borrow_mut();
+            (released.iter()).for_each(|level| notes.absorb(level.guarded_reads.take()));
         }
     }
 }
@@ -87,7 +90,7 @@ impl Transaction {
             home: self.home,
             reach: self.reach,
             has_pins: self.has_pins,
-            guarded_reads: Notes::default(),
+            guarded_reads: Rc::default(),
         });
     }
 
@@ -105,7 +108,7 @@ impl Transaction {
         let level = &mut self.savepoints.levels[depth];
         (self.home, self.reach, self.has_pins) = (level.home, level.reach, level.has_pins);
         if let Some(read_set) = &self.snapshot.read_set {
-            (read_set.borrow_mut().notes).absorb(std::mem::take(&mut level.guarded_reads));
+            (read_set.borrow_mut().notes).absorb(level.guarded_reads.take());
         }
         let (touched, to) = (std::mem::take(&mut level.touched), level.savepoint);
         self.rewind(&touched, to).await

@@ -15,6 +15,7 @@ use oracle::{CatalogEpoch, Stamp};
 
 use crate::coordinator::Shared;
 use crate::holds::Held;
+use crate::notes::Notes;
 use crate::refresh::ReadSet;
 use crate::{Interruption, Transaction, TxnError};
 
@@ -33,6 +34,8 @@ pub struct Snapshot {
     pub is_imported: bool,
     held: Option<Rc<Held>>,
     pub read_set: Option<Rc<RefCell<ReadSet>>>,
+    /// Where a peek notes its reads, if a rollback to a savepoint could release their locks.
+    pub guarded_reads: Option<Rc<RefCell<Notes>>>,
     /// A speculative transaction has no timestamp to read at.
     pub is_readable: bool,
 }
@@ -46,6 +49,7 @@ impl Snapshot {
             is_imported: false,
             held: None,
             read_set: None,
+            guarded_reads: None,
             is_readable: true,
         }
     }
@@ -73,15 +77,20 @@ impl Snapshot {
     }
 
     pub fn note_keys<'a>(&self, keys: impl IntoIterator<Item = &'a Key>) {
-        if let Some(read_set) = &self.read_set {
-            keys.into_iter()
-                .for_each(|key| read_set.borrow_mut().notes.add_key(key));
-        }
+        self.note(|notes| keys.into_iter().for_each(|key| notes.add_key(key)));
     }
 
     pub fn note_span(&self, slots: SlotRange, span: impl FnOnce() -> KeySpan) {
+        self.note(|notes| notes.add_span(slots, span()));
+    }
+
+    fn note(&self, add: impl FnOnce(&mut Notes)) {
         if let Some(read_set) = &self.read_set {
-            read_set.borrow_mut().notes.add_span(slots, span());
+            add(&mut read_set.borrow_mut().notes);
+        } else if let Some(guarded_reads) = &self.guarded_reads {
+            let mut notes = guarded_reads.borrow_mut();
+            notes.has_seen_past_snapshot = true;
+            add(&mut notes);
         }
     }
 }
@@ -141,10 +150,14 @@ impl Transaction {
     }
 
     /// The same at any level, until [`end_peek`](Self::end_peek). Peeks may nest. What is read
-    /// meanwhile is not checked at the commit, so whatever depends on it needs a lock. Above READ
-    /// COMMITTED, to change a row that only the peek shows as it is now is still a conflict.
+    /// meanwhile is not checked at the commit, so whatever depends on it needs a lock, and it counts
+    /// as read if a rollback to a savepoint releases that. Above READ COMMITTED, to change a row that
+    /// only the peek shows as it is now is still a conflict.
     pub async fn peek(&mut self) -> Result<(), TxnError> {
-        let fresh = self.fresh_snapshot().await?;
+        let mut fresh = self.fresh_snapshot().await?;
+        if self.isolation != Isolation::ReadCommitted {
+            fresh.guarded_reads = self.savepoints.guarded_reads().cloned();
+        }
         self.set_aside.push(mem::replace(&mut self.snapshot, fresh));
         Ok(())
     }

@@ -214,6 +214,9 @@ impl Transaction {
         }
         let read = (self.snapshot.read_set.as_ref()).map(|_| keys_read_by(&changes));
         let read = read.unwrap_or_default();
+        if !self.set_aside.is_empty() {
+            self.snapshot.note_keys(changes.iter().map(|(key, _)| key));
+        }
         let written = match self.write_in_pieces(snapshot, changes, &read).await {
             Ok(written) => written,
             Err(error) => return Err(Box::pin(self.note_failure(&read, error)).await),
@@ -251,11 +254,11 @@ impl Transaction {
         };
         for (key, change) in changes {
             if let Change::Mutate(mutation, _) = change
-                && mutation.is_reservable
+                && mutation.is_reservable()
                 && read_set.borrow().notes.covers(key)
                 && !base::planted!("reserve-what-was-read")
             {
-                Arc::make_mut(mutation).is_reservable = false;
+                Arc::make_mut(mutation).reservable.clear();
             }
         }
     }
@@ -287,6 +290,7 @@ impl Transaction {
             if *aim == Aim::Row && !is_kept && !base::planted!("leave-a-passed-row-unnoted") {
                 read_set.borrow_mut().notes.add_key(key);
             } else if let Some(guarded) = self.savepoints.guarded_reads() {
+                let mut guarded = guarded.borrow_mut();
                 guarded.add_key(key);
                 guarded.has_seen_past_snapshot |= *aim == Aim::NewestRow;
             }

@@ -198,6 +198,24 @@ impl Mutation {
         })
     }
 
+    /// Whether it is an update of none but reservable columns.
+    pub fn is_reservable(&self) -> bool {
+        let is_reservable = |it: &Assignment| self.reservable.contains(&it.column);
+        !self.assignments().is_empty() && self.assignments().iter().all(is_reservable)
+    }
+
+    /// Whether two versions of a row differ only in reservable columns, so that an addition which
+    /// was meant for one may be made to the other.
+    pub fn may_pass(&self, old: &[u8], new: &[u8]) -> Result<bool, SqlError> {
+        let (old, new) = (self.padding.fill(old)?, self.padding.fill(new)?);
+        for (column, (old, new)) in row::fields(&old).zip(row::fields(&new)).enumerate() {
+            if old? != new? && !self.reservable.contains(&column) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     fn assignments(&self) -> &[Assignment] {
         match &self.action {
             Action::Update { assignments, .. } => assignments,

@@ -12,8 +12,8 @@ pub struct Mutation {
     pub filter: Option<Expr>,
     pub action: Action,
     pub echo: Echo,
-    /// Whether every column that it assigns is declared to take additions side by side.
-    pub is_reservable: bool,
+    /// The table's columns that are declared to take additions side by side.
+    pub reservable: Vec<usize>,
 }
 
 /// What the sender of a mutation wants back for each row that it changes.

@@ -126,8 +126,9 @@ impl Planner {
             None => (Keys::Found(self.query(&changing.keys())?), filter),
         };
         let mutation = Mutation {
-            is_reservable: (assignments.as_ref())
-                .is_some_and(|all| all.iter().all(|it| table.columns[it.column].is_reservable)),
+            reservable: (0..table.columns.len())
+                .filter(|&column| table.columns[column].is_reservable)
+                .collect(),
             filter,
             echo: changing.echo(),
             action: assignments.map_or(Action::Delete, |assignments| Action::Update {

@@ -48,6 +48,8 @@ pub struct Locks {
     pub fingerprints: HashMap<TxnId, Fingerprints>,
     participants: HashMap<TxnId, Rc<Participant>>,
     last_stay: Stay,
+    /// How many additions each committed transaction has that are not yet in the store.
+    folding: HashMap<TxnId, usize>,
     /// Tallies that may have something to fold.
     ripe: VecDeque<Key>,
     pub ripened: Rc<Signal>,

@@ -3,7 +3,7 @@
 
 use std::rc::Rc;
 
-use base::{Key, Timestamp};
+use base::{Key, Timestamp, TxnId};
 use value::{Increment, Mutation, Reservation, SqlError, Value};
 
 use super::queue::Waiter;
@@ -37,6 +37,13 @@ impl Locks {
         }
         lock.queue.nudge();
         participant.note_addition(key, place, adder);
+    }
+
+    /// Whether the row's tally has room within its bounds for this addition.
+    pub fn would_grant(&self, key: &Key, adding: Adding<'_>) -> bool {
+        let judge = |tally: &Tally| tally.judge(adding.mutation, adding.parameters);
+        let verdict = self.get(key).and_then(Lock::shared).map(judge);
+        matches!(verdict, Some(Reservation::Granted(_)))
     }
 
     /// Adds to a tally that [is open to it](Self::is_open_to), or learns that the mutation must fail. `None` if there is no tally,
@@ -120,7 +127,13 @@ impl Locks {
 
     pub fn commit(&mut self, Addition { key, place, .. }: Addition, part: PartId, at: Timestamp) {
         self.tally(&key).commit(place, part, at);
+        *self.folding.entry(part.txn).or_default() += 1;
         self.ripen(key);
+    }
+
+    /// Whether `txn` has committed an addition that the log still holds as prepared.
+    pub fn is_folding(&self, txn: TxnId) -> bool {
+        self.folding.contains_key(&txn)
     }
 
     pub fn cancel(&mut self, Addition { key, place, .. }: Addition) {
@@ -154,7 +167,11 @@ impl Locks {
     }
 
     pub fn retire(&mut self, key: Key) {
-        self.tally(&key).retire();
+        let txn = self.tally(&key).retire();
+        match self.folding.get_mut(&txn) {
+            Some(count @ 2..) => *count -= 1,
+            _ => drop(self.folding.remove(&txn)),
+        }
         let lock = self.lock(&key);
         // The fold was logged after these, and readers must not start from them now that it is gone.
         lock.unstored.clear();

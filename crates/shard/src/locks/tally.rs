@@ -46,10 +46,10 @@ pub enum Adder {
     Beside,
 }
 
+#[derive(Default)]
 pub struct Tally {
-    /// The newest version, folds on their way to the log included.
-    newest: (Timestamp, Bytes),
-    bounds: Bounds,
+    /// `None` if the row has been purged with its table. Its additions then come to nothing.
+    sum: Option<Sum>,
     next_place: Place,
     /// In order of arrival.
     open: VecDeque<Reserved>,
@@ -63,6 +63,12 @@ pub struct Tally {
     folded: usize,
     /// About how much memory its additions take.
     bytes: usize,
+}
+
+struct Sum {
+    /// The newest version, folds on their way to the log included.
+    newest: (Timestamp, Bytes),
+    bounds: Bounds,
 }
 
 struct Reserved {
@@ -81,28 +87,22 @@ struct Committed {
 }
 
 impl Tally {
-    pub fn new(committed: Timestamp, row: Bytes) -> Self {
-        Self {
-            bounds: Bounds::exactly(&row),
-            newest: (committed, row),
-            next_place: 0,
-            open: VecDeque::new(),
-            is_closed: false,
-            undecided: VecDeque::new(),
-            committed: VecDeque::new(),
-            folded: 0,
-            bytes: 0,
-        }
-    }
-
     /// An empty one on `version`, unless that is a deletion.
     pub fn on(version: Version) -> Option<Self> {
-        Some(Self::new(version.committed, version.row?))
+        let row = version.row?;
+        let sum = Some(Sum {
+            bounds: Bounds::exactly(&row),
+            newest: (version.committed, row),
+        });
+        Some(Self {
+            sum,
+            ..Self::default()
+        })
     }
 
     /// Whether the row is narrow enough to be shared.
     pub fn is_narrow(&self) -> bool {
-        self.newest.1.len() <= MAX_ROW_BYTES
+        (self.sum.iter()).all(|sum| sum.newest.1.len() <= MAX_ROW_BYTES)
     }
 
     pub fn bytes(&self) -> usize {
@@ -147,10 +147,13 @@ impl Tally {
 
     /// A mutation that is costly, or that meets a bug, must have the row to itself.
     pub fn judge(&self, mutation: &Mutation, parameters: &[Value]) -> Reservation {
+        let Some(Sum { newest, bounds }) = &self.sum else {
+            return Reservation::Irregular;
+        };
         if base::planted!("ignore-other-reservations") {
-            return Bounds::exactly(&self.newest.1).judge(&self.newest.1, mutation, parameters);
+            return Bounds::exactly(&newest.1).judge(&newest.1, mutation, parameters);
         }
-        let judge = || self.bounds.judge(&self.newest.1, mutation, parameters);
+        let judge = || bounds.judge(&newest.1, mutation, parameters);
         effort::within(effort::SLICE, judge).unwrap_or(Reservation::Irregular)
     }
 
@@ -160,7 +163,9 @@ impl Tally {
         increment: Increment,
         adder: Adder,
     ) -> Place {
-        self.bounds.reserve(&increment).expect(WITHIN_BOUNDS);
+        if let Some(sum) = &mut self.sum {
+            sum.bounds.reserve(&increment).expect(WITHIN_BOUNDS);
+        }
         self.is_closed &= !self.open.is_empty();
         self.enter(holder, increment, adder)
     }
@@ -202,11 +207,14 @@ impl Tally {
     pub fn cancel(&mut self, place: Place) {
         let increment = self.take(place);
         self.bytes -= cost(&increment);
-        self.bounds.cancel(&increment).expect(WITHIN_BOUNDS);
+        if let Some(sum) = &mut self.sum {
+            sum.bounds.cancel(&increment).expect(WITHIN_BOUNDS);
+        }
     }
 
     pub fn commit(&mut self, place: Place, part: PartId, at: Timestamp) {
-        assert!(at > self.newest.0, "nothing commits below a folded version");
+        let is_in_order = self.sum.iter().all(|sum| at > sum.newest.0);
+        assert!(is_in_order, "nothing commits below a folded version");
         let (increment, behind) = (self.take(place), self.next_place);
         let order = self.committed.partition_point(|other| other.at < at);
         self.committed.insert(
@@ -232,28 +240,17 @@ impl Tally {
             return None;
         }
         self.folded += 1;
-        self.bounds.commit(&next.increment).expect(WITHIN_BOUNDS);
-        let row = next.increment.add_to(&self.newest.1).expect(WITHIN_BOUNDS);
-        let (committed, old) = std::mem::replace(&mut self.newest, (next.at, row.clone()));
-        let replaces = Some(Version {
-            committed,
-            row: Some(old),
-        });
-        Some((
-            next.part,
-            next.at,
-            RowWrite {
-                row: Some(row),
-                replaces,
-            },
-        ))
+        let sum = self.sum.as_mut();
+        let (row, replaces) = sum.map(|sum| sum.add(&next.increment, next.at)).unzip();
+        Some((next.part, next.at, RowWrite { row, replaces }))
     }
 
-    /// The oldest fold is in the store.
-    pub fn retire(&mut self) {
+    /// The oldest fold is in the store. Returns whose addition that was.
+    pub fn retire(&mut self) -> TxnId {
         let stored = self.committed.pop_front().expect("a fold is retired once");
         self.bytes -= cost(&stored.increment);
         self.folded -= 1;
+        stored.part.txn
     }
 
     /// The increments that committed at or below the snapshot, of which the store may have the
@@ -280,6 +277,17 @@ impl Tally {
         let mut lists = [&mut self.undecided, &mut self.open].into_iter();
         let taken = lists.find_map(|list| list.remove(find(list, place)?));
         taken.expect(DECIDED_ONCE).increment
+    }
+}
+
+impl Sum {
+    /// Returns the new row, and the version that it replaces.
+    fn add(&mut self, increment: &Increment, at: Timestamp) -> (Bytes, Version) {
+        self.bounds.commit(increment).expect(WITHIN_BOUNDS);
+        let new = increment.add_to(&self.newest.1).expect(WITHIN_BOUNDS);
+        let (committed, old) = std::mem::replace(&mut self.newest, (at, new.clone()));
+        let row = Some(old);
+        (new, Version { committed, row })
     }
 }
 

@@ -5,14 +5,13 @@ use bytes::Bytes;
 use value::Echo;
 
 use super::claim::Claim;
-use super::costly::{Computed, Evaluation, Job, Unjudged, matches_cheaply};
+use super::costly::{Computed, Evaluation, Job, Unjudged, applies_to, matches_cheaply};
 use super::write::{IfLocked, Writer};
 use crate::footprint::row_cost;
 use crate::journal::Note;
 use crate::locks::{Held, Want};
 use crate::protocol::{
-    Aim, Caller, Change, Footing, Found, Lock, Mode, OnConflict, Refusal, Written, move_marker,
-    too_large,
+    Aim, Caller, Change, Footing, Found, Lock, Mode, OnConflict, Refusal, Written, too_large,
 };
 use crate::versions::{RowWrite, Version};
 
@@ -37,11 +36,12 @@ impl Target<'_> {
 }
 
 /// What has become of the row that a statement found at a key.
-#[derive(PartialEq, Eq)]
 enum Identity {
     /// It is still there, or has been deleted.
     InPlace,
     Moved,
+    /// The statement found none there, or the one that it found has been replaced.
+    Another,
 }
 
 /// What a change leaves behind.
@@ -71,19 +71,26 @@ impl Writer<'_> {
                 outcome => outcome,
             };
         }
-        let claim = match self.try_claim(key, &change)? {
+        let claim = match self.try_claim(key, &change).transpose() {
             Some(claim) => claim,
-            None => match Box::pin(self.await_claim(key, &change)).await {
-                Err(Refusal::Conflict(_)) if self.may_refresh() => return Ok(Written::Stale),
-                claim => claim?,
-            },
+            None => Box::pin(self.await_claim(key, &change)).await,
         };
         let before = match claim {
-            Claim::Settled(written) => return Ok(written),
-            Claim::Granted(before) => before,
+            Err(Refusal::Conflict(_)) if self.may_refresh() => return Ok(Written::Stale),
+            Err(refusal) => return Err(refusal),
+            Ok(Claim::Settled(written)) => return Ok(written),
+            Ok(Claim::Granted(before)) => before,
         };
+        let mut previewed = previewed();
+        if matches!(change, Change::Insert(_) | Change::InsertOrFind(..)) {
+            let stored = previewed.get_or_insert_with(|| leader.latest_stored(key));
+            if self.is_vacated(key, stored.as_ref()) {
+                previewed = None;
+                Box::pin(self.mark_replacement(key)).await?;
+            }
+        }
         let pin_if_stale = names_a_row(&change).then(|| self.want(&change).mode());
-        let outcome = match self.change_held_row(key, change, before, previewed(), None) {
+        let outcome = match self.change_held_row(key, change, before, previewed, &[]) {
             Ok(written) => Ok(written),
             Err(Unjudged::Refused(refusal)) => Err(refusal),
             Err(Unjudged::TooCostly(job)) => Box::pin(self.change_costly(key, job, before)).await,
@@ -117,10 +124,11 @@ impl Writer<'_> {
         mut job: Box<Job>,
         before: Held,
     ) -> Result<Written, Refusal> {
+        let mut computed = Vec::new();
         loop {
             let change = job.change();
-            let computed = self.compute(*job).await?;
-            match self.change_held_row(key, change, before, None, Some(&computed)) {
+            computed.push(self.compute(*job).await?);
+            match self.change_held_row(key, change, before, None, &computed) {
                 Ok(written) => return Ok(written),
                 Err(Unjudged::Refused(refusal)) => return Err(refusal),
                 Err(Unjudged::TooCostly(again)) => job = again,
@@ -161,7 +169,7 @@ impl Writer<'_> {
         change: Change,
         before: Held,
         previewed: Option<Option<Version>>,
-        computed: Option<&Computed>,
+        computed: &[Computed],
     ) -> Result<Written, Unjudged> {
         let (leader, participant) = (self.leader, self.participant);
         if self.footing != Footing::Standing {
@@ -207,33 +215,52 @@ impl Writer<'_> {
         Ok(written)
     }
 
-    /// Fails if the row at the key may be another than the one that the snapshot has there.
-    fn check_identity(&self, target: &Target, change: &Change) -> Result<Identity, Refusal> {
-        let has_moved = target.is_newer && self.has_moved(target.key);
-        if has_moved {
+    /// Fails if it cannot be told whether the row at the key is the one that the snapshot has there.
+    fn check_identity(
+        &self,
+        target: &Target,
+        change: &Change,
+        computed: &[Computed],
+    ) -> Result<Identity, Unjudged> {
+        let (key, is_there) = (target.key, target.row.is_some());
+        let conflict = || Err(Refusal::Conflict(key.clone()).into());
+        if !target.is_newer {
+            // A child may not refer to a parent that its own snapshot lacks.
+            let is_for_a_parent = matches!(change, Change::Lock(it) if it.aim == Aim::NewestRow);
+            let is_new = |_| self.row_in_snapshot(key).is_none();
+            return match is_there && is_for_a_parent && target.unseen.is_some_and(is_new) {
+                true => conflict(),
+                false => Ok(Identity::InPlace),
+            };
+        }
+        let seen = self.row_in_snapshot(key);
+        if !seen.map_or(Ok(false), |row| applies_to(change, &row, computed))? {
+            return Ok(Identity::Another);
+        }
+        if self.has_moved(key) {
             base::rare!("shard: a writer finds that its row has moved to another key");
+            // A marker does not say whether the row came back, or another took its place.
+            return match is_there {
+                true => conflict(),
+                false => Ok(Identity::Moved),
+            };
         }
-        let is_for_a_parent = matches!(change, Change::Lock(lock) if lock.aim == Aim::NewestRow);
-        let is_new = |_| self.row_in_snapshot(target.key).is_none();
-        match target.row {
-            None if has_moved => Ok(Identity::Moved),
-            // A marker does not say whether the row came back, or another took its place. And a
-            // child may not refer to a parent that its own snapshot lacks.
-            Some(_) if has_moved || is_for_a_parent && target.unseen.is_some_and(is_new) => {
-                Err(Refusal::Conflict(target.key.clone()))
-            }
-            _ => Ok(Identity::InPlace),
-        }
+        Ok(match is_there && self.is_replaced(key) {
+            true => Identity::Another,
+            false => Identity::InPlace,
+        })
     }
 
     fn judge(
         &self,
         target: &Target,
         change: Change,
-        computed: Option<&Computed>,
+        computed: &[Computed],
     ) -> Result<(Mark, Written), Unjudged> {
-        if self.check_identity(target, &change)? == Identity::Moved {
-            return Ok((Mark::Nothing, Written::Moved));
+        match self.check_identity(target, &change, computed)? {
+            Identity::InPlace => {}
+            Identity::Moved => return Ok((Mark::Nothing, Written::Moved)),
+            Identity::Another => return Ok((Mark::Nothing, Written::Unmatched)),
         }
         Ok(match (change, target.row) {
             (Change::Lock(lock), Some(row)) if target.is_news_to(lock) => {
@@ -359,17 +386,16 @@ impl Writer<'_> {
                     unseen: Some(&latest).filter(|latest| self.is_unseen(latest)),
                     is_newer: false,
                 };
-                match self.judge(&target, change.clone(), None) {
+                match self.judge(&target, change.clone(), &[]) {
                     Ok((_, written)) => Ok(Some(written)),
                     Err(Unjudged::Refused(refusal)) => Err(refusal),
                     Err(Unjudged::TooCostly(_)) => Ok(None),
                 }
             }
-            _ if self.starts_from_newest(change) && self.has_moved(key) => Ok(None),
             Change::Mutate(..) | Change::Lock(_) => {
                 let mut caller = self.caller;
                 leader.check_horizon(caller.snapshot)?;
-                if !self.starts_from_snapshot(change) {
+                if !self.starts_from_snapshot(change) && !self.starts_from_newest(change) {
                     caller.snapshot = Timestamp(u64::MAX - 1);
                 }
                 let is_unmatched = match leader.find(caller, &leader.sight(caller), key)? {
@@ -377,7 +403,10 @@ impl Writer<'_> {
                     Found::Certain(None) => true,
                     Found::InDoubt(_) => false,
                 };
-                Ok(is_unmatched.then_some(Written::Unmatched))
+                let is_another = self.starts_from_newest(change)
+                    && self.is_replaced(key)
+                    && !self.has_moved(key);
+                Ok((is_unmatched || is_another).then_some(Written::Unmatched))
             }
         }
     }
@@ -414,12 +443,6 @@ impl Writer<'_> {
         let spills = self.leader.spills.borrow();
         !spills.is_open(TxnId(version.committed))
             && spills.commit_of(version.committed) > self.caller.snapshot
-    }
-
-    /// Whether an update has moved a row away from `key` since the snapshot.
-    pub(super) fn has_moved(&self, key: &Key) -> bool {
-        let marker = self.leader.latest(&move_marker(key));
-        marker.is_some_and(|it| self.is_after_snapshot(&it))
     }
 
     pub(super) fn is_unseen(&self, version: &Version) -> bool {

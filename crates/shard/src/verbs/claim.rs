@@ -185,7 +185,8 @@ impl Writer<'_> {
         let locks = &self.leader.locks;
         let has_locked = before.write.is_some() || before.pin > Some(Mode::KeyShare);
         if let Some(adding @ Adding { adder, .. }) = self.adding(change).filter(|_| !has_locked)
-            && self.is_meant(key, adder)
+            && self.is_meant(key, adding)
+            && self.fits_snapshot(key, adding)
             && let Some(tally) = self.leader.open_tally(key).filter(Tally::is_narrow)
             && let Reservation::Granted(increment) = tally.judge(adding.mutation, adding.parameters)
         {
@@ -197,8 +198,17 @@ impl Writer<'_> {
 
     fn try_add(&self, key: &Key, change: &Change) -> Option<Result<Claim, Refusal>> {
         let (adding, locks) = (self.adding(change)?, &self.leader.locks);
-        if !locks.borrow().is_open_to(key) || !self.is_meant(key, adding.adder) {
+        if !locks.borrow().is_open_to(key) {
             return None;
+        }
+        // To wait for the tally to drain would only put the conflict off.
+        let conflict = || Err(Refusal::Conflict(key.clone()));
+        if !self.is_meant(key, adding) {
+            return self.is_outdated(key).then(conflict);
+        }
+        if !self.fits_snapshot(key, adding) && locks.borrow().would_grant(key, adding) {
+            base::rare!("shard: an addition fits its row, and not its snapshot");
+            return Some(conflict());
         }
         let max_bytes = self.leader.node.settings.max_tally_bytes;
         let added = (locks.borrow_mut()).try_add(self.participant, key, adding, max_bytes)?;

@@ -45,7 +45,7 @@ pub struct Computed {
 pub struct Evaluation<'a> {
     pub mutation: &'a Arc<Mutation>,
     pub parameters: &'a Arc<[Value]>,
-    pub computed: Option<&'a Computed>,
+    pub computed: &'a [Computed],
 }
 
 impl Evaluation<'_> {
@@ -67,7 +67,7 @@ impl Evaluation<'_> {
         recall: impl FnOnce(&Computed) -> Result<T, SqlError>,
         work: impl FnOnce(&Mutation, &[u8], &[Value]) -> Result<T, SqlError>,
     ) -> Result<T, Unjudged> {
-        let outcome = match self.computed.filter(|computed| computed.row == row) {
+        let outcome = match self.computed.iter().find(|it| it.row == row) {
             Some(computed) => Ok(recall(computed)),
             None => effort::within(allowance(), || work(self.mutation, row, self.parameters)),
         };
@@ -90,17 +90,22 @@ fn allowance() -> u64 {
     }
 }
 
-/// Whether `change` applies to `row`, or `None` if it would cost too much to find out here.
-pub fn matches_cheaply(change: &Change, row: &Bytes) -> Result<Option<bool>, Refusal> {
+/// Whether `row` meets the condition of `change`.
+pub fn applies_to(change: &Change, row: &Bytes, computed: &[Computed]) -> Result<bool, Unjudged> {
     let Change::Mutate(mutation, parameters) = change else {
-        return Ok(Some(true));
+        return Ok(true);
     };
     let evaluation = Evaluation {
         mutation,
         parameters,
-        computed: None,
+        computed,
     };
-    match evaluation.matches(row) {
+    evaluation.matches(row)
+}
+
+/// The same, or `None` if it would cost too much to find out here.
+pub fn matches_cheaply(change: &Change, row: &Bytes) -> Result<Option<bool>, Refusal> {
+    match applies_to(change, row, &[]) {
         Ok(matches) => Ok(Some(matches)),
         Err(Unjudged::TooCostly(_)) => Ok(None),
         Err(Unjudged::Refused(refusal)) => Err(refusal),

@@ -5,6 +5,7 @@
 mod advance;
 mod ask;
 mod attest;
+mod beside;
 mod change;
 mod claim;
 mod costly;
@@ -12,6 +13,7 @@ mod decide;
 mod finish;
 mod fused;
 mod holders;
+mod identity;
 mod keep_alive;
 mod prepare;
 mod read;

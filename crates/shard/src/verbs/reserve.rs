@@ -26,7 +26,7 @@ impl Writer<'_> {
         let Change::Mutate(mutation, parameters) = change else {
             return None;
         };
-        let is_reservable = mutation.is_reservable || base::planted!("reserve-any-column");
+        let is_reservable = mutation.is_reservable() || base::planted!("reserve-any-column");
         let adder = match self.footing {
             Footing::Blind => Adder::Committing,
             Footing::Newest | Footing::Snapshot if is_reservable => Adder::Beside,
@@ -48,16 +48,6 @@ impl Writer<'_> {
         !(is_rerun && self.if_locked != IfLocked::Wait(OnConflict::Fail))
             && self.participant.additions.borrow().len() < MAX_OPEN_ADDITIONS
             && !self.leader.has_spilled(self.participant.txn)
-    }
-
-    /// Whether the row in the tally is the one that the statement means.
-    pub(super) fn is_meant(&self, key: &Key, adder: Adder) -> bool {
-        let is_readable = || self.leader.check_horizon(self.caller.snapshot).is_ok();
-        match self.footing {
-            _ if adder == Adder::Committing => true,
-            Footing::Snapshot => is_readable() && self.row_in_snapshot(key).is_some(),
-            _ => is_readable() && !self.has_moved(key),
-        }
     }
 
     /// Makes a change to a row to which the transaction has open additions.
@@ -93,6 +83,9 @@ impl Writer<'_> {
                 return Ok(written);
             }
         }
+        if let Some(written) = self.foregone(key, &change)? {
+            return Ok(written);
+        }
         let is_newer = self.take_added_row(key)?;
         Ok(match Box::pin(self.change(key, change, || None)).await? {
             Written::Locked(Some(row)) if is_newer => Written::LockedNewer(row),
@@ -103,6 +96,7 @@ impl Writer<'_> {
     fn add_again(&self, key: &Key, change: &Change) -> bool {
         let max_bytes = self.leader.node.settings.max_tally_bytes;
         let adding = self.adding(change).filter(|it| it.adder == Adder::Beside);
+        let adding = adding.filter(|it| self.fits_snapshot(key, *it));
         let mut locks = self.leader.locks.borrow_mut();
         adding.is_some_and(|adding| locks.add_again(self.participant, key, adding, max_bytes))
     }

@@ -126,8 +126,10 @@ async fn restore(
     if !base::planted!("rewind-no-addition") {
         (leader.locks.borrow_mut()).keep_additions(participant, &key, additions);
     }
-    if held.write.is_some() && !base::planted!("keep-a-write-over-ones-own") {
-        let own = leader.locks.borrow().write(participant.txn, &key).cloned();
+    let own = leader.locks.borrow().write(participant.txn, &key).cloned();
+    // An earlier leader may have acted on this note and on an older one, and so released the row.
+    let is_still_held = own.is_some() || leader.spilled_by(participant.txn, &key).is_some();
+    if held.write.is_some() && is_still_held && !base::planted!("keep-a-write-over-ones-own") {
         let held_bytes = own.as_ref().map_or(0, |own| row_cost(&key, own));
         if own.is_none() {
             retake(leader, participant, &key).await?;

@@ -125,6 +125,11 @@ pub(super) fn find_or_enlist(
     if leader.spills.borrow().has_committed(txn) && !base::planted!("spill-again-after-a-commit") {
         return Err(Refusal::LocksLost);
     }
+    // Another leader would take this stay and the prepared addition for one participant.
+    if leader.locks.borrow().is_folding(txn) {
+        base::rare!("shard: a transaction comes back before its addition is stored");
+        return Err(Refusal::LocksLost);
+    }
     if footing == Footing::Blind
         && !leader.arrivals.borrow_mut().is_first(txn)
         && !base::planted!("admit-a-blind-write-twice")

@@ -210,3 +210,49 @@ fn open_additions_outlast_a_handover_and_not_a_crash() {
         assert_eq!(bank.balances().await, [100, 40]);
     });
 }
+
+#[test]
+fn a_debit_is_never_read_beside_a_snapshot_that_lacks_the_credit_for_it() {
+    for earlier in ["SELECT".to_owned(), add(-60)] {
+        tell(async |bank| {
+            let (mut teller, mut adder) = (declare(bank).await, bank.fixed_reader().await);
+            adder.run(&earlier).await.unwrap();
+            teller.add(Bob, 100).await.unwrap();
+            assert_eq!(state(adder.run(&add(-130)).await), "40001");
+        });
+    }
+}
+
+#[test]
+fn such_a_debit_moves_the_snapshot_if_it_can() {
+    tell(async |bank| {
+        let (mut teller, mut adder) = (declare(bank).await, bank.reader().await);
+        teller.add(Bob, 100).await.unwrap();
+        adder.run(&add(-130)).await.unwrap();
+        assert_eq!(adder.balances().await, [100, 70]);
+    });
+}
+
+#[test]
+fn an_addition_passes_only_changes_to_reservable_columns() {
+    let set = |what| format!("UPDATE accounts SET {what} WHERE id = bob");
+    let replace = "DELETE FROM accounts WHERE id = bob; INSERT INTO accounts VALUES (bob, 0)";
+    for (change, is_passed) in [
+        (set("points = points + 1"), true),
+        (set("owner = 'eve'"), false),
+        (replace.to_owned(), false),
+    ] {
+        tell(async |bank| {
+            let mut teller = declare(bank).await;
+            let widen = "ALTER TABLE accounts ADD owner text, ADD points int DEFAULT 0; \
+                         ALTER TABLE accounts ALTER points SET (reservable = true)";
+            teller.run(widen).await.unwrap();
+            let mut adder = bank.fixed_reader().await;
+            teller.run(&change).await.unwrap();
+            match adder.run(&add(5)).await {
+                answer if is_passed => assert_eq!(answer.unwrap().count(), 1),
+                answer => assert_eq!(state(answer), "40001", "{change}"),
+            }
+        });
+    }
+}

@@ -218,3 +218,35 @@ fn a_crowd_of_rivals_commits_at_least_half_as_often_as_one_client_alone() {
         assert!(2 * together >= alone);
     });
 }
+
+#[test]
+fn what_was_learned_under_a_savepoint_counts_as_read_after_the_rollback() {
+    let schema = "CREATE TABLE parents (id int PRIMARY KEY, name text); \
+                  CREATE TABLE children (parent int REFERENCES parents); \
+                  CREATE TABLE twins (id int PRIMARY KEY REFERENCES parents ON DELETE CASCADE); \
+                  CREATE TABLE findings (id int); \
+                  INSERT INTO parents VALUES (1, 'one')";
+    let (rename, orphan) = (
+        "UPDATE parents SET name = '1'",
+        "DELETE FROM parents WHERE id = 1",
+    );
+    for (trial, refutation) in [
+        ("SELECT sum(name::int) FROM parents", rename),
+        (orphan, "INSERT INTO children VALUES (1)"),
+        (orphan, "INSERT INTO twins VALUES (1)"),
+        ("ALTER TABLE parents ADD CHECK (name <> '1')", rename),
+        ("ALTER TABLE parents ADD CHECK (name = '1')", rename),
+    ] {
+        tell(async |bank| {
+            let (mut finder, mut rival) = (bank.teller().await, bank.teller().await);
+            rival.run(schema).await.unwrap();
+            finder.run(&format!("{BEGIN}; SAVEPOINT s")).await.unwrap();
+            let _either_way = finder.run(trial).await;
+            finder.run("ROLLBACK TO s").await.unwrap();
+            let refute = format!("{BEGIN}; TABLE findings; {refutation}; COMMIT");
+            rival.run(&refute).await.unwrap();
+            let report = finder.run("INSERT INTO findings VALUES (1); COMMIT").await;
+            assert_eq!(state(report), "40001", "{trial}; {refutation}");
+        });
+    }
+}

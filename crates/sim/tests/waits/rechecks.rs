@@ -37,10 +37,10 @@ fn only_the_rows_that_come_out_of_a_view_or_a_subquery_are_locked() {
 fn a_row_that_was_waited_for_is_judged_as_it_now_is() {
     let queries = [
         (
-            "SELECT id FROM pets WHERE id = 1 AND age = 1 FOR KEY SHARE",
+            "SELECT id FROM pets WHERE id = 1 AND age = 1 FOR SHARE",
             "SELECT 0",
         ),
-        ("SELECT age FROM pets WHERE id = 1 FOR KEY SHARE", "5"),
+        ("SELECT age FROM pets WHERE id = 1 FOR SHARE", "5"),
         ("SELECT id FROM v WHERE months = 12 FOR UPDATE", "SELECT 0"),
         ("SELECT months FROM v WHERE id = 1 FOR UPDATE", "60"),
         ("SELECT id FROM w WHERE name = 'ann' FOR UPDATE", "SELECT 0"),
@@ -77,6 +77,32 @@ fn a_row_that_was_waited_for_is_judged_as_it_now_is() {
             pair.second("BEGIN; SELECT 1").await;
             assert_eq!(pair.waiting(query, "COMMIT").await, answer, "{query}");
         });
+    }
+}
+
+#[test]
+fn for_key_share_judges_a_row_as_it_now_is_only_if_a_key_has_changed() {
+    let queries = [
+        ("SELECT age FROM pets WHERE id = 1", "1", "5"),
+        (
+            "SELECT id FROM pets WHERE id = 1 AND age = 1",
+            "1",
+            "SELECT 0",
+        ),
+    ];
+    for (query, kept, judged) in queries {
+        for (change, answer) in [("age = 5", kept), ("age = 5, owner = 0", judged)] {
+            tell(SCHEMA, async |pair| {
+                pair.first("ALTER TABLE pets ADD UNIQUE (owner)").await;
+                pair.first("BEGIN; SELECT FROM pets WHERE id = 1 FOR UPDATE")
+                    .await;
+                pair.first(&format!("UPDATE pets SET {change} WHERE id = 1"))
+                    .await;
+                pair.second("BEGIN; SELECT 1").await;
+                let query = format!("{query} FOR KEY SHARE");
+                assert_eq!(pair.waiting(&query, "COMMIT").await, answer, "{query}");
+            });
+        }
     }
 }
 

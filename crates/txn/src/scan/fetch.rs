@@ -160,7 +160,12 @@ async fn fetch(
             let (selected, rest) = (Vec::new(), Some(request));
             return Ok(Fetched { selected, rest });
         }
-        page => page?,
+        Err(refusal) => {
+            // The error may tell of any row that the page could have reached.
+            snapshot.note_span(slots, || request.verb.span.clone());
+            return Err(refusal.into());
+        }
+        Ok(page) => page,
     };
     let scan = &request.verb;
     snapshot.note_span(slots, || match &end {

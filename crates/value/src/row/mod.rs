@@ -81,7 +81,7 @@ pub(crate) const EFFORT_FOR_A_SKIP: usize = 4;
 const MAX_SHORT_FIELD_BYTES: usize = 256;
 
 /// One column, still encoded.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Field<'a> {
     tag: u8,
     payload: &'a [u8],

@@ -133,7 +133,7 @@ fn update(assignments: Vec<Assignment>, checks: Vec<Check>) -> Mutation {
             constraints,
         },
         echo: Echo::Nothing,
-        is_reservable: false,
+        reservable: Vec::new(),
     }
 }
 

@@ -101,6 +101,6 @@ fn credit() -> Mutation {
             constraints,
         },
         echo: value::Echo::Nothing,
-        is_reservable: false,
+        reservable: Vec::new(),
     }
 }

@@ -63,7 +63,7 @@ fn every_assignment_reads_the_old_row() {
         filter: None,
         action,
         echo: value::Echo::Nothing,
-        is_reservable: false,
+        reservable: Vec::new(),
     };
     assert_eq!(
         swap.apply(&account(1, "alice", 100), &[]),
@@ -79,7 +79,7 @@ fn a_filter_that_is_null_matches_nothing() {
         filter,
         action: Action::Delete,
         echo: value::Echo::Nothing,
-        is_reservable: false,
+        reservable: Vec::new(),
     };
     assert_eq!(
         delete.matches(&account(1, "alice", Value::Null), &[]),

@@ -295,6 +295,6 @@ fn addition() -> Mutation {
         filter: None,
         action,
         echo: Echo::Nothing,
-        is_reservable: false,
+        reservable: Vec::new(),
     }
 }

@@ -184,18 +184,21 @@ async fn lock_keys(
         }
     }
     cx.refuse_moved(table, if_moved, &written)?;
-    if request.mode == Mode::KeyShare && txn.isolation() != Isolation::ReadCommitted {
+    if request.mode == Mode::KeyShare {
+        let isolation = txn.isolation();
         drop(txn);
-        keep_to_snapshot(cx, table, keys, &mut written).await?;
+        keep_to_snapshot(cx, table, isolation, keys, &mut written).await?;
     }
     Ok(written)
 }
 
-/// Above READ COMMITTED, KEY SHARE gives the snapshot's version of a row that has changed since.
-/// It fails if the key that it is meant to keep is among the changes.
+/// KEY SHARE keeps no update out, so it gives the snapshot's version of a row that has changed since.
+/// If the key that it is meant to keep is among the changes, READ COMMITTED judges the newest
+/// version, and the other levels fail.
 async fn keep_to_snapshot(
     cx: &Context<'_>,
     table: &Rc<Table>,
+    isolation: Isolation,
     keys: &[Key],
     written: &mut [Written],
 ) -> Result<(), Failure> {
@@ -209,6 +212,9 @@ async fn keep_to_snapshot(
         if let (Some(seen), Some(newest)) = (&seen, written.row())
             && table.is_rekeyed(&table.decode(seen)?, &table.decode(newest)?)
         {
+            if isolation == Isolation::ReadCommitted {
+                continue;
+            }
             return Err(cx.failure_in(table, TxnError::Conflict(key.clone())));
         }
         *written = Written::Locked(None);

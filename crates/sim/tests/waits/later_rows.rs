@@ -1,0 +1,126 @@
+//! A statement at READ COMMITTED follows the rows of its snapshot, and takes up no others.
+
+use node::Settings;
+
+use crate::pair::{tell, tell_with};
+
+/// All of the rows are at one shard, and so are changed in the order of their keys.
+const SCHEMA: &str = "CREATE TABLE t (o int, id int, n int, PRIMARY KEY (o, id)); \
+                      INSERT INTO t VALUES (1, 2, 100), (1, 4, 100), (1, 6, 0)";
+const HOLD: &str = "BEGIN; UPDATE t SET n = n WHERE o = 1 AND id = 2";
+const RESERVE: &str = "ALTER TABLE t ALTER n SET (reservable = true)";
+
+#[test]
+fn a_row_that_was_inserted_after_the_snapshot_is_passed_over() {
+    let named = "WHERE o = 1 AND id IN (1, 2, 3)";
+    for (sql, answer) in [
+        (format!("DELETE FROM t {named}"), "DELETE 1"),
+        (format!("UPDATE t SET n = n + 1 {named}"), "UPDATE 1"),
+        (format!("SELECT id FROM t {named} FOR UPDATE"), "2"),
+    ] {
+        for declaration in ["SELECT", RESERVE] {
+            tell(SCHEMA, async |pair| {
+                pair.first(declaration).await;
+                pair.first(HOLD).await;
+                pair.second("BEGIN; SELECT 1").await;
+                let insert = "INSERT INTO t VALUES (1, 1, -10), (1, 3, 10); COMMIT";
+                assert_eq!(pair.waiting(&sql, insert).await, answer, "{sql}");
+            });
+        }
+    }
+}
+
+#[test]
+fn a_row_that_came_to_match_after_the_snapshot_is_passed_over() {
+    let costly = "n > 0 AND length(md5(repeat('x', 9000000 + n))) > 0";
+    for condition in ["n > 0", costly] {
+        tell(SCHEMA, async |pair| {
+            pair.first(HOLD).await;
+            pair.second("BEGIN; SELECT 1").await;
+            let sql = format!("DELETE FROM t WHERE o = 1 AND id IN (2, 6) AND {condition}");
+            let credit = "UPDATE t SET n = 1 WHERE o = 1 AND id = 6; COMMIT";
+            assert_eq!(pair.waiting(&sql, credit).await, "DELETE 1", "{sql}");
+        });
+    }
+}
+
+#[test]
+fn so_is_one_to_which_the_transaction_has_added() {
+    tell(SCHEMA, async |pair| {
+        let add = |amount| format!("UPDATE t SET n = n + {amount} WHERE o = 1 AND id = 6");
+        pair.first(RESERVE).await;
+        pair.first(HOLD).await;
+        pair.second(&format!("BEGIN; {}", add(1))).await;
+        let sql = "DELETE FROM t WHERE o = 1 AND id IN (2, 6) AND n > 1";
+        let credit = format!("{}; COMMIT", add(5));
+        assert_eq!(pair.waiting(sql, &credit).await, "DELETE 1");
+    });
+}
+
+#[test]
+fn a_row_that_was_deleted_and_inserted_again_is_another_row() {
+    let (delete, insert) = (
+        "DELETE FROM t WHERE id = 4",
+        "INSERT INTO t VALUES (1, 4, 7)",
+    );
+    let replacements = [
+        format!("{delete}; {insert}; COMMIT"),
+        format!("{delete}; {insert} ON CONFLICT DO NOTHING; COMMIT"),
+        format!("{delete}; {insert}; UPDATE t SET n = 8 WHERE id = 4; COMMIT"),
+    ];
+    let seekers = [
+        ("DELETE FROM t WHERE id < 5", "DELETE 1"),
+        (
+            "UPDATE t SET n = n + 1 WHERE o = 1 AND id IN (2, 4)",
+            "UPDATE 1",
+        ),
+        ("SELECT id FROM t WHERE id < 5 ORDER BY id FOR UPDATE", "2"),
+    ];
+    for spill_bytes in [1, Settings::default().shard.spill_bytes] {
+        for (replacement, (sql, answer)) in replacements.iter().zip(seekers) {
+            let mut settings = Settings::default();
+            settings.shard.spill_bytes = spill_bytes;
+            tell_with(settings, SCHEMA, async |pair| {
+                pair.first(RESERVE).await;
+                pair.first(HOLD).await;
+                pair.second("BEGIN; SELECT 1").await;
+                assert_eq!(pair.waiting(sql, replacement).await, answer, "{sql}");
+            });
+        }
+    }
+}
+
+#[test]
+fn so_is_one_that_two_transactions_deleted_and_inserted() {
+    tell(SCHEMA, async |pair| {
+        pair.second("BEGIN; DECLARE c CURSOR FOR SELECT id FROM t ORDER BY id FOR UPDATE")
+            .await;
+        pair.first("DELETE FROM t WHERE id = 4").await;
+        pair.first("INSERT INTO t VALUES (1, 4, 7)").await;
+        assert_eq!(pair.second("FETCH ALL c").await, "2 6");
+    });
+}
+
+#[test]
+fn a_replacement_that_was_rolled_back_leaves_the_row_itself() {
+    tell(SCHEMA, async |pair| {
+        pair.first(HOLD).await;
+        pair.first("SAVEPOINT s; DELETE FROM t; INSERT INTO t VALUES (1, 2, 7); ROLLBACK TO s")
+            .await;
+        pair.second("BEGIN; SELECT 1").await;
+        assert_eq!(pair.waiting("DELETE FROM t", "COMMIT").await, "DELETE 3");
+    });
+}
+
+#[test]
+fn for_key_share_shows_no_half_of_a_transfer() {
+    tell(SCHEMA, async |pair| {
+        let audit = "SELECT n FROM t ORDER BY id FOR KEY SHARE";
+        pair.first("BEGIN; SELECT FROM t WHERE id = 4 FOR UPDATE")
+            .await;
+        pair.second("BEGIN; SELECT 1").await;
+        let transfer = "UPDATE t SET n = n - 10 WHERE id = 2; \
+                        UPDATE t SET n = n + 10 WHERE id = 6; COMMIT";
+        assert_eq!(pair.waiting(audit, transfer).await, "100 100 0");
+    });
+}

@@ -262,6 +262,6 @@ given in 64 bits, and one draw can take 2^63 of them. The counts now have 128.
 
 ## A planned handover fails a large transaction
 
-**This one is not mended.** Seed 2002157, one of 2,172 at `d791680`, has a 40001 with no fault behind it. A lead was handed over while a transaction held 30 KB of wide rows
+**This has since been [mended](bugs/b18-large-handover.md).** Seed 2002157, one of 2,172 at `d791680`, has a 40001 with no fault behind it. A lead was handed over while a transaction held 30 KB of wide rows
 at that shard, with their undo notes, and the seed's frames were 32 KiB. A leader hands on only what fits in a frame, which is 64 MiB in production, and larger transactions
 lose their locks. That is read from the trace and the code; no story shows it yet. No data was wrong. A split waits for such a transaction, and a handover that is not urgent should too.

@@ -60,6 +60,11 @@ pub trait StateMachine {
     /// This replica leads, and every command of earlier terms is applied and in the store.
     fn lead(&mut self, leadership: Leadership);
 
+    /// A handover waits until this holds, which it must again soon.
+    fn is_ready_to_bequeath(&self) -> bool {
+        true
+    }
+
     /// The lead is about to be handed over, and the leadership ends when this returns. Barring a
     /// fault, all that has been proposed by then commits, and is the last before the successor's term.
     fn bequeath(&mut self) {}

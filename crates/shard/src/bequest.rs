@@ -69,30 +69,23 @@ impl Leader {
         self.end();
     }
 
-    /// All that is in memory now, and neither logged nor proposed.
-    ///
-    /// The shard serves nobody while a bequest is logged. So transactions that would take it past
-    /// the size of a frame are left out, largest first, and lose their locks.
+    /// All that is in memory now, and neither logged nor proposed. The node's bound on locked rows
+    /// bounds this too.
     pub fn bequest(&self) -> Bequest {
         let locks = self.locks.borrow();
         let mut participants: Vec<_> = locks.participants().collect();
-        participants.sort_by_cached_key(|it| (held_bytes(it, &locks), it.txn));
-        let mut size_bytes = 0;
-        let fitting = participants.into_iter().take_while(|it| {
-            size_bytes += held_bytes(it, &locks);
-            size_bytes <= self.node.host.limits().frame_bytes
-        });
+        participants.sort_by_key(|it| it.txn);
+        let described = participants.iter().filter_map(|it| describe(it, &locks));
         Bequest {
-            participants: fitting.filter_map(|it| describe(it, &locks)).collect(),
+            participants: described.collect(),
             arrivals: self.arrivals.borrow().latest(),
         }
     }
 
-    /// Whether a bequest that is made now would leave nobody out.
-    pub fn can_bequeath_all(&self) -> bool {
+    /// About how large a bequest that is made now would be, at most.
+    pub fn bequest_bytes(&self) -> usize {
         let locks = self.locks.borrow();
-        let size_bytes: usize = locks.participants().map(|it| held_bytes(it, &locks)).sum();
-        size_bytes <= self.node.host.limits().frame_bytes
+        locks.participants().map(|it| held_bytes(it, &locks)).sum()
     }
 
     /// Takes up a bequest. The logged parts must be inherited already, and nothing served since.

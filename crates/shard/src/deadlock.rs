@@ -28,6 +28,8 @@ pub struct Wait {
     /// What else holds locks for the waiter's session, and so cannot release them meanwhile.
     pub companions: Arc<[TxnId]>,
     pub holders: Vec<TxnId>,
+    /// Whether those hold nothing yet, and are only ahead of it in a queue.
+    pub is_deferring: bool,
 }
 
 /// A waiter that must fail, if it still waits for this holder.
@@ -35,6 +37,8 @@ pub struct Wait {
 pub struct Victim {
     pub waiter: TxnId,
     pub holder: TxnId,
+    /// If so it does not fail, but goes ahead in its queue.
+    pub is_deferring: bool,
 }
 
 impl Wait {
@@ -46,16 +50,18 @@ impl Wait {
     }
 
     fn edges(&self, reporter: Reporter) -> impl Iterator<Item = Edge> {
-        let waiter = self.waiter;
+        let (waiter, is_deferring) = (self.waiter, self.is_deferring);
         (self.holders.iter()).map(move |&holder| Edge {
             reporter,
             waiter,
             holder,
+            is_deferring,
         })
     }
 
-    fn age(&self) -> (TxnId, TxnId) {
-        (self.seniority, self.waiter)
+    /// One that only defers counts as the youngest, since its cycle can be broken with no failure.
+    fn age(&self) -> (bool, TxnId, TxnId) {
+        (self.is_deferring, self.seniority, self.waiter)
     }
 }
 
@@ -130,6 +136,7 @@ struct Edge {
     reporter: Reporter,
     waiter: TxnId,
     holder: TxnId,
+    is_deferring: bool,
 }
 
 /// A cycle that spans reporters.
@@ -202,13 +209,18 @@ impl Detector {
             reporter,
             waiter,
             holder,
+            is_deferring,
         } = cycle[0];
         let is_sure = cycle.iter().all(|edge| edge.reporter == reporter)
             || (self.suspicions.get(&waiter)).is_some_and(|it| it.awaited.is_empty())
             || base::planted!("trust-a-stale-wait");
         if is_sure {
             self.suspicions.remove(&waiter);
-            return Some(Victim { waiter, holder });
+            return Some(Victim {
+                waiter,
+                holder,
+                is_deferring,
+            });
         }
         self.suspicions.entry(waiter).or_insert_with(|| {
             self.latest.0 += 1;
@@ -265,6 +277,7 @@ mod tests {
             seniority: waiter,
             companions: Arc::default(),
             holders: vec![holder],
+            is_deferring: false,
         }];
         let report = |answers| Waits {
             reporter,
@@ -307,6 +320,7 @@ mod tests {
             seniority,
             companions: Arc::default(),
             holders: vec![holder],
+            is_deferring: false,
         });
         let report = Waits {
             reporter: Reporter::Shard(ShardId(0)),
@@ -319,7 +333,8 @@ mod tests {
                 .victims,
             [Victim {
                 waiter: rival,
-                holder: rerun
+                holder: rerun,
+                is_deferring: false,
             }]
         );
     }

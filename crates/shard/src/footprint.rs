@@ -66,6 +66,18 @@ impl Footprint {
             .with_hint("Write fewer very wide rows at once."))
     }
 
+    /// Fails a transaction that has locked so many rows that even their hashes fill the node.
+    pub fn check_locks(&self, node: &DataNode) -> Result<(), SqlError> {
+        let limit_bytes = node.settings.max_locked_bytes;
+        if !self.is_too_large(node, limit_bytes) || self.bytes() <= node.settings.max_note_bytes {
+            return Ok(());
+        }
+        let detail = format!("A data node may hold {limit_bytes} bytes of row locks.");
+        Err(SqlError::new(SqlState::OUT_OF_MEMORY, "out of memory")
+            .with_detail(detail)
+            .with_hint("Lock fewer rows in one transaction."))
+    }
+
     pub fn clear(&self) {
         if let Some(node_bytes) = self.node_bytes.get() {
             node_bytes.update(|held| held - self.bytes.take());

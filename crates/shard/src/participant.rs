@@ -44,6 +44,7 @@ pub struct Participant {
     pub footprint: Footprint,
     /// That of its pins and its journal.
     pub notes_footprint: Footprint,
+    pub fingerprints_footprint: Footprint,
     /// Sweeps since its coordinator was last heard from.
     pub silent_sweeps: Cell<u32>,
     /// Sweeps since it began to wait.
@@ -150,6 +151,7 @@ impl Participant {
             last_write: RefCell::default(),
             footprint: Footprint::default(),
             notes_footprint: Footprint::default(),
+            fingerprints_footprint: Footprint::default(),
             silent_sweeps: Cell::default(),
             waiting_sweeps: Cell::default(),
             minds_crowds: Cell::default(),

@@ -6,8 +6,9 @@
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
-use base::{ShardId, Signal, SlotRange, Timestamp, codec};
+use base::{Host, Instant, ShardId, Signal, SlotRange, Timestamp, codec};
 use futures_lite::future::or;
 use placement::ShardReport;
 use replica::{Deposed, Leadership, StateMachine};
@@ -19,6 +20,9 @@ use crate::leader::Leader;
 use crate::machine::{Command, Replicated};
 use crate::shards::DataNode;
 use crate::split::{Ceding, Step};
+
+/// The longest that a split puts off a handover. A node that is stopping has 5 s for all of its own.
+const HANDOVER_DELAY: Duration = Duration::from_secs(2);
 
 pub struct Seat {
     pub node: Rc<DataNode>,
@@ -41,9 +45,19 @@ pub struct Tenure {
     pub leadership: Leadership,
     pub has_served: Cell<bool>,
     pub ceding: Ceding,
+    no_handover_until: Cell<Option<Instant>>,
 }
 
 impl Tenure {
+    /// Is called while a split has locks on their way, which no leader holds and so could bequeath.
+    pub fn put_off_handover(&self, host: &Host) {
+        (self.no_handover_until).set(Some(host.now() + HANDOVER_DELAY));
+    }
+
+    pub fn allow_handover(&self) {
+        self.no_handover_until.take();
+    }
+
     /// Proposes `command` now, and resolves once it is applied.
     pub fn log(&self, command: &Command) -> impl Future<Output = Result<(), Deposed>> + use<> {
         self.leadership.propose(codec::encode(command))
@@ -186,6 +200,7 @@ impl StateMachine for Machine {
             leadership,
             has_served: Cell::default(),
             ceding: Ceding::default(),
+            no_handover_until: Cell::default(),
         });
         seat.tenure.replace(Some(tenure.clone()));
         let founding = seat.founding_slots.filter(|_| state.holding.is_empty());
@@ -196,6 +211,11 @@ impl StateMachine for Machine {
             seat.serve(&tenure, slots, seat.node.host.or_halt(bequest));
         }
         seat.remind_heir(&tenure);
+    }
+
+    fn is_ready_to_bequeath(&self) -> bool {
+        let until = self.0.tenure().and_then(|it| it.no_handover_until.get());
+        until.is_none_or(|until| until <= self.0.node.host.now())
     }
 
     fn bequeath(&mut self) {

@@ -15,7 +15,7 @@ use crate::participant::{Participant, Stage};
 use crate::protocol::{Decide, Finish, Outcome, Refusal};
 use crate::verbs;
 
-const SWEEP_EVERY: Duration = Duration::from_millis(50);
+pub const SWEEP_EVERY: Duration = Duration::from_millis(50);
 /// A transaction of which nothing is heard for this long is abandoned.
 const ABANDONED_SWEEPS: u32 = 24;
 /// A blind transaction has at least this long to reach all of its shards.

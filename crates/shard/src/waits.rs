@@ -13,6 +13,7 @@ use crate::deadlock::{Reporter, Victim, Wait, Waits, consult};
 use crate::leader::Leader;
 use crate::participant::Participant;
 use crate::protocol::Refusal;
+use crate::sweeper::SWEEP_EVERY;
 
 /// A wait that lasts this long may be a deadlock.
 const LASTING_SWEEPS: u32 = 2;
@@ -21,8 +22,20 @@ const ALERT_LOOK_EVERY: Duration = Duration::from_millis(10);
 const ALERT_LOOKS: u32 = 100;
 
 impl Leader {
-    /// Is called once a sweep.
+    /// Is called once a sweep. Waits that have lasted are reported once more before the next, since
+    /// a cycle across shards is found by one further report, and confirmed by another.
     pub fn report_lasting_waits(self: &Rc<Self>) {
+        self.report_unless_alert();
+        if self.has_reported_waits.get() {
+            let leader = self.clone();
+            self.spawn(async move {
+                leader.node.host.sleep(SWEEP_EVERY / 2).await;
+                leader.report_unless_alert();
+            });
+        }
+    }
+
+    fn report_unless_alert(self: &Rc<Self>) {
         if self.alert_looks.get() == 0 {
             self.report();
         }
@@ -52,11 +65,15 @@ impl Leader {
         let is_alert = self.alert_looks.get() > 0;
         let is_chosen = |it: &Participant| is_alert || it.waiting_sweeps.get() >= LASTING_SWEEPS;
         let locks = self.locks.borrow();
-        let wait = |waiter: &Rc<Participant>| Wait {
-            waiter: waiter.txn,
-            seniority: waiter.seniority.get(),
-            companions: waiter.companions.borrow().clone().unwrap_or_default(),
-            holders: locks.awaited_by(waiter),
+        let wait = |waiter: &Rc<Participant>| {
+            let ahead = locks.deferred_to_by(waiter);
+            Wait {
+                waiter: waiter.txn,
+                seniority: waiter.seniority.get(),
+                companions: waiter.companions.borrow().clone().unwrap_or_default(),
+                is_deferring: !ahead.is_empty(),
+                holders: [locks.awaited_by(waiter), ahead].concat(),
+            }
         };
         let waiters = (locks.participants()).filter(|it| it.is_waiting() && is_chosen(it));
         waiters.map(wait).collect()
@@ -95,7 +112,12 @@ impl Leader {
         let Some(waiter) = locks.participant(victim.waiter).cloned() else {
             return;
         };
-        if locks.awaited_by(&waiter).contains(&victim.holder) {
+        if victim.is_deferring {
+            if locks.deferred_to_by(&waiter).contains(&victim.holder) {
+                base::rare!("shard: a sharer goes ahead to break a deadlock");
+                locks.let_ahead(&waiter);
+            }
+        } else if locks.awaited_by(&waiter).contains(&victim.holder) {
             base::rare!("shard: a deadlock is broken");
             locks.turn_away(&waiter, Refusal::Deadlock);
         }

@@ -77,6 +77,7 @@ impl Transaction {
             seniority: self.seniority,
             companions: self.company.companions().unwrap_or_default(),
             holders,
+            is_deferring: false,
         };
         let report = Waits {
             reporter: Reporter::Waiter(self.id),

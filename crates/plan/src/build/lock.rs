@@ -66,12 +66,12 @@ impl Planner {
         let lateral = &columns_of(&lock.lateral) & &may_change;
         let mut outer_joins = Vec::new();
         for (conditions, nullable) in &lock.outer_joins {
-            if let Some(condition) = at_risk(conditions, &may_change) {
+            if let Some(condition) = self.at_risk(conditions, &may_change) {
                 outer_joins.push((condition, nullable));
                 may_change.extend(nullable);
             }
         }
-        let rechecked = at_risk(recheck, &may_change);
+        let rechecked = self.at_risk(recheck, &may_change);
         let judged = columns_of(outer_joins.iter().map(|(it, _)| it).chain(&rechecked));
         let wanted = &below.columns | &judged;
         below.columns = &(&wanted - &brought) | &(&keys | &lateral);
@@ -102,6 +102,13 @@ impl Planner {
         };
         self.built(operator, layout, input.estimate.costing(KEY_COST))
     }
+
+    /// Those of `conditions` that read a column which may change, or are volatile, as one.
+    fn at_risk(&self, conditions: &[Expr], may_change: &Ids) -> Option<Expr> {
+        let is_at_risk =
+            |it: &&Expr| self.is_volatile(it) || !columns_of([*it]).is_disjoint(may_change);
+        all_of(conditions.iter().filter(is_at_risk).cloned().collect())
+    }
 }
 
 fn key_of((target, columns): &Target) -> Vec<Id> {
@@ -111,12 +118,6 @@ fn key_of((target, columns): &Target) -> Vec<Id> {
 fn locked_columns(lock: &tree::Lock) -> Ids {
     let targets = lock.targets.iter();
     targets.flat_map(|(_, columns)| columns.clone()).collect()
-}
-
-/// Those of `conditions` that read a column which may change, as one.
-fn at_risk(conditions: &[Expr], may_change: &Ids) -> Option<Expr> {
-    let is_at_risk = |it: &&Expr| !columns_of([*it]).is_disjoint(may_change);
-    all_of(conditions.iter().filter(is_at_risk).cloned().collect())
 }
 
 /// The weakest lock lets its row go on changing, and so brings only a version that is newer than

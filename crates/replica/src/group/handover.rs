@@ -154,6 +154,9 @@ impl Group {
 
     fn find_successor(&self) -> Option<NodeId> {
         let office = self.office.as_ref()?;
+        if !self.machine.is_ready_to_bequeath() {
+            return None;
+        }
         let is_ready = |peer, steady_ticks| {
             office.followers[&peer].steady_ticks >= steady_ticks
                 && self.progress(peer).matched >= office.handover.last_index_at_tick

@@ -118,6 +118,33 @@ impl Locks {
         Vec::from_iter(waiter.behind.borrow().as_deref().map(|(txn, _)| *txn))
     }
 
+    /// The waiters that `waiter` lets go first, if no holder keeps it out.
+    pub fn deferred_to_by(&self, waiter: &Participant) -> Vec<TxnId> {
+        let Some((key, mode)) = &*waiter.awaited.borrow() else {
+            return Vec::new();
+        };
+        let lock = (self.rows.get(key)).filter(|lock| lock.holders.admit(waiter, *mode));
+        let ahead = lock.into_iter().flat_map(|it| it.queue.ahead_of(waiter));
+        ahead.take(MAX_BLOCKERS).collect()
+    }
+
+    /// Serves `waiter` before those that it has deferred to.
+    pub fn let_ahead(&mut self, waiter: &Participant) {
+        let awaited = waiter.awaited.borrow().clone();
+        if let Some((key, _)) = awaited {
+            self.amend(key, |lock| lock.queue.let_ahead(waiter));
+        }
+    }
+
+    /// Whether `asker` could have the row in `mode` only by going ahead of a waiter.
+    pub fn would_overtake(&self, asker: &Participant, key: &Key, mode: Mode) -> bool {
+        self.rows
+            .get(key)
+            .is_some_and(|Lock { holders, queue, .. }| {
+                queue.bars(mode) && holders.admit(asker, mode) && !holders.include(asker)
+            })
+    }
+
     /// What `txn` has made of the row, if that is in memory.
     pub fn write(&self, txn: TxnId, key: &Key) -> Option<&RowWrite> {
         match &self.rows.get(key)?.holders.hold {

@@ -1,9 +1,9 @@
 //! A transaction's pins as a whole: how they are logged, and what becomes of too many.
 //!
 //! A pin has no row to spill. So once they take too much memory, those in each table give way to
-//! one *blanket* over the keys from the first to the last. A blanket keeps out newcomers, even from
-//! rows that were never pinned once they are too many for their fingerprints, and disturbs nobody who is there
-//! already. It grants nothing: its holder goes on pinning rows one by one.
+//! one *blanket* over the keys from the first to the last. A blanket keeps newcomers from the rows
+//! whose [fingerprints](super::Fingerprints) it has, and disturbs nobody who is there already. It grants
+//! nothing: its holder goes on pinning rows one by one.
 //!
 //! The log is told of blankets much sooner, to keep a prepare short. Only a leader that inherits the
 //! prepared transaction goes by those, and only until it has heard the outcome.
@@ -120,36 +120,29 @@ impl Locks {
                 && (!asker.is_companion(*holder) || base::planted!("wait-behind-ones-own-blanket"))
                 && blanket.mode.conflicts_with(mode)
                 && blanket.spans.iter().any(|it| it.contains(key.as_bytes()))
-                && self.was_pinned(*holder, blanket.mode, key) != Some(false)
+                && (self.fingerprints.get(holder)).is_none_or(|it| it.include(blanket.mode, key))
                 && !base::planted!("ignore-a-blanket")
         };
         self.blankets.iter().find(bars).map(|(holder, _)| *holder)
     }
 
-    /// Whether a blanket of `holder`'s bars `mode` at `key` without knowing that it was pinned.
-    pub fn bars_by_range(&self, holder: TxnId, key: &Key, mode: Mode) -> bool {
-        let own = self.blankets.iter().filter(|it| it.0 == holder);
-        own.map(|(_, blanket)| blanket).any(|blanket| {
-            blanket.mode.conflicts_with(mode)
-                && blanket.spans.iter().any(|it| it.contains(key.as_bytes()))
-                && self.was_pinned(holder, blanket.mode, key).is_none()
-        })
+    /// The strongest pin of `txn`'s on the row that has given way to a blanket.
+    pub fn blanketed_pin(&self, txn: TxnId, key: &Key) -> Option<Mode> {
+        let fingerprints = self.fingerprints.get(&txn)?;
+        (Mode::ALL.into_iter()).rfind(|mode| fingerprints.include(*mode, key))
     }
 
-    fn was_pinned(&self, holder: TxnId, mode: Mode, key: &Key) -> Option<bool> {
-        self.fingerprints.get(&holder)?.include(mode, key)
-    }
-
-    fn take_fingerprints(&mut self, participant: &Participant) {
-        let Pins { rows, blankets } = self.pins(participant);
-        let fingerprints = self.fingerprints.entry(participant.txn).or_default();
-        for mode in Mode::ALL {
-            if blankets.iter().all(|blanket| blanket.mode != mode) {
-                fingerprints.begin(mode);
-            }
+    /// Takes the row from under its blankets, if they hold more of it than `most`.
+    pub fn uncover(&mut self, participant: &Rc<Participant>, key: &Key, most: Option<Mode>) {
+        let Some(fingerprints) = self.fingerprints.get_mut(&participant.txn) else {
+            return;
+        };
+        let stronger = Mode::ALL.into_iter().filter(|mode| Some(*mode) > most);
+        let removed = stronger.filter(|mode| fingerprints.remove(*mode, key));
+        if let (1.., Some(mode)) = (removed.count(), most) {
+            // A pin that was made stronger before it gave way left no fingerprint of its own.
+            self.seize(participant, key, Want::Pin(mode));
         }
-        rows.iter()
-            .for_each(|(key, mode)| fingerprints.add(*mode, key));
     }
 
     pub fn blanketed_by(&self, txn: TxnId) -> impl Iterator<Item = &KeySpan> {
@@ -159,8 +152,9 @@ impl Locks {
 
     pub fn blanket_pins(&mut self, participant: &Rc<Participant>) {
         base::rare!("shard: pins give way to a blanket");
-        self.take_fingerprints(participant);
         let mut pins = self.pins(participant);
+        let fingerprints = self.fingerprints.entry(participant.txn).or_default();
+        (pins.rows.iter()).for_each(|(key, mode)| fingerprints.add(*mode, key));
         pins.blanket_rows();
         (self.blankets).retain(|(holder, _)| *holder != participant.txn);
         self.inherit_pins(participant, pins);

@@ -6,11 +6,15 @@
 //!
 //! Whoever could share the row with its holders *defers* to a waiter who cannot, or a stream of
 //! sharers would starve that one. But not for long: PostgreSQL would have let it in, and a wait for
-//! one who holds nothing must never become a deadlock.
+//! one who holds nothing must never become a deadlock. Only the sharers of a key, as of an advisory
+//! lock, defer for as long as it takes. The deadlock detector is told of that wait, and ends it by
+//! letting them in.
 
 use std::collections::VecDeque;
 use std::mem;
 use std::rc::Rc;
+
+use base::TxnId;
 
 use super::lock::Holders;
 use super::{Place, Want};
@@ -45,6 +49,8 @@ pub(super) struct Waiter {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Temper {
     Patient,
+    /// It keeps its place behind other waiters, unless that is found to be a deadlock.
+    Orderly,
     /// It has no use for the lock once another has changed the row.
     Wary,
     /// It waits only for holders that are committing.
@@ -54,7 +60,9 @@ pub enum Temper {
 impl Temper {
     /// One who holds some of the row already may be the very one that the others are waiting for.
     pub(super) fn defers(self, asker: &Participant, holders: &Holders) -> bool {
-        let has_deferred = asker.is_waiting() && asker.waiting_sweeps.get() >= DEFERRING_SWEEPS;
+        let has_deferred = self != Self::Orderly
+            && asker.is_waiting()
+            && asker.waiting_sweeps.get() >= DEFERRING_SWEEPS;
         self != Self::Impatient && !has_deferred && !holders.include(asker)
     }
 }
@@ -102,6 +110,20 @@ impl Queue {
         wanted.any(|it| it.conflicts_with(mode)) && !base::planted!("overtake-the-queue")
     }
 
+    /// The earlier waiters that `waiter` lets go first, if it is [orderly](Temper::Orderly).
+    pub(super) fn ahead_of(&self, waiter: &Participant) -> impl Iterator<Item = TxnId> {
+        let is_it = |it: &Waiter| it.participant.txn == waiter.txn && it.temper == Temper::Orderly;
+        let place = self.waiters.iter().position(is_it).unwrap_or(0);
+        let is_rival =
+            move |it: &&Waiter| (it.want.mode()).conflicts_with(self.waiters[place].want.mode());
+        (self.waiters.range(..place).filter(is_rival)).map(|it| it.participant.txn)
+    }
+
+    pub(super) fn let_ahead(&mut self, waiter: &Participant) {
+        let is_it = |it: &&mut Waiter| it.participant.txn == waiter.txn;
+        (self.waiters.iter_mut().filter(is_it)).for_each(|it| it.temper = Temper::Impatient);
+    }
+
     pub(super) fn leave(&mut self, participant: &Rc<Participant>) {
         let mut waiters = self.waiters.iter();
         if let Some(place) = waiters.position(|it| Rc::ptr_eq(&it.participant, participant)) {
@@ -127,7 +149,8 @@ impl Queue {
 
     /// The row or its holders may have changed, and some may want to give up.
     pub(super) fn rouse(&self) {
-        let restless = (self.waiters.iter()).filter(|it| it.temper != Temper::Patient);
+        let restless = (self.waiters.iter())
+            .filter(|it| matches!(it.temper, Temper::Wary | Temper::Impatient));
         restless.for_each(|waiter| waiter.participant.changed.notify());
     }
 

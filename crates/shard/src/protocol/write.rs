@@ -145,6 +145,14 @@ pub enum IfHeld {
     Evict,
 }
 
+impl Lock {
+    /// Whether it shares a key, as an advisory lock or a definition is shared. As in PostgreSQL, it
+    /// then never goes ahead of a waiter that it would keep out.
+    pub fn keeps_its_place(self) -> bool {
+        self.aim == Aim::Key && self.mode == Mode::Share
+    }
+}
+
 impl IfHeld {
     pub fn waits(self) -> bool {
         matches!(self, Self::Wait | Self::Evict)

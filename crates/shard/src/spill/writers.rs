@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use base::{HashSet, Key, TxnId, codec};
+use value::SqlError;
 
 use super::lane::Room;
 use crate::footprint::pins_cost;
@@ -45,13 +46,13 @@ impl Leader {
             Footing::Blind | Footing::Standing => Ok(()),
             Footing::Snapshot | Footing::Peek | Footing::Newest => {
                 footprint.check_room(&self.node)?;
-                self.bound_notes(participant);
+                self.bound_notes(participant)?;
                 self.spill_if_large(participant).await
             }
         }
     }
 
-    fn bound_notes(&self, participant: &Rc<Participant>) {
+    fn bound_notes(&self, participant: &Rc<Participant>) -> Result<(), SqlError> {
         let pin_bytes = {
             let pinned = participant.pinned.borrow();
             pins_cost(pinned.keys().len(), pinned.key_bytes())
@@ -63,12 +64,22 @@ impl Leader {
         footprint.clear();
         footprint.grow(&self.node, pin_bytes + journal.bytes());
         if !footprint.is_too_large(&self.node, self.node.settings.max_note_bytes) {
-            return;
+            return Ok(());
         }
-        match pin_bytes > journal.bytes() {
-            true => self.locks.borrow_mut().blanket_pins(participant),
-            false => journal.forget(),
+        if pin_bytes <= journal.bytes() {
+            journal.forget();
+            return Ok(());
         }
+        self.locks.borrow_mut().blanket_pins(participant);
+        self.count_fingerprints(participant);
+        participant.fingerprints_footprint.check_locks(&self.node)
+    }
+
+    pub fn count_fingerprints(&self, participant: &Participant) {
+        let (locks, footprint) = (self.locks.borrow(), &participant.fingerprints_footprint);
+        let fingerprints = locks.fingerprints.get(&participant.txn);
+        footprint.clear();
+        footprint.grow(&self.node, fingerprints.map_or(0, |it| it.size_bytes()));
     }
 
     /// One lot gathers while the last is on its way, and no more, so a writer goes no faster than

@@ -85,6 +85,7 @@ impl Seat {
         let own = tenure.clone();
         self.spawn(tenure, async move {
             task.await;
+            own.allow_handover();
             own.ceding.backlog.take();
             own.ceding.is_busy.set(false);
         });
@@ -167,6 +168,7 @@ impl Cession {
                 break bequest;
             }
             base::rare!("shard: a cut is put off");
+            self.tenure.allow_handover();
             self.seat.node.host.sleep(RETRY_PAUSE).await;
         };
         self.tenure.ceding.backlog.take();
@@ -195,14 +197,21 @@ impl Cession {
     async fn cut(&mut self, pages: &Pages) -> Result<Option<Bequest>, Dropped> {
         let seat = self.seat.clone();
         let leader = seat.leader().ok_or(Dropped)?;
-        if !leader.can_bequeath_all() && !base::planted!("split-without-a-large-transaction") {
-            return Ok(None);
-        }
-        let mut bequest = leader.bequest();
         // Unprepared locks go in one message, so the cut is put off while they are too many.
-        if codec::encode(&bequest).len() > seat.node.host.limits().frame_bytes / 2 {
+        let frame_bytes = seat.node.host.limits().frame_bytes;
+        let mut bequest = match leader.bequest_bytes() {
+            bytes if bytes <= frame_bytes => leader.bequest(),
+            _ if base::planted!("split-without-a-large-transaction") => {
+                let mut bequest = leader.bequest();
+                bequest.retain(|_| false);
+                bequest
+            }
+            _ => return Ok(None),
+        };
+        if codec::encode(&bequest).len() > frame_bytes / 2 {
             return Ok(None);
         }
+        self.tenure.put_off_handover(&seat.node.host);
         let stopped_at = seat.node.host.now();
         leader.give_back_reserves();
         seat.pause();

@@ -41,7 +41,9 @@ pub async fn inherit(seat: Rc<Seat>, tenure: Rc<Tenure>, news: Inherit) -> Resul
     let slots = || seat.state.borrow().holding.slots();
     if slots().is_none() {
         let step = Step::Inherit(news.slots, news.handed);
+        tenure.put_off_handover(&seat.node.host);
         tenure.log(&Command::Split(step)).await?;
+        tenure.allow_handover();
         tenure.leadership.set_copying(false);
         // The locks are good only for the first leader of all. Another copy may have started it.
         if let (Some(slots), false) = (slots(), tenure.has_served.get()) {

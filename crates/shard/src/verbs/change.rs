@@ -142,6 +142,7 @@ impl Writer<'_> {
         };
         let (leader, txn) = (self.leader, self.participant.txn);
         let mut held = leader.locks.borrow().held(txn, key);
+        held.pin = held.pin.max(leader.locks.borrow().blanketed_pin(txn, key));
         let own = leader.locks.borrow().write(txn, key).cloned();
         let own = own.map(|write| write.row);
         let own = own.or_else(|| Some(leader.spilled_by(txn, key)?.row));

@@ -28,6 +28,13 @@ impl Writer<'_> {
         if self.keeper(key, want.mode()).is_some() {
             return Ok(None);
         }
+        if let Change::Lock(lock) = change
+            && lock.keeps_its_place()
+            && !lock.if_held.waits()
+            && (locks.borrow()).would_overtake(self.participant, key, lock.mode)
+        {
+            return turn_down(key, lock.if_held).map(Some);
+        }
         let temper = self.temper(change);
         let taken = (locks.borrow_mut()).try_take(self.participant, key, want, temper);
         match taken.or_else(|| self.succeed(key, want)) {
@@ -122,13 +129,7 @@ impl Writer<'_> {
         match change {
             Change::Lock(lock) if lock.if_held.waits() => None,
             Change::Lock(lock) if self.is_held_by_the_running(key, lock.mode) => {
-                Some(match lock.if_held {
-                    // To skip a row that may be free would be a wrong answer.
-                    IfHeld::Skip if !self.is_barred_only_by_range(key, lock.mode) => {
-                        Ok(Claim::Settled(Written::Skipped))
-                    }
-                    _ => Err(Refusal::Held(key.clone())),
-                })
+                Some(turn_down(key, lock.if_held))
             }
             _ => None,
         }
@@ -142,13 +143,6 @@ impl Writer<'_> {
         let blockers = locks.blockers(self.participant, key, mode);
         let mut holders = blockers.iter().chain(keeper);
         holders.any(|it| it.is_running() && !it.is_earlier_run_of(self.participant))
-    }
-
-    fn is_barred_only_by_range(&self, key: &Key, mode: Mode) -> bool {
-        let locks = self.leader.locks.borrow();
-        let keeper = self.keeper(key, mode);
-        keeper.is_some_and(|txn| locks.bars_by_range(txn, key, mode))
-            && locks.blockers(self.participant, key, mode).is_empty()
     }
 
     /// Another transaction that holds the row against `mode`, without a lock in memory.
@@ -233,8 +227,17 @@ impl Writer<'_> {
         let may_lose = self.if_locked == IfLocked::Wait(OnConflict::Fail);
         match change {
             Change::Lock(lock) if !lock.if_held.waits() => Temper::Impatient,
+            Change::Lock(lock) if lock.keeps_its_place() => Temper::Orderly,
             _ if may_lose && self.minds_newer_versions(change) => Temper::Wary,
             _ => Temper::Patient,
         }
+    }
+}
+
+/// What becomes of a lock that cannot be had, and does not wait.
+fn turn_down(key: &Key, if_held: IfHeld) -> Result<Claim, Refusal> {
+    match if_held {
+        IfHeld::Skip => Ok(Claim::Settled(Written::Skipped)),
+        _ => Err(Refusal::Held(key.clone())),
     }
 }

@@ -43,6 +43,7 @@ pub async fn rewind(
         (leader.locks.borrow_mut()).dismiss(&participant, refusal.clone());
         return Err(refusal);
     }
+    leader.count_fingerprints(&participant);
     leader.locks.borrow().wake_behind(participant.txn);
     leader.retract_waits();
     participant.conclude(Course::Done);
@@ -126,6 +127,7 @@ async fn restore(
     if !base::planted!("rewind-no-addition") {
         (leader.locks.borrow_mut()).keep_additions(participant, &key, additions);
     }
+    (leader.locks.borrow_mut()).uncover(participant, &key, held.pin);
     let own = leader.locks.borrow().write(participant.txn, &key).cloned();
     // An earlier leader may have acted on this note and on an older one, and so released the row.
     let is_still_held = own.is_some() || leader.spilled_by(participant.txn, &key).is_some();

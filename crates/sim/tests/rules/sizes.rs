@@ -194,3 +194,16 @@ fn a_large_selection_goes_to_one_shard_at_a_time() {
         assert_eq!(sent.get(), 1);
     });
 }
+
+#[test]
+fn a_handover_passes_on_more_than_fits_in_a_frame() {
+    tell_small(&[], async |bank, teller| {
+        teller.run(FILL).await.unwrap();
+        let twice = "UPDATE wide SET body = repeat('b', 10000); SAVEPOINT s; DELETE FROM wide";
+        let mut writer = bank.holder(twice).await;
+        bank.sim.sleep(SECOND / 2).await;
+        bank.hand_over(bank.group(Bob)).await;
+        writer.run("ROLLBACK TO s; COMMIT").await.unwrap();
+        assert_eq!(count(teller, "wide WHERE left(body, 1) = 'b'").await, 12);
+    });
+}

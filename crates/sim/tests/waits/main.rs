@@ -6,6 +6,7 @@ mod later_rows;
 mod migrations;
 mod moved_rows;
 mod pair;
+mod queues;
 mod range_locks;
 mod rechecks;
 mod sequences;

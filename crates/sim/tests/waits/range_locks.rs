@@ -35,3 +35,33 @@ fn they_stay_free_under_a_new_leader() {
         assert_eq!(pair.second(FREE).await, "2 4 6");
     });
 }
+
+#[test]
+fn a_rollback_to_a_savepoint_releases_just_the_locks_that_came_since() {
+    with_odd_rows_locked(async |pair| {
+        pair.first("SELECT FROM t WHERE id = 2 FOR SHARE; SAVEPOINT s")
+            .await;
+        pair.first("SELECT FROM t WHERE id < 5 FOR UPDATE").await;
+        assert_eq!(pair.second(FREE).await, "6");
+        pair.first("ROLLBACK TO s").await;
+        assert_eq!(pair.second(FREE).await, "4 6");
+        let shared = FREE.replace("UPDATE", "SHARE");
+        assert_eq!(pair.second(&shared).await, "2 4 6");
+    });
+}
+
+#[test]
+fn a_transaction_whose_locks_find_no_room_at_all_fails_and_nobody_else() {
+    let schema = "CREATE TABLE t (tenant int, id int, PRIMARY KEY (tenant, id)); \
+                  INSERT INTO t SELECT 1, generate_series(1, 8000)";
+    let mut settings = Settings::default();
+    settings.shard.max_note_bytes = 50_000;
+    settings.shard.max_locked_bytes = 100_000;
+    tell_with(settings, schema, async |pair| {
+        let lock =
+            |most| format!("SELECT count(*) FROM (SELECT FROM t WHERE id <= {most} FOR UPDATE) l");
+        assert_eq!(pair.first(&format!("BEGIN; {}", lock(2000))).await, "2000");
+        assert_eq!(pair.first(&lock(8000)).await, "53200");
+        assert_eq!(pair.second("DELETE FROM t WHERE id = 7").await, "DELETE 1");
+    });
+}

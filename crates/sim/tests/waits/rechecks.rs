@@ -131,3 +131,23 @@ fn a_child_may_refer_to_a_parent_that_has_changed_but_not_to_one_that_its_snapsh
         assert_eq!(pair.second("INSERT INTO cars VALUES (3)").await, "40001");
     });
 }
+
+#[test]
+fn a_volatile_condition_is_judged_again_after_a_wait_though_it_reads_no_column() {
+    let chosen = "WHERE id = 1 AND nextval('s') = 1";
+    for (sql, answer) in [
+        (format!("UPDATE pets SET owner = 0 {chosen}"), "UPDATE 0"),
+        (
+            format!("SELECT id FROM pets {chosen} FOR UPDATE"),
+            "SELECT 0",
+        ),
+    ] {
+        tell(SCHEMA, async |pair| {
+            pair.first("CREATE SEQUENCE s").await;
+            pair.first("BEGIN; UPDATE pets SET age = 5 WHERE id = 1")
+                .await;
+            pair.second("BEGIN; SELECT 1").await;
+            assert_eq!(pair.waiting(&sql, "COMMIT").await, answer, "{sql}");
+        });
+    }
+}

@@ -34,13 +34,6 @@ pub enum Access {
     Define,
 }
 
-/// A transaction that is short of room for row locks takes locks on ranges of keys instead.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Locking {
-    ByRow,
-    ByRange,
-}
-
 #[derive(Clone, Debug)]
 pub struct Footprint {
     pub access: Access,
@@ -184,16 +177,6 @@ impl Linked {
 }
 
 impl Footprint {
-    /// Whether a statement with this footprint may keep out one that wants `wanted`.
-    pub fn may_block(&self, wanted: &Self, locking: Locking) -> bool {
-        match (locking, self.access) {
-            // Every writer may have to lock its table's definition, and those are rows of one table.
-            (Locking::ByRange, Access::Define) => true,
-            (Locking::ByRange, Access::Lock) => self.shares_a_table_with(wanted),
-            _ => self.shares_a_row_with(wanted),
-        }
-    }
-
     fn shares_a_table_with(&self, other: &Self) -> bool {
         self.tables.iter().any(|it| other.tables.contains(it))
     }

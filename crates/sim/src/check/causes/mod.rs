@@ -17,7 +17,6 @@ use node::Settings;
 use simhost::{Ailment, Disturbance};
 
 use self::attempt::{Attempt, Span, overlap};
-use self::footprint::Locking;
 use self::names::Presence;
 use super::Violation;
 use crate::client::{Conversation, Exchange, Failure};
@@ -88,13 +87,6 @@ pub fn check_causes(conversations: &[Conversation], run: &Circumstances) -> Resu
 }
 
 impl Circumstances {
-    fn locking(&self) -> Locking {
-        match self.settings.shard.max_note_bytes < AMPLE_NOTE_BYTES {
-            true => Locking::ByRange,
-            false => Locking::ByRow,
-        }
-    }
-
     /// The moment after which `attempt` neither holds a lock nor can still commit.
     fn settled(&self, attempt: &Attempt<'_>) -> Duration {
         let lag = match attempt.was_left_running() && attempt.commit().is_some() {
@@ -159,7 +151,8 @@ impl Case<'_> {
             STOPPING => (self.met_a_stop(), "nobody told its coordinator to stop"),
             TOO_OLD => (self.may_be_too_old(), "its snapshot was young and in use"),
             TOO_MUCH => (
-                self.run.locking() == Locking::ByRange || self.makes_too_wide_a_row(),
+                self.run.settings.shard.max_note_bytes < AMPLE_NOTE_BYTES
+                    || self.makes_too_wide_a_row(),
                 "there was room for all that it did",
             ),
             state if ALREADY_THERE.contains(&state) => (

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::Case;
 use super::attempt::{Attempt, Level, Span, Step, overlap};
-use super::footprint::{Access, Locking};
+use super::footprint::Access;
 
 impl<'a> Case<'a> {
     /// The other transactions that may have been at work during `span`.
@@ -64,8 +64,7 @@ impl<'a> Case<'a> {
         let contends = |rival: &&Attempt<'_>| {
             let mut held = rival.steps_by(self.failed.ended);
             held.any(|held| {
-                let is_wanted =
-                    |it: &Step<'_>| held.footprint.may_block(&it.footprint, self.run.locking());
+                let is_wanted = |it: &Step<'_>| held.footprint.shares_a_row_with(&it.footprint);
                 rival.locks(held) && wanted.clone().any(is_wanted)
             })
         };
@@ -115,12 +114,7 @@ impl<'a> Case<'a> {
             was_in_flight && (attempt.locks(step) || step.words.starts_with(&["commit"]))
         };
         let places = (0..attempt.steps.len()).filter(may_wait);
-        let locking = self.run.locking();
-        places.map(move |place| Waiter {
-            attempt,
-            place,
-            locking,
-        })
+        places.map(move |place| Waiter { attempt, place })
     }
 }
 
@@ -129,7 +123,6 @@ impl<'a> Case<'a> {
 struct Waiter<'a> {
     attempt: &'a Attempt<'a>,
     place: usize,
-    locking: Locking,
 }
 
 impl Waiter<'_> {
@@ -139,7 +132,7 @@ impl Waiter<'_> {
             steps.any(|(place, held)| {
                 (place < holder.place || held.footprint.has_several_rows())
                     && holder.attempt.locks(held)
-                    && held.footprint.may_block(&wanted.footprint, self.locking)
+                    && held.footprint.shares_a_row_with(&wanted.footprint)
             })
         };
         !ptr::eq(self.attempt, holder.attempt) && self.wants().any(is_held)

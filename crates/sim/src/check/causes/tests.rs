@@ -169,11 +169,11 @@ fn a_name_is_there_or_gone_only_if_someone_may_have_left_it_so() {
 }
 
 #[test]
-fn blankets_can_deadlock_transactions_that_share_no_row() {
+fn a_lack_of_memory_excuses_no_deadlock_of_transactions_that_share_no_row() {
     let (one, other) = ("DROP TABLE a", "DROP TABLE b");
     let clients: [&[_]; 2] = [&[(1, 5, one, "40P01 deadlock")], &[(1, 6, other, "")]];
     let mut run = calm();
     assert!(!passes_in(&run, &clients));
     run.settings.shard.max_note_bytes = 1;
-    assert!(passes_in(&run, &clients));
+    assert!(!passes_in(&run, &clients));
 }

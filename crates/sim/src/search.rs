@@ -27,6 +27,7 @@ const STAGED_BUGS: &[&str] = &[
     "add-without-bound",
     "adopt-for-ever",
     "authorize-no-blind-write",
+    "come-back-while-folding",
     "commit-after-a-revocation",
     "delete-a-grave-at-the-horizon",
     "discard-on-stale-word",

@@ -314,7 +314,7 @@ pub struct RowLock {
 pub enum IfMoved {
     /// The statement would not want the row at any other key.
     PassOver,
-    /// The statement fails with 40001, since it may still want the row.
+    /// It meets a conflict, and so begins again if it can, since it may still want the row.
     Fail,
 }
 

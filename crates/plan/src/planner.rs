@@ -27,6 +27,8 @@ pub struct Annex {
     pub read: Vec<TableId>,
     /// The tables whose rows it may lock, other than to write them.
     pub locked: Vec<Rc<Table>>,
+    /// Whether it changes or locks rows of its snapshot, which may have changed since.
+    pub follows_rows: bool,
     /// Whether each row must pass all the steps that have effects before the next one starts.
     pub goes_row_by_row: bool,
 }
@@ -292,6 +294,7 @@ impl Annex {
             common_tables: Vec::new(),
             read: Vec::new(),
             locked: Vec::new(),
+            follows_rows: false,
             goes_row_by_row: false,
         }
     }

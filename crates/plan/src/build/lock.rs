@@ -21,6 +21,7 @@ impl Planner {
                 self.annex.locked.push(target.table.clone());
             }
         }
+        self.annex.follows_rows = true;
         let conditions = std::mem::take(&mut demand.conditions);
         let recheck = [&lock.recheck[..], &conditions].concat();
         let mut below = Demand {

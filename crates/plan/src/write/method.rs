@@ -19,6 +19,8 @@ impl Planner {
             kind,
             returning,
         } = write;
+        self.annex.follows_rows |=
+            !matches!(&kind, WriteKind::Insert(it) if it.on_conflict.is_none());
         let draws_keys = matches!(&kind, WriteKind::Insert(it) if it.draws_keys);
         let target = Target::new(&table, self.catalog(), draws_keys);
         let overlap = self.uses.overlap(table.oid);

@@ -29,25 +29,49 @@ const SEEKERS: [(&str, &str); 10] = [
 ];
 
 #[test]
-fn a_statement_that_may_still_want_a_moved_row_fails() {
+fn a_statement_that_may_still_want_a_moved_row_acts_as_if_it_had_come_after_the_move() {
     let moves = [
         "UPDATE t SET id = 3 WHERE id = 1",
         "UPDATE t SET id = 3 - id",
         "UPDATE t SET id = 3 WHERE id = 1; INSERT INTO t VALUES (1, 'z', 'z', 0)",
     ];
+    let (earlier, look) = ("UPDATE t SET n = 5 WHERE id = 0", "TABLE t ORDER BY id");
+    let schema = format!("{SCHEMA}, (0, 'w', 'w', 0)");
     for (seek, _) in SEEKERS {
-        for change in moves {
-            tell(SCHEMA, async |pair| {
+        for change in moves.map(|it| it.replace("3 - id", "3 - id WHERE id > 0")) {
+            let mut expected = Vec::new();
+            tell(&schema, async |pair| {
+                for sql in [earlier, &change, seek, look] {
+                    expected.push(pair.first(sql).await);
+                }
+            });
+            tell(&schema, async |pair| {
                 pair.first(&format!("BEGIN; {change}")).await;
-                pair.second("BEGIN; SELECT 1").await;
-                assert_eq!(
-                    pair.waiting(seek, "COMMIT").await,
-                    "40001",
-                    "{change}; {seek}"
-                );
+                pair.second(&format!("BEGIN; {earlier}")).await;
+                let answer = pair.waiting(seek, "COMMIT").await;
+                pair.second("COMMIT").await;
+                let outcome = [answer, pair.first(look).await];
+                assert_eq!(outcome, expected[2..], "{change}; {seek}");
             });
         }
     }
+}
+
+#[test]
+fn what_it_had_done_by_then_is_neither_done_nor_shown_twice() {
+    tell(SCHEMA, async |pair| {
+        pair.first("INSERT INTO t SELECT g, 'y', 'y', 0 FROM generate_series(3, 200) g")
+            .await;
+        pair.first("BEGIN; UPDATE t SET id = 999 WHERE id = 200")
+            .await;
+        pair.second("BEGIN; SAVEPOINT s; SELECT 1").await;
+        let credit = "UPDATE t SET n = n + 1 RETURNING id";
+        let returned = pair.waiting(credit, "COMMIT").await;
+        assert_eq!(returned.split(' ').count(), 200);
+        assert_eq!(pair.second("SELECT sum(n) FROM t").await, "500");
+        pair.second("ROLLBACK TO s; COMMIT").await;
+        assert_eq!(pair.first("SELECT sum(n) FROM t").await, "300");
+    });
 }
 
 #[test]

@@ -65,7 +65,7 @@ fn a_row_that_was_waited_for_is_judged_as_it_now_is() {
         ),
         (
             "SELECT g FROM pets, generate_series(1, age) g WHERE id = 1 FOR UPDATE OF pets",
-            "40001",
+            "1 2 3 4 5",
         ),
     ];
     for (query, answer) in queries {

@@ -11,6 +11,7 @@ mod guess;
 mod identity;
 mod idle;
 mod lookahead;
+mod restart;
 mod savepoints;
 mod snapshot;
 mod statements;
@@ -326,6 +327,10 @@ impl Session {
         }
         self.caller.draws.get_mut().keep();
         self.take_snapshot().await?;
+        if self.may_need_restarts() {
+            let statement = (prepared, origin);
+            return Box::pin(self.execute_with_restarts(statement, parameters, sink)).await;
+        }
         let transaction = self.transaction.as_mut().expect("it has a snapshot");
         let invocation = Invocation {
             prepared,

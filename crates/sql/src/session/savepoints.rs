@@ -80,11 +80,18 @@ impl Session {
         self.state.savepoints.last_set
     }
 
+    pub(super) fn next_savepoint_number(&mut self) -> SavepointNumber {
+        let last_set = &mut self.state.savepoints.last_set;
+        last_set.0 += 1;
+        self.caller.watches.get_mut().last_savepoint = *last_set;
+        *last_set
+    }
+
     pub(super) fn set_savepoint(&mut self, name: &str) -> Result<&'static str, Failure> {
         self.refuse_if_failed()?;
         self.refuse_outside_block("SAVEPOINT")?;
         self.course.turn_ordinary()?;
-        let savepoints = &mut self.state.savepoints;
+        let savepoints = &self.state.savepoints;
         if savepoints.len() >= MAX_SAVEPOINTS {
             let message =
                 format!("a transaction cannot have more than {MAX_SAVEPOINTS} savepoints");
@@ -99,11 +106,10 @@ impl Session {
             + deferred.bytes_apart_from(last.map(|it| &it.deferred));
         let total_bytes = savepoints.held_bytes() + bytes;
         self.engine.memory().check(bytes, total_bytes)?;
-        savepoints.last_set.0 += 1;
-        self.caller.watches.get_mut().last_savepoint = savepoints.last_set;
-        Rc::make_mut(&mut savepoints.stack).push_back(Savepoint {
+        let number = self.next_savepoint_number();
+        Rc::make_mut(&mut self.state.savepoints.stack).push_back(Savepoint {
             name: name.into(),
-            number: savepoints.last_set,
+            number,
             variables: self.caller.variables.clone(),
             deferred: self.caller.deferred.get_mut().clone(),
             draft: self.caller.draft.get_mut().clone(),

@@ -79,13 +79,10 @@ fn a_conflict_needs_a_rival_that_may_have_committed_the_same_row_meanwhile() {
 }
 
 #[test]
-fn at_read_committed_a_conflict_needs_a_key_that_changed_during_the_statement() {
+fn at_read_committed_no_change_to_a_row_excuses_a_conflict() {
     let begin = (10, 11, "BEGIN ISOLATION LEVEL READ COMMITTED", "");
     let against = |rival| passes(&[&[begin, (20, 23, ONE, CONFLICT)], &[rival]]);
-    assert!(against((21, 22, "UPDATE t SET id = 2", "")));
-    assert!(!against((12, 13, "UPDATE t SET id = 2", "")));
-    assert!(!against((21, 22, "UPDATE u SET id = 2", "")));
-    assert!(!against((21, 22, "UPDATE t SET id = 2", "23505 duplicate")));
+    assert!(!against((21, 22, "UPDATE t SET id = 2", "")));
     assert!(!against((21, 22, "DELETE FROM t", "")));
 }
 

@@ -223,12 +223,12 @@ impl Failure {
         Self { error, cause }
     }
 
-    /// A transaction's own rewrite of `table` has copied rows that its snapshot does not show.
-    pub(crate) fn rewritten_past_snapshot(table: Option<&Rc<Table>>) -> Self {
+    /// A transaction's change to `table` has copied, or would destroy, rows that its snapshot does not show.
+    pub(crate) fn unseen_rows(table: Option<&Rc<Table>>) -> Self {
         let name = table.map_or("", |it| &it.name);
         let error = conflict().with_table(name).with_detail(format!(
             "Rows of table \"{name}\" were changed after this transaction began, and before it \
-             rewrote the table."
+             locked the table."
         ));
         let cause = Cause::Conflict;
         Self { error, cause }

@@ -7,7 +7,7 @@ use base::TableId;
 use schema::{Catalog, IndexState, Object, Oid, Persistence, Relation, Table, Version};
 
 use super::AccessChange;
-use super::dependency::dependencies;
+use super::dependency::{depended_on, dependencies};
 use super::editor::Editor;
 use super::work::Work;
 
@@ -31,6 +31,8 @@ pub struct Alteration {
     pub numbered: Vec<TableId>,
     /// In the order in which to do it.
     pub work: Vec<Work>,
+    /// The tables that lose stored values: they are dropped or truncated, or lose a column.
+    pub emptied: Vec<Oid>,
     /// Storage that nothing will refer to.
     pub discarded: Vec<TableId>,
     /// The index that IF NOT EXISTS has found, if that is still being built and so may never exist.
@@ -112,6 +114,7 @@ impl Editor<'_> {
             restarted,
             gated: BTreeSet::from_iter(gated.copied()).into_iter().collect(),
             seized: seized.into_iter().filter(|_| is_left).collect(),
+            emptied: self.emptied(&changed),
             discarded: discarded(before, self.catalog(), &changed),
             changed: changed.into_iter().collect(),
             catalog: self.names.catalog,
@@ -198,6 +201,20 @@ impl Editor<'_> {
         fenced
     }
 
+    fn emptied(&self, changed: &BTreeSet<Oid>) -> Vec<Oid> {
+        let loses_values = |old: &&Rc<Table>| {
+            self.catalog().table(old.oid).is_none_or(|new| {
+                let is_rewritten =
+                    (self.conversions.get(&old.oid)).is_some_and(|it| it.must_rewrite);
+                let mut columns = old.visible_columns();
+                (new.id != old.id && !is_rewritten)
+                    || columns.any(|(position, _)| !new.columns[position].is_visible())
+            })
+        };
+        let tables = changed.iter().filter_map(|oid| self.before().table(*oid));
+        tables.filter(loses_values).map(|it| it.oid).collect()
+    }
+
     /// Those for whose readers PostgreSQL would wait. Each such table is also fenced or locked.
     fn relations_to_seize(&self, changed: &BTreeSet<Oid>) -> BTreeSet<Oid> {
         let (before, after) = (self.before(), self.catalog());
@@ -269,16 +286,13 @@ impl Editor<'_> {
     /// otherwise wait for locks on other owners' objects, from which it may not evict.
     fn dependencies_to_hold(&self, new: &Object, work: &[Work]) -> BTreeSet<Oid> {
         let (before, after) = (self.before(), self.catalog());
-        let of = |catalog, object| {
-            BTreeSet::from_iter(dependencies(catalog, object).iter().map(|it| it.on.object))
-        };
         match &before.object(new.oid()) {
             Some(old)
                 if work.is_empty() && AccessChange::between(before, after, new.oid()).is_some() =>
             {
-                &of(after, new) - &of(before, old)
+                &depended_on(after, new) - &depended_on(before, old)
             }
-            _ => of(after, new),
+            _ => depended_on(after, new),
         }
     }
 }

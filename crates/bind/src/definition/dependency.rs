@@ -1,5 +1,7 @@
 //! What each part of an object cannot do without. Nothing is stored: it is read off the definitions.
 
+use std::collections::BTreeSet;
+
 use schema::{Catalog, Object, Oid, Rule, Source, Table, View};
 use value::{Expr, Type};
 
@@ -54,6 +56,12 @@ impl Piece {
 struct List<'a> {
     catalog: &'a Catalog,
     all: Vec<Dependency>,
+}
+
+/// The objects that `object` cannot do without, which may include itself.
+pub fn depended_on(catalog: &Catalog, object: &Object) -> BTreeSet<Oid> {
+    let all = dependencies(catalog, object);
+    all.iter().map(|it| it.on.object).collect()
 }
 
 pub fn dependencies(catalog: &Catalog, object: &Object) -> Vec<Dependency> {

@@ -40,6 +40,7 @@ use value::{SqlError, SqlState};
 
 pub use access_change::AccessChange;
 pub use alteration::{Alteration, Claim, Hold};
+pub use dependency::depended_on;
 pub use work::Work;
 
 use crate::Bound;

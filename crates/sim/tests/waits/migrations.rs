@@ -91,6 +91,50 @@ fn a_transaction_does_not_use_the_newer_rows_that_its_own_rewrite_has_copied() {
 }
 
 #[test]
+fn a_migration_destroys_no_row_that_its_copy_has_missed() {
+    let copy = "LOCK t; INSERT INTO spare TABLE t";
+    for (migration, last) in [
+        (copy, "TRUNCATE t"),
+        (copy, "DROP TABLE t CASCADE"),
+        (
+            "ALTER TABLE t ADD w int; UPDATE t SET w = v",
+            "ALTER TABLE t DROP v CASCADE",
+        ),
+    ] {
+        for (rival, is_refused) in [("t", true), ("log", false)] {
+            tell(SCHEMA, async |pair| {
+                pair.second(SNAPSHOT).await;
+                pair.first(&format!("INSERT INTO {rival} VALUES (3)")).await;
+                assert!(pair.second(migration).await.ends_with(" 2"));
+                let answer = pair.second(&format!("{last}; COMMIT")).await;
+                assert_eq!(
+                    answer,
+                    if is_refused { "40001" } else { "COMMIT" },
+                    "{last}"
+                );
+            });
+        }
+    }
+}
+
+#[test]
+fn the_system_catalogs_show_the_snapshot_and_the_transactions_own_changes() {
+    let list = "SELECT relname FROM pg_class WHERE relname IN ('new', 'own', 'apart') ORDER BY 1";
+    for (own, answer) in [
+        (DEFINE, "apart own"),
+        ("CREATE VIEW own AS TABLE new", "40001"),
+        ("CREATE TABLE apart ()", "40001"),
+    ] {
+        tell(SCHEMA, async |pair| {
+            pair.second(SNAPSHOT).await;
+            pair.first("CREATE TABLE new (); DROP TABLE apart").await;
+            pair.second(own).await;
+            assert_eq!(pair.second(list).await, answer, "{own}");
+        });
+    }
+}
+
+#[test]
 fn no_write_commits_once_what_it_rests_on_has_changed_or_is_being_changed() {
     for (used, change) in [
         ("INSERT INTO outer_view VALUES (3)", REPLACE_VIEW),

@@ -244,6 +244,8 @@ impl<'a> Author<'a> {
         if let Some(rewritten) = tables.find(is_elsewhere) {
             return Err(Failure::concurrent_definition(Some(rewritten)));
         }
+        self.check_nothing_unseen_is_lost(committed, alteration)
+            .await?;
         let mut newer_rows = Vec::new();
         for work in &alteration.work {
             if let Work::Rewrite { from, .. } = work
@@ -254,6 +256,22 @@ impl<'a> Author<'a> {
             }
         }
         Ok(newer_rows)
+    }
+
+    /// A migration that copies rows and then drops their table or their column has copied only what
+    /// its snapshot shows. To destroy any later change is a conflict, as to overwrite it would be.
+    async fn check_nothing_unseen_is_lost(
+        &self,
+        committed: &Catalog,
+        alteration: &Alteration,
+    ) -> Result<(), Failure> {
+        for old in (alteration.emptied.iter()).filter_map(|oid| committed.table(*oid)) {
+            let is_used = self.draft.borrow().uses.contains_key(&old.oid);
+            if is_used && self.txn.has_missed_changes_to(old.id).await? {
+                return Err(Failure::unseen_rows(Some(old)));
+            }
+        }
+        Ok(())
     }
 
     pub async fn store(&mut self, settled: &Settled) -> Result<(), Failure> {

@@ -1,6 +1,7 @@
 //! What one transaction has to do with the catalog: its own changes, its locks, and the versions of
 //! the tables that it writes.
 
+use std::cell::OnceCell;
 use std::rc::Rc;
 
 use bind::definition::{AccessChange, Claim, Hold};
@@ -57,7 +58,11 @@ pub struct Viewpoint {
     /// That of the epoch, which may be later than the snapshot's.
     pub committed: Rc<Catalog>,
     /// What its statements see.
-    visible: Rc<Catalog>,
+    pub visible: Rc<Catalog>,
+    /// That of the snapshot.
+    pub then: Rc<Catalog>,
+    /// What the system catalogs show, once that has been asked.
+    pub listed: OnceCell<Option<Rc<Catalog>>>,
 }
 
 impl Own {
@@ -139,7 +144,7 @@ impl Draft {
             .is_none_or(|seen| seen < epoch && self.view().is_none_or(|it| it.epoch < epoch))
     }
 
-    fn view(&self) -> Option<&Viewpoint> {
+    pub(super) fn view(&self) -> Option<&Viewpoint> {
         self.own.as_ref()?.view.as_ref()
     }
 
@@ -188,9 +193,10 @@ impl Catalogs {
             false => self.latest(database).await?,
         };
         let mut visible = draft.still_over(&committed, txn).await?;
-        for old in then.tables().filter(|_| !may_move) {
-            let table = visible.table(old.oid).filter(|it| it.id == old.id);
-            if let Some(table) = table.and_then(|it| fit_to_snapshot(it, old)) {
+        for base in committed.tables().filter(|_| !may_move) {
+            // Storage of its own holds only what it has written itself.
+            let table = visible.table(base.oid).filter(|it| it.id == base.id);
+            if let Some(table) = table.and_then(|it| fit_to_snapshot(it, then.table(base.oid))) {
                 Rc::make_mut(&mut visible).put(table.into());
             }
         }
@@ -198,6 +204,8 @@ impl Catalogs {
             epoch,
             committed,
             visible,
+            then,
+            listed: OnceCell::new(),
         });
         Ok(())
     }
@@ -219,8 +227,9 @@ pub(super) fn overlay<'a>(
 }
 
 /// What to show of `table`, if not itself, to one who reads rows as of when it was `old`.
-fn fit_to_snapshot(table: &Rc<Table>, old: &Rc<Table>) -> Option<Table> {
-    let was_ready = |id| old.indexes.iter().any(|it| it.id == id && it.is_readable());
+fn fit_to_snapshot(table: &Rc<Table>, old: Option<&Rc<Table>>) -> Option<Table> {
+    let was_ready =
+        |id| old.is_some_and(|old| old.indexes.iter().any(|it| it.id == id && it.is_readable()));
     let is_ahead = |index: &schema::Index| index.is_readable() && !was_ready(index.id);
     table.indexes.iter().any(is_ahead).then(|| {
         let mut table = Table::clone(table);

@@ -22,6 +22,7 @@ mod cache;
 mod draft;
 mod draws;
 mod gate;
+mod listing;
 mod load;
 mod news;
 mod occupancy;

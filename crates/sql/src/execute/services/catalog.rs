@@ -69,10 +69,18 @@ impl Context<'_> {
         &self,
         relation: Relation,
     ) -> Result<Rc<Rows>, Failure> {
-        let mirror = self.services().mirror();
         let rows = match relation.source() {
-            Source::Catalog(compute) => return Ok(mirror.rows(relation, compute)),
-            Source::Sequences(compute) => compute((&mirror, &self.positions().await?)),
+            Source::Catalog(compute) => {
+                let catalog = &self.caller.draft.borrow().listed(&self.run.catalog)?;
+                let listed = Services {
+                    catalog,
+                    ..self.services()
+                };
+                return Ok(listed.mirror().rows(relation, compute));
+            }
+            Source::Sequences(compute) => {
+                compute((&self.services().mirror(), &self.positions().await?))
+            }
             Source::Settings(compute) => compute(&self.caller.variables.settings()),
             Source::Cursors(compute) => {
                 let open = self.caller.declared.iter().filter_map(Weak::upgrade);

@@ -45,18 +45,14 @@ impl Context<'_> {
                 false => (draw.await, check.await),
             };
             let latest = latest?;
-            let newest = Services {
-                catalog: &latest,
-                ..known
-            };
-            let is_unchanged = |call: &Row| known.sequence(call) == newest.sequence(call);
-            if Rc::ptr_eq(&latest, &catalog) || calls.iter().all(is_unchanged) {
+            if known.has_sequences_of(&latest, calls) {
                 return values;
             }
             catalog = latest;
         }
     }
 
+    /// Fails if the counter was copied meanwhile, perhaps without the new position.
     pub(super) async fn set_values(&self, calls: &[Row]) -> Result<Vec<Value>, Failure> {
         let catalog = &self.newest_catalog(calls).await?;
         let newest = Services {
@@ -67,7 +63,7 @@ impl Context<'_> {
         for operands in calls {
             values.push(newest.set_value(operands).await?);
         }
-        Ok(values)
+        self.newest_catalog(calls).await.map(|_| values)
     }
 
     /// Waits for any other transaction that is changing a sequence that `calls` name.
@@ -117,6 +113,13 @@ impl Context<'_> {
 }
 
 impl Services<'_> {
+    /// Whether `catalog` defines the sequences that `calls` name just as its own does.
+    fn has_sequences_of(&self, catalog: &Rc<Catalog>, calls: &[Row]) -> bool {
+        let other = Services { catalog, ..*self };
+        Rc::ptr_eq(catalog, self.catalog)
+            || (calls.iter()).all(|call| self.sequence(call) == other.sequence(call))
+    }
+
     /// Calls in a row for one sequence share a request.
     async fn next_values(&self, calls: &[Row]) -> Result<Vec<Value>, Failure> {
         let mut values = Vec::with_capacity(calls.len());

@@ -160,9 +160,10 @@ impl Enrolled {
         let first = read(files::VERIFIER).inspect_err(|error| {
             tracing::warn!("the superuser's first password will not be accepted: {error}");
         });
-        let first = first.ok();
-        let secret = first.clone().or_else(|| read(files::NODE.key).ok());
-        let secret = secret.unwrap_or_default();
-        postgres::Authenticator::new(first.as_deref().map(str::trim), secret.as_bytes())
+        let first = first.unwrap_or_default();
+        let mut lines = first.split_whitespace();
+        let (verifier, decoy_key) = (lines.next(), lines.next().map(str::to_owned));
+        let decoy_key = decoy_key.or_else(|| read(files::NODE.key).ok());
+        postgres::Authenticator::new(verifier, decoy_key.unwrap_or_default().as_bytes())
     }
 }

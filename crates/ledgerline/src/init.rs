@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::bail;
 use base::{Address, Host};
-use node::InitOptions;
+use node::{Admin, InitError, InitOptions};
 use tls::{Credentials, Kind, OperatorFolder, TOKEN_LIFETIME, files};
 
 use crate::admin::Target;
@@ -55,7 +55,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     let wait = args.wait.map_or(wait, |it| Duration::from_secs(it.into()));
     let deadline = Instant::now() + wait;
-    if let Some(operator) = operator.clone().filter(OperatorFolder::has_authority) {
+    if let Some(operator) = operator.clone().filter(OperatorFolder::has_authority)
+        && are_founders_awaited(&operator, &oracles)?
+    {
         let credentials = operator.credentials()?;
         let enrol = async move |host| {
             enrol_founders(&host, oracles, &operator, &credentials, deadline).await
@@ -67,7 +69,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         shards: args.shards,
         patience: deadline.saturating_duration_since(Instant::now()),
     };
-    let founded = (args.target).ask(async move |admin| Ok(admin.init(options).await?))?;
+    let outcome = (args.target).ask(async move |admin| Ok(admin.init(options).await?));
+    let is_founded = (outcome.as_ref().err())
+        .is_none_or(|error| error.downcast_ref() == Some(&InitError::AlreadyFounded));
+    if let Some(operator) = operator.as_ref().filter(|_| is_founded) {
+        operator.note_founded()?;
+    }
+    let founded = outcome?;
     say(status::render(&founded, Detail::Brief))?;
     operator.map_or(Ok(()), |operator| {
         say(format_args!(
@@ -108,6 +116,28 @@ fn check_founders(operator: &OperatorFolder, oracles: &[Address]) -> anyhow::Res
             path.display(),
         ),
         _ => Ok(()),
+    }
+}
+
+/// Whether the cluster has yet to be founded. Only until then does a plain token at an oracle's
+/// address earn the authority.
+fn are_founders_awaited(operator: &OperatorFolder, oracles: &[Address]) -> anyhow::Result<bool> {
+    let oracles = oracles.to_vec();
+    let status = host::run(Some(operator.credentials()?), async move |host| {
+        let admin = Admin::new(&host, &oracles);
+        admin.await_turn().await;
+        admin.status().await
+    })?;
+    let path = operator.founded_path();
+    match status {
+        Ok(status) => Ok(status.cluster.is_none() && !path.exists()),
+        // Silence proves nothing: the true oracles may only be down.
+        Err(_) if path.exists() => bail!(
+            "the cluster of these credentials is already founded, though no oracle answers\n\
+             hint: to found a new one with them, delete {}",
+            path.display(),
+        ),
+        Err(_) => Ok(true),
     }
 }
 

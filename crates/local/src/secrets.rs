@@ -76,6 +76,10 @@ impl Cluster {
             command.arg("--insecure");
             return Ok(());
         };
+        // Its oracles are given the authority here, and never by `init`.
+        if !operator.founded_path().exists() {
+            operator.note_founded()?;
+        }
         let applicant = Applicant {
             folder: operator.path().join(&node.name),
             name: node.name.clone(),

@@ -21,18 +21,32 @@ impl Verifier {
     /// How often a password that is given in plain text is hashed. This is PostgreSQL's count.
     pub const ITERATIONS: u32 = 4096;
 
+    /// The most that a verifier which is given ready-made may have. Whoever names its role is sent
+    /// the salt, and each iteration is paid for in telling whether the password is empty.
+    pub const MAX_SALT_BYTES: usize = 256;
+    pub const MAX_ITERATIONS: u32 = 1_000_000;
+
     /// The verifier of `password`. Working it out takes a few milliseconds.
     pub fn derive(password: &str, salt: &[u8]) -> Self {
+        Self::derive_with(password, salt, Self::ITERATIONS)
+    }
+
+    /// Whether this accepts the empty password. It takes as long as a client's login does.
+    pub fn is_of_empty_password(&self) -> bool {
+        Self::derive_with("", &self.salt, self.iterations).stored_key == self.stored_key
+    }
+
+    fn derive_with(password: &str, salt: &[u8], iterations: u32) -> Self {
         // As in PostgreSQL and its clients, a password that SASLprep refuses is used as it is.
         let password = stringprep::saslprep(password).unwrap_or(password.into());
         let salted: [u8; 32] =
-            pbkdf2::pbkdf2_hmac_array::<Sha256, 32>(password.as_bytes(), salt, Self::ITERATIONS);
+            pbkdf2::pbkdf2_hmac_array::<Sha256, 32>(password.as_bytes(), salt, iterations);
         let sign = |message: &[u8]| {
             let mac = Hmac::<Sha256>::new_from_slice(&salted).expect("a key may be of any length");
             mac.chain_update(message).finalize().into_bytes()
         };
         Self {
-            iterations: Self::ITERATIONS,
+            iterations,
             salt: salt.to_vec(),
             stored_key: Sha256::digest(sign(b"Client Key")).into(),
             server_key: sign(b"Server Key").into(),

@@ -127,16 +127,17 @@ impl Caller {
             .clone()
     }
 
-    /// Requires one of `any_of` on an object that a running statement has come to name. `own` is
-    /// the statement's catalog, which alone has what the statement itself has made.
+    /// Requires of `role` one of `any_of` on an object that a running statement has come to name.
+    /// `own` is the statement's catalog, which alone has what the statement itself has made.
     pub(crate) fn require(
         &self,
+        role: Oid,
         any_of: Privileges,
         oid: Oid,
         own: &Rc<Catalog>,
     ) -> Result<(), SqlError> {
         let catalog = self.judge_or(own);
-        let rights = catalog.rights(self.variables.actor().current);
+        let rights = catalog.rights(role);
         match (catalog.object(oid), own.object(oid)) {
             (Some(object), _) => rights.require(any_of, &object, Extent::Whole),
             (None, Some(object)) if object.owner().is_some_and(|it| rights.acts_as(it)) => Ok(()),

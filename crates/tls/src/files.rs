@@ -14,7 +14,8 @@ use crate::Error;
 pub const ROOTS: &str = "ca.crt";
 /// The certificate and key of the cluster's own authority. Only operators and oracles have it.
 pub const AUTHORITY: &str = "authority.pem";
-/// What SCRAM checks the superuser's first password against.
+/// What SCRAM checks the superuser's first password against. Its second line is a random key,
+/// from which the salts of unknown roles are made.
 pub const VERIFIER: &str = "superuser.scram";
 
 /// A certificate's file, and its key's.

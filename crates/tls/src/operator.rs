@@ -4,7 +4,8 @@
 //! ca.crt            what nodes and SQL clients trust
 //! authority.pem     the authority's key; or, under an operator's own, admin.crt and admin.key
 //! password          the superuser's first password
-//! superuser.scram   its verifier, which nodes are given with their certificates
+//! superuser.scram   its verifier and a random key, which nodes are given with their certificates
+//! founded           says that `init` must give the authority to nobody else
 //! ```
 
 use std::path::{Path, PathBuf};
@@ -20,6 +21,9 @@ use crate::{Authority, Credentials, Error, Kind, Token, credentials, files};
 
 const PASSWORD: &str = "password";
 const PASSWORD_BYTES: usize = 18;
+const DECOY_KEY_BYTES: usize = 32;
+/// Exists once the cluster of this folder is known to be founded.
+const FOUNDED: &str = "founded";
 /// A command's certificate lives in its memory alone, and must outlast the longest drain.
 const COMMAND_LIFETIME: Duration = Duration::from_hours(30 * 24);
 
@@ -55,7 +59,9 @@ impl OperatorFolder {
             };
             let verifier = postgres_protocol::password::scram_sha_256(password.as_bytes());
             files::write(&self.password_path(), &format!("{password}\n"))?;
-            files::write(&self.0.join(files::VERIFIER), &verifier)?;
+            let decoy_key = BASE64_URL_SAFE_NO_PAD.encode(random::<DECOY_KEY_BYTES>()?);
+            let lines = format!("{verifier}\n{decoy_key}\n");
+            files::write(&self.0.join(files::VERIFIER), &lines)?;
         }
         if !self.roots_path().exists() {
             let authority = Authority::load(&self.0)?.map_or_else(Authority::generate, Ok)?;
@@ -73,6 +79,15 @@ impl OperatorFolder {
     /// Whether this holds the cluster's own authority, and so can admit nodes.
     pub fn has_authority(&self) -> bool {
         self.0.join(files::AUTHORITY).exists()
+    }
+
+    /// The file that exists once its cluster is known to be founded.
+    pub fn founded_path(&self) -> PathBuf {
+        self.0.join(FOUNDED)
+    }
+
+    pub fn note_founded(&self) -> Result<(), Error> {
+        files::write(&self.founded_path(), "")
     }
 
     pub fn token(&self, kind: Kind, lifetime: Duration) -> Result<Token, Error> {

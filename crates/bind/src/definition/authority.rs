@@ -1,11 +1,13 @@
 //! Whether the current role may make a change. A definition is always worked out from the latest
 //! catalog, so it is refused on the spot, before it has locked anything.
 
-use schema::{Extent, Object, Oid, Privileges, Relation, Rights, denied};
+use std::collections::BTreeSet;
+
+use schema::{Catalog, Extent, Object, Oid, Privileges, Relation, Rights, denied};
 use syntax::ast::definition::Role;
 use value::{SqlError, SqlState};
 
-use super::dependency::enum_in;
+use super::dependency::{Part, dependencies, enum_in};
 use super::editor::{Editor, kind_of};
 use crate::Bound;
 
@@ -87,7 +89,8 @@ impl<'a> Editor<'a> {
     }
 
     /// Requires CREATE wherever the statement has made a relation, and USAGE on the type of each
-    /// column that it has made or retyped. Many clauses can do either, so this goes by the outcome.
+    /// column that it has made or retyped, and on each that a new stored expression mentions. Many
+    /// clauses can do these, so this goes by the outcome.
     pub fn require_for_outcome(&self) -> Bound<()> {
         for object in self
             .touched
@@ -106,6 +109,12 @@ impl<'a> Editor<'a> {
                     self.require(Privileges::USAGE, used)?;
                 }
             }
+            let known = self.before().object(object.oid());
+            let known = known.map(|it| enums_relied_on(self.before(), &it));
+            let used = enums_relied_on(self.catalog(), &object);
+            for (_, used) in used.difference(&known.unwrap_or_default()) {
+                self.require(Privileges::USAGE, *used)?;
+            }
         }
         Ok(())
     }
@@ -118,4 +127,11 @@ fn column_enums(object: &Object) -> Vec<Option<Oid>> {
         Object::View(view) => view.columns.iter().map(|it| enum_in(it.ty)).collect(),
         _ => Vec::new(),
     }
+}
+
+/// Each part of `object` that stands in the way of dropping an enum, with that enum.
+fn enums_relied_on(catalog: &Catalog, object: &Object) -> BTreeSet<(Part, Oid)> {
+    let all = dependencies(catalog, object).into_iter();
+    let on_enums = all.filter(|it| catalog.enumeration(it.on.object).is_some());
+    on_enums.map(|it| (it.of, it.on.object)).collect()
 }

@@ -5,9 +5,15 @@ use syntax::ast::QualifiedName;
 use syntax::ast::definition::{Configure, CreateSchema, Kind, Role};
 use value::SqlState;
 
+use super::Hold;
 use super::editor::Editor;
 use super::refuse;
 use crate::Bound;
+
+/// The most that is stored for one role in all databases, or for one database for all roles.
+const MAX_SETTINGS_BYTES: usize = 64 << 10;
+/// About what a setting costs in memory beyond its text.
+const SETTING_OVERHEAD_BYTES: usize = 128;
 
 impl Editor<'_> {
     pub fn create_database(&mut self, name: &str, owner: Option<&Role>) -> Bound<()> {
@@ -81,6 +87,24 @@ impl Editor<'_> {
                 name,
                 value,
             });
+            self.bound_settings(database, role)?;
+        }
+        Ok(())
+    }
+
+    /// Every coordinator keeps all stored settings in memory, and any role may store its own.
+    fn bound_settings(&mut self, database: Option<Oid>, role: Option<Oid>) -> Bound<()> {
+        let holder = role.or(database);
+        // Transactions that each kept to the bound would otherwise exceed it together.
+        self.held.extend(holder.map(|it| (it, Hold::Amend)));
+        let settings = self.catalog().cluster().settings();
+        let own = settings.filter(|it| it.role.or(it.database) == holder);
+        let sizes = own.map(|it| SETTING_OVERHEAD_BYTES + it.name.len() + it.value.len());
+        if sizes.sum::<usize>() > MAX_SETTINGS_BYTES {
+            let kib = MAX_SETTINGS_BYTES >> 10;
+            let message =
+                format!("the stored settings of a role or a database cannot exceed {kib} KiB");
+            return refuse(SqlState::PROGRAM_LIMIT_EXCEEDED, message);
         }
         Ok(())
     }

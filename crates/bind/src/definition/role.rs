@@ -99,7 +99,19 @@ impl Editor<'_> {
         }
         let verifier =
             Verifier::parse(text).unwrap_or_else(|| Verifier::derive(text, &self.given.salt));
-        if verifier == Verifier::derive("", &verifier.salt) {
+        let (salt_bytes, iterations) = (Verifier::MAX_SALT_BYTES, Verifier::MAX_ITERATIONS);
+        if verifier.salt.len() > salt_bytes || verifier.iterations > iterations {
+            let message = format!(
+                "a verifier cannot have more than {salt_bytes} bytes of salt or {iterations} iterations"
+            );
+            return refuse(SqlState::PROGRAM_LIMIT_EXCEEDED, message);
+        }
+        let tested = verifier.clone();
+        let is_empty = match verifier.iterations > Verifier::ITERATIONS {
+            true => base::effort::elsewhere(move || tested.is_of_empty_password()),
+            false => tested.is_of_empty_password(),
+        };
+        if is_empty {
             let notice = "empty string is not a valid password, clearing password";
             self.notices.push(notice.to_owned());
             return Ok(None);

@@ -57,8 +57,9 @@ struct Expectation {
 }
 
 impl Authenticator {
-    /// `decoy_key` is a secret. It should be the same at every coordinator and after a restart, or
-    /// a changing salt would give away that a role does not exist.
+    /// `decoy_key` is a random secret: a salt that followed from a password would let anyone test
+    /// guesses at that. It should be the same at every coordinator and after a restart, or a
+    /// changing salt would give away that a role does not exist.
     pub fn new(first_verifier: Option<&str>, decoy_key: &[u8]) -> Self {
         Self {
             first_verifier: first_verifier.and_then(Verifier::parse),

@@ -410,3 +410,20 @@ fn two_grants_cannot_close_a_circle_of_roles_between_them() {
         assert_eq!(state(granted.await), "0LP01");
     });
 }
+
+#[test]
+fn settings_that_are_stored_side_by_side_keep_to_their_bound_together() {
+    tell(async |bank| {
+        let store = |name| format!("ALTER ROLE clerk SET app.{name} = '{}'", "x".repeat(40_000));
+        let (mut second, mut first) = (clerk(bank).await, bank.teller().await);
+        let open = format!("SET ROLE clerk; BEGIN; {}", store("first"));
+        first.run(&open).await.unwrap();
+        let commit = async {
+            bank.sim.sleep(std::time::Duration::from_secs(1)).await;
+            first.run("COMMIT").await.unwrap();
+        };
+        let (late, ()) = zip(second.run(&store("second")), commit).await;
+        assert_eq!(state(late), "54000");
+        second.run(&store("first")).await.unwrap();
+    });
+}

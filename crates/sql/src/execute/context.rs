@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use base::effort;
 use plan::Annex;
-use schema::Catalog;
+use schema::{Catalog, Oid};
 use tokio::sync::{Mutex, MutexGuard};
 use txn::{Reader, Transaction};
 use value::{Selected, Selector, SqlError, Value};
@@ -47,6 +47,9 @@ pub struct Run {
     pub parameters: Parameters,
     /// Shows its snapshot, and what its transaction had written before it began.
     pub reader: Reader,
+    /// The role whose rights its expressions have in place of the session's: that of a table's
+    /// owner, in a foreign key's action.
+    pub(super) definer: Option<Oid>,
     pub(super) kept: Kept,
     pub(super) aftermath: RefCell<Aftermath>,
     /// For the client, once the statement ends.
@@ -60,6 +63,7 @@ impl Run {
             reader: txn.reader(),
             annex: annex.clone(),
             parameters: parameters.clone(),
+            definer: None,
             kept: Kept::default(),
             aftermath: RefCell::default(),
             notices: RefCell::default(),
@@ -105,6 +109,7 @@ impl<'a> Context<'a> {
             executor: self.executor,
             caller: self.caller,
             catalog: &self.run.catalog,
+            definer: self.run.definer,
         }
     }
 

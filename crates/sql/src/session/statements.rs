@@ -152,6 +152,7 @@ impl Session {
             executor: self.engine.executor(),
             caller: &self.caller,
             catalog: &names.catalog,
+            definer: None,
         };
         let values = (arguments.iter()).map(|it| services.evaluate_at_once(it, &[], &[]));
         Ok((statement, values.collect::<Result<_, _>>()?))

@@ -80,6 +80,32 @@ async fn an_unknown_role_has_a_salt_of_its_own_that_every_coordinator_agrees_on(
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_unknown_roles_salt_does_not_follow_from_the_first_password() {
+    let mut salts = Vec::new();
+    let mut verifier = None;
+    for _ in 0..2 {
+        let cluster = TestCluster::plan(3).await;
+        let path = cluster
+            .operator()
+            .unwrap()
+            .path()
+            .join(tls::files::VERIFIER);
+        let secrets = tls::files::read_secret(&path).unwrap();
+        let own = secrets.lines().next().unwrap();
+        let shared = verifier.get_or_insert_with(|| own.to_owned());
+        tls::files::write(&path, &secrets.replace(own, shared)).unwrap();
+        cluster.start().unwrap();
+        let mut client = Client::open(&cluster.sql_addresses()[0]);
+        client
+            .log_in(VERSION_3_0, &["user", "nobody"])
+            .next_message();
+        let challenge = client.begin_scram(b"n,,n=,r=nonce");
+        salts.push(challenge.split_once(",s=").unwrap().1.to_owned());
+    }
+    assert_ne!(salts[0], salts[1]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_role_logs_in_only_while_it_may_and_with_its_own_present_password() {
     let cluster = TestCluster::start().await;
     let superuser = cluster.connect(0).await;

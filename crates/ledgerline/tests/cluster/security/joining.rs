@@ -90,6 +90,26 @@ async fn only_an_oracles_token_obtains_the_authority() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn init_gives_no_plain_token_the_authority_of_a_founded_cluster() {
+    let mut fleet = Fleet::found("").await;
+    fleet.kill("oracle-1");
+    let folder = fleet.node("oracle-1").dir.clone();
+    fs::remove_dir_all(&folder).unwrap();
+    fleet.start("oracle-1", &fleet.token(""));
+    fleet
+        .has_logged("oracle-1", "waiting for a certificate", 1)
+        .await;
+
+    // First only the other oracles can say so, and then only the operator's folder.
+    fs::remove_file(fleet.operator().founded_path()).unwrap();
+    assert_refused(fleet.run("init"), "already founded");
+    fleet.kill("oracle-2");
+    fleet.kill("oracle-3");
+    assert_refused(fleet.run("init"), "already founded");
+    assert!(!folder.join("certs/authority.pem").exists());
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_stranger_cannot_found_a_cluster_whose_nodes_are_waiting() {
     let mut fleet = Fleet::plan().await;
     printed(fleet.run("init --secrets-only"));

@@ -34,7 +34,7 @@ impl Context<'_> {
             let message = format!("\"{}\" is not an index", named.name);
             return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message).into());
         };
-        (self.caller).require(schema::Privileges::SELECT, table.oid, &self.run.catalog)?;
+        (self.services()).require(schema::Privileges::SELECT, table.oid)?;
         if !index.is_readable() {
             let message = format!(
                 "index \"{}\" is not complete as of this snapshot",

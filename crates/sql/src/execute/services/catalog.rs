@@ -18,7 +18,8 @@ const MAX_SEQUENCES_ASKED: usize = 64;
 
 impl Services<'_> {
     pub(super) fn mirror(&self) -> Rc<Mirror> {
-        let names = self.caller.names_in(self.catalog.clone());
+        let mut names = self.caller.names_in(self.catalog.clone());
+        names.actor.current = self.current_role();
         self.executor.mirrors.get(&names)
     }
 
@@ -48,6 +49,12 @@ impl Services<'_> {
             let message = "SET requires parameter name";
             return Err(SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, message));
         };
+        // The session is somebody else's, who relies on its role and its search path.
+        if self.definer.is_some() {
+            return Err(schema::denied(format!(
+                "cannot set parameter \"{name}\" within a foreign key's action"
+            )));
+        }
         let scope = match is_local {
             Value::Boolean(true) => SetScope::Local,
             _ => SetScope::Session,
@@ -94,7 +101,7 @@ impl Context<'_> {
     async fn positions(&self) -> Result<Positions, Failure> {
         let ask = async |it: &Rc<Sequence>| Ok((it.oid, self.executor.position_of(it).await?));
         let (catalog, any_of) = (&self.run.catalog, Privileges::SELECT | Privileges::USAGE);
-        let is_readable = |it: &&Rc<Sequence>| self.caller.require(any_of, it.oid, catalog).is_ok();
+        let is_readable = |it: &&Rc<Sequence>| self.services().require(any_of, it.oid).is_ok();
         let sequences = stream::iter(catalog.sequences().filter(is_readable));
         sequences
             .map(ask)

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use base::{Host, Timestamp};
 use plan::{NewRow, Target};
-use schema::Catalog;
+use schema::{Catalog, Oid, Privileges};
 use value::{Columns, Expr, Held, Inquiry, Operation, Service, SqlError, Value, time};
 
 pub use draws::Draws;
@@ -29,9 +29,20 @@ pub struct Services<'a> {
     pub executor: &'a Executor,
     pub caller: &'a Caller,
     pub catalog: &'a Rc<Catalog>,
+    /// The role whose rights count, if not the session's current one.
+    pub definer: Option<Oid>,
 }
 
 impl Services<'_> {
+    fn current_role(&self) -> Oid {
+        (self.definer).unwrap_or_else(|| self.caller.variables.actor().current)
+    }
+
+    /// Requires one of `any_of` on an object that an expression has come to name.
+    pub(super) fn require(&self, any_of: Privileges, object: Oid) -> Result<(), SqlError> {
+        (self.caller).require(self.current_role(), any_of, object, self.catalog)
+    }
+
     /// `None` if the answer must be waited for.
     pub(super) fn answer(
         &self,
@@ -48,7 +59,7 @@ impl Services<'_> {
             Service::StatementTime => Value::TimestampTz(self.caller.statement_time),
             Service::ClockTime => Value::TimestampTz(time::Timestamp::from_unix(host.wall_clock())),
 
-            Service::User => self.role_name(self.caller.variables.actor().current),
+            Service::User => self.role_name(self.current_role()),
             Service::SessionUser => self.role_name(self.caller.variables.actor().session),
             Service::Database => self.caller.database.as_str().into(),
             Service::LastCommit => self.caller.last_commit.map(bigint).into(),
@@ -76,7 +87,7 @@ impl Services<'_> {
     }
 
     /// An imported snapshot may be older than the role.
-    fn role_name(&self, role: schema::Oid) -> Value {
+    fn role_name(&self, role: Oid) -> Value {
         let known = self.catalog.cluster().role(role).map(|it| it.name.clone());
         known
             .unwrap_or_else(|| self.caller.variables.name_of(role))

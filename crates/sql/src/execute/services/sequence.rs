@@ -244,10 +244,6 @@ impl Services<'_> {
         Value::Uuid(last_row_key.get().to_be_bytes())
     }
 
-    fn require(&self, any_of: Privileges, sequence: Oid) -> Result<(), SqlError> {
-        self.caller.require(any_of, sequence, self.catalog)
-    }
-
     fn remembered(&self) -> RefMut<'_, Sequences> {
         RefMut::map(self.caller.sequences.borrow_mut(), Rc::make_mut)
     }

@@ -122,6 +122,7 @@ impl Shared<'_> {
             executor: self.executor,
             caller: self.caller,
             catalog: &self.run.catalog,
+            definer: None,
         }
     }
 

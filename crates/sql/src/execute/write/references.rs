@@ -83,9 +83,13 @@ impl Context<'_> {
         Ok(())
     }
 
+    /// The child's defaults and checks are its owner's code, and so run with its owner's rights.
     async fn carry_out(&self, departures: &[Departure]) -> Result<(), Failure> {
         let (write, annex) = plan::lone_write(plan::action(departures), &self.run.catalog)?;
-        let run = self.run_inside(annex).await;
+        let child = &departures[0].link.reference.child;
+        let today = self.caller.judge_or(&self.run.catalog);
+        let mut run = self.run_inside(annex).await;
+        run.definer = Some(today.table(child.oid).unwrap_or(child).owner);
         let mut txn = self.txn().await;
         let inner = Context::new(self.executor, self.caller, &run, &mut txn);
         inner.write(&write, &run.parameters, &mut Nowhere).await?;

@@ -70,5 +70,6 @@ explained, and throughput was too noisy to compare. `bench/compare --security on
 Bounding the callers was not enough. A startup packet of 10 KB, full of one-letter variables, held 239 KiB while its password
 was awaited, because the variables had been decoded. They are now decoded again after the proof.
 
-Wrong passwords neither queue nor lock, since either would let a guesser keep the owner out. The delay falls on right
+Wrong passwords lock nothing, since that would let a guesser keep the owner out. They queue only behind those of their own
+address ([F17](bugs/f17-many-connections-bought-guesses.md)). The delay falls on right
 answers too, or a guesser would simply hang up on any answer that was slow.

@@ -11,6 +11,7 @@ use base::network::{Connection, Listener, Network};
 use base::{Address, Host, Instant, LocalFuture, Phase};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use rustix::time::{ClockId, clock_gettime};
 use tls::Credentials;
 use tokio::runtime::{self, LocalOptions, LocalRuntime, Runtime};
 use tokio::task;
@@ -73,7 +74,7 @@ fn run_here<T: 'static>(
     let mut seed = [0; 32];
     getrandom::fill(&mut seed).map_err(|error| io::Error::other(error.to_string()))?;
     let host = Host::new(Rc::new(Machine {
-        started: std::time::Instant::now(),
+        started: since_boot(),
         random: RefCell::new(StdRng::from_seed(seed)),
         turns: turns.clone(),
         credentials,
@@ -97,8 +98,15 @@ fn runtime() -> io::Result<LocalRuntime> {
         .build_local(LocalOptions::default())
 }
 
+/// Unlike the clock of `std`, this goes on while the machine is suspended, as a lease must.
+fn since_boot() -> Duration {
+    let now = clock_gettime(ClockId::Boottime);
+    Duration::new(now.tv_sec as u64, now.tv_nsec as u32)
+}
+
 struct Machine {
-    started: std::time::Instant,
+    /// By [`since_boot`].
+    started: Duration,
     /// A stream cipher, since any client can see its output and it makes other clients' UUIDs.
     random: RefCell<StdRng>,
     turns: Rc<Turns>,
@@ -108,7 +116,7 @@ struct Machine {
 impl Clock for Machine {
     fn now(&self) -> Instant {
         Instant {
-            since_start: self.started.elapsed(),
+            since_start: since_boot() - self.started,
         }
     }
 
@@ -117,7 +125,8 @@ impl Clock for Machine {
     }
 
     fn sleep_until(&self, deadline: Instant) -> LocalFuture<'static, ()> {
-        match self.started.checked_add(deadline.since_start) {
+        let span = deadline.since_start.saturating_sub(self.now().since_start);
+        match std::time::Instant::now().checked_add(span) {
             Some(deadline) => Box::pin(tokio::time::sleep_until(deadline.into())),
             None => Box::pin(std::future::pending()),
         }

@@ -28,7 +28,7 @@ async fn greet(socket: TcpStream, credentials: Credentials) -> io::Result<Option
     let (mut stream, caller) = credentials.answer(socket).await?;
     match caller.purpose {
         Purpose::Link => return Ok(Some((stream.map_socket(TcpStream::into_std)?, caller.kind))),
-        Purpose::Enrol => tls::enrolment::answer(&mut stream, caller.kind, &credentials).await?,
+        Purpose::Enrol => tls::enrolment::answer(&mut stream, caller, &credentials).await?,
         // The caller has seen a node's certificate, and so knows that there is nothing to do.
         Purpose::Bootstrap => {}
     }

@@ -60,8 +60,8 @@ impl Args {
         let lifetime = self.certificate_lifetime.unwrap_or(NODE_LIFETIME);
         self.check_cluster(&applicant, config.role)?;
         let standing = applicant.standing()?;
-        if matches!(standing, Standing::Missing | Standing::Expired) && !applicant.has_authority() {
-            let token = self.valid_token(&applicant)?.credentials()?;
+        if let Some(token) = self.token_to_use(&applicant, standing)? {
+            let token = token.credentials()?;
             let (node, oracles) = (applicant.clone(), config.join.clone());
             let listen = config.listen.clone();
             host::run(None, async move |_| {
@@ -76,6 +76,31 @@ impl Args {
             credentials: Credentials::of_node(&applicant.folder, lifetime)?,
             applicant,
         }))
+    }
+
+    /// The token with which to get a certificate, if the node needs one that no renewal gives.
+    fn token_to_use(
+        &self,
+        applicant: &Applicant,
+        standing: Standing,
+    ) -> anyhow::Result<Option<Token>> {
+        if applicant.has_authority() {
+            return Ok(None);
+        }
+        if matches!(standing, Standing::Missing | Standing::Expired) {
+            return self.valid_token(applicant).map(Some);
+        }
+        if !applicant.lacks_a_host()? {
+            return Ok(None);
+        }
+        let token = self.valid_token(applicant).ok();
+        if token.is_none() {
+            tracing::warn!(
+                hosts = ?applicant.hosts,
+                "this node's certificate does not name all of its hosts, and will not until it is started with a join token"
+            );
+        }
+        Ok(token)
     }
 
     fn applicant(&self, config: &Config, dir: Option<&Path>) -> anyhow::Result<Applicant> {

@@ -1,6 +1,7 @@
 //! What a coordinator's connections share: the engine, and the list by which they are cancelled
 //! or dismissed.
 
+use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
 use std::future::poll_fn;
 use std::rc::Rc;
@@ -10,19 +11,27 @@ use std::task::Poll;
 use std::time::Duration;
 
 use base::{HashMap, Host};
+use futures_lite::future::or;
 use futures_util::task::AtomicWaker;
-use sql::{Block, Engine, Severity};
+use sql::{Block, Engine, Login, Session, Severity};
 use tokio::io::{AsyncRead, AsyncWrite};
 use value::{SqlError, SqlState};
 
 use crate::admission::Admission;
 use crate::authentication::Caller;
+use crate::error::Error;
 use crate::socket;
 use crate::socket::HangUp;
 use crate::startup;
 use crate::wire::Replies;
 
 const DRAIN_POLL: Duration = Duration::from_millis(10);
+/// The last few of many seats are kept for superusers, so that one can get in to revoke whoever has
+/// taken the rest.
+const RESERVED_SEATS: usize = 3;
+/// The pause between looks at whether each session could still log in. One is ended at the second
+/// that finds it could not.
+const LOGIN_REVIEW_PAUSE: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -59,6 +68,7 @@ pub struct Service {
 
 impl Service {
     pub fn new(host: &Host, engine: Engine, settings: Settings, seats: Arc<Seats>) -> Self {
+        host.spawn(review_logins(host.clone(), engine.clone(), seats.clone()));
         Self {
             host: host.clone(),
             engine,
@@ -119,20 +129,28 @@ impl Service {
     }
 
     /// Finds room for a connection.
-    pub(crate) fn admit(&self) -> Result<Seat, SqlError> {
+    pub(crate) fn admit(&self, session: &Session) -> Result<Seat, SqlError> {
         let mut taken = self.seats.taken();
         if self.seats.is_draining.load(Ordering::SeqCst) {
             let message = "the database system is shutting down";
             return Err(SqlError::new(SqlState::CANNOT_CONNECT_NOW, message));
         }
-        if taken.len() >= self.settings.max_connections {
+        let seats = self.settings.max_connections;
+        let reserved = match session.login_role().is_superuser {
+            true => 0,
+            false => RESERVED_SEATS.min(seats / 2),
+        };
+        if taken.len() + reserved >= seats {
             return Err(too_many_clients());
         }
         loop {
             // Clients take the first half for a process id, which is positive.
             let key = CancelKey(self.host.random() >> 1);
             if let Entry::Vacant(entry) = taken.entry(key) {
-                let cancellation = Arc::<Cancellation>::default();
+                let cancellation = Arc::new(Cancellation {
+                    login: session.revocable_login(),
+                    ..Cancellation::default()
+                });
                 entry.insert(cancellation.clone());
                 let seats = self.seats.clone();
                 return Ok(Seat {
@@ -143,6 +161,32 @@ impl Service {
             }
         }
     }
+}
+
+/// Ends the sessions that could no longer log in. Their statements are refused as it is, but they
+/// would keep their locks and their seats for as long as they liked.
+async fn review_logins(host: Host, engine: Engine, seats: Arc<Seats>) {
+    let mut suspects: Vec<Arc<Cancellation>> = Vec::new();
+    loop {
+        host.sleep(LOGIN_REVIEW_PAUSE).await;
+        let mut sessions = Vec::from_iter(seats.taken().values().cloned());
+        sessions.retain(|it| it.login.is_some());
+        let logins = BTreeSet::from_iter(sessions.iter().filter_map(|it| it.login));
+        let Ok(revoked) = engine.revoked_among(logins).await else {
+            continue;
+        };
+        let is_revoked = |it: &Arc<Cancellation>| it.login.is_some_and(|it| revoked.contains(&it));
+        for session in suspects.into_iter().filter(is_revoked) {
+            session.is_expelled.store(true, Ordering::SeqCst);
+            session.waiter.wake();
+        }
+        suspects = sessions.into_iter().filter(is_revoked).collect();
+    }
+}
+
+fn expulsion() -> SqlError {
+    let message = "terminating connection because its role may no longer log in";
+    SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message)
 }
 
 fn too_many_clients() -> SqlError {
@@ -204,6 +248,9 @@ pub struct Seat {
 #[derive(Default)]
 struct Cancellation {
     is_requested: AtomicBool,
+    login: Option<Login>,
+    /// Its login has been revoked. All that it runs is cancelled, and it is then dismissed.
+    is_expelled: AtomicBool,
     waiter: AtomicWaker,
 }
 
@@ -216,7 +263,26 @@ impl Seat {
     }
 
     pub fn is_cancelled(&self) -> bool {
-        self.cancellation.is_requested.load(Ordering::SeqCst)
+        self.cancellation.is_requested.load(Ordering::SeqCst) || self.is_expelled()
+    }
+
+    fn is_expelled(&self) -> bool {
+        self.cancellation.is_expelled.load(Ordering::SeqCst)
+    }
+
+    /// Runs `work`, which waits for the client, unless the connection is expelled first.
+    pub async fn unless_expelled(
+        &self,
+        work: impl Future<Output = Result<(), Error>>,
+    ) -> Result<(), Error> {
+        let expelled = poll_fn(|context| {
+            self.cancellation.waiter.register(context.waker());
+            match self.is_expelled() {
+                true => Poll::Ready(Err(Error::Closed)),
+                false => Poll::Pending,
+            }
+        });
+        or(work, expelled).await
     }
 
     /// Resolves, to its last words, when a connection that is idle in `block` must end.
@@ -227,6 +293,9 @@ impl Seat {
         };
         poll_fn(|context| {
             self.cancellation.waiter.register(context.waker());
+            if self.is_expelled() {
+                return Poll::Ready(expulsion());
+            }
             if news.load(Ordering::SeqCst) {
                 let message = "terminating connection due to administrator command";
                 let error = SqlError::new(SqlState::ADMIN_SHUTDOWN, message);
@@ -241,6 +310,9 @@ impl Seat {
     pub async fn cancelled(&self) -> SqlError {
         poll_fn(|context| {
             self.cancellation.waiter.register(context.waker());
+            if self.is_expelled() {
+                return Poll::Ready(expulsion());
+            }
             if self.cancellation.is_requested.swap(false, Ordering::SeqCst) {
                 let message = "canceling statement due to user request";
                 return Poll::Ready(SqlError::new(SqlState::QUERY_CANCELED, message));

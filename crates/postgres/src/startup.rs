@@ -51,7 +51,7 @@ async fn converse(
 ) -> Result<Infallible, Error> {
     // Boxed, so that a connection does not carry the state of its login for life.
     let mut session = Box::pin(log_in_promptly(service, caller, input, output)).await?;
-    let seat = service.admit()?;
+    let seat = service.admit(&session)?;
     session.set_connection((seat.key.0 >> 32) as i32, service.settings.max_connections)?;
     let _counted = service.seats.quotas.count(session.login_role())?;
     output.replies.authentication_ok();

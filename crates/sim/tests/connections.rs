@@ -125,3 +125,59 @@ fn statements_that_only_wait_give_up_their_turns() {
         });
     }
 }
+
+#[test]
+fn a_superuser_gets_in_when_another_role_has_taken_every_seat_that_it_may() {
+    let sim = Sim::new(0);
+    sim.run(async {
+        let mut layout = Layout::default();
+        layout.settings.postgres.max_connections = 10;
+        let cluster = Cluster::start(&sim, &layout).await;
+        let mut admin = cluster.connect(1).await.unwrap();
+        admin.execute("CREATE USER eve").await.unwrap();
+        let mut taken = Vec::new();
+        while let Ok(session) = cluster.log_in(0, "eve", "ledgerline").await {
+            taken.push(session);
+        }
+        assert_eq!(taken.len(), 7);
+        cluster.connect(0).await.unwrap();
+    });
+}
+
+#[test]
+fn a_session_whose_login_is_revoked_is_ended_and_its_locks_are_freed() {
+    let revocations = [
+        "ALTER ROLE eve NOLOGIN",
+        "REVOKE CONNECT ON DATABASE ledgerline FROM PUBLIC",
+    ];
+    for (revocation, is_idle) in revocations.into_iter().zip([true, false]) {
+        let sim = Sim::new(0);
+        sim.run(async {
+            let cluster = Cluster::start(&sim, &Layout::default()).await;
+            let mut admin = cluster.connect(0).await.unwrap();
+            let setting_up = "CREATE USER eve; CREATE TABLE safe (id int PRIMARY KEY); \
+                INSERT INTO safe VALUES (1); GRANT ALL ON safe TO eve";
+            admin.execute(setting_up).await.unwrap();
+            let mut eve = cluster.log_in(1, "eve", "ledgerline").await.unwrap();
+            let locking = "BEGIN; SELECT pg_advisory_lock(1); SELECT * FROM safe FOR UPDATE";
+            eve.execute(locking).await.unwrap();
+            let holding = async {
+                if !is_idle {
+                    eve.execute("SELECT pg_sleep(100)").await.unwrap_err();
+                }
+                assert_eq!(eve.last_words().await, "42501");
+            };
+            let freeing = async {
+                // Until then it is left alone.
+                sim.sleep(Duration::from_secs(20)).await;
+                let try_lock = "SELECT pg_try_advisory_lock(1)::int";
+                assert_eq!(admin.integer(try_lock).await.unwrap(), 0);
+                admin.execute(revocation).await.unwrap();
+                let locking =
+                    "SET lock_timeout = '11s'; DELETE FROM safe; SELECT pg_advisory_lock(1)";
+                admin.execute(locking).await.unwrap();
+            };
+            zip(holding, freeing).await;
+        });
+    }
+}

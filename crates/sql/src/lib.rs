@@ -44,7 +44,7 @@ pub use prepared::{Prepared, SimpleStatement};
 pub use schema::POSTGRES_VERSION;
 pub use schema::{Role, Verifier};
 pub use session::{
-    Block, Checkpoint, Completion, Cursor, Described, Lookahead, SavepointNumber, Session,
+    Block, Checkpoint, Completion, Cursor, Described, Login, Lookahead, SavepointNumber, Session,
 };
 pub use syntax::ast;
 pub use variables::{Reported, Severity};

@@ -44,6 +44,8 @@ pub(crate) struct Claims {
     pub name: String,
     pub issuer: String,
     pub hosts: Vec<String>,
+    /// As a `SubjectPublicKeyInfo`.
+    pub public_key: Vec<u8>,
     pub validity: Range<OffsetDateTime>,
     /// Whether the cluster's own authority signed it, rather than an operator's.
     pub is_cluster_issued: bool,
@@ -63,6 +65,7 @@ impl Claims {
             name: common_name(subject),
             issuer: common_name(certificate.issuer()),
             hosts: hosts.filter_map(host).collect(),
+            public_key: certificate.public_key().raw.to_vec(),
             validity: validity.not_before.to_datetime()..validity.not_after.to_datetime(),
             is_cluster_issued: has_unit(certificate.issuer(), AUTHORITY_UNIT),
             end_point: end_point_hash(&certificate)

@@ -33,6 +33,7 @@ struct Shared {
 pub struct Caller {
     pub purpose: Purpose,
     pub kind: Kind,
+    pub(crate) claims: Claims,
 }
 
 impl Credentials {
@@ -119,10 +120,25 @@ impl Credentials {
         let stream = Stream::handshake(socket, Session::server(config)?).await?;
         let is_agreed = |it: &Purpose| stream.protocol() == Some(it.protocol());
         let purpose = Purpose::ALL.into_iter().find(is_agreed);
-        match (purpose, peer_kind(&stream)) {
-            (Some(purpose), Some(kind)) if purpose.admits_caller(kind) => {
-                Ok((stream, Caller { purpose, kind }))
-            }
+        match (
+            purpose,
+            stream.peer_certificate().and_then(|it| Claims::of(it)),
+        ) {
+            (
+                Some(purpose),
+                Some(
+                    claims @ Claims {
+                        kind: Some(kind), ..
+                    },
+                ),
+            ) if purpose.admits_caller(kind) => Ok((
+                stream,
+                Caller {
+                    purpose,
+                    kind,
+                    claims,
+                },
+            )),
             _ => Err(unfit("one that allows its request")),
         }
     }

@@ -8,7 +8,7 @@
 //! an oracle's token    an oracle                      a certificate, and the authority
 //! any token            `ledgerline init`, which       a certificate, and the authority
 //!                      calls the founding oracles
-//! its certificate      an oracle                      a fresh certificate
+//! its certificate      an oracle                      a fresh one, for the same key and names
 //! ```
 //!
 //! A node keeps its key when it renews, so renewal replaces one file, and a crash cannot leave a
@@ -28,7 +28,9 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::authority::{Subject, new_key};
 use crate::certificate::Claims;
-use crate::{Authority, Credentials, Error, Kind, NODE_LIFETIME, OperatorFolder, Token, files};
+use crate::{
+    Authority, Caller, Credentials, Error, Kind, NODE_LIFETIME, OperatorFolder, Token, files,
+};
 
 /// A node as its certificate will describe it, and the folder in which it will keep that.
 #[derive(Clone)]
@@ -46,7 +48,7 @@ pub struct Applicant {
 pub enum Standing {
     Missing,
     Expired,
-    /// It is half spent, lacks a host, or is from an authority that is being replaced.
+    /// It is half spent, or is from an authority that is being replaced.
     Due,
     Sound,
     /// An operator's own authority issued it, and so must renew it.
@@ -96,16 +98,23 @@ impl Applicant {
         let claims = claims.ok_or_else(|| Error::malformed(&path, "an X.509 certificate"))?;
         let roots = files::read_certificates(&self.folder.join(files::ROOTS))?;
         let is_from_first_root = Claims::of(&roots[0]).is_some_and(|it| it.name == claims.issuer);
-        let has_every_host = self.hosts.iter().all(|it| claims.hosts.contains(it));
         Ok(if !claims.is_cluster_issued {
             Standing::Foreign
         } else if claims.has_expired() {
             Standing::Expired
-        } else if claims.is_half_spent() || !has_every_host || !is_from_first_root {
+        } else if claims.is_half_spent() || !is_from_first_root {
             Standing::Due
         } else {
             Standing::Sound
         })
+    }
+
+    /// Whether the cluster has issued it a certificate that leaves out one of its hosts.
+    pub fn lacks_a_host(&self) -> Result<bool, Error> {
+        let chain = files::read_certificates(&self.folder.join(files::NODE.certificate));
+        let claims = files::if_present(chain)?.and_then(|chain| Claims::of(&chain[0]));
+        let lacks_one = |it: &Claims| self.hosts.iter().any(|host| !it.hosts.contains(host));
+        Ok(claims.is_some_and(|it| it.is_cluster_issued && lacks_one(&it)))
     }
 
     /// Whether the folder belongs to a cluster other than the one that `token` is for.
@@ -169,13 +178,19 @@ impl Applicant {
     }
 }
 
-/// Answers, as a node, the application of a caller of the kind `caller`.
+/// Answers, as a node, the application of `caller`.
 pub async fn answer(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
-    caller: Kind,
+    caller: Caller,
     own: &Credentials,
 ) -> io::Result<()> {
-    let application: Application = receive(stream).await?;
+    let mut application: Application = receive(stream).await?;
+    let (caller, shown) = (caller.kind, caller.claims);
+    // A node's key must not make its holder another node, or another host to SQL clients.
+    let is_renewal = caller == Kind::Node;
+    if is_renewal {
+        (application.name, application.hosts) = (shown.name, shown.hosts);
+    }
     let verdict = match own.folder() {
         Some(folder) if !folder.join(files::AUTHORITY).exists() => {
             Err("this node does not hold the cluster's authority".into())
@@ -183,6 +198,9 @@ pub async fn answer(
         None => Err("this node has yet to enrol itself".into()),
         Some(_) if application.as_oracle.is_some() && caller != Kind::OracleJoiner => {
             Err("this token does not admit an oracle; use `ledgerline token --oracle`".into())
+        }
+        Some(_) if is_renewal && application.public_key != shown.public_key => {
+            Err("a certificate for another key needs a token".into())
         }
         Some(folder) => {
             grant(folder, &application, own.issued_lifetime()).map_err(|it| it.to_string())

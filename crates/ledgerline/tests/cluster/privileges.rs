@@ -3,9 +3,11 @@
 
 use std::fs;
 use std::io::Write;
+use std::os::unix::fs::FileExt;
 use std::process::{Command, Stdio};
+use std::time::Instant;
 
-use local::Security;
+use local::{Security, Signal};
 
 use crate::fixture::{TestCluster, eventually};
 use crate::login::{self, PASSWORD};
@@ -205,4 +207,80 @@ async fn without_passwords_an_unknown_name_is_the_superuser_until_there_are_role
     let refusal = login::open(&settings).await.unwrap_err();
     assert_eq!(refusal.code().unwrap().code(), "28000");
     assert_says(&run(&cluster, "TABLE cards;"), "permission denied");
+}
+
+/// Sets `CLOCK_MONOTONIC` back by the nanoseconds in the file `$LOST`, as a suspension would have.
+const SUSPENDED_CLOCK: &str = r#"
+    #include <fcntl.h>
+    #include <stdlib.h>
+    #include <sys/mman.h>
+    #include <sys/syscall.h>
+    #include <time.h>
+    #include <unistd.h>
+    static volatile long *lost;
+    __attribute__((constructor)) static void map(void) {
+        lost = mmap(0, 8, PROT_READ, MAP_SHARED, open(getenv("LOST"), O_RDONLY), 0);
+    }
+    int clock_gettime(clockid_t clock, struct timespec *time) {
+        int outcome = syscall(SYS_clock_gettime, clock, time);
+        if (lost && clock == CLOCK_MONOTONIC) {
+            long now = time->tv_sec * 1000000000L + time->tv_nsec - *lost;
+            *time = (struct timespec){now / 1000000000L, now % 1000000000L};
+        }
+        return outcome;
+    }
+"#;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_revocation_holds_on_a_coordinator_whose_machine_was_suspended() {
+    let (cluster, name) = (bank().await, "coordinator-2");
+    let [source, library, lost] = ["clock.c", "clock.so", "lost"].map(|it| cluster.dir().join(it));
+    fs::write(&source, SUSPENDED_CLOCK).unwrap();
+    fs::write(&lost, [0; 8]).unwrap();
+    let mut cc = Command::new("cc");
+    cc.args(["-shared", "-fPIC", "-o"])
+        .args([&library, &source]);
+    assert!(cc.status().unwrap().success());
+    let mut suspensible = local::Cluster::clone(&cluster);
+    suspensible.set_default("LD_PRELOAD", library.to_str().unwrap());
+    suspensible.set_default("LOST", lost.to_str().unwrap());
+    suspensible.kill(name).unwrap();
+    suspensible.start().unwrap();
+
+    let (owner, clerk) = (cluster.connect(0).await, cluster.connect(1).await);
+    let (clock, mut lost_nanos) = (fs::File::options().write(true).open(lost).unwrap(), 0);
+    for _ in 0..3 {
+        owner
+            .batch_execute("GRANT SELECT ON cards TO teller")
+            .await
+            .unwrap();
+        clerk
+            .batch_execute("SET ROLE teller; BEGIN; TABLE cards")
+            .await
+            .unwrap();
+        cluster.signal(name, Signal::STOP).unwrap();
+        let threads = format!("/proc/{}/task", cluster.pid(name).unwrap());
+        let is_stopped = |it: fs::DirEntry| {
+            let stat = fs::read_to_string(it.path().join("stat"));
+            stat.map_or(true, |stat| stat.contains(") T "))
+        };
+        let has_stopped = || {
+            fs::read_dir(&threads)
+                .unwrap()
+                .flatten()
+                .all(is_stopped)
+                .then_some(())
+        };
+        eventually("it has stopped", has_stopped).await;
+        let began = Instant::now();
+        owner
+            .batch_execute("REVOKE SELECT ON cards FROM teller")
+            .await
+            .unwrap();
+        lost_nanos += began.elapsed().as_nanos() as u64;
+        clock.write_all_at(&lost_nanos.to_ne_bytes(), 0).unwrap();
+        cluster.signal(name, Signal::CONT).unwrap();
+        assert!(clerk.batch_execute("TABLE cards").await.is_err());
+        clerk.batch_execute("ROLLBACK").await.unwrap();
+    }
 }

@@ -98,14 +98,25 @@ impl Authenticator {
     }
 
     /// Counts an attempt, and returns how long its verdict must wait.
-    fn count(&self, source: IpAddr, name: &str, has_passed: bool, now: Duration) -> Duration {
+    fn count(
+        &self,
+        source: IpAddr,
+        name: &str,
+        has_passed: bool,
+        now: Duration,
+    ) -> Result<Duration, SqlError> {
         let mut throttle = self.throttle.lock().unwrap_or_else(PoisonError::into_inner);
+        if throttle.is_swamped(source, name, now) {
+            let message = "too many logins from this address are failing";
+            let error = SqlError::new(SqlState::TOO_MANY_CONNECTIONS, message);
+            return Err(error.with_hint("The password was not judged. Try again later."));
+        }
         let delay = throttle.delay(source, name, now);
         match has_passed {
             true => throttle.note_success(source, name, now),
             false => throttle.note_failure(source, name, now),
         }
-        delay
+        Ok(delay)
     }
 }
 
@@ -135,12 +146,12 @@ pub async fn authenticate(
         Some(objection) => Err(objection),
         None => signature.ok_or("the password is wrong"),
     };
+    let delay =
+        (caller.authenticator).count(caller.source, name, verdict.is_ok(), host.wall_clock())?;
     if let Err(reason) = verdict {
         let from = caller.address;
         tracing::warn!(target: "audit", role = ?name, %from, reason, "refused a login");
     }
-    let delay =
-        (caller.authenticator).count(caller.source, name, verdict.is_ok(), host.wall_clock());
     if !delay.is_zero() {
         host.sleep(delay).await;
     }

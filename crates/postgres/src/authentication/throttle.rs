@@ -2,7 +2,8 @@
 //!
 //! Failures are counted for each role at each address, and more leniently for each address. Once
 //! there have been a few, every verdict waits, right or wrong, so a guesser gains nothing by giving
-//! up on a slow one. The wait is bounded, nobody queues behind another, and no role is ever locked.
+//! up on a slow one. Verdicts also queue behind that address's earlier failures, so that many
+//! connections buy no more guesses than a few. The waits are bounded, and no role is ever locked.
 
 use std::hash::{BuildHasher, Hash, RandomState};
 use std::net::IpAddr;
@@ -12,6 +13,11 @@ const FREE_FAILURES_OF_A_ROLE: u32 = 3;
 const FREE_FAILURES_OF_AN_ADDRESS: u32 = 30;
 const FIRST_DELAY: Duration = Duration::from_millis(125);
 const MAX_DELAY: Duration = Duration::from_secs(1);
+/// How long each further failure holds up the next verdict for its role, and for its address.
+const TURN_OF_A_ROLE: Duration = Duration::from_millis(100);
+const TURN_OF_AN_ADDRESS: Duration = Duration::from_millis(25);
+/// An attempt that would queue for longer is given no verdict.
+const MAX_QUEUE: Duration = Duration::from_secs(10);
 /// Failures are forgotten once there has been none for this long.
 const MEMORY: Duration = Duration::from_mins(5);
 /// Counts are kept by hash, so memory is fixed. At worst a collision delays an innocent login.
@@ -27,6 +33,8 @@ struct Failures {
     count: u32,
     /// By the wall clock, which all threads share.
     latest: Duration,
+    /// How long the queue was then.
+    queue: Duration,
 }
 
 impl Default for Throttle {
@@ -46,12 +54,25 @@ impl Throttle {
         let excess = (of_role.checked_sub(FREE_FAILURES_OF_A_ROLE))
             .max(of_address.checked_sub(FREE_FAILURES_OF_AN_ADDRESS));
         let doubled = |times| FIRST_DELAY.saturating_mul(2_u32.saturating_pow(times));
-        excess.map_or(Duration::ZERO, doubled).min(MAX_DELAY)
+        let delay = excess.map_or(Duration::ZERO, doubled).min(MAX_DELAY);
+        delay.max(self.queue(source, role, now))
+    }
+
+    /// Whether an attempt must be turned away unjudged.
+    pub fn is_swamped(&mut self, source: IpAddr, role: &str, now: Duration) -> bool {
+        self.queue(source, role, now) > MAX_QUEUE
+    }
+
+    fn queue(&mut self, source: IpAddr, role: &str, now: Duration) -> Duration {
+        let of_role = self.failures((source, role), now).queue_at(now);
+        of_role.max(self.failures(source, now).queue_at(now))
     }
 
     pub fn note_failure(&mut self, source: IpAddr, role: &str, now: Duration) {
-        self.failures((source, role), now).add(now);
-        self.failures(source, now).add(now);
+        self.failures((source, role), now)
+            .add(now, FREE_FAILURES_OF_A_ROLE, TURN_OF_A_ROLE);
+        self.failures(source, now)
+            .add(now, FREE_FAILURES_OF_AN_ADDRESS, TURN_OF_AN_ADDRESS);
     }
 
     /// The address's own count stands, or one known password would buy guesses at the others.
@@ -69,7 +90,12 @@ impl Throttle {
 }
 
 impl Failures {
-    fn add(&mut self, now: Duration) {
+    fn queue_at(&self, now: Duration) -> Duration {
+        self.queue.saturating_sub(now.abs_diff(self.latest))
+    }
+
+    fn add(&mut self, now: Duration, free: u32, turn: Duration) {
+        self.queue = self.queue_at(now) + turn * u32::from(self.count >= free);
         (self.count, self.latest) = (self.count.saturating_add(1), now);
     }
 }
@@ -97,6 +123,20 @@ mod tests {
                 .delay(GUESSER, "teller", NOW + MEMORY * 2)
                 .is_zero()
         );
+    }
+
+    #[test]
+    fn guesses_that_come_all_at_once_are_judged_in_turn_or_not_at_all() {
+        let (mut throttle, mut delays) = (Throttle::default(), Vec::new());
+        for _ in 0..1000 {
+            if !throttle.is_swamped(GUESSER, "teller", NOW) {
+                delays.push(throttle.delay(GUESSER, "teller", NOW));
+                throttle.note_failure(GUESSER, "teller", NOW);
+            }
+        }
+        assert!(delays.len() < 110 && delays.last() == Some(&MAX_QUEUE));
+        assert!(delays.iter().filter(|it| **it <= MAX_DELAY).count() < 15);
+        assert!(!throttle.is_swamped(GUESSER, "teller", NOW + MAX_DELAY));
     }
 
     #[test]

@@ -208,7 +208,8 @@ impl Connection<'_> {
             self.output
                 .replies
                 .copy_response(Direction::In, format, columns);
-            base::waiting::announced(host, self.output.flush()).await?;
+            let flush = self.seat.unless_expelled(self.output.flush());
+            base::waiting::announced(host, flush).await?;
             source.load(loader, transaction).await
         };
         or(stop, contained(host, work)).await

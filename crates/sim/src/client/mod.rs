@@ -81,6 +81,7 @@ impl Client {
     pub(crate) async fn connect(
         stream: Stream,
         recorder: Recorder,
+        user: &str,
         database: &str,
     ) -> Result<Self, Failure> {
         let mut client = Self {
@@ -94,7 +95,7 @@ impl Client {
             in_transaction: false,
             cancel_key: (0, 0),
         };
-        let options = [("user", "ledgerline"), ("database", database)];
+        let options = [("user", user), ("database", database)];
         frontend::startup_message(options, &mut client.outbox).expect(FITS);
         match client.exchange("").await.failure {
             Some(failure) => Err(failure),

@@ -213,10 +213,19 @@ impl Cluster {
     }
 
     pub async fn connect_to(&self, place: usize, database: &str) -> Result<Client, Failure> {
+        self.log_in(place, "ledgerline", database).await
+    }
+
+    pub async fn log_in(
+        &self,
+        place: usize,
+        user: &str,
+        database: &str,
+    ) -> Result<Client, Failure> {
         let stream = self.dial(place).ok_or(Failure::Disconnected)?;
         let life = self.coordinators[place].starts();
         let recorder = self.transcript.open(self.host(), place, life);
-        Client::connect(stream, recorder, database).await
+        Client::connect(stream, recorder, user, database).await
     }
 
     /// A stream to the SQL port of `self.coordinators[place]`, unless nothing listens there.

@@ -1,8 +1,9 @@
 //! Who a session is: the role that it logs in as, `SET ROLE` and `SET SESSION AUTHORIZATION`.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use schema::{Actor, Catalog, Database, Role};
+use schema::{Actor, Catalog, Database, Oid, Role};
 use syntax::ast::{SessionStatement, SetScope};
 use value::{SqlError, SqlState};
 
@@ -10,7 +11,29 @@ use super::Session;
 use crate::variables::{Identity, Variables};
 use crate::{Engine, Failure};
 
+/// What a session's right to be connected rests on.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Login {
+    role: Oid,
+    database: Oid,
+}
+
 impl Engine {
+    /// Those of `logins` that would now be refused, whatever their passwords.
+    pub async fn revoked_among(
+        &self,
+        mut logins: BTreeSet<Login>,
+    ) -> Result<BTreeSet<Login>, SqlError> {
+        if !logins.is_empty() {
+            let shared = self.executor().catalogs.for_login().await?;
+            logins.retain(|it| {
+                let catalog = shared.cluster_only(it.database);
+                Actor::new(it.role).check(&catalog).is_err()
+            });
+        }
+        Ok(logins)
+    }
+
     /// Whom a client that is asked for no password logs in as. Until someone has created a role, a
     /// name that is unknown means `ledgerline`, since psql sends that of the system's user.
     pub async fn trusted_user(&self, name: &str) -> Result<String, SqlError> {
@@ -90,6 +113,12 @@ impl Session {
     /// The role that logged in, as it then was.
     pub fn login_role(&self) -> &Role {
         &self.caller.login
+    }
+
+    /// `None` for `ledgerline`, which cannot be locked out.
+    pub fn revocable_login(&self) -> Option<Login> {
+        let (role, database) = (self.caller.login.oid, self.caller.database_oid);
+        (role != Role::LEDGERLINE).then_some(Login { role, database })
     }
 
     /// Takes another role, by today's memberships, and returns the statement's tag.

@@ -31,6 +31,7 @@ pub use crate::execute::SavepointNumber;
 pub use control::Completion;
 pub(crate) use course::TrackRecord;
 pub use cursors::Cursor;
+pub use identity::Login;
 pub use lookahead::Lookahead;
 pub use statements::Described;
 

@@ -40,6 +40,26 @@ async fn certificates_renew_themselves_under_load_and_outlast_the_first() {
     bank.close().await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_renewal_keeps_its_names_and_only_a_token_adds_one() {
+    let mut fleet = Fleet::found("--certificate-lifetime 20s").await;
+    let (name, flags) = ("coordinator-1", "--host-names db.bank.example");
+    let certificate = certs(&fleet, name).join(files::NODE.certificate);
+    let names_it = || {
+        let mut openssl = Command::new("openssl");
+        openssl
+            .args(["x509", "-noout", "-text", "-in"])
+            .arg(&certificate);
+        printed(openssl.output().unwrap()).contains("db.bank.example")
+    };
+    fleet.start(name, flags);
+    fleet.has_logged(name, RENEWED, 1).await;
+    assert!(!names_it());
+    fleet.start(name, &format!("{flags} {}", fleet.token("")));
+    fleet.serving(name).await;
+    assert!(names_it());
+}
+
 /// The steps of docs/security.md.
 #[tokio::test(flavor = "multi_thread")]
 async fn the_authority_is_replaced_under_load_and_the_old_one_is_then_refused() {

@@ -3,7 +3,7 @@
 use std::rc::{Rc, Weak};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use schema::{Oid, Privileges, Sequence};
+use schema::{Catalog, Oid, Privileges, Sequence};
 use syntax::ast::SetScope;
 use system::{Mirror, Positions, Relation, Rows, Source};
 use value::{Field, Record, SqlError, SqlState, Value};
@@ -18,7 +18,11 @@ const MAX_SEQUENCES_ASKED: usize = 64;
 
 impl Services<'_> {
     pub(super) fn mirror(&self) -> Rc<Mirror> {
-        let mut names = self.caller.names_in(self.catalog.clone());
+        self.mirror_of(self.catalog.clone())
+    }
+
+    fn mirror_of(&self, catalog: Rc<Catalog>) -> Rc<Mirror> {
+        let mut names = self.caller.names_in(catalog);
         names.actor.current = self.current_role();
         self.executor.mirrors.get(&names)
     }
@@ -26,8 +30,7 @@ impl Services<'_> {
     /// That of the catalog by which the statement was judged, since a view may pick its rows by
     /// what a role is allowed.
     pub(super) fn todays_mirror(&self) -> Rc<Mirror> {
-        let names = self.caller.names_in(self.caller.judge_or(self.catalog));
-        self.executor.mirrors.get(&names)
+        self.mirror_of(self.caller.judge_or(self.catalog))
     }
 
     /// `current_setting(name, missing_ok)`

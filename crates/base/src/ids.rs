@@ -34,6 +34,10 @@ id! {
     BootId(u64)
 }
 id! {
+    /// A hash of the public key in a node's certificate, which renewals keep.
+    KeyId(u128)
+}
+id! {
     /// A share of the rows of every table.
     ShardId(u32)
 }

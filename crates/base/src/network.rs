@@ -8,7 +8,7 @@ use std::task::{Context, Poll};
 
 use bytes::Bytes;
 
-use crate::{Address, Limits, LocalFuture};
+use crate::{Address, KeyId, Limits, LocalFuture};
 
 /// The largest frame that a host sends or accepts.
 pub const MAX_FRAME_BYTES: usize = 64 << 20;
@@ -19,6 +19,20 @@ pub trait Network {
     /// The same on every node of a cluster. Only the simulator has other than the default.
     fn limits(&self) -> Limits {
         Limits::default()
+    }
+
+    /// The key by which peers know this node, if the cluster has certified one.
+    fn own_key(&self) -> Option<KeyId> {
+        None
+    }
+
+    /// Says, for the whole process, which keys are [barred](Incoming::is_barred) as of this version
+    /// of the cluster map. An older version than the last is ignored.
+    fn bar(&self, _version: u64, _keys: Vec<KeyId>) {}
+
+    /// False while there may be barred keys that this process has not been told of at all.
+    fn knows_barred_keys(&self) -> bool {
+        true
     }
 }
 
@@ -39,6 +53,11 @@ pub trait Incoming {
     /// Whether the peer may give an operator's orders. A network without credentials lets anyone.
     fn may_administer(&self) -> bool {
         true
+    }
+
+    /// Whether the peer's key is that of a node which has been removed. This may change at any time.
+    fn is_barred(&self) -> bool {
+        false
     }
 }
 

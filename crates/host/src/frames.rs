@@ -24,16 +24,12 @@ const MAX_KEPT_BUFFER_BYTES: usize = 1 << 20;
 /// A buffer grows by no more than this many times what it holds.
 const MAX_GROWTH: usize = 32;
 
-pub fn connection<S: AsyncRead + AsyncWrite + Unpin + 'static>(
-    stream: S,
-    may_administer: bool,
-) -> Connection {
+pub fn connection<S: AsyncRead + AsyncWrite + Unpin + 'static>(stream: S) -> Connection {
     let stream = Rc::new(RefCell::new(stream));
     Connection {
         incoming: Box::new(Reader {
             stream: stream.clone(),
             buffer: BytesMut::new(),
-            may_administer,
         }),
         outgoing: Box::new(Writer {
             stream,
@@ -53,7 +49,6 @@ fn header(payload: &[u8]) -> [u8; HEADER_BYTES] {
 struct Reader<S> {
     stream: Rc<RefCell<S>>,
     buffer: BytesMut,
-    may_administer: bool,
 }
 
 impl<S> Reader<S> {
@@ -91,10 +86,6 @@ impl<S> Reader<S> {
 }
 
 impl<S: AsyncRead + Unpin> Incoming for Reader<S> {
-    fn may_administer(&self) -> bool {
-        self.may_administer
-    }
-
     fn poll_receive(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Bytes>> {
         loop {
             if let Some(frame) = self.take_frame()? {

@@ -8,7 +8,7 @@ use std::{io, panic, thread};
 
 use base::host::{Clock, Entropy, Pool, Scheduler};
 use base::network::{Connection, Listener, Network};
-use base::{Address, Host, Instant, LocalFuture, Phase};
+use base::{Address, Host, Instant, KeyId, LocalFuture, Phase};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use rustix::time::{ClockId, clock_gettime};
@@ -185,5 +185,19 @@ impl Network for Machine {
             Some(credentials) => Box::pin(secure::connect(address.clone(), credentials.clone())),
             None => Box::pin(sockets::connect(address.clone())),
         }
+    }
+
+    fn own_key(&self) -> Option<KeyId> {
+        self.credentials.as_ref()?.own_key().map(KeyId)
+    }
+
+    fn bar(&self, version: u64, keys: Vec<KeyId>) {
+        if let Some(credentials) = &self.credentials {
+            credentials.bar(version, keys.into_iter().map(|key| key.0).collect());
+        }
+    }
+
+    fn knows_barred_keys(&self) -> bool {
+        (self.credentials.as_ref()).is_none_or(Credentials::knows_barred_keys)
     }
 }

@@ -127,12 +127,12 @@ fn is_out_of_descriptors(error: &io::Error) -> bool {
 
 impl Listener for Acceptor {
     fn accept(&mut self) -> LocalFuture<'_, io::Result<Connection>> {
-        Box::pin(async { Ok(frames::connection(self.next().await, true)) })
+        Box::pin(async { Ok(frames::connection(self.next().await)) })
     }
 }
 
 pub async fn connect(address: Address) -> io::Result<Connection> {
-    Ok(frames::connection(dial(&address).await?, true))
+    Ok(frames::connection(dial(&address).await?))
 }
 
 pub async fn dial(address: &Address) -> io::Result<TcpStream> {

@@ -57,7 +57,8 @@ pub enum Refusal {
     Unknown,
     #[error(
         "this node has been removed from the cluster\n\
-         hint: to have it join as a new node, start it on an empty folder"
+         hint: to have it join as a new node, start it on an empty folder, with a join token and \
+         without its old certificates"
     )]
     Removed,
     #[error("the cluster already has {MAX_NODES} nodes")]

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use base::{Address, Host, NodeId, SharedCell, Signal};
-use rpc::{Links, Server};
+use rpc::{CallError, Links, Server};
 
 use crate::edition::{Edition, Update};
 use crate::messages::{Heartbeat, JOIN_PATIENCE, Join, News, PATIENCE, Setback};
@@ -62,6 +62,7 @@ impl Client {
     }
 
     pub(crate) fn of(host: &Host, links: &Links, id: NodeId, map: Rc<ClusterMap>) -> Self {
+        map.enforce(host);
         let state = Rc::new(State {
             id,
             host: host.clone(),
@@ -108,6 +109,7 @@ impl Client {
             self.0.host.halt(refusal);
         }
         if self.map().version() > before {
+            self.map().enforce(&self.0.host);
             self.0.changed.notify();
         }
     }
@@ -128,7 +130,12 @@ impl Client {
                 .0
                 .links
                 .to(&oracles[oracles.len() - 1 - turn % oracles.len()]);
-            while let Ok(Ok(reply)) = link.call(&self.heartbeat(&reporter), PATIENCE).await {
+            loop {
+                let reply = match link.call(&self.heartbeat(&reporter), PATIENCE).await {
+                    Ok(Ok(reply)) => reply,
+                    Err(CallError::Barred) => self.0.host.halt(Refusal::Removed),
+                    _ => break,
+                };
                 spacing = reply.spacing;
                 if let Some(update) = reply.update {
                     self.absorb(update);
@@ -175,8 +182,10 @@ async fn apply(
 ) -> Result<(NodeId, Rc<ClusterMap>), Option<Setback>> {
     let mut best = None;
     for oracle in oracles.clone() {
-        let Ok(reply) = links.to(&oracle).call(join, JOIN_PATIENCE).await else {
-            continue;
+        let reply = match links.to(&oracle).call(join, JOIN_PATIENCE).await {
+            Ok(reply) => reply,
+            Err(CallError::Barred) => return Err(Some(Refusal::Removed.into())),
+            Err(_) => continue,
         };
         // The one that answers may itself have been replaced, and know less than the seeds.
         oracles.retain(|known| !reply.oracles.contains(known));

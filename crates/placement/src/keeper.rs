@@ -134,6 +134,7 @@ impl State {
     }
 
     fn publish(&self, edition: Edition) {
+        edition.map().enforce(&self.host);
         self.edition.replace(Some(edition));
         self.news.notify();
     }

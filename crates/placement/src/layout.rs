@@ -129,6 +129,7 @@ mod tests {
             sql_address: None,
             zone: None,
             standing: Standing::Active,
+            key: None,
         });
         let nodes: Vec<_> = nodes.collect();
         let shards = lay_out(&nodes.iter().collect::<Vec<_>>(), count);

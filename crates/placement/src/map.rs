@@ -9,7 +9,7 @@ mod shard;
 
 use std::ops::Range;
 
-use base::{ClusterId, GroupId, NodeId, ShardId, Slot};
+use base::{ClusterId, GroupId, Host, KeyId, NodeId, ShardId, Slot};
 use replica::{Founding, GroupSpec, Member, Roster};
 use serde::{Deserialize, Serialize};
 
@@ -99,6 +99,21 @@ impl ClusterMap {
     /// Whether the node has been removed or evicted, and so may take no further part.
     pub fn has_removed(&self, id: NodeId) -> bool {
         self.find_node(id).and_then(Refusal::of).is_some()
+    }
+
+    /// The keys of removed nodes, but for any that a member shares.
+    pub fn barred_keys(&self) -> Vec<KeyId> {
+        let removed = self
+            .nodes
+            .iter()
+            .filter(|it| it.standing == Standing::Removed);
+        let is_unused = |key: &KeyId| self.members().all(|it| it.key != Some(*key));
+        removed.filter_map(|it| it.key).filter(is_unused).collect()
+    }
+
+    /// Has this process believe none of the [barred keys](Self::barred_keys).
+    pub(crate) fn enforce(&self, host: &Host) {
+        host.network().bar(self.version, self.barred_keys());
     }
 
     /// The shards in slot order. There are none until the cluster is laid out.

@@ -273,7 +273,7 @@ impl Seat {
     /// Runs `work`, which waits for the client, unless the connection is expelled first.
     pub async fn unless_expelled(
         &self,
-        work: impl Future<Output = Result<(), Error>>,
+        work: impl Future<Output = std::io::Result<()>>,
     ) -> Result<(), Error> {
         let expelled = poll_fn(|context| {
             self.cancellation.waiter.register(context.waker());
@@ -282,7 +282,7 @@ impl Seat {
                 false => Poll::Pending,
             }
         });
-        or(work, expelled).await
+        or(async { Ok(work.await?) }, expelled).await
     }
 
     /// Resolves, to its last words, when a connection that is idle in `block` must end.

@@ -70,4 +70,6 @@ pub enum CallError {
     Forbidden,
     #[error("the connection broke while the node had the request")]
     Severed,
+    #[error("the caller's key is that of a node which has been removed")]
+    Barred,
 }

@@ -228,8 +228,13 @@ impl Server {
         loop {
             let frame = poll_fn(|context| from.poll_receive(context)).await?;
             let mut parcels = Parcels::open(&frame)?;
+            let is_barred = from.is_barred();
             while let Some((label, body)) = parcels.take()? {
                 let answer = match label {
+                    Label::Request(_, id) if is_barred => {
+                        Some(Label::Refusal(id, CallError::Barred))
+                    }
+                    _ if is_barred => None,
                     Label::Message(method) | Label::Request(method, _)
                         if method.is_administrative() && !from.may_administer() =>
                     {
@@ -287,6 +292,10 @@ impl Server {
 /// Acts as a relay: sends a parcel on to where its [`Hop`] says, and any reply back.
 fn pass_on(links: &Links, mut body: &[u8], caller: Option<Caller>) -> Result<(), Malformed> {
     let hop: Hop = codec::take(&mut body)?;
+    // The peer will take the parcel for this node's own, so this node must have judged its sender.
+    if !links.endpoint().host.network().knows_barred_keys() {
+        return Ok(());
+    }
     let (wire, body) = (links.onward_wire(&hop), Verbatim(body));
     let Some(caller) = caller else {
         wire.send(hop.method, &body);
@@ -303,6 +312,8 @@ fn pass_on(links: &Links, mut body: &[u8], caller: Option<Caller>) -> Result<(),
         };
         match caller.unless_cancelled(reply).await {
             Some(Ok(reply)) => caller.answer(Ok(&Verbatim(&reply))),
+            // It is this node's key that is barred, and not the caller's.
+            Some(Err(CallError::Barred)) => caller.answer(Err::<&(), _>(CallError::Unreachable)),
             Some(Err(why)) => caller.answer(Err::<&(), _>(why)),
             None => {}
         }

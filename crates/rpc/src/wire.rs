@@ -204,6 +204,14 @@ pub fn observer_of<R: Request>() -> Option<Observer> {
     R::MAY_WAIT.then(Observer::current).flatten()
 }
 
+/// A removed node's key must not let its holder pose as whoever now has an address.
+fn shun_if_barred(peer: &dyn Incoming) -> io::Result<()> {
+    match peer.is_barred() {
+        true => Err(io::Error::other("its key is that of a removed node")),
+        false => Ok(()),
+    }
+}
+
 /// A reply that is on its way.
 pub struct Reply(Result<oneshot::Receiver<Result<Bytes, CallError>>, CallError>);
 
@@ -275,6 +283,7 @@ impl State {
 
     async fn converse(&self) -> io::Result<()> {
         let connection = self.dialer.connect(&self.host, &self.address).await?;
+        shun_if_barred(&*connection.incoming)?;
         let outgoing = connection.outgoing;
         let pacer = self.pacer.as_deref();
         let sending = (self.outbox).pour_into(outgoing, &self.host, &self.cluster, pacer);
@@ -288,6 +297,7 @@ impl State {
     async fn receive(&self, mut connection: Box<dyn Incoming>) -> io::Result<()> {
         loop {
             let frame = poll_fn(|context| connection.poll_receive(context)).await?;
+            shun_if_barred(&*connection)?;
             self.unanswered_ticks.set(None);
             self.trusted_ticks.set(QUIET_TICKS);
             self.set_down(false);

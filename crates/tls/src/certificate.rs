@@ -73,6 +73,17 @@ impl Claims {
         })
     }
 
+    /// A hash of its key, if the cluster issued it. An operator's own may be shared by many nodes.
+    pub fn key_id(&self) -> Option<u128> {
+        let hash = digest::digest(&SHA256, &self.public_key);
+        let id = hash
+            .as_ref()
+            .first_chunk()
+            .copied()
+            .map(u128::from_be_bytes);
+        id.filter(|_| self.is_cluster_issued)
+    }
+
     pub fn has_expired(&self) -> bool {
         OffsetDateTime::now_utc() > self.validity.end
     }

@@ -1,5 +1,6 @@
 //! What one process shows to others, and whom it believes. A node's can change while it runs.
 
+use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::mem;
 use std::net::Ipv4Addr;
@@ -27,6 +28,8 @@ struct Shared {
     issued_lifetime: Duration,
     configs: Mutex<Arc<Configs>>,
     last_failure: Mutex<Option<String>>,
+    /// The keys of removed nodes, and the version of that list, once it is known.
+    barred: Mutex<Option<(u64, BTreeSet<u128>)>>,
 }
 
 /// A caller that has shown a certificate which allows its purpose.
@@ -53,6 +56,7 @@ impl Credentials {
             issued_lifetime,
             configs: Mutex::new(Arc::new(configs)),
             last_failure: Mutex::default(),
+            barred: Mutex::default(),
         }))
     }
 
@@ -75,6 +79,28 @@ impl Credentials {
 
     pub fn sql_server(&self) -> SqlServer {
         lock(&self.0.configs).sql.clone()
+    }
+
+    /// A hash of this process's key, if the cluster has certified that.
+    pub fn own_key(&self) -> Option<u128> {
+        lock(&self.0.configs).own_key
+    }
+
+    /// Replaces the list of keys that are no longer believed, unless this `version` of it is older.
+    pub fn bar(&self, version: u64, keys: BTreeSet<u128>) {
+        let mut barred = lock(&self.0.barred);
+        if barred.as_ref().is_none_or(|(known, _)| *known <= version) {
+            *barred = Some((version, keys));
+        }
+    }
+
+    pub fn knows_barred_keys(&self) -> bool {
+        lock(&self.0.barred).is_some()
+    }
+
+    pub fn is_barred(&self, key: u128) -> bool {
+        let barred = lock(&self.0.barred);
+        barred.as_ref().is_some_and(|(_, keys)| keys.contains(&key))
     }
 
     /// Why a call last failed for want of trust. Links retry in silence, and this explains them.
@@ -120,10 +146,7 @@ impl Credentials {
         let stream = Stream::handshake(socket, Session::server(config)?).await?;
         let is_agreed = |it: &Purpose| stream.protocol() == Some(it.protocol());
         let purpose = Purpose::ALL.into_iter().find(is_agreed);
-        match (
-            purpose,
-            stream.peer_certificate().and_then(|it| Claims::of(it)),
-        ) {
+        match (purpose, stream.peer_certificate().and_then(Claims::of)) {
             (
                 Some(purpose),
                 Some(
@@ -141,6 +164,13 @@ impl Credentials {
             )),
             _ => Err(unfit("one that allows its request")),
         }
+    }
+}
+
+impl<S> Stream<S> {
+    /// A hash of the peer's key, if the cluster has certified that.
+    pub fn peer_key(&self) -> Option<u128> {
+        Claims::of(self.peer_certificate()?)?.key_id()
     }
 }
 

@@ -186,6 +186,7 @@ pub async fn answer(
 ) -> io::Result<()> {
     let mut application: Application = receive(stream).await?;
     let (caller, shown) = (caller.kind, caller.claims);
+    let is_barred = shown.key_id().is_some_and(|key| own.is_barred(key));
     // A node's key must not make its holder another node, or another host to SQL clients.
     let is_renewal = caller == Kind::Node;
     if is_renewal {
@@ -199,6 +200,7 @@ pub async fn answer(
         Some(_) if application.as_oracle.is_some() && caller != Kind::OracleJoiner => {
             Err("this token does not admit an oracle; use `ledgerline token --oracle`".into())
         }
+        Some(_) if is_barred => Err("this key's node has been removed from the cluster".into()),
         Some(_) if is_renewal && application.public_key != shown.public_key => {
             Err("a certificate for another key needs a token".into())
         }

@@ -41,6 +41,12 @@ impl Leader<'_> {
             self.propose(&Change::Admit(applicant.clone())).await?;
         }
         let map = self.keeper.map()?;
+        let id = map.recognise(applicant)?;
+        let key = join.report.key.filter(|_| applicant.role != Role::Oracle);
+        if let Some(key) = key.filter(|key| map.node(id).key != Some(*key)) {
+            self.propose(&Change::Identify(id, key)).await?;
+        }
+        let map = self.keeper.map()?;
         Ok((map.recognise(applicant)?, map))
     }
 

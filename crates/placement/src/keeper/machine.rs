@@ -75,6 +75,7 @@ impl StateMachine for Machine {
         if version == from {
             return;
         }
+        edition.map().enforce(&self.keeper.host);
         match from.is_multiple_of(STORED_STEPS) || version > from + 1 {
             true => self
                 .unsaved

@@ -3,7 +3,7 @@
 //! A change may be applied long after it was thought of, by a leader that knew less. So each says
 //! what it took for granted, and does nothing if that no longer holds.
 
-use base::{NodeId, ShardId, SlotRange};
+use base::{KeyId, NodeId, ShardId, SlotRange};
 use serde::{Deserialize, Serialize};
 
 use super::{ClusterMap, NodeInfo, Profile, Role, ShardInfo, Split, Stage, Standing};
@@ -56,6 +56,8 @@ pub(crate) enum Change {
     /// The map goes on from its last copy, or from this version if that is newer. Its number leaps,
     /// so that every node takes it in place of any that was lost.
     Restore(Box<ClusterMap>),
+    /// This node has joined with this key, which is barred if it is removed.
+    Identify(NodeId, KeyId),
 }
 
 impl ClusterMap {
@@ -84,6 +86,7 @@ impl ClusterMap {
             Change::SeatOracles(roster) => self.seat_oracles(roster),
             Change::ReplaceOracle(evicted) => self.replace_evicted_oracle(evicted),
             Change::Restore(found) => self.restore(*found),
+            Change::Identify(node, key) => self.identify(node, key),
         };
         self.version += u64::from(made.is_some());
     }
@@ -110,6 +113,12 @@ impl ClusterMap {
         self.nodes.push(NodeInfo::new(self.next_node, applicant));
         self.next_node.0 += 1;
         Some(())
+    }
+
+    fn identify(&mut self, id: NodeId, key: KeyId) -> Option<()> {
+        let is_barred = self.barred_keys().contains(&key);
+        let node = self.nodes.iter_mut().find(|it| it.id == id)?;
+        (node.standing != Standing::Removed && !is_barred).then(|| node.key = Some(key))
     }
 
     fn lay_out(&mut self, shards: Vec<ShardInfo>) -> Option<()> {

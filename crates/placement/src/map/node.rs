@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use base::{Address, NodeId};
+use base::{Address, KeyId, NodeId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -75,6 +75,8 @@ pub struct NodeInfo {
     pub sql_address: Option<Address>,
     pub zone: Option<String>,
     pub standing: Standing,
+    /// The key with which it last joined. An oracle has none here, since it can make any.
+    pub key: Option<KeyId>,
 }
 
 impl NodeInfo {
@@ -87,6 +89,7 @@ impl NodeInfo {
             sql_address: profile.sql_address,
             zone: profile.zone,
             standing: Standing::Active,
+            key: None,
         }
     }
 

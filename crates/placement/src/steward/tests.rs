@@ -74,6 +74,7 @@ impl Watch {
                     unreachable: Vec::new(),
                     profile: node.profile(),
                     boot: BootId(1),
+                    key: None,
                     starting: None,
                     replicas: replicas.collect(),
                     shards: shards.collect(),

@@ -13,6 +13,7 @@ use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 
 use crate::bad_input::assert_refused;
+use crate::commands::printed;
 use crate::fixture::{TestCluster, eventually};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -157,4 +158,30 @@ async fn an_oracle_certifies_no_holder_of_an_expired_token_and_gives_no_node_the
     thief.as_oracle = Some(Vec::new());
     let member = Credentials::of_node(&thief.folder, NODE_LIFETIME).unwrap();
     assert!(apply(member, &thief).await.is_err() && !thief.has_authority());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_removed_nodes_key_opens_no_port_and_is_not_renewed() {
+    let (cluster, name) = (TestCluster::start().await, "coordinator-2");
+    let folder = cluster.operator().unwrap().path().join(name);
+    let stolen = Credentials::of_node(&folder, NODE_LIFETIME).unwrap();
+    let oracle = cluster.nodes()[0].address();
+    assert!(call(Some(&stolen), &oracle, AskReport).is_ok());
+    printed(cluster.command(&format!("node remove {name}")));
+
+    for node in cluster.nodes().iter().filter(|it| it.name != name) {
+        let refusal = || call(Some(&stolen), &node.address(), AskReport).err();
+        let is_barred = || refusal().filter(|it| *it == CallError::Barred);
+        eventually("the key is barred", is_barred).await;
+    }
+    let thief = Applicant {
+        folder,
+        name: name.into(),
+        hosts: Vec::new(),
+        as_oracle: None,
+    };
+    let socket = TcpStream::connect(oracle.as_str()).await.unwrap();
+    let (mut stream, _) = stolen.call(socket, Purpose::Enrol).await.unwrap();
+    let refusal = thief.apply(&mut stream).await.unwrap_err().to_string();
+    assert!(refusal.contains("has been removed"), "{refusal}");
 }

@@ -14,6 +14,8 @@ under 0.6 s.
 still fail after 0.6 s of silence, so failovers are as quick as before. A command first waits until one oracle has let it in. An
 enrolment tries a slow oracle again, for 30 s.
 
+An order for the map's leader is repeated for 30 s while any oracle is silent, since that one may be the leader.
+
 **A second cause, in the test.** Its crowd ran on the same two threads as its auditor. Where the test's own process was the slowest
 part, as on one busy core, each of the auditor's steps waited seconds behind the crowd's handshakes, and no audit ended. The crowd
 now has two threads of its own. Its size and manners, and the test's patience, are as they were.

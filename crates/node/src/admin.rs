@@ -12,9 +12,9 @@ use std::time::Duration;
 
 use base::{Address, Host, Instant};
 use futures_util::stream::{FuturesUnordered, StreamExt};
-use placement::messages::{AskReport, PATIENCE};
+use placement::messages::{AskReport, PATIENCE, Setback};
 use placement::{ClusterStatus, Report, Survey, Unavailable};
-use rpc::Links;
+use rpc::{CallError, Links, Request};
 
 pub use self::drain::{Drain, Progress};
 pub use self::init::{InitError, InitOptions};
@@ -27,6 +27,8 @@ pub use self::vouch::VouchError;
 /// How many times longer than a step took a command rests, before it asks the oracles again.
 const REST_PER_STEP: u32 = 4;
 const MAX_REST: Duration = Duration::from_secs(1);
+/// The pause before the oracles are asked again which of them leads.
+const LEADER_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
 pub struct Admin {
@@ -61,6 +63,31 @@ impl Admin {
     /// What the node at `address` says of itself right now, if it answers.
     pub async fn report(&self, address: &Address) -> Option<Report> {
         self.links.to(address).call(&AskReport, PATIENCE).await.ok()
+    }
+
+    /// Puts `order` to each of `oracles` until the map's leader answers, for at least `patience`.
+    /// It goes on for longer while one is silent, which may be the leader behind a flood.
+    async fn ask_leader<T, R: Request<Reply = Result<T, Setback>>>(
+        &self,
+        oracles: &[Address],
+        order: &R,
+        patience: Duration,
+    ) -> Option<T> {
+        let mut deadline = self.host.now() + patience;
+        let longest = self.host.now() + rpc::MAX_QUEUEING;
+        loop {
+            for oracle in oracles {
+                match self.links.to(oracle).call(order, PATIENCE).await {
+                    Ok(Ok(answer)) => return Some(answer),
+                    Err(CallError::Silent) => deadline = deadline.max(longest),
+                    _ => {}
+                }
+            }
+            if self.host.now() >= deadline {
+                return None;
+            }
+            self.host.sleep(LEADER_PAUSE).await;
+        }
     }
 
     /// Pauses after a step that `began`. A large cluster is slow to survey, and is asked less often.

@@ -51,18 +51,21 @@ impl Editor<'_> {
                 owner,
             };
             for &schema in &schemas {
-                let mut default = match self.default_acl(owner, schema, grant.kind) {
-                    Some(old) => DefaultAcl::clone(old),
-                    None => DefaultAcl {
-                        oid: self.new_oid(),
+                let unsaid = unsaid(owner, schema, grant.kind);
+                let old = self.default_acl(owner, schema, grant.kind).cloned();
+                let mut acl = old.as_ref().map_or(&unsaid, |it| &it.acl).clone();
+                self.edit_acl(&mut acl, edit)?;
+                // OIDs can run out, and this takes no privilege: none is spent on saying nothing.
+                if old.is_some() || acl.clone().sorted() != unsaid {
+                    let oid = old.map_or_else(|| self.new_oid(), |it| it.oid);
+                    self.keep_default_acl(DefaultAcl {
+                        oid,
                         role: owner,
                         schema,
                         kind: grant.kind,
-                        acl: unsaid(owner, schema, grant.kind),
-                    },
-                };
-                self.edit_acl(&mut default.acl, edit)?;
-                self.keep_default_acl(default);
+                        acl,
+                    });
+                }
             }
         }
         Ok(())

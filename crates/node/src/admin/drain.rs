@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use base::{GroupId, NodeId};
-use placement::messages::{PATIENCE, Stand};
+use placement::messages::Stand;
 use placement::{ClusterMap, NodeInfo, Role, Standing, Survey};
 
 use super::objection::{check_dismissal, check_drain, check_newcomer, check_replacement};
@@ -120,18 +120,14 @@ impl Admin {
             from: node.standing,
             to,
         };
-        let deadline = self.host.now() + LEADER_PATIENCE;
-        while self.host.now() < deadline {
-            for oracle in &survey.oracles {
-                match self.links.to(oracle).call(&request, PATIENCE).await {
-                    Ok(Ok(standing)) if standing == to => return Ok(()),
-                    Ok(Ok(_)) => return Err(Objection::Overtaken(node.name.clone())),
-                    _ => {}
-                }
-            }
-            self.host.sleep(PAUSE).await;
+        match self
+            .ask_leader(&survey.oracles, &request, LEADER_PATIENCE)
+            .await
+        {
+            Some(standing) if standing == to => Ok(()),
+            Some(_) => Err(Objection::Overtaken(node.name.clone())),
+            None => Err(Objection::NoLeader),
         }
-        Err(Objection::NoLeader)
     }
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use base::{ShardId, Slot, SlotRange};
-use placement::messages::{Divide, PATIENCE};
+use placement::messages::Divide;
 use placement::{ClusterMap, REPLICAS, Role, Standing, Unavailable};
 
 use super::Admin;
@@ -46,12 +46,9 @@ impl Admin {
         let survey = self.survey().await?;
         let map = survey.map.ok_or(SplitError::NoSuchShard(order.shard))?;
         let request = resolve(order, &map)?;
-        for oracle in &survey.oracles {
-            if let Ok(Ok(heir)) = self.links.to(oracle).call(&request, PATIENCE).await {
-                return heir.ok_or(SplitError::Refused(order.shard));
-            }
-        }
-        Err(SplitError::NoLeader)
+        let answer = self.ask_leader(&survey.oracles, &request, Duration::ZERO);
+        let heir = answer.await.ok_or(SplitError::NoLeader)?;
+        heir.ok_or(SplitError::Refused(order.shard))
     }
 
     /// Waits, for as long as it takes, until `heir` holds its slots.

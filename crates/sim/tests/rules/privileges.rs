@@ -427,3 +427,20 @@ fn settings_that_are_stored_side_by_side_keep_to_their_bound_together() {
         second.run(&store("first")).await.unwrap();
     });
 }
+
+#[test]
+fn default_privileges_that_say_nothing_use_up_no_oids() {
+    tell(async |bank| {
+        let mut clerk = clerk(bank).await;
+        let schemas = ["public"; 1000].join(", ");
+        let script = format!(
+            "RESET ROLE; CREATE TABLE first (id int); SET ROLE clerk; \
+             ALTER DEFAULT PRIVILEGES IN SCHEMA {schemas} REVOKE ALL ON TABLES FROM staff; \
+             RESET ROLE; CREATE TABLE second (id int)"
+        );
+        clerk.run(&script).await.unwrap();
+        let gap = "'second'::regclass::oid::bigint - 'first'::regclass::oid::bigint";
+        let fails_if_wide = format!("SELECT 1 / ({gap} < 1000)::int");
+        clerk.run(&fails_if_wide).await.unwrap();
+    });
+}

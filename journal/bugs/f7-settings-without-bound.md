@@ -8,7 +8,7 @@ used, again after each restart.
 **Cause.** Stored settings are part of the catalog, which every thread keeps for each database, and nothing bounded them.
 
 **Fix.** A role's settings may take 64 KiB over all databases, and so may a database's. Each counts for 128 bytes more than its
-text, and the change locks its role or database, so that concurrent transactions cannot exceed the bound together. All else that a
+text, and the change takes one lock for them all, so that concurrent transactions cannot exceed the bound together. All else that a
 role without privileges can store is its verifier (F13), and its default privileges, of which there is at most one entry for each
 schema, kind and grantee that others have made.
 

@@ -303,7 +303,8 @@ fn names_of(catalog: &Catalog, object: &Object) -> Vec<Claim> {
         Object::Database(_) => within(None),
         Object::Role(it) => vec![Claim::Name(None, format!("role {}", it.name))],
         Object::Setting(it) => {
-            let name = format!("{:?} {:?} {}", it.database, it.role, it.name);
+            // One for all of a holder's, or transactions could exceed their bound together.
+            let name = format!("settings of {:?}", it.role.or(it.database));
             vec![Claim::Name(None, name)]
         }
         Object::DefaultAcl(it) => {

@@ -5,7 +5,6 @@ use syntax::ast::QualifiedName;
 use syntax::ast::definition::{Configure, CreateSchema, Kind, Role};
 use value::SqlState;
 
-use super::Hold;
 use super::editor::Editor;
 use super::refuse;
 use crate::Bound;
@@ -93,10 +92,8 @@ impl Editor<'_> {
     }
 
     /// Every coordinator keeps all stored settings in memory, and any role may store its own.
-    fn bound_settings(&mut self, database: Option<Oid>, role: Option<Oid>) -> Bound<()> {
+    fn bound_settings(&self, database: Option<Oid>, role: Option<Oid>) -> Bound<()> {
         let holder = role.or(database);
-        // Transactions that each kept to the bound would otherwise exceed it together.
-        self.held.extend(holder.map(|it| (it, Hold::Amend)));
         let settings = self.catalog().cluster().settings();
         let own = settings.filter(|it| it.role.or(it.database) == holder);
         let sizes = own.map(|it| SETTING_OVERHEAD_BYTES + it.name.len() + it.value.len());

@@ -34,7 +34,7 @@ the planted bug `salvage-and-await-the-lost`.
 - **The oracle** may lack reservations. The wall clock would usually cover that, but no promise may rest on a clock. Each shard now
   reports its latest commit or lease, and the oracle resumes a minute above all of them. The minute is a guess at timestamps that were
   issued and never reached a shard. The catalog's epoch leaps, so that no coordinator trusts its cache.
-- **A shard** may have missed a split, and would serve rows that its heir serves too. It gives up every slot from the next shard's first.
+- **A shard** may have missed a split, and would serve rows that its heir serves too. It gives up every slot from the next shard's first, if that has inherited, and otherwise cedes them again.
   It may have missed a definition, so the catalog's epoch leaps before it serves. That has coordinators check their caches, and voids the graves of
   dropped tables. It may have missed draws of OIDs, so it counts its salvages, and each adds 2^24 to them.
 
@@ -49,5 +49,5 @@ checker and the drill (`--schedule losses`) both demand that.
 ## What is left
 
 - Two lost copies that still run, cut off from the map but not from some coordinator that is too, go on serving it. Only switching them off prevents that.
-- If the last copy of an heir missed the end of its own split, or that of a source died before telling its heir, the heir has no slots. The command says so, and cannot mend it.
+- If the last copy of an heir missed some of the rows that were ceded to it, it has no slots. The command says so, and cannot mend it: the source has let those rows go.
 - The seeded search has no such fault: with other faults about, it cannot know that the survivor lacks nothing.

@@ -7,8 +7,8 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{Host, NodeId};
-use placement::{ClusterMap, Stage};
+use base::{Host, NodeId, ShardId};
+use placement::{ClusterMap, ShardInfo, Stage};
 use replica::Replicas;
 use shard::Shards;
 use storage::Log;
@@ -89,7 +89,8 @@ impl Follower {
     fn follow(&self, map: &ClusterMap) {
         self.discard_the_unwanted(map);
         for shard in map.shards().iter().filter(|it| it.is_held_by(self.id)) {
-            self.shards.open(map.shard_group(shard), Some(shard.slots));
+            let is_first = map.has_laid_out(shard.id) || base::planted!("found-an-heir-afresh");
+            (self.shards).open(map.shard_group(shard), is_first.then_some(shard.slots));
             self.replicas.aim(shard.id.into(), map.roster(shard));
         }
         let heirs = map.splits().iter().map(|split| &split.heir);
@@ -117,10 +118,32 @@ impl Follower {
         }
     }
 
+    /// The last copy of either side may have missed the end of a split that the map takes to be over.
+    /// Returns whether that could be so.
+    fn press_ended_split(&self, map: &ClusterMap, source: ShardId, heir: &ShardInfo) -> bool {
+        if base::planted!("take-a-split-for-over") {
+            return false;
+        }
+        let may_be_unceded = self.shards.may_hold(source, heir.slots.first);
+        if may_be_unceded {
+            self.shards.cede(source, heir);
+        }
+        let may_be_untold = heir.holders().any(|it| map.has_removed(it));
+        if may_be_untold {
+            self.shards.remind_heir(source);
+        }
+        may_be_unceded || may_be_untold
+    }
+
     /// Returns whether any of this node's shards is being split.
     fn press_splits(&self, map: &ClusterMap) -> bool {
         let is_here = |source| map.shard(source).is_some_and(|it| it.is_held_by(self.id));
         let mut is_any = false;
+        for pair in map.shards().windows(2) {
+            if pair[0].is_held_by(self.id) && !map.has_laid_out(pair[1].id) {
+                is_any |= self.press_ended_split(map, pair[0].id, &pair[1]);
+            }
+        }
         for split in map.splits().iter().filter(|split| is_here(split.source)) {
             is_any = true;
             match split.stage {

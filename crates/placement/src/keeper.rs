@@ -105,6 +105,7 @@ impl Keeper {
             .host
             .spawn(self.0.clone().seat_oracles(replicas.clone()));
         self.0.host.spawn(self.0.clone().make_rounds(settings));
+        self.0.host.spawn(self.0.clone().fill_vacancies());
         self.0.host.spawn(self.0.clone().herald());
         self.0.host.spawn(self.0.clone().seek_strays());
     }

@@ -36,6 +36,8 @@ pub struct ClusterMap {
     /// No id is used twice.
     next_node: NodeId,
     next_shard: ShardId,
+    /// Those below were laid out.
+    first_heir: ShardId,
     /// The versions that were skipped whenever the map went on from its last copy.
     skipped: Vec<Range<u64>>,
 }
@@ -55,6 +57,7 @@ impl ClusterMap {
             established: false,
             next_node: NodeId(oracles.len() as u32 + 1),
             next_shard: ShardId(0),
+            first_heir: ShardId(0),
             skipped: Vec::new(),
         }
     }
@@ -161,6 +164,11 @@ impl ClusterMap {
     /// Whether this version knows that `id` was an heir, and was given up.
     pub fn has_abandoned(&self, id: ShardId) -> bool {
         id < self.next_shard && self.group_of(id).is_none()
+    }
+
+    /// Whether the cluster began with this shard. Any other has only the slots that are ceded to it.
+    pub fn has_laid_out(&self, id: ShardId) -> bool {
+        id < self.first_heir
     }
 
     /// Whether nothing is moving or splitting.

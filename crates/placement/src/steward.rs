@@ -92,14 +92,11 @@ impl Steward {
     }
 }
 
-/// The next step towards doing without `node`, if it is evicted. The balancer moves a data node's shards.
+/// Removes `node`, if it is evicted and others have taken its places.
 fn succeed(map: &ClusterMap, node: &NodeInfo) -> Option<Change> {
     let (node, from, to) = (node.id, node.standing, Standing::Removed);
     if from != Standing::Evicted {
         return None;
-    }
-    if map.is_seated(node) {
-        return map.council().spare().map(|_| Change::ReplaceOracle(node));
     }
     let is_holder = map.council().is_holder(node) || map.groups().any(|it| it.is_held_by(node));
     (!is_holder).then_some(Change::Stand { node, from, to })

@@ -32,6 +32,8 @@ pub struct Leader {
     pub salvages: u32,
     pub leadership: Leadership,
     pub lease: Lease,
+    /// No version of any of its rows is later than this.
+    pub last_commit: Cell<Timestamp>,
     pub bounds: Cell<Bounds>,
     pub locks: RefCell<Locks>,
     pub spills: Rc<RefCell<Spills>>,
@@ -65,6 +67,7 @@ impl Leader {
             salvages: state.salvages,
             leadership,
             lease: Lease::inherit(state.lease),
+            last_commit: state.last_commit.into(),
             bounds: state.bounds.into(),
             locks: Locks::new(node.host.random()).into(),
             spills: state.spills.clone(),

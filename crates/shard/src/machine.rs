@@ -110,7 +110,7 @@ pub struct Replicated {
     group: GroupId,
     pub holding: Holding,
     pub lease: Timestamp,
-    /// The latest that it has decided or finished. Only the recovery of a lost oracle needs this.
+    /// The latest that it has decided or finished.
     pub last_commit: Timestamp,
     pub bounds: Bounds,
     /// How often its slots have gone on from a last copy, in which a sequence may have gone back.
@@ -328,6 +328,7 @@ impl Replicated {
     }
 
     fn commit(&mut self, key: &Key, write: &RowWrite<&[u8]>, at: Timestamp, batch: &mut Batch) {
+        self.last_commit = self.last_commit.max(at);
         (self.holding.sizes).grow(key.table(), write.growth_bytes(key));
         write.commit(self.group, key, at, batch);
     }

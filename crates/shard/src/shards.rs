@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
-use base::{HashMap, Host, ShardId, SlotRange, codec};
+use base::{HashMap, Host, ShardId, Slot, SlotRange, codec};
 use placement::{ClusterMap, ShardInfo, ShardReport};
 use replica::{GroupSpec, Replicas};
 use rpc::Server;
@@ -113,6 +113,21 @@ impl Shards {
         if let Some(seat) = self.seat(source) {
             seat.call_off(heir);
         }
+    }
+
+    /// Has `source` tell its newest heir once more that it has ceded, if it leads and is not busy.
+    pub fn remind_heir(&self, source: ShardId) {
+        if let Some(seat) = self.seat(source)
+            && let Some(tenure) = seat.tenure().filter(|it| !it.ceding.is_busy())
+        {
+            seat.remind_heir(&tenure);
+        }
+    }
+
+    /// Whether this node's replica of `shard` holds `slot`, or has yet to learn what it holds.
+    pub fn may_hold(&self, shard: ShardId, slot: Slot) -> bool {
+        let slots = self.seat(shard).map(|it| it.state.borrow().holding.slots());
+        slots.is_some_and(|slots| slots.is_none_or(|it| it.contains(slot)))
     }
 
     /// One for each open replica, in order of shard.

@@ -74,8 +74,12 @@ impl Transaction {
             };
             tell_all(&self.shared.router, slots, prepare)
         });
-        try_join_all(prepares).await?;
+        self.note_last_commits(try_join_all(prepares).await?.into_iter().flatten());
         Ok(())
+    }
+
+    pub(crate) fn note_last_commits(&self, commits: impl Iterator<Item = Timestamp>) {
+        self.last_commit.update(|last| commits.fold(last, Ord::max));
     }
 
     /// Commits a transaction that all of its shards had prepared before `stamp` was taken.
@@ -133,9 +137,16 @@ impl Transaction {
         }
     }
 
+    /// Oracles that were given up may still run, and a version must never go below the one it replaces.
     pub(crate) async fn commit_stamp(&self) -> Result<Stamp, TxnError> {
         let stamp = self.reach.commit_stamp(&self.shared.oracle);
-        Ok(self.shared.while_holding_locks(stamp).await?)
+        let stamp = self.shared.while_holding_locks(stamp).await?;
+        if stamp.timestamp <= self.last_commit.get()
+            && !base::planted!("commit-below-a-later-version")
+        {
+            return Err(TxnError::Interrupted(Interruption::OracleUnavailable));
+        }
+        Ok(stamp)
     }
 
     /// Checks the reads of a transaction that wrote nothing, but learned of a row that may be newer

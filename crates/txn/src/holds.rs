@@ -2,11 +2,11 @@
 //!
 //! If they do not hear, the snapshot falls below the horizon, and its transaction is told so.
 
-use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{HashMap, Host, SharedCell, Signal, Timestamp};
+use base::{Address, HashMap, Host, SharedCell, Signal, Timestamp};
 use shard::history::{Hold, Terms};
 
 /// The pause between holds, until a reckoner has said how often it wants to hear.
@@ -17,7 +17,8 @@ const PATIENCE: Duration = Duration::from_secs(1);
 pub struct Holds {
     /// How often each is held.
     snapshots: SharedCell<HashMap<Timestamp, usize>>,
-    terms: Cell<Option<Terms>>,
+    /// Each reckoner's own, since their settings may differ.
+    terms: SharedCell<BTreeMap<Address, Terms>>,
     heard: Signal,
 }
 
@@ -41,36 +42,54 @@ impl Holds {
 
     /// A thread with no snapshots says so once, and then nothing.
     pub async fn keep_telling(self: Rc<Self>, host: Host, oracle: oracle::Client) {
-        let (holder, mut told) = (host.random(), None);
+        let (holder, mut has_told) = (host.random(), false);
         loop {
-            let (terms, oldest) = (self.terms.get(), self.oldest());
-            if oldest.or(told).is_some() || terms.is_none() {
-                for link in oracle.links().iter() {
+            let links = oracle.links();
+            let is_listed = |address: &Address| links.iter().any(|it| it.address() == address);
+            self.terms.borrow_mut().retain(|it, _| is_listed(it));
+            let holds = links.iter().map(|link| self.oldest_for(link.address()));
+            let holds: Vec<_> = holds.collect();
+            let is_holding = holds.iter().any(Option::is_some);
+            if is_holding || has_told || self.pause().is_none() {
+                for (link, oldest) in links.iter().zip(holds) {
                     let answer = link.call(&Hold { holder, oldest }, PATIENCE);
-                    host.spawn(self.clone().heed(answer));
+                    host.spawn(self.clone().heed(link.address().clone(), answer));
                 }
             }
-            told = oldest;
-            if terms.is_none() {
-                let heard = self.heard.wait_until(|| self.terms.get().is_some());
+            has_told = is_holding;
+            if self.pause().is_none() {
+                let heard = self.heard.wait_until(|| self.pause().is_some());
                 let _either_way = host.timeout(FIRST_PAUSE, heard).await;
             }
-            if let Some(terms) = self.terms.get() {
-                host.sleep(terms.repeat_after).await;
+            if let Some(pause) = self.pause() {
+                host.sleep(pause).await;
             }
         }
     }
 
-    fn oldest(&self) -> Option<Timestamp> {
-        let expired = self.terms.get().map(|terms| terms.expired);
-        let snapshots = self.snapshots.borrow();
+    /// As short as any reckoner has asked for.
+    fn pause(&self) -> Option<Duration> {
+        self.terms.borrow().values().map(|it| it.repeat_after).min()
+    }
+
+    /// The oldest snapshot that `reckoner` still counts.
+    fn oldest_for(&self, reckoner: &Address) -> Option<Timestamp> {
+        let (terms, snapshots) = (self.terms.borrow(), self.snapshots.borrow());
+        let expired = match base::planted!("hold-by-any-reckoners-terms") {
+            true => terms.values().map(|it| it.expired).max(),
+            false => terms.get(reckoner).map(|it| it.expired),
+        };
         let held = snapshots.keys().filter(|it| Some(**it) >= expired);
         held.min().copied()
     }
 
-    async fn heed<E>(self: Rc<Self>, answer: impl Future<Output = Result<Terms, E>>) {
+    async fn heed<E>(
+        self: Rc<Self>,
+        from: Address,
+        answer: impl Future<Output = Result<Terms, E>>,
+    ) {
         if let Ok(terms) = answer.await {
-            self.terms.set(Some(terms));
+            self.terms.borrow_mut().insert(from, terms);
             self.heard.notify();
         }
     }

@@ -1,5 +1,6 @@
 //! A running transaction: its snapshot, and how far it has got at each shard.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::slice::from_ref;
 use std::sync::Arc;
@@ -51,6 +52,8 @@ pub struct Transaction {
     pub(crate) company: Company,
     /// Whether it has locked anything that it has not changed.
     pub(crate) has_pins: bool,
+    /// The latest that any of its shards had seen when it prepared there.
+    pub(crate) last_commit: Cell<Timestamp>,
     pub(crate) footing: Footing,
     pub(crate) progress: Footholds,
     /// While it is speculative, its changes are only gathered here.
@@ -85,6 +88,7 @@ impl Transaction {
             savepoints: Savepoints::default(),
             company: Company::Alone,
             has_pins: false,
+            last_commit: Cell::default(),
             footing,
             progress: Footholds::default(),
             gathered: None,

@@ -48,6 +48,11 @@ pub enum Objection {
     )]
     OracleDown { name: String, down: String },
     #[error(
+        "the replacement of {leaving} cannot end while the oracle {down} is down\n\
+         hint: bring back {down}, or else: ledgerline node undrain {leaving}, and then: ledgerline node remove {down}"
+    )]
+    Stalled { leaving: String, down: String },
+    #[error(
         "the oracle {0} was given the seat, and is down\n\
          hint: bring it back, or start another spare and then: ledgerline node remove {0}"
     )]
@@ -173,7 +178,9 @@ pub(super) fn check_replacement(
 ) -> Result<(), Objection> {
     let (name, council) = (node.name.clone(), map.council());
     let mut others = council.holders().filter(|it| it.id != node.id);
+    check_not_stalled(survey, map)?;
     if !council.may_unseat(node.id) {
+        check_newcomer(survey, map)?;
         return Err(Objection::OneOracleAtATime);
     }
     if council.spares().all(|it| survey.of(it).is_none()) {
@@ -188,6 +195,9 @@ pub(super) fn check_replacement(
         let down = down.name.clone();
         return Err(Objection::SpareDown { name, down });
     }
+    // A dead newcomer has no vote that the next would wait for, so it holds up no other's replacement.
+    let is_newcomer = |node: &NodeInfo| council.newcomers().any(|it| it == node);
+    let mut others = others.filter(|it| !is_newcomer(it));
     match others.find(|it| it.standing == Standing::Active && survey.of(it).is_none()) {
         Some(down) => {
             let down = down.name.clone();
@@ -197,12 +207,33 @@ pub(super) fn check_replacement(
     }
 }
 
-/// Checks that the oracle that is taking a seat, if any is, still runs.
-pub(super) fn check_newcomer(survey: &Survey, map: &ClusterMap) -> Result<(), Objection> {
-    match map.council().newcomer() {
-        Some(it) if survey.of(it).is_none() => Err(Objection::NewcomerDown(it.name.clone())),
+/// A newcomer votes only once every voter has answered it. So with one of those down, no replacement
+/// of another can end, and that voter must be replaced first.
+fn check_not_stalled(survey: &Survey, map: &ClusterMap) -> Result<(), Objection> {
+    let council = map.council();
+    let is_stalling = |it: &&NodeInfo| {
+        it.standing == Standing::Active
+            && survey.of(it).is_none()
+            && council.newcomers().all(|new| new != *it)
+    };
+    let is_leaving = |it: &&NodeInfo| it.standing == Standing::Draining && survey.of(it).is_some();
+    match (
+        council.holders().find(is_leaving),
+        council.holders().find(is_stalling),
+    ) {
+        (Some(leaving), Some(down)) if !base::planted!("name-no-way-out-of-a-replacement") => {
+            let (leaving, down) = (leaving.name.clone(), down.name.clone());
+            Err(Objection::Stalled { leaving, down })
+        }
         _ => Ok(()),
     }
+}
+
+/// Checks that every oracle that is taking a seat still runs.
+pub(super) fn check_newcomer(survey: &Survey, map: &ClusterMap) -> Result<(), Objection> {
+    let council = map.council();
+    let down = council.newcomers().find(|it| survey.of(it).is_none());
+    down.map_or(Ok(()), |it| Err(Objection::NewcomerDown(it.name.clone())))
 }
 
 /// Checks that clients can do without the coordinator `node`.

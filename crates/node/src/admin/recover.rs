@@ -54,7 +54,7 @@ pub enum RecoverError {
     Declined,
     #[error(
         "the copy of shard {0} that is left dates from before a split gave it its rows\n\
-         hint: restart the leader of the shard that it split from, which may yet hand them over"
+         hint: only the folders of the nodes that were given up have them all; keep those"
     )]
     Unborn(ShardId),
     #[error(
@@ -109,7 +109,10 @@ impl Admin {
                 }
                 if !agreed.groups.is_empty() {
                     self.use_word(&mut word, &findings).await?;
-                    done.extend(self.take_next_steps(&scene).await);
+                    for group in self.take_next_steps(&scene).await {
+                        done.insert(group);
+                        deadline = self.host.now() + RECOVERY_PATIENCE;
+                    }
                 }
             }
             if is_late {
@@ -136,7 +139,10 @@ impl Admin {
         }
         for &(finding, survivor) in &scene.last_copies {
             let commands = match finding.group.shard() {
-                Some(shard) => scene.commands_for_shard(shard),
+                Some(shard) => match scene.commands_for_shard(shard) {
+                    Some(commands) => commands,
+                    None => continue,
+                },
                 None if finding.group == GroupId::MAP && survey.best_informed().is_none() => {
                     (scene.map).salvage_commands(finding.down.iter().map(|it| it.id))
                 }
@@ -314,21 +320,46 @@ impl<'a> Scene<'a> {
     }
 
     /// The copy may have missed a split. If so, it must let go of the slots that another shard now serves.
-    fn commands_for_shard(&self, id: ShardId) -> Vec<Vec<u8>> {
+    /// But it keeps them for an heir that has not inherited, so this is `None` until that is known.
+    fn commands_for_shard(&self, id: ShardId) -> Option<Vec<Vec<u8>>> {
         let own = self
             .map
             .group_of(id)
             .expect("a finding is of a group in the map");
-        let has_inherited = |it: &&ShardInfo| {
-            self.map.shard(it.id).is_some()
-                || (self.reports()).any(|report| report.shard == it.id && report.slots.is_some())
-        };
-        let above = self
-            .map
-            .groups()
-            .filter(|it| it.slots.first > own.slots.first);
-        let next = above.filter(has_inherited).min_by_key(|it| it.slots.first);
-        shard::salvage_commands(self.map, next)
+        let mut above = Vec::from_iter(
+            self.map
+                .groups()
+                .filter(|it| it.slots.first > own.slots.first),
+        );
+        above.sort_by_key(|it| it.slots.first);
+        for next in above {
+            if self.has_inherited(next)? {
+                return Some(shard::salvage_commands(self.map, Some(next)));
+            }
+        }
+        Some(shard::salvage_commands(self.map, None))
+    }
+
+    /// Only a leader is sure to have applied its whole log, so an heir is recovered before its source.
+    fn has_inherited(&self, shard: &ShardInfo) -> Option<bool> {
+        let is_listed = self.map.shard(shard.id).is_some();
+        if self.map.has_laid_out(shard.id)
+            || self.has_slots(shard.id)
+            || is_listed && base::planted!("relinquish-to-an-untold-heir")
+        {
+            return Some(true);
+        }
+        let finding = self.shards().find(|it| it.group == shard.id.into());
+        match finding.map(|it| it.prognosis) {
+            None | Some(Prognosis::Led) => Some(false),
+            Some(Prognosis::NoCopy) => Some(is_listed),
+            Some(Prognosis::Unclear | Prognosis::Viable | Prognosis::LastCopy(_)) => None,
+        }
+    }
+
+    fn has_slots(&self, id: ShardId) -> bool {
+        self.reports()
+            .any(|it| it.shard == id && it.slots.is_some())
     }
 
     /// Why this command cannot give every group a leader, if that is clear yet.
@@ -361,11 +392,7 @@ impl<'a> Scene<'a> {
         if let Some(shard) = self.uncharted() {
             return is_late.then_some(Err(RecoverError::Uncharted(shard)));
         }
-        let has_slots = |id| {
-            self.reports()
-                .any(|it| it.shard == id && it.slots.is_some())
-        };
-        match self.map.shards().iter().find(|it| !has_slots(it.id)) {
+        match self.map.shards().iter().find(|it| !self.has_slots(it.id)) {
             Some(shard) => is_late.then_some(Err(RecoverError::Unborn(shard.id))),
             None => Some(Ok(())),
         }

@@ -36,7 +36,7 @@ fn cut_power_but_for_good(cluster: &Cluster<'_>, gone: &[&str]) {
 }
 
 /// Has the others go on without `name`, which stays up and misses all that follows.
-fn leave_behind(cluster: &Cluster<'_>, name: &str, others: [&str; 3]) {
+pub fn leave_behind(cluster: &Cluster<'_>, name: &str, others: [&str; 3]) {
     let others = others.map(|other| cluster.machine(other));
     (cluster.sim.network()).isolate(&cluster.machine(name), &others);
 }

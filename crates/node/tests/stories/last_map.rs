@@ -166,23 +166,82 @@ fn an_oracle_on_an_empty_folder_counts_as_lost_if_no_two_others_can_refill_it() 
     });
 }
 
+/// Gives up two oracles that still run, and that only coordinator-2 reaches.
+async fn recover_while_two_oracles_run(cluster: &Cluster<'_>) {
+    let others = [&["oracle-3", "coordinator-1", "operator"][..], &DATA].concat();
+    let others = Vec::from_iter(others.iter().map(|it| cluster.machine(it)));
+    for evicted in &ORACLES[..2] {
+        (cluster.sim.network()).isolate(&cluster.machine(evicted), &others);
+    }
+    cluster.sim.sleep(A_WHILE / 2).await;
+    let (operator, last) = (cluster.machine("operator"), cluster.machine("oracle-3"));
+    let admin = node::Admin::new(&operator.host(), &[last.address()]);
+    let recovery = operator.run(async move { admin.recover(|_| true).await });
+    recovery.await.unwrap();
+}
+
 #[test]
 fn a_coordinator_that_reaches_the_last_oracle_leaves_the_evicted_that_still_run() {
     tell_catching(&["keep-to-an-evicted-primary"], async |cluster| {
         fill(cluster).await;
         let mut between = cluster.connect_through("coordinator-2").await;
-        let others = [&["oracle-3", "coordinator-1"][..], &DATA].concat();
-        let mut others = Vec::from_iter(others.iter().map(|it| cluster.machine(it)));
-        others.push(cluster.machine("operator"));
-        for evicted in &ORACLES[..2] {
-            (cluster.sim.network()).isolate(&cluster.machine(evicted), &others);
-        }
-        cluster.sim.sleep(A_WHILE / 2).await;
-        let (operator, last) = (cluster.machine("operator"), cluster.machine("oracle-3"));
-        let admin = node::Admin::new(&operator.host(), &[last.address()]);
-        let recovery = operator.run(async move { admin.recover(|_| true).await });
-        recovery.await.unwrap();
+        recover_while_two_oracles_run(cluster).await;
         add_to_every_row(cluster).await;
         assert_eq!(integers(&mut between, COUNT).await, [20, 40]);
+    });
+}
+
+#[test]
+fn a_timestamp_from_evicted_oracles_commits_nothing_below_a_later_version() {
+    tell_catching(&["commit-below-a-later-version"], async |cluster| {
+        fill(cluster).await;
+        let mut astray = cluster.connect_through("coordinator-2").await;
+        let add = "UPDATE t SET n = n + 1 WHERE id = 1";
+        astray.query(add).await.unwrap();
+        let unreached = ["oracle-3", "operator"].map(|it| cluster.machine(it));
+        (cluster.sim.network()).isolate(&cluster.machine("coordinator-2"), &unreached);
+        recover_while_two_oracles_run(cluster).await;
+        add_to_every_row(cluster).await;
+        let added = cluster.sim.host().timeout(A_WHILE, astray.query(add)).await;
+        let added = i64::from(added.is_ok_and(|it| it.is_ok()));
+        cluster.crash(&["coordinator-2"]);
+        assert_eq!(count(cluster).await, [20, 41 + added]);
+    });
+}
+
+#[test]
+fn the_seats_of_the_evicted_go_to_no_spare_that_is_dead() {
+    tell_catching(&["seat-a-spare-unasked"], async |cluster| {
+        fill(cluster).await;
+        add_spare(cluster, "oracle-4", "oracle-1").await;
+        cluster.crash(&["oracle-1", "oracle-2", "oracle-4"]);
+        // Had the spare been seated, it would have been found down, and given up too.
+        assert_eq!(Vec::from_iter(recover(cluster).await.evicted), ORACLES[..2]);
+        for spare in ["oracle-5", "oracle-6"] {
+            add_spare(cluster, spare, "oracle-3").await;
+        }
+        let seated = ["oracle-3", "oracle-5", "oracle-6"];
+        cluster.status_when(|it| it.map.replicas == seated).await;
+    });
+}
+
+#[test]
+fn either_of_two_oracles_that_replace_the_evicted_may_die_and_be_replaced() {
+    tell(async |cluster| {
+        fill(cluster).await;
+        cluster.crash(&ORACLES[..2]);
+        recover(cluster).await;
+        add_spare(cluster, "oracle-4", "oracle-3").await;
+        let is_seated = |name: &'static str| {
+            cluster.status_when(move |it| it.map.replicas.iter().any(|it| it == name))
+        };
+        is_seated("oracle-4").await;
+        cluster.crash(&["oracle-4"]);
+        add_spare(cluster, "oracle-5", "oracle-3").await;
+        is_seated("oracle-5").await;
+        add_spare(cluster, "oracle-6", "oracle-3").await;
+        remove(cluster, "oracle-4", "oracle-3").await.unwrap();
+        let seated = ["oracle-3", "oracle-5", "oracle-6"];
+        cluster.status_when(|it| it.map.replicas == seated).await;
     });
 }

@@ -6,6 +6,7 @@ mod founding;
 mod joining;
 mod last_copy;
 mod last_map;
+mod last_of_a_split;
 mod leaving;
 mod lost_definitions;
 mod oracles;

@@ -7,7 +7,9 @@ use std::time::Duration;
 use futures_util::future::select;
 use node::{Admin, Config, NodeState, Objection, Refusal, Spread, StartError};
 
-use crate::cluster::{A_WHILE, Cluster, DATA, has_leaders, node, tell, tell_catching};
+use crate::cluster::{
+    A_WHILE, Cluster, DATA, ORACLES, has_leaders, integers, node, tell, tell_catching,
+};
 
 /// For a node that is told of just one oracle.
 pub fn through(cluster: &Cluster, name: &str, oracle: &str) -> Config {
@@ -228,5 +230,62 @@ fn a_data_node_that_was_told_of_one_oracle_restarts_while_that_is_dead() {
         let restart = cluster.launch("data-4", config());
         let restart = cluster.sim.host().timeout(A_WHILE, restart).await;
         restart.expect("it waits for the dead oracle").unwrap();
+    });
+}
+
+#[test]
+fn a_replacement_that_two_deaths_have_stalled_says_how_to_go_on() {
+    let bugs = &["name-no-way-out-of-a-replacement"];
+    tell_catching(bugs, async |cluster| {
+        cluster.found().await;
+        add_spare(cluster, "oracle-4", "oracle-1").await;
+        cluster.crash(&["oracle-4"]);
+        let (admin, has_begun) = (cluster.admin(), Cell::new(false));
+        let removal = admin.remove("oracle-1", Spread::Keep, |_| has_begun.set(true));
+        let begun = cluster.sim.wait_until(|| has_begun.get());
+        select(pin!(removal), pin!(begun)).await;
+        cluster.crash(&["oracle-2"]);
+        cluster.sim.sleep(A_WHILE).await;
+        for spare in ["oracle-5", "oracle-6"] {
+            add_spare(cluster, spare, "oracle-3").await;
+        }
+
+        for dead in ["oracle-2", "oracle-4"] {
+            let refusal = remove(cluster, dead, "oracle-3").await.unwrap_err();
+            assert!(refusal.to_string().contains("node undrain oracle-1"));
+        }
+        admin.undrain("oracle-1").await.unwrap();
+        cluster.status_when(|it| it.map.replicas == ORACLES).await;
+        for old in ["oracle-2", "oracle-1"] {
+            remove(cluster, old, "oracle-3").await.unwrap();
+        }
+        let seated = cluster.healthy().await.map.replicas;
+        assert_eq!(seated, ["oracle-3", "oracle-5", "oracle-6"]);
+    });
+}
+
+#[test]
+fn of_oracles_that_differ_in_their_longest_snapshot_the_longest_counts() {
+    tell_catching(&["hold-by-any-reckoners-terms"], async |cluster| {
+        for name in ORACLES {
+            let mut config = cluster.config(name);
+            config.settings.history.retention = A_WHILE / 20;
+            if name == "oracle-3" {
+                config.settings.history.longest_snapshot = A_WHILE / 10;
+            }
+            drop(cluster.launch(name, config));
+        }
+        cluster.start(&DATA);
+        cluster.init().await.unwrap();
+        let mut writer = cluster.connect().await;
+        let mut reader = cluster.connect_through("coordinator-2").await;
+        let fill = "CREATE TABLE t AS SELECT 0 n";
+        writer.query(fill).await.unwrap();
+        reader.query("BEGIN; SELECT n FROM t").await.unwrap();
+        for _ in 0..10 {
+            cluster.sim.sleep(A_WHILE / 20).await;
+            writer.query("UPDATE t SET n = n + 1").await.unwrap();
+        }
+        assert_eq!(integers(&mut reader, "SELECT n FROM t").await, [0]);
     });
 }

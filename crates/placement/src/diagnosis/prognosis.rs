@@ -3,7 +3,7 @@
 use base::{GroupId, NodeId, Term};
 use replica::{Remnant, ReplicaStatus, Role};
 
-use crate::{ClusterMap, NodeInfo, Report, Survey};
+use crate::{ClusterMap, NodeInfo, Report, Stage, Survey};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Prognosis {
@@ -32,15 +32,23 @@ pub struct Finding<'a> {
 }
 
 impl Survey {
-    /// The map's group, the oracle's, and then those of the shards and heirs.
+    /// The map's group, the oracle's, and then those of the shards and heirs. An heir that is being
+    /// founded holds nothing, and nobody waits for it.
     pub fn findings<'a>(&self, map: &'a ClusterMap) -> Vec<Finding<'a>> {
         let council = map.council();
         let oracles = || council.holders().map(|it| map.node(it.id)).collect();
         let own = [GroupId::MAP, GroupId::ORACLE].map(|group| (group, oracles()));
-        let shards = map.groups().map(|shard| {
-            let holders = shard.holders().map(|id| map.node(id));
-            (shard.id.into(), holders.collect())
+        let heirs = map.splits().iter().filter(|it| {
+            it.stage != Stage::Founding || base::planted!("await-an-heir-that-is-being-founded")
         });
+        let shards = map
+            .shards()
+            .iter()
+            .chain(heirs.map(|it| &it.heir))
+            .map(|shard| {
+                let holders = shard.holders().map(|id| map.node(id));
+                (shard.id.into(), holders.collect())
+            });
         let groups = own.into_iter().chain(shards);
         (groups.map(|(group, members)| self.finding(group, members))).collect()
     }

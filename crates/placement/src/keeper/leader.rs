@@ -61,7 +61,7 @@ impl Leader<'_> {
         }
     }
 
-    async fn is_running(&self, node: &NodeInfo) -> bool {
+    pub async fn is_running(&self, node: &NodeInfo) -> bool {
         let link = self.keeper.links.to(&node.address);
         let found = link.call(&AskReport, PATIENCE).await;
         found.is_ok_and(|found| found.profile == node.profile())

@@ -52,6 +52,32 @@ impl State {
         }
     }
 
+    /// Gives each evicted oracle's seat to a spare. Spares send no heartbeats, so each is asked first.
+    pub(super) async fn fill_vacancies(self: Rc<Self>) {
+        let mut settled = 0;
+        loop {
+            let has_changed = || self.edition().map().council_version() > settled;
+            self.news.wait_until(has_changed).await;
+            let council = self.edition().map().council();
+            let Some(evicted) = council.vacancy() else {
+                settled = council.version();
+                continue;
+            };
+            for spare in council.spares() {
+                if let Ok(leader) = self.leader()
+                    && (leader.is_running(spare).await || base::planted!("seat-a-spare-unasked"))
+                {
+                    let spare = spare.id;
+                    leader
+                        .propose_all(&[Change::ReplaceOracle { evicted, spare }])
+                        .await;
+                    break;
+                }
+            }
+            self.host.sleep(LEAST_PAUSE).await;
+        }
+    }
+
     async fn round(
         &self,
         steward: &mut Steward,

@@ -51,8 +51,11 @@ pub(crate) enum Change {
     Inherit(ShardId),
     /// Both of the oracles' groups have reached this version of their roster.
     SeatOracles(u64),
-    /// Gives the seat of this evicted oracle to a spare.
-    ReplaceOracle(NodeId),
+    /// Gives the seat of an evicted oracle to a spare.
+    ReplaceOracle {
+        evicted: NodeId,
+        spare: NodeId,
+    },
     /// The map goes on from its last copy, or from this version if that is newer. Its number leaps,
     /// so that every node takes it in place of any that was lost.
     Restore(Box<ClusterMap>),
@@ -84,7 +87,7 @@ impl ClusterMap {
             Change::AbandonHeir { heir, stage } => self.abandon(heir, stage),
             Change::Inherit(heir) => self.inherit(heir),
             Change::SeatOracles(roster) => self.seat_oracles(roster),
-            Change::ReplaceOracle(evicted) => self.replace_evicted_oracle(evicted),
+            Change::ReplaceOracle { evicted, spare } => self.replace_evicted_oracle(evicted, spare),
             Change::Restore(found) => self.restore(*found),
             Change::Identify(node, key) => self.identify(node, key),
         };
@@ -124,7 +127,7 @@ impl ClusterMap {
     fn lay_out(&mut self, shards: Vec<ShardInfo>) -> Option<()> {
         self.shards.is_empty().then(|| {
             self.next_shard = ShardId(shards.len() as u32);
-            self.shards = shards;
+            (self.first_heir, self.shards) = (self.next_shard, shards);
         })
     }
 

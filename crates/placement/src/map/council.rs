@@ -19,8 +19,8 @@ pub(super) struct Seating {
     roster: u64,
     /// The latest roster that both groups are known to have reached.
     pub reached: u64,
-    /// Until then, the last to be seated and all who have lost their seats.
-    newcomer: Option<NodeId>,
+    /// Until then, all who have gained their seats, the latest last, and all who have lost theirs.
+    newcomers: Vec<NodeId>,
     leaving: Vec<NodeId>,
 }
 
@@ -39,7 +39,7 @@ impl Seating {
             seats,
             roster: 0,
             reached: 0,
-            newcomer: None,
+            newcomers: Vec::new(),
             leaving: Vec::new(),
         }
     }
@@ -83,14 +83,25 @@ impl Council {
     /// Whether `node` may be replaced now: only one is at a time, but its replacement may fail.
     pub fn may_unseat(&self, node: NodeId) -> bool {
         let Seating {
-            seats, newcomer, ..
+            seats, newcomers, ..
         } = &self.seating;
-        seats.contains(&node) && newcomer.is_none_or(|it| it == node)
+        seats.contains(&node) && (newcomers.is_empty() || newcomers.contains(&node))
     }
 
     /// Who has been given a seat, while the groups have yet to move.
-    pub fn newcomer(&self) -> Option<&NodeInfo> {
-        (self.oracles.iter()).find(|it| Some(it.id) == self.seating.newcomer)
+    pub fn newcomers(&self) -> impl Iterator<Item = &NodeInfo> {
+        (self.oracles.iter()).filter(|it| self.seating.newcomers.contains(&it.id))
+    }
+
+    /// An oracle that was given up, and still has its seat.
+    pub(crate) fn vacancy(&self) -> Option<NodeId> {
+        let evicted = self
+            .oracles
+            .iter()
+            .filter(|it| it.standing == Standing::Evicted);
+        evicted
+            .map(|it| it.id)
+            .find(|it| self.seating.seats.contains(it))
     }
 
     /// Who would get the next seat: the spare that joined last.
@@ -206,7 +217,9 @@ impl ClusterMap {
             (Standing::Active, Standing::Draining) if council.may_unseat(id) => {
                 self.reseat(id, council.spare()?.id);
             }
-            (Standing::Draining, Standing::Active) => self.reseat(self.seating.newcomer?, id),
+            (Standing::Draining, Standing::Active) => {
+                self.reseat(*self.seating.newcomers.last()?, id)
+            }
             (Standing::Active | Standing::Evicted, Standing::Removed) if !council.is_holder(id) => {
                 self.set_standing(id, to);
             }
@@ -217,15 +230,15 @@ impl ClusterMap {
     }
 
     /// Two may be replaced at once, since the groups have too few copies until both are.
-    pub(super) fn replace_evicted_oracle(&mut self, id: NodeId) -> Option<()> {
-        let spare = self.council().spare()?.id;
+    pub(super) fn replace_evicted_oracle(&mut self, id: NodeId, spare: NodeId) -> Option<()> {
+        self.council().spares().find(|it| it.id == spare)?;
         (self.node(id).standing == Standing::Evicted && self.is_seated(id)).then(|| {
             self.reseat(id, spare);
             self.revise_council();
         })
     }
 
-    pub(crate) fn is_seated(&self, id: NodeId) -> bool {
+    fn is_seated(&self, id: NodeId) -> bool {
         self.seating.seats.contains(&id)
     }
 
@@ -234,7 +247,7 @@ impl ClusterMap {
             for left in std::mem::take(&mut self.seating.leaving) {
                 self.set_standing(left, Standing::Removed);
             }
-            (self.seating.reached, self.seating.newcomer) = (roster, None);
+            (self.seating.reached, self.seating.newcomers) = (roster, Vec::new());
             self.revise_council();
         })
     }
@@ -245,7 +258,9 @@ impl ClusterMap {
         seats.for_each(|seat| *seat = new);
         seating.leaving.retain(|node| *node != new);
         seating.leaving.push(old);
-        (seating.roster, seating.newcomer) = (seating.roster + 1, Some(new));
+        seating.newcomers.retain(|node| *node != old);
+        seating.newcomers.push(new);
+        seating.roster += 1;
         self.set_standing(old, Standing::Draining);
         self.set_standing(new, Standing::Active);
     }

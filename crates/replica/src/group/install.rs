@@ -8,13 +8,24 @@
 //! Each chunk brings the sender's digest of the shipment so far. A copy that does not match is never
 //! marked whole, and the leader sends another.
 
+use std::sync::Arc;
+
 use base::{GroupId, codec};
 use raft::{INVALID_ID, StateRole, eraftpb};
-use storage::{Batch, Space};
+use storage::{Batch, Sieve, Space};
 
 use super::apply::{Contents, Mark};
 use super::{Group, Writes};
 use crate::message::{Chunk, Digest, Label, MAX_COUNT, Position, Receipt};
+
+/// The sieve of a store that is being installed.
+struct KeepAll;
+
+impl Sieve for KeepAll {
+    fn drops(&self, _: Space, _: &[u8], _: &[u8]) -> bool {
+        false
+    }
+}
 
 impl Group {
     pub fn receive_chunk(&mut self, chunk: &Chunk, writes: &mut Writes) -> Receipt {
@@ -76,7 +87,11 @@ impl Group {
         applied.index >= base.index || self.raft.raft_log.match_term(base.index, base.term.0)
     }
 
+    /// After a salvage, the old sieve may be of a history that went further than the snapshot's.
     fn begin_install(&self, batch: &mut Batch) {
+        if !base::planted!("sift-a-snapshot-as-before") {
+            self.context.disk.store.sift(self.id, Arc::new(KeepAll));
+        }
         if !base::planted!("leave-half-a-snapshot-unmarked") {
             Mark::HalfInstalled.write(self.id, batch);
         }

@@ -6,7 +6,7 @@ use base::probe;
 
 use crate::{disks, moves, restarts, snapshots};
 
-const CATCHERS: [(&str, fn()); 17] = [
+const CATCHERS: [(&str, fn()); 18] = [
     (
         "acknowledge-before-fsync",
         disks::a_follower_acknowledges_only_what_it_has_synced,
@@ -46,6 +46,10 @@ const CATCHERS: [(&str, fn()); 17] = [
     (
         "serve-once-elected",
         restarts::replicas_that_all_restart_together_answer_each_other_and_go_on,
+    ),
+    (
+        "sift-a-snapshot-as-before",
+        snapshots::a_snapshot_does_not_meet_the_sieve_of_what_it_replaces,
     ),
     (
         "swap-for-a-learner-with-no-copy",

@@ -16,6 +16,7 @@ use crate::split::{Item, Parcel, Sizes, Step};
 #[derive(Serialize, Deserialize)]
 pub struct Estate {
     lease: Timestamp,
+    last_commit: Timestamp,
     bounds: Bounds,
     salvages: u32,
     sizes: Sizes,
@@ -37,8 +38,7 @@ impl Replicated {
             salvages,
             parts,
             group: _,
-            // The source goes on reporting it.
-            last_commit: _,
+            last_commit,
             holding,
             purging,
             is_sieve_stale: _,
@@ -57,6 +57,7 @@ impl Replicated {
         list(&Item::Estate(Estate {
             lease,
             bounds,
+            last_commit: *last_commit,
             salvages: *salvages,
             sizes: holding.sizes.scaled_to(bytes),
             purging: purging.clone(),
@@ -143,6 +144,7 @@ impl Replicated {
                     self.take_parts();
                     (self.lease, self.bounds) = (estate.lease, estate.bounds);
                     (self.salvages, self.holding.sizes) = (estate.salvages, estate.sizes);
+                    self.last_commit = estate.last_commit;
                     for (table, dropped_by) in estate.purging {
                         self.begin_purge(table, dropped_by, batch);
                     }

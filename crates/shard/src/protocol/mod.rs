@@ -277,7 +277,9 @@ pub struct Prepare {
 }
 
 impl Verb for Prepare {
-    type Answer = ();
+    /// The shard's last commit. Only an oracle that has been given up can issue a lower timestamp
+    /// afterwards.
+    type Answer = Timestamp;
     const METHOD: Method = Method::Prepare;
 }
 
@@ -291,7 +293,8 @@ pub struct Fused {
 }
 
 impl Verb for Fused {
-    type Answer = Vec<Written>;
+    /// With the last commit, as for a [`Prepare`].
+    type Answer = (Vec<Written>, Timestamp);
     const METHOD: Method = Method::Fused;
 }
 

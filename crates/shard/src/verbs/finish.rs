@@ -23,6 +23,9 @@ pub async fn finish(leader: Rc<Leader>, Finish { txn, outcome }: Finish) {
         }
         Stage::Finishing { .. } | Stage::Gone(_) => return,
     }
+    if let Outcome::Committed(at) = outcome {
+        leader.last_commit.update(|last| last.max(at));
+    }
     for addition in participant.additions.take() {
         finish_addition(&leader, txn, addition, outcome);
     }

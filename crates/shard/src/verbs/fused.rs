@@ -2,6 +2,8 @@
 
 use std::rc::Rc;
 
+use base::Timestamp;
+
 use crate::leader::Leader;
 use crate::protocol::{
     Caller, Footing, Fused, OnConflict, Prepare, Progress, Refusal, Write, Written,
@@ -12,7 +14,7 @@ use crate::verbs::write::{IfLocked, write_rows};
 pub async fn fused(
     leader: Rc<Leader>,
     Fused { txn, home, changes }: Fused,
-) -> Result<Vec<Written>, Refusal> {
+) -> Result<(Vec<Written>, Timestamp), Refusal> {
     let write = Write {
         caller: Caller {
             txn,
@@ -43,6 +45,5 @@ pub async fn fused(
         progress,
         home,
     };
-    prepare(leader, request).await?;
-    Ok(written)
+    Ok((written, prepare(leader, request).await?))
 }

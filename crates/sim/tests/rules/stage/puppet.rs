@@ -155,7 +155,7 @@ impl<'a> Puppet<'a> {
             progress: self.caller(account).progress.unwrap(),
             home: self.bank.key(Alice).slot(),
         };
-        self.bank.call(account, prepare).await
+        self.bank.call(account, prepare).await.map(drop)
     }
 
     /// Proposes an outcome to its home, and returns the one that stands.

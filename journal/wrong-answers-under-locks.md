@@ -1,5 +1,9 @@
 # Wrong answers under locks
 
+Some of the limits below have since been mended: [a changed key](bugs/b24-changed-key.md),
+[range locks](bugs/b23-range-locks.md), [their rollback](bugs/b22-rollback-keeps-locks.md),
+[replaced rows](bugs/b11-replaced-row.md) and [FOR KEY SHARE](bugs/b10-for-key-share.md).
+
 ## The problem
 
 Four defects had been reproduced against PostgreSQL 15, and `docs/compatibility.md` listed many more differences as if

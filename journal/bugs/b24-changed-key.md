@@ -6,11 +6,11 @@ Status: mended
 had. So did `FOR UPDATE`, when a column that a `LATERAL` item reads had changed.
 
 **Cause.** A statement cannot follow a row to another key, nor work out a lateral item afresh. Only a transaction of
-which the client had seen nothing was run again.
+which the client had seen nothing was run again, and only within ten seconds.
 
-**Fix.** In any other, a statement that changes or locks existing rows runs under a savepoint of its own. After a
+**Fix.** At READ COMMITTED, a statement that changes or locks existing rows runs under a savepoint of its own. After a
 conflict it goes back to that, and begins again at a later snapshot (`sql/src/session/restart.rs`). Its first 64 KiB of
-rows are held back meanwhile. The simulator no longer excuses a `40001` at READ COMMITTED for a changed key.
+rows are held back meanwhile. The simulator no longer excuses a `40001` at READ COMMITTED for a changed key, unless the shards have been given too little memory to undo a statement.
 
 **Test.** `moved_rows::a_statement_that_may_still_want_a_moved_row_acts_as_if_it_had_come_after_the_move`;
 `moved_rows::what_it_had_done_by_then_is_neither_done_nor_shown_twice`;

@@ -136,10 +136,6 @@ impl Transaction {
         self.predecessor = None;
     }
 
-    pub fn has_forgone_rerun(&self) -> bool {
-        self.on_conflict == OnConflict::Fail
-    }
-
     /// Has its changes wait for each row and then work on the newest version, as at READ COMMITTED.
     pub fn work_on_newest(&mut self) {
         self.footing = Footing::Newest;

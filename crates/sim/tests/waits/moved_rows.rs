@@ -145,3 +145,14 @@ fn a_cursor_judges_moves_by_its_own_snapshot() {
         assert_eq!(pair.second("FETCH ALL c").await, "40001");
     });
 }
+
+#[test]
+fn a_first_statement_finds_the_row_though_it_is_too_late_to_run_its_transaction_again() {
+    let mut settings = Settings::default();
+    settings.postgres.rerun_patience = std::time::Duration::ZERO;
+    tell_with(settings, SCHEMA, async |pair| {
+        pair.first("BEGIN; UPDATE t SET id = 3 WHERE id = 1").await;
+        let credit = "UPDATE t SET n = n + 1 WHERE name = 'x' RETURNING id, n";
+        assert_eq!(pair.waiting(credit, "COMMIT").await, "3 101");
+    });
+}

@@ -99,3 +99,27 @@ fn a_deadlock_at_every_shard_is_broken_within_200_ms_whenever_it_closes() {
         });
     }
 }
+
+#[test]
+fn transactions_that_all_update_one_row_first_never_deadlock_though_one_is_sent_whole() {
+    let first = "UPDATE n SET n = n + 1 WHERE id = 1";
+    let write = |id| format!("UPDATE n SET n = 7 WHERE id = {id}");
+    let schema = "CREATE TABLE n (id int PRIMARY KEY, n int); \
+                  INSERT INTO n SELECT generate_series(1, 3), 0";
+    tell(schema, async |pair| {
+        let mut client = pair.cluster.connect(0).await.unwrap();
+        let begin = "BEGIN ISOLATION LEVEL READ COMMITTED";
+        let whole = format!("{begin}; {first}; {}; {}; COMMIT", write(2), write(3));
+        // Only a transaction whose statements have been planned is run blind.
+        client.execute(&whole).await.unwrap();
+        let holder = "SELECT FROM n WHERE id = 2 FOR UPDATE; SELECT pg_sleep(0.4)";
+        let stepwise = format!("{first}; {}; SELECT sum(n) FROM n", write(3));
+        let others = [(0, holder), (250, &*stepwise)];
+        let others = join_all(others.map(|(delay, sql)| after(pair, delay, sql)));
+        let whole = async {
+            pair.cluster.host().sleep(100 * MILLISECOND).await;
+            client.execute(&whole).await.unwrap();
+        };
+        futures_lite::future::zip(others, whole).await;
+    });
+}

@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use base::TxnId;
 use bytes::Bytes;
-use txn::Transaction;
+use txn::{Isolation, Transaction};
 use value::time::Style;
 use value::{SqlError, SqlState, Value};
 
@@ -328,7 +328,7 @@ impl Session {
         }
         self.caller.draws.get_mut().keep();
         self.take_snapshot().await?;
-        if self.may_need_restarts() {
+        if self.isolation() == Isolation::ReadCommitted {
             let statement = (prepared, origin);
             return Box::pin(self.execute_with_restarts(statement, parameters, sink)).await;
         }

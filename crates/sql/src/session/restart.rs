@@ -7,7 +7,6 @@
 use std::mem;
 use std::sync::Arc;
 
-use txn::{Isolation, Transaction};
 use value::{SqlError, Value, row};
 
 use super::Session;
@@ -27,15 +26,6 @@ struct Holding<'a, S> {
 }
 
 impl Session {
-    /// Whether a conflict could not be mended by running the whole transaction again, unseen.
-    pub(super) fn may_need_restarts(&self) -> bool {
-        let may_need = |transaction: &Transaction| {
-            transaction.isolation() == Isolation::ReadCommitted
-                && (transaction.has_forgone_rerun() || self.caller.has_lasting_effect.get())
-        };
-        self.transaction.as_ref().is_some_and(may_need)
-    }
-
     pub(super) async fn execute_with_restarts(
         &mut self,
         (prepared, origin): (&Prepared, Origin<'_>),

@@ -104,7 +104,7 @@ impl Words {
     }
 
     /// Whether the statement gives rows a new primary key.
-    fn sets_id(&self) -> bool {
+    pub fn sets_id(&self) -> bool {
         (self.0.array_windows()).any(|[word, column]| word == "set" && column == "id")
     }
 

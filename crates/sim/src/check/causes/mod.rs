@@ -87,6 +87,11 @@ pub fn check_causes(conversations: &[Conversation], run: &Circumstances) -> Resu
 }
 
 impl Circumstances {
+    /// Whether a shard may have had to drop the notes by which it undoes changes.
+    fn is_short_of_memory(&self) -> bool {
+        self.settings.shard.max_note_bytes < AMPLE_NOTE_BYTES
+    }
+
     /// The moment after which `attempt` neither holds a lock nor can still commit.
     fn settled(&self, attempt: &Attempt<'_>) -> Duration {
         let lag = match attempt.was_left_running() && attempt.commit().is_some() {
@@ -151,8 +156,7 @@ impl Case<'_> {
             STOPPING => (self.met_a_stop(), "nobody told its coordinator to stop"),
             TOO_OLD => (self.may_be_too_old(), "its snapshot was young and in use"),
             TOO_MUCH => (
-                self.run.settings.shard.max_note_bytes < AMPLE_NOTE_BYTES
-                    || self.makes_too_wide_a_row(),
+                self.run.is_short_of_memory() || self.makes_too_wide_a_row(),
                 "there was room for all that it did",
             ),
             state if ALREADY_THERE.contains(&state) => (

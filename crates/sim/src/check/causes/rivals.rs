@@ -29,14 +29,24 @@ impl<'a> Case<'a> {
         let only_reads = ours.clone().all(|it| it.footprint.access == Access::Read);
         let defines = ours.clone().any(|it| it.footprint.access == Access::Define);
         let is_rival = |rival: &Attempt<'_>| {
-            let may_have_won = rival.commit().is_some_and(|commit| {
-                commit.sent < now && (rival.was_left_running() || commit.ended >= since)
-            });
+            let may_have_committed_since = |since| {
+                rival.commit().is_some_and(|commit| {
+                    commit.sent < now && (rival.was_left_running() || commit.ended >= since)
+                })
+            };
+            let may_have_won = may_have_committed_since(since);
             let clash = |ours: &Step<'_>, theirs: &Step<'_>| {
                 let (our, their) = (ours.footprint.access, theirs.footprint.access);
                 let matters = match level {
                     _ if their == Access::Define => true,
-                    Level::ReadCommitted => false,
+                    // A statement that meets a changed key begins again, if it can be undone.
+                    Level::ReadCommitted => {
+                        self.run.is_short_of_memory()
+                            && ptr::eq(ours.exchange, self.failed)
+                            && our > Access::Read
+                            && theirs.words.sets_id()
+                            && may_have_committed_since(self.failed.sent)
+                    }
                     Level::RepeatableRead => {
                         may_have_won && their == Access::Write && (our > Access::Read || defines)
                     }

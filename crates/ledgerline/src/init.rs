@@ -17,6 +17,8 @@ use crate::status::{self, Detail};
 
 const DEFAULT_WAIT: Duration = Duration::from_secs(60);
 const BOOTSTRAP_PAUSE: Duration = Duration::from_millis(200);
+/// An oracle that has a certificate may only be slow to say that the cluster is founded.
+const STATUS_TRIES: usize = 20;
 const TOKEN_FILE: &str = "token";
 /// Names the oracles for which the folder's authority was made, one to a line.
 const FOUNDERS_FILE: &str = "founders";
@@ -125,8 +127,18 @@ fn are_founders_awaited(operator: &OperatorFolder, oracles: &[Address]) -> anyho
     let oracles = oracles.to_vec();
     let status = host::run(Some(operator.credentials()?), async move |host| {
         let admin = Admin::new(&host, &oracles);
-        admin.await_turn().await;
-        admin.status().await
+        let tries = if admin.await_turn().await {
+            STATUS_TRIES
+        } else {
+            1
+        };
+        let mut status = admin.status().await;
+        for _ in 1..tries {
+            if status.is_err() {
+                status = admin.status().await;
+            }
+        }
+        status
     })?;
     let path = operator.founded_path();
     match status {

@@ -47,12 +47,12 @@ impl Admin {
         }
     }
 
-    /// Waits until one of the oracles has let this process in, or none is going to. The port of
-    /// one that is flooded takes longer over that than any request waits.
-    pub async fn await_turn(&self) {
+    /// Waits until one of the oracles has let this process in, or none is going to, and says which.
+    /// The port of one that is flooded takes longer over that than any request waits.
+    pub async fn await_turn(&self) -> bool {
         let turn = async |oracle| self.links.to(oracle).await_turn(&self.host).await;
-        let mut turns = FuturesUnordered::from_iter(self.seeds.iter().map(turn));
-        while let Some(Err(_)) = turns.next().await {}
+        let turns = FuturesUnordered::from_iter(self.seeds.iter().map(turn));
+        turns.any(async |turn| turn.is_ok()).await
     }
 
     /// Works with no leader of the map, and before `init`.

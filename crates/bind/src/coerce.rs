@@ -5,7 +5,6 @@ use value::time::Style;
 use value::{Expr, Modifier, Operation, Service, SqlError, SqlState, Type, Value, wire};
 
 use crate::scope::{Clause, Scope, Typed};
-use crate::type_name::named_type;
 use crate::{Bound, TimeLiterals};
 use schema::Column;
 use syntax::ast::{Expression, Literal, TypeName};
@@ -73,20 +72,18 @@ impl Scope<'_> {
             ..Style::default()
         };
         let value = wire::read(ty, wire::Format::Text, text.as_bytes(), &style)?;
-        self.note_literal(text, (times != TimeLiterals::Absolute).then_some(&value));
-        Ok(Expr::Constant(match ty.scalar() {
+        let value = match ty.scalar() {
             Type::Enum(_) => self
                 .finish_input(Expr::Constant(value), ty)?
                 .evaluate_alone(&[])?,
             scalar if scalar.is_reference() => {
-                let reference = system::Mirror::new(self.names.clone()).reference(ty, &value)?;
-                if let Value::Label(label) = &reference {
-                    self.mention(label.number as u32);
-                }
-                reference
+                let value = self.literal_as_then(text, ty).unwrap_or(value);
+                system::Mirror::new(self.names.clone()).reference(ty, &value)?
             }
             _ => value,
-        }))
+        };
+        self.note_literal(text, ty, &value);
+        Ok(Expr::Constant(value))
     }
 
     /// Makes a value of type `ty` out of what [`wire`] read as one. See [`Type::needs_catalog`].
@@ -134,9 +131,8 @@ impl Scope<'_> {
     }
 
     pub fn cast(&mut self, expression: &Expression, name: &TypeName) -> Bound<Typed> {
-        let (to, modifier) = named_type(&self.names, name)?;
+        let (to, modifier) = self.type_named(name)?;
         self.need_type(to);
-        self.mention(to.scalar().oid());
         let typed = match (expression, to, modifier) {
             (Expression::Array(elements), Type::Array(_), _) => self.array(elements, Some(to))?,
             (Expression::Literal(Literal::String(text)), Type::Interval, Some(fields)) => {
@@ -164,6 +160,7 @@ impl Scope<'_> {
         let expr = self.convert(typed, to)?;
         // Widening an integer takes no operation, but a definition must remember that it was asked for.
         let is_widened = from.is_some_and(|from| {
+            let (from, to) = (from.scalar(), to.scalar());
             from.is_integer() && to.is_integer() && from.size_bytes() < to.size_bytes()
         });
         Ok(

@@ -131,21 +131,23 @@ impl Scope<'_> {
 
     fn null_tests(&mut self, value: &Expression) -> Bound<Vec<Expr>> {
         let parts = match value {
-            Expression::Row(values) => self.row_values(values)?,
+            Expression::Row(values) => {
+                (self.row_values(values)?.into_iter().map(|it| it.expr)).collect()
+            }
             _ => {
                 let whole = self.bind(value)?;
-                match self.fields(&whole)? {
-                    Some(fields) => fields.into_iter().map(|(value, _)| value).collect(),
+                match self.contents(&whole)? {
+                    Some(contents) => contents,
                     None if whole.ty == Some(Type::Record) => {
                         return Err(SqlError::unsupported(
                             "IS NULL of a record whose fields are not known",
                         ));
                     }
-                    None => vec![whole],
+                    None => vec![whole.expr],
                 }
             }
         };
-        let test = |part: Typed| Expr::Apply(Operation::IsNull, vec![part.expr]);
+        let test = |part| Expr::Apply(Operation::IsNull, vec![part]);
         Ok(parts.into_iter().map(test).collect())
     }
 

@@ -239,29 +239,35 @@ impl Scope<'_> {
             let column = ResultColumn::of(&Field::unnamed(index, ty).name, &value);
             fields.push((value, column));
         }
-        Ok(self.record(fields, None))
+        Ok(self.record(fields))
     }
 
     /// `(record).*`
     pub fn all_fields(&mut self, record: &Expression) -> Bound<Vec<(Typed, ResultColumn)>> {
+        self.take_apart(record, None)
+    }
+
+    fn take_apart(
+        &mut self,
+        record: &Expression,
+        name: Option<&str>,
+    ) -> Bound<Vec<(Typed, ResultColumn)>> {
         let record = self.bind(record)?;
-        self.fields(&record)?.ok_or_else(|| match record.ty {
-            Some(Type::Record) => {
-                SqlError::unsupported("taking apart a record whose fields are not known")
-            }
-            ty => {
-                let message = format!("type {} is not composite", ty.unwrap_or(Type::Text));
-                SqlError::new(SqlState::WRONG_OBJECT_TYPE, message)
-            }
-        })
+        self.fields_named(&record, name)?
+            .ok_or_else(|| match record.ty {
+                Some(Type::Record) => {
+                    SqlError::unsupported("taking apart a record whose fields are not known")
+                }
+                ty => {
+                    let message = format!("type {} is not composite", ty.unwrap_or(Type::Text));
+                    SqlError::new(SqlState::WRONG_OBJECT_TYPE, message)
+                }
+            })
     }
 
     /// `(record).name`
     pub fn field(&mut self, record: &Expression, name: &str) -> Bound<Typed> {
-        let found = self
-            .all_fields(record)?
-            .into_iter()
-            .find(|(_, column)| column.name == name);
+        let found = self.take_apart(record, Some(name))?.into_iter().next();
         found.map(|(value, _)| value).ok_or_else(|| {
             let message = format!("could not identify column \"{name}\" in record data type");
             SqlError::new(SqlState::UNDEFINED_COLUMN, message)

@@ -1,10 +1,11 @@
 //! Several values taken together: records, and the comparison of rows.
 
-use schema::Oid;
 use system::Mirror;
-use value::{Expr, Label, Modifier, Operation, SqlError, SqlState, Type, Value};
+use value::{
+    Expr, Label, Modifier, Operation, Service, SqlError, SqlState, Type, Value, Volatility,
+};
 
-use crate::scope::{RecordKind, Scope, Typed, syntax_error};
+use crate::scope::{KnownField, RecordKind, Scope, Typed, syntax_error};
 use crate::{Bound, ResultColumn};
 
 /// PostgreSQL's for the type of a literal that nothing has settled.
@@ -12,24 +13,32 @@ const UNKNOWN_OID: i64 = 705;
 
 impl Scope<'_> {
     /// Makes a record of values whose types are settled.
-    pub fn record(&mut self, fields: Vec<(Typed, ResultColumn)>, row_type: Option<Oid>) -> Typed {
+    pub fn record(&mut self, fields: Vec<(Typed, ResultColumn)>) -> Typed {
         let (values, columns): (Vec<_>, Vec<_>) = fields.into_iter().unzip();
         let parts =
             (columns.iter().zip(values)).map(|(column, value)| (column.field(), value.expr));
         let expr = Expr::record(parts);
         Typed {
-            modifier: self.record_modifier(columns, row_type),
+            modifier: self.record_modifier(columns),
             ..Typed::new(expr, Type::Record)
         }
     }
 
-    /// The modifier of a record that has these fields.
-    pub fn record_modifier(
-        &mut self,
-        fields: Vec<ResultColumn>,
-        row_type: Option<Oid>,
-    ) -> Option<Modifier> {
-        let kind = RecordKind { fields, row_type };
+    /// The modifier of a record that has these fields, and is no relation's row.
+    pub fn record_modifier(&mut self, columns: Vec<ResultColumn>) -> Option<Modifier> {
+        let field = |(place, column)| KnownField {
+            place,
+            column,
+            source: None,
+        };
+        self.modifier_of(RecordKind {
+            width: columns.len(),
+            fields: columns.into_iter().enumerate().map(field).collect(),
+            row_type: None,
+        })
+    }
+
+    pub fn modifier_of(&mut self, kind: RecordKind) -> Option<Modifier> {
         let known = self.records.iter().position(|known| *known == kind);
         let index = known.unwrap_or_else(|| {
             self.records.push(kind);
@@ -40,16 +49,40 @@ impl Scope<'_> {
 
     /// Each field of `value`, if it is a record whose fields are known.
     pub fn fields(&mut self, value: &Typed) -> Bound<Option<Vec<(Typed, ResultColumn)>>> {
-        let Some(columns) = kind_of(value, &self.records).map(|it| &it.fields) else {
+        self.fields_named(value, None)
+    }
+
+    /// Likewise, but only those with this name, if one is given.
+    pub fn fields_named(
+        &mut self,
+        value: &Typed,
+        name: Option<&str>,
+    ) -> Bound<Option<Vec<(Typed, ResultColumn)>>> {
+        let Some(kind) = kind_of(value, &self.records) else {
             return Ok(None);
         };
         self.inputs
-            .count_expressions(columns.len() * value.expr.node_count())?;
-        let field = |(index, column): (usize, &ResultColumn)| {
-            let expr = Expr::Apply(Operation::Field(index), vec![value.expr.clone()]);
-            (column.typed(expr), column.clone())
+            .count_expressions(kind.width * value.expr.node_count())?;
+        let wanted =
+            (kind.fields.iter()).filter(|it| name.is_none_or(|name| it.column.name == name));
+        let field = |it: &KnownField| {
+            self.views.note_read(it.source);
+            (
+                it.column.typed(field_of(value, it.place)),
+                it.column.clone(),
+            )
         };
-        Ok(Some(columns.iter().enumerate().map(field).collect()))
+        Ok(Some(wanted.map(field).collect()))
+    }
+
+    /// The values of all that a record holds, even of the fields that a view cannot name.
+    pub fn contents(&mut self, value: &Typed) -> Bound<Option<Vec<Expr>>> {
+        let Some(width) = kind_of(value, &self.records).map(|it| it.width) else {
+            return Ok(None);
+        };
+        self.inputs
+            .count_expressions(width * value.expr.node_count())?;
+        Ok(Some((0..width).map(|it| field_of(value, it)).collect()))
     }
 
     /// What `pg_typeof` gives, if that is no [`Type`]: a relation's row type, or `unknown`.
@@ -90,6 +123,10 @@ impl Scope<'_> {
             _ if pairs.is_empty() => Ok(whole.remove(0)),
             "=" => Ok(Expr::Apply(Operation::And, whole)),
             "<>" => Ok(Expr::Apply(Operation::Or, whole)),
+            "<" | "<=" | ">" | ">=" if pairs.iter().flatten().any(|it| is_drawn(&it.expr)) => {
+                let feature = "ordering rows by a value that is random or has effects";
+                Err(SqlError::unsupported(feature).with_hint("Work it out in a subquery in FROM."))
+            }
             "<" | "<=" | ">" | ">=" => {
                 let strict = tests(&operator[..1], &pairs)?;
                 let deciding = strict.into_iter().chain(whole.pop()).collect();
@@ -117,6 +154,20 @@ impl Scope<'_> {
         }
         Ok(test.expr)
     }
+}
+
+/// Whether it would matter that a comparison of rows works `value` out more than once.
+fn is_drawn(value: &Expr) -> bool {
+    use Service::{ChangingVariable, ClockTime, CurrentValue, LastValue};
+    value.contains(&|operation| match operation {
+        Operation::Service(ChangingVariable | ClockTime | CurrentValue | LastValue) => false,
+        Operation::Service(service) => service.volatility() == Volatility::Volatile,
+        _ => false,
+    })
+}
+
+fn field_of(record: &Typed, place: usize) -> Expr {
+    Expr::Apply(Operation::Field(place), vec![record.expr.clone()])
 }
 
 fn kind_of<'k>(value: &Typed, kinds: &'k [RecordKind]) -> Option<&'k RecordKind> {

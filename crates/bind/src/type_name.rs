@@ -16,8 +16,8 @@ pub fn named_type(names: &Namespace, written: &TypeName) -> Bound<(Type, Option<
     let TypeName {
         schema,
         name,
-        modifiers,
         is_array,
+        ..
     } = written;
     if let Some(schema) = schema
         .as_ref()
@@ -58,8 +58,13 @@ pub fn named_type(names: &Namespace, written: &TypeName) -> Bound<(Type, Option<
             )
         }
     })?;
-    let modifier = Modifier::new(ty, modifiers)?;
-    Ok((if *is_array { array_of(ty)? } else { ty }, modifier))
+    modified(ty, written)
+}
+
+/// Applies the modifiers and the brackets that follow the name of `ty`.
+pub fn modified(ty: Type, written: &TypeName) -> Bound<(Type, Option<Modifier>)> {
+    let modifier = Modifier::new(ty, &written.modifiers)?;
+    Ok((if written.is_array { array_of(ty)? } else { ty }, modifier))
 }
 
 /// A [`Type`] shows an enum by its OID. This puts the names in.

@@ -50,7 +50,7 @@ pub use role::{Membership, Role};
 pub use sequence::{Owner, Sequence};
 pub use table::{Gate, Persistence, Table, Version};
 pub use verifier::Verifier;
-pub use view::{View, ViewColumn, ViewSource};
+pub use view::{View, ViewColumn, ViewLiteral, ViewSource, ViewType};
 
 /// The version of PostgreSQL whose behaviour Ledgerline follows.
 pub const POSTGRES_VERSION: &str = "15.0";

@@ -3,9 +3,10 @@
 //! A stored value is a label's rank and its name. Ranks never change, so adding a label touches no
 //! row, but renaming one rewrites every table that may hold it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use schema::{Enum, IndexState, Label, Oid, Relation, Rule, Source, Table, ViewSource};
+use schema::{Enum, IndexState, Label, Oid, Rule, Source, Table, View};
 use syntax::ast::QualifiedName;
 use syntax::ast::definition::LabelPlace;
 use value::{Array, Expr, Operation, SqlError, SqlState, Type, Value};
@@ -118,12 +119,14 @@ impl Editor<'_> {
         let mut enumeration = self.enumeration(oid);
         let at = place_of(&enumeration, from)?;
         check_label(&enumeration, to)?;
-        self.check_no_view_spells(oid, from)?;
         enumeration.labels[at].name = to.to_owned();
         let (number, name) = (enumeration.labels[at].rank, to.into());
         let label = Value::Label(value::Label { number, name });
         self.put(enumeration);
         self.revise_expressions(|it| relabel(it, &label));
+        for view in self.before().views() {
+            self.respell_label(view, &label)?;
+        }
         for table in self.before().tables() {
             for (position, column) in table.visible_columns() {
                 if column.ty.scalar() == Type::Enum(oid.0) {
@@ -137,23 +140,35 @@ impl Editor<'_> {
         Ok(())
     }
 
-    /// A view is kept as text, in which a label cannot be told from any other string.
-    fn check_no_view_spells(&self, oid: Oid, label: &str) -> Bound<()> {
-        let literal = quote_literal(label);
-        let is_of_it = |ty: Type| ty.scalar() == Type::Enum(oid.0);
-        let has_it = |source: &ViewSource| match self.catalog().relation(source.relation) {
-            Some(Relation::Table(it)) => it.columns.iter().any(|column| is_of_it(column.ty)),
-            Some(Relation::View(it)) => it.columns.iter().any(|column| is_of_it(column.ty)),
-            _ => false,
-        };
-        let mut views = self
-            .catalog()
-            .views()
-            .filter(|it| it.query.contains(&*literal));
-        match views.find(|it| it.mentions.contains(&oid) || it.sources.iter().any(has_it)) {
-            None => Ok(()),
-            Some(view) => Err(named_by_view("a label", &view.name)),
+    /// A view is kept as text, so each literal in it that holds `label` is written anew.
+    fn respell_label(&mut self, view: &View, label: &Value) -> Bound<()> {
+        let (mut revised, mut spellings) = (view.clone(), BTreeMap::new());
+        for literal in &mut revised.literals {
+            let value = relabelled(&literal.value, label);
+            if value.is_identical(&literal.value) {
+                continue;
+            }
+            if !literal.is_sole {
+                return Err(named_by_view("a label", &view.name));
+            }
+            let old = std::mem::replace(&mut literal.text, value.to_string());
+            spellings.insert(old, literal.text.clone());
+            literal.value = value;
         }
+        if spellings.is_empty() {
+            return Ok(());
+        }
+        for (span, text) in syntax::quoted_literals(&view.query)?.into_iter().rev() {
+            if let Some(new) = spellings.get(&text) {
+                revised.query.replace_range(span, &quote_literal(new));
+            } else if spellings.values().any(|new| *new == text) {
+                // The view already reads the new spelling, and perhaps as something else.
+                let alike = revised.literals.iter_mut().filter(|it| it.text == text);
+                alike.for_each(|it| it.is_sole = false);
+            }
+        }
+        self.put(revised);
+        Ok(())
     }
 }
 

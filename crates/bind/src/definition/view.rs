@@ -8,14 +8,18 @@ use value::{SqlError, SqlState, Type};
 use super::editor::{Editor, wrong_kind};
 use super::refuse;
 use crate::relation::repeated_column;
-use crate::{Bound, ResultColumn};
+use crate::{Bound, ResultColumn, ViewQuery};
 
 impl Editor<'_> {
     pub fn create_view(&mut self, create: &CreateView) -> Bound<()> {
-        let Some(Statement::Select(query)) = syntax::parse_stored(&create.query)?.pop() else {
-            return Err(SqlError::unsupported("SELECT INTO in a view"));
-        };
-        let query = self.query(&query)?;
+        let mut text = create.query.clone();
+        let mut query = self.query_of_view(&text)?;
+        // It may be too long so, or no longer repeat a subquery just as its GROUP BY does.
+        if let Some(spelled_out) = query.wording.settle_stars(&text)?
+            && let Ok(same) = self.query_of_view(&spelled_out)
+        {
+            (text, query) = (spelled_out, same);
+        }
         let (schema, name) = (self.home_of(&create.name)?, &create.name.name);
         let mut view = View {
             oid: self.new_oid(),
@@ -23,10 +27,12 @@ impl Editor<'_> {
             name: name.clone(),
             owner: self.user(),
             acl: None,
-            query: query.literals.settle_in(&create.query)?,
+            query: query.wording.settle_literals(&text)?,
             columns: columns(&query.columns, &create.columns)?,
             sources: query.sources,
             base: query.base,
+            literals: query.wording.named_literals(),
+            types: query.wording.types,
             search_path: self.names.schemas().map(|it| it.oid).collect(),
             mentions: query.mentions,
             comment: None,
@@ -49,6 +55,13 @@ impl Editor<'_> {
         }
         self.put(view);
         Ok(())
+    }
+
+    fn query_of_view(&self, text: &str) -> Bound<ViewQuery> {
+        match syntax::parse_stored(text)?.pop() {
+            Some(Statement::Select(query)) => self.query(&query),
+            _ => Err(SqlError::unsupported("SELECT INTO in a view")),
+        }
     }
 
     /// Whether `view` reads `relation`, by way of however many other views.

@@ -9,7 +9,7 @@ use value::{Expr, Operation, Service, SqlError, SqlState};
 use super::rewrite::columns_of;
 use super::{Query, Surroundings};
 use crate::algebra::{JoinKind, Relation};
-use crate::relation::{Named, relation};
+use crate::relation::Named;
 use crate::scope::{Boundary, Capture, Clause, Item, ItemColumn, PlacedTable, Scope};
 use crate::{Bound, ResultColumn};
 
@@ -150,7 +150,7 @@ impl Scope<'_> {
         let source = self.views.source(name);
         let found = match &source {
             Some(source) => Named::with_oid(source.relation, &self.names)?,
-            None => relation(name, &self.names)?,
+            None => self.other_relation(name)?,
         };
         self.need_to_find(&found);
         self.need_rows(&found, !self.locking_of(called).is_empty());

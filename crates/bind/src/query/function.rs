@@ -6,7 +6,6 @@ use value::{Expr, Function, Operation, SqlError, Type};
 use super::sets::{holds_set, misplaced_set, returns_set};
 use crate::algebra::{ProjectSet, Relation, SetCall};
 use crate::scope::{Clause, Item, Scope, Typed, syntax_error};
-use crate::type_name::named_type;
 use crate::{Bound, ResultColumn};
 
 impl Scope<'_> {
@@ -94,9 +93,8 @@ impl Scope<'_> {
         source: usize,
         (name, ty): &(String, TypeName),
     ) -> Bound<(Expr, ResultColumn)> {
-        let (ty, modifier) = named_type(&self.names, ty)?;
+        let (ty, modifier) = self.type_named(ty)?;
         self.need_type(ty);
-        self.mention(ty.scalar().oid());
         let input = Expr::Column(source).member_as_input(name, ty);
         let mut expr = match (ty, modifier) {
             // Fitting reads it, since the fields say what a bare number counts.

@@ -118,7 +118,7 @@ impl Scope<'_> {
             }
             let pair = [take(left, name, "left")?, take(right, name, "right")?];
             for column in &pair {
-                self.views.note_read(column);
+                self.views.note_read(column.source);
                 self.need_column(&column.description);
             }
             merged.push(self.merge(kind, &pair)?);

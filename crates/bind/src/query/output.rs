@@ -52,7 +52,10 @@ impl Scope<'_> {
         let mut outputs = Outputs::default();
         for output in list {
             let found = match output {
-                Output::Star(table, _) => self.star(table.as_ref())?,
+                Output::Star(table, location) => {
+                    self.note_star(table.as_ref(), *location);
+                    self.star(table.as_ref())?
+                }
                 Output::Expression {
                     expression: Expression::Field(record, None),
                     ..

@@ -50,7 +50,7 @@ impl Scope<'_> {
         }
         if signature.columns.len() > 1 {
             let fields = (signature.columns.iter()).map(|it| ResultColumn::new(&it.name, it.ty));
-            result.modifier = self.record_modifier(fields.collect(), None);
+            result.modifier = self.record_modifier(fields.collect());
         }
         Ok(result)
     }

@@ -37,10 +37,7 @@ impl Scope<'_> {
     /// The columns of a query that gives at most one row. They are null if it gives none.
     pub fn row_subquery(&mut self, query: &ast::Query) -> Bound<Vec<Typed>> {
         let (query, captures) = self.correlated(query)?;
-        let mut row = self.record(
-            query.values(0).into_iter().zip(query.columns).collect(),
-            None,
-        );
+        let mut row = self.record(query.values(0).into_iter().zip(query.columns).collect());
         let relation = query.relation.project(vec![row.expr]);
         row.expr = self.call_subquery(SubqueryKind::Scalar, relation, captures, Vec::new())?;
         let fields = self.fields(&row)?.into_iter().flatten();
@@ -73,7 +70,16 @@ impl Scope<'_> {
                 return Err(syntax_error("subquery must return only one column"));
             }
             (SubqueryUse::Exists, _) => {
-                self.call_subquery(SubqueryKind::Exists, query.relation, captures, Vec::new())?
+                // Nothing looks at its select list, so that must have no effects either.
+                let rows = match query.relation {
+                    Relation::Project { input, outputs }
+                        if outputs.iter().any(|it| self.has_effects(it)) =>
+                    {
+                        *input
+                    }
+                    rows => rows,
+                };
+                self.call_subquery(SubqueryKind::Exists, rows, captures, Vec::new())?
             }
             (SubqueryUse::Any(subject, operator), _) => {
                 self.any((query, captures), subject, operator, |test| test)?

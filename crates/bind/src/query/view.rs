@@ -6,9 +6,9 @@ use schema::{Actor, Namespace, Needs, Oid, SearchPath, View, ViewSource};
 use syntax::ast::{self, QualifiedName, Statement};
 use value::{Expr, SqlError, SqlState};
 
-use super::{Literals, Query, Surroundings};
+use super::{Query, Surroundings, Wording};
 use crate::inputs::{Inference, Inputs};
-use crate::relation::Named;
+use crate::relation::{Named, relation};
 use crate::scope::{Boundary, Item, ItemColumn, Level, Scope};
 use crate::{Bound, ResultColumn};
 
@@ -30,7 +30,7 @@ pub struct ViewQuery {
     pub mentions: Vec<schema::Oid>,
     /// See [`View::base`].
     pub base: Option<Oid>,
-    pub literals: Literals,
+    pub wording: Wording,
     pub needs: Needs,
 }
 
@@ -41,7 +41,7 @@ pub fn view_query(query: &ast::Query, names: &Namespace) -> Bound<ViewQuery> {
     let columns = scope.query_here(query)?.columns;
     let mentions = scope.mentions.take().into_iter().collect();
     let base = only_source(query).filter(|_| scope.level().keeps_rows);
-    let literals = scope.literals;
+    let wording = scope.wording;
     let needs = scope.needs;
     let Views::Defining(sources) = scope.views else {
         unreachable!("expanding a view puts this back")
@@ -56,7 +56,7 @@ pub fn view_query(query: &ast::Query, names: &Namespace) -> Bound<ViewQuery> {
         columns,
         sources,
         mentions,
-        literals,
+        wording,
         needs,
     })
 }
@@ -128,8 +128,9 @@ impl Views {
         }
     }
 
-    pub fn note_read(&mut self, column: &ItemColumn) {
-        if let (Self::Defining(sources), Some((index, position))) = (self, column.source)
+    /// `source` is [that of a column](ItemColumn::source).
+    pub fn note_read(&mut self, source: Option<(usize, usize)>) {
+        if let (Self::Defining(sources), Some((index, position))) = (self, source)
             && !sources[index].read.contains(&position)
         {
             sources[index].read.push(position);
@@ -172,6 +173,20 @@ impl Scope<'_> {
         }
     }
 
+    /// The relation that `name` means, which is none of the sources of a view being expanded.
+    pub(super) fn other_relation(&self, name: &QualifiedName) -> Bound<Named> {
+        let Views::Expanding(view) = &self.views else {
+            return relation(name, &self.names);
+        };
+        let schemas = view.search_path.iter();
+        let schemas = schemas.filter_map(|&oid| self.names.catalog.schema(oid));
+        let names = Namespace {
+            path: SearchPath::from(schemas.map(|it| it.name.clone()).collect::<Rc<[_]>>()),
+            ..self.names.clone()
+        };
+        relation(name, &names)
+    }
+
     /// The rows of a view, which FROM calls `called`.
     pub fn expand_view(&mut self, view: &Rc<View>, called: &str) -> Bound<Query> {
         let Some(Statement::Select(query)) = syntax::parse_stored(&view.query)?.pop() else {
@@ -181,18 +196,14 @@ impl Scope<'_> {
             locking: self.locking_of(called),
             defines: None,
         };
-        let schemas = view.search_path.iter();
-        let schemas = schemas.filter_map(|&oid| self.names.catalog.schema(oid));
-        let path = SearchPath::from(schemas.map(|it| it.name.clone()).collect::<Rc<[_]>>());
         let outside = (
             std::mem::replace(&mut self.levels, vec![Level::new(Boundary::Open)]),
             std::mem::replace(&mut self.views, Views::Expanding(view.clone())),
-            std::mem::replace(&mut self.names.path, path),
             // Its maker was allowed to look up its names, and whoever reads it need not be.
             std::mem::replace(&mut self.names.actor, Actor::new(schema::Role::LEDGERLINE)),
         );
         let bound = self.deeper(|scope| scope.settled(&query, around));
-        (self.levels, self.views, self.names.path, self.names.actor) = outside;
+        (self.levels, self.views, self.names.actor) = outside;
         self.need_view(view);
         let mut query = bound?;
         for ((column, own), number) in query.columns.iter_mut().zip(&view.columns).zip(1..) {

@@ -1,10 +1,13 @@
 //! Which column or row a name means. The nearest level that knows the name decides.
 
 use syntax::ast::{ColumnName, QualifiedName};
-use value::{Expr, SqlError, SqlState};
+use value::{Expr, SqlError, SqlState, Type};
 
-use super::{Clause, Item, ItemColumn, Scope, Typed, syntax_error};
+use super::{Clause, Item, ItemColumn, KnownField, RecordKind, Scope, Typed, syntax_error};
 use crate::{Bound, ResultColumn};
+
+/// What comparing the name of a column with that of one other costs.
+const EFFORT_FOR_A_NAME: usize = 8;
 
 /// A column as this level reads it.
 pub type Found = (Typed, ResultColumn);
@@ -51,46 +54,101 @@ impl Scope<'_> {
 
     /// What `*` or `table.*` stands for.
     pub fn star(&mut self, table: Option<&QualifiedName>) -> Bound<Vec<Found>> {
-        let (depth, columns) = match table {
-            Some(table) => (self.item(table)).map(|(depth, item)| (depth, item.columns.clone()))?,
-            None if self.level().visible().is_empty() => {
-                return Err(syntax_error(
-                    "SELECT * with no tables specified is not valid",
-                ));
-            }
-            None => {
-                let items = self.level().visible().iter();
-                let items = items.filter(|item| !item.needs_qualifier);
-                let columns = items.flat_map(|item| item.columns.clone());
-                (self.levels.len() - 1, columns.collect())
-            }
-        };
+        let (depth, columns) = self.columns_for_star(table)?;
         self.inputs.count_expressions(columns.len())?;
         let read = columns.into_iter().map(|column| self.read(depth, column));
         read.collect()
     }
 
+    /// With the depth of their level.
+    fn columns_for_star(&self, table: Option<&QualifiedName>) -> Bound<(usize, Vec<ItemColumn>)> {
+        match table {
+            Some(table) => (self.item(table)).map(|(depth, item)| (depth, item.columns.clone())),
+            None if self.level().visible().is_empty() => Err(syntax_error(
+                "SELECT * with no tables specified is not valid",
+            )),
+            None => {
+                let items = self.level().visible().iter();
+                let items = items.filter(|item| !item.needs_qualifier);
+                let columns = items.flat_map(|item| item.columns.clone());
+                Ok((self.levels.len() - 1, columns.collect()))
+            }
+        }
+    }
+
+    /// Names that mean what `*` or `table.*` does, unless one of its columns has none of its own.
+    pub fn names_for_star(&self, table: Option<&QualifiedName>) -> Option<Vec<ColumnName>> {
+        let (depth, columns) = self.columns_for_star(table).ok()?;
+        let items = self.levels[depth].visible();
+        let names = items
+            .iter()
+            .flat_map(|it| [None, it.schema.clone()].map(|schema| (schema, it)));
+        let qualifiers = names.filter_map(|(schema, item)| {
+            let name = item.name.clone()?;
+            Some(QualifiedName { schema, name })
+        });
+        let qualifiers = Vec::from_iter(table.cloned().into_iter().chain(qualifiers));
+        let name = |column: &ItemColumn| {
+            base::effort::progress(EFFORT_FOR_A_NAME * columns.len());
+            let name = column.description.name.clone();
+            let is_it = |found| matches!(found, Ok(Some(ItemColumn { value, .. })) if value == column.value);
+            let leads_to_it = |qualifier: &&QualifiedName| {
+                (self.item(qualifier))
+                    .is_ok_and(|(at, item)| at == depth && is_it(only_column([item], &name)))
+            };
+            let qualifier = qualifiers.iter().find(leads_to_it).cloned();
+            let is_named =
+                qualifier.is_some() || (table.is_none() && is_it(self.unqualified(depth, &name)));
+            is_named.then_some(ColumnName {
+                table: qualifier,
+                name,
+            })
+        };
+        columns.iter().map(name).collect()
+    }
+
     pub fn whole_row(&mut self, table: &QualifiedName) -> Bound<Typed> {
         let (depth, _) = self.item(table)?;
         let mut row = self.at_level(depth, |scope| {
-            let mut fields = scope.star(Some(table))?;
-            if scope.item(table)?.1.is_scalar {
-                return Ok(fields.remove(0).0);
-            }
-            let mut row = scope.record(fields, scope.item(table)?.1.row_type);
-            let (_, item) = scope.item(table)?;
-            if let Some(columns) = &item.own_columns {
-                let part = |it: &ItemColumn| (it.description.field(), it.value.clone());
-                row.expr = Expr::record(columns.iter().map(part));
-            }
-            row.expr = item.unless_absent(row.expr);
-            for column in item.own_columns.clone().into_iter().flatten() {
-                scope.need_column(&column.description);
-            }
+            let mut row = match scope.item(table)?.1 {
+                item if item.is_scalar => return Ok(scope.star(Some(table))?.remove(0).0),
+                item if item.row_type.is_some() => scope.row_of_relation(table)?,
+                _ => scope.star(Some(table)).map(|it| scope.record(it))?,
+            };
+            row.expr = scope.item(table)?.1.unless_absent(row.expr);
             Ok::<_, SqlError>(row)
         })?;
         row.expr = self.carry(depth, row.expr);
         Ok(row)
+    }
+
+    /// It has whatever columns the table or the view has now, so it depends on none of them.
+    fn row_of_relation(&mut self, table: &QualifiedName) -> Bound<Typed> {
+        let (depth, item) = self.item(table)?;
+        let all = item.own_columns.as_ref().unwrap_or(&item.columns).clone();
+        let known = |column: &ItemColumn| {
+            Some(KnownField {
+                place: all.iter().position(|it| it.value == column.value)?,
+                column: column.description.clone(),
+                source: column.source,
+            })
+        };
+        let kind = RecordKind {
+            fields: item.columns.iter().filter_map(known).collect(),
+            width: all.len(),
+            row_type: item.row_type,
+        };
+        self.inputs.count_expressions(all.len())?;
+        let mut parts = Vec::new();
+        for column in all {
+            let source = None;
+            let (value, column) = self.read(depth, ItemColumn { source, ..column })?;
+            parts.push((column.field(), value.expr));
+        }
+        Ok(Typed {
+            modifier: self.modifier_of(kind),
+            ..Typed::new(Expr::record(parts), Type::Record)
+        })
     }
 
     fn read(&mut self, depth: usize, column: ItemColumn) -> Bound<Found> {
@@ -104,7 +162,7 @@ impl Scope<'_> {
             return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
         }
         self.levels[depth].references += 1;
-        self.views.note_read(&column);
+        self.views.note_read(column.source);
         self.need_column(&column.description);
         let value = self.carry(depth, column.value);
         Ok((column.description.typed(value), column.description))

@@ -20,7 +20,7 @@ pub use level::{Boundary, Capture, Level, PlacedTable};
 
 use crate::algebra::Nested;
 use crate::inputs::Inputs;
-use crate::query::{Budget, Literals, Usage, Views, WorkingRead};
+use crate::query::{Budget, Usage, Views, Wording, WorkingRead};
 use crate::{Bound, ResultColumn};
 
 /// An expression and its type. The type of a quoted literal, a NULL or an undeclared parameter
@@ -52,9 +52,21 @@ impl Typed {
 
 #[derive(PartialEq)]
 pub struct RecordKind {
-    pub fields: Vec<ResultColumn>,
+    /// Those that can be named. A view knows only the columns that there were when it was made.
+    pub fields: Vec<KnownField>,
+    /// How many fields it has in all.
+    pub width: usize,
     /// What `pg_typeof` says of it, if it is the whole row of a table or a view.
     pub row_type: Option<schema::Oid>,
+}
+
+#[derive(PartialEq)]
+pub struct KnownField {
+    /// Among all the fields of its record.
+    pub place: usize,
+    pub column: ResultColumn,
+    /// See [`ItemColumn::source`].
+    pub source: Option<(usize, usize)>,
 }
 
 /// The part of a statement being bound. The strings are the names that errors give it.
@@ -101,8 +113,8 @@ pub struct Scope<'a> {
     pub mentions: RefCell<BTreeSet<schema::Oid>>,
     /// The array of each enum's labels, which all expressions that need it share.
     pub enum_labels: RefCell<HashMap<schema::Oid, value::Value>>,
-    /// While a view is being defined: its quoted literals.
-    pub literals: Literals,
+    /// While a view is being defined: what its words mean.
+    pub wording: Wording,
     /// Each kind of record. A record's modifier is an index into this.
     pub records: Vec<RecordKind>,
     /// The references met so far to recursive queries that are still being bound.
@@ -124,7 +136,7 @@ impl<'a> Scope<'a> {
             needs: Needs::default(),
             mentions: RefCell::default(),
             enum_labels: RefCell::default(),
-            literals: Literals::default(),
+            wording: Wording::default(),
             records: Vec::new(),
             working_reads: Vec::new(),
         }

@@ -74,7 +74,11 @@ impl Scope<'_> {
             let mut conditions = index.predicate.iter().flat_map(conjuncts);
             keys.iter().all(|key| wanted.contains(key))
                 && wanted.iter().all(|it| keys.contains(it))
-                && conditions.all(|it| known.contains(&&it.unmarked()))
+                && conditions.all(|it| {
+                    known
+                        .iter()
+                        .any(|known| is_same_test(known, &it.unmarked()))
+                })
         };
         let arbiters: Vec<_> = unique.filter(suits).map(|index| index.oid).collect();
         if arbiters.is_empty() {
@@ -114,6 +118,20 @@ fn index_of_constraint(table: &Table, name: &str) -> Bound<Oid> {
     };
     let message = "constraint in ON CONFLICT clause has no associated index";
     (constraint.index()).ok_or_else(|| SqlError::new(SqlState::WRONG_OBJECT_TYPE, message))
+}
+
+/// A comparison cannot tell constants apart that are equal, such as 1.0 and 1.00.
+fn is_same_test(one: &Expr, other: &Expr) -> bool {
+    let agree = |sides: (&Expr, &Expr)| match sides {
+        (Expr::Constant(one), Expr::Constant(other)) => one == other,
+        (one, other) => one == other,
+    };
+    match (one, other) {
+        (Expr::Apply(test @ Operation::Compare(_), these), Expr::Apply(same, those)) => {
+            test == same && these.iter().zip(those).all(agree)
+        }
+        _ => one == other,
+    }
 }
 
 fn conjuncts(condition: &Expr) -> Vec<&Expr> {

@@ -82,6 +82,32 @@ async fn roles_and_privileges_are_described_and_dumped_as_in_postgres() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restored_view_gives_the_same_rows_and_can_still_be_written() {
+    let cluster = TestCluster::start().await;
+    let observe = |database: &str| {
+        let mut psql = tool(&cluster, 1, "psql -X -A -q -v ON_ERROR_STOP=1");
+        output(
+            psql.arg(database)
+                .stdin(File::open(file("views.psql")).unwrap()),
+        )
+    };
+    create_database(&cluster, "original");
+    restore(&cluster, "original", "views.sql");
+    assert_same_lines(&observe("original"), &recorded("views.out"));
+    for (source, copy) in [("original", "copy"), ("copy", "second")] {
+        let dump = cluster.dir().join(copy);
+        output(tool(&cluster, 0, "pg_dump --file").arg(&dump).arg(source));
+        create_database(&cluster, copy);
+        output(
+            tool(&cluster, 0, "psql -X -v ON_ERROR_STOP=1 -f")
+                .arg(&dump)
+                .arg(copy),
+        );
+        assert_same_lines(&observe(copy), &recorded("views.out"));
+    }
+}
+
 fn create_database(cluster: &TestCluster, name: &str) {
     output(tool(cluster, 0, "createdb").arg(name));
 }

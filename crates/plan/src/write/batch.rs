@@ -95,7 +95,8 @@ impl Batch {
         if self.first.is_empty() && !self.later.is_empty() {
             self.first = self.later.remove(0);
         }
-        self.links.sort_unstable_by(Link::order);
+        // Of links that are alike, one that needs its parent comes first, and is the one kept.
+        (self.links).sort_unstable_by(|a, b| a.order(b).then(a.may_dangle.cmp(&b.may_dangle)));
         self.links.dedup_by(|a, b| a.order(b).is_eq());
         let lock = |link: &Link| (link.parent_key.clone(), Change::KEY_SHARE);
         self.first.extend(self.links.iter().map(lock));

@@ -18,6 +18,7 @@ pub struct Reference {
     pub oid: Oid,
     pub name: String,
     pub key: ForeignKey,
+    pub(super) is_validated: bool,
     pub child: Rc<Table>,
     pub parent: Rc<Table>,
     /// The child's columns, as values of the parent's types.
@@ -34,6 +35,9 @@ pub struct Link {
     pub values: Vec<Value>,
     pub parent_key: Key,
     pub end: End,
+    /// Whether the child had these values already, under a constraint that was never validated. Its
+    /// parent is locked if there is one, but there need not be.
+    pub may_dangle: bool,
 }
 
 /// The end of a foreign key at which something was written.
@@ -75,6 +79,7 @@ impl Reference {
             oid: constraint.oid,
             name: constraint.name.clone(),
             key: key.clone(),
+            is_validated: constraint.is_validated,
             child: child.clone(),
             parent: parent.clone(),
             referring: referring.collect(),
@@ -129,6 +134,7 @@ impl Reference {
             parent_key: key::encode(*index, places.iter().map(|&place| &values[place])),
             values,
             end,
+            may_dangle: false,
         }
     }
 

@@ -9,7 +9,7 @@ use schema::{Catalog, Entry, Index, IndexState, ReferentialAction, Source, Table
 use txn::Change;
 use value::{Expr, SqlError, Value};
 
-use super::{Batch, Departure, Reference};
+use super::{Batch, Departure, Link, Reference};
 
 /// A table that is written to, with the foreign keys at both of its ends.
 pub struct Target {
@@ -214,8 +214,11 @@ impl Target {
         // Whoever is deleting the parent of a row that moves would look for it at its old key.
         let is_new_child = moves && !base::planted!("move-a-child-without-its-parent");
         for parent in (self.parents.iter()).filter(|it| is_new_child || differs(&it.key.columns)) {
-            if let Some(link) = parent.link_from(new)? {
-                effects.batch.add_link(link);
+            let may_dangle = !parent.is_validated && !differs(&parent.key.columns);
+            match parent.link_from(new) {
+                Ok(Some(link)) => effects.batch.add_link(Link { may_dangle, ..link }),
+                Err(error) if !may_dangle => return Err(error),
+                _ => {}
             }
         }
         // A child follows its parent even to a key that is equal, as from 1.0 to 1.00.

@@ -349,7 +349,22 @@ impl Variables {
 
     pub fn reset_all(&mut self) {
         *self.lasting.get_mut() = self.initial.clone();
-        *self.current.get_mut() = self.initial.clone();
+        self.keep_custom_names();
+    }
+
+    /// Goes back to the lasting values. As in PostgreSQL, an application's own variable outlives its
+    /// value, and is then empty.
+    fn keep_custom_names(&mut self) {
+        let (lasting, current) = (self.lasting.get_mut(), self.current.get_mut());
+        if !Rc::ptr_eq(lasting, current) {
+            for name in current.texts.keys().filter(|it| table::is_custom(it)) {
+                if !lasting.texts.contains_key(name) {
+                    // One that there is no room for is forgotten.
+                    let _ = Rc::make_mut(lasting).set(name, "");
+                }
+            }
+        }
+        *current = lasting.clone();
     }
 
     pub fn open_block(&mut self) {

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use pg_query::protobuf::{ScanToken, Token};
 use serde_json::Value as Json;
+use value::identifier::quote;
 
 use super::{Parsed, grammar_error, parse_expression, run_grammar, syntax_error};
 use crate::ast::{Expression, Literal, QualifiedName};
@@ -15,16 +16,27 @@ pub struct Spelling {
     pub mentions: Vec<(Range<usize>, Mention)>,
     /// Every name that could be a column's.
     pub words: Vec<String>,
-    /// Whether it takes columns without naming them, as `*` and NATURAL JOIN do.
-    pub is_sweeping: bool,
+    /// Whether a NATURAL JOIN reads columns without naming them.
+    pub has_natural_join: bool,
+    /// The relation before each `*` that is spread into columns, or `None` if it could be any.
+    pub swept: Vec<Option<String>>,
+}
+
+/// A relation in FROM, with its ONLY and its aliases.
+#[derive(Debug, PartialEq)]
+pub struct Source {
+    pub name: QualifiedName,
+    pub alias: Option<String>,
+    pub column_aliases: Vec<String>,
+    /// Whether it is part of a join that has an alias, and so takes its columns by their places.
+    pub is_in_named_join: bool,
 }
 
 #[derive(Debug, PartialEq)]
 pub enum Mention {
-    /// A relation in FROM, with its ONLY and its alias, but not the aliases of its columns.
-    Relation(QualifiedName, Option<String>),
+    Relation(Source),
     /// `TABLE name`
-    Table(QualifiedName),
+    Table(Source),
     /// The `schema.relation` before a column's name.
     Qualifier(QualifiedName),
     Type(QualifiedName),
@@ -36,12 +48,16 @@ pub fn spelling(query: &str) -> Parsed<Spelling> {
     super::elsewhere_if_long(query, read_spelling)
 }
 
+fn tree_of(query: &str) -> Parsed<Json> {
+    serde_json::to_value(&run_grammar(query)?.protobuf).map_err(|it| syntax_error(it.to_string()))
+}
+
 fn read_spelling(query: &str) -> Parsed<Spelling> {
-    let tree = run_grammar(query)?;
-    let tree = serde_json::to_value(&tree.protobuf).map_err(|it| syntax_error(it.to_string()))?;
+    let tree = tree_of(query)?;
     let mut reader = Reader {
         tokens: tokens(query)?,
         common_tables: Vec::new(),
+        is_in_named_join: false,
         spelling: Spelling::default(),
     };
     reader.read(&tree);
@@ -64,6 +80,71 @@ pub fn quoted_literals(query: &str) -> Parsed<Vec<(Range<usize>, String)>> {
         }
     }
     Ok(literals)
+}
+
+/// Where each `*` of `query` ends, in order.
+pub fn ends_of_stars(query: &str) -> Parsed<Vec<usize>> {
+    let stars = (tokens(query)?.into_iter()).filter(|it| it.token() == Token::Ascii42);
+    Ok(stars.map(|it| it.end as usize).collect())
+}
+
+/// A plain SELECT from one relation, with other names for its outputs: an old and a new one for each.
+/// `None` if it is no such query, or has a `*`.
+pub fn with_outputs_named(query: &str, names: &[(&str, &str)]) -> Option<String> {
+    let tree = super::elsewhere_if_long(query, tree_of).ok()?;
+    let (select, tokens) = (
+        &tree["stmts"][0]["stmt"]["node"]["SelectStmt"],
+        tokens(query).ok()?,
+    );
+    let outputs = Vec::from_iter(nodes(&select["target_list"], "ResTarget"));
+    if outputs.len() != names.len() || outputs.iter().any(|it| star_in(&it["val"]).is_some()) {
+        return None;
+    }
+    let relation = token_at(&tokens, nodes(&select["from_clause"], "RangeVar").next()?)?;
+    let from = (tokens[..relation].iter()).rposition(|it| it.token() == Token::From)?;
+    let mut edits = Vec::new();
+    for (place, (output, (old, new))) in outputs.iter().zip(names).enumerate() {
+        let after = match outputs.get(place + 1) {
+            Some(next) => token_at(&tokens, next)? - 1,
+            None => from,
+        };
+        let mut last = after - 1;
+        if text(&output["name"]).is_some() {
+            last -= 1 + usize::from(tokens[last - 1].token() == Token::As);
+        }
+        let alias = tokens[last].end as usize..tokens[after - 1].end as usize;
+        edits.extend((old != new).then(|| (alias, format!(" AS {} ", quote(new)))));
+    }
+    // A bare name in ORDER BY means an output if it can.
+    for by in nodes(&select["sort_clause"], "SortBy") {
+        let column = &by["node"]["node"]["ColumnRef"];
+        let ([name], true) = (&words(&column["fields"])[..], column["fields"][1].is_null()) else {
+            continue;
+        };
+        let key = match names.iter().position(|(old, _)| old == name) {
+            Some(place) => (place + 1).to_string(),
+            None if names.iter().any(|(_, new)| new == name) => {
+                format!("COALESCE({})", quote(name))
+            }
+            None => continue,
+        };
+        let token = &tokens[token_at(&tokens, column)?];
+        edits.push((token.start as usize..token.end as usize, format!(" {key} ")));
+    }
+    let mut named = query.to_owned();
+    for (span, text) in edits.into_iter().rev() {
+        let is_parted = |next: Option<char>| next.is_none_or(|it| it.is_whitespace() || it == ',');
+        let text = match is_parted(query[span.end..].chars().next()) {
+            true => text.trim_end(),
+            false => &text,
+        };
+        let text = match is_parted(query[..span.start].chars().next_back()) {
+            true => text.trim_start(),
+            false => text,
+        };
+        named.replace_range(span, text);
+    }
+    Some(named)
 }
 
 /// What follows the first AS of `statement` that is outside parentheses.
@@ -92,12 +173,13 @@ struct Reader {
     tokens: Vec<ScanToken>,
     /// Those in scope, which hide relations.
     common_tables: Vec<String>,
+    is_in_named_join: bool,
     spelling: Spelling,
 }
 
 impl Reader {
     fn read(&mut self, node: &Json) {
-        let outer = self.common_tables.len();
+        let (outer, was_in_named_join) = (self.common_tables.len(), self.is_in_named_join);
         self.read_with(&node["with_clause"]);
         for item in node.as_array().into_iter().flatten() {
             self.read(item);
@@ -110,14 +192,27 @@ impl Reader {
                 "FuncCall" => self.note_call(part),
                 "TypeCast" => self.note_cast(part),
                 "sval" => self.spelling.words.extend(part.as_str().map(str::to_owned)),
-                "AStar" => self.spelling.is_sweeping = true,
-                "is_natural" => self.spelling.is_sweeping |= part == true,
-                "colnames" => self.spelling.is_sweeping |= !part[0].is_null(),
+                "ColumnDef" => self.note_type(&part["type_name"]),
+                "SelectStmt" => self.is_in_named_join = false,
+                "JoinExpr" => self.is_in_named_join |= !part["alias"].is_null(),
+                "is_natural" => self.spelling.has_natural_join |= part == true,
+                // That of `TABLE t` stands nowhere, and is seen to with its relation.
+                "ResTarget" if part["location"] != -1 => {
+                    self.spelling.swept.extend(star_in(&part["val"]))
+                }
+                "RowExpr" => {
+                    let values = part["args"].as_array().into_iter().flatten();
+                    self.spelling.swept.extend(values.filter_map(star_in));
+                }
+                "AIndirection" if nodes(&part["indirection"], "AStar").next().is_some() => {
+                    self.spelling.swept.push(None)
+                }
                 _ => {}
             }
             self.read(part);
         }
         self.common_tables.truncate(outer);
+        self.is_in_named_join = was_in_named_join;
     }
 
     fn read_with(&mut self, with: &Json) {
@@ -142,20 +237,25 @@ impl Reader {
         else {
             return;
         };
-        let (name, alias) = (
-            QualifiedName { schema, name },
-            text(&relation["alias"]["aliasname"]),
-        );
+        let source = Source {
+            name: QualifiedName { schema, name },
+            alias: text(&relation["alias"]["aliasname"]),
+            column_aliases: words(&relation["alias"]["colnames"]),
+            is_in_named_join: self.is_in_named_join,
+        };
         let kind = |place: usize| self.tokens.get(place).map(ScanToken::token);
         let before = |place: usize| kind(place.wrapping_sub(1));
         let start = start - usize::from(before(start) == Some(Token::Only));
         if before(start) == Some(Token::Table) {
-            return self.note(Some(start - 1..end), Mention::Table(name));
+            return self.note(Some(start - 1..end), Mention::Table(source));
         }
-        if alias.is_some() {
+        if source.alias.is_some() {
             end += 1 + usize::from(kind(end) == Some(Token::As));
         }
-        self.note(Some(start..end), Mention::Relation(name, alias));
+        if !source.column_aliases.is_empty() {
+            end += 1 + 2 * source.column_aliases.len();
+        }
+        self.note(Some(start..end), Mention::Relation(source));
     }
 
     fn note_column(&mut self, column: &Json) {
@@ -178,14 +278,17 @@ impl Reader {
     }
 
     fn note_cast(&mut self, cast: &Json) {
-        let mut names = words(&cast["type_name"]["names"]);
-        let tokens = self.name_at(&cast["type_name"], names.len());
-        match (names.pop(), names.pop()) {
-            (Some(name), _) if name == "regclass" => self.note_literal(&cast["arg"]),
-            (Some(name), schema) => {
-                self.note(tokens, Mention::Type(QualifiedName { schema, name }))
-            }
-            (None, _) => {}
+        match words(&cast["type_name"]["names"]).last() {
+            Some(name) if name == "regclass" => self.note_literal(&cast["arg"]),
+            _ => self.note_type(&cast["type_name"]),
+        }
+    }
+
+    fn note_type(&mut self, ty: &Json) {
+        let mut names = words(&ty["names"]);
+        let tokens = self.name_at(ty, names.len());
+        if let (Some(name), schema) = (names.pop(), names.pop()) {
+            self.note(tokens, Mention::Type(QualifiedName { schema, name }))
         }
     }
 
@@ -198,11 +301,7 @@ impl Reader {
 
     /// The tokens of a name that begins at `node`: so many parts, with dots between them.
     fn name_at(&self, node: &Json, parts: usize) -> Option<Range<usize>> {
-        let location = node["location"].as_i64()?;
-        let first = (self.tokens).binary_search_by_key(&location, |it| it.start.into());
-        first
-            .ok()
-            .map(|first| first..first + (2 * parts).saturating_sub(1))
+        token_at(&self.tokens, node).map(|first| first..first + (2 * parts).saturating_sub(1))
     }
 
     fn note(&mut self, tokens: Option<Range<usize>>, mention: Mention) {
@@ -214,6 +313,26 @@ impl Reader {
             self.spelling.mentions.push((span, mention));
         }
     }
+}
+
+/// The place of the token with which `node` begins.
+fn token_at(tokens: &[ScanToken], node: &Json) -> Option<usize> {
+    let location = node["location"].as_i64()?;
+    tokens
+        .binary_search_by_key(&location, |it| it.start.into())
+        .ok()
+}
+
+/// Those of a list's nodes that are of this kind.
+fn nodes<'j>(list: &'j Json, kind: &'j str) -> impl Iterator<Item = &'j Json> {
+    let items = list.as_array().into_iter().flatten();
+    items.filter_map(move |it| it["node"].get(kind))
+}
+
+/// If `value` is `*` or `relation.*`, the name of that relation.
+fn star_in(value: &Json) -> Option<Option<String>> {
+    let fields = &value["node"]["ColumnRef"]["fields"];
+    nodes(fields, "AStar").next().map(|_| words(fields).pop())
 }
 
 fn words(list: &Json) -> Vec<String> {

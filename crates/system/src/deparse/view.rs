@@ -1,9 +1,11 @@
 //! A view's query: the text that its author wrote, with whatever has since come to mean something
 //! else written so that it means the same again.
 
-use schema::{Namespace, Oid, View, ViewSource};
+use std::collections::BTreeMap;
+
+use schema::{Oid, View, ViewLiteral, ViewSource};
 use syntax::ast::QualifiedName;
-use syntax::{Mention, Spelling};
+use syntax::{Mention, Source, Spelling};
 use value::Type;
 use value::identifier::quote;
 
@@ -15,25 +17,47 @@ impl Mirror {
     pub(crate) fn view_definition(&self, view: Oid) -> Option<String> {
         let view = self.catalog().view(view)?;
         let spelling = syntax::spelling(&view.query).ok()?;
-        let mut query = view.query.clone();
-        for (span, mention) in spelling.mentions.iter().rev() {
-            if let Some(text) = self.respell(view, &spelling, mention) {
-                query.replace_range(span.clone(), &text);
+        let mut edits = BTreeMap::new();
+        for (span, text) in syntax::quoted_literals(&view.query).ok()? {
+            let mut sole = view.literals.iter().filter(|it| it.is_sole);
+            if let Some(text) = sole
+                .find(|it| it.text == text)
+                .and_then(|it| self.requote(it))
+            {
+                edits.insert(span.start, (span.end, text));
             }
         }
+        for (number, (span, mention)) in spelling.mentions.iter().enumerate() {
+            if let Some(text) = self.respell(view, &spelling, mention, number) {
+                edits.insert(span.start, (span.end, text));
+            }
+        }
+        let mut query = view.query.clone();
+        for (start, (end, text)) in edits.into_iter().rev() {
+            query.replace_range(start..end, &text);
+        }
         if view.columns.iter().any(|it| it.name != it.name_in_query) {
-            let names = list(view.columns.iter().map(|it| quote(&it.name)));
-            query = format!("SELECT *\n   FROM ({query}) {}({names})", quote(&view.name));
+            query = with_columns_named(view, &query);
         }
         Some(format!(" {query};"))
     }
 
-    /// `None` if it can stay as it is.
-    fn respell(&self, view: &View, spelling: &Spelling, mention: &Mention) -> Option<String> {
-        let from = |name, alias| self.source_as_then(view, spelling, name, alias);
+    /// `None` if it can stay as it is. `number` tells it from the query's other mentions.
+    fn respell(
+        &self,
+        view: &View,
+        spelling: &Spelling,
+        mention: &Mention,
+        number: usize,
+    ) -> Option<String> {
         match mention {
-            Mention::Relation(name, alias) => from(name, alias.as_deref()),
-            Mention::Table(name) => Some(format!("SELECT * FROM {}", from(name, None)?)),
+            Mention::Relation(written) => self.source_as_then(view, spelling, written, number),
+            Mention::Table(written) => {
+                let source = source_spelled(view, &written.name)?;
+                let class = self.class(source.relation)?;
+                let columns = selection(&columns_now_and_then(class, source));
+                Some(format!("SELECT {columns} FROM {}", self.class_name(class)))
+            }
             Mention::Qualifier(QualifiedName { schema, name }) => {
                 let mut sources = view.sources.iter();
                 let has_namesake = sources
@@ -41,77 +65,102 @@ impl Mirror {
                 (!has_namesake).then(|| quote(name).into())
             }
             Mention::Type(name) => {
-                let ty = self
-                    .inside(view)
-                    .type_named(name.schema.as_deref(), &name.name)?;
-                matches!(ty, Type::Enum(_)).then(|| self.type_name(ty, None))
+                let ty = view.type_spelled(name.schema.as_deref(), &name.name)?;
+                Some(self.type_name(ty, None))
             }
-            Mention::Literal(name) => {
-                let oid = self.inside(view).class_written(name).ok()?.oid();
-                Some(format!(
-                    "'{}'",
-                    self.class_name(self.class(oid)?).replace('\'', "''")
-                ))
-            }
+            Mention::Literal(text) => self.requote(view.literal(text, Type::RegClass)?),
         }
     }
 
-    /// The catalog as a view's text sees it.
-    fn inside(&self, view: &View) -> Self {
-        let schemas = view
-            .search_path
-            .iter()
-            .filter_map(|it| self.schema_name(*it));
-        let namespace = Namespace {
-            path: std::rc::Rc::from_iter(schemas.map(str::to_owned)).into(),
-            // Its maker was allowed to look up its names, and whoever asks about it need not be.
-            actor: schema::Actor::default(),
-            ..self.namespace.clone()
-        };
-        Self::new(namespace)
+    /// A literal that names what this one did, if it is a `regclass` or its like.
+    fn requote(&self, literal: &ViewLiteral) -> Option<String> {
+        let ty = Some(literal.ty).filter(|ty| ty.scalar().is_reference())?;
+        let text = self.reference(ty, &literal.value).ok()?.to_string();
+        Some(format!("'{}'", text.replace('\'', "''")))
     }
 
-    /// An item of FROM that gives the query what `name` gave it when the view was made.
+    /// An item of FROM that gives the query what this one gave it when the view was made.
     fn source_as_then(
         &self,
         view: &View,
         spelling: &Spelling,
-        name: &QualifiedName,
-        alias: Option<&str>,
+        written: &Source,
+        number: usize,
     ) -> Option<String> {
-        let mut sources = view.sources.iter();
-        let source = sources.find(|it| it.schema == name.schema && it.name == name.name)?;
+        let source = source_spelled(view, &written.name)?;
         let class = self.class(source.relation)?;
-        let (relation, called) = (self.class_name(class), quote(alias.unwrap_or(&name.name)));
-        let columns = columns_now_and_then(class, source);
-        let is_noticed = |name: &String| spelling.is_sweeping || spelling.words.contains(name);
+        let name = written.alias.as_ref().unwrap_or(&written.name.name);
+        let (relation, called) = (self.class_name(class), quote(name));
+        let mut columns = columns_now_and_then(class, source);
+        let is_swept = written.is_in_named_join
+            || (spelling.swept.iter()).any(|it| it.as_ref().is_none_or(|it| it == name));
+        let is_noticed = |name: &String| {
+            is_swept
+                || spelling.has_natural_join
+                || !written.column_aliases.is_empty()
+                || spelling.words.contains(name)
+        };
         let mut changes = columns.iter().filter(|(now, then)| now != then);
         if !changes.any(|(now, then)| now.iter().chain(then).any(is_noticed)) {
-            let is_aliased = alias.is_some() || class.name() != name.name;
-            return Some(if is_aliased {
-                format!("{relation} {called}")
-            } else {
-                relation
+            let aliases = list(written.column_aliases.iter().map(|it| quote(it)));
+            return Some(match aliases.is_empty() {
+                true if written.alias.is_none() && class.name() == name => relation,
+                true => format!("{relation} {called}"),
+                false => format!("{relation} {called}({aliases})"),
             });
         }
-        if spelling.is_sweeping {
-            let columns = columns.iter().filter_map(|(now, then)| {
-                let now = now.as_deref().map_or("NULL".into(), quote);
-                Some(format!("{now} AS {}", quote(then.as_ref()?)))
-            });
+        let known = columns.iter_mut().filter_map(|(_, then)| then.as_mut());
+        (known.zip(&written.column_aliases)).for_each(|(then, alias)| then.clone_from(alias));
+        let keeps_places = columns
+            .iter()
+            .all(|(now, then)| now.is_some() == then.is_some());
+        if is_swept && !keeps_places {
             return Some(format!(
                 "(SELECT {} FROM {relation}) {called}",
-                list(columns)
+                selection(&columns)
             ));
         }
-        // Aliases leave it a table, so that grouping by its key still settles its other columns.
+        // Aliases leave it a table: it can be written, its key settles its other columns, and its
+        // whole row has the columns that there are now. A NATURAL JOIN must match no new column.
         let present = columns.iter().filter(|(now, _)| now.is_some()).zip(1..);
-        let aliases = present.map(|((_, then), number)| match then {
+        let aliases = present.map(|((_, then), place)| match then {
             Some(name) => quote(name).into(),
-            None => format!("\"unread {number}\""),
+            None if spelling.has_natural_join => format!("\"unread {number}.{place}\""),
+            None => format!("\"unread {place}\""),
         });
         Some(format!("{relation} {called}({})", list(aliases)))
     }
+}
+
+/// `query`, with the view's names for its outputs. One that can be written through must stay so.
+fn with_columns_named(view: &View, query: &str) -> String {
+    let names = Vec::from_iter(
+        view.columns
+            .iter()
+            .map(|it| (&*it.name_in_query, &*it.name)),
+    );
+    let in_place = view
+        .base
+        .and_then(|_| syntax::with_outputs_named(query, &names));
+    in_place.unwrap_or_else(|| {
+        let names = list(names.iter().map(|(_, new)| quote(new)));
+        format!("SELECT *\n   FROM ({query}) {}({names})", quote(&view.name))
+    })
+}
+
+fn source_spelled<'v>(view: &'v View, name: &QualifiedName) -> Option<&'v ViewSource> {
+    (view.sources.iter()).find(|it| it.schema == name.schema && it.name == name.name)
+}
+
+/// A select list of the columns that a view knows, by the names that it knows them by.
+fn selection(columns: &[(Option<String>, Option<String>)]) -> String {
+    list(columns.iter().filter_map(|(now, then)| {
+        let then = quote(then.as_ref()?);
+        Some(match now.as_deref().map_or("NULL".into(), quote) {
+            now if now == then => now.into_owned(),
+            now => format!("{now} AS {then}"),
+        })
+    }))
 }
 
 /// The name of the column at each position, if there is one, and what the view knows it by.

@@ -65,6 +65,15 @@ impl Generator {
                 let test = self.pick(&["# LIKE 'a%'", "# LIKE '_b%'", "lower(#) = 'b'"]);
                 test.replace('#', text)
             }
+            42..54 if *kind == Kind::Bytes => {
+                format!(
+                    "{text} LIKE '{}'",
+                    self.pick(&["a%", "\\x0025", "\\xff25", "_"])
+                )
+            }
+            42..54 if *kind == Kind::Date => {
+                format!("{text} < '2024-02-01' AND {}", self.due(text))
+            }
             54..66 => {
                 let row = &place.own[position..place.own.len().min(position + 3)];
                 let values: Vec<_> = row.iter().map(|it| self.constant(it.kind)).collect();
@@ -77,6 +86,12 @@ impl Generator {
             66..72 => format!("{one} {operator} {text}"),
             _ => format!("{text} {operator} {one}"),
         }
+    }
+
+    /// One of two tests of a date, whose constants are equal and yet give other answers.
+    pub(super) fn due(&mut self, date: &str) -> String {
+        let term = self.pick(&["1 month", "30 days"]);
+        format!("{date} + interval '{term}' > '2024-01-31'")
     }
 
     fn constant(&mut self, kind: Kind) -> String {

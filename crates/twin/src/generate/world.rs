@@ -91,6 +91,15 @@ impl Generator {
             ));
         }
         self.index(name, columns, setup);
+        // The tests that only these kinds have would seldom meet an index otherwise.
+        for Term { text, kind } in columns {
+            let predicate = match kind {
+                Kind::Bytes => String::new(),
+                Kind::Date if self.chance(50) => format!(" WHERE {}", self.due(text)),
+                _ => continue,
+            };
+            setup.push(format!("CREATE INDEX ON {name} ({text}){predicate}"));
+        }
         if key_width > 0 && self.chance(40) {
             let mut keys = texts(&[&columns[..key_width], &[self.pick(columns)]].concat());
             self.rng.shuffle(&mut keys);

@@ -88,7 +88,7 @@ impl Context<'_> {
         if !links.is_empty() {
             let locks = written.drain(written.len() - links.len()..);
             let missing = (links.into_iter().zip(locks)).filter(|it| it.1 == Written::Unmatched);
-            self.doubt(missing.map(|(link, _)| link))?;
+            self.doubt(missing.map(|(link, _)| link).filter(|it| !it.may_dangle))?;
         }
         for round in rounds {
             self.send_round(table, round).await?;

@@ -32,6 +32,17 @@ struct Proposal<'a> {
     obstacle: Option<Obstacle<'a>>,
 }
 
+impl Proposal<'_> {
+    fn new(place: usize, row: NewRow) -> Self {
+        Self {
+            place,
+            row,
+            claimed: Vec::new(),
+            obstacle: None,
+        }
+    }
+}
+
 struct Obstacle<'a> {
     arbiter: Option<&'a Index>,
     key: Key,
@@ -56,12 +67,7 @@ impl<S: RowSink> Writer<'_, '_, S> {
         for (place, values) in rows.into_iter().enumerate() {
             let row = self.cx.services().admit(&self.write.target, values)?;
             bytes += row.encoded.len();
-            proposals.push(Proposal {
-                place,
-                row,
-                claimed: Vec::new(),
-                obstacle: None,
-            });
+            proposals.push(Proposal::new(place, row));
             if bytes >= MAX_PROPOSED_BYTES || proposals.len() >= self.pace.rows {
                 self.propose(upsert, mem::take(&mut proposals)).await?;
                 bytes = 0;
@@ -124,7 +130,7 @@ impl<S: RowSink> Writer<'_, '_, S> {
         if let Some(resolution) = &upsert.resolution {
             let met = self.lock_obstacles(obstructed, &mut again).await?;
             (self.pace).observe(met.iter().map(|(_, pair)| row::held_bytes(pair)));
-            self.resolve(resolution, met, outcomes).await?;
+            self.resolve(resolution, met, outcomes, &mut again).await?;
         }
         // Arrivals too, since the next proposals must meet them.
         self.send_all().await?;
@@ -284,6 +290,7 @@ impl<S: RowSink> Writer<'_, '_, S> {
         resolution: &Resolution,
         met: Outcomes,
         outcomes: &mut Outcomes,
+        again: &mut Vec<Proposal<'_>>,
     ) -> Result<(), Failure> {
         let (cx, (places, pairs)): (_, (Vec<_>, Vec<_>)) = (self.cx, met.into_iter().unzip());
         // This comes first, since the statement's own condition could reveal a hidden row.
@@ -298,12 +305,14 @@ impl<S: RowSink> Writer<'_, '_, S> {
             None => vec![true; pairs.len()],
         };
         let (mut chosen_places, mut chosen) = (Vec::new(), Vec::new());
-        for ((place, pair), passes) in places.into_iter().zip(pairs).zip(passes) {
+        for ((place, mut pair), passes) in places.into_iter().zip(pairs).zip(passes) {
             let key = self.table().key_of(&pair);
             if cx.has_touched(&key) {
-                return Err(affected_twice().into());
-            }
-            if passes {
+                // An earlier proposal is about to change that row, and may take it out of the way.
+                let values = pair.split_off(self.table().columns.len());
+                let row = cx.services().admit(&self.write.target, values)?;
+                again.push(Proposal::new(place, row));
+            } else if passes {
                 cx.touch(&key)?;
                 chosen_places.push(place);
                 chosen.push(pair);

@@ -1,0 +1,173 @@
+//! What the words of a new view mean, where reading them again might give something else.
+//!
+//! A view is kept as text and read again at each use. So `'today'`, a moment that names no zone, and
+//! `*` are written into that text as what they meant when the view was made, and a dump keeps them
+//! too. What a type's name or a literal names in the catalog is kept beside the text, by identity.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use schema::{ViewLiteral, ViewType};
+use syntax::ast::{Location, QualifiedName, TypeName};
+use value::identifier::quote;
+use value::{Modifier, SqlError, Type, Value};
+
+use super::Views;
+use crate::scope::Scope;
+use crate::type_name::{modified, named_type};
+use crate::{Bound, TimeLiterals};
+
+#[derive(Default)]
+pub struct Wording {
+    /// For each quoted text, how it is used.
+    literals: BTreeMap<String, Uses>,
+    /// By where it stands, the columns that each `*` is short for.
+    stars: BTreeMap<usize, String>,
+    pub types: Vec<ViewType>,
+}
+
+#[derive(Default)]
+struct Uses {
+    spellings: BTreeSet<String>,
+    /// The types that need the catalog, each with what the text then means.
+    named: Vec<(Type, Value)>,
+    is_also_plain: bool,
+}
+
+impl Scope<'_> {
+    /// The type that a name means here.
+    pub fn type_named(&mut self, written: &TypeName) -> Bound<(Type, Option<Modifier>)> {
+        let TypeName { schema, name, .. } = written;
+        if let Views::Expanding(view) = &self.views
+            && let Some(ty) = view.type_spelled(schema.as_deref(), name)
+        {
+            return modified(ty, written);
+        }
+        let found = named_type(&self.names, written)?;
+        if matches!(
+            (&self.views, found.0.scalar()),
+            (Views::Defining(_), Type::Enum(_))
+        ) {
+            self.mention(found.0.scalar().oid());
+            let bare = TypeName {
+                is_array: false,
+                ..written.clone()
+            };
+            let known = ViewType {
+                schema: schema.clone(),
+                name: name.clone(),
+                ty: named_type(&self.names, &bare)?.0,
+            };
+            if !self.wording.types.contains(&known) {
+                self.wording.types.push(known);
+            }
+        }
+        Ok(found)
+    }
+
+    /// What a literal named when the view that is being expanded was made.
+    pub fn literal_as_then(&self, text: &str, ty: Type) -> Option<Value> {
+        let Views::Expanding(view) = &self.views else {
+            return None;
+        };
+        Some(view.literal(text, ty)?.value.clone())
+    }
+
+    pub fn note_literal(&mut self, text: &str, ty: Type, value: &Value) {
+        if !matches!(self.views, Views::Defining(_)) {
+            return;
+        }
+        if ty.scalar().is_reference() {
+            let parts = (value.as_array()).map_or(std::slice::from_ref(value), |it| it.elements());
+            for part in parts {
+                if let Value::Label(label) = part {
+                    self.mention(label.number as u32);
+                }
+            }
+        }
+        let uses = self.wording.literals.entry(text.to_owned()).or_default();
+        uses.spellings.insert(match TimeLiterals::of(ty, text) {
+            TimeLiterals::Absolute => text.to_owned(),
+            _ => value.to_string(),
+        });
+        if !ty.needs_catalog() {
+            uses.is_also_plain = true;
+        } else if uses.named.iter().all(|(known, _)| *known != ty) {
+            uses.named.push((ty, value.clone()));
+        }
+    }
+
+    pub fn note_star(&mut self, table: Option<&QualifiedName>, Location(offset): Location) {
+        // That of `TABLE t` stands nowhere.
+        if matches!(self.views, Views::Defining(_))
+            && offset > 0
+            && let Some(columns) = self.names_for_star(table).filter(|it| !it.is_empty())
+        {
+            let spelled = columns.iter().map(|column| {
+                let table = column.table.iter();
+                let qualifiers = table.flat_map(|it| it.schema.iter().chain([&it.name]));
+                Vec::from_iter(qualifiers.chain([&column.name]).map(|it| quote(it))).join(".")
+            });
+            (self.wording.stars).insert(offset, Vec::from_iter(spelled).join(", "));
+        }
+    }
+}
+
+impl Wording {
+    /// `query`, with literals that mean the same at any time and in any zone.
+    pub fn settle_literals(&self, query: &str) -> Bound<String> {
+        let mut settled = query.to_owned();
+        for (span, text) in syntax::quoted_literals(query)?.into_iter().rev() {
+            let mut spellings = self
+                .literals
+                .get(&text)
+                .into_iter()
+                .flat_map(|it| &it.spellings);
+            match (spellings.next(), spellings.next()) {
+                (Some(only), None) if *only != text => {
+                    settled.replace_range(span, &format!("'{only}'"))
+                }
+                (_, None) => {}
+                (_, Some(_)) => {
+                    let feature = format!("a view that reads '{text}' as two different values");
+                    let hint = "Spell one of them otherwise: a blank at its end will do.";
+                    return Err(SqlError::unsupported(feature).with_hint(hint));
+                }
+            }
+        }
+        Ok(settled)
+    }
+
+    /// `query` with its stars spelled out, if it has any that can be.
+    pub fn settle_stars(&self, query: &str) -> Bound<Option<String>> {
+        if self.stars.is_empty() {
+            return Ok(None);
+        }
+        let (mut settled, ends) = (query.to_owned(), syntax::ends_of_stars(query)?);
+        for (&start, columns) in self.stars.iter().rev() {
+            if let Some(&end) = ends.get(ends.partition_point(|end| *end <= start)) {
+                // Nothing need part a `*` from the words around it.
+                let gap = |next: Option<char>| match next.is_some_and(char::is_alphabetic) {
+                    true => " ",
+                    false => "",
+                };
+                let before = gap(query[..start].chars().next_back());
+                let after = gap(query[end..].chars().next());
+                settled.replace_range(start..end, &format!("{before}{columns}{after}"));
+            }
+        }
+        Ok(Some(settled))
+    }
+
+    pub fn named_literals(&self) -> Vec<ViewLiteral> {
+        let mut literals = Vec::new();
+        for (text, uses) in &self.literals {
+            literals.extend(uses.named.iter().map(|(ty, value)| ViewLiteral {
+                text: text.clone(),
+                ty: *ty,
+                value: value.clone(),
+                is_sole: uses.named.len() == 1 && !uses.is_also_plain,
+            }));
+        }
+        literals
+    }
+}

@@ -75,6 +75,8 @@ pub enum Fault {
     SlowMachine,
     /// One coordinator's prepares arrive late, and a leader may crash before they do.
     DelayPrepares,
+    /// One coordinator's requests arrive again long afterwards, and a leader may then hand over or crash.
+    RepeatRequests,
 }
 
 /// Which faults a run has.
@@ -235,6 +237,7 @@ impl Saboteur {
             Fault::CutLink => self.cut_link().await,
             Fault::CutOffFromOracles => self.cut_off_from_oracles().await,
             Fault::SlowMachine => self.slow_machine().await,
+            Fault::RepeatRequests => self.repeat_requests().await,
             Fault::DelayPrepares => self.delay_prepares().await,
         }
     }

@@ -161,7 +161,7 @@ impl Saboteur {
         }
     }
 
-    /// One coordinator's prepares arrive late, so that others act between its commit timestamps and
+    /// One coordinator's prepares arrive late, so that others act between its last statements and
     /// its prepares. The last of them may have to wait until a leader has been replaced.
     pub(super) async fn delay_prepares(&self) {
         let victim = self.random.pick(&self.cluster.coordinators);
@@ -192,6 +192,41 @@ impl Saboteur {
                     false => Fate::Deliver,
                 }
             });
+    }
+
+    /// Copies of what one coordinator asks of the shards arrive after their transactions have gone on,
+    /// or ended. Whatever they start there is then likely to be passed on to another leader.
+    pub(super) async fn repeat_requests(&self) {
+        use Method::{Decide, Finish, Fused, Prepare, Rewind, Write};
+        let (victim, network) = (
+            self.random.pick(&self.cluster.coordinators),
+            &self.cluster.network,
+        );
+        let mut methods = vec![Write, Rewind, Prepare, Fused, Decide, Finish];
+        self.random.shuffle(&mut methods);
+        methods.truncate(self.random.pick(&[1, 2, 3, methods.len()]));
+        let is_repeated = move |label| match label {
+            Label::Request(method, _) | Label::Message(method) => methods.contains(&method),
+            _ => false,
+        };
+        let name = victim.name().to_owned();
+        network.intercept_for(&victim, move |frame| {
+            match frame.from == name && rpc::labels(frame.bytes).any(&is_repeated) {
+                true => Fate::Repeat,
+                false => Fate::Deliver,
+            }
+        });
+        self.idle(self.random.pick(&[BURST_MS, 300, 1500])).await;
+        network.release();
+        match (self.random.below(4), self.cluster.leader(self.group())) {
+            (0 | 1, Some(leader)) => {
+                leader.terminate(&self.host).await;
+                self.idle(100).await;
+                leader.revive();
+            }
+            (2, Some(leader)) => self.crash(&[leader]).await,
+            _ => {}
+        }
     }
 
     /// Puts one oracle and one data node out of action, and leaves them so.

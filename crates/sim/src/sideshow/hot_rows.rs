@@ -3,7 +3,7 @@
 //! Every change to an account's `balance` or `visits` goes with an entry, so in every view, a
 //! transaction's own included, they equal the sums of its entries. `balance` may be reservable.
 //! `visits` never is, so adding to it is a lock. A visitor who looks about must see all earlier
-//! visitors, and no later one may commit first.
+//! visitors, no later one may commit first, and the tickets that they draw must be in their order.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -13,11 +13,12 @@ use async_trait::async_trait;
 use simhost::Random;
 
 use super::{Bill, Halt, Sideshow, Stage, demand};
-use crate::client::Failure;
+use crate::client::{Failure, Protocol, Request};
 
 pub const HOT_ROWS: Bill = Bill {
     name: "hot-rows",
     catches: &[
+        "draw-ahead-of-the-lock",
         "hide-own-additions",
         "overwrite-what-was-added-unseen",
         "reserve-any-column",
@@ -46,6 +47,8 @@ struct HotRows {
     counter: Cell<i64>,
     visits: RefCell<Vec<Visit>>,
     audits: RefCell<Vec<Books>>,
+    /// For each acknowledged visit that drew a ticket: its account, its place there, and the ticket.
+    tickets: RefCell<BTreeSet<(u64, i64, i64)>>,
 }
 
 /// One that has got as far as asking to commit.
@@ -114,6 +117,7 @@ impl HotRows {
             counter: Cell::default(),
             visits: RefCell::default(),
             audits: RefCell::default(),
+            tickets: RefCell::default(),
         })
     }
 
@@ -158,6 +162,56 @@ impl HotRows {
         });
         execute(stage, random.pick(&["COMMIT", "COMMIT", "ROLLBACK"])).await?;
         Ok(())
+    }
+
+    /// A visit that learns its place, and then draws a number. It may be sent whole.
+    async fn draw_a_ticket(&self, stage: &mut Stage<'_>) -> Result<(), Halt> {
+        let (random, entry) = (stage.random, self.next_number());
+        let account = random.within(1..=self.accounts);
+        let requests = [
+            &format!("BEGIN ISOLATION LEVEL {}", random.pick(&LEVELS)),
+            &format!("UPDATE hot SET visits = visits + 1 WHERE id = {account} RETURNING visits"),
+            "INSERT INTO hot_tickets DEFAULT VALUES RETURNING id",
+            &format!("INSERT INTO hot_entries VALUES ({entry}, {account}, 0, 1)"),
+            "COMMIT",
+        ]
+        .map(Request::from);
+        let mut numbers = Vec::new();
+        for batch in requests.chunks(random.pick(&[1, requests.len()])) {
+            let replies = stage.client.send(batch, Protocol::Simple).await;
+            numbers.extend(
+                replies
+                    .succeeded
+                    .iter()
+                    .flat_map(|it| it.integers().concat()),
+            );
+            replies.last()?;
+        }
+        (self.tickets.borrow_mut()).insert((account, numbers[0], numbers[1]));
+        Ok(())
+    }
+
+    /// A locked row agrees with entries that are read later: by the snapshot, whatever becomes of the
+    /// lock, or at READ COMMITTED by the lock, if the commit shows that it was never lost.
+    async fn audit_under_a_lock(&self, stage: &mut Stage<'_>) -> Result<(), Halt> {
+        let level = stage.random.pick(&LEVELS);
+        let account = stage.random.within(1..=self.accounts);
+        execute(stage, &format!("BEGIN ISOLATION LEVEL {level}")).await?;
+        let columns = format!("balance - {OPENING_BALANCE}, visits");
+        let lock = format!("SELECT {columns} FROM hot WHERE id = {account} FOR UPDATE");
+        let row = execute(stage, &lock).await?;
+        linger(stage).await;
+        let sums = format!(
+            "SELECT coalesce(sum(amount), 0), coalesce(sum(visits), 0) FROM hot_entries
+             WHERE account = {account}"
+        );
+        let sums = execute(stage, &sums).await?;
+        if level == LEVELS[0] || row == sums {
+            execute(stage, "COMMIT").await?;
+        }
+        demand(row == sums, || {
+            format!("at {level}, account {account} was locked as {row:?} beside {sums:?}")
+        })
     }
 
     async fn pay_whole(&self, stage: &mut Stage<'_>) -> Result<(), Halt> {
@@ -211,10 +265,9 @@ impl HotRows {
     fn follows(&self, second: &Visit, first: &Visit) -> bool {
         let shows = |books: &Books, visit: &Visit| books.visitors.contains(&visit.entry);
         let is_in_order = |it: &Books| !shows(it, second) || shows(it, first);
-        let is_order_known = first.books.is_some() || second.books.is_some();
         second.let_in > first.asked_to_commit
             && second.books.iter().all(|books| shows(books, first))
-            && (!is_order_known || self.audits.borrow().iter().all(is_in_order))
+            && self.audits.borrow().iter().all(is_in_order)
     }
 }
 
@@ -226,6 +279,7 @@ impl Sideshow for HotRows {
             "CREATE TABLE hot (id int PRIMARY KEY, balance bigint CHECK (balance >= 0), visits int);
              ALTER TABLE hot ALTER balance SET (reservable = {is_reservable});
              CREATE TABLE hot_entries (id int PRIMARY KEY, account int, amount bigint, visits int);
+             CREATE TABLE hot_tickets (id serial PRIMARY KEY);
              INSERT INTO hot SELECT generate_series(1, {accounts}), {OPENING_BALANCE}, 0"
         );
         execute(stage, &tables).await?;
@@ -235,7 +289,12 @@ impl Sideshow for HotRows {
     async fn act(&self, stage: &mut Stage<'_>) -> Result<(), Halt> {
         let random = stage.random;
         if random.chance(self.visiting) {
-            self.visit(stage).await?;
+            match random.chance(0.4) {
+                true => self.draw_a_ticket(stage).await?,
+                false => self.visit(stage).await?,
+            }
+        } else if random.chance(0.15) {
+            self.audit_under_a_lock(stage).await?;
         } else if random.chance(0.2) {
             self.pay_whole(stage).await?;
         } else {
@@ -250,6 +309,12 @@ impl Sideshow for HotRows {
     async fn judge(&self, stage: &mut Stage<'_>) -> Result<(), Halt> {
         // Nobody is left holding anything.
         execute(stage, "SELECT id FROM hot FOR UPDATE").await?;
+        let tickets = Vec::from_iter(self.tickets.borrow().iter().copied());
+        for pair in tickets.windows(2).filter(|pair| pair[0].0 == pair[1].0) {
+            demand(pair[0].1 < pair[1].1 && pair[0].2 < pair[1].2, || {
+                format!("tickets were drawn out of their lock's order: {pair:?}")
+            })?;
+        }
         for account in 1..=self.accounts {
             let (visitors, visits) = (self.audit(stage, account).await?, self.visits.borrow());
             let has_committed = |it: &&Visit| it.account == account && visitors.contains(&it.entry);

@@ -131,7 +131,8 @@ fn a_whole_transaction_draws_a_number_and_reads_the_clock_only_once_it_has_its_l
                 values.replace('#', writer)
             )
         };
-        tell(async |bank| {
+        let bugs = &["draw-ahead-of-the-lock"][..usize::from(column == "id")];
+        tell_catching(bugs, async |bank| {
             let mut second = with_events(bank, &[PAY_BOB, &post("2")]).await;
             let mut first = bank.teller().await;
             first.run(&format!("{BEGIN}; {LOCK_BOB}")).await.unwrap();

@@ -63,6 +63,8 @@ pub enum Fate {
     Lose,
     /// Keep it until [`Network::release`].
     Hold,
+    /// Deliver it, and a copy at [`Network::release`].
+    Repeat,
 }
 
 type Interceptor = Box<dyn FnMut(&Frame<'_>) -> Fate>;
@@ -214,6 +216,10 @@ impl Network {
         match fate {
             Fate::Deliver => self.expose_to_conditions(socket, packet),
             Fate::Hold => self.0.held.borrow_mut().push(packet),
+            Fate::Repeat => {
+                self.0.held.borrow_mut().push(packet.clone());
+                self.expose_to_conditions(socket, packet);
+            }
             Fate::Lose => {}
         }
     }

@@ -178,7 +178,9 @@ impl Context<'_> {
     /// its first write, or the number would come ahead of a lock that it was meant to follow.
     async fn may_serve_blind(&self, service: Service) -> bool {
         service == Service::NextValue
-            && (self.txn().await.gathered()).is_some_and(|blind| blind.rounds() == 0)
+            && (self.txn().await.gathered()).is_some_and(|blind| {
+                blind.rounds() == 0 || base::planted!("draw-ahead-of-the-lock")
+            })
     }
 }
 

@@ -40,7 +40,7 @@ Floors and early commit timestamps then took them to 18,153,969, 18,578,619 and 
 differed only in what no step would read again, such as a floor that no writer has yet to meet. Dropping
 that leaves 10,945,915, 10,507,616 and 12,972,012, and each variant still breaks its promise. The crate's
 tests took 307 s of CPU, and now take 220: two minutes, two at a time, in 800 MiB. Giving each search six
-threads made that 340 s, so each keeps to one.
+threads made that 340 s, so each keeps to one. Floors and early timestamps have since been [removed](early-timestamps.md).
 
 ## What it found
 

@@ -30,7 +30,7 @@ What counts as read is the delicate part.
 | a row that was locked under a savepoint since rolled back | it is no longer locked |
 
 Rows that are still locked need only a check that the locks are still held. The first version left that out, and after a change of leader it could show half a transfer.
-It was found by reading, since the model has no lost locks.
+It was found by reading, since the model then had no lost locks. The model `refresh` has them.
 
 A transaction that locks what it reads always carries on. The snapshot stays where it is if it was exported
 or imported, while a cursor or scan is using it, or if the schema has changed. A real lost update gets 40001 as before, with a hint.

@@ -97,12 +97,18 @@ for a long run.
 
 ## The fast paths under random faults
 
+Guesses and buffered rows have since been [removed](oracle-off-the-path.md), with their planted bugs.
+
 Guesses, buffered rows and refreshes began with staged stories only. The sideshow `payments` sends every form of transfer, with repeated ids and
 overdrafts. Each wallet counts its changes, so every row that is shown can be judged without a timestamp: a version has one balance and one maker, and
 nobody is shown an older one than was already known. It catches eight planted bugs that only stories had caught, each within its first 30 seeds.
 
 Three stay staged. `overstate-the-lease` survived 1,173 seeds with `depose` as the only fault. `keep-a-buffered-row-of-a-lost-guess` was caught after 546 seeds
 of one version of the sideshow, and survived 500 of the next. The real bug behind `refresh-with-lost-locks` survived about 2,000.
+
+The seeds also missed the bugs of those paths, which were found by reading. So the sideshow `hot-rows` now holds a locked row against what is read after it, and
+the numbers that are drawn under a lock to that lock's order. And the fault `repeat-requests` delivers a coordinator's requests again, up to 1.5 s later,
+and then has a leader hand over or crash.
 
 ## Faster paths hid old bugs
 

@@ -20,14 +20,14 @@ transaction runs in the ordinary way with nothing shown. Steps of a `WITH` that 
 bet is that each yields its row.
 
 `RETURNING` rides back on the reply to the prepare, and its rows are put in their place among the answers that the client has yet to be sent.
-A number drawn from a sequence is kept for the second run, so that a lost bet leaves no gap.
+A number drawn from a sequence is kept for the second run, so that a lost bet leaves no gap, [unless another has drawn since](bugs/b8-rerun-reuses-numbers.md).
 
 | hops | at `6fa9691` | now |
 |---|---|---|
 | guards, `RETURNING`, `ON CONFLICT DO NOTHING`, or one `WITH` | 20 or more | 10 |
 | with a serial | 24 | 14 |
 
-The counts in this entry are from before [one durable round](one-durable-round.md), which took two from each.
+The counts in this entry are from when the commit timestamp was [taken early](early-timestamps.md). `sim/tests/hops.rs` has the present ones.
 
 ## Other wordings
 
@@ -48,5 +48,5 @@ A bet keeps these simple. Nothing need be right about a join that meets one row 
 
 ## What still takes the ordinary path
 
-`RETURNING` of an expression that might fail (12 hops for one update), and a transaction with a `SELECT` of a table in it (16 to 18). These
-still [skip the wait for the oracle](oracle-off-the-path.md) where they name their rows by key.
+`RETURNING` of an expression that might fail (12 hops for one update), and a transaction with a `SELECT` of a table in it (16 to 18). So does one
+that [draws a number after a write, or reads the clock](bugs/b7-number-before-the-lock.md).

@@ -190,7 +190,7 @@ impl Failure {
         Self { error, cause }
     }
 
-    /// A statement was run ahead of its snapshot, and must be run again with one.
+    /// A statement was run blind, or described on a guess, for want of a snapshot. It must be run again with one.
     pub(crate) fn needs_snapshot() -> Self {
         TxnError::Interrupted(Interruption::NeedsSnapshot).into()
     }

@@ -476,6 +476,7 @@ impl Session {
             timestamp = self.engine.commit(&self.caller, transaction).await?;
             self.cursors.keep_held();
         }
+        self.first_run = None;
         self.caller.draws.take();
         self.caller.last_commit = timestamp.or(self.caller.last_commit);
         self.caller.variables.commit();

@@ -11,6 +11,7 @@ use tokio::sync::Notify;
 use crate::arrivals::Arrivals;
 use crate::bequest::Bequest;
 use crate::decisions::Undecided;
+use crate::ended::Ended;
 use crate::history::Bounds;
 use crate::lease::Lease;
 use crate::locks::{Adder, Locks, Tally, Want};
@@ -40,6 +41,7 @@ pub struct Leader {
     pub under_way: UnderWay,
     pub undecided: Undecided,
     pub arrivals: RefCell<Arrivals>,
+    pub finished: Ended,
     pub sequences: RefCell<HashMap<Key, Rc<OpenSequence>>>,
     pub checked_spans: CheckedSpans,
     pub meter: Meter,
@@ -74,6 +76,7 @@ impl Leader {
             under_way: UnderWay::default(),
             undecided: Undecided::above(state.lease),
             arrivals: Arrivals::above(state.lease).into(),
+            finished: Ended::default(),
             sequences: RefCell::default(),
             checked_spans: CheckedSpans::default(),
             meter: Meter::starting(node.host.now()),

@@ -29,6 +29,7 @@ mod bequest;
 pub mod deadlock;
 mod decisions;
 mod dispatch;
+mod ended;
 mod folder;
 mod footprint;
 pub mod fuzz;

@@ -53,6 +53,7 @@ const STAGED_BUGS: &[&str] = &[
     "move-an-exported-snapshot",
     "leave-with-a-reserve",
     "let-a-holder-put-off-a-revocation",
+    "let-a-late-copy-wait",
     "name-no-way-out-of-a-replacement",
     "never-rest-the-lane",
     "never-wait-longer-for-an-heir",

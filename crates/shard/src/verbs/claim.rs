@@ -47,6 +47,12 @@ impl Writer<'_> {
         if self.if_locked == IfLocked::Refuse {
             return Err(Refusal::Busy);
         }
+        if self.leader.finished.contains(self.participant.txn)
+            && !base::planted!("let-a-late-copy-wait")
+        {
+            base::rare!("shard: a late copy of a write would have waited");
+            return Err(Refusal::LocksLost);
+        }
         if let Some(written) = self.foregone(key, change)? {
             return Ok(Claim::Settled(written));
         }

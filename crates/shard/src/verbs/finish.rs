@@ -13,6 +13,7 @@ use crate::participant::{Addition, Participant, Stage};
 use crate::protocol::{Finish, Outcome, Refusal};
 
 pub async fn finish(leader: Rc<Leader>, Finish { txn, outcome }: Finish) {
+    leader.finished.note(txn);
     let Some(participant) = leader.locks.borrow().participant(txn).cloned() else {
         return;
     };

@@ -1,5 +1,6 @@
 //! Whoever could observe the order in which a row's lock is held gets that order.
 
+use futures_lite::future::zip;
 use node::Settings;
 use rpc::Method;
 use shard::protocol::Outcome;
@@ -199,5 +200,19 @@ fn a_rerun_skips_no_row_that_its_interrupted_run_has_yet_to_release() {
         whole.await.unwrap();
         cluster.heal();
         assert_eq!(bank.balances().await, [7, 7]);
+    });
+}
+
+#[test]
+fn late_copies_of_a_finished_transactions_writes_deadlock_with_nobody() {
+    tell_catching(&["let-a-late-copy-wait"], async |bank| {
+        let transfer = bank.begin_on_newest().await;
+        let [debit, credit] = [(Alice, -10), (Bob, 10)].map(|it| transfer.write(&[it]));
+        transfer.finish(Outcome::Aborted).await;
+        transfer.fall_silent();
+        let mut teller = bank.holder(&LOCK_BOB.replace("bob", "alice")).await;
+        bank.call(Bob, credit).await.unwrap();
+        let (_late_debit, lock) = zip(bank.call(Alice, debit), teller.run(LOCK_BOB)).await;
+        lock.unwrap();
     });
 }

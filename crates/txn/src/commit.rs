@@ -7,11 +7,10 @@
 //! A transaction's *premises* must hold at that very timestamp: that its writes suit the schema, and
 //! if it is serializable, that what it read has not changed.
 
-use std::cell::RefCell;
 use std::mem;
 use std::sync::Arc;
 
-use base::{Slot, Timestamp};
+use base::{SharedCell, Slot, Timestamp};
 use futures_util::future::try_join_all;
 use oracle::Stamp;
 use shard::protocol::{
@@ -158,7 +157,7 @@ impl Transaction {
     }
 
     /// The read set, if the commit depends on it.
-    pub(crate) fn reads_to_check(&self) -> Option<&RefCell<ReadSet>> {
+    pub(crate) fn reads_to_check(&self) -> Option<&SharedCell<ReadSet>> {
         let read_set = self.snapshot.read_set.as_deref();
         read_set.filter(|_| self.isolation == Isolation::Serializable)
     }

@@ -1,11 +1,10 @@
 //! What all of a coordinator's transactions share.
 
-use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{HashMap, Host, SlotRange, Timestamp, TxnId};
+use base::{HashMap, Host, SharedCell, SlotRange, Timestamp, TxnId};
 use oracle::{Stamp, Unavailable};
 use shard::protocol::{Footing, KEEP_ALIVE_EVERY, KeepAlive, ToShard};
 use shard::{BulkLane, Router};
@@ -31,9 +30,9 @@ pub struct Shared {
     pub bulk_lane: BulkLane,
     pub holds: Rc<Holds>,
     /// Where blind transactions are committed, if not on this thread.
-    pub desk: RefCell<Option<Desk>>,
+    pub desk: SharedCell<Option<Desk>>,
     /// The slots in which each running transaction may hold locks.
-    pub writers: RefCell<HashMap<TxnId, Vec<SlotRange>>>,
+    pub writers: SharedCell<HashMap<TxnId, Vec<SlotRange>>>,
 }
 
 impl Coordinator {
@@ -44,8 +43,8 @@ impl Coordinator {
             router,
             bulk_lane: BulkLane::new(host),
             holds: Rc::default(),
-            desk: RefCell::default(),
-            writers: RefCell::default(),
+            desk: SharedCell::default(),
+            writers: SharedCell::default(),
         });
         host.spawn(shared.clone().keep_writers_alive());
         let holds = shared.holds.clone();

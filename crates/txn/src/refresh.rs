@@ -5,10 +5,9 @@
 //! have changed, so one that locks all that it reads never has a conflict. But a lock is lost with its
 //! shard's leader, so the shards are also asked whether the transaction still holds its locks.
 
-use std::cell::RefCell;
 use std::rc::Rc;
 
-use base::{Key, KeySpan, SlotRange, TableId, Timestamp};
+use base::{Key, KeySpan, SharedCell, SlotRange, TableId, Timestamp};
 use futures_util::future::try_join;
 use shard::protocol::{Change, Footing, OnConflict, Reach, Reads};
 
@@ -28,7 +27,7 @@ pub struct ReadSet {
 }
 
 /// Keeps the snapshot where it is, for as long as one read or scan is using it.
-pub struct ReadUnderWay(Rc<RefCell<ReadSet>>);
+pub struct ReadUnderWay(Rc<SharedCell<ReadSet>>);
 
 impl Drop for ReadUnderWay {
     fn drop(&mut self) {

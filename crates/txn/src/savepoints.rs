@@ -1,11 +1,10 @@
 //! Savepoints. Setting and releasing one sends nothing: each write says which are in force, and the
 //! shards keep the notes. A rollback goes to those that were written to since.
 
-use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{Slot, SlotRange};
+use base::{SharedCell, Slot, SlotRange};
 use futures_util::future::try_join_all;
 use shard::protocol::{self, Reach, Refusal, Rewind, Route, Savepoint, ToShard};
 
@@ -42,7 +41,7 @@ struct Level {
     reach: Reach,
     has_pins: bool,
     /// The rows that it has read and kept locked since. A rollback leaves them merely read.
-    guarded_reads: Rc<RefCell<Notes>>,
+    guarded_reads: Rc<SharedCell<Notes>>,
 }
 
 impl Savepoints {
@@ -62,7 +61,7 @@ impl Savepoints {
     }
 
     /// Where to note a row that is read and kept locked, if a rollback could release it.
-    pub fn guarded_reads(&self) -> Option<&Rc<RefCell<Notes>>> {
+    pub fn guarded_reads(&self) -> Option<&Rc<SharedCell<Notes>>> {
         Some(&self.levels.last()?.guarded_reads)
     }
 

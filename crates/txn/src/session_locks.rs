@@ -8,13 +8,13 @@
 //! that the standing ones still hold them. Its own locks are prepared with it. Whatever the session
 //! commits has thus been guarded without a break.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::time::Duration;
 
-use base::{Key, Signal, TxnId};
+use base::{Key, SharedCell, Signal, TxnId};
 use futures_util::future::try_join_all;
 use shard::protocol::{Aim, Attest, Change, Footing, IfHeld, Lock, Mode, Written};
 use value::{SqlError, SqlState};
@@ -32,7 +32,7 @@ pub struct SessionLocks(Rc<State>);
 
 #[derive(Default)]
 struct State {
-    held: RefCell<BTreeMap<(Key, Mode), Standing>>,
+    held: SharedCell<BTreeMap<(Key, Mode), Standing>>,
     is_watched: Cell<bool>,
     is_lost: Cell<bool>,
     changed: Signal,

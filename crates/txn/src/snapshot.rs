@@ -6,11 +6,10 @@
 //! | REPEATABLE READ | is its start, or later if all that it has read is the same then | |
 //! | SERIALIZABLE | likewise | checks that none of what it read has changed |
 
-use std::cell::RefCell;
 use std::mem;
 use std::rc::Rc;
 
-use base::{Key, KeySpan, SlotRange, Timestamp};
+use base::{Key, KeySpan, SharedCell, SlotRange, Timestamp};
 use oracle::{CatalogEpoch, Stamp};
 
 use crate::coordinator::Shared;
@@ -33,9 +32,9 @@ pub struct Snapshot {
     pub catalog: CatalogEpoch,
     pub is_imported: bool,
     held: Option<Rc<Held>>,
-    pub read_set: Option<Rc<RefCell<ReadSet>>>,
+    pub read_set: Option<Rc<SharedCell<ReadSet>>>,
     /// Where a peek notes its reads, if a rollback to a savepoint could release their locks.
-    pub guarded_reads: Option<Rc<RefCell<Notes>>>,
+    pub guarded_reads: Option<Rc<SharedCell<Notes>>>,
     /// A speculative transaction has no timestamp to read at.
     pub is_readable: bool,
 }

@@ -1,5 +1,7 @@
 //! The rules that a row must meet by itself: `NOT NULL` and `CHECK`.
 
+use std::fmt::{self, Write};
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Columns, Expr, SqlError, SqlState, Value, row};
@@ -90,8 +92,22 @@ impl Constraints {
     }
 }
 
+/// Refuses more once it has too much to show, since the whole text of an array may take gigabytes.
+struct Beginning(String);
+
+impl Write for Beginning {
+    fn write_str(&mut self, text: &str) -> fmt::Result {
+        self.0 += text;
+        (self.0.len() <= MAX_SHOWN_BYTES)
+            .then_some(())
+            .ok_or(fmt::Error)
+    }
+}
+
 fn abridge(value: &Value) -> String {
-    let text = value.to_string();
+    let mut beginning = Beginning(String::new());
+    let _cut_short = write!(beginning, "{value}");
+    let text = beginning.0;
     if text.len() <= MAX_SHOWN_BYTES {
         return text;
     }

@@ -152,6 +152,14 @@ impl Value {
             }
     }
 
+    /// Charges for one pass over it, before which the statement may pause.
+    #[inline]
+    pub(crate) fn charge_if_wide(&self) {
+        if let bytes @ MIN_WIDE_BYTES.. = self.size_bytes() {
+            base::effort::progress(bytes);
+        }
+    }
+
     /// This boolean in three-valued logic, where `None` is unknown.
     pub(crate) fn truth(&self) -> Result<Option<bool>, SqlError> {
         match self {
@@ -168,15 +176,12 @@ impl Value {
     }
 }
 
-/// Hashing and comparing a narrower value is part of what its row is charged.
+/// Hashing or encoding a narrower value is part of what its row is charged.
 const MIN_WIDE_BYTES: usize = 256;
 
 impl Hash for Value {
-    /// A wide value is charged for, and the statement may pause first.
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        if let bytes @ MIN_WIDE_BYTES.. = self.size_bytes() {
-            base::effort::progress(bytes);
-        }
+        self.charge_if_wide();
         match self {
             Self::Integer(integer)
             | Self::Label(Label {

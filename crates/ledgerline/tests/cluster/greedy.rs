@@ -98,6 +98,10 @@ async fn a_client_that_dies_behind_a_long_pipeline_loses_its_locks() {
     socket.write_all(&pipeline.concat()).unwrap();
     // With an answer left unread, closing resets the connection.
     socket.peek(&mut [0]).unwrap();
+    // Meanwhile the coordinator reads as far ahead as it will.
+    for _ in 0..50 {
+        rival.batch_execute("SELECT count(*) FROM t").await.unwrap();
+    }
     drop(socket);
     let update = format!("SET lock_timeout = '60s'; {update}");
     rival.batch_execute(&update).await.unwrap();

@@ -41,11 +41,19 @@ pub trait Verb: Serialize + DeserializeOwned + 'static {
     /// Whether some of its kind [want a receipt](Self::wants_receipt).
     const HAS_RECEIPTS: bool = false;
 
+    /// Whether it is so large that a node which falls silent may have done so on its account.
+    fn is_heavy(&self) -> bool {
+        false
+    }
+
     /// Whether its caller is told at once that it has arrived, and is waiting for its answer.
     fn wants_receipt(&self, _: Limits) -> bool {
         false
     }
 }
+
+/// A request is [heavy](Verb::is_heavy) if its expressions and parameters take more than this.
+const HEAVY_BYTES: usize = 4 << 20;
 
 /// A shard, and all the slots that the caller takes it to hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -247,6 +255,10 @@ impl Verb for Scan {
     const IS_CANCELLABLE: bool = true;
     const PATIENCE: Duration = Duration::from_secs(8);
     const HAS_RECEIPTS: bool = true;
+
+    fn is_heavy(&self) -> bool {
+        self.selection.size_bytes() > HEAVY_BYTES
+    }
 
     /// Large scans take turns to be sent: those of more than 256 KiB, by default.
     fn wants_receipt(&self, limits: Limits) -> bool {

@@ -9,7 +9,7 @@ use rpc::Method;
 use serde::{Deserialize, Serialize};
 use value::{Mutation, Value};
 
-use super::{Caller, Progress, Verb};
+use super::{Caller, HEAVY_BYTES, Progress, Verb};
 
 /// Locks rows and changes them, one after another, in the leader's memory. It stops early if the
 /// rows that it sends back fill a page. The changes that it does not answer have not been made.
@@ -209,6 +209,13 @@ impl Verb for Write {
     const METHOD: Method = Method::Write;
     const EVALUATES: bool = true;
     const WAITS_FOR_LOCKS: bool = true;
+
+    fn is_heavy(&self) -> bool {
+        self.changes.iter().any(|(_, change)| match change {
+            Change::Mutate(it, _) => it.size_bytes() + change.size_bytes() > HEAVY_BYTES,
+            _ => false,
+        })
+    }
 }
 
 impl Verb for Rewind {

@@ -153,6 +153,12 @@ impl Router {
                         return Err(suspected_of_harm().into());
                     }
                 }
+                Err(CallError::Silent) if request.verb.is_heavy() => {
+                    self.redirect(route.shard, &link, None);
+                    if lost.get_or_insert_with(|| link.address().clone()) != link.address() {
+                        return Err(suspected_of_harm().into());
+                    }
+                }
                 Err(_) => self.redirect(route.shard, &link, None),
             }
             match deadline {
@@ -215,8 +221,9 @@ impl Router {
     }
 }
 
-/// One node that dies while it has a request is a failover. After two, the request may be the cause,
-/// so it goes no further, and its statement is not run again unless the client asks.
+/// One node that dies while it has a request, or falls silent under a heavy one, is a failover. After
+/// two, the request may be the cause, so it goes no further, and its statement is not run again
+/// unless the client asks.
 fn suspected_of_harm() -> SqlError {
     let message = "two data nodes were lost while they were running this statement";
     SqlError::new(SqlState::SERIALIZATION_FAILURE, message)

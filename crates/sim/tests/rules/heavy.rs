@@ -1,10 +1,12 @@
 //! Statements that are heavy in some way fail or succeed alone: in their messages, in what they
 //! read of the catalog, or in the loops that they run.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
+use base::effort::{Effort, SLICE};
+use futures_lite::future::or;
 use futures_util::future::join;
 use rpc::{Label, Method};
 use simhost::Fate;
@@ -153,10 +155,73 @@ fn a_large_scan_makes_way_for_the_next_once_it_has_arrived() {
         slow.run(table).await.unwrap();
         assert_ne!(bank.leader(Alice).name(), bank.leader(Bob).name());
         bank.leader(Bob).delay_offloaded_work(10 * SECOND);
-        let long = "x".repeat(300_000);
-        let scan = |of| format!("SELECT b FROM t WHERE a = {of} AND body = '{long}'");
+        let scan =
+            |of| format!("SELECT b FROM t WHERE a = {of} AND body = (SELECT repeat('x', 3000000))");
         let (of_bob, of_alice) = (scan("bob"), scan("alice"));
         let _costly = bank.stalled(100 * MILLISECOND, slow.run(&of_bob)).await;
         bank.within(SECOND, quick.run(&of_alice)).await.unwrap();
+    });
+}
+
+#[test]
+fn a_heavy_write_that_silences_its_leaders_is_not_sent_to_them_all() {
+    tell(async |bank| {
+        let (mut teller, victims) = (bank.teller().await, Rc::new(RefCell::new(Vec::new())));
+        let (group, doomed, cluster) = (bank.group(Bob), victims.clone(), bank.cluster.clone());
+        bank.cluster.network.intercept(move |frame| {
+            let is_write = |it| matches!(it, Label::Request(Method::Write, _));
+            let leader = cluster.leader(group).filter(|it| it.name() == frame.to);
+            match leader.filter(|_| rpc::labels(frame.bytes).any(is_write)) {
+                Some(leader) => {
+                    doomed.borrow_mut().push(leader);
+                    Fate::Lose
+                }
+                None => Fate::Deliver,
+            }
+        });
+        let stalling = async {
+            let mut stalled = Vec::new();
+            while stalled.len() < 3 {
+                let next = || {
+                    victims
+                        .borrow()
+                        .iter()
+                        .find(|it| !stalled.contains(&it.name().to_owned()))
+                        .cloned()
+                };
+                bank.sim.wait_until(|| next().is_some()).await;
+                let victim = next().unwrap();
+                victim.pause();
+                bank.sim.sleep(2 * SECOND).await;
+                victim.resume();
+                stalled.push(victim.name().to_owned());
+            }
+            panic!("it was sent to a third leader");
+        };
+        let long = "x".repeat(5_000_000);
+        let update =
+            format!("UPDATE accounts SET balance = 0 WHERE id = bob AND balance::text <> '{long}'");
+        let Err(failure) = or(teller.run(&update), stalling).await else {
+            panic!("it was carried out");
+        };
+        assert!(
+            format!("{failure:?}").contains("two data nodes"),
+            "{failure:?}"
+        );
+    });
+}
+
+#[test]
+fn an_error_prints_only_the_beginning_of_a_value_whose_text_is_huge() {
+    tell(async |bank| {
+        let mut teller = bank.teller().await;
+        let setup = "CREATE TABLE t (id int PRIMARY KEY, n int CHECK (n > 0), a numeric[]); \
+                     INSERT INTO t VALUES (1, 1, array_fill(1e-16383, ARRAY[10000]))";
+        teller.run(setup).await.unwrap();
+        for write in ["INSERT INTO t SELECT 2, 0, a FROM t", "UPDATE t SET n = 0"] {
+            let effort = Effort::from_now();
+            assert_eq!(state(teller.run(write).await), "23514");
+            assert!(effort.spent() < 100 * SLICE);
+        }
     });
 }

@@ -104,6 +104,7 @@ pub(crate) fn columns<'a>(values: impl IntoIterator<Item = &'a Value>) -> Buffer
 }
 
 fn push(value: &Value, bytes: &mut Buffer) {
+    value.charge_if_wide();
     match value {
         Value::Null => bytes.push(NULL),
         Value::Boolean(truth) => bytes.push(if *truth { TRUE } else { FALSE }),

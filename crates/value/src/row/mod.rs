@@ -42,7 +42,10 @@ pub fn held_bytes(values: &[Value]) -> usize {
 
 pub fn encode(values: &[Value]) -> Bytes {
     let mut writer = RowWriter::default();
-    values.iter().for_each(|value| writer.push(value));
+    for value in values {
+        value.charge_if_wide();
+        writer.push(value);
+    }
     writer.finish()
 }
 

@@ -18,7 +18,7 @@ impl Value {
     fn write(&self, style: &Style, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let part = |part: &Value| {
             let text = part.styled(style).to_string();
-            base::effort::spend(EFFORT_FOR_A_QUOTED_BYTE * text.len());
+            base::effort::progress(EFFORT_FOR_A_QUOTED_BYTE * text.len());
             text
         };
         match self {

@@ -7,6 +7,11 @@ Status: mended
 **Cause.** Rows are written as each command is applied, but prepared parts are saved only ten times a second. A snapshot had the rows of the moment at which it was sent, and the
 parts of the last save. Only the entries in between bring the two together, and this copy never got those.
 
-**Fix.** A shipment's view is frozen straight after a save (`replica/src/group/ship.rs`).
+**Fix.** A shipment's view is frozen straight after a save (`replica/src/group/ship.rs`). A power cut could leave a store ahead of its log in the same way, so a flush
+of the store now waits for the log's sync (`disk/src/store/mod.rs`). And in case the log has lost what it had synced, a new leader finishes an inherited addition without
+adding it, if the row already had a version at or above its commit (`shard/src/verbs/finish.rs`).
 
-**Test.** `fresh_copy::recover_goes_on_from_a_copy_that_has_just_installed_a_snapshot`.
+**Test.** `fresh_copy::recover_goes_on_from_a_copy_that_has_just_installed_a_snapshot` and `…_whose_store_is_ahead_of_its_log`;
+`the_store_flushes_nothing_that_the_log_has_failed_to_sync`, in `disk`.
+
+**Cost.** One more sync of the log for each flush of the store.

@@ -19,7 +19,7 @@ use storage::{Disk, DiskError};
 /// cache within `memory_bytes`.
 pub fn open(folder: &Folder, memory_bytes: usize) -> Result<Disk, DiskError> {
     let log = log::SharedLog::open(&folder.path().join("log"), log::Sizes::PRODUCTION)?;
-    let store = store::RocksStore::open(&folder.path().join("store"), memory_bytes)?;
+    let store = store::RocksStore::open(&folder.path().join("store"), memory_bytes, log.barrier())?;
     folder.sync()?;
     Ok(Disk {
         log: Rc::new(log),

@@ -10,6 +10,8 @@ use tokio::sync::oneshot;
 
 type Outcome = Result<(), DiskError>;
 
+const ANSWERED: &str = "a worker answers every request";
+
 /// The work that a [`Worker`] does.
 pub trait Work: Send + 'static {
     type Request: Send + 'static;
@@ -44,11 +46,21 @@ impl<Request: Send + 'static> Worker<Request> {
 
     /// Queues `request` at once, whether or not the future is polled.
     pub fn submit(&self, request: Request) -> LocalFuture<'static, Outcome> {
+        let outcome = self.enqueue(request);
+        Box::pin(async { outcome.await.expect(ANSWERED) })
+    }
+
+    /// For another worker's thread, which may block.
+    pub fn call(&self, request: Request) -> Outcome {
+        self.enqueue(request).blocking_recv().expect(ANSWERED)
+    }
+
+    fn enqueue(&self, request: Request) -> oneshot::Receiver<Outcome> {
         let (answer, outcome) = oneshot::channel();
         let queue = self.queue.as_ref().expect("only dropping takes the queue");
         let sent = queue.send((request, answer));
         assert!(sent.is_ok(), "a worker's thread outlives its queue");
-        Box::pin(async { outcome.await.expect("a worker answers every request") })
+        outcome
     }
 }
 

@@ -145,7 +145,7 @@ impl Leader {
 
     /// The same for an inherited addition, whose row is gone only if its table has been dropped.
     pub fn reopen_tally(&self, key: &Key) -> Tally {
-        let tally = self.latest_stored(key).and_then(Tally::on);
+        let tally = self.latest_stored(key).and_then(Tally::reopen);
         tally.unwrap_or_default()
     }
 

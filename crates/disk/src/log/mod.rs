@@ -28,6 +28,8 @@ use crate::failure::failure;
 use crate::folder;
 use crate::worker::Worker;
 
+pub type Barrier = Box<dyn Fn() -> Result<(), DiskError> + Send>;
+
 type Engine = raft_engine::Engine<Files>;
 
 #[derive(Clone, Copy)]
@@ -46,7 +48,7 @@ impl Sizes {
 
 pub struct SharedLog {
     shared: Arc<Shared>,
-    writer: Worker<Write>,
+    writer: Arc<Worker<Write>>,
 }
 
 /// What the log's threads all use.
@@ -94,7 +96,21 @@ impl SharedLog {
         let writer = Writer::new(shared.clone(), sealer, sizes)?;
         sync_all(path).map_err(|error| shared.failure(error))?;
         let writer = Worker::start("log", writer).map_err(|error| shared.failure(error))?;
-        Ok(Self { shared, writer })
+        Ok(Self {
+            shared,
+            writer: writer.into(),
+        })
+    }
+
+    /// What lets another thread wait until every write that has been submitted is synced.
+    pub fn barrier(&self) -> Barrier {
+        let writer = self.writer.clone();
+        Box::new(move || {
+            writer.call(Write {
+                changes: Vec::new(),
+                durability: Durability::Synced,
+            })
+        })
     }
 }
 

@@ -257,6 +257,26 @@ fn after_one_failed_fsync_nothing_is_ever_acknowledged() {
     }
 }
 
+#[test]
+fn the_store_flushes_nothing_that_the_log_has_failed_to_sync() {
+    use storage::{Batch, Space, Store, View};
+
+    let folder = TempDir::new().unwrap();
+    let log = open(&folder).unwrap();
+    let path = folder.path().join("store");
+    let open_store = || crate::store::RocksStore::open(&path, 64 << 20, log.barrier()).unwrap();
+    let (store, mut batch) = (open_store(), Batch::default());
+    batch.put(GROUP, Space::Latest, &[b"key"], &[b"row"]);
+    store.write(&batch).unwrap();
+    log.shared.files.fail_next_sync();
+    assert!(block_on(store.flush()).is_err());
+    drop(store);
+    assert_eq!(
+        open_store().get(GROUP, Space::Latest, b"key").unwrap(),
+        None
+    );
+}
+
 #[derive(Clone, Debug)]
 enum Step {
     /// Appends `count` entries, starting `back` before the end.

@@ -125,6 +125,11 @@ impl Locks {
         }
     }
 
+    /// See [`Tally::has_shown`].
+    pub fn has_shown(&mut self, addition: &Addition, at: Timestamp) -> bool {
+        self.tally(&addition.key).has_shown(at)
+    }
+
     pub fn commit(&mut self, Addition { key, place, .. }: Addition, part: PartId, at: Timestamp) {
         self.tally(&key).commit(place, part, at);
         *self.folding.entry(part.txn).or_default() += 1;

@@ -50,6 +50,8 @@ pub enum Adder {
 pub struct Tally {
     /// `None` if the row has been purged with its table. Its additions then come to nothing.
     sum: Option<Sum>,
+    /// When the version committed on which a new leader opened it.
+    reopened_at: Option<Timestamp>,
     next_place: Place,
     /// In order of arrival.
     open: VecDeque<Reserved>,
@@ -98,6 +100,21 @@ impl Tally {
             sum,
             ..Self::default()
         })
+    }
+
+    /// The same, for additions that an earlier leader had taken.
+    pub fn reopen(version: Version) -> Option<Self> {
+        let reopened_at = Some(version.committed);
+        Some(Self {
+            reopened_at,
+            ..Self::on(version)?
+        })
+    }
+
+    /// Whether the row already showed the commit `at` when its addition was inherited. That takes a
+    /// store that is ahead of its log, as a last copy's can be.
+    pub fn has_shown(&self, at: Timestamp) -> bool {
+        Some(at) <= self.reopened_at
     }
 
     /// Whether the row is narrow enough to be shared.

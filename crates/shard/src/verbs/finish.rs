@@ -65,8 +65,10 @@ fn release(leader: &Leader, participant: &Rc<Participant>, outcome: Outcome) -> 
 fn finish_addition(leader: &Leader, txn: TxnId, addition: Addition, outcome: Outcome) {
     let mut locks = leader.locks.borrow_mut();
     match (addition.part.map(|number| PartId { txn, number }), outcome) {
-        (Some(part), Outcome::Committed(at)) => locks.commit(addition, part, at),
-        (Some(part), Outcome::Aborted) => {
+        (Some(part), Outcome::Committed(at)) if !locks.has_shown(&addition, at) => {
+            locks.commit(addition, part, at)
+        }
+        (Some(part), _) => {
             // Whatever is logged for this row next comes after this, so there is no need to wait.
             drop(leader.log(&Command::Finish(part, outcome)));
             locks.cancel(addition);

@@ -9,6 +9,7 @@ Status: mended
 **Fix.** Folders are now of format 2, and any other is refused before anything in it is locked or written. The hint is to dump from the old version and restore into a new cluster.
 The protocol between nodes is version 2, so old and new nodes refuse each other.
 
-**Test.** `a_folder_of_the_first_format_is_refused_untouched_and_nobody_is_told_to_empty_it`, in `disk`.
+**Test.** `a_folder_of_the_first_format_is_refused_untouched_and_nobody_is_told_to_empty_it`, in `disk`. The stories of `node/tests/stories/format.rs` pin the
+encodings: they start a cluster on recorded logs and stores, once with the stores and once from the logs alone, and check its answers. That file says how to record them anew.
 
 **Cost.** No folder of an earlier version can be read, those of `d6066e1` included, and there is no rolling upgrade from one.

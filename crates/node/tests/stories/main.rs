@@ -2,6 +2,7 @@
 
 mod cluster;
 mod disks;
+mod format;
 mod founding;
 mod joining;
 mod last_copy;

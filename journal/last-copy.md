@@ -7,7 +7,7 @@ commands in an order that nothing told: two oracles, and then two data nodes, wh
 ## Vouching for all
 
 The word is about disks, not about who is gone, so `vouch --all` needs no names. It notes each running node's boot, and then
-vouches, round by round, only where a group has a member down and a majority of whole copies. A node that starts or restarts
+vouches, round by round, only where a group has a member down, a majority of whole logs and a whole copy. A node that starts or restarts
 later is not covered. One look was not enough: in the drill a data node had yet to make itself known, and was left waiting. So the command looks for 3 s. `status` and both commands work from one analysis (`placement/src/diagnosis/prognosis.rs`), so the advice
 is what the command will accept.
 

@@ -12,7 +12,7 @@ use storage::Disk;
 use crate::charter::{Charter, Stance};
 use crate::follower::{Follower, SavedMap};
 use crate::founding::Notary;
-use crate::identity::Identity;
+use crate::identity::{Identity, claim_store};
 use crate::{Config, Front, StartError, council, cutoff, stop};
 
 /// A running node. It runs for as long as its host does, whether or not this is kept.
@@ -122,7 +122,8 @@ impl Assembly {
         };
         let notary = Notary::serve(host, server, disk.log.clone(), stance, known)?;
         let keeper = Keeper::serve(host, links, server, reporter, config.oracles());
-        let Membership { cluster, node: id } = notary.settle(links, reporter).await?;
+        let membership @ Membership { cluster, node: id } = notary.settle(links, reporter).await?;
+        claim_store(&*disk.store, membership)?;
         links.set_cluster(cluster);
         reporter.note_cluster(cluster);
         host.spawn(notary.clone().keep_up(links.clone(), keeper.clone()));
@@ -167,6 +168,7 @@ impl Assembly {
         } = &self;
         let placement = self.join(identity.as_ref()).await?;
         let membership = placement.membership();
+        claim_store(&*disk.store, membership)?;
         let identity =
             identity.unwrap_or_else(|| Identity::new(reporter.profile(), membership, None));
         let mut saved = SavedMap::new(disk.log.clone(), identity);

@@ -58,6 +58,12 @@ pub enum StartError {
     OtherNode { role: Role, name: String },
     #[error("this folder is in format {0}, which this version of Ledgerline cannot read")]
     OtherFormat(u32),
+    #[error(
+        "the `store` in this folder is another node's, or another cluster's\n\
+         hint: put this node's own back; or, if the other nodes are healthy, start it on an empty \
+         folder, and it refills from its peers"
+    )]
+    OtherStore,
     #[error(transparent)]
     Refused(#[from] Refusal),
     #[error(transparent)]

@@ -1,17 +1,19 @@
 //! Whose disk this is. The record lives in the log, so it is copied or lost along with the data.
+//! The store is a folder of its own, and so bears its owner's mark too.
 
 use std::rc::Rc;
 
 use base::{GroupId, codec};
 use placement::{ClusterMap, Membership, Profile, Role};
 use serde::{Deserialize, Serialize};
-use storage::{DiskError, Durability, Log, LogChange};
+use storage::{Batch, DiskError, Durability, Log, LogChange, Space, Store};
 
 use crate::StartError;
 use crate::charter::Charter;
 
 /// The version of everything on the disk. It comes first in the record, in every version.
 const FORMAT: u32 = 2;
+const OWNER_KEY: &[u8] = b"owner";
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Identity {
@@ -59,5 +61,19 @@ impl Identity {
         let record = LogChange::SetRecord(codec::encode(&(FORMAT, self)).into());
         let changes = vec![(GroupId::NODE, record)];
         log.write(changes, Durability::Synced).await
+    }
+}
+
+/// Marks a store that is new, and refuses another node's. A crash keeps no later batch without this.
+pub(crate) fn claim_store(store: &dyn Store, membership: Membership) -> Result<(), StartError> {
+    let mark = codec::encode(&membership);
+    match store.get(GroupId::NODE, Space::State, OWNER_KEY)? {
+        Some(found) if found == mark => Ok(()),
+        Some(_) => Err(StartError::OtherStore),
+        None => {
+            let mut batch = Batch::default();
+            batch.put(GroupId::NODE, Space::State, &[OWNER_KEY], &[&mark]);
+            Ok(store.write(&batch)?)
+        }
     }
 }

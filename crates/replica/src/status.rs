@@ -22,6 +22,10 @@ pub struct ReplicaStatus {
     pub established: bool,
     /// The version of the latest roster that this replica knows the group to have wholly reached.
     pub roster: u64,
+    /// Neither the other members nor an operator have shown that its disk is not old.
+    pub is_unproven: bool,
+    /// It can help to elect a leader, at least once it is vouched for.
+    pub can_vote: bool,
     /// Present if it has a whole copy and knows no leader.
     pub remnant: Option<Remnant>,
     /// Why the replica does not yet play its full part.
@@ -98,8 +102,9 @@ impl ReplicaStatus {
     /// log that a member told of, with no leader to send it. That member may be gone for good.
     pub fn is_doubted(&self) -> bool {
         match self.waiting {
+            _ if !self.is_unproven => false,
             Some(Wait::Answers(_)) => true,
-            Some(Wait::CatchingUp) => self.leader.is_none(),
+            Some(Wait::CatchingUp | Wait::Snapshot) => self.leader.is_none(),
             _ => false,
         }
     }

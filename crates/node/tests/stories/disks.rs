@@ -92,3 +92,19 @@ fn a_folder_from_an_earlier_cluster_at_the_same_addresses_is_refused() {
         }
     });
 }
+
+#[test]
+fn another_nodes_store_beside_a_nodes_own_log_is_refused() {
+    for (name, other) in [("data-1", "data-2"), ("oracle-1", "oracle-2")] {
+        tell(async |cluster| {
+            cluster.found().await;
+            let store = cluster.machine(other).disk().store;
+            cluster.machine(other).run(store.flush()).await.unwrap();
+            let foreign = cluster.machine(other).drive().copy();
+            cluster.crash(&[name]);
+            cluster.machine(name).drive().restore_store(&foreign);
+            let error = cluster.refusal(name, cluster.config(name)).await;
+            assert!(matches!(error, StartError::OtherStore), "{error}");
+        });
+    }
+}

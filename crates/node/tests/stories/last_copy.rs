@@ -84,6 +84,24 @@ fn a_power_cut_from_which_one_machine_does_not_return_takes_one_command() {
 }
 
 #[test]
+fn one_command_does_though_a_new_oracle_has_yet_to_hear_of_its_seat() {
+    tell(async |cluster| {
+        fill(cluster).await;
+        cluster.start(&["oracle-4"]);
+        cluster.healthy().await;
+        leave_behind(cluster, "oracle-4", ORACLES);
+        let admin = cluster.admin();
+        let removal = admin.remove("oracle-3", node::Spread::Keep, |_| {});
+        let unfinished = cluster.sim.host().timeout(A_WHILE, removal).await;
+        assert!(unfinished.is_err(), "{unfinished:?}");
+        cut_power_but_for_good(cluster, &["oracle-3", "data-1"]);
+        cluster.settled().await;
+        cluster.admin().vouch_for_all().await.unwrap();
+        assert_eq!(count(cluster).await, [20, 20]);
+    });
+}
+
+#[test]
 fn shards_go_on_from_their_last_copies_once_that_is_confirmed_and_the_lost_stay_out() {
     tell(async |cluster| {
         fill(cluster).await;

@@ -10,7 +10,7 @@ pub enum Prognosis {
     Led,
     /// A member has yet to start, or has only just lost its leader.
     Unclear,
-    /// A majority of whole copies is left. Those that have restarted may need vouching for.
+    /// A majority of whole logs is left, and a whole copy. Those that have restarted may need vouching for.
     Viable,
     /// No majority is left, and this node has the best copy.
     LastCopy(NodeId),
@@ -62,9 +62,13 @@ impl Survey {
         let replicas: Vec<_> = up.iter().filter_map(replica).collect();
         let term = replicas.iter().map(|(_, it)| it.term).max();
         let leads = |it: &ReplicaStatus| it.role == Role::Leader && Some(it.term) == term;
+        // A spare oracle may hear of its seat only from the map's next leader, and has no copy till then.
+        let is_unseated = |it: &Report| group.shard().is_none() && it.starting.is_none();
+        let is_opening = |it: &Report| it.replica(group).is_none() && !is_unseated(it);
+        let is_any_opening = up.iter().filter_map(|it| self.of(it)).any(is_opening);
         let prognosis = if replicas.iter().any(|(_, it)| leads(it)) {
             Prognosis::Led
-        } else if replicas.len() < up.len() || replicas.iter().any(|(_, it)| it.leader.is_some()) {
+        } else if is_any_opening || replicas.iter().any(|(_, it)| it.leader.is_some()) {
             Prognosis::Unclear
         } else if down.is_empty() {
             // With every member's answer, the restart rule finds the best copy by itself.
@@ -72,10 +76,10 @@ impl Survey {
         } else {
             weigh(&replicas)
         };
-        let is_complete = |it: &ReplicaStatus| it.remnant.as_ref().is_some_and(|it| it.is_complete);
         let doubted = replicas.iter();
-        let doubted =
-            doubted.filter(|(_, it)| it.is_doubted() && is_complete(it) && !down.is_empty());
+        let doubted = doubted.filter(|(_, it)| {
+            it.is_doubted() && it.can_vote && it.leader.is_none() && !down.is_empty()
+        });
         Finding {
             group,
             prognosis,
@@ -93,11 +97,8 @@ fn weigh(replicas: &[(&NodeInfo, &ReplicaStatus)]) -> Prognosis {
     let Some(&(survivor, best)) = remnants.iter().max_by_key(|(_, it)| it.last) else {
         return Prognosis::NoCopy;
     };
-    let can_vote = |voter: &&NodeId| {
-        remnants
-            .iter()
-            .any(|(id, it)| id == *voter && it.is_complete)
-    };
+    let can_vote =
+        |voter: &&NodeId| (replicas.iter()).any(|(node, it)| node.id == **voter && it.can_vote);
     let has_majority = |voters: &Vec<_>| 2 * voters.iter().filter(can_vote).count() > voters.len();
     match best.electorates.iter().all(has_majority) {
         true => Prognosis::Viable,

@@ -46,6 +46,8 @@ impl Watch {
                 let held = || self.map.shards().iter().filter(|it| it.is_held_by(node.id));
                 let replicas = held().map(|shard| ReplicaStatus {
                     synced: 0,
+                    is_unproven: false,
+                    can_vote: true,
                     remnant: None,
                     group: shard.id.into(),
                     role: match shard.replicas[0] == node.id {

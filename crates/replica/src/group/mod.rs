@@ -216,6 +216,8 @@ impl Group {
             synced: self.raft.raft_log.persisted,
             established: committed.number > 0 || applied.is_none(),
             roster: committed.reached,
+            is_unproven: self.recovery.is_unproven(),
+            can_vote: self.doubt_beyond_vouching().is_none(),
             remnant: self.remnant(),
             waiting: self
                 .wait_for_answers()

@@ -76,6 +76,11 @@ impl Recovery {
         self.stage == Stage::Recovered
     }
 
+    /// Whether a word would tell it anything new.
+    pub fn is_unproven(&self) -> bool {
+        !self.is_over() && !self.is_vouched_for
+    }
+
     pub fn may_vote_for(&self, last: Position) -> bool {
         match self.stage {
             Stage::Asking => false,
@@ -174,13 +179,10 @@ impl Group {
     }
 
     pub fn vouch(&mut self) -> Result<(), VouchError> {
-        if self.contents.applied().is_none() {
-            return Err(VouchError::Incomplete);
-        }
         if let Some(doubt) = self.doubt_beyond_vouching() {
             return Err(doubt);
         }
-        if self.recovery.is_over() || self.recovery.is_vouched_for {
+        if !self.recovery.is_unproven() {
             return Ok(());
         }
         tracing::warn!(group = %self.id, "an operator vouched for this replica's disk");
@@ -193,9 +195,15 @@ impl Group {
         Ok(())
     }
 
-    /// Why this replica may lack what it once acknowledged, even if its disk is not old.
+    /// Why this replica could not help to elect a leader that serves, even if its disk is not old.
+    ///
+    /// One with no usable store still has its log, and votes by that. But the leader must be another,
+    /// whose log is as good and who can send it a snapshot.
     pub(super) fn doubt_beyond_vouching(&self) -> Option<VouchError> {
-        if self.recovery.is_over() {
+        let lacks_store = self.contents.applied().is_none() && self.salvage.is_none();
+        if lacks_store && self.floor_on_a_word() < Some(self.last_position()) {
+            Some(VouchError::Incomplete)
+        } else if self.recovery.is_over() {
             None
         } else if self.recovery.began_empty {
             Some(VouchError::Empty)

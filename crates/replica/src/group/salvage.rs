@@ -29,8 +29,6 @@ const ENTRIES_LEAPT: u64 = 1_000_000_000_000;
 pub struct Remnant {
     /// The term and index of its last entry. Of two remnants, the greater has lost less.
     pub last: (Term, u64),
-    /// False if it started empty or is being taught the log anew, and has yet to catch up.
-    pub is_complete: bool,
     /// The sets of voters of which an election needs a majority: one, or during a swap two.
     pub electorates: Vec<Vec<NodeId>>,
 }
@@ -54,7 +52,6 @@ impl Group {
         let last = self.last_position();
         (has_store && self.configuration.number > 0 && self.leader().is_none()).then(|| Remnant {
             last: (last.term, last.index),
-            is_complete: self.doubt_beyond_vouching().is_none(),
             electorates: self.configuration.electorates(),
         })
     }

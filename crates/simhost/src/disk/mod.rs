@@ -62,6 +62,7 @@ struct Device {
     latency: RefCell<RangeInclusive<Duration>>,
     fault: Cell<Option<DiskFault>>,
     is_congested: Cell<bool>,
+    is_compaction_put_off: Cell<bool>,
     /// Counts crashes, to tell the present process's handles from earlier ones.
     life: Cell<u64>,
     in_use: Cell<bool>,
@@ -102,6 +103,7 @@ impl Drive {
             latency: RefCell::new(USUAL_LATENCY),
             fault: Cell::default(),
             is_congested: Cell::default(),
+            is_compaction_put_off: Cell::default(),
             life: Cell::default(),
             in_use: Cell::default(),
             operations: RefCell::default(),
@@ -163,6 +165,7 @@ impl Drive {
     pub fn mend(&self) {
         self.0.fault.set(None);
         self.0.is_congested.set(false);
+        self.0.is_compaction_put_off.set(false);
         self.0.latency.replace(USUAL_LATENCY);
         self.0.world.cure(Ailment::Disk, &[&self.0.machine]);
         let soon = self.0.world.now() + *USUAL_LATENCY.end() * FLUSH_LATENCY_IN_SYNCS;
@@ -191,6 +194,11 @@ impl Drive {
         self.0.sieves.borrow().get(&group).cloned()
     }
 
+    /// Until the drive is mended, only [`Drive::compact`] takes any leftover.
+    pub fn put_off_compaction(&self) {
+        self.0.is_compaction_put_off.set(true);
+    }
+
     /// Takes every leftover at once.
     pub fn compact(&self) {
         for (group, sieve) in &*self.0.sieves.borrow() {
@@ -215,6 +223,12 @@ impl Drive {
     pub fn restore(&self, image: &DiskImage) {
         self.assert_idle();
         self.0.log.replace(image.log.clone());
+        self.0.store.replace(image.store.clone());
+    }
+
+    /// Puts a copy's store beside this drive's own log. The machine must be down.
+    pub fn restore_store(&self, image: &DiskImage) {
+        self.assert_idle();
         self.0.store.replace(image.store.clone());
     }
 

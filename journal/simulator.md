@@ -38,6 +38,11 @@ slices of effort. The sideshow `costly` gives it the chance. Work that the meter
 **A few kinds of fault in each run**, drawn from twenty, with bounds drawn small enough that logs are
 cut, snapshots sent and scans paged.
 
+**One run in twenty has an ambush instead** (`faults/ambushes.rs`): a snapshot that is sent again after a compaction, a move that is called
+off behind a dead leader's back, or a power cut during a move, a move back, a split or an oracle's replacement. Each takes many steps, and later writes
+or moves would cover up its harm, so it compares the replicas or demands a recovery at once. Tens of thousands of ordinary seeds had missed
+[three](bugs/a1-snapshot-sent-twice.md) [such](bugs/a2-vouch-for-half-taught-replicas.md) [bugs](bugs/a8-rival-configurations.md).
+
 ## Planted bugs showed that the first faults were too blunt
 
 With fourteen general faults, 7,648 seeds passed and reached every rare branch. Yet five of 23 planted

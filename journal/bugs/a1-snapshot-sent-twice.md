@@ -12,6 +12,6 @@ chunks of the other. A compaction or a later write had moved the chunks' boundar
 the receiver works out its own. A copy that differs is never marked whole, and is sent again (`replica/src/group/ship.rs`, `install.rs`).
 
 **Test.** `snapshots::a_snapshot_that_is_sent_again_after_a_compaction_skips_no_key` and `…_in_fewer_chunks_than_had_arrived_ends` in `replica`;
-`history::a_snapshot_that_is_sent_again_after_a_compaction_brings_the_bounds`. The planted bug is `join-two-shipments`.
+`history::a_snapshot_that_is_sent_again_after_a_compaction_brings_the_bounds`. The planted bug is `join-two-shipments`, which the simulator's fault `resend-snapshot` catches.
 
 **Cost.** A chunk is some 30 bytes longer, and is hashed at both ends. The protocol between nodes is now version 2.

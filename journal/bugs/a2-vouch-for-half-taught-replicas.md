@@ -14,6 +14,7 @@ the latest roster that anyone has been told of, which is past any point at which
 `status` and `recover` count such a replica as no whole copy.
 
 **Test.** `moves::a_true_word_for_replicas_that_are_half_taught_again_loses_nothing` and
-`moves::a_word_for_half_taught_replicas_is_refused_while_every_whole_copy_is_silent` in `replica`. The planted bug is `vouch-for-a-half-taught-replica`.
+`moves::a_word_for_half_taught_replicas_is_refused_while_every_whole_copy_is_silent` in `replica`. The planted bug is `vouch-for-a-half-taught-replica`,
+which the simulator's fault `blackout` catches.
 
 **Cost.** If the member with the best log dies just after answering, a vouched replica waits up to 2 s more.

@@ -12,4 +12,5 @@ number, and the loser's may even have the higher.
 so the rule is as safe as before (`replica/src/group/restart.rs`). The model of a swap checks the new rule (`model/src/members.rs`).
 
 **Test.** `moves::a_configuration_that_lost_to_a_rival_holds_up_no_restart_of_everything` and `…_of_its_author` in `replica`, and
-`chaos::faults_that_are_aimed_at_moves_lose_nothing_and_the_groups_recover`. The planted bug is `go-by-the-highest-configuration`.
+`chaos::faults_that_are_aimed_at_moves_lose_nothing_and_the_groups_recover`. The planted bug is `go-by-the-highest-configuration`,
+which the simulator's fault `call-off-move` catches.

@@ -14,7 +14,7 @@ use value::Value;
 use crate::check::{self, Circumstances, Version, Violation};
 use crate::client::Failure;
 use crate::cluster::{Cluster, Layout, Member};
-use crate::faults::{Fault, Faults, Saboteur, Targets, trouble_founding};
+use crate::faults::{Fault, Saboteur, Targets, trouble_founding};
 use crate::scenario::{self, Scenario};
 use crate::sideshow::{Bill, Troupe};
 use crate::workload::{Clients, Delivery, Filter, Load, Record, Shape, Statement, Table};
@@ -46,10 +46,15 @@ pub struct Summary {
 /// A node's failed assertion comes out as a panic.
 pub fn run_seed(sim: &Sim, only: Option<Fault>, bill: Option<Bill>) -> Result<Summary, Violation> {
     let mut scenario = Scenario::draw(sim.random());
-    scenario.faults = only.map_or(scenario.faults, Faults::only);
+    let plot = Random::new(sim.seed().rotate_left(16) ^ 1);
+    let only = only.or(scenario::draw_ambush(&plot).filter(|_| bill.is_none()));
+    if let Some(fault) = only {
+        scenario.narrow_to(fault, &plot);
+    }
     // From a source of its own, so that a new sideshow changes no seed that has none.
     let aside = Random::new(!sim.seed());
-    let bill = bill.or(Bill::draw(&aside));
+    let bill = bill
+        .or(Bill::draw(&aside).filter(|_| only.is_none_or(|it| !Fault::AMBUSHES.contains(&it))));
     let sizes = Random::new(sim.seed().rotate_left(32));
     let limits = scenario::draw_limits(&sizes, &mut scenario.layout.settings);
     sim.network().set_limits(limits);

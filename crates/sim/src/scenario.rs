@@ -7,8 +7,11 @@ use node::Settings;
 use simhost::{Computing, Random};
 
 use crate::cluster::{Balancing, Layout};
-use crate::faults::{Faults, Targets};
+use crate::faults::{Fault, Faults, Targets};
 use crate::workload::Load;
+
+/// Time enough for an ambush, and for all that it demands of the cluster afterwards.
+const AMBUSH_SPAN: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -38,6 +41,47 @@ impl Scenario {
         }
         scenario
     }
+
+    /// Makes `fault` the only one, in a cluster that suits it.
+    pub fn narrow_to(&mut self, fault: Fault, random: &Random) {
+        self.faults = Faults::only(fault);
+        if !Fault::AMBUSHES.contains(&fault) {
+            return;
+        }
+        self.span = AMBUSH_SPAN;
+        let (layout, whole) = (&mut self.layout, replica::Settings::default());
+        let replica = &mut layout.settings.replica;
+        layout.shards = layout.shards.min(2);
+        // A new leader waits out the last one's lease, which a fault is blamed for only so long.
+        let lease = &mut layout.settings.shard.lease;
+        *lease = Duration::from_secs(1).min(*lease);
+        if fault == Fault::ResendSnapshot {
+            (replica.flush_every_bytes, replica.log_tail_bytes) = (1, 1);
+            replica.snapshot_chunk_bytes = 1;
+            layout.settings.history.retention = Duration::ZERO;
+            layout.balancing = None;
+            return;
+        }
+        if random.chance(0.7) {
+            // Newcomers are taught the log from its start, and slowly.
+            replica.flush_every_bytes = whole.flush_every_bytes;
+            (replica.max_entry_bytes, replica.copy_bytes_per_second) = (300, 100_000);
+        }
+        layout.data_nodes = 5;
+        layout.balancing = Some(Balancing {
+            spares: 0,
+            zones: 1,
+            settings: placement::Settings {
+                calm: Duration::from_millis(100),
+                ..Default::default()
+            },
+        });
+    }
+}
+
+/// Now and then a run has an ambush in place of its other faults.
+pub fn draw_ambush(random: &Random) -> Option<Fault> {
+    random.chance(0.05).then(|| random.pick(&Fault::AMBUSHES))
 }
 
 /// Now and then frames are so small that requests are cut into pieces, and whatever is not cut to

@@ -43,11 +43,9 @@ const STAGED_BUGS: &[&str] = &[
     "found-an-heir-afresh",
     "go-by-an-evicted-draft",
     "go-by-the-count-of-the-news",
-    "go-by-the-highest-configuration",
     "heed-a-void-grave",
     "heed-an-earlier-attempt",
     "hold-by-any-reckoners-terms",
-    "join-two-shipments",
     "keep-the-snapshots-privileges",
     "keep-to-an-evicted-primary",
     "move-an-exported-snapshot",
@@ -93,7 +91,6 @@ const STAGED_BUGS: &[&str] = &[
     "trust-a-stale-wait",
     "turn-an-adder-out-of-its-row",
     "verify-only-what-is-stored",
-    "vouch-for-a-half-taught-replica",
     "yield-to-every-rival",
 ];
 

@@ -71,6 +71,9 @@ fn shortcut(bug: &str) -> Option<Fault> {
         | "split-without-decisions"
         | "split-without-the-lease" => Fault::HarrySplit,
         "trust-messages-of-an-earlier-boot" => Fault::Haunt,
+        "join-two-shipments" => Fault::ResendSnapshot,
+        "go-by-the-highest-configuration" => Fault::CallOffMove,
+        "vouch-for-a-half-taught-replica" => Fault::Blackout,
         "forgotten-is-undecided" => Fault::Freeze,
         "commit-without-the-sessions-locks"
         | "stamp-before-the-prepares"

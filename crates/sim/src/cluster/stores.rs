@@ -25,26 +25,45 @@ impl Cluster {
         self.check_only_leftovers_were_taken(&sifted)?;
         self.check_nothing_is_left_behind()?;
         for group in self.groups() {
-            let holders = self.holders(group);
-            let stores: Vec<_> = holders.iter().map(|it| it.drive().inspect()).collect();
-            let applied = |member: &Member| member.replica(group).map(|it| it.applied);
-            if holders.iter().any(|it| applied(it) != applied(&holders[0])) {
-                return Err(format!("a replica of group {group} lags"));
-            }
-            if group.shard().is_some() && inspect::has_prepared(&*stores[0], group).expect(READABLE)
-            {
+            self.compare_replicas(group, |it| sifted.contains(it))?;
+            let store = self.holders(group)[0].drive().inspect();
+            if group.shard().is_some() && inspect::has_prepared(&*store, group).expect(READABLE) {
                 return Err(format!("group {group} still has prepared rows"));
-            }
-            let unsifted = |store: &dyn View| {
-                let records = contents(store, group).into_iter();
-                Vec::from_iter(records.filter(|it| !sifted.contains(it)))
-            };
-            let first = unsifted(&*stores[0]);
-            if stores[1..].iter().any(|it| unsifted(&**it) != first) {
-                return Err(format!("the replicas of group {group} differ"));
             }
         }
         Ok(())
+    }
+
+    /// Compares the replicas of one group that has merely paused. Each replica purges dropped tables in its own time.
+    pub(crate) fn check_copies(&self, group: GroupId) -> Result<(), String> {
+        self.holders(group)
+            .iter()
+            .for_each(|it| it.drive().compact());
+        let sifted = self.sifted();
+        self.compare_replicas(group, |it| {
+            sifted.contains(it) || inspect::is_of_a_dropped_table(it)
+        })
+    }
+
+    fn compare_replicas(
+        &self,
+        group: GroupId,
+        may_differ: impl Fn(&Record) -> bool,
+    ) -> Result<(), String> {
+        let holders = self.holders(group);
+        let applied = |member: &Member| member.replica(group).map(|it| it.applied);
+        if holders.iter().any(|it| applied(it) != applied(&holders[0])) {
+            return Err(format!("a replica of group {group} lags"));
+        }
+        let compared = |member: &Member| {
+            let records = contents(&*member.drive().inspect(), group).into_iter();
+            Vec::from_iter(records.filter(|it| !may_differ(it)))
+        };
+        let first = compared(&holders[0]);
+        match holders[1..].iter().all(|it| compared(it) == first) {
+            true => Ok(()),
+            false => Err(format!("the replicas of group {group} differ")),
+        }
     }
 
     /// Says why not, unless every replica's sieve drops all of its history, and no grave is left.

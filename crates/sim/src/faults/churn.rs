@@ -57,12 +57,16 @@ impl Saboteur {
     }
 
     /// Two founders always stay, so that every `--join` still leads to the cluster.
-    pub(super) async fn replace_oracle(&self) {
+    pub(super) fn begin_to_replace_an_oracle(&self) {
         let oracles: Vec<_> = self.cluster.living_oracles().cloned().collect();
         let is_first = self.cluster.oracles.iter().all(Member::is_living);
         let newest = &oracles[oracles.len() - 1..];
         let old = self.random.pick(if is_first { &oracles } else { newest });
         self.cluster.replace_oracle(&old);
+    }
+
+    pub(super) async fn replace_oracle(&self) {
+        self.begin_to_replace_an_oracle();
         self.idle(2000).await;
         let victim = self.random.pick(&self.cluster.holders(GroupId::ORACLE));
         if self.random.chance(0.5) {

@@ -2,6 +2,7 @@
 //!
 //! Faults overlap, so each takes things as it finds them, and may be ended early by another.
 
+mod ambushes;
 mod churn;
 mod disks;
 mod founding;
@@ -77,6 +78,18 @@ pub enum Fault {
     DelayPrepares,
     /// One coordinator's requests arrive again long afterwards, and a leader may then hand over or crash.
     RepeatRequests,
+    /// A snapshot is given up half way, and its sender compacts before it sends another.
+    ResendSnapshot,
+    /// A leader dies at some step of a move, which is then called off behind its back.
+    CallOffMove,
+    /// The power fails while shards move, move back or split, or as an oracle is replaced. One machine
+    /// stays off, and an operator vouches.
+    Blackout,
+}
+
+impl Fault {
+    /// These take many steps, and need a cluster that is set up for them. So each has a run to itself.
+    pub const AMBUSHES: [Self; 3] = [Self::ResendSnapshot, Self::CallOffMove, Self::Blackout];
 }
 
 /// Which faults a run has.
@@ -114,6 +127,7 @@ impl Faults {
             true => (Targets::OtherCoordinators, vec![Crash, Freeze, Isolate]),
             false => (Targets::Everything, Fault::value_variants().to_vec()),
         };
+        kinds.retain(|it| !Fault::AMBUSHES.contains(it));
         random.shuffle(&mut kinds);
         kinds.truncate(random.pick(&[1, 2, 2, 3, 4, 6, kinds.len()]));
         Self {
@@ -203,7 +217,8 @@ impl Saboteur {
             join_all((0..self.faults.overlap).map(strike_for_ever)),
             splits,
         );
-        match self.cluster.is_balanced() {
+        let is_ambush = (self.faults.kinds.iter()).any(|it| Fault::AMBUSHES.contains(it));
+        match self.cluster.is_balanced() && !is_ambush {
             true => drop(join(strikes, self.churn()).await),
             false => drop(strikes.await),
         }
@@ -239,6 +254,9 @@ impl Saboteur {
             Fault::SlowMachine => self.slow_machine().await,
             Fault::RepeatRequests => self.repeat_requests().await,
             Fault::DelayPrepares => self.delay_prepares().await,
+            Fault::ResendSnapshot => self.resend_snapshot().await,
+            Fault::CallOffMove => self.call_off_move().await,
+            Fault::Blackout => self.black_out().await,
         }
     }
 
@@ -312,7 +330,10 @@ impl Saboteur {
 
     /// Some group's replicas: its leader, if it has one, and then the others in any order.
     fn trio(&self) -> (GroupId, [Member; 3]) {
-        let group = self.group();
+        self.trio_of(self.group())
+    }
+
+    fn trio_of(&self, group: GroupId) -> (GroupId, [Member; 3]) {
         let (mut holders, leader) = (self.cluster.holders(group), self.cluster.leader(group));
         self.random.shuffle(&mut holders);
         holders.sort_by_key(|it| {

@@ -33,7 +33,7 @@ impl Saboteur {
         }
     }
 
-    async fn order_split(&self) {
+    pub(super) async fn order_split(&self) {
         let (map, random) = (self.cluster.map(), &self.random);
         if map.groups().count() >= MAX_SHARDS {
             return;

@@ -12,6 +12,7 @@
 //! ```
 
 use std::fmt::Write;
+use std::fs;
 use std::ops::ControlFlow;
 
 use base::{GroupId, ShardId, Term};
@@ -21,7 +22,7 @@ use storage::{Batch, Disk, Durability, Entry, LogChange, Space};
 
 use crate::cluster::{A_WHILE, Cluster, DATA, ORACLES, everyone};
 
-const PINNED: &str = include_str!("format.txt");
+const PINNED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stories/format.txt");
 /// The other data nodes refill from the last of these.
 const PINNED_NODES: [&str; 4] = [ORACLES[0], ORACLES[1], ORACLES[2], DATA[0]];
 
@@ -110,12 +111,14 @@ const ANSWERS: [(&str, &str); 13] = [
 
 #[test]
 fn the_pinned_stores_are_read_as_they_were_written() {
-    read_back(PINNED, |_| true);
+    read_back(&fs::read_to_string(PINNED).unwrap(), |_| true);
 }
 
 #[test]
 fn the_pinned_logs_are_replayed_as_they_were_written() {
-    read_back(PINNED, |line| !line.starts_with("key "));
+    read_back(&fs::read_to_string(PINNED).unwrap(), |line| {
+        !line.starts_with("key ")
+    });
 }
 
 #[test]
@@ -129,8 +132,7 @@ fn this_build_reads_the_disks_that_it_writes() {
     });
     read_back(&text, |_| true);
     if std::env::var_os("REPIN").is_some() {
-        let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stories/format.txt");
-        std::fs::write(path, text).unwrap();
+        fs::write(PINNED, text).unwrap();
     }
 }
 

@@ -7,8 +7,9 @@ Status: mended
 **Cause.** These commit within their statements, and a cancel or a timeout dropped the statement wherever it stood.
 
 **Fix.** The statement raises a *shield* before it commits, and the connection holds a cancel back while that is up
-(`sql/src/catalog/sponsor.rs`). A build lowers it only when it sees that its index is still unfinished, so after the last
-step the statement reports success.
+(`sql/src/catalog/sponsor.rs`). A build heeds the cancel only when it has seen that its index is still unfinished, and
+removes the index before it lowers the shield. After the last step the statement reports success. If the removal takes more
+than 250 ms, as it does behind another's lock on the table, it goes on after the error.
 
 **Test.** `a_statement_that_commits_by_itself_has_no_effect_if_it_times_out`, in `crates/sim/tests/rules/definitions.rs`,
 which tries every timeout until one is long enough.

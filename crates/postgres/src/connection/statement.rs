@@ -165,7 +165,7 @@ impl Connection<'_> {
         let (timeout, shield) = (self.session.statement_timeout(), self.session.shield());
         let stop = async {
             let stopped = interruption(&self.service.host, &self.seat, timeout).await;
-            shield.lowered().await;
+            shield.strike().await;
             stopped
         };
         let mut answer = Answer::new(

@@ -229,9 +229,11 @@ fn a_statement_that_commits_by_itself_has_no_effect_if_it_times_out() {
                     break;
                 };
                 assert_eq!(failure.state(), Some("57014"));
-                bank.sim.sleep(200 * MILLISECOND).await;
-                let after = count(&mut watcher, look).await;
-                assert_eq!(after, before, "{statement} in {timeout_ms} ms");
+                for pause in [0, 200] {
+                    bank.sim.sleep(pause * MILLISECOND).await;
+                    let after = count(&mut watcher, look).await;
+                    assert_eq!(after, before, "{statement} in {timeout_ms} ms");
+                }
             }
             assert_ne!(count(&mut watcher, look).await, before);
         }

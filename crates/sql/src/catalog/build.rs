@@ -8,11 +8,13 @@
 //! The build may be what killed its coordinator. So each adoption is counted in a row, before any
 //! work is done, and a build that is adopted too often without getting further is abandoned.
 
+use std::future::pending;
 use std::rc::Rc;
 use std::time::Duration;
 
 use base::{Key, KeySpan, TableId};
 use bind::definition::Step;
+use futures_lite::future::or;
 use schema::{Catalog, Index, IndexState, Oid, Relation, SearchPath, Table};
 use txn::{Aim, Change, IfHeld, Lock, Mode, Written};
 use value::time::Zone;
@@ -21,12 +23,12 @@ use value::{SqlError, SqlState, Value, key, row};
 use super::author::Settled;
 use super::backfill::BATCHES_AT_ONCE;
 use super::gate::{Kind, Leftover};
-use super::{Catalogs, Request, Sponsor, TableRows, stored};
+use super::{Catalogs, Request, Shield, Sponsor, TableRows, stored};
 use crate::{Cause, Failure};
 
 const LOOK_FOR_ORPHANS_EVERY: Duration = Duration::from_secs(2);
 /// How long a statement that has failed waits to remove its index, before it leaves that for later.
-const REMOVAL_LOCK_TIMEOUT: Duration = Duration::from_millis(100);
+const REMOVAL_TIMEOUT: Duration = Duration::from_millis(250);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// After this many failures in a row, a builder leaves the build to whoever can do better.
 const MAX_FAILURES: u32 = 50;
@@ -54,7 +56,7 @@ enum Part {
 #[derive(PartialEq, Eq)]
 pub enum Built {
     Wholly,
-    /// The index that the statement found and waited for has gone, so it must start again.
+    /// The index has gone, or is going. A statement that only found it must start again.
     InVain,
 }
 
@@ -120,9 +122,26 @@ impl Catalogs {
         let database = before.database();
         let unless_ended =
             (part == Part::Founder).then(|| Leftover::new(self, Kind::Index { database, index }));
-        sponsor.shield.lower();
+        // The session's shield stays up, so that a statement which is stopped can first tidy up.
+        let steps = Sponsor {
+            shield: Shield::default(),
+            ..sponsor.clone()
+        };
+        let stopped = async {
+            sponsor.shield.struck().await;
+            steps.shield.strike().await;
+            None
+        };
         let build = Build { database, index };
-        let failure = match self.see_through(build, part, sponsor).await {
+        let building = async { Some(self.see_through(build, part, &steps).await) };
+        let Some(ending) = or(stopped, building).await else {
+            if self.give_up(build, unless_ended).await == Built::Wholly {
+                return Ok(Built::Wholly);
+            }
+            sponsor.shield.lower();
+            return pending().await;
+        };
+        let failure = match ending {
             Ok(Progress::Void) if part == Part::Helper => return Ok(Built::InVain),
             Ok(Progress::Void) => {
                 let message = "the index was removed while it was being built";
@@ -141,16 +160,28 @@ impl Catalogs {
             let name = alteration.catalog.relation(index).map(Relation::name);
             return Err(Failure::unfinished_build(name.unwrap_or_default()));
         }
-        if let Some(unless_ended) = &unless_ended {
-            let hasty = Sponsor {
-                lock_timeout: Some(REMOVAL_LOCK_TIMEOUT),
-                ..Sponsor::default()
-            };
-            if (self.step(database, Step::Abandon(index), &hasty).await).is_ok() {
-                unless_ended.note_committed();
-            }
+        match self.give_up(build, unless_ended).await {
+            Built::Wholly => Ok(Built::Wholly),
+            Built::InVain => Err(failure),
         }
-        Err(failure)
+    }
+
+    /// Removes a founder's index, unless another has finished it. If that cannot be done promptly,
+    /// it is left to `unless_ended`.
+    async fn give_up(&self, build: Build, unless_ended: Option<Leftover>) -> Built {
+        let Some(unless_ended) = unless_ended else {
+            return Built::InVain;
+        };
+        let nobody = Sponsor::default();
+        let removal = self.step(build.database, Step::Abandon(build.index), &nobody);
+        let Ok(Ok(settled)) = self.host.timeout(REMOVAL_TIMEOUT, removal).await else {
+            return Built::InVain;
+        };
+        unless_ended.note_committed();
+        match settled.alteration.catalog.relation(build.index) {
+            Some(_) => Built::Wholly,
+            None => Built::InVain,
+        }
     }
 
     pub(super) async fn adopt_orphaned_builds(self) {
@@ -348,9 +379,15 @@ impl Catalogs {
     pub(super) async fn abandon(&self, database: Oid, index: Oid) -> Result<(), Failure> {
         self.step(database, Step::Abandon(index), &Sponsor::default())
             .await
+            .map(drop)
     }
 
-    async fn step(&self, database: Oid, step: Step<'_>, sponsor: &Sponsor) -> Result<(), Failure> {
+    async fn step(
+        &self,
+        database: Oid,
+        step: Step<'_>,
+        sponsor: &Sponsor,
+    ) -> Result<Settled, Failure> {
         let request = Request {
             step,
             actor: schema::Actor::default(),
@@ -360,9 +397,7 @@ impl Catalogs {
             accept_setting: &|_, _| Err(SqlError::internal("a build sets nothing")),
             if_held: IfHeld::Wait,
         };
-        self.alter_apart(database, &request, sponsor)
-            .await
-            .map(drop)
+        self.alter_apart(database, &request, sponsor).await
     }
 
     async fn note(&self, changes: Vec<(Key, Change)>) -> Result<(), Failure> {

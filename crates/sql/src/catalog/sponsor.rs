@@ -11,7 +11,7 @@ use super::Catalogs;
 use crate::Failure;
 
 /// The default is nobody's: it waits for ever, and nothing interrupts it.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Sponsor {
     pub lock_timeout: Option<Duration>,
     /// So that a deadlock which passes through them is found.
@@ -22,22 +22,40 @@ pub struct Sponsor {
 /// Holds back a cancel or a timeout, while its error could be untrue: the statement is committing,
 /// or has taken effect.
 #[derive(Clone, Default)]
-pub struct Shield(Rc<(Cell<bool>, Signal)>);
+pub struct Shield(Rc<State>);
+
+#[derive(Default)]
+struct State {
+    is_raised: Cell<bool>,
+    is_struck: Cell<bool>,
+    changed: Signal,
+}
 
 impl Shield {
+    /// Readies it for another statement.
+    pub(crate) fn reset(&self) {
+        self.0.is_raised.set(false);
+        self.0.is_struck.set(false);
+    }
+
     pub(super) fn raise(&self) {
-        self.0.0.set(true);
+        self.0.is_raised.set(true);
     }
 
-    pub(crate) fn lower(&self) {
-        if self.0.0.replace(false) {
-            self.0.1.notify();
-        }
+    pub(super) fn lower(&self) {
+        self.0.is_raised.set(false);
+        self.0.changed.notify();
     }
 
-    /// Resolves when the statement may be dropped.
-    pub async fn lowered(&self) {
-        self.0.1.wait_until(|| !self.0.0.get()).await;
+    /// Asks the statement to stop, and resolves when it may be dropped.
+    pub async fn strike(&self) {
+        self.0.is_struck.set(true);
+        self.0.changed.notify();
+        self.0.changed.wait_until(|| !self.0.is_raised.get()).await;
+    }
+
+    pub(super) async fn struck(&self) {
+        self.0.changed.wait_until(|| self.0.is_struck.get()).await;
     }
 }
 

@@ -167,7 +167,7 @@ impl Session {
 
     /// What a cancel or a timeout of the next statement must wait for.
     pub fn shield(&self) -> crate::Shield {
-        self.caller.shield.lower();
+        self.caller.shield.reset();
         self.caller.shield.clone()
     }
 

@@ -439,20 +439,19 @@ impl Session {
     }
 
     /// The part of a commit that can wait for locks. Whoever wants to interrupt it runs it first.
-    /// If it fails or is dropped, so has the commit, and the block is at an end.
-    pub async fn check_deferred(&mut self) -> Result<(), Failure> {
+    /// If it fails or is dropped, even before it is polled, so has the commit, and the block is at an end.
+    pub fn check_deferred(&mut self) -> impl Future<Output = Result<(), Failure>> {
         let block = std::mem::replace(&mut self.state.block, Block::Idle);
         self.state.savepoints.clear();
-        if let Some(transaction) = &mut self.transaction {
-            transaction.set_lock_timeout(self.caller.variables.timeouts().lock);
-            (self
-                .engine
-                .executor()
-                .check_deferred(&self.caller, transaction))
-            .await?;
+        async move {
+            if let Some(transaction) = &mut self.transaction {
+                transaction.set_lock_timeout(self.caller.variables.timeouts().lock);
+                let executor = self.engine.executor();
+                executor.check_deferred(&self.caller, transaction).await?;
+            }
+            self.state.block = block;
+            Ok(())
         }
-        self.state.block = block;
-        Ok(())
     }
 
     /// Ends the block, even if the commit fails.

@@ -6,6 +6,8 @@ CREATE TABLE payments (id int PRIMARY KEY, legacy text, cents int);
 CREATE TABLE notes (id int PRIMARY KEY, note text);
 CREATE TABLE owners (id int PRIMARY KEY, name text);
 CREATE TABLE events (body jsonb);
+CREATE SCHEMA archive;
+CREATE TABLE archive.owners AS SELECT 7 AS id;
 INSERT INTO ticks DEFAULT VALUES;
 INSERT INTO payments VALUES (1, 'a', 50), (2, 'b', 20);
 INSERT INTO notes VALUES (1, 'late');
@@ -17,12 +19,15 @@ CREATE VIEW pointed AS SELECT o.*, to_jsonb(o.*) AS document, o IS NOT NULL AS i
 CREATE VIEW matched AS SELECT *, to_jsonb(o) AS document FROM owners o NATURAL LEFT JOIN notes;
 CREATE VIEW paired AS SELECT *, to_jsonb(n) AS document FROM owners FULL JOIN notes n USING (id);
 CREATE VIEW bundled AS SELECT b, to_jsonb(j) AS document FROM (owners JOIN notes USING (id)) j(a, b);
-CREATE VIEW spread AS SELECT ROW(o.*)::text AS spread, to_jsonb(n) AS document FROM owners o, notes n;
+CREATE VIEW spread AS SELECT ROW(o.*)::text AS spread, to_jsonb(o) AS document FROM owners o;
 CREATE VIEW nested AS SELECT * FROM (SELECT * FROM owners) inside(a, b) WHERE EXISTS (SELECT * FROM notes);
 CREATE VIEW aliased AS SELECT to_jsonb(p) AS document, c FROM payments AS p (a, b, c);
 CREATE VIEW states AS SELECT state, state = ANY ('{held,paid}') AS is_known FROM events, jsonb_to_record(body) AS r (state state);
 CREATE VIEW named AS SELECT 'state'::regtype::text AS ty, pg_table_is_visible('notes'::regclass) AS is_visible,
   '{notes,receipts}'::regclass[]::text AS relations, '{paid}'::_state::text AS labels;
+CREATE VIEW twins (a, b, c) AS SELECT * FROM owners, archive.owners;
+CREATE VIEW starred AS SELECT o.* AS ignored FROM ONLY (owners) o WHERE id IN (SELECT id FROM owners * WHERE name > 'a');
+CREATE VIEW tabled AS TABLE owners ORDER BY owners.name;
 
 CREATE VIEW writable_all AS SELECT * FROM owners;
 CREATE VIEW writable_table (account, who) AS TABLE owners;

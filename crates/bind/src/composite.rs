@@ -215,7 +215,8 @@ impl Scope<'_> {
         let mut spread = Vec::new();
         for value in values {
             match value {
-                Expression::WholeRow(table) => {
+                Expression::WholeRow(table, location) => {
+                    self.note_star(Some(table), *location);
                     spread.extend(self.star(Some(table))?.into_iter().map(|it| it.0))
                 }
                 Expression::Field(record, None) => {

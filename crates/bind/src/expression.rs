@@ -22,7 +22,7 @@ impl Scope<'_> {
             Expression::Literal(value) => literal(value),
             Expression::Parameter(index) => self.parameter(*index),
             Expression::Column(name) => self.column(name),
-            Expression::WholeRow(table) => self.whole_row(table),
+            Expression::WholeRow(table, _) => self.whole_row(table),
             Expression::Subquery(subquery) => self.subquery(subquery),
             Expression::Grouping(keys) => self.grouping(keys),
             Expression::Default => Err(SqlError::new(

@@ -183,7 +183,9 @@ impl List<'_> {
                 Tie::Blocks,
             );
         }
-        let types = view.columns.iter().filter_map(|it| enum_in(it.ty));
+        let types =
+            (view.columns.iter().map(|it| it.ty)).chain(view.literals.iter().map(|it| it.ty));
+        let types = types.filter_map(enum_in);
         let mentioned = types.chain(view.mentions.iter().copied());
         self.add(whole, mentioned.map(Part::whole), Tie::Blocks);
     }

@@ -113,7 +113,7 @@ impl Scope<'_> {
     fn own_name<'n>(&'n self, expression: &'n Expression) -> Option<&'n str> {
         match expression {
             Expression::Column(column) => Some(&column.name),
-            Expression::WholeRow(table) => Some(&table.name),
+            Expression::WholeRow(table, _) => Some(&table.name),
             Expression::Call(call) => Some(&call.function.name),
             Expression::Grouping(_) => Some("grouping"),
             Expression::Coalesce(_) => Some("coalesce"),

@@ -1,6 +1,6 @@
 //! Expressions as they were written.
 
-use super::{OrderBy, Over, QualifiedName, Subquery};
+use super::{Location, OrderBy, Over, QualifiedName, Subquery};
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Expression {
@@ -9,7 +9,7 @@ pub enum Expression {
     Parameter(usize),
     Column(ColumnName),
     /// `table.*` where one value is wanted.
-    WholeRow(QualifiedName),
+    WholeRow(QualifiedName, Location),
     Subquery(Box<Subquery>),
     /// `GROUPING(...)`.
     Grouping(Vec<Expression>),

@@ -27,10 +27,7 @@ pub fn expression(node: NodeEnum) -> Parsed<Expression> {
             number,
             location: _,
         }) => parameter(number),
-        NodeEnum::ColumnRef(pg::ColumnRef {
-            fields,
-            location: _,
-        }) => column(fields),
+        NodeEnum::ColumnRef(reference) => column(reference),
         NodeEnum::SubLink(link) => select::subquery(*link),
         NodeEnum::GroupingFunc(grouping) => select::grouping(*grouping),
         NodeEnum::SetToDefault(_) => Ok(Expression::Default),
@@ -132,9 +129,15 @@ fn parameter(number: i32) -> Parsed<Expression> {
     }
 }
 
-fn column(mut fields: Vec<pg::Node>) -> Parsed<Expression> {
+fn column(
+    pg::ColumnRef {
+        mut fields,
+        location,
+    }: pg::ColumnRef,
+) -> Parsed<Expression> {
     if fields.len() > 1 && fields.pop_if(select::is_star).is_some() {
-        return node::qualified_name(node::each(fields, node::word)?).map(Expression::WholeRow);
+        let table = node::qualified_name(node::each(fields, node::word)?)?;
+        return Ok(Expression::WholeRow(table, select::location(location)));
     }
     let mut words = node::each(fields, node::word)?;
     let name = node::present(words.pop())?;

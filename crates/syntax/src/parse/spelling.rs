@@ -16,6 +16,8 @@ pub struct Spelling {
     pub mentions: Vec<(Range<usize>, Mention)>,
     /// Every name that could be a column's.
     pub words: Vec<String>,
+    /// Those that could be a relation's, with no schema before them.
+    pub bare_qualifiers: Vec<String>,
     /// Whether a NATURAL JOIN reads columns without naming them.
     pub has_natural_join: bool,
     /// The relation before each `*` that is spread into columns, or `None` if it could be any.
@@ -30,13 +32,13 @@ pub struct Source {
     pub column_aliases: Vec<String>,
     /// Whether it is part of a join that has an alias, and so takes its columns by their places.
     pub is_in_named_join: bool,
+    /// Whether it is that of `TABLE name`, and so has that word before it.
+    pub is_table_statement: bool,
 }
 
 #[derive(Debug, PartialEq)]
 pub enum Mention {
     Relation(Source),
-    /// `TABLE name`
-    Table(Source),
     /// The `schema.relation` before a column's name.
     Qualifier(QualifiedName),
     Type(QualifiedName),
@@ -82,10 +84,19 @@ pub fn quoted_literals(query: &str) -> Parsed<Vec<(Range<usize>, String)>> {
     Ok(literals)
 }
 
-/// Where each `*` of `query` ends, in order.
+/// Where each `*` of `query` ends, in order. An alias that follows one means nothing, and is taken in.
 pub fn ends_of_stars(query: &str) -> Parsed<Vec<usize>> {
-    let stars = (tokens(query)?.into_iter()).filter(|it| it.token() == Token::Ascii42);
-    Ok(stars.map(|it| it.end as usize).collect())
+    let tokens = tokens(query)?;
+    let end = |star: usize| {
+        let alias = match tokens.get(star + 1).map(ScanToken::token) {
+            Some(Token::As) => 2,
+            Some(Token::Ident | Token::Uident) => 1,
+            _ => 0,
+        };
+        Some(tokens.get(star + alias)?.end as usize)
+    };
+    let stars = (0..tokens.len()).filter(|it| tokens[*it].token() == Token::Ascii42);
+    Ok(stars.filter_map(end).collect())
 }
 
 /// A plain SELECT from one relation, with other names for its outputs: an old and a new one for each.
@@ -237,17 +248,29 @@ impl Reader {
         else {
             return;
         };
-        let source = Source {
+        let mut source = Source {
             name: QualifiedName { schema, name },
             alias: text(&relation["alias"]["aliasname"]),
             column_aliases: words(&relation["alias"]["colnames"]),
             is_in_named_join: self.is_in_named_join,
+            is_table_statement: false,
         };
         let kind = |place: usize| self.tokens.get(place).map(ScanToken::token);
         let before = |place: usize| kind(place.wrapping_sub(1));
-        let start = start - usize::from(before(start) == Some(Token::Only));
+        let start = match (before(start.wrapping_sub(1)), before(start)) {
+            (_, Some(Token::Only)) => start - 1,
+            (Some(Token::Only), Some(Token::Ascii40)) => {
+                end += 1;
+                start - 2
+            }
+            _ => {
+                end += usize::from(kind(end) == Some(Token::Ascii42));
+                start
+            }
+        };
         if before(start) == Some(Token::Table) {
-            return self.note(Some(start - 1..end), Mention::Table(source));
+            source.is_table_statement = true;
+            return self.note(Some(start - 1..end), Mention::Relation(source));
         }
         if source.alias.is_some() {
             end += 1 + usize::from(kind(end) == Some(Token::As));
@@ -259,9 +282,10 @@ impl Reader {
     }
 
     fn note_column(&mut self, column: &Json) {
-        if !column["fields"][2].is_null()
-            && let [schema, name, ..] = &words(&column["fields"])[..]
-        {
+        let words = words(&column["fields"]);
+        if column["fields"][2].is_null() {
+            self.spelling.bare_qualifiers.extend(words.first().cloned());
+        } else if let [schema, name, ..] = &words[..] {
             let (schema, name) = (Some(schema.clone()), name.clone());
             self.note(
                 self.name_at(column, 2),

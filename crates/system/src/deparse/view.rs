@@ -51,12 +51,17 @@ impl Mirror {
         number: usize,
     ) -> Option<String> {
         match mention {
-            Mention::Relation(written) => self.source_as_then(view, spelling, written, number),
-            Mention::Table(written) => {
+            Mention::Relation(written) if written.is_table_statement => {
                 let source = source_spelled(view, &written.name)?;
-                let class = self.class(source.relation)?;
-                let columns = selection(&columns_now_and_then(class, source));
-                Some(format!("SELECT {columns} FROM {}", self.class_name(class)))
+                let columns = source.columns.iter().flatten().map(|it| quote(it));
+                let from = self.source_as_then(view, spelling, written, number)?;
+                Some(format!("SELECT {} FROM {from}", list(columns)))
+            }
+            Mention::Relation(written) => self.source_as_then(view, spelling, written, number),
+            Mention::Qualifier(written)
+                if let Some(alias) = alias_apart(view, spelling, written) =>
+            {
+                Some(quote(&alias).into())
             }
             Mention::Qualifier(QualifiedName { schema, name }) => {
                 let mut sources = view.sources.iter();
@@ -90,12 +95,17 @@ impl Mirror {
         let source = source_spelled(view, &written.name)?;
         let class = self.class(source.relation)?;
         let name = written.alias.as_ref().unwrap_or(&written.name.name);
-        let (relation, called) = (self.class_name(class), quote(name));
+        let alias = (written.alias.clone()).or_else(|| alias_apart(view, spelling, &written.name));
+        let (relation, called) = (
+            self.class_name(class),
+            quote(alias.as_ref().unwrap_or(name)),
+        );
         let mut columns = columns_now_and_then(class, source);
         let is_swept = written.is_in_named_join
             || (spelling.swept.iter()).any(|it| it.as_ref().is_none_or(|it| it == name));
         let is_noticed = |name: &String| {
             is_swept
+                || written.is_table_statement
                 || spelling.has_natural_join
                 || !written.column_aliases.is_empty()
                 || spelling.words.contains(name)
@@ -104,7 +114,7 @@ impl Mirror {
         if !changes.any(|(now, then)| now.iter().chain(then).any(is_noticed)) {
             let aliases = list(written.column_aliases.iter().map(|it| quote(it)));
             return Some(match aliases.is_empty() {
-                true if written.alias.is_none() && class.name() == name => relation,
+                true if alias.is_none() && class.name() == name => relation,
                 true => format!("{relation} {called}"),
                 false => format!("{relation} {called}({aliases})"),
             });
@@ -146,6 +156,21 @@ fn with_columns_named(view: &View, query: &str) -> String {
         let names = list(names.iter().map(|(_, new)| quote(new)));
         format!("SELECT *\n   FROM ({query}) {}({names})", quote(&view.name))
     })
+}
+
+/// Two relations of one name may stand side by side, but only while neither has it as an alias. So
+/// each is given one of its own, unless the query also calls either by the name alone.
+fn alias_apart(view: &View, spelling: &Spelling, written: &QualifiedName) -> Option<String> {
+    let QualifiedName { name, .. } = written;
+    let bare = QualifiedName {
+        schema: None,
+        name: name.clone(),
+    };
+    let own = source_spelled(view, written).or_else(|| source_spelled(view, &bare))?;
+    let namesakes = || view.sources.iter().filter(|it| it.name == *name);
+    let is_needed = namesakes().any(|it| it.relation != own.relation);
+    let number = namesakes().position(|it| it.relation == own.relation)? + 1;
+    (is_needed && !spelling.bare_qualifiers.contains(name)).then(|| format!("{number} {name}"))
 }
 
 fn source_spelled<'v>(view: &'v View, name: &QualifiedName) -> Option<&'v ViewSource> {

@@ -29,7 +29,7 @@ any election, and lays the bequest over them.
   is ready. Keep-alives became calls: as messages they went on reaching the old leader, and an idle
   transaction would have lost its locks 1.2 s later.
 
-Bequests over 64 MiB leave out the largest transactions, which then fail as after a crash. A transaction
+Bequests over 64 MiB used to leave out the largest transactions, which has [since been mended](bugs/b18-large-handover.md). A transaction
 keeps little in memory once it spills, so that takes many large ones at one shard.
 
 ## What it costs

@@ -7,8 +7,8 @@ before it and one after.
 
 **Cause.** Each row was returned as it was when it was locked, and that lock keeps no update out.
 
-**Fix.** It returns the snapshot's version at every level. Only a row whose key or unique column has changed is judged
-as it now is. PostgreSQL also gives the newest version if the writer had locked the row `FOR UPDATE`, which can show
+**Fix.** It returns the snapshot's version at every level. If a unique column has changed, the statement
+[begins again](b24-changed-key.md). PostgreSQL gives the newest version if the writer had locked the row `FOR UPDATE`, which can show
 part of a commit.
 
 **Test.** `later_rows::for_key_share_shows_no_half_of_a_transfer`;

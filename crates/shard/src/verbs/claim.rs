@@ -207,7 +207,6 @@ impl Writer<'_> {
             return self.is_outdated(key).then(conflict);
         }
         if !self.fits_snapshot(key, adding) && locks.borrow().would_grant(key, adding) {
-            base::rare!("shard: an addition fits its row, and not its snapshot");
             return Some(conflict());
         }
         let max_bytes = self.leader.node.settings.max_tally_bytes;

@@ -127,7 +127,6 @@ pub(super) fn find_or_enlist(
     }
     // Another leader would take this stay and the prepared addition for one participant.
     if leader.locks.borrow().is_folding(txn) && !base::planted!("come-back-while-folding") {
-        base::rare!("shard: a transaction comes back before its addition is stored");
         return Err(Refusal::LocksLost);
     }
     if footing == Footing::Blind

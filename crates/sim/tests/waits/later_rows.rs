@@ -113,6 +113,19 @@ fn a_replacement_that_was_rolled_back_leaves_the_row_itself() {
 }
 
 #[test]
+fn for_key_share_shows_all_of_a_transfer_that_changes_a_unique_column() {
+    tell(SCHEMA, async |pair| {
+        pair.first("ALTER TABLE t ADD name text UNIQUE").await;
+        pair.first("BEGIN; UPDATE t SET n = n - 10, name = 'x' WHERE id = 2")
+            .await;
+        pair.second("BEGIN; SELECT 1").await;
+        let audit = "SELECT n FROM t ORDER BY id FOR KEY SHARE";
+        let credit = "UPDATE t SET n = n + 10 WHERE id = 6; COMMIT";
+        assert_eq!(pair.waiting(audit, credit).await, "90 100 10");
+    });
+}
+
+#[test]
 fn for_key_share_shows_no_half_of_a_transfer() {
     tell(SCHEMA, async |pair| {
         let audit = "SELECT n FROM t ORDER BY id FOR KEY SHARE";

@@ -11,7 +11,7 @@ use base::Key;
 use bytes::Bytes;
 use plan::{Lock, LockTarget, RowLock};
 use schema::Table;
-use txn::{Change, IfHeld, Isolation, Mode, TxnError, Written};
+use txn::{Change, IfHeld, Mode, TxnError, Written};
 use value::{SqlError, Value, key};
 
 use super::{Pulled, Source, Stream};
@@ -185,20 +185,17 @@ async fn lock_keys(
     }
     cx.refuse_moved(table, if_moved, &written)?;
     if request.mode == Mode::KeyShare {
-        let isolation = txn.isolation();
         drop(txn);
-        keep_to_snapshot(cx, table, isolation, keys, &mut written).await?;
+        keep_to_snapshot(cx, table, keys, &mut written).await?;
     }
     Ok(written)
 }
 
 /// KEY SHARE keeps no update out, so it gives the snapshot's version of a row that has changed since.
-/// If the key that it is meant to keep is among the changes, READ COMMITTED judges the newest
-/// version, and the other levels fail.
+/// It meets a conflict if the key that it is meant to keep is among the changes.
 async fn keep_to_snapshot(
     cx: &Context<'_>,
     table: &Rc<Table>,
-    isolation: Isolation,
     keys: &[Key],
     written: &mut [Written],
 ) -> Result<(), Failure> {
@@ -212,9 +209,6 @@ async fn keep_to_snapshot(
         if let (Some(seen), Some(newest)) = (&seen, written.row())
             && table.is_rekeyed(&table.decode(seen)?, &table.decode(newest)?)
         {
-            if isolation == Isolation::ReadCommitted {
-                continue;
-            }
             return Err(cx.failure_in(table, TxnError::Conflict(key.clone())));
         }
         *written = Written::Locked(None);

@@ -13,7 +13,7 @@ before it sends anything. A data node tries to decode a long request for one sli
 its memory is watched too (E6). So the node does not fall silent.
 Should two nodes fall silent all the same, under a request of over 4 MiB, it goes to no third, and fails with `40001`.
 
-**Test.** `heavy::a_heavy_write_that_silences_its_leaders_is_not_sent_to_them_all`,
+**Test.** `heavy::a_heavy_write_that_silences_its_nodes_is_not_sent_to_them_all`,
 `heavy::copies_of_a_constant_that_would_fill_a_data_node_are_not_sent` and
 `heavy::a_write_that_is_costly_to_decode_is_decoded_off_the_thread`.
 

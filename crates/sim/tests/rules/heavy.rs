@@ -164,39 +164,27 @@ fn a_large_scan_makes_way_for_the_next_once_it_has_arrived() {
 }
 
 #[test]
-fn a_heavy_write_that_silences_its_leaders_is_not_sent_to_them_all() {
+fn a_heavy_write_that_silences_its_nodes_is_not_sent_to_them_all() {
     tell(async |bank| {
         let (mut teller, victims) = (bank.teller().await, Rc::new(RefCell::new(Vec::new())));
-        let (group, doomed, cluster) = (bank.group(Bob), victims.clone(), bank.cluster.clone());
+        let (doomed, cluster) = (victims.clone(), bank.cluster.clone());
         bank.cluster.network.intercept(move |frame| {
             let is_write = |it| matches!(it, Label::Request(Method::Write, _));
-            let leader = cluster.leader(group).filter(|it| it.name() == frame.to);
-            match leader.filter(|_| rpc::labels(frame.bytes).any(is_write)) {
-                Some(leader) => {
-                    doomed.borrow_mut().push(leader);
+            let node = cluster.data_nodes.iter().find(|it| it.name() == frame.to);
+            match node.filter(|_| rpc::labels(frame.bytes).any(is_write)) {
+                Some(node) => {
+                    doomed.borrow_mut().push(node.clone());
                     Fate::Lose
                 }
                 None => Fate::Deliver,
             }
         });
         let stalling = async {
-            let mut stalled = Vec::new();
-            while stalled.len() < 3 {
-                let next = || {
-                    victims
-                        .borrow()
-                        .iter()
-                        .find(|it| !stalled.contains(&it.name().to_owned()))
-                        .cloned()
-                };
-                bank.sim.wait_until(|| next().is_some()).await;
-                let victim = next().unwrap();
-                victim.pause();
-                bank.sim.sleep(2 * SECOND).await;
-                victim.resume();
-                stalled.push(victim.name().to_owned());
+            for count in 0..3 {
+                bank.sim.wait_until(|| victims.borrow().len() > count).await;
+                victims.borrow()[count].pause();
             }
-            panic!("it was sent to a third leader");
+            panic!("it was sent to a third node");
         };
         let long = "x".repeat(5_000_000);
         let update =

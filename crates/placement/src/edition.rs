@@ -49,7 +49,10 @@ impl Edition {
     pub fn apply(&mut self, command: &[u8]) -> Result<(), Malformed> {
         let (from, change) = (self.map.version(), codec::decode(command)?);
         Rc::make_mut(&mut self.map).apply(change);
-        if self.map.version() > from {
+        if self.map.version() > from + 1 {
+            // The map was restored. Another holder's version of the same number may be a different one.
+            self.recent.clear();
+        } else if self.map.version() > from {
             if self.recent.len() == MAX_RECENT_STEPS {
                 self.recent.pop_front();
             }

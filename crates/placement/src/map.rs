@@ -17,6 +17,7 @@ pub(crate) use self::change::Change;
 pub use self::council::Council;
 use self::council::Seating;
 pub use self::node::{NodeInfo, Profile, Role, Standing};
+use self::restore::Lineage;
 pub use self::shard::{ShardInfo, Split, Stage};
 use crate::Refusal;
 
@@ -40,6 +41,7 @@ pub struct ClusterMap {
     first_heir: ShardId,
     /// The versions that were skipped whenever the map went on from its last copy.
     skipped: Vec<Range<u64>>,
+    lineage: Lineage,
 }
 
 impl ClusterMap {
@@ -59,6 +61,7 @@ impl ClusterMap {
             next_shard: ShardId(0),
             first_heir: ShardId(0),
             skipped: Vec::new(),
+            lineage: Lineage::default(),
         }
     }
 

@@ -66,6 +66,7 @@ pub(crate) enum Change {
 impl ClusterMap {
     /// Makes `change`, unless an earlier one has overtaken it. Of two that race, the first stands.
     pub(crate) fn apply(&mut self, change: Change) {
+        let fingerprint = self.lineage.after(&change);
         let made = match change {
             Change::Admit(applicant) => self.admit(applicant),
             Change::LayOut(shards) => self.lay_out(shards),
@@ -91,7 +92,10 @@ impl ClusterMap {
             Change::Restore(found) => self.restore(*found),
             Change::Identify(node, key) => self.identify(node, key),
         };
-        self.version += u64::from(made.is_some());
+        if made.is_some() {
+            self.version += 1;
+            self.lineage.push(fingerprint);
+        }
     }
 
     /// Whatever its standing was, since the operator may have seen an old one.

@@ -3,7 +3,11 @@
 //! Every number that those changes may have used is skipped, so that none is used for two things. The
 //! skipped versions are remembered: a node that holds one knows that this map is not its successor.
 
+use std::collections::VecDeque;
+
 use base::{NodeId, codec};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Change, ClusterMap, Standing};
 use crate::Refusal;
@@ -12,6 +16,25 @@ use crate::Refusal;
 const VERSIONS_LEAPT: u64 = 1_000_000;
 /// The same for nodes that joined, and for heirs.
 const IDS_LEAPT: u32 = 10_000;
+/// More changes than a leader that has been deposed goes on to log.
+const MAX_LINEAGE: usize = 256;
+
+/// For each of the latest versions, a hash of all the changes that led to it. The last is this one's.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Lineage(VecDeque<u32>);
+
+impl Lineage {
+    pub fn after(&self, change: &Change) -> u32 {
+        xxh3_64(&codec::encode(&(self.0.back(), change))) as u32
+    }
+
+    pub fn push(&mut self, fingerprint: u32) {
+        if self.0.len() == MAX_LINEAGE {
+            self.0.pop_front();
+        }
+        self.0.push_back(fingerprint);
+    }
+}
 
 impl ClusterMap {
     /// What the last copy of the map must apply, given that this is the newest version to be found.
@@ -27,7 +50,10 @@ impl ClusterMap {
 
     pub(super) fn restore(&mut self, found: Self) -> Option<()> {
         (found.cluster == self.cluster).then(|| {
-            self.catch_up_with(&found);
+            match self.descends_from(&found) {
+                true => self.adopt_council(&found.council()),
+                false => *self = found,
+            }
             let resumed = self.version.max(self.council_version()) + VERSIONS_LEAPT;
             self.skipped.push(self.version + 1..resumed);
             self.version = resumed;
@@ -39,14 +65,14 @@ impl ClusterMap {
         })
     }
 
-    /// Takes whatever `other` knows better: all of it, or only who the oracles are.
-    fn catch_up_with(&mut self, other: &Self) {
-        let mut council = other.council();
-        if other.version > self.version {
-            council = self.council();
-            self.clone_from(other);
-        }
-        self.adopt_council(&council);
+    /// A last copy applies its whole log. That may end in changes which never committed, and whose
+    /// numbers the other oracles then gave to changes of their own.
+    fn descends_from(&self, committed: &Self) -> bool {
+        let Some(distance) = self.version.checked_sub(committed.version) else {
+            return false;
+        };
+        let ancestor = self.lineage.0.iter().rev().nth(distance as usize);
+        ancestor.is_none_or(|it| Some(it) == committed.lineage.0.back())
     }
 
     /// The first version since the map last went on from a last copy, if it ever has.
@@ -65,5 +91,42 @@ impl ClusterMap {
             Some(shard) => Err(Refusal::AheadOfTheMap(shard.id)),
             None => Ok(()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use base::ClusterId;
+
+    use super::*;
+    use crate::{Profile, Role};
+
+    fn with(mut map: ClusterMap, names: &[&str]) -> ClusterMap {
+        for &name in names {
+            map.apply(Change::Admit(Profile {
+                name: name.into(),
+                role: Role::Data,
+                address: format!("{name}:1").as_str().into(),
+                sql_address: None,
+                zone: None,
+            }));
+        }
+        map
+    }
+
+    /// The nodes of a last copy that has logged the joins `own`, where others had committed `found`.
+    fn restored(own: &[&str], found: &[&str]) -> Vec<String> {
+        let common = with(ClusterMap::founded(ClusterId(7), &[]), &["a"]);
+        let mut map = with(common.clone(), own);
+        map.apply(Change::Restore(with(common, found).into()));
+        map.nodes().iter().map(|it| it.name.clone()).collect()
+    }
+
+    #[test]
+    fn a_last_copy_keeps_the_end_of_its_log_only_if_that_follows_what_was_committed() {
+        assert_eq!(restored(&["b", "c"], &["b"]), ["a", "b", "c"]);
+        assert_eq!(restored(&["b"], &["b", "c"]), ["a", "b", "c"]);
+        assert_eq!(restored(&["x"], &["b"]), ["a", "b"]);
+        assert_eq!(restored(&["x", "y"], &["b"]), ["a", "b"]);
     }
 }

@@ -163,21 +163,21 @@ fn a_prepared_statement_never_returns_columns_other_than_those_described() {
 #[test]
 fn a_portal_shows_no_write_that_came_after_its_bind() {
     let server = Server::shared();
-    let mut client = server.with_accounts("bound");
-    client.parse("all", "SELECT balance FROM bound ORDER BY id");
-    client.parse("empty", "UPDATE bound SET balance = 0");
+    let mut client = server.with_accounts("bound_portals");
+    client.parse("all", "SELECT balance FROM bound_portals ORDER BY id");
+    client.parse("empty", "UPDATE bound_portals SET balance = 0");
     assert_eq!(client.sync().outcomes(), "idle");
     // Before the transaction's first write, and after it.
     client.run("BEGIN");
     client.bind("first", "all", &[]).sync().outcomes();
-    client.run("DELETE FROM bound WHERE id = 1");
+    client.run("DELETE FROM bound_portals WHERE id = 1");
     client.bind("second", "all", &[]).bind("", "all", &[]);
     client.bind("write", "empty", &[]).execute("write", 0);
     assert_eq!(
         client.execute("", 0).sync().outcomes(),
         "UPDATE 2, (100), (100), SELECT 2, in block"
     );
-    client.run("INSERT INTO bound VALUES (4, 7)");
+    client.run("INSERT INTO bound_portals VALUES (4, 7)");
     assert_eq!(
         client
             .execute("first", 0)

@@ -52,9 +52,6 @@ impl Scenario {
         let (layout, whole) = (&mut self.layout, replica::Settings::default());
         let replica = &mut layout.settings.replica;
         layout.shards = layout.shards.min(2);
-        // A new leader waits out the last one's lease, which a fault is blamed for only so long.
-        let lease = &mut layout.settings.shard.lease;
-        *lease = Duration::from_secs(1).min(*lease);
         if fault == Fault::ResendSnapshot {
             (replica.flush_every_bytes, replica.log_tail_bytes) = (1, 1);
             replica.snapshot_chunk_bytes = 1;

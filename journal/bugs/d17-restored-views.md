@@ -7,7 +7,7 @@ Status: mended
 **Cause.** The dump hid the table behind a subquery of its old columns, or wrapped the whole query in one to rename its outputs.
 
 **Fix.** Each `*` is spelled out when the view is made, so a changed table needs only a list of aliases. The outputs of a view
-that can be written are renamed in place. A subquery is still used for a table inside a join that has an alias, or under `(t).*` or a `*` that cannot be spelled out.
+that can be written are renamed in place. A subquery is still used for a table inside a join that has an alias, or under a `*` that cannot be spelled out.
 
 **Test.** `a_restored_view_gives_the_same_rows_and_can_still_be_written`, in `crates/ledgerline/tests/cluster/tools.rs`.
 

@@ -27,6 +27,7 @@ CREATE VIEW named AS SELECT 'state'::regtype::text AS ty, pg_table_is_visible('n
   '{notes,receipts}'::regclass[]::text AS relations, '{paid}'::_state::text AS labels;
 CREATE VIEW twins (a, b, c) AS SELECT * FROM owners, archive.owners;
 CREATE VIEW starred AS SELECT o.* AS ignored FROM ONLY (owners) o WHERE id IN (SELECT id FROM owners * WHERE name > 'a');
+CREATE VIEW opened AS SELECT (o).*, to_jsonb(o) AS document FROM owners o;
 CREATE VIEW tabled AS TABLE owners ORDER BY owners.name;
 
 CREATE VIEW writable_all AS SELECT * FROM owners;

@@ -56,10 +56,11 @@ impl Scope<'_> {
                     self.note_star(table.as_ref(), *location);
                     self.star(table.as_ref())?
                 }
-                Output::Expression {
-                    expression: Expression::Field(record, None),
-                    ..
-                } => self.all_fields(record)?,
+                Output::Fields(record, location) => {
+                    let fields = self.all_fields(record)?;
+                    self.note_fields(record, &fields, *location);
+                    fields
+                }
                 Output::Expression { expression, alias } => {
                     vec![self.output(expression, alias.as_deref())?]
                 }

@@ -7,14 +7,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use schema::{ViewLiteral, ViewType};
-use syntax::ast::{Location, QualifiedName, TypeName};
+use syntax::ast::{ColumnName, Expression, Location, QualifiedName, TypeName};
 use value::identifier::quote;
 use value::{Modifier, SqlError, Type, Value};
 
 use super::Views;
-use crate::scope::Scope;
+use crate::scope::{Scope, Typed};
 use crate::type_name::{modified, named_type};
-use crate::{Bound, TimeLiterals};
+use crate::{Bound, ResultColumn, TimeLiterals};
 
 #[derive(Default)]
 pub struct Wording {
@@ -102,14 +102,36 @@ impl Scope<'_> {
             && offset > 0
             && let Some(columns) = self.names_for_star(table).filter(|it| !it.is_empty())
         {
-            let spelled = columns.iter().map(|column| {
-                let table = column.table.iter();
-                let qualifiers = table.flat_map(|it| it.schema.iter().chain([&it.name]));
-                Vec::from_iter(qualifiers.chain([&column.name]).map(|it| quote(it))).join(".")
-            });
-            (self.wording.stars).insert(offset, Vec::from_iter(spelled).join(", "));
+            let spelled = Vec::from_iter(columns.iter().map(spelling));
+            self.wording.stars.insert(offset, spelled.join(", "));
         }
     }
+
+    /// Notes what `(record).*` is short for, if the record has a name.
+    pub fn note_fields(
+        &mut self,
+        record: &Expression,
+        fields: &[(Typed, ResultColumn)],
+        Location(offset): Location,
+    ) {
+        if let (Views::Defining(_), Expression::Column(name), [_, ..]) =
+            (&self.views, record, fields)
+        {
+            let field =
+                |(_, it): &(_, ResultColumn)| format!("({}).{}", spelling(name), quote(&it.name));
+            let (spelled, names) = (Vec::from_iter(fields.iter().map(field)), fields.len());
+            // Of two fields with one name, only the first can be named.
+            if BTreeSet::from_iter(&spelled).len() == names {
+                self.wording.stars.insert(offset, spelled.join(", "));
+            }
+        }
+    }
+}
+
+fn spelling(column: &ColumnName) -> String {
+    let table = column.table.iter();
+    let qualifiers = table.flat_map(|it| it.schema.iter().chain([&it.name]));
+    Vec::from_iter(qualifiers.chain([&column.name]).map(|it| quote(it))).join(".")
 }
 
 impl Wording {

@@ -46,6 +46,8 @@ pub enum Distinct {
 pub enum Output {
     /// `*` or `table.*`.
     Star(Option<QualifiedName>, Location),
+    /// `(record).*`
+    Fields(Expression, Location),
     Expression {
         expression: Expression,
         alias: Option<String>,

@@ -117,6 +117,10 @@ pub fn location(offset: i32) -> Location {
 }
 
 pub fn output(node: NodeEnum) -> Parsed<Output> {
+    let start = match &node {
+        NodeEnum::ResTarget(target) => location(target.location),
+        _ => Location::default(),
+    };
     let (alias, value) = target(node)?;
     let mut value = node::required(value)?;
     if let NodeEnum::ColumnRef(pg::ColumnRef {
@@ -129,9 +133,12 @@ pub fn output(node: NodeEnum) -> Parsed<Output> {
         let table = (!table.is_empty()).then(|| node::qualified_name(table));
         return Ok(Output::Star(table.transpose()?, location(*offset)));
     }
-    Ok(Output::Expression {
-        expression: expression(value)?,
-        alias: node::non_empty(alias),
+    Ok(match expression(value)? {
+        Expression::Field(record, None) => Output::Fields(*record, start),
+        expression => Output::Expression {
+            expression,
+            alias: node::non_empty(alias),
+        },
     })
 }
 

@@ -261,8 +261,9 @@ fn a_definition_that_has_waited_is_not_made_as_a_role_that_the_session_has_lost(
 fn a_definition_whose_commit_is_slow_does_not_commit_after_its_revocation() {
     tell(async |bank| {
         let mut clerk = clerk(bank).await;
-        let define = "BEGIN; ALTER ROLE clerk SET work_mem = '1MB'";
-        clerk.run(define).await.unwrap();
+        let grant = "GRANT CREATE ON SCHEMA public TO clerk";
+        bank.teller().await.run(grant).await.unwrap();
+        clerk.run("BEGIN; CREATE TABLE own ()").await.unwrap();
         clerk.add(Bob, 10).await.unwrap();
         let (cluster, prepare) = (&bank.cluster, Passage::Sent(Prepare::METHOD));
         divert(cluster, &cluster.coordinators[1], prepare, Fate::Hold);
@@ -272,7 +273,7 @@ fn a_definition_whose_commit_is_slow_does_not_commit_after_its_revocation() {
             bank.sim.sleep(200 * MILLISECOND).await;
             cluster.network.release();
         };
-        let ((committed, revoked), ()) = zip(zip(commit, owner.run(REVOCATIONS[0])), release).await;
+        let ((committed, revoked), ()) = zip(zip(commit, owner.run(REVOCATIONS[1])), release).await;
         committed.and(revoked).unwrap();
         let last = "SELECT ledgerline.last_commit_timestamp()";
         let (committed, revoked) = (clerk.run(last).await, owner.run(last).await);

@@ -22,6 +22,14 @@ fn the_fixed_seeds_pass() {
 }
 
 #[test]
+fn the_fixed_seeds_pass_beside_migrations() {
+    assert_passes(&Search {
+        sideshow: Bill::named("migrations"),
+        ..Search::of(0..FIXED_SEEDS / 5)
+    });
+}
+
+#[test]
 fn every_seed_that_ever_failed_passes() {
     let lines = include_str!("failed-seeds.txt").lines();
     for line in lines.filter(|line| !line.starts_with('#')) {

@@ -8,8 +8,9 @@ row's last version. Each leader that finished it failed an assertion. An ordinar
 **Cause.** A commit timestamp was taken to be later than its prepares, and nothing checked that.
 
 **Fix.** [A18](a18-timestamps-from-evicted-oracles.md) turns such a coordinator away from the evicted. For one that cannot be told, each shard
-answers a prepare with its last commit, and the coordinator aborts unless every timestamp that it proposes is above all of those.
+answers a prepare with the latest commit or snapshot that it has seen, and the coordinator aborts unless every timestamp that it proposes is above all of those.
+The first fix went by commits alone. A quiet shard then took a commit below an open snapshot, which saw its rows change.
 
-**Test.** `last_map::a_timestamp_from_evicted_oracles_commits_nothing_below_a_later_version`, with the planted bug `commit-below-a-later-version`.
+**Test.** `last_map::a_timestamp_from_evicted_oracles_commits_nothing_below_a_later_version` and its neighbour, with the planted bug `commit-below-a-later-version`.
 
 **Cost.** The answers to `Prepare` and `Fused`, and a split's last parcel, carry one more timestamp.

@@ -13,4 +13,5 @@ at all. It is run a statement at a time instead, which its client cannot tell.
 `hot-rows`, which catch the planted bug `draw-ahead-of-the-lock`.
 
 **Cost.** Such a transaction takes more hops, and its additions are locks. The `ledger` transfer, which inserts numbered entries last, takes
-24 hops, where it took 10. One whose numbered insert comes first stays blind.
+24 hops, where it took 10. One whose numbered insert comes first stays blind,
+unless it is [serializable](bx-number-before-a-moved-snapshot.md).

@@ -73,12 +73,12 @@ impl Transaction {
             };
             tell_all(&self.shared.router, slots, prepare)
         });
-        self.note_last_commits(try_join_all(prepares).await?.into_iter().flatten());
+        self.note_latest_seen(try_join_all(prepares).await?.into_iter().flatten());
         Ok(())
     }
 
-    pub(crate) fn note_last_commits(&self, commits: impl Iterator<Item = Timestamp>) {
-        self.last_commit.update(|last| commits.fold(last, Ord::max));
+    pub(crate) fn note_latest_seen(&self, seen: impl Iterator<Item = Timestamp>) {
+        self.latest_seen.update(|last| seen.fold(last, Ord::max));
     }
 
     /// Commits a transaction that all of its shards had prepared before `stamp` was taken.
@@ -136,11 +136,12 @@ impl Transaction {
         }
     }
 
-    /// Oracles that were given up may still run, and a version must never go below the one it replaces.
+    /// Oracles that were given up may still run, and a version must never go below the one it replaces,
+    /// or below a snapshot that has been shown that one.
     pub(crate) async fn commit_stamp(&self) -> Result<Stamp, TxnError> {
         let stamp = self.reach.commit_stamp(&self.shared.oracle);
         let stamp = self.shared.while_holding_locks(stamp).await?;
-        if stamp.timestamp <= self.last_commit.get()
+        if stamp.timestamp <= self.latest_seen.get()
             && !base::planted!("commit-below-a-later-version")
         {
             return Err(TxnError::Interrupted(Interruption::OracleUnavailable));

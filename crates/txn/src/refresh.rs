@@ -20,7 +20,7 @@ pub struct ReadSet {
     pub notes: Notes,
     /// The snapshot, if it has been refreshed.
     pub moved_to: Option<Timestamp>,
-    /// Whether the client knows the snapshot, and so may read at it in some other way.
+    /// Whether it may not move, as when the client knows it and so may read at it in some other way.
     pub is_fixed: bool,
     reads_begun: u64,
     reads_under_way: usize,
@@ -46,10 +46,17 @@ impl Reader {
 
     /// The snapshot, for a client. It will not move again.
     pub fn export_snapshot(&self) -> Timestamp {
-        if let Some(read_set) = &self.snapshot.read_set {
-            read_set.borrow_mut().is_fixed = !base::planted!("move-an-exported-snapshot");
+        if !base::planted!("move-an-exported-snapshot") {
+            self.fix_snapshot();
         }
         self.snapshot()
+    }
+
+    /// From now on a write that meets a newer row is a conflict.
+    pub fn fix_snapshot(&self) {
+        if let Some(read_set) = &self.snapshot.read_set {
+            read_set.borrow_mut().is_fixed = true;
+        }
     }
 }
 

@@ -53,7 +53,7 @@ pub struct Transaction {
     /// Whether it has locked anything that it has not changed.
     pub(crate) has_pins: bool,
     /// The latest that any of its shards had seen when it prepared there.
-    pub(crate) last_commit: Cell<Timestamp>,
+    pub(crate) latest_seen: Cell<Timestamp>,
     pub(crate) footing: Footing,
     pub(crate) progress: Footholds,
     /// While it is speculative, its changes are only gathered here.
@@ -88,7 +88,7 @@ impl Transaction {
             savepoints: Savepoints::default(),
             company: Company::Alone,
             has_pins: false,
-            last_commit: Cell::default(),
+            latest_seen: Cell::default(),
             footing,
             progress: Footholds::default(),
             gathered: None,

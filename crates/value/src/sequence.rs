@@ -79,6 +79,11 @@ impl Run {
         self.left
     }
 
+    /// Whether these are the very next numbers after `earlier`.
+    pub fn follows(self, earlier: Self) -> bool {
+        earlier.end() == Position::After(self.next.wrapping_sub(self.increment))
+    }
+
     /// Where a sequence stands that has just given these numbers, of which there must be some.
     pub fn end(self) -> Position {
         let span = self.increment.wrapping_mul((self.left - 1).cast_signed());

@@ -210,6 +210,24 @@ fn a_timestamp_from_evicted_oracles_commits_nothing_below_a_later_version() {
 }
 
 #[test]
+fn nor_does_it_commit_below_a_snapshot_that_has_read_the_row() {
+    tell_catching(&["commit-below-a-later-version"], async |cluster| {
+        fill(cluster).await;
+        let mut astray = cluster.connect_through("coordinator-2").await;
+        let add = "UPDATE t SET n = n + 1 WHERE id = 1";
+        astray.query(add).await.unwrap();
+        let unreached = ["oracle-3", "operator"].map(|it| cluster.machine(it));
+        (cluster.sim.network()).isolate(&cluster.machine("coordinator-2"), &unreached);
+        recover_while_two_oracles_run(cluster).await;
+        let mut reader = cluster.connect().await;
+        reader.query("BEGIN").await.unwrap();
+        assert_eq!(integers(&mut reader, COUNT).await, [20, 21]);
+        let _either_way = cluster.sim.host().timeout(A_WHILE, astray.query(add)).await;
+        assert_eq!(integers(&mut reader, COUNT).await, [20, 21]);
+    });
+}
+
+#[test]
 fn the_seats_of_the_evicted_go_to_no_spare_that_is_dead() {
     tell_catching(&["seat-a-spare-unasked"], async |cluster| {
         fill(cluster).await;

@@ -289,8 +289,8 @@ pub struct Prepare {
 }
 
 impl Verb for Prepare {
-    /// The shard's last commit. Only an oracle that has been given up can issue a lower timestamp
-    /// afterwards.
+    /// The latest commit or snapshot that the shard has seen. Only an oracle that has been given up
+    /// can issue a lower timestamp afterwards.
     type Answer = Timestamp;
     const METHOD: Method = Method::Prepare;
 }
@@ -305,7 +305,7 @@ pub struct Fused {
 }
 
 impl Verb for Fused {
-    /// With the last commit, as for a [`Prepare`].
+    /// With the latest timestamp, as for a [`Prepare`].
     type Answer = (Vec<Written>, Timestamp);
     const METHOD: Method = Method::Fused;
 }

@@ -146,6 +146,53 @@ fn a_whole_transaction_draws_a_number_and_reads_the_clock_only_once_it_has_its_l
     }
 }
 
+/// PostgreSQL fails the one that drew first, so the numbers follow the order of the commits.
+#[test]
+fn a_serializable_transaction_keeps_no_number_from_before_a_commit_that_it_follows() {
+    let post = |writer| format!("INSERT INTO events (writer) VALUES ({writer})");
+    let begin = "BEGIN ISOLATION LEVEL SERIALIZABLE";
+    for is_whole in [true, false] {
+        tell(async |bank| {
+            let mut second = with_events(bank, &[PAY_BOB, &post(2)]).await;
+            let mut first = bank.holder(LOCK_BOB).await;
+            let mut rest = format!("{PAY_BOB}; COMMIT");
+            match is_whole {
+                true => rest = format!("{begin}; {}; {rest}", post(2)),
+                false => _ = second.run(&format!("{begin}; {}", post(2))).await.unwrap(),
+            }
+            let waiting = bank.stalled(A_WHILE, second.run(&rest)).await;
+            let rival = format!("{}; {PAY_BOB}; COMMIT", post(1));
+            first.run(&rival).await.unwrap();
+            let outcome = waiting.await;
+            if is_whole {
+                outcome.unwrap();
+                assert_eq!(writers_by(&mut first, "id").await, [1, 2]);
+            } else {
+                assert_eq!(state(outcome), "40001");
+            }
+        });
+    }
+}
+
+/// The other's number lies between the two that the first run drew.
+#[test]
+fn a_rerun_reuses_no_number_that_is_below_anothers() {
+    let draw = "nextval('events_id_seq')";
+    let later = format!("CASE WHEN pg_sleep(0.4) IS NULL THEN 0 ELSE {draw} END");
+    let post = format!("INSERT INTO events VALUES ({draw}, 2, alice), ({later}, 2, alice)");
+    tell_catching(&["reuse-numbers-around-anothers"], async |bank| {
+        let mut second = with_events(bank, &[]).await;
+        let mut first = bank.holder(&LOCK_BOB.replace("bob", "alice")).await;
+        let whole = format!("{BEGIN}; {LOCK_BOB}; {post}; COMMIT");
+        let whole = bank.stalled(A_WHILE, second.run(&whole)).await;
+        // This closes a cycle, which the younger loses.
+        let rest = format!("INSERT INTO events (writer) VALUES (1); {LOCK_BOB}; COMMIT");
+        first.run(&rest).await.unwrap();
+        whole.await.unwrap();
+        assert_eq!(writers_by(&mut first, "id").await, [1, 2, 2]);
+    });
+}
+
 #[test]
 fn a_transaction_that_is_run_again_unseen_draws_again_under_its_lock() {
     let post = |writer| format!("INSERT INTO events (writer, about) VALUES ({writer}, alice)");

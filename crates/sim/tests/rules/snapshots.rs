@@ -269,6 +269,21 @@ fn a_statement_that_is_run_again_unseen_leaves_no_gap_in_a_sequence() {
     });
 }
 
+/// From the second time on it is begun blind, and its last statement loses that bet.
+#[test]
+fn nor_does_one_that_has_drawn_several_times() {
+    let draw = "nextval('numbers')";
+    let batch = format!("INSERT INTO notes VALUES ({draw}, {draw}); SELECT max(n) FROM notes");
+    tell(async |bank| {
+        let mut teller = bank.teller().await;
+        let schema = "CREATE SEQUENCE numbers; CREATE TABLE notes (id int PRIMARY KEY, n int)";
+        teller.run(schema).await.unwrap();
+        for last in [2, 4, 6, 8] {
+            assert_eq!(integer(&mut teller, &batch).await, last);
+        }
+    });
+}
+
 #[test]
 fn a_statement_sees_what_the_last_holder_of_its_lock_wrote_whatever_was_prepared_before() {
     let lock = format!("{READ_BOB} FOR UPDATE");

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 
 use schema::Sequence;
-use value::sequence::Run;
+use value::sequence::{Position, Run};
 
 /// Later draws are not kept.
 const MAX_DRAWS: usize = 256;
@@ -41,15 +41,22 @@ impl Draws {
     }
 
     /// The numbers that an earlier run got at this point, if it asked for the same. They may be
-    /// used only if their sequence still stands at their end.
-    pub fn repeat(&mut self, sequence: &Rc<Sequence>, wanted: u64) -> Option<Run> {
+    /// used only if their sequence still stands at the position that comes with them: the end of
+    /// all that it drew from here on without a break.
+    pub fn repeat(&mut self, sequence: &Rc<Sequence>, wanted: u64) -> Option<(Run, Position)> {
         let draw = self.returned.pop_front()?;
         if draw.sequence != *sequence || draw.wanted != wanted {
             // Those that are left would now be out of order.
             self.returned.clear();
             return None;
         }
-        Some(draw.run)
+        let mut last = draw.run;
+        for later in self.returned.iter().filter(|it| it.sequence == *sequence) {
+            if later.run.follows(last) || base::planted!("reuse-numbers-around-anothers") {
+                last = later.run;
+            }
+        }
+        Some((draw.run, last.end()))
     }
 
     /// Nothing that was drawn since the last [`keep`](Self::keep) has been used after all.

@@ -12,6 +12,7 @@ use std::time::Duration;
 use base::{Host, Timestamp};
 use plan::{NewRow, Target};
 use schema::{Catalog, Oid, Privileges};
+use syntax::ast::IsolationLevel;
 use value::{Columns, Expr, Held, Inquiry, Operation, Service, SqlError, Value, time};
 
 pub use draws::Draws;
@@ -167,17 +168,29 @@ impl Context<'_> {
                 let answer = |call: &Row| sleep_seconds(&call[0]).map(|_| advisory::void());
                 Ok(calls.iter().map(|call| answer(call).into()).collect())
             }
-            Service::NextValue => self.next_values(&calls).await,
+            Service::NextValue => {
+                if self.is_serializable() {
+                    // With a later snapshot it could follow a commit that has a higher number.
+                    self.run.reader.fix_snapshot();
+                }
+                self.next_values(&calls).await
+            }
             Service::SetValue => self.set_values(&calls).await,
 
             _ => Err(unanswered().into()),
         }
     }
 
+    fn is_serializable(&self) -> bool {
+        self.caller.variables.isolation() == IsolationLevel::Serializable
+    }
+
     /// A blind transaction takes its locks only at its commit. So it may draw a number only before
     /// its first write, or the number would come ahead of a lock that it was meant to follow.
+    /// A serializable one may not even then, since it would work on versions later than its number.
     async fn may_serve_blind(&self, service: Service) -> bool {
         service == Service::NextValue
+            && !self.is_serializable()
             && (self.txn().await.gathered()).is_some_and(|blind| {
                 blind.rounds() == 0 || base::planted!("draw-ahead-of-the-lock")
             })

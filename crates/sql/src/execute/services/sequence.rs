@@ -164,18 +164,13 @@ impl Services<'_> {
             let wanted = lacking.next_multiple_of(sequence.cache.unsigned_abs());
             let repeated = self.caller.draws.borrow_mut().repeat(sequence, wanted);
             let drawn = match repeated {
-                Some(drawn) if self.is_latest(sequence, drawn).await? => drawn,
+                // If nobody else has drawn since, they are as good as drawn now.
+                Some((drawn, end)) if self.executor.position_of(sequence).await? == end => drawn,
                 _ => self.advance(sequence, wanted).await?,
             };
             (self.caller.draws.borrow_mut()).note(sequence, wanted, drawn);
             run = Some(drawn);
         }
-    }
-
-    /// Whether nothing has been drawn after `run`, so that it is as good as drawn now.
-    async fn is_latest(&self, sequence: &Sequence, run: Run) -> Result<bool, Failure> {
-        let position = self.executor.coordinator.position_of(counter(sequence));
-        Ok(position.await? == run.end())
     }
 
     async fn advance(&self, sequence: &Sequence, wanted: u64) -> Result<Run, Failure> {

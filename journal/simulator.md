@@ -124,7 +124,7 @@ Four showed that the faults no longer reached a rule.
 | survived | why | what we changed | seeds until caught, before and after |
 |---|---|---|---|
 | `rerun-unknown-outcome`, `roll-back-unknown-outcome` | A marooned coordinator heard its answers by a detour. | Half of the time, `maroon` forbids detours. | 686 and over 750; 72 and 2 |
-| `verify-without-reading-at-the-commit` | A rival must commit between a writer's timestamp and its prepare. Six kinds of fault, at 200 seeds each, never brought that about. | `delay-prepares` | over 750; about 12 |
+| `verify-without-reading-at-the-commit` | A rival must commit between a writer's timestamp and its prepare. Six kinds of fault, at 200 seeds each, never brought that about. (Timestamps now follow the prepares, so only a deposed leader shows this bug, and a story stages that.) | `delay-prepares` | over 750; about 12 |
 | `commit-without-the-sessions-locks` | The lock's leader must be replaced while a prepare is on its way. | `delay-prepares` may outlast a leader. | 989; about 60 |
 
 The first catch is a poor measure, since any change of code deals the seeds afresh: `leave-half-a-snapshot-unmarked` took 482 seeds and then 39, under the same

@@ -92,6 +92,7 @@ const STAGED_BUGS: &[&str] = &[
     "trust-a-stale-wait",
     "turn-an-adder-out-of-its-row",
     "verify-only-what-is-stored",
+    "verify-without-reading-at-the-commit",
     "yield-to-every-rival",
 ];
 

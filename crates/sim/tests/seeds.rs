@@ -83,9 +83,7 @@ fn shortcut(bug: &str) -> Option<Fault> {
         "go-by-the-highest-configuration" => Fault::CallOffMove,
         "vouch-for-a-half-taught-replica" => Fault::Blackout,
         "forgotten-is-undecided" => Fault::Freeze,
-        "commit-without-the-sessions-locks"
-        | "stamp-before-the-prepares"
-        | "verify-without-reading-at-the-commit" => Fault::DelayPrepares,
+        "commit-without-the-sessions-locks" | "stamp-before-the-prepares" => Fault::DelayPrepares,
         _ => return None,
     })
 }

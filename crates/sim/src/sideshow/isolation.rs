@@ -27,7 +27,6 @@ pub const SERIALIZABLE: Bill = Bill {
         "replace-a-timestamp-unverified",
         "trust-a-span-that-was-written-to",
         "verify-past-a-prepared-row",
-        "verify-without-reading-at-the-commit",
     ],
     make: |random| Lists::at(Level::Serializable, random),
 };

@@ -10,6 +10,7 @@
 //!
 //! In both timestamps, a large transaction's start stands for its commit: see [`crate::spill`].
 
+use std::collections::BTreeSet;
 use std::ops::{ControlFlow, Deref};
 
 use base::{GroupId, Key, Slot, Timestamp};
@@ -173,8 +174,11 @@ impl Versions<'_> {
         sight: &Sight,
     ) -> Result<Option<(Timestamp, Bytes)>, DiskError> {
         let (mut hidden, mut passed) = (latest, sight.snapshot);
+        let mut followed = BTreeSet::new();
         loop {
             let earlier = if hidden <= sight.snapshot {
+                let is_new = followed.insert((hidden, passed));
+                assert!(is_new, "no version replaces one that has replaced it");
                 self.replaced_at(key, hidden)?
             } else {
                 let Some((stamp, replaced)) = self.first_replaced_after(key, passed)? else {

@@ -28,12 +28,20 @@ CREATE VIEW named AS SELECT 'state'::regtype::text AS ty, pg_table_is_visible('n
 CREATE VIEW twins (a, b, c) AS SELECT * FROM owners, archive.owners;
 CREATE VIEW starred AS SELECT o.* AS ignored FROM ONLY (owners) o WHERE id IN (SELECT id FROM owners * WHERE name > 'a');
 CREATE VIEW opened AS SELECT (o).*, to_jsonb(o) AS document FROM owners o;
+CREATE VIEW joined AS SELECT j.name, j.document FROM (owners o CROSS JOIN LATERAL (SELECT to_jsonb(o) AS document) d) j;
+CREATE VIEW beside AS SELECT to_jsonb(o) AS document FROM owners o WHERE EXISTS (SELECT * FROM (SELECT 1, 2) pair);
+CREATE VIEW computed AS SELECT (coalesce(o, o)).*, (jsonb_each((SELECT to_jsonb(n) - 'since' FROM (SELECT * FROM notes WHERE id = 1 * 1) n) - 'id')).*,
+  to_jsonb(o) AS document FROM owners o;
+CREATE VIEW keyed AS SELECT name FROM owners WHERE EXISTS (SELECT * FROM (SELECT 1, 2) pair) GROUP BY id;
+CREATE VIEW labelled AS SELECT to_jsonb(inside) AS document FROM (SELECT o.* value FROM owners o) inside;
+CREATE VIEW escaped (number) AS SELECT id U&"d!0061t" UESCAPE '!' FROM owners U&"!006f" UESCAPE '!';
 CREATE VIEW tabled AS TABLE owners ORDER BY owners.name;
 
 CREATE VIEW writable_all AS SELECT * FROM owners;
 CREATE VIEW writable_table (account, who) AS TABLE owners;
 CREATE VIEW writable_listed (cents, account, id) AS SELECT(id),cents AS amount,cents+1"more"FROM payments ORDER BY amount;
 CREATE VIEW writable_sorted (cents) AS SELECT id FROM ONLY payments ORDER BY cents;
+CREATE VIEW writable_opened AS SELECT (o).* FROM owners o;
 CREATE VIEW writable_renamed AS SELECT * FROM writable_all;
 
 ALTER VIEW writable_renamed RENAME COLUMN name TO label;

@@ -268,6 +268,9 @@ impl Scope<'_> {
 
     /// `(record).name`
     pub fn field(&mut self, record: &Expression, name: &str) -> Bound<Typed> {
+        if let Some(column) = self.column_in_row(record, name) {
+            return self.column(&column);
+        }
         let found = self.take_apart(record, Some(name))?.into_iter().next();
         found.map(|(value, _)| value).ok_or_else(|| {
             let message = format!("could not identify column \"{name}\" in record data type");

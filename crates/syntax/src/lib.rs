@@ -11,7 +11,7 @@ mod parse;
 mod tokens;
 
 pub use parse::spelling::{
-    Mention, Source, Spelling, ends_of_stars, quoted_literals, spelling, with_outputs_named,
+    Mention, Source, Spelling, quoted_literals, spelling, stars_after, with_outputs_named,
 };
 pub use parse::{
     MAX_NESTING, copied_bytes, is_inflated, parse, parse_expression, parse_stored, parse_type_name,

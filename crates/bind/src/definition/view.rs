@@ -15,11 +15,12 @@ impl Editor<'_> {
         let mut text = create.query.clone();
         let mut query = self.query_of_view(&text)?;
         // It may be too long so, or no longer repeat a subquery just as its GROUP BY does.
-        if let Some(spelled_out) = query.wording.settle_stars(&text)?
+        while let Some(spelled_out) = query.wording.settle_stars(&text)?
             && let Ok(same) = self.query_of_view(&spelled_out)
         {
             (text, query) = (spelled_out, same);
         }
+        query.wording.check_restorable(&text, &query.sources)?;
         let (schema, name) = (self.home_of(&create.name)?, &create.name.name);
         let mut view = View {
             oid: self.new_oid(),

@@ -223,6 +223,10 @@ impl Finish {
             relation = locks.over(relation);
         }
         let relation = expand_sets(relation, &mut outputs)?;
+        // The rows that OFFSET passes over have their effects too.
+        if self.offset.is_some() && !self.with_ties && outputs.iter().any(is_volatile) {
+            return Ok(self.limit(relation.project(outputs)));
+        }
         Ok(self.limit(relation).project(outputs))
     }
 

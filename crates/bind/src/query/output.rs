@@ -58,7 +58,7 @@ impl Scope<'_> {
                 }
                 Output::Fields(record, location) => {
                     let fields = self.all_fields(record)?;
-                    self.note_fields(record, &fields, *location);
+                    self.note_fields(&fields, *location);
                     fields
                 }
                 Output::Expression { expression, alias } => {
@@ -74,11 +74,16 @@ impl Scope<'_> {
 
     fn output(&mut self, value: &Expression, alias: Option<&str>) -> Bound<(Typed, ResultColumn)> {
         let written = value;
-        let (value, origin) = match written {
-            Expression::Column(column) => {
-                (self.described_column(column)).map(|(value, column)| (value, column.origin))?
+        let column = match written {
+            Expression::Column(column) => Some(column.clone()),
+            Expression::Field(record, Some(field)) => self.column_in_row(record, field),
+            _ => None,
+        };
+        let (value, origin) = match column {
+            Some(column) => {
+                (self.described_column(&column)).map(|(value, column)| (value, column.origin))?
             }
-            _ => (self.bind(value)?, None),
+            None => (self.bind(value)?, None),
         };
         let name = alias.unwrap_or_else(|| self.default_name(written));
         let column = ResultColumn {

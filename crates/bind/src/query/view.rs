@@ -160,7 +160,7 @@ fn position(column: &ItemColumn, first: usize) -> usize {
     }
 }
 
-fn is_spelled(source: &ViewSource, name: &QualifiedName) -> bool {
+pub(super) fn is_spelled(source: &ViewSource, name: &QualifiedName) -> bool {
     source.schema == name.schema && source.name == name.name
 }
 

@@ -109,9 +109,11 @@ impl Scope<'_> {
             .into_iter()
             .map(|Capture { slot, value }| (slot, value));
         let (mut slots, mut arguments): (Vec<_>, Vec<_>) = captures.unzip();
-        if has_effects && let Some(run) = self.name_of_run(&arguments) {
-            slots.push(self.inputs.slot());
-            arguments.push(run);
+        if has_effects {
+            for run in self.name_of_run(&arguments) {
+                slots.push(self.inputs.slot());
+                arguments.push(run);
+            }
         }
         self.usages.push(Usage {
             reads: 0,
@@ -131,25 +133,24 @@ impl Scope<'_> {
         })))
     }
 
-    /// A value that is drawn anew for each outer row from which any of `arguments` comes. The rows of
+    /// Values that are drawn anew for each outer row from which any of `arguments` comes. The rows of
     /// a WITH query are kept by its arguments, and one with effects must run again even for equal ones.
-    fn name_of_run(&mut self, arguments: &[Expr]) -> Option<Expr> {
+    fn name_of_run(&mut self, arguments: &[Expr]) -> Vec<Expr> {
         let mut wanted = arguments.to_vec();
         for depth in (1..self.levels.len()).rev() {
-            for Capture { slot, value } in &self.levels[depth].captures {
-                if !wanted.contains(&Expr::Parameter(*slot)) {
-                    continue;
-                }
-                if value.reads_columns() {
-                    // Its operand has it drawn where that outer row is read.
-                    let draw =
-                        Expr::Apply(Operation::Service(Service::RowKey), vec![value.clone()]);
-                    return Some(self.carry(depth - 1, draw));
-                }
-                wanted.push(value.clone());
+            let captures = self.levels[depth].captures.iter();
+            let read = captures.filter(|it| wanted.contains(&Expr::Parameter(it.slot)));
+            let (columns, further): (Vec<_>, Vec<_>) =
+                (read.map(|it| it.value.clone())).partition(Expr::reads_columns);
+            if !columns.is_empty() {
+                // Its operand has each drawn where that is read, which may be at different joins.
+                let draw = |value| Expr::Apply(Operation::Service(Service::RowKey), vec![value]);
+                let draws = columns.into_iter().map(draw);
+                return draws.map(|it| self.carry(depth - 1, it)).collect();
             }
+            wanted.extend(further);
         }
-        None
+        Vec::new()
     }
 
     fn with_body(

@@ -6,23 +6,36 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use schema::{ViewLiteral, ViewType};
-use syntax::ast::{ColumnName, Expression, Location, QualifiedName, TypeName};
+use schema::{ViewLiteral, ViewSource, ViewType};
+use syntax::Mention;
+use syntax::ast::{ColumnName, Location, QualifiedName, TypeName};
 use value::identifier::quote;
 use value::{Modifier, SqlError, Type, Value};
 
 use super::Views;
+use super::view::is_spelled;
 use crate::scope::{Scope, Typed};
 use crate::type_name::{modified, named_type};
 use crate::{Bound, ResultColumn, TimeLiterals};
+
+/// Spelling out `(record).*` repeats the record, and is not done if the text would outgrow this.
+const MAX_SPELLED_BYTES: usize = 1 << 20;
 
 #[derive(Default)]
 pub struct Wording {
     /// For each quoted text, how it is used.
     literals: BTreeMap<String, Uses>,
-    /// By where it stands, the columns that each `*` is short for.
-    stars: BTreeMap<usize, String>,
+    /// By where it begins, what each `*` is short for.
+    stars: BTreeMap<usize, Star>,
+    /// What FROM calls the tables and views whose whole rows are read.
+    whole_rows: BTreeSet<String>,
     pub types: Vec<ViewType>,
+}
+
+enum Star {
+    Columns(String),
+    /// The quoted names of the fields of the record before it.
+    Fields(Vec<String>),
 }
 
 #[derive(Default)]
@@ -103,27 +116,25 @@ impl Scope<'_> {
             && let Some(columns) = self.names_for_star(table).filter(|it| !it.is_empty())
         {
             let spelled = Vec::from_iter(columns.iter().map(spelling));
-            self.wording.stars.insert(offset, spelled.join(", "));
+            let star = Star::Columns(spelled.join(", "));
+            self.wording.stars.insert(offset, star);
         }
     }
 
-    /// Notes what `(record).*` is short for, if the record has a name.
-    pub fn note_fields(
-        &mut self,
-        record: &Expression,
-        fields: &[(Typed, ResultColumn)],
-        Location(offset): Location,
-    ) {
-        if let (Views::Defining(_), Expression::Column(name), [_, ..]) =
-            (&self.views, record, fields)
-        {
-            let field =
-                |(_, it): &(_, ResultColumn)| format!("({}).{}", spelling(name), quote(&it.name));
-            let (spelled, names) = (Vec::from_iter(fields.iter().map(field)), fields.len());
+    /// Notes what `(record).*` is short for.
+    pub fn note_fields(&mut self, fields: &[(Typed, ResultColumn)], Location(offset): Location) {
+        if let (Views::Defining(_), [_, ..]) = (&self.views, fields) {
+            let names = Vec::from_iter(fields.iter().map(|(_, it)| quote(&it.name).into_owned()));
             // Of two fields with one name, only the first can be named.
-            if BTreeSet::from_iter(&spelled).len() == names {
-                self.wording.stars.insert(offset, spelled.join(", "));
+            if BTreeSet::from_iter(&names).len() == names.len() {
+                self.wording.stars.insert(offset, Star::Fields(names));
             }
+        }
+    }
+
+    pub fn note_whole_row(&mut self, relation: &str) {
+        if matches!(self.views, Views::Defining(_)) {
+            self.wording.whole_rows.insert(relation.to_owned());
         }
     }
 }
@@ -159,25 +170,68 @@ impl Wording {
         Ok(settled)
     }
 
-    /// `query` with its stars spelled out, if it has any that can be.
+    /// `query` with its stars spelled out, if it has any that can be. Of `(record).*` with a star
+    /// inside it, only that inner one is.
     pub fn settle_stars(&self, query: &str) -> Bound<Option<String>> {
         if self.stars.is_empty() {
             return Ok(None);
         }
-        let (mut settled, ends) = (query.to_owned(), syntax::ends_of_stars(query)?);
-        for (&start, columns) in self.stars.iter().rev() {
-            if let Some(&end) = ends.get(ends.partition_point(|end| *end <= start)) {
-                // Nothing need part a `*` from the words around it.
-                let gap = |next: Option<char>| match next.is_some_and(char::is_alphabetic) {
-                    true => " ",
-                    false => "",
-                };
-                let before = gap(query[..start].chars().next_back());
-                let after = gap(query[end..].chars().next());
-                settled.replace_range(start..end, &format!("{before}{columns}{after}"));
+        let (mut settled, mut intact) = (query.to_owned(), query.len());
+        let spans = syntax::stars_after(query, self.stars.keys().copied())?;
+        for ((&start, star), span) in self.stars.iter().zip(spans).rev() {
+            let Some(span) = span.filter(|it| it.end <= intact) else {
+                continue;
+            };
+            let record = &query[start..span.start];
+            let columns = match star {
+                Star::Columns(columns) => columns.clone(),
+                Star::Fields(names)
+                    if settled.len() + names.len() * record.len() > MAX_SPELLED_BYTES =>
+                {
+                    continue;
+                }
+                Star::Fields(names) => {
+                    Vec::from_iter(names.iter().map(|it| format!("{record}{it}"))).join(", ")
+                }
+            };
+            // Nothing need part a `*` from the words around it.
+            let gap = |next: Option<char>| match next.is_some_and(char::is_alphabetic) {
+                true => " ",
+                false => "",
+            };
+            let before = gap(query[..start].chars().next_back());
+            let after = gap(query[span.end..].chars().next());
+            settled.replace_range(start..span.end, &format!("{before}{columns}{after}"));
+            intact = start;
+        }
+        Ok((intact < query.len()).then_some(settled))
+    }
+
+    /// A dump hides a table that has changed behind a subquery, if `query` takes its columns by their
+    /// places. That subquery has no key, and not the table's whole row, so the view must need neither.
+    pub fn check_restorable(&self, query: &str, sources: &[ViewSource]) -> Bound<()> {
+        if self.whole_rows.is_empty() && !sources.iter().any(|it| it.relies_on_key) {
+            return Ok(());
+        }
+        let spelling = syntax::spelling(query)?;
+        for (_, mention) in &spelling.mentions {
+            let Mention::Relation(written) = mention else {
+                continue;
+            };
+            let is_keyed = |it: &ViewSource| it.relies_on_key && is_spelled(it, &written.name);
+            let name = written.called();
+            if spelling.sweeps(written)
+                && (self.whole_rows.contains(name) || sources.iter().any(is_keyed))
+            {
+                let feature = format!(
+                    "a view that takes the columns of \"{name}\" by their places, and also relies \
+                     on its whole row or its key,"
+                );
+                let hint = "Name the columns, in place of a * or of a join's alias.";
+                return Err(SqlError::unsupported(feature).with_hint(hint));
             }
         }
-        Ok(Some(settled))
+        Ok(())
     }
 
     pub fn named_literals(&self) -> Vec<ViewLiteral> {

@@ -97,6 +97,10 @@ impl Level {
         &self.items[self.hidden..]
     }
 
+    pub fn barred_items(&self) -> impl Iterator<Item = &Item> {
+        self.barred.iter().flat_map(|it| &self.items[it.clone()])
+    }
+
     /// Takes in a value of the level around this one.
     pub(super) fn admit(&mut self, value: Expr, inputs: &mut Inputs) -> Expr {
         match value {

@@ -1,6 +1,6 @@
 //! Which column or row a name means. The nearest level that knows the name decides.
 
-use syntax::ast::{ColumnName, QualifiedName};
+use syntax::ast::{ColumnName, Expression, QualifiedName};
 use value::{Expr, SqlError, SqlState, Type};
 
 use super::{Clause, Item, ItemColumn, KnownField, RecordKind, Scope, Typed, syntax_error};
@@ -50,6 +50,27 @@ impl Scope<'_> {
     pub fn unqualified(&self, depth: usize, name: &str) -> Bound<Option<ItemColumn>> {
         let items = self.levels[depth].visible().iter();
         only_column(items.filter(|item| !item.needs_qualifier), name)
+    }
+
+    /// `(t).c` is `t.c`, if `t` is an item of FROM that has such a column.
+    pub fn column_in_row(&self, record: &Expression, field: &str) -> Option<ColumnName> {
+        let is_column = |name| {
+            (0..self.levels.len()).any(|depth| !matches!(self.unqualified(depth, name), Ok(None)))
+        };
+        let table = match record {
+            Expression::WholeRow(table, _) => table.clone(),
+            Expression::Column(ColumnName { table: None, name }) if !is_column(name) => {
+                let (schema, name) = (None, name.clone());
+                QualifiedName { schema, name }
+            }
+            _ => return None,
+        };
+        let (_, item) = self.find_item(&table).ok()??;
+        let is_there = !item.is_scalar && item.columns_named(field).next().is_some();
+        is_there.then(|| ColumnName {
+            table: Some(table),
+            name: field.to_owned(),
+        })
     }
 
     /// What `*` or `table.*` stands for.
@@ -124,6 +145,7 @@ impl Scope<'_> {
 
     /// It has whatever columns the table or the view has now, so it depends on none of them.
     fn row_of_relation(&mut self, table: &QualifiedName) -> Bound<Typed> {
+        self.note_whole_row(&table.name);
         let (depth, item) = self.item(table)?;
         let all = item.own_columns.as_ref().unwrap_or(&item.columns).clone();
         let known = |column: &ItemColumn| {
@@ -152,14 +174,9 @@ impl Scope<'_> {
     }
 
     fn read(&mut self, depth: usize, column: ItemColumn) -> Bound<Found> {
-        let level = &self.levels[depth];
-        let barred = level.barred.iter().flat_map(|it| &level.items[it.clone()]);
-        if barred
-            .flat_map(|item| &item.columns)
-            .any(|it| it.value == column.value)
-        {
-            let message = "the combining JOIN type must be INNER or LEFT for a LATERAL reference";
-            return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
+        let has_it = |item: &Item| item.columns.iter().any(|it| it.value == column.value);
+        if self.levels[depth].barred_items().any(has_it) {
+            return Err(barred_reference());
         }
         self.levels[depth].references += 1;
         self.views.note_read(column.source);
@@ -173,6 +190,9 @@ impl Scope<'_> {
             let mut named = level.visible().iter().filter(|it| it.answers_to(qualifier));
             match (named.next(), named.next()) {
                 (None, _) => {}
+                (Some(item), _) if level.barred_items().any(|it| std::ptr::eq(it, item)) => {
+                    return Err(barred_reference());
+                }
                 (Some(item), None) => return Ok(Some((depth, item))),
                 (Some(_), Some(_)) => {
                     let message = format!("table reference \"{qualifier}\" is ambiguous");
@@ -213,6 +233,11 @@ fn only_column<'i>(
             Err(SqlError::new(SqlState::AMBIGUOUS_COLUMN, message))
         }
     }
+}
+
+fn barred_reference() -> SqlError {
+    let message = "the combining JOIN type must be INNER or LEFT for a LATERAL reference";
+    SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message)
 }
 
 fn undefined(name: &str, shown: &str) -> SqlError {

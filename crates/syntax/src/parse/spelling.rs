@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use pg_query::protobuf::{ScanToken, Token};
+use pg_query::protobuf::{KeywordKind, ScanToken, Token};
 use serde_json::Value as Json;
 use value::identifier::quote;
 
@@ -20,8 +20,20 @@ pub struct Spelling {
     pub bare_qualifiers: Vec<String>,
     /// Whether a NATURAL JOIN reads columns without naming them.
     pub has_natural_join: bool,
-    /// The relation before each `*` that is spread into columns, or `None` if it could be any.
-    pub swept: Vec<Option<String>>,
+    /// The relation before each `.*` that is spread into columns, or `None` if it could be any.
+    swept: Vec<Option<String>>,
+    /// The names that stand alone or before `.*`, and so could be those of whole rows.
+    rows: Vec<String>,
+}
+
+impl Spelling {
+    /// Whether the query takes all the columns of `source` by their places.
+    pub fn sweeps(&self, source: &Source) -> bool {
+        let Enclosure { is_swept, joins } = &source.enclosure;
+        *is_swept
+            || joins.iter().any(|it| self.rows.contains(it))
+            || (self.swept.iter()).any(|it| it.as_ref().is_none_or(|it| it == source.called()))
+    }
 }
 
 /// A relation in FROM, with its ONLY and its aliases.
@@ -30,10 +42,24 @@ pub struct Source {
     pub name: QualifiedName,
     pub alias: Option<String>,
     pub column_aliases: Vec<String>,
-    /// Whether it is part of a join that has an alias, and so takes its columns by their places.
-    pub is_in_named_join: bool,
+    enclosure: Enclosure,
     /// Whether it is that of `TABLE name`, and so has that word before it.
     pub is_table_statement: bool,
+}
+
+impl Source {
+    pub fn called(&self) -> &str {
+        self.alias.as_ref().unwrap_or(&self.name.name)
+    }
+}
+
+/// What is around a relation, within its own SELECT.
+#[derive(Clone, Debug, Default, PartialEq)]
+struct Enclosure {
+    /// Whether a bare `*`, or a join's list of column aliases, takes its columns.
+    is_swept: bool,
+    /// The aliases of the joins that it is part of.
+    joins: Vec<String>,
 }
 
 #[derive(Debug, PartialEq)]
@@ -59,7 +85,7 @@ fn read_spelling(query: &str) -> Parsed<Spelling> {
     let mut reader = Reader {
         tokens: tokens(query)?,
         common_tables: Vec::new(),
-        is_in_named_join: false,
+        enclosure: Enclosure::default(),
         spelling: Spelling::default(),
     };
     reader.read(&tree);
@@ -84,19 +110,42 @@ pub fn quoted_literals(query: &str) -> Parsed<Vec<(Range<usize>, String)>> {
     Ok(literals)
 }
 
-/// Where each `*` of `query` ends, in order. An alias that follows one means nothing, and is taken in.
-pub fn ends_of_stars(query: &str) -> Parsed<Vec<usize>> {
+/// For each output of `query` that begins at one of `starts`, where its `*` stands. An alias that
+/// follows one means nothing, and is taken in.
+pub fn stars_after(
+    query: &str,
+    starts: impl Iterator<Item = usize>,
+) -> Parsed<Vec<Option<Range<usize>>>> {
     let tokens = tokens(query)?;
-    let end = |star: usize| {
-        let alias = match tokens.get(star + 1).map(ScanToken::token) {
-            Some(Token::As) => 2,
-            Some(Token::Ident | Token::Uident) => 1,
-            _ => 0,
+    let span = |start: usize| {
+        let rest = &tokens[tokens.partition_point(|it| (it.start as usize) < start)..];
+        let mut depth = 0;
+        let star = rest.iter().position(|it| {
+            match it.token() {
+                Token::Ascii40 | Token::Ascii91 => depth += 1,
+                Token::Ascii41 | Token::Ascii93 => depth -= 1,
+                _ => {}
+            }
+            depth == 0 && it.token() == Token::Ascii42
+        })?;
+        let alias = match rest.get(star + 1) {
+            Some(next) if next.token() == Token::As => 2,
+            next => usize::from(next.is_some_and(is_bare_alias)),
         };
-        Some(tokens.get(star + alias)?.end as usize)
+        Some(rest[star].start as usize..rest.get(star + alias)?.end as usize)
     };
-    let stars = (0..tokens.len()).filter(|it| tokens[*it].token() == Token::Ascii42);
-    Ok(stars.filter_map(end).collect())
+    Ok(starts.map(span).collect())
+}
+
+/// Of the token that follows an output. Nearly any keyword may be an alias, if it begins no clause.
+fn is_bare_alias(token: &ScanToken) -> bool {
+    use Token::*;
+    match token.token() {
+        Ident | Uident => true,
+        From | Into | Where | GroupP | Having | Window | Union | Intersect | Except | Order
+        | Limit | Offset | Fetch | For | With => false,
+        _ => token.keyword_kind() != KeywordKind::NoKeyword,
+    }
 }
 
 /// A plain SELECT from one relation, with other names for its outputs: an old and a new one for each.
@@ -176,6 +225,17 @@ fn tokens(text: &str) -> Parsed<Vec<ScanToken>> {
     let mut tokens =
         super::elsewhere_if_long(text, |it| pg_query::scan_tokens(it).map_err(grammar_error))?;
     tokens.retain(|it| !matches!(it.token(), Token::SqlComment | Token::CComment));
+    // `U&"d!0061t" UESCAPE '!'` is one name.
+    let mut is_escape_due = false;
+    tokens.dedup_by(|next, kept| {
+        let is_unicode = matches!(kept.token(), Token::Uident | Token::Usconst);
+        let was_due = is_escape_due;
+        is_escape_due = is_unicode && !was_due && next.token() == Token::Uescape;
+        if was_due || is_escape_due {
+            kept.end = next.end;
+        }
+        was_due || is_escape_due
+    });
     Ok(tokens)
 }
 
@@ -184,13 +244,13 @@ struct Reader {
     tokens: Vec<ScanToken>,
     /// Those in scope, which hide relations.
     common_tables: Vec<String>,
-    is_in_named_join: bool,
+    enclosure: Enclosure,
     spelling: Spelling,
 }
 
 impl Reader {
     fn read(&mut self, node: &Json) {
-        let (outer, was_in_named_join) = (self.common_tables.len(), self.is_in_named_join);
+        let (outer, around) = (self.common_tables.len(), self.enclose(node));
         self.read_with(&node["with_clause"]);
         for item in node.as_array().into_iter().flatten() {
             self.read(item);
@@ -204,12 +264,9 @@ impl Reader {
                 "TypeCast" => self.note_cast(part),
                 "sval" => self.spelling.words.extend(part.as_str().map(str::to_owned)),
                 "ColumnDef" => self.note_type(&part["type_name"]),
-                "SelectStmt" => self.is_in_named_join = false,
-                "JoinExpr" => self.is_in_named_join |= !part["alias"].is_null(),
                 "is_natural" => self.spelling.has_natural_join |= part == true,
-                // That of `TABLE t` stands nowhere, and is seen to with its relation.
-                "ResTarget" if part["location"] != -1 => {
-                    self.spelling.swept.extend(star_in(&part["val"]))
+                "ResTarget" => {
+                    (self.spelling.swept).extend(star_in(&part["val"]).filter(Option::is_some))
                 }
                 "RowExpr" => {
                     let values = part["args"].as_array().into_iter().flatten();
@@ -223,7 +280,29 @@ impl Reader {
             self.read(part);
         }
         self.common_tables.truncate(outer);
-        self.is_in_named_join = was_in_named_join;
+        if let Some(around) = around {
+            self.enclosure = around;
+        }
+    }
+
+    /// Enters `node`, if it is a SELECT or a join with an alias, and returns what was around it.
+    fn enclose(&mut self, node: &Json) -> Option<Enclosure> {
+        let inside = if let Some(outputs) = node.get("target_list") {
+            // The `*` of `TABLE t` stands nowhere, and is seen to with its relation.
+            let is_star = |it: &Json| it["location"] != -1 && star_in(&it["val"]) == Some(None);
+            Enclosure {
+                is_swept: nodes(outputs, "ResTarget").any(is_star),
+                joins: Vec::new(),
+            }
+        } else {
+            let alias = &node["JoinExpr"]["alias"];
+            let name = text(&alias["aliasname"])?;
+            Enclosure {
+                is_swept: self.enclosure.is_swept || !alias["colnames"][0].is_null(),
+                joins: [&self.enclosure.joins[..], &[name]].concat(),
+            }
+        };
+        Some(std::mem::replace(&mut self.enclosure, inside))
     }
 
     fn read_with(&mut self, with: &Json) {
@@ -252,7 +331,7 @@ impl Reader {
             name: QualifiedName { schema, name },
             alias: text(&relation["alias"]["aliasname"]),
             column_aliases: words(&relation["alias"]["colnames"]),
-            is_in_named_join: self.is_in_named_join,
+            enclosure: self.enclosure.clone(),
             is_table_statement: false,
         };
         let kind = |place: usize| self.tokens.get(place).map(ScanToken::token);
@@ -283,6 +362,9 @@ impl Reader {
 
     fn note_column(&mut self, column: &Json) {
         let words = words(&column["fields"]);
+        if let [name] = &words[..] {
+            self.spelling.rows.push(name.clone());
+        }
         if column["fields"][2].is_null() {
             self.spelling.bare_qualifiers.extend(words.first().cloned());
         } else if let [schema, name, ..] = &words[..] {

@@ -101,8 +101,7 @@ impl Mirror {
             quote(alias.as_ref().unwrap_or(name)),
         );
         let mut columns = columns_now_and_then(class, source);
-        let is_swept = written.is_in_named_join
-            || (spelling.swept.iter()).any(|it| it.as_ref().is_none_or(|it| it == name));
+        let is_swept = spelling.sweeps(written);
         let is_noticed = |name: &String| {
             is_swept
                 || written.is_table_statement

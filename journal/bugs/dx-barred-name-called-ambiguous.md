@@ -1,0 +1,11 @@
+# Dx. A LATERAL reference across a right join got `42P09` for `42P10`
+
+Status: mended
+
+**How it showed.** `twin` failed about once in 36,000 queries, when both sides of a right or full join had a table of one name.
+
+**Cause.** PostgreSQL refuses the left side's table as soon as it finds its name. We first looked for a namesake, and for the column.
+
+**Fix.** The table is refused when its name is found.
+
+**Test.** `tests/sql/postgres/joins.slt`.

@@ -49,7 +49,7 @@ catalog has changed (`sql/src/catalog/draws.rs`). A restart first waits for the 
 | a waited-for row keeps its partners in outer joins | **fixed**. If a lateral item read the changed column, **now an error** |
 | FOR UPDATE over a joined view locks rows that the join drops | **fixed** |
 | a cursor FOR UPDATE shows a row that its transaction has since changed | **fixed**. If a subquery above the lock makes the cursor read all its rows before that write, **now an error** |
-| a range lock makes SKIP LOCKED and NOWAIT see free rows as held | **fixed** up to 900,000 rows at a shard, by keeping a hash of each key. Past that, **now an error** |
+| a range lock makes SKIP LOCKED and NOWAIT see free rows as held | **fixed** by keeping a hash of each key, at first for up to 900,000 rows at a shard and [now for all](bugs/b23-range-locks.md) |
 | ON CONFLICT DO NOTHING keeps other rows | **fixed**: a winner yields to an earlier row that must try again |
 | `SET column = DEFAULT` through a view | **fixed**: it is null |
 | actions of foreign keys come before NO ACTION checks | **fixed** for one parent, and from one level of a cascade to the next. For several parents at once PostgreSQL goes by the order of its heap, and we keep the standard's order |

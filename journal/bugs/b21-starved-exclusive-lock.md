@@ -11,6 +11,9 @@ ever.
 does not overtake. The wait is reported to the detectors. If it is part of a cycle, the sharer goes ahead and nobody
 fails, as in PostgreSQL.
 
+At first this left out the weakest lock on a definition, so overlapping holders of `LOCK ... IN ACCESS SHARE MODE`, which
+`pg_dump` takes, still starved a `DROP`, an `ALTER TABLE` or a `LOCK`. They now keep their place too.
+
 **Test.** `queues`, in `crates/sim/tests/waits`.
 
 **Cost.** Sharers now wait for as long as an exclusive waiter does. Reports to the detectors, and their verdicts, have

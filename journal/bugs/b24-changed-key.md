@@ -10,15 +10,15 @@ which the client had seen nothing was run again, and only within ten seconds.
 
 **Fix.** At READ COMMITTED, a statement that changes or locks existing rows runs under a savepoint of its own. After a
 conflict it goes back to that, and begins again at a later snapshot (`sql/src/session/restart.rs`). Its first 64 KiB of
-rows are held back meanwhile. The simulator no longer excuses a `40001` at READ COMMITTED for a changed key, unless the shards have been given too little memory to undo a statement.
+rows are held back meanwhile. The first `Execute` of a portal with a row limit does the same.
+The simulator no longer excuses a `40001` at READ COMMITTED for a changed key, unless the shards have been given too little memory to undo a statement.
 
 **Test.** `moved_rows::a_statement_that_may_still_want_a_moved_row_acts_as_if_it_had_come_after_the_move`;
 `moved_rows::what_it_had_done_by_then_is_neither_done_nor_shown_twice`;
+`moved_rows::a_portal_with_a_row_limit_begins_again_until_it_has_given_rows`;
 `rechecks::a_row_that_was_waited_for_is_judged_as_it_now_is`.
 
 **Cost.** Shards keep a note of each row that such a statement changes, until the next. A statement that begins again
 draws new numbers from its sequences.
 
-**What is left.** A statement cannot begin again once it has sent rows, so a cursor, a portal with a row limit, and a
-statement that has returned more than 64 KiB still get `40001`. So does one that has taken a session's lock or called
-`setval`, one that has changed more at a shard than a savepoint can undo, and one that meets 33 conflicts in a row.
+**What is left.** A statement that [cannot begin again](bx-too-late-to-begin-again.md) still gets `40001`.

@@ -66,7 +66,7 @@ impl Connection<'_> {
         formats: &Formats,
         row_limit: usize,
     ) -> Result<(), Error> {
-        let (cursor, wanted) = (self.cursor(name).await?, row_limit as u64);
+        let wanted = row_limit as u64;
         let mut rows = Rows::of_portal(
             formats,
             self.session.output_style(),
@@ -74,7 +74,20 @@ impl Connection<'_> {
             0,
             sql::Charge::default(),
         );
-        match (self.fetch(&cursor, Motion::Forward(wanted), &mut rows)).await? {
+        self.session.refuse_if_failed()?;
+        let stage = self.progress.portals.cursor(name)?.stage.clone();
+        let count = match unstarted_query(&stage) {
+            Some(call) => {
+                let (cursor, count) = self.open_and_fetch(call, wanted, &mut rows).await?;
+                self.progress.portals.advance(name, Stage::Open(cursor));
+                count
+            }
+            None => {
+                let cursor = self.cursor(name).await?;
+                (self.fetch(&cursor, Motion::Forward(wanted), &mut rows)).await?
+            }
+        };
+        match count {
             count if count == wanted => self.output.replies.bare(Bare::PortalSuspended),
             count => (self.output.replies).command_complete(CommandTag::Select(count)),
         }
@@ -102,16 +115,8 @@ impl Connection<'_> {
         if let Stage::Open(cursor) = stage {
             return Ok(cursor);
         }
-        if let Stage::Ready(statement, parameters) = &stage
-            && let Some(prepared) = &statement.prepared
-            && let Statement::Select(_) = prepared.statement()
-        {
-            let call = Call {
-                prepared,
-                origin: Origin::Bound(&statement.description),
-                parameters,
-            };
-            self.start_queries_before(prepared.statement()).await?;
+        if let Some(call) = unstarted_query(&stage) {
+            self.start_queries_before(call.prepared.statement()).await?;
             let cursor = self.open(call).await?;
             (self.progress.portals).advance(name, Stage::Open(cursor.clone()));
             return Ok(cursor);
@@ -127,6 +132,23 @@ impl Connection<'_> {
         let timeout = self.session.statement_timeout();
         let stop = interruption(&self.service.host, &self.seat, timeout);
         let work = (self.session).open(call.prepared, call.origin, call.parameters);
+        interruptible(&self.service.host, work, stop, self.input).await
+    }
+
+    async fn open_and_fetch(
+        &mut self,
+        call: Call<'_>,
+        wanted: u64,
+        rows: &mut Rows<'_>,
+    ) -> Result<(Rc<Cursor>, u64), Error> {
+        self.start_queries_before(call.prepared.statement()).await?;
+        self.take_turn().await?;
+        let timeout = self.session.statement_timeout();
+        let stop = interruption(&self.service.host, &self.seat, timeout);
+        let severity = self.session.least_severity();
+        let mut answer = Answer::new(self.service, self.output, severity, rows);
+        let query = (call.prepared, call.origin);
+        let work = (self.session).open_and_fetch(query, call.parameters, wanted, &mut answer);
         interruptible(&self.service.host, work, stop, self.input).await
     }
 
@@ -147,4 +169,16 @@ impl Connection<'_> {
         let work = self.session.fetch(cursor, motion, &mut answer);
         interruptible(&self.service.host, work, stop, self.input).await
     }
+}
+
+fn unstarted_query(stage: &Stage) -> Option<Call<'_>> {
+    let Stage::Ready(statement, parameters) = stage else {
+        return None;
+    };
+    let prepared = statement.prepared.as_deref()?;
+    matches!(prepared.statement(), Statement::Select(_)).then_some(Call {
+        prepared,
+        origin: Origin::Bound(&statement.description),
+        parameters,
+    })
 }

@@ -149,7 +149,7 @@ impl Lock {
     /// Whether it shares a key, as an advisory lock or a definition is shared. As in PostgreSQL, it
     /// then never goes ahead of a waiter that it would keep out. One that evicts may not wait so long.
     pub fn keeps_its_place(self) -> bool {
-        self.aim == Aim::Key && self.mode == Mode::Share && self.if_held != IfHeld::Evict
+        self.aim == Aim::Key && self.mode <= Mode::Share && self.if_held != IfHeld::Evict
     }
 }
 

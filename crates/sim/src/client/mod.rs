@@ -139,11 +139,19 @@ impl Client {
         } else {
             for request in requests {
                 let name = self.parse(request, protocol);
-                self.bind_and_execute(&name, &request.parameters, protocol);
+                self.bind_and_execute(&name, &request.parameters, protocol, 0);
             }
             frontend::sync(&mut self.outbox);
         }
         self.exchange_on_record(sql, "").await
+    }
+
+    /// Runs `sql` in a portal, and asks for at most that many rows.
+    pub async fn execute_in_part(&mut self, sql: &str, row_limit: i32) -> Result<Reply, Failure> {
+        let name = self.parse(&sql.into(), Protocol::Extended);
+        self.bind_and_execute(&name, &[], Protocol::Extended, row_limit);
+        frontend::sync(&mut self.outbox);
+        self.exchange_on_record(sql.into(), "").await.last()
     }
 
     /// Has the server parse `sql`, and run nothing.
@@ -188,7 +196,13 @@ impl Client {
         name
     }
 
-    fn bind_and_execute(&mut self, name: &str, parameters: &[i64], protocol: Protocol) {
+    fn bind_and_execute(
+        &mut self,
+        name: &str,
+        parameters: &[i64],
+        protocol: Protocol,
+        row_limit: i32,
+    ) {
         let is_binary = protocol == Protocol::Binary;
         let write = |value: &i64, bytes: &mut BytesMut| {
             match is_binary {
@@ -208,7 +222,7 @@ impl Client {
         );
         assert!(bound.is_ok(), "{FITS}");
         frontend::describe(b'P', "", &mut self.outbox).expect(FITS);
-        frontend::execute("", 0, &mut self.outbox).expect(FITS);
+        frontend::execute("", row_limit, &mut self.outbox).expect(FITS);
     }
 
     async fn exchange_on_record(&mut self, sql: String, copied_rows: &str) -> Replies {

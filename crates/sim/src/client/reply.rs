@@ -10,6 +10,8 @@ const SOUND: &str = "the server's message is sound";
 /// The result of one statement.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Reply {
+    /// Their names, as the server described them.
+    pub columns: Vec<String>,
     /// In the text format, with `None` for NULL.
     pub rows: Vec<Vec<Option<String>>>,
     /// Such as `UPDATE 1`.
@@ -69,6 +71,10 @@ impl Replies {
 
     pub(super) fn absorb(&mut self, message: Message) {
         match message {
+            Message::RowDescription(description) => {
+                let names = description.fields().map(|it| Ok(it.name().to_owned()));
+                self.unfinished.columns = names.collect().expect(SOUND);
+            }
             Message::DataRow(row) => self.unfinished.rows.push(columns(&row)),
             Message::CopyData(line) => {
                 let line = String::from_utf8_lossy(line.data());

@@ -1,6 +1,10 @@
 //! A row whose primary key changes is not mistaken for one that was deleted.
 
+use std::time::Duration;
+
+use futures_lite::future::zip;
 use node::Settings;
+use sim::Client;
 
 use crate::pair::{tell, tell_with};
 
@@ -149,10 +153,46 @@ fn a_cursor_judges_moves_by_its_own_snapshot() {
 #[test]
 fn a_first_statement_finds_the_row_though_it_is_too_late_to_run_its_transaction_again() {
     let mut settings = Settings::default();
-    settings.postgres.rerun_patience = std::time::Duration::ZERO;
+    settings.postgres.rerun_patience = Duration::ZERO;
     tell_with(settings, SCHEMA, async |pair| {
         pair.first("BEGIN; UPDATE t SET id = 3 WHERE id = 1").await;
         let credit = "UPDATE t SET n = n + 1 WHERE name = 'x' RETURNING id, n";
         assert_eq!(pair.waiting(credit, "COMMIT").await, "3 101");
+    });
+}
+
+/// What `ask` makes of a row that moves, in a block that is too far on to be run again.
+fn after_a_move(release: &str, ask: impl AsyncFnOnce(&mut Client)) {
+    tell(SCHEMA, async |pair| {
+        pair.first("CREATE VIEW v AS SELECT id FROM t").await;
+        pair.first("BEGIN; UPDATE t SET id = 3 WHERE id = 1").await;
+        let (host, mut client) = (pair.cluster.host(), pair.cluster.connect(1).await.unwrap());
+        let begin = "BEGIN ISOLATION LEVEL READ COMMITTED; SELECT count(*) FROM t";
+        client.execute(begin).await.unwrap();
+        let releaser = async {
+            host.sleep(Duration::from_secs(1)).await;
+            assert_eq!(pair.first(release).await, "COMMIT");
+        };
+        zip(ask(&mut client), releaser).await;
+    });
+}
+
+#[test]
+fn a_statement_that_begins_again_describes_the_rows_that_it_gives() {
+    let widen = "CREATE OR REPLACE VIEW v AS SELECT id, n FROM t; COMMIT";
+    after_a_move(widen, async |client| {
+        let query = "SELECT * FROM v ORDER BY id DESC LIMIT 2 FOR UPDATE";
+        let reply = client.execute(query).await.unwrap();
+        assert_eq!(reply.columns, ["id", "n"]);
+        assert_eq!(reply.integers()[0], [3, 100]);
+    });
+}
+
+#[test]
+fn a_portal_with_a_row_limit_begins_again_until_it_has_given_rows() {
+    after_a_move("COMMIT", async |client| {
+        let query = "SELECT id FROM t WHERE name = 'x' FOR UPDATE";
+        let reply = client.execute_in_part(query, 5).await.unwrap();
+        assert_eq!(reply.integers(), [[3]]);
     });
 }

@@ -1,4 +1,4 @@
-//! Those who would share an advisory lock or a sequence wait behind whoever wants it alone.
+//! Those who would share an advisory lock, a sequence or a table wait behind whoever wants it alone.
 
 use std::time::Duration;
 
@@ -30,6 +30,8 @@ fn a_later_sharer_waits_behind_an_exclusive_waiter_for_as_long_as_it_takes() {
     for (share, exclude) in [
         (SHARE, EXCLUDE),
         ("SELECT nextval('s')", "ALTER SEQUENCE s RESTART"),
+        ("LOCK t IN ACCESS SHARE MODE", "TRUNCATE t"),
+        ("LOCK t IN ROW SHARE MODE", "LOCK t"),
     ] {
         tell(SCHEMA, async |pair| {
             let long = format!("{share}; SELECT pg_sleep(2)");

@@ -9,6 +9,7 @@ use system::OpenCursor;
 use value::{SqlError, SqlState, Value};
 
 use super::{Block, Session};
+use crate::engine::Admitted;
 use crate::execute::{Held, Reading};
 use crate::interface::Nowhere;
 use crate::{Failure, Invocation, Origin, Prepared, ResultColumn, RowSink};
@@ -95,8 +96,7 @@ impl Session {
         origin: Origin<'_>,
         parameters: &Arc<[Value]>,
     ) -> Result<Rc<Cursor>, Failure> {
-        let statement = prepared.statement();
-        let declare = match statement {
+        let declare = match prepared.statement() {
             Statement::Declare(declare) => Some(declare),
             _ => None,
         };
@@ -105,12 +105,25 @@ impl Session {
             let message = "DECLARE CURSOR can only be used in transaction blocks";
             return Err(SqlError::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, message).into());
         }
-        self.start(statement)?;
+        self.ready_to_open(prepared).await?;
+        let plan = self.admitted_plan((prepared, origin), parameters).await?;
+        self.open_plan(plan, declare).await
+    }
+
+    pub(super) async fn ready_to_open(&mut self, prepared: &Prepared) -> Result<(), Failure> {
+        self.start(prepared.statement())?;
         self.course.turn_ordinary()?;
         if self.has_cursors() {
             Box::pin(self.shield_cursors(prepared)).await?;
         }
-        self.take_snapshot().await?;
+        self.take_snapshot().await
+    }
+
+    pub(super) async fn admitted_plan(
+        &mut self,
+        (prepared, origin): (&Prepared, Origin<'_>),
+        parameters: &Arc<[Value]>,
+    ) -> Result<Admitted, Failure> {
         let transaction = self.transaction.as_mut().expect("it has a snapshot");
         let invocation = Invocation {
             prepared,
@@ -118,9 +131,18 @@ impl Session {
             parameters,
             caller: &self.caller,
         };
-        let (reading, columns) = self.engine.open(invocation, transaction).await?;
+        self.engine.admitted_plan_for(invocation, transaction).await
+    }
+
+    pub(super) async fn open_plan(
+        &mut self,
+        plan: Admitted,
+        declare: Option<&Declare>,
+    ) -> Result<Rc<Cursor>, Failure> {
+        let transaction = self.transaction.as_mut().expect("it has a snapshot");
+        let (reading, columns) = self.engine.open(&plan, &self.caller, transaction).await?;
         let executor = self.engine.executor();
-        let rows = match is_held {
+        let rows = match declare.is_some_and(|declare| declare.is_held) {
             true => Rows::Held(
                 executor
                     .read_whole(reading, &self.caller, transaction)
@@ -132,7 +154,7 @@ impl Session {
             columns,
             rows: Some(rows).into(),
             has_outlasted_transaction: Cell::default(),
-            parameter_bytes: parameters.iter().map(Value::size_bytes).sum(),
+            parameter_bytes: plan.1.iter().map(Value::size_bytes).sum(),
             position: Cell::default(),
             is_on_a_row: Cell::default(),
             _listing: declare.map(|declare| self.list(declare)),

@@ -2,14 +2,18 @@
 //!
 //! PostgreSQL follows a row to its new primary key, and works out lateral items afresh. Here the
 //! statement is taken back to a savepoint of its own, and begins again at a later snapshot, as if its
-//! client had sent it then. Its first rows are held back meanwhile, so that the client cannot tell.
+//! client had sent it then. Its columns and first rows are held back meanwhile, so that the
+//! client cannot tell.
 
-use std::mem;
+use std::rc::Rc;
 use std::sync::Arc;
 
+use syntax::ast::Motion;
+use txn::Isolation;
 use value::{SqlError, Value, row};
 
-use super::Session;
+use super::{Cursor, Session};
+use crate::engine::Admitted;
 use crate::{Cause, CommandTag, Failure, Invocation, Origin, Prepared, ResultColumn, RowSink};
 
 /// Past this the client gets the conflict.
@@ -20,51 +24,87 @@ const MAX_HELD_BYTES: usize = 64 << 10;
 /// Holds back the start of a statement's results.
 struct Holding<'a, S> {
     sink: &'a mut S,
-    has_columns: bool,
-    /// `None` once rows go straight on.
-    held: Option<(Vec<Vec<Value>>, usize)>,
+    /// `None` once results go straight on.
+    held: Option<Results>,
+}
+
+#[derive(Default)]
+struct Results {
+    /// A second run may have others, if a definition has changed too.
+    columns: Option<Vec<ResultColumn>>,
+    rows: Vec<Vec<Value>>,
+    bytes: usize,
 }
 
 impl Session {
-    pub(super) async fn execute_with_restarts(
+    pub(super) async fn execute_with_restarts<S: RowSink>(
         &mut self,
         (prepared, origin): (&Prepared, Origin<'_>),
         parameters: &Arc<[Value]>,
-        sink: &mut impl RowSink,
+        sink: &mut S,
     ) -> Result<CommandTag, Failure> {
-        let mut sink = Holding {
-            sink,
-            has_columns: false,
-            held: None,
-        };
-        let mut restarts = 0;
-        loop {
-            let number = self.next_savepoint_number();
-            let (caller, txn) = (&self.caller, self.transaction.as_mut());
-            let txn = txn.expect("it has a snapshot");
+        let run = async |session: &mut Self, plan: Admitted, sink: &mut Holding<'_, S>| {
             let invocation = Invocation {
                 prepared,
                 origin,
-                parameters,
-                caller,
+                parameters: &plan.1,
+                caller: &session.caller,
             };
-            let (plan, parameters) = self.engine.admitted_plan_for(invocation, txn).await?;
-            let (executor, parameters) = (self.engine.executor(), &parameters);
-            let invocation = Invocation {
-                parameters,
-                ..invocation
-            };
-            if !plan.annex.follows_rows {
-                return executor.run(&plan, invocation, txn, &mut sink).await;
+            let txn = session.transaction.as_mut().expect("it has a snapshot");
+            (session
+                .engine
+                .executor()
+                .run(&plan.0, invocation, txn, sink))
+            .await
+        };
+        (self.with_restarts((prepared, origin), parameters, sink, run)).await
+    }
+
+    /// Starts a SELECT, sends `sink` up to `wanted` of its rows, and counts them. Its client has seen
+    /// nothing of it until then, so it can begin again like any other statement.
+    pub async fn open_and_fetch<S: RowSink>(
+        &mut self,
+        (prepared, origin): (&Prepared, Origin<'_>),
+        parameters: &Arc<[Value]>,
+        wanted: u64,
+        sink: &mut S,
+    ) -> Result<(Rc<Cursor>, u64), Failure> {
+        self.ready_to_open(prepared).await?;
+        let run = async |session: &mut Self, plan: Admitted, sink: &mut Holding<'_, S>| {
+            let cursor = session.open_plan(plan, None).await?;
+            let count = (session.fetch(&cursor, Motion::Forward(wanted), sink)).await?;
+            Ok((cursor, count))
+        };
+        (self.with_restarts((prepared, origin), parameters, sink, run)).await
+    }
+
+    async fn with_restarts<S: RowSink, T>(
+        &mut self,
+        statement: (&Prepared, Origin<'_>),
+        parameters: &Arc<[Value]>,
+        sink: &mut S,
+        run: impl AsyncFn(&mut Self, Admitted, &mut Holding<'_, S>) -> Result<T, Failure>,
+    ) -> Result<T, Failure> {
+        let mut sink = Holding { sink, held: None };
+        let mut restarts = 0;
+        loop {
+            let plan = self.admitted_plan(statement, parameters).await?;
+            if !plan.0.annex.follows_rows || self.isolation() != Isolation::ReadCommitted {
+                return run(self, plan, &mut sink).await;
             }
 
+            let number = self.next_savepoint_number();
+            let (caller, txn) = (&self.caller, self.transaction.as_mut());
+            let txn = txn.expect("it has a snapshot");
             let (variables, deferred) =
                 (caller.variables.clone(), caller.deferred.borrow().clone());
             let (draft, depth) = (caller.draft.borrow().clone(), txn.savepoints());
             txn.set_savepoint();
             sink.held = Some(Default::default());
             let had_lasting_effect = caller.has_lasting_effect.take();
-            let outcome = executor.run(&plan, invocation, txn, &mut sink).await;
+            let outcome = run(self, plan, &mut sink).await;
+            let (caller, txn) = (&self.caller, self.transaction.as_mut());
+            let txn = txn.expect("it has a snapshot");
             let may_restart = restarts < MAX_RESTARTS && !caller.has_lasting_effect.get();
             (caller.has_lasting_effect).update(|has| has || had_lasting_effect);
             let is_conflict = outcome
@@ -77,7 +117,7 @@ impl Session {
             txn.release_savepoint(depth);
             if !restarts_now {
                 let sent = sink.release().await;
-                return outcome.and_then(|tag| Ok(sent.map(|()| tag)?));
+                return outcome.and_then(|done| Ok(sent.map(|()| done)?));
             }
 
             base::rare!("sql: a statement is run again at a later snapshot");
@@ -93,27 +133,32 @@ impl Session {
 
 impl<S: RowSink> Holding<'_, S> {
     async fn release(&mut self) -> Result<(), SqlError> {
-        match self.held.take() {
-            Some((rows, _)) if !rows.is_empty() => self.sink.rows(rows).await,
-            _ => Ok(()),
+        let Results { columns, rows, .. } = self.held.take().unwrap_or_default();
+        if let Some(columns) = columns {
+            self.sink.columns(&columns);
+        }
+        match rows.is_empty() {
+            true => Ok(()),
+            false => self.sink.rows(rows).await,
         }
     }
 }
 
 impl<S: RowSink> RowSink for Holding<'_, S> {
     fn columns(&mut self, columns: &[ResultColumn]) {
-        if !mem::replace(&mut self.has_columns, true) {
-            self.sink.columns(columns);
+        match &mut self.held {
+            Some(held) => held.columns = Some(columns.to_vec()),
+            None => self.sink.columns(columns),
         }
     }
 
     async fn rows(&mut self, rows: Vec<Vec<Value>>) -> Result<(), SqlError> {
-        let Some((held, bytes)) = &mut self.held else {
+        let Some(held) = &mut self.held else {
             return self.sink.rows(rows).await;
         };
-        *bytes += rows.iter().map(|it| row::held_bytes(it)).sum::<usize>();
-        held.extend(rows);
-        match *bytes > MAX_HELD_BYTES {
+        held.bytes += rows.iter().map(|it| row::held_bytes(it)).sum::<usize>();
+        held.rows.extend(rows);
+        match held.bytes > MAX_HELD_BYTES {
             true => self.release().await,
             false => Ok(()),
         }

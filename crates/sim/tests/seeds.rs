@@ -5,6 +5,7 @@ use sim::{Bill, Fault, Finding, Search};
 use simhost::Sim;
 
 const FIXED_SEEDS: u64 = 200;
+const SEEDS_FOR_ONE_FAULT: u64 = 6;
 /// Each planted bug must be caught by one of this many seeds, however the code changes.
 const MAX_SEEDS_TO_CATCH: u64 = 5000;
 
@@ -27,6 +28,16 @@ fn the_fixed_seeds_pass_beside_migrations() {
         sideshow: Bill::named("migrations"),
         ..Search::of(0..FIXED_SEEDS / 5)
     });
+}
+
+#[test]
+fn the_faults_that_no_fixed_seed_draws_pass() {
+    for fault in Fault::AMBUSHES.into_iter().chain([Fault::RepeatRequests]) {
+        assert_passes(&Search {
+            fault: Some(fault),
+            ..Search::of(0..SEEDS_FOR_ONE_FAULT)
+        });
+    }
 }
 
 #[test]

@@ -30,6 +30,9 @@ const MAX_AMBUSH: Duration = Duration::from_millis(1500);
 /// About how long a burst of transactions is in flight.
 const BURST_MS: u64 = 20;
 const LONGEST_MS: u64 = 30_000;
+/// Only the seeds from this one on draw repeated requests and ambushes. A new kind of fault changes all
+/// that a seed draws, and the lower ones, which are fixed or once failed, must keep their faults.
+pub const FIRST_WIDER_SEED: u64 = 10_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Fault {
@@ -120,7 +123,7 @@ pub enum Targets {
 
 impl Faults {
     /// A few kinds at a time, since a run with all of them gives none the room to do its worst.
-    pub fn draw(random: &Random) -> Self {
+    pub fn draw(random: &Random, seed: u64) -> Self {
         use Fault::*;
         let overlap = random.pick(&[1, 1, 2, 2, 3, 5]);
         let (targets, mut kinds) = match random.chance(0.12) {
@@ -128,6 +131,7 @@ impl Faults {
             false => (Targets::Everything, Fault::value_variants().to_vec()),
         };
         kinds.retain(|it| !Fault::AMBUSHES.contains(it));
+        kinds.retain(|it| *it != RepeatRequests || seed >= FIRST_WIDER_SEED);
         random.shuffle(&mut kinds);
         kinds.truncate(random.pick(&[1, 2, 2, 3, 4, 6, kinds.len()]));
         Self {

@@ -11,7 +11,7 @@ use crate::output::{counted, say};
 const SHARD_LOSSES: &str = "\
 A shard's copy may lack the last transactions that were acknowledged before the others were lost.
 Those are lost from that shard, and may remain at others: a transfer may have paid and not been
-received, an index may disagree with its table, and a sequence may repeat its last numbers.
+received, and an index may disagree with its table. Sequences there will skip far ahead.
 A transaction that is still prepared anywhere, and whose decision was lost, is rolled back there.
 Afterwards, check whatever must hold across rows.";
 const ORACLE_LOSSES: &str = "\

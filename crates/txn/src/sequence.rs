@@ -16,29 +16,13 @@ impl Coordinator {
     /// At least one and at most `wanted` of its next numbers, or `None` if it has none left. They
     /// come after all that were drawn before this call, on any coordinator.
     pub async fn draw(&self, counter: Counter, wanted: u64) -> Result<Option<Run>, TxnError> {
-        Ok(self.draw_in_full(counter, wanted).await?.run)
-    }
-
-    /// The first of `wanted` numbers in a row. They are new even if the counter's shard has gone on from
-    /// a last copy, provided that this had missed fewer than `leap`: each such loss adds that much.
-    pub async fn draw_past_losses(
-        &self,
-        counter: Counter,
-        wanted: u64,
-        leap: u32,
-    ) -> Result<Option<i64>, TxnError> {
-        let Advanced { run, salvages, .. } = self.draw_in_full(counter, wanted).await?;
-        let first = run.and_then(|mut run| run.next());
-        Ok(first.and_then(|it| it.checked_add(i64::from(salvages).checked_mul(leap.into())?)))
-    }
-
-    async fn draw_in_full(&self, counter: Counter, wanted: u64) -> Result<Advanced, TxnError> {
         if let Some(recent) = self.0.oracle.spare()
             && let Some(drawn) = (self.draw_on_a_lease(&counter, wanted, recent.timestamp)).await?
         {
-            return Ok(drawn);
+            return Ok(drawn.run);
         }
-        self.advance(&counter, Motion::Draw(wanted), None).await
+        let drawn = self.advance(&counter, Motion::Draw(wanted), None).await?;
+        Ok(drawn.run)
     }
 
     pub async fn position_of(&self, counter: Counter) -> Result<Position, TxnError> {

@@ -5,6 +5,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{SqlError, Value, row};
 
+/// Far more numbers than the last copy of a shard is likely to have missed.
+const MAX_LEAP: u64 = 1 << 24;
+/// A leap takes at most one in this many of the numbers that are left, so that it exhausts no sequence.
+const LEAP_DIVISOR: u64 = 8;
+
 /// The numbers that a sequence gives, in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progression {
@@ -72,6 +77,15 @@ impl Progression {
         let run = self.draw(&mut position, wanted);
         (position, run.map_or(0, Run::count_left))
     }
+
+    /// The position past the numbers that may have been given from `position`, unknown to this copy.
+    pub fn leap(self, position: Position) -> Position {
+        let (_, left) = self.look_ahead(position, MAX_LEAP * LEAP_DIVISOR);
+        match left / LEAP_DIVISOR {
+            0 => position,
+            skipped => self.look_ahead(position, skipped).0,
+        }
+    }
 }
 
 impl Run {
@@ -100,15 +114,24 @@ impl Position {
         }
     }
 
-    pub fn encode(self) -> Bytes {
-        row::encode(&self.values())
+    /// Its row, which also counts the `leaps` that it includes, if there are any.
+    pub fn encode(self, leaps: u32) -> Bytes {
+        let leaps = (leaps > 0).then(|| i64::from(leaps).into());
+        row::encode(&Vec::from_iter(self.values().into_iter().chain(leaps)))
     }
 
-    pub fn decode(stored: &[u8]) -> Result<Self, SqlError> {
-        match row::decode(stored)?[..] {
-            [Value::Integer(next), Value::Boolean(false)] => Ok(Self::Before(next)),
-            [Value::Integer(last), Value::Boolean(true)] => Ok(Self::After(last)),
-            _ => Err(SqlError::internal("a sequence's row is malformed")),
+    pub fn decode(stored: &[u8]) -> Result<(Self, u32), SqlError> {
+        let malformed = || SqlError::internal("a sequence's row is malformed");
+        let values = row::decode(stored)?;
+        let position = match values[..] {
+            [Value::Integer(next), Value::Boolean(false), ..] => Self::Before(next),
+            [Value::Integer(last), Value::Boolean(true), ..] => Self::After(last),
+            _ => return Err(malformed()),
+        };
+        match values[2..] {
+            [] => Ok((position, 0)),
+            [Value::Integer(leaps)] => Ok((position, leaps.try_into().map_err(|_| malformed())?)),
+            _ => Err(malformed()),
         }
     }
 }
@@ -157,6 +180,17 @@ mod tests {
         };
         let expected = [vec![2], vec![10, 7, 4], vec![1], vec![10, 7, 4]];
         assert_eq!(draws(down, 3), expected);
+    }
+
+    #[test]
+    fn a_leap_leaves_most_of_a_short_sequence() {
+        let up_to = |max| Progression {
+            increment: 1,
+            max,
+            ..BY_THREES
+        };
+        let leapt = [5, 8000, i64::MAX].map(|max| up_to(max).leap(Position::After(0)));
+        assert_eq!(leapt, [0, 1000, 1 << 24].map(Position::After));
     }
 
     #[test]

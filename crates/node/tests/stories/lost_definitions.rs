@@ -120,3 +120,49 @@ fn a_new_table_gets_no_oid_that_the_last_copy_of_the_counter_had_not_seen_drawn(
         assert_eq!(integers(&mut connection, tables).await, [3, 0]);
     });
 }
+
+/// There are enough sequences that some are at the shard, both with a row in its last copy and without.
+#[test]
+fn no_sequence_repeats_a_number_that_its_last_copy_had_missed_and_new_ones_skip_none() {
+    const SEQUENCES: usize = 40;
+    async fn draw(connection: &mut Connection<Stream>, name: &str, number: usize) -> i64 {
+        let many = format!("SELECT max(nextval('{name}{number}')) FROM generate_series(1, 50)");
+        integers::<1>(connection, &many).await[0]
+    }
+    tell_catching(&["salvage-without-counting"], async |cluster| {
+        let mut connection = fill(cluster).await;
+        for number in 0..SEQUENCES {
+            run(&mut connection, &format!("CREATE SEQUENCE old{number}")).await;
+            if number % 2 == 0 {
+                draw(&mut connection, "old", number).await;
+            }
+        }
+        let mut given = Vec::new();
+        lose_two_copies(cluster, OIDS, async {
+            for number in 0..SEQUENCES {
+                given.push(draw(&mut connection, "old", number).await);
+            }
+        })
+        .await;
+        recover(cluster).await;
+        let mut connection = cluster.connect().await;
+        for (number, last) in given.iter_mut().enumerate() {
+            let next = draw(&mut connection, "old", number).await;
+            assert!(next >= *last + 50, "{next} after {last}");
+            run(&mut connection, &format!("CREATE SEQUENCE new{number}")).await;
+            assert_eq!(draw(&mut connection, "new", number).await, 50);
+            *last = next;
+        }
+        // They leave memory meanwhile, and do not leap again.
+        cluster.sim.sleep(A_WHILE / 5).await;
+        for (number, last) in given.into_iter().enumerate() {
+            assert_eq!(draw(&mut connection, "old", number).await, last + 50);
+            run(
+                &mut connection,
+                &format!("ALTER SEQUENCE old{number} RESTART"),
+            )
+            .await;
+            assert_eq!(draw(&mut connection, "old", number).await, 50);
+        }
+    });
+}

@@ -28,8 +28,6 @@ pub struct Advanced {
     pub lease: Timestamp,
     /// Who answered. The answer also stands if the same leader gives a later one that does.
     pub leader: (ShardId, Term),
-    /// How often the sequence's shard has gone on from a last copy, and so may have taken it back.
-    pub salvages: u32,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

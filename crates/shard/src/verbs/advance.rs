@@ -9,6 +9,9 @@
 //! A deposed leader may still have a reserve, and its numbers would be out of order. So the answer
 //! says how far the lease reaches, which the caller compares with a fresh timestamp, and a
 //! successor moves no sequence until that lease is over.
+//!
+//! A shard that has gone on from its last copy may have missed draws. So a sequence *leaps* once for
+//! each such loss that its row does not yet count, and one with no row leaps for all of them.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -48,6 +51,8 @@ struct State {
     jumped: Timestamp,
     /// The row as it will be once all proposals are applied.
     proposed_row: Option<Version>,
+    /// How many losses the position has leapt past.
+    leaps: u32,
     reserve: u64,
     used: u128,
     proposed: u128,
@@ -74,7 +79,6 @@ pub async fn advance(leader: Rc<Leader>, request: Advance) -> Result<Advanced, R
         run,
         lease: lease?,
         leader: (leader.shard, leader.term()),
-        salvages: leader.salvages,
     })
 }
 
@@ -110,8 +114,10 @@ impl Leader {
         }
         let stored = self.latest_stored(key);
         let row = stored.as_ref().and_then(|version| version.row.as_deref());
+        let (position, leaps) = row.map_or(Ok((progression.origin, 0)), Position::decode)?;
         let state = State {
-            position: row.map_or(Ok(progression.origin), Position::decode)?,
+            position: (leaps..self.salvages).fold(position, |it, _| progression.leap(it)),
+            leaps: self.salvages,
             progression,
             jumped: stored.as_ref().map_or(Timestamp::ZERO, |it| it.committed),
             proposed_row: stored,
@@ -126,6 +132,9 @@ impl Leader {
             became_logged: Signal::default(),
         });
         (self.sequences.borrow_mut()).insert(key.clone(), sequence.clone());
+        if leaps < self.salvages {
+            sequence.propose(self, &sequence.give_back_reserve());
+        }
         self.spawn(self.clone().close_when_idle(sequence.clone()));
         Ok(sequence)
     }
@@ -241,7 +250,7 @@ impl State {
             committed: self.jumped,
             row,
         };
-        let row = Some(position.encode());
+        let row = Some(position.encode(self.leaps));
         let before = self.proposed_row.replace(version(row.clone()));
         // A version that is replaced by one of its own age leaves no history.
         let replaces = before.map(|it| version(it.row));

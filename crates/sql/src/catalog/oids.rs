@@ -12,8 +12,6 @@ use crate::Failure;
 
 /// Those that a coordinator has not used when it stops are never used.
 const BLOCK: u32 = 256 * Oid::STEP;
-/// Far more than the last copy of the counter can have missed: 16,384 blocks. There is room for 240.
-const LEAP: u32 = 1 << 24;
 
 /// The unused part of a block.
 #[derive(Default)]
@@ -44,8 +42,8 @@ impl Oids {
                 cycles: false,
             },
         };
-        let first = (coordinator.draw_past_losses(counter, size.into(), LEAP)).await?;
-        let first = first.and_then(|first| u32::try_from(first).ok());
+        let run = coordinator.draw(counter, size.into()).await?;
+        let first = run.and_then(|mut run| u32::try_from(run.next()?).ok());
         let block = first.and_then(|first| Some((first, first.checked_add(size)?)));
         let exhausted =
             || SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "all OIDs have been used");

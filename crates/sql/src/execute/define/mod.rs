@@ -9,7 +9,7 @@ use std::rc::Rc;
 use bind::definition::Step;
 use schema::Table;
 use syntax::ast::definition::{Behavior, Command, Definition, Kind};
-use txn::{IfHeld, Transaction};
+use txn::{CatalogEpoch, IfHeld, Transaction};
 use value::{SqlError, SqlState};
 
 use super::Executor;
@@ -40,6 +40,7 @@ impl Executor {
             .warnings
             .drain(..)
             .for_each(|it| sink.warning(&it));
+        self.store_origins(&settled, author.txn).await?;
         author.store(&settled).await?;
         if let Command::CreateTable(create) = &definition.command
             && let Some(query) = &create.source
@@ -49,6 +50,23 @@ impl Executor {
             return Ok(CommandTag::Select(count));
         }
         Ok(CommandTag::Plain(definition.tag))
+    }
+
+    /// At a shard that has gone on from its last copy, a counter with no row may have lost it, and so
+    /// leaps. Once there may be such a shard, each new counter is therefore given its row.
+    async fn store_origins(&self, settled: &Settled, txn: &Transaction) -> Result<(), Failure> {
+        if !txn.catalog_epoch().has_leapt_since(CatalogEpoch::default()) {
+            return Ok(());
+        }
+        let (before, after) = (&settled.before, &settled.alteration.catalog);
+        for &oid in &settled.alteration.changed {
+            if let Some(new) = after.sequence(oid)
+                && before.sequence(oid).is_none_or(|old| old.id != new.id)
+            {
+                self.store_origin(new).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Runs one that commits by itself, outside any transaction of the session's.

@@ -270,6 +270,12 @@ impl Executor {
     pub async fn position_of(&self, sequence: &Sequence) -> Result<Position, Failure> {
         Ok(self.coordinator.position_of(counter(sequence)).await?)
     }
+
+    /// Stores where a sequence's new counter begins.
+    pub async fn store_origin(&self, sequence: &Sequence) -> Result<(), Failure> {
+        let stored = (self.coordinator).set_position(counter(sequence), sequence.origin);
+        Ok(stored.await?)
+    }
 }
 
 pub fn oid_named(operand: &Value) -> Option<Oid> {

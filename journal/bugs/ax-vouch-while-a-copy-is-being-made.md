@@ -4,6 +4,7 @@ Status: mended
 
 **How it showed.** One machine did not return, and nothing was lost. Yet `vouch --all` failed, or asked for `recover`, if an heir was being founded, if a
 voter was half way through a snapshot, or if a new oracle had just been given its seat. The simulator's fault `blackout` found the last of these.
+Seed 1799148913287973 of `98c9b19` was the second: one voter died for good just as another, half way through a snapshot, had crashed.
 
 **Cause.** The analysis behind `status`, `vouch` and `recover` took each for a group that was short of copies, or whose state was not yet clear.
 

@@ -4,16 +4,21 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use base::{Address, Host, NodeId, SharedCell, Signal};
+use futures_util::future::select_ok;
 use rpc::{CallError, Links, Server};
 
 use crate::edition::{Edition, Update};
-use crate::messages::{Heartbeat, JOIN_PATIENCE, Join, News, PATIENCE, Setback};
-use crate::{ClusterMap, ClusterStatus, Membership, Refusal, Reporter, Survey, Unavailable};
+use crate::messages::{AskMap, Heartbeat, JOIN_PATIENCE, Join, News, PATIENCE, Setback};
+use crate::{
+    ClusterMap, ClusterStatus, Membership, NodeInfo, Refusal, Reporter, Role, Survey, Unavailable,
+};
 
 pub(crate) const HEARTBEAT: Duration = Duration::from_millis(500);
 /// The pause between tries while the node is kept waiting: to join, for founding to end, or for
 /// the next step of a move or split.
 const EAGER_PAUSE: Duration = Duration::from_millis(100);
+/// How many data nodes a coordinator asks for their maps as it joins. The first answer will do.
+const MAX_WITNESSES: usize = 8;
 
 #[derive(Clone)]
 pub struct Client(Rc<State>);
@@ -41,7 +46,10 @@ impl Client {
             let report = reporter.report();
             let join = Join { report, membership };
             match apply(links, &mut oracles, &mut pause, &join).await {
-                Ok(admitted) => break admitted,
+                Ok((id, map)) => match superseding(links, reporter, &map).await {
+                    Some(restored) => oracles = restored.oracles(),
+                    None => break (id, map),
+                },
                 Err(Some(Setback::Refused(refusal))) => return Err(refusal),
                 Err(Some(setback)) => reporter.waiting(setback),
                 Err(None) => reporter.waiting(Unavailable),
@@ -157,6 +165,26 @@ impl Client {
             version: self.map().version(),
         }
     }
+}
+
+/// Oracles that were given up may still run, and admit a node to a map that has since been restored
+/// without them. A data node's own disk would say so. A coordinator has none, and asks the data nodes.
+async fn superseding(
+    links: &Links,
+    reporter: &Reporter,
+    map: &ClusterMap,
+) -> Option<Rc<ClusterMap>> {
+    let is_coordinator = reporter.profile().role == Role::Coordinator;
+    let witnesses = map.nodes_of(Role::Data).filter(|_| is_coordinator);
+    let above = map.version();
+    let ask = |it: &NodeInfo| Box::pin(links.to(&it.address).call(&AskMap { above }, PATIENCE));
+    let calls = Vec::from_iter(witnesses.take(MAX_WITNESSES).map(ask));
+    let later = match calls.is_empty() {
+        true => reporter.map()?,
+        false => select_ok(calls).await.ok()?.0?,
+    };
+    let is_superseded = later.cluster() == map.cluster() && later.restored_at() > map.restored_at();
+    (is_superseded && !base::planted!("join-through-the-evicted")).then_some(later)
 }
 
 /// Asks once that an oracle be admitted as a spare. Fails with the most telling answer, if any.

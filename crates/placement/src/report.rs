@@ -109,7 +109,7 @@ impl Reporter {
         self.0.map.replace(Some(Box::new(map)));
     }
 
-    fn map(&self) -> Option<Rc<ClusterMap>> {
+    pub(crate) fn map(&self) -> Option<Rc<ClusterMap>> {
         self.0.map.borrow().as_ref().map(|map| map())
     }
 

@@ -46,6 +46,7 @@ const STAGED_BUGS: &[&str] = &[
     "heed-a-void-grave",
     "heed-an-earlier-attempt",
     "hold-by-any-reckoners-terms",
+    "join-through-the-evicted",
     "keep-the-snapshots-privileges",
     "keep-to-an-evicted-primary",
     "move-an-exported-snapshot",

@@ -8,6 +8,7 @@
 //! Each round acts on a fresh survey, so the command may be interrupted and run again.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use base::{GroupId, ShardId, Timestamp};
 use placement::messages::{PATIENCE, Recover};
@@ -19,6 +20,9 @@ use replica::Salvage;
 
 use super::vouch::{PAUSE, RECOVERY_PATIENCE, is_all_led, what_waits};
 use super::{Admin, VouchError};
+
+/// How long the leader of a restored map has to find a coordinator that only data nodes can reach.
+const SEARCH_FOR_STRAYS: Duration = Duration::from_secs(5);
 
 /// What an operator must agree to.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -87,6 +91,7 @@ impl Admin {
         let mut word = self.take_word().await.map_err(VouchError::from)?;
         let (mut agreed, mut done) = (RecoveryPlan::default(), BTreeSet::new());
         let mut deadline = self.host.now() + RECOVERY_PATIENCE;
+        let mut led_since = None;
         loop {
             let began = self.host.now();
             let survey = self.survey().await.map_err(VouchError::from)?;
@@ -109,7 +114,11 @@ impl Admin {
                 }
                 if !agreed.groups.is_empty() {
                     self.use_word(&mut word, &findings).await?;
-                    for group in self.take_next_steps(&scene).await {
+                    led_since = scene.is_map_led().then(|| led_since.unwrap_or(began));
+                    let has_searched = led_since.is_some_and(|it| began - it >= SEARCH_FOR_STRAYS);
+                    let is_all_told = scene.stray().is_none()
+                        && (has_searched || scene.has_heard_every_coordinator());
+                    for group in self.take_next_steps(&scene, is_all_told).await {
                         done.insert(group);
                         deadline = self.host.now() + RECOVERY_PATIENCE;
                     }
@@ -122,8 +131,9 @@ impl Admin {
         }
     }
 
-    /// Returns the groups whose survivors have taken their orders.
-    async fn take_next_steps(&self, scene: &Scene<'_>) -> Vec<GroupId> {
+    /// Returns the groups whose survivors have taken their orders. The oracle's waits until all that can
+    /// be told know which oracles are given up.
+    async fn take_next_steps(&self, scene: &Scene<'_>, is_all_told: bool) -> Vec<GroupId> {
         let (survey, mut done) = (scene.survey, Vec::new());
         let lost = scene.last_copies.iter().flat_map(|(it, _)| &it.down);
         let unevicted: Vec<_> = lost.filter(|it| it.standing != Standing::Evicted).collect();
@@ -146,7 +156,7 @@ impl Admin {
                 None if finding.group == GroupId::MAP && survey.best_informed().is_none() => {
                     (scene.map).salvage_commands(finding.down.iter().map(|it| it.id))
                 }
-                None if scene.has_heard_every_shard() && scene.stray().is_none() => {
+                None if scene.has_heard_every_shard() && is_all_told => {
                     oracle::salvage_commands(scene.last_used(|_| true))
                 }
                 None => continue,
@@ -247,6 +257,11 @@ impl<'a> Scene<'a> {
         let is_final =
             |it: &Finding<'_>| matches!(it.prognosis, Prognosis::Led | Prognosis::NoCopy);
         self.is_map_led() && self.shards().all(is_final)
+    }
+
+    fn has_heard_every_coordinator(&self) -> bool {
+        let mut coordinators = self.map.nodes_of(Role::Coordinator);
+        coordinators.all(|it| self.survey.of(it).is_some())
     }
 
     fn reports(&self) -> impl Iterator<Item = &ShardReport> {

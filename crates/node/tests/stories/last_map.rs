@@ -2,9 +2,11 @@
 
 use base::ShardId;
 use node::{RecoverError, Refusal, SplitOrder, Spread, StartError};
+use rpc::Method;
 
 use crate::cluster::{A_WHILE, Cluster, DATA, ORACLES, integers, tell, tell_catching};
 use crate::last_copy::{COUNT, add_to_every_row, count, fill, recover, replace};
+use crate::last_of_a_split::lose_every;
 use crate::oracles::{add_spare, admin, remove, through};
 
 const NEWCOMERS: [&str; 3] = ["data-4", "data-5", "data-6"];
@@ -192,6 +194,35 @@ fn a_coordinator_that_reaches_the_last_oracle_leaves_the_evicted_that_still_run(
 }
 
 #[test]
+fn a_coordinator_that_reaches_only_the_evicted_is_told_by_way_of_a_data_node() {
+    tell_catching(&["know-no-relays"], async |cluster| {
+        fill(cluster).await;
+        let mut astray = cluster.connect_through("coordinator-2").await;
+        let unreached = ["oracle-3", "operator"].map(|it| cluster.machine(it));
+        (cluster.sim.network()).isolate(&cluster.machine("coordinator-2"), &unreached);
+        recover_while_two_oracles_run(cluster).await;
+        add_to_every_row(cluster).await;
+        assert_eq!(integers(&mut astray, COUNT).await, [20, 40]);
+    });
+}
+
+#[test]
+fn a_coordinator_that_starts_while_the_evicted_still_run_waits_for_the_last_oracle() {
+    tell_catching(&["join-through-the-evicted"], async |cluster| {
+        fill(cluster).await;
+        recover_while_two_oracles_run(cluster).await;
+        add_to_every_row(cluster).await;
+        let (network, name) = (cluster.sim.network(), "coordinator-2");
+        network.isolate(&cluster.machine(name), [&cluster.machine("oracle-3")]);
+        let start = cluster.launch(name, cluster.config(name));
+        assert!(cluster.sim.host().timeout(A_WHILE, start).await.is_err());
+        network.heal();
+        let mut connection = cluster.connect_through(name).await;
+        assert_eq!(integers(&mut connection, COUNT).await, [20, 40]);
+    });
+}
+
+#[test]
 fn a_timestamp_from_evicted_oracles_commits_nothing_below_a_later_version() {
     tell_catching(&["commit-below-a-later-version"], async |cluster| {
         fill(cluster).await;
@@ -200,6 +231,8 @@ fn a_timestamp_from_evicted_oracles_commits_nothing_below_a_later_version() {
         astray.query(add).await.unwrap();
         let unreached = ["oracle-3", "operator"].map(|it| cluster.machine(it));
         (cluster.sim.network()).isolate(&cluster.machine("coordinator-2"), &unreached);
+        // Nor can it be told by way of a data node.
+        lose_every(cluster, Method::Relay);
         recover_while_two_oracles_run(cluster).await;
         add_to_every_row(cluster).await;
         let added = cluster.sim.host().timeout(A_WHILE, astray.query(add)).await;
@@ -218,6 +251,7 @@ fn nor_does_it_commit_below_a_snapshot_that_has_read_the_row() {
         astray.query(add).await.unwrap();
         let unreached = ["oracle-3", "operator"].map(|it| cluster.machine(it));
         (cluster.sim.network()).isolate(&cluster.machine("coordinator-2"), &unreached);
+        lose_every(cluster, Method::Relay);
         recover_while_two_oracles_run(cluster).await;
         let mut reader = cluster.connect().await;
         reader.query("BEGIN").await.unwrap();

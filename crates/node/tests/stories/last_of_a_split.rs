@@ -5,8 +5,8 @@ use node::{RecoverError, SplitOrder};
 use rpc::{Label, Method};
 use simhost::Fate;
 
-use crate::cluster::{A_WHILE, Cluster, DATA, tell_catching};
-use crate::last_copy::{add_to_every_row, count, fill, leave_behind, recover};
+use crate::cluster::{A_WHILE, Cluster, DATA, tell, tell_catching};
+use crate::last_copy::{add_to_every_row, count, fill, leave_behind, recover, replace};
 
 const HEIRS: [&str; 3] = ["data-4", "data-5", "data-6"];
 
@@ -22,7 +22,7 @@ async fn split(cluster: &Cluster<'_>) -> ShardId {
     cluster.admin().split(&order).await.unwrap()
 }
 
-fn lose_every(cluster: &Cluster<'_>, lost: Method) {
+pub fn lose_every(cluster: &Cluster<'_>, lost: Method) {
     cluster.sim.network().intercept(move |frame| {
         let is_lost = |label| matches!(label, Label::Request(method, _) if method == lost);
         match rpc::labels(frame.bytes).any(is_lost) {
@@ -98,5 +98,34 @@ fn an_heir_that_is_being_founded_does_not_hold_up_a_word_for_all() {
         cluster.sim.sleep(A_WHILE / 5).await;
         assert_eq!(cluster.admin().vouch_for_all().await.unwrap(), ["data-2"]);
         assert_eq!(count(cluster).await, [20, 20]);
+    });
+}
+
+#[test]
+fn a_source_that_missed_nested_splits_goes_on_and_so_does_a_copy_of_it_later() {
+    tell(async |cluster| {
+        start(cluster).await;
+        leave_behind(cluster, "data-2", DATA);
+        let admin = cluster.admin();
+        let first = split(cluster).await;
+        admin.await_heir(first).await.unwrap();
+        for shard in [first, ShardId(0)] {
+            cluster.settled().await;
+            let (at, onto) = (None, HEIRS.map(str::to_owned).into());
+            let heir = admin.split(&SplitOrder { shard, at, onto }).await.unwrap();
+            admin.await_heir(heir).await.unwrap();
+        }
+        cluster.crash(&["data-1", "data-3"]);
+        recover(cluster).await;
+        add_to_every_row(cluster).await;
+        replace(cluster, &[]).await;
+        let status = cluster.settled().await;
+        let mut lost = status.shards[0].group.replicas.clone();
+        lost.sort();
+        assert_eq!(lost[0], "data-2");
+        cluster.crash(&[&lost[0], &lost[1]]);
+        recover(cluster).await;
+        add_to_every_row(cluster).await;
+        assert_eq!(count(cluster).await, [20, 60]);
     });
 }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::NodeId;
+use base::{Address, NodeId};
 use futures_util::future::join_all;
 
 use super::State;
@@ -46,8 +46,14 @@ impl State {
     }
 
     /// Oracles that were given up may still run, and a node that hears from those asks no other. So
-    /// once the map has been restored, its leader goes to the nodes that do not come to it.
+    /// once the map has been restored, its leader goes to the nodes that do not come to it. One that
+    /// it cannot reach may still be reading from the data nodes, so it also goes by way of those.
     pub(super) async fn seek_strays(self: Rc<Self>) {
+        let keeper = Rc::downgrade(&self);
+        self.links.set_relays(move |peer| {
+            let relays = keeper.upgrade().and_then(|it| it.relays_to_stray(peer));
+            relays.unwrap_or_default()
+        });
         let mut found = BTreeSet::new();
         loop {
             let restored = || {
@@ -67,6 +73,13 @@ impl State {
             found.extend(told.map(|(node, _)| (node.id, since)));
             self.host.sleep(SEARCH_PAUSE).await;
         }
+    }
+
+    fn relays_to_stray(&self, peer: &Address) -> Option<Vec<Address>> {
+        let map = self.map().ok().filter(|it| it.restored_at().is_some())?;
+        let mut nodes = map.members().filter(|it| it.role != Role::Oracle);
+        let stray = nodes.find(|it| it.address == *peer)?;
+        Some(map.relays(stray.id, peer))
     }
 
     /// Returns the version that `node` then holds. Only one that answers is sent the map.

@@ -2,7 +2,7 @@
 
 use futures_lite::future::zip;
 use rpc::Method;
-use shard::protocol::Outcome;
+use shard::protocol::{Ask, Decide, Outcome, Refusal};
 use simhost::Fate;
 
 use crate::stage::{Alice, Bob, MILLISECOND, Passage, SECOND, divert, state, tell, tell_catching};
@@ -13,6 +13,24 @@ fn a_commit_that_is_asked_for_twice_has_one_timestamp() {
         let transfer = bank.prepared_transfer().await;
         let first = transfer.commit().await;
         assert_eq!(transfer.commit().await, first);
+    });
+}
+
+/// The reader's oracle is a minute ahead of the home's, as the last oracle is of those that it evicted.
+#[test]
+fn a_home_whose_oracle_is_behind_a_readers_commits_nothing_below_that_reader() {
+    tell_catching(&["commit-below-a-later-version"], async |bank| {
+        let transfer = bank.prepared_transfer().await;
+        let ask = Ask {
+            snapshot: bank.now().await + 60 * SECOND,
+            ..transfer.ask_about(&transfer)
+        };
+        let txn = ask.writers[0];
+        assert_eq!(bank.call(Alice, ask).await.unwrap(), [false]);
+        let mut decide = Decide::abort(txn);
+        decide.proposal = Outcome::Committed(bank.now().await);
+        let answer = bank.call(Alice, decide).await;
+        assert!(matches!(answer, Err(Refusal::Overtaken)), "{answer:?}");
     });
 }
 

@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use base::ShardId;
+use futures_util::future::join;
+use node::ClusterStatus;
 use simhost::Stream;
 use workload::connection::Connection;
 
-use crate::cluster::{A_WHILE, Cluster, ORACLES, integers, tell_catching};
+use crate::cluster::{A_WHILE, Cluster, ORACLES, integers, tell, tell_catching};
 
 const DATA: [&str; 5] = ["data-1", "data-2", "data-3", "data-4", "data-5"];
 /// Of the five. The graves are at shard 0.
@@ -164,5 +166,31 @@ fn no_sequence_repeats_a_number_that_its_last_copy_had_missed_and_new_ones_skip_
             .await;
             assert_eq!(draw(&mut connection, "old", number).await, 50);
         }
+    });
+}
+
+/// The shard goes on before the oracle, whose recovery starts the new epoch. So the lost must not get back in.
+#[test]
+fn a_lost_truncation_is_void_though_an_oracle_returns_in_the_middle_of_the_recovery() {
+    tell(async |cluster| {
+        let mut connection = fill(cluster).await;
+        lose_two_copies(cluster, CATALOG, run(&mut connection, "TRUNCATE t")).await;
+        cluster.crash(&["oracle-1", "oracle-2", "coordinator-1"]);
+        cluster.settled().await;
+        let come_back = async {
+            let is_led = |it: &ClusterStatus| {
+                let shard = it.shards.iter().find(|it| it.id == CATALOG);
+                it.map.leader.is_some() && shard.is_some_and(|it| it.group.leader.is_some())
+            };
+            cluster.status_when(is_led).await;
+            for name in &ORACLES[..2] {
+                cluster.refusal(name, cluster.config(name)).await;
+                cluster.crash(&[name]);
+            }
+        };
+        join(recover(cluster), come_back).await;
+        let mut connection = cluster.connect().await;
+        cluster.sim.sleep(12 * RETENTION).await;
+        assert_eq!(integers(&mut connection, COUNT).await, [100]);
     });
 }

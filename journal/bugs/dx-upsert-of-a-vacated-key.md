@@ -6,7 +6,6 @@ Status: mended
 
 **Cause.** Both proposals met the same row before either had changed it.
 
-**Fix.** The later one tries again. A statement that holds its changes back, because it reads a table that its transaction has
-written, still gets the error, and stores nothing.
+**Fix.** The later one tries again. Two kinds of statement [still get the error](dx-upsert-needless-cardinality-error.md).
 
 **Test.** `tests/sql/postgres/needless_errors.slt`.

@@ -136,12 +136,23 @@ impl Scope<'_> {
             CallArguments::Distinct(arguments) => (&arguments[..], Duplicates::Drop),
         };
         let mut arguments = self.bind_all(arguments)?;
-        let keys = self.bind_all(call.order.iter().map(|by| &by.expression))?;
         check_grouping(call, &arguments)?;
+        // The parts are bound in PostgreSQL's order, so that of two mistakes the same is reported.
+        let order = || call.order.iter().map(|by| &by.expression);
+        let mut keys = Vec::new();
         if call.within_group {
+            keys = self.bind_all(order())?;
             arguments.extend_from_slice(&keys);
         }
+        let filter = call.filter.as_ref().map(|filter| {
+            self.within(Clause::Plain("FILTER"), |it| it.condition("FILTER", filter))
+        });
+        let filter = filter.transpose()?;
         let (mut aggregate, ty) = self.plain_aggregate(name, arguments.clone())?;
+        if !call.within_group {
+            keys = self.bind_all(order())?;
+        }
+        aggregate.filter = filter;
         aggregate.duplicates = duplicates;
         if duplicates == Duplicates::Drop {
             arguments
@@ -161,10 +172,6 @@ impl Scope<'_> {
             check_ordered(ty)?;
             aggregate.order.push(by.key(aggregate.arguments.len()));
             aggregate.arguments.push(key);
-        }
-        if let Some(filter) = &call.filter {
-            let bind = |scope: &mut Self| scope.condition("FILTER", filter);
-            aggregate.filter = Some(self.within(Clause::Plain("FILTER"), bind)?);
         }
         Ok((aggregate, ty))
     }

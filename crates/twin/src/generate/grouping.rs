@@ -14,14 +14,22 @@ pub struct Grouped {
 }
 
 impl Generator {
-    /// `kinds` are those that the select list will want.
-    pub(super) fn group(&mut self, rows: &Place, from: &From, kinds: &[Kind]) -> Grouped {
+    /// `clauses` are FROM and WHERE, and `kinds` are those that the select list will want.
+    pub(super) fn group(
+        &mut self,
+        rows: &Place,
+        from: &From,
+        clauses: &str,
+        kinds: &[Kind],
+    ) -> Grouped {
         let mut place = rows.clone();
+        let mut free = rows.own.clone();
+        free.retain(|column| !may_be_equated(column, clauses));
         let (clause, keys, is_plain) = match self.rng.u8(..100) {
             0..18 => (String::new(), Vec::new(), true),
             // In grouping sets, PostgreSQL 15 confuses two columns of a query that are the same.
-            18..34 if from.is_stored => {
-                let keys = self.some(&rows.own, 3);
+            18..34 if from.is_stored && !free.is_empty() => {
+                let keys = self.some(&free, 3);
                 (self.grouping_sets(&keys), keys, false)
             }
             34..44 if !from.key.is_empty() => (texts(&from.key).join(", "), rows.own.clone(), true),
@@ -156,6 +164,15 @@ impl Generator {
         let (name, argument) = self.rng.choice(choices)?;
         Some(format!("{name}({distinct}{})", self.value(rows, argument)))
     }
+}
+
+/// PostgreSQL 15 holds to an equality even where a grouping set has put a null in the column. So it
+/// gives one row, not two, for `SELECT DISTINCT a FROM t WHERE a = 0 GROUP BY ROLLUP (a, b)`.
+fn may_be_equated(column: &Term, clauses: &str) -> bool {
+    let name = column.text.split('.').next_back().unwrap_or_default();
+    let equalities = [" = ", " IN ", "NOT (", " USING "];
+    clauses.contains(" NATURAL ")
+        || (clauses.contains(name) && equalities.iter().any(|it| clauses.contains(it)))
 }
 
 /// How many digits an average has depends on how its inputs are written, so it is rounded.

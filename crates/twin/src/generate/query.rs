@@ -170,7 +170,9 @@ impl Generator {
             && definitions.len() < 3
             && self.chance(if place.runs == 1 { 22 } else { 8 })
         {
-            let (name, kinds, inside) = (self.alias(), self.kinds(), place.inside());
+            // No slip may name it: PostgreSQL would look for a hint to give, and can fail at that.
+            let name = self.alias() + "c";
+            let (kinds, inside) = (self.kinds(), place.inside());
             let query = if self.chance(30) {
                 keyword = "WITH RECURSIVE";
                 self.recursion(&inside, &name, &kinds)

@@ -46,7 +46,7 @@ impl Generator {
             if is_free {
                 kinds.push(self.pick(&[Kind::BigInt, Kind::BigInt, Kind::Numeric, Kind::Array]));
             }
-            let grouped = self.group(&place, &from, kinds);
+            let grouped = self.group(&place, &from, &clauses, kinds);
             clauses += &grouped.clauses;
             (place, identity) = (grouped.place, grouped.identity);
         }

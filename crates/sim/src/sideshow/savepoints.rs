@@ -226,24 +226,30 @@ impl Sideshow for Nests {
         Ok(())
     }
 
+    /// With pages of one row, to read every nest can take longer than a snapshot may live. But each
+    /// commit adds to `nested`, so all that is read while that stays the same is of one state.
     async fn judge(&self, stage: &mut Stage<'_>) -> Result<(), Halt> {
-        stage.client.execute("BEGIN").await?;
-        let committed = stage.client.execute("SELECT nest FROM nested").await?;
-        let (committed, outcomes) = (committed.integers(), self.outcomes.borrow().clone());
-        let mut shared = 0;
-        for (nest, works) in outcomes {
-            let place = match committed.contains(&vec![nest]) {
+        let list = "SELECT nest FROM nested ORDER BY nest";
+        let committed = stage.client.execute(list).await?.integers();
+        let (outcomes, mut nests) = (self.outcomes.borrow().clone(), Vec::new());
+        for (nest, works) in &outcomes {
+            let place = match committed.contains(&vec![*nest]) {
                 true => works.len() - 1,
                 false => 0,
             };
-            let (rows, work) = (read_nest(stage, nest).await?, &works[place]);
+            nests.push((read_nest(stage, *nest).await?, &works[place]));
+        }
+        let sum = read_shared(stage).await?;
+        if stage.client.execute(list).await?.integers() != committed {
+            return Err(Failure::Disconnected.into());
+        }
+        let mut shared = 0;
+        for (rows, work) in nests {
             demand(rows == work.rows, || {
                 format!("a nest holds {rows:?}, and not {work:?}")
             })?;
             shared += work.shared;
         }
-        let sum = read_shared(stage).await?;
-        stage.client.execute("COMMIT").await?;
         demand(sum == shared, || {
             format!("the shared rows hold {sum}, and not {shared}")
         })

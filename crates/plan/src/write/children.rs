@@ -7,15 +7,17 @@ use value::{Assignment, Comparison, Expr, Operation, Value};
 
 use super::{Departure, Link, Reference};
 
-/// Gives the place in `links`, which are of one foreign key, of one that a child refers to.
+/// Gives the place in `links`, which are of one foreign key, of one that a child refers to, and
+/// then that child's primary key.
 pub fn any_child(links: &[Link]) -> Relation {
     let numbered = (links.iter().zip(0..))
         .map(|(link, place)| link.values.iter().cloned().chain([Value::Integer(place)]));
     let reference = &links[0].reference;
     let (choice, mut columns) = reference.children_of(numbered.map(Vec::from_iter).collect());
-    let place = columns.split_off(reference.referring.len());
+    let mut outputs = columns.split_off(reference.referring.len());
+    outputs.extend(reference.child.key.iter().copied().map(Expr::Column));
     Relation::Limit(Box::new(Limit {
-        input: choice.rows.filter(choice.filter).project(place),
+        input: choice.rows.filter(choice.filter).project(outputs),
         offset: None,
         count: Some(Expr::Constant(Value::Integer(1))),
         ties: None,

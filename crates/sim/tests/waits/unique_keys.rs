@@ -82,3 +82,24 @@ fn key_share_gives_the_snapshots_row_unless_a_unique_column_has_changed() {
         });
     }
 }
+
+#[test]
+fn a_parent_waits_for_whoever_is_deleting_its_child() {
+    let delete = "DELETE FROM child";
+    for (change, release, answer) in [
+        (delete, "COMMIT", "DELETE 1"),
+        (delete, "ROLLBACK", "23503"),
+        (
+            delete,
+            "INSERT INTO child VALUES (2, 10); COMMIT",
+            "DELETE 1",
+        ),
+        ("SELECT FROM child FOR UPDATE", "COMMIT", "23503"),
+    ] {
+        tell(SCHEMA, async |pair| {
+            pair.first(&format!("BEGIN; {change}")).await;
+            let departure = "DELETE FROM parent WHERE id = 2";
+            assert_eq!(pair.waiting(departure, release).await, answer, "{release}");
+        });
+    }
+}

@@ -7,10 +7,11 @@ use std::mem;
 use std::rc::Rc;
 use std::slice::from_ref;
 
+use base::{HashSet, Key};
 use plan::{Annex, Batch, Departure, End, Link, Node};
 use schema::ReferentialAction;
 use txn::{Change, Isolation, Written};
-use value::Value;
+use value::{Value, key};
 
 use crate::Failure;
 use crate::execute::{Context, Parameters, Row, Run, Stream};
@@ -43,17 +44,17 @@ impl Context<'_> {
         self.check(self.defer(doubtful)?).await
     }
 
-    async fn peeking(
+    async fn peeking<T>(
         &self,
-        work: impl Future<Output = Result<(), Failure>>,
-    ) -> Result<(), Failure> {
+        work: impl Future<Output = Result<T, Failure>>,
+    ) -> Result<T, Failure> {
         if base::planted!("look-for-children-in-the-snapshot") {
             return work.await;
         }
         self.txn().await.peek().await?;
-        work.await?;
+        let outcome = work.await?;
         self.txn().await.end_peek();
-        Ok(())
+        Ok(outcome)
     }
 
     /// What these actions lead to is left in the aftermath, for the next turn.
@@ -158,12 +159,21 @@ impl Context<'_> {
         Ok(missing)
     }
 
+    /// At READ COMMITTED, as in PostgreSQL, a parent waits for whoever is deleting the child in its
+    /// way. It is locked and so gets no new children, which is why this ends.
     async fn refuse_children(&self, links: &[Link]) -> Result<(), Failure> {
-        let Some(broken) = self.with_child(links).await? else {
-            return Ok(());
-        };
-        self.note_as_read(broken).await?;
-        Err(broken.violation().into())
+        let may_wait = self.txn().await.isolation() == Isolation::ReadCommitted;
+        let (mut found, mut locked) = (self.with_child(links).await?, HashSet::default());
+        while let Some((broken, child)) = found {
+            if !(may_wait && broken.end == End::Parent && locked.insert(child.clone())) {
+                self.note_as_read(broken).await?;
+                return Err(broken.violation().into());
+            }
+            let lock = vec![(child, Change::KEY_SHARE)];
+            self.send_round(&broken.reference.child, lock).await?;
+            found = Box::pin(self.peeking(self.with_child(links))).await?;
+        }
+        Ok(())
     }
 
     /// A serializable transaction that outlives a violation may act on it, so both of its ends are
@@ -180,12 +190,14 @@ impl Context<'_> {
         self.with_child(from_ref(broken)).await.map(drop)
     }
 
-    /// One of `links`, which are of one foreign key, that a child refers to.
-    async fn with_child<'l>(&self, links: &'l [Link]) -> Result<Option<&'l Link>, Failure> {
+    /// One of `links`, which are of one foreign key, that a child refers to, and that child's key.
+    async fn with_child<'l>(&self, links: &'l [Link]) -> Result<Option<(&'l Link, Key)>, Failure> {
         for links in links.chunks(MAX_PARENTS) {
             let (query, annex) = plan::lone_query(&plan::any_child(links), &self.run.catalog)?;
-            if let Some([Value::Integer(place)]) = self.first_row(&query, annex).await?.as_deref() {
-                return Ok(links.get(*place as usize));
+            let row = self.first_row(&query, annex).await?;
+            if let Some([Value::Integer(place), child @ ..]) = row.as_deref() {
+                let child = key::encode(links[0].reference.child.id, child);
+                return Ok(links.get(*place as usize).map(|link| (link, child)));
             }
         }
         Ok(None)

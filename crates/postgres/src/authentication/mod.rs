@@ -147,7 +147,12 @@ pub async fn authenticate(
         None => signature.ok_or("the password is wrong"),
     };
     let delay =
-        (caller.authenticator).count(caller.source, name, verdict.is_ok(), host.wall_clock())?;
+        (caller.authenticator).count(caller.source, name, verdict.is_ok(), host.wall_clock());
+    if delay.is_err() {
+        // Whoever tries again at once would otherwise take every place that comes free.
+        host.sleep(throttle::MAX_DELAY).await;
+    }
+    let delay = delay?;
     if let Err(reason) = verdict {
         let from = caller.address;
         tracing::warn!(target: "audit", role = ?name, %from, reason, "refused a login");

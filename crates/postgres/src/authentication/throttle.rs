@@ -12,10 +12,12 @@ use std::time::Duration;
 const FREE_FAILURES_OF_A_ROLE: u32 = 3;
 const FREE_FAILURES_OF_AN_ADDRESS: u32 = 30;
 const FIRST_DELAY: Duration = Duration::from_millis(125);
-const MAX_DELAY: Duration = Duration::from_secs(1);
+pub const MAX_DELAY: Duration = Duration::from_secs(1);
 /// How long each further failure holds up the next verdict for its role, and for its address.
-const TURN_OF_A_ROLE: Duration = Duration::from_millis(100);
+const TURN_OF_A_ROLE: Duration = Duration::from_millis(40);
 const TURN_OF_AN_ADDRESS: Duration = Duration::from_millis(25);
+/// Nobody waits for this much of a queue, so a pool that starts with a wrong password causes none.
+const FREE_QUEUE: Duration = Duration::from_secs(2);
 /// An attempt that would queue for longer is given no verdict.
 const MAX_QUEUE: Duration = Duration::from_secs(10);
 /// Failures are forgotten once there has been none for this long.
@@ -65,7 +67,8 @@ impl Throttle {
 
     fn queue(&mut self, source: IpAddr, role: &str, now: Duration) -> Duration {
         let of_role = self.failures((source, role), now).queue_at(now);
-        of_role.max(self.failures(source, now).queue_at(now))
+        let longest = of_role.max(self.failures(source, now).queue_at(now));
+        longest.saturating_sub(FREE_QUEUE)
     }
 
     pub fn note_failure(&mut self, source: IpAddr, role: &str, now: Duration) {
@@ -134,9 +137,33 @@ mod tests {
                 throttle.note_failure(GUESSER, "teller", NOW);
             }
         }
-        assert!(delays.len() < 110 && delays.last() == Some(&MAX_QUEUE));
-        assert!(delays.iter().filter(|it| **it <= MAX_DELAY).count() < 15);
+        assert!(delays.len() < 310 && delays.last() == Some(&MAX_QUEUE));
+        assert!(delays.iter().filter(|it| **it <= MAX_DELAY).count() < 80);
         assert!(!throttle.is_swamped(GUESSER, "teller", NOW + MAX_DELAY));
+    }
+
+    /// The longest wait of a right password for `role`, while that many connections fail at
+    /// `teller`'s, each again as soon as it is told.
+    fn longest_wait_beside(connections: usize, role: &str) -> Duration {
+        let (mut throttle, mut longest) = (Throttle::default(), Duration::ZERO);
+        let mut turns = vec![NOW; connections];
+        for _ in 0..5000 {
+            let turn = turns.iter_mut().min().unwrap();
+            let now = *turn;
+            assert!(!throttle.is_swamped(GUESSER, role, now));
+            assert!(!throttle.is_swamped(GUESSER, "teller", now));
+            longest = longest.max(throttle.delay(GUESSER, role, now));
+            *turn += throttle.delay(GUESSER, "teller", now);
+            throttle.note_failure(GUESSER, "teller", now);
+        }
+        longest
+    }
+
+    #[test]
+    fn a_pool_with_a_stale_password_keeps_out_nobody_at_its_address() {
+        assert_eq!(longest_wait_beside(25, "teller"), MAX_DELAY);
+        assert_eq!(longest_wait_beside(75, "auditor"), MAX_DELAY);
+        assert!(longest_wait_beside(240, "teller") < MAX_QUEUE);
     }
 
     #[test]

@@ -23,6 +23,7 @@ async fn what_nobody_counts_fails_its_statement_before_it_fills_the_coordinator(
     for statement in [
         format!("SELECT * FROM k WHERE a = repeat('x', 4000000) AND b IN ({numbers})"),
         "SELECT count(pg_advisory_unlock(g)) FROM generate_series(1, 15000000) g".to_owned(),
+        "SELECT to_char(now(), '\"' || repeat('x', 15000000)) IS NULL".to_owned(),
         format!(
             "SELECT {} FROM (SELECT array_fill(1e-16383, ARRAY[1000]) AS a OFFSET 0) s",
             list("a", 70)
@@ -50,6 +51,15 @@ async fn what_can_be_done_a_little_at_a_time_stays_within_memory() {
         client.batch_execute(statement).await.expect(statement);
         assert_took_at_most(&cluster, COORDINATOR, MEMORY_MIB);
     }
+}
+
+#[tokio::test]
+async fn text_with_too_many_pieces_is_refused_before_they_are_listed() {
+    let (cluster, client) = start_small().await;
+    let split = "SELECT string_to_array(repeat('x', 16000000), NULL)";
+    let error = client.batch_execute(split).await.unwrap_err();
+    assert_eq!(state(&error), "54000");
+    assert_took_at_most(&cluster, COORDINATOR, MEMORY_MIB / 2);
 }
 
 #[tokio::test]

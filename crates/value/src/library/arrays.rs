@@ -1,6 +1,7 @@
 //! Measuring, joining and searching arrays, and turning them to and from text.
 
 use std::collections::BTreeSet;
+use std::iter;
 
 use super::{Answer, Arguments, Library, strings};
 use crate::composite::check_count;
@@ -297,17 +298,19 @@ fn to_string(a: &Arguments<'_>) -> Answer<Option<String>> {
 /// The pieces of `(text, delimiter, null)`. With no delimiter, each character is one.
 pub(super) fn split(a: &Arguments<'_>) -> Answer<Vec<Value>> {
     let (text, null) = (a.text(0)?, a.optional(2, Arguments::text)?);
-    // The pieces are listed before they can be counted.
     base::effort::spend(size_of::<Value>() * text.len());
-    let pieces: Vec<&str> = match a.optional(1, Arguments::text)? {
-        _ if text.is_empty() => Vec::new(),
-        None => text.split_inclusive(|_| true).collect(),
-        Some("") => vec![text],
-        Some(delimiter) => text.split(delimiter).collect(),
+    let delimiter = a.optional(1, Arguments::text)?;
+    let pieces = || -> Box<dyn Iterator<Item = &str>> {
+        match delimiter {
+            _ if text.is_empty() => Box::new(iter::empty()),
+            None => Box::new(text.split_inclusive(|_| true)),
+            Some("") => Box::new(iter::once(text)),
+            Some(delimiter) => Box::new(text.split(delimiter)),
+        }
     };
-    check_count(pieces.len())?;
-    Ok(pieces
-        .into_iter()
+    // Counted first, since even a list of them could take sixteen times the text.
+    check_count(pieces().count())?;
+    Ok(pieces()
         .map(|it| Some(it).filter(|it| Some(*it) != null).into())
         .collect())
 }

@@ -142,9 +142,11 @@ enum Piece<'a> {
 
 fn pieces(mut picture: &str) -> Vec<Piece<'_>> {
     const EFFORT_FOR_A_PIECE: usize = 256;
-    base::effort::spend(EFFORT_FOR_A_PIECE * picture.len());
+    base::effort::foresee(EFFORT_FOR_A_PIECE * picture.len());
     let (mut pieces, mut is_quoted) = (Vec::new(), false);
     loop {
+        // Piece by piece, so that the list can be stopped as it grows.
+        base::effort::spend(EFFORT_FOR_A_PIECE);
         if !is_quoted {
             let prefix = take_any(&mut picture, &["FM", "fm", "TM", "tm"]);
             if let Some((spelling, code)) = code_at(picture) {

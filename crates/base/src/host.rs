@@ -151,7 +151,16 @@ impl Host {
 
     /// Runs `work` so that it can [pause](effort::pause), and so that a panic ends only `work`.
     pub fn contain<F: Future>(&self, work: F) -> impl Future<Output = Result<F::Output, Fault>> {
-        effort::contain(self, work)
+        effort::contain(self, work, || false)
+    }
+
+    /// The same, but a lack of [`memory`] does not stop `work` while it is shielded.
+    pub fn contain_shielded<F: Future>(
+        &self,
+        work: F,
+        is_shielded: impl Fn() -> bool,
+    ) -> impl Future<Output = Result<F::Output, Fault>> {
+        effort::contain(self, work, is_shielded)
     }
 
     /// Runs a pure `job` of unknown cost off this thread, as [`compute_in`](Self::compute_in) does.

@@ -133,11 +133,14 @@ fn look() -> Option<i64> {
     found
 }
 
-/// Drops `work` at one of its waits if it grows by more than its allowance.
+/// Drops `work` if it grows by more than its allowance, at a wait where it is not shielded.
 ///
 /// Only what it takes while memory is tight counts. Over a long life the count would drift, since
 /// other tasks free much of what a statement allocates.
-pub(super) async fn bounded<T>(work: impl Future<Output = Result<T, Fault>>) -> Result<T, Fault> {
+pub(super) async fn bounded<T>(
+    work: impl Future<Output = Result<T, Fault>>,
+    is_shielded: impl Fn() -> bool,
+) -> Result<T, Fault> {
     let (mut work, mut held) = (pin!(work), 0);
     let (mut grown, mut turned_over) = (0, 0);
     poll_fn(|context| {
@@ -146,12 +149,13 @@ pub(super) async fn bounded<T>(work: impl Future<Output = Result<T, Fault>>) -> 
         LARGEST.set(0);
         let poll = work.as_mut().poll(context);
         BASELINE.set(outer);
-        if poll.is_pending() && has_grown_a_huge_buffer() {
+        let is_stoppable = poll.is_pending() && !is_shielded();
+        if is_stoppable && has_grown_a_huge_buffer() {
             return Poll::Ready(Err(Fault::OutOfMemory));
         }
         let growth = net_bytes() - net;
         held += growth;
-        if poll.is_ready() || allowance().is_none() {
+        if !is_stoppable || allowance().is_none() {
             (grown, turned_over) = (0, 0);
             return poll;
         }

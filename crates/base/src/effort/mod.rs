@@ -228,8 +228,12 @@ pub(crate) fn run_job<T>(
     outcome
 }
 
-pub(crate) async fn contain<T>(host: &Host, work: impl Future<Output = T>) -> Result<T, Fault> {
-    memory::bounded(fiber::contain(host, pin!(work))).await
+pub(crate) async fn contain<T>(
+    host: &Host,
+    work: impl Future<Output = T>,
+    is_shielded: impl Fn() -> bool,
+) -> Result<T, Fault> {
+    memory::bounded(fiber::contain(host, pin!(work)), is_shielded).await
 }
 
 /// Whether a panic of the running code will be caught at a boundary.

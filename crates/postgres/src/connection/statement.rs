@@ -108,7 +108,7 @@ impl Connection<'_> {
         let work = self.session.control(statement, &mut answer);
         let completion = match statement {
             SessionStatement::Commit(_) => work.await?,
-            _ => contained(&self.service.host, work).await?,
+            _ => shielded(&self.service.host, work, || true).await?,
         };
         if let Some(warning) = completion.warning {
             answer.tell(Severity::Warning, &warning);
@@ -181,7 +181,9 @@ impl Connection<'_> {
         } = call;
         let lookahead = self.progress.lookahead();
         let work = (self.session).execute(prepared, origin, parameters, lookahead, &mut answer);
-        interruptible(&self.service.host, work, stop, self.input).await
+        let work = shielded(&self.service.host, work, || shield.is_raised());
+        let closed = async { Err(self.input.closed().await) };
+        or(stop, or(work, closed)).await
     }
 
     async fn copy_in(
@@ -252,12 +254,21 @@ pub async fn interruptible<T>(
 
 /// Runs `work` so that it takes turns with other connections however much it computes, and so that
 /// a bug in it fails only its statement. A commit must not be run so: its outcome would be unknown.
-pub async fn contained<T, E: Into<Error>>(
+pub fn contained<T, E: Into<Error>>(
     host: &Host,
     work: impl Future<Output = Result<T, E>>,
+) -> impl Future<Output = Result<T, Error>> {
+    shielded(host, work, || false)
+}
+
+/// The same, for work that must at times not be dropped, however short of memory the node is.
+async fn shielded<T, E: Into<Error>>(
+    host: &Host,
+    work: impl Future<Output = Result<T, E>>,
+    is_shielded: impl Fn() -> bool,
 ) -> Result<T, Error> {
-    let outcome = host.contain(work).await.map_err(SqlError::from)?;
-    outcome.map_err(Into::into)
+    let outcome = host.contain_shielded(work, is_shielded).await;
+    outcome.map_err(SqlError::from)?.map_err(Into::into)
 }
 
 /// Resolves when the client cancels its statement, or the statement has run too long.

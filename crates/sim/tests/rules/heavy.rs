@@ -5,7 +5,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::effort::{Effort, SLICE};
+use base::effort::{Effort, SLICE, memory};
 use futures_lite::future::or;
 use futures_util::future::join;
 use rpc::{Label, Method};
@@ -210,6 +210,59 @@ fn an_error_prints_only_the_beginning_of_a_value_whose_text_is_huge() {
             let effort = Effort::from_now();
             assert_eq!(state(teller.run(write).await), "23514");
             assert!(effort.spent() < 100 * SLICE);
+        }
+    });
+}
+
+thread_local! {
+    /// While this is set, every node is far past its memory, and whatever waits is seen to have grown.
+    static IS_SHORT: Cell<bool> = const { Cell::new(false) };
+}
+
+#[test]
+fn a_lack_of_memory_stops_no_definition_that_is_committing_and_no_rollback() {
+    let gauge = |_| {
+        let bytes = usize::from(IS_SHORT.get()) << 32;
+        memory::note_allocated(bytes);
+        memory::note_freed(bytes);
+        bytes
+    };
+    memory::limit_to(1 << 30, Box::new(gauge));
+    tell(async |bank| {
+        let mut teller = bank.teller().await;
+        let write = "UPDATE accounts SET balance = 0 WHERE id = bob";
+        for (setup, statement, method, outcome) in [
+            ("SELECT 1", "CREATE DATABASE annex", Method::Decide, None),
+            (
+                &*format!("BEGIN; {write}; SAVEPOINT s; {write}"),
+                "ROLLBACK TO s",
+                Method::Rewind,
+                None,
+            ),
+            (
+                "ROLLBACK; BEGIN",
+                &*format!("{write} RETURNING id; {write}"),
+                Method::Write,
+                Some("53200"),
+            ),
+        ] {
+            teller.run(setup).await.unwrap();
+            let has_struck = Rc::new(Cell::new(false));
+            let struck = has_struck.clone();
+            bank.cluster.network.intercept(move |frame| {
+                let is_meant = |it| matches!(it, Label::Request(it, _) if it == method);
+                if rpc::labels(frame.bytes).any(is_meant) && !struck.replace(true) {
+                    IS_SHORT.set(true);
+                    memory::note_allocated(1 << 30);
+                    memory::note_freed(1 << 30);
+                    return Fate::Lose;
+                }
+                Fate::Deliver
+            });
+            let answer = teller.run(statement).await;
+            assert!(IS_SHORT.replace(false), "{statement}");
+            let found = answer.is_err().then(|| state(answer));
+            assert_eq!(found.as_deref(), outcome, "{statement}");
         }
     });
 }

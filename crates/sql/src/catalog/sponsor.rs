@@ -19,8 +19,8 @@ pub struct Sponsor {
     pub shield: Shield,
 }
 
-/// Holds back a cancel or a timeout, while its error could be untrue: the statement is committing,
-/// or has taken effect.
+/// Holds back a cancel, a timeout or a lack of memory, while its error could be untrue: the statement
+/// is committing, or has taken effect.
 #[derive(Clone, Default)]
 pub struct Shield(Rc<State>);
 
@@ -45,6 +45,10 @@ impl Shield {
     pub(super) fn lower(&self) {
         self.0.is_raised.set(false);
         self.0.changed.notify();
+    }
+
+    pub fn is_raised(&self) -> bool {
+        self.0.is_raised.get()
     }
 
     /// Asks the statement to stop, and resolves when it may be dropped.

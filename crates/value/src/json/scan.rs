@@ -7,6 +7,8 @@ use super::{MAX_BYTES, MAX_DEPTH, too_deep, too_large};
 use crate::{SqlError, SqlState};
 
 const EFFORT_FOR_A_BYTE: usize = 16;
+/// Spent as each is read, so that a list of them can be stopped as it grows.
+const EFFORT_FOR_A_PART: usize = 16;
 
 /// Checks the input of a `json`.
 pub(crate) fn check(text: &str) -> Result<(), SqlError> {
@@ -177,6 +179,7 @@ impl<'a> Scanner<'a> {
             if !is_first && !self.accept(b',') {
                 return Err(self.expected(&format!("\",\" or \"{}\"", char::from(close))));
             }
+            base::effort::spend(EFFORT_FOR_A_PART);
             each(self)?;
             is_first = false;
         }
@@ -270,4 +273,19 @@ pub(super) fn unquote(quoted: &str) -> Result<Cow<'_, str>, SqlError> {
 fn invalid(detail: impl Into<String>) -> SqlError {
     let message = "invalid input syntax for type json";
     SqlError::new(SqlState::INVALID_TEXT_REPRESENTATION, message).with_detail(detail)
+}
+
+#[cfg(test)]
+mod tests {
+    use base::effort::{Fault, within};
+
+    use super::*;
+
+    #[test]
+    fn the_listing_of_a_documents_parts_can_be_stopped_once_it_has_begun() {
+        let text = format!("[{}1]", "1,".repeat(1000));
+        let paid_beforehand = (EFFORT_FOR_A_BYTE * text.len()) as u64;
+        let outcome = within(paid_beforehand, || outline(&text).is_ok());
+        assert_eq!(outcome, Err(Fault::TooCostly));
+    }
 }

@@ -17,7 +17,7 @@ pub const MAX_DELAY: Duration = Duration::from_secs(1);
 const TURN_OF_A_ROLE: Duration = Duration::from_millis(40);
 const TURN_OF_AN_ADDRESS: Duration = Duration::from_millis(25);
 /// Nobody waits for this much of a queue, so a pool that starts with a wrong password causes none.
-const FREE_QUEUE: Duration = Duration::from_secs(2);
+const FREE_QUEUE: Duration = Duration::from_secs(8);
 /// An attempt that would queue for longer is given no verdict.
 const MAX_QUEUE: Duration = Duration::from_secs(10);
 /// Failures are forgotten once there has been none for this long.
@@ -137,8 +137,9 @@ mod tests {
                 throttle.note_failure(GUESSER, "teller", NOW);
             }
         }
-        assert!(delays.len() < 310 && delays.last() == Some(&MAX_QUEUE));
-        assert!(delays.iter().filter(|it| **it <= MAX_DELAY).count() < 80);
+        assert!(delays.len() < 460 && delays.last() == Some(&MAX_QUEUE));
+        let prompt = delays.iter().filter(|it| **it <= MAX_DELAY).count();
+        assert!((200..230).contains(&prompt));
         assert!(!throttle.is_swamped(GUESSER, "teller", NOW + MAX_DELAY));
     }
 
@@ -162,7 +163,7 @@ mod tests {
     #[test]
     fn a_pool_with_a_stale_password_keeps_out_nobody_at_its_address() {
         assert_eq!(longest_wait_beside(25, "teller"), MAX_DELAY);
-        assert_eq!(longest_wait_beside(75, "auditor"), MAX_DELAY);
+        assert_eq!(longest_wait_beside(200, "auditor"), MAX_DELAY);
         assert!(longest_wait_beside(240, "teller") < MAX_QUEUE);
     }
 

@@ -9,7 +9,8 @@ did one under twelve calls of `to_char` with a picture of that size, and two und
 pieces: from 130 MB to 900 MB, on each of 16 threads.
 
 **Fix.** The pieces of a text are counted before they are listed. Those of a picture are paid for one by one, for `to_date` and
-`to_timestamp` too, and so are the parts of a document.
+`to_timestamp` too, and so are the parts of a document. A job that holds over 32 MiB looks at the process in every slice, since
+filling a list that has room allocates nothing.
 
 **Test.** `greedy::text_with_too_many_pieces_is_refused_before_they_are_listed`,
 `scan::tests::the_listing_of_a_documents_parts_can_be_stopped_once_it_has_begun` and

@@ -28,6 +28,8 @@ use super::Fault;
 
 /// A thread looks at the process each time it has allocated this much.
 const BYTES_BETWEEN_LOOKS: i64 = 4 << 20;
+/// Whoever holds more than this may be filling a buffer, which allocates nothing, so it always looks.
+const LARGE_TAKER_BYTES: usize = 32 << 20;
 /// Each of this many takers may have its share of what is left.
 const SHARES: usize = 32;
 const LEAST_ALLOWANCE_BYTES: usize = 256 << 10;
@@ -99,6 +101,9 @@ pub fn growth_of<T>(work: impl FnOnce() -> T) -> (T, usize) {
 pub fn afford(bytes: usize) -> Result<(), Fault> {
     if bytes <= LEAST_ALLOWANCE_BYTES {
         return Ok(());
+    }
+    if bytes > LARGE_TAKER_BYTES {
+        look();
     }
     check(|allowance| bytes as i64 > allowance)
 }

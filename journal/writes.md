@@ -61,7 +61,7 @@ That round cost a transaction with a serial two hops (14 for `ledger`, where 12 
 
 A request that arrives twice only wastes numbers. But a late copy of `setval` would take the sequence back, so it bears a timestamp.
 
-At first a transaction drew by the definition in its snapshot, and so went on with the old counter after a `RESTART`. Now it asks for the newest catalog beside each draw.
+At first a transaction drew by the definition in its snapshot, and so went on with the old counter after a `RESTART`. Now it asks for the newest catalog after each draw.
 
 ## Evidence
 

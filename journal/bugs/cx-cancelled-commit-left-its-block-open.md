@@ -9,4 +9,4 @@ of 43. The client got `57014`, and was still in a failed block, whose savepoints
 
 **Fix.** They end it when they are called.
 
-**Test.** That one, which meets the race only now and then: the cancel must come from another thread within microseconds.
+**Test.** `a_commit_that_is_cancelled_before_its_deferred_checks_begin_ends_its_block`, in `crates/sim/tests/rules/savepoints.rs`.

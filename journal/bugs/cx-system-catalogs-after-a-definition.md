@@ -10,7 +10,8 @@ something.
 
 **Fix.** They come from the snapshot's catalog with the transaction's own changes (`sql/src/catalog/listing.rs`). If those
 are tied to others' later changes, so that the result would not be whole, the statement gets `40001`. Functions such as
-`pg_get_viewdef` go by the latest, as PostgreSQL's do.
+`pg_get_viewdef` go by the latest, as PostgreSQL's do. The query of CREATE TABLE AS, which is bound in a catalog of its own,
+was at first missed.
 
-**Test.** `the_system_catalogs_show_the_snapshot_and_the_transactions_own_changes`, in
+**Test.** `the_system_catalogs_show_the_snapshot_and_the_transactions_own_changes` and the story after it, in
 `crates/sim/tests/waits/migrations.rs`.

@@ -85,7 +85,7 @@ const TABLE: [(&str, &[&str], Pace, u32); 9] = [
         "ledger",
         &[BEGIN, DEBIT, CREDIT, RECORD, ENTRIES, COMMIT],
         Pace::Whole,
-        24,
+        26,
     ),
     (
         "interactive",

@@ -31,8 +31,9 @@ pub struct Alteration {
     pub numbered: Vec<TableId>,
     /// In the order in which to do it.
     pub work: Vec<Work>,
-    /// The tables that lose stored values: they are dropped or truncated, or lose a column.
-    pub emptied: Vec<Oid>,
+    /// The tables whose stored values are lost to their users: they are dropped, truncated or
+    /// renamed, or lose a column.
+    pub retired: Vec<Oid>,
     /// Storage that nothing will refer to.
     pub discarded: Vec<TableId>,
     /// The index that IF NOT EXISTS has found, if that is still being built and so may never exist.
@@ -114,7 +115,7 @@ impl Editor<'_> {
             restarted,
             gated: BTreeSet::from_iter(gated.copied()).into_iter().collect(),
             seized: seized.into_iter().filter(|_| is_left).collect(),
-            emptied: self.emptied(&changed),
+            retired: self.retired(&changed),
             discarded: discarded(before, self.catalog(), &changed),
             changed: changed.into_iter().collect(),
             catalog: self.names.catalog,
@@ -201,13 +202,14 @@ impl Editor<'_> {
         fenced
     }
 
-    fn emptied(&self, changed: &BTreeSet<Oid>) -> Vec<Oid> {
+    fn retired(&self, changed: &BTreeSet<Oid>) -> Vec<Oid> {
         let loses_values = |old: &&Rc<Table>| {
             self.catalog().table(old.oid).is_none_or(|new| {
                 let is_rewritten =
                     (self.conversions.get(&old.oid)).is_some_and(|it| it.must_rewrite);
                 let mut columns = old.visible_columns();
                 (new.id != old.id && !is_rewritten)
+                    || (new.schema, &new.name) != (old.schema, &old.name)
                     || columns.any(|(position, _)| !new.columns[position].is_visible())
             })
         };

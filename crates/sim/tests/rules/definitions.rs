@@ -293,6 +293,25 @@ fn a_build_waits_as_its_session_would() {
 }
 
 #[test]
+fn an_index_that_has_timed_out_behind_a_lock_is_not_finished_by_another_coordinator() {
+    for (timeout, error) in [("statement_timeout", "57014"), ("lock_timeout", "55P03")] {
+        tell(async |bank| {
+            let (mut owner, mut writer) = (bank.teller().await, bank.holder(DEBIT).await);
+            owner.run(&format!("SET {timeout} = '2s'")).await.unwrap();
+            let build = owner.run("CREATE INDEX ON accounts (balance)");
+            let build = bank.stalled(SECOND, build).await;
+            writer.run("LOCK accounts").await.unwrap();
+            assert_eq!(state(bank.within(2 * SECOND, build).await), error);
+            bank.cluster.coordinators[0].crash();
+            bank.sim.sleep(5 * SECOND).await;
+            writer.run("COMMIT").await.unwrap();
+            bank.sim.sleep(10 * SECOND).await;
+            assert_eq!(count(&mut writer, "SELECT count(*) FROM pg_index").await, 1);
+        });
+    }
+}
+
+#[test]
 fn a_connection_starts_with_the_settings_of_its_database_and_over_those_its_role() {
     tell(async |bank| {
         let (mut owner, level) = (bank.teller().await, "default_transaction_isolation");

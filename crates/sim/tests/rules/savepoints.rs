@@ -182,3 +182,25 @@ fn a_transaction_that_has_changed_too_much_to_go_back_is_told_so_and_commits_not
         assert_eq!(bank.balances().await, [100, 100]);
     });
 }
+
+#[test]
+fn a_commit_that_is_cancelled_before_its_deferred_checks_begin_ends_its_block() {
+    tell(async |bank| {
+        let (cluster, mut teller) = (&bank.cluster, bank.teller().await);
+        let create = "CREATE TABLE wards (guardian bigint REFERENCES accounts INITIALLY DEFERRED)";
+        teller.run(create).await.unwrap();
+        let work = "BEGIN; SAVEPOINT a; INSERT INTO wards VALUES (4000); \
+                    SAVEPOINT b; DELETE FROM accounts WHERE id = bob";
+        teller.run(work).await.unwrap();
+        // Nothing interrupts a ROLLBACK TO, so the cancel is already there when the COMMIT begins.
+        tap(cluster, &cluster.coordinators[0], |_| simhost::Fate::Hold);
+        let cancel = teller.client.canceller();
+        let ending = teller.run("ROLLBACK TO b; COMMIT");
+        let ending = bank.stalled(10 * MILLISECOND, ending).await;
+        cancel(cluster.dial(0).unwrap()).await;
+        bank.sim.sleep(10 * MILLISECOND).await;
+        cluster.network.release();
+        assert_eq!(state(ending.await), "57014");
+        assert!(!teller.client.in_transaction());
+    });
+}

@@ -1,9 +1,13 @@
 //! A sequence is drawn from a reserve in its leader's memory, and still neither repeats nor goes back.
 
 use base::GroupId;
+use rpc::Method;
+use simhost::Fate;
 use value::Value;
 
-use crate::stage::{Bank, LEASE, MILLISECOND, SECOND, Teller, route_to, tell, tell_catching};
+use crate::stage::{
+    Bank, LEASE, MILLISECOND, Passage, SECOND, Teller, divert, route_to, tell, tell_catching,
+};
 
 async fn integer(teller: &mut Teller, sql: &str) -> i64 {
     teller.run(sql).await.unwrap().integers()[0][0]
@@ -130,5 +134,21 @@ fn sessions_that_each_cache_a_whole_sequence_do_not_stop_its_node() {
         for _ in 0..5 {
             assert_eq!(draw(&mut bank.teller().await).await, 1);
         }
+    });
+}
+
+#[test]
+fn a_writer_whose_draw_is_overtaken_by_an_alter_is_shown_no_repeated_number() {
+    tell(async |bank| {
+        let (mut first, _, _) = open_sequence(bank).await;
+        let mut writer = bank.holder("DELETE FROM accounts WHERE id = bob").await;
+        let (cluster, advance) = (&bank.cluster, Passage::Sent(Method::Advance));
+        divert(cluster, &cluster.coordinators[1], advance, Fate::Hold);
+        let late = bank.stalled(20 * MILLISECOND, draw(&mut writer)).await;
+        first.run("ALTER SEQUENCE tickets CACHE 1").await.unwrap();
+        assert_eq!(draw(&mut first).await, 3);
+        cluster.network.release();
+        assert_eq!(late.await, 4);
+        writer.run("COMMIT").await.unwrap();
     });
 }

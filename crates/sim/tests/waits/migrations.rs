@@ -96,6 +96,8 @@ fn a_migration_destroys_no_row_that_its_copy_has_missed() {
     for (migration, last) in [
         (copy, "TRUNCATE t"),
         (copy, "DROP TABLE t CASCADE"),
+        (copy, SWAP),
+        (copy, "ALTER TABLE t SET SCHEMA blue"),
         (
             "ALTER TABLE t ADD w int; UPDATE t SET w = v",
             "ALTER TABLE t DROP v CASCADE",
@@ -132,6 +134,19 @@ fn the_system_catalogs_show_the_snapshot_and_the_transactions_own_changes() {
             assert_eq!(pair.second(list).await, answer, "{own}");
         });
     }
+}
+
+#[test]
+fn so_do_they_when_a_table_is_created_from_them() {
+    let copy = "CREATE TABLE own AS SELECT relname FROM pg_class \
+                WHERE relname IN ('new', 'own', 'apart'); TABLE own";
+    tell(SCHEMA, async |pair| {
+        pair.second(SNAPSHOT).await;
+        pair.first("CREATE TABLE new (); DROP TABLE apart").await;
+        assert_eq!(pair.second(copy).await, "apart");
+        let own = "SELECT relname FROM pg_class WHERE relname IN ('new', 'own')";
+        assert_eq!(pair.second(own).await, "own");
+    });
 }
 
 #[test]

@@ -178,3 +178,19 @@ fn an_alter_that_changes_nothing_still_reserves_a_block_of_numbers() {
         assert_eq!(pair.waiting("SELECT nextval('s')", release).await, "101");
     });
 }
+
+#[test]
+fn an_older_snapshot_is_told_where_an_altered_sequence_stands_now() {
+    tell(SCHEMA, async |pair| {
+        pair.second("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+            .await;
+        pair.first("ALTER SEQUENCE s CACHE 1").await;
+        pair.first("SELECT setval('s', 50)").await;
+        for relation in ["s", "pg_sequences"] {
+            let look = format!("SELECT last_value FROM {relation}");
+            assert_eq!(pair.second(&look).await, "50", "{relation}");
+        }
+        let own = "COMMIT; BEGIN; ALTER SEQUENCE s RESTART 7; SELECT last_value FROM s";
+        assert_eq!(pair.second(own).await, "7");
+    });
+}

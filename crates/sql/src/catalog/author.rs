@@ -258,14 +258,15 @@ impl<'a> Author<'a> {
         Ok(newer_rows)
     }
 
-    /// A migration that copies rows and then drops their table or their column has copied only what
-    /// its snapshot shows. To destroy any later change is a conflict, as to overwrite it would be.
+    /// A migration that copies rows and then drops their table or their column, or puts another in its
+    /// place, has copied only what its snapshot shows. To lose any later change is a conflict, as to
+    /// overwrite it would be.
     async fn check_nothing_unseen_is_lost(
         &self,
         committed: &Catalog,
         alteration: &Alteration,
     ) -> Result<(), Failure> {
-        for old in (alteration.emptied.iter()).filter_map(|oid| committed.table(*oid)) {
+        for old in (alteration.retired.iter()).filter_map(|oid| committed.table(*oid)) {
             let is_used = self.draft.borrow().uses.contains_key(&old.oid);
             if is_used && self.txn.has_missed_changes_to(old.id).await? {
                 return Err(Failure::unseen_rows(Some(old)));

@@ -7,6 +7,7 @@
 //!
 //! The build may be what killed its coordinator. So each adoption is counted in a row, before any
 //! work is done, and a build that is adopted too often without getting further is abandoned.
+//! So is one whose statement has failed.
 
 use std::future::pending;
 use std::rc::Rc;
@@ -29,6 +30,8 @@ use crate::{Cause, Failure};
 const LOOK_FOR_ORPHANS_EVERY: Duration = Duration::from_secs(2);
 /// How long a statement that has failed waits to remove its index, before it leaves that for later.
 const REMOVAL_TIMEOUT: Duration = Duration::from_millis(250);
+/// How long it then tries to see to it that no other coordinator will finish the index.
+const DISOWNING_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// After this many failures in a row, a builder leaves the build to whoever can do better.
 const MAX_FAILURES: u32 = 50;
@@ -77,6 +80,12 @@ pub fn declared(before: &Catalog, table: &Table) -> Vec<(Key, Change)> {
     table.indexes.iter().filter(is_new).map(record).collect()
 }
 
+fn removed_meanwhile() -> SqlError {
+    let message = "the index was removed while it was being built";
+    SqlError::new(SqlState::SERIALIZATION_FAILURE, message)
+        .with_detail("It was dropped, or another coordinator found it impossible.")
+}
+
 impl Build {
     /// `kind` tells its row from its lock, and from its count of adoptions.
     fn key(self, kind: &str) -> Key {
@@ -91,6 +100,16 @@ impl Build {
         let [database, index] = [self.database, self.index].map(|it| i64::from(it.0).into());
         let row = row::encode(&[database, index, Value::Bytes(next.into())]);
         (self.key("build"), Change::Put(Some(row)))
+    }
+
+    fn lock(self, if_held: IfHeld) -> (Key, Change) {
+        let (mode, aim) = (Mode::Update, Aim::Key);
+        (self.key("lock"), Change::Lock(Lock { mode, aim, if_held }))
+    }
+
+    fn count_adoptions(self, count: i64) -> (Key, Change) {
+        let row = row::encode(&[count.into()]);
+        (self.key("adoptions"), Change::Put(Some(row)))
     }
 
     fn forget_adoptions(self) -> (Key, Change) {
@@ -134,8 +153,13 @@ impl Catalogs {
         };
         let build = Build { database, index };
         let building = async { Some(self.see_through(build, part, &steps).await) };
+        let unfinished = || {
+            let name = alteration.catalog.relation(index).map(Relation::name);
+            Failure::unfinished_build(name.unwrap_or_default())
+        };
         let Some(ending) = or(stopped, building).await else {
-            if self.give_up(build, unless_ended).await == Built::Wholly {
+            let built = self.give_up(build, unless_ended).await;
+            if built.ok_or_else(unfinished)? == Built::Wholly {
                 return Ok(Built::Wholly);
             }
             sponsor.shield.lower();
@@ -143,12 +167,7 @@ impl Catalogs {
         };
         let failure = match ending {
             Ok(Progress::Void) if part == Part::Helper => return Ok(Built::InVain),
-            Ok(Progress::Void) => {
-                let message = "the index was removed while it was being built";
-                let error = SqlError::new(SqlState::SERIALIZATION_FAILURE, message);
-                let detail = "It was dropped, or another coordinator found it impossible.";
-                return Err(error.with_detail(detail).into());
-            }
+            Ok(Progress::Void) => return Err(removed_meanwhile().into()),
             Ok(_) => {
                 unless_ended.iter().for_each(Leftover::note_committed);
                 return Ok(Built::Wholly);
@@ -157,31 +176,48 @@ impl Catalogs {
         };
         if !matches!(failure.cause, Cause::Refused | Cause::Deadlock) {
             unless_ended.iter().for_each(Leftover::note_committed);
-            let name = alteration.catalog.relation(index).map(Relation::name);
-            return Err(Failure::unfinished_build(name.unwrap_or_default()));
+            return Err(unfinished());
         }
-        match self.give_up(build, unless_ended).await {
+        let built = self.give_up(build, unless_ended).await;
+        match built.ok_or_else(unfinished)? {
             Built::Wholly => Ok(Built::Wholly),
             Built::InVain => Err(failure),
         }
     }
 
     /// Removes a founder's index, unless another has finished it. If that cannot be done promptly,
-    /// it is left to `unless_ended`.
-    async fn give_up(&self, build: Build, unless_ended: Option<Leftover>) -> Built {
+    /// it is left to `unless_ended` or to an adopter. Returns `None` if it may yet be finished.
+    async fn give_up(&self, build: Build, unless_ended: Option<Leftover>) -> Option<Built> {
         let Some(unless_ended) = unless_ended else {
-            return Built::InVain;
+            return Some(Built::InVain);
         };
         let nobody = Sponsor::default();
         let removal = self.step(build.database, Step::Abandon(build.index), &nobody);
         let Ok(Ok(settled)) = self.host.timeout(REMOVAL_TIMEOUT, removal).await else {
-            return Built::InVain;
+            base::rare!("sql: an index that cannot be removed at once is disowned");
+            let disowning = self.host.timeout(DISOWNING_TIMEOUT, self.disown(build));
+            return disowning.await.ok()?.ok();
         };
         unless_ended.note_committed();
-        match settled.alteration.catalog.relation(build.index) {
+        Some(match settled.alteration.catalog.relation(build.index) {
             Some(_) => Built::Wholly,
             None => Built::InVain,
+        })
+    }
+
+    /// Uses up a build's adoptions, so that an adopter removes the index even if this coordinator
+    /// dies. That needs no lock on the table.
+    async fn disown(&self, build: Build) -> Result<Built, Failure> {
+        let mut txn = self.coordinator.begin().await?;
+        txn.write(vec![build.lock(IfHeld::Wait)]).await?;
+        match self.latest(build.database).await?.0.relation(build.index) {
+            Some(Relation::Index(_, index)) if index.is_complete() => return Ok(Built::Wholly),
+            Some(_) => {}
+            None => return Ok(Built::InVain),
         }
+        (txn.write(vec![build.count_adoptions(MAX_ADOPTIONS)])).await?;
+        txn.commit().await?;
+        Ok(Built::InVain)
     }
 
     pub(super) async fn adopt_orphaned_builds(self) {
@@ -230,10 +266,8 @@ impl Catalogs {
         loop {
             let attempt = async {
                 if lease.is_none() && part != Part::Helper {
-                    let (mut txn, mode, aim) =
-                        (self.coordinator.begin().await?, Mode::Update, Aim::Key);
-                    let if_held = IfHeld::Skip;
-                    let lock = (build.key("lock"), Change::Lock(Lock { mode, aim, if_held }));
+                    let mut txn = self.coordinator.begin().await?;
+                    let lock = build.lock(IfHeld::Skip);
                     let is_taken = txn.write(vec![lock]).await? != [Written::Skipped];
                     match part {
                         Part::Adopter if !is_taken => return Ok(None),
@@ -286,12 +320,11 @@ impl Catalogs {
             _ => 0,
         };
         if earlier < MAX_ADOPTIONS || base::planted!("adopt-for-ever") {
-            let count = row::encode(&[(earlier + 1).into()]);
-            return self.note(vec![(key, Change::Put(Some(count)))]).await;
+            return self.note(vec![build.count_adoptions(earlier + 1)]).await;
         }
         tracing::warn!(
             index = build.index.0,
-            "abandoned the build of an index: no coordinator could finish it"
+            "abandoned the build of an index: its statement gave up, or no coordinator could finish it"
         );
         self.abandon(build.database, build.index).await
     }

@@ -63,6 +63,8 @@ pub struct Viewpoint {
     pub then: Rc<Catalog>,
     /// What the system catalogs show, once that has been asked.
     pub listed: OnceCell<Option<Rc<Catalog>>>,
+    /// The table that CREATE TABLE AS has just made, and `visible` without it.
+    pub filling: Option<(Oid, Rc<Catalog>)>,
 }
 
 impl Own {
@@ -206,6 +208,7 @@ impl Catalogs {
             visible,
             then,
             listed: OnceCell::new(),
+            filling: None,
         });
         Ok(())
     }

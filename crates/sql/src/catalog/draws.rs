@@ -21,14 +21,10 @@ impl Draft {
         self.holds(&Claim::Object(sequence), Hold::Amend)
     }
 
-    pub fn is_writer(&self) -> bool {
-        !self.admitted.is_empty()
-    }
-
     /// Whether a restart of `sequence` could not tell that this transaction has drawn from it, were
     /// it to draw now without a lock.
     pub fn is_unseen_drawer(&self, sequence: Oid) -> bool {
-        !self.is_writer() && self.drawn.iter().all(|it| it.oid != sequence)
+        self.admitted.is_empty() && self.drawn.iter().all(|it| it.oid != sequence)
     }
 
     /// Whether a lock keeps others from changing `sequence`.

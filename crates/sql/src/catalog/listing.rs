@@ -14,13 +14,32 @@ impl Draft {
     /// The catalog that is listed to a statement which was bound in `bound`. Fails if its own changes
     /// are so tied to others' later ones that neither can be shown without the other.
     pub fn listed(&self, bound: &Rc<Catalog>) -> Result<Rc<Catalog>, Failure> {
-        let view = self.view().filter(|it| Rc::ptr_eq(&it.visible, bound));
-        let Some(view) = view.filter(|it| !Rc::ptr_eq(&it.then, &it.committed)) else {
+        let Some(view) = (self.view()).filter(|it| !Rc::ptr_eq(&it.then, &it.committed)) else {
             return Ok(bound.clone());
         };
+        let filling = (view.filling.as_ref()).filter(|(_, catalog)| Rc::ptr_eq(catalog, bound));
+        if filling.is_none() && !Rc::ptr_eq(&view.visible, bound) {
+            return Ok(bound.clone());
+        }
         let list = || (!self.is_tied_to_others(view)).then(|| self.over(&view.then));
         let listed = view.listed.get_or_init(list).clone();
-        listed.ok_or_else(|| Failure::concurrent_definition(None))
+        let mut listed = listed.ok_or_else(|| Failure::concurrent_definition(None))?;
+        if let Some((table, _)) = filling {
+            Rc::make_mut(&mut listed).remove(*table);
+        }
+        Ok(listed)
+    }
+
+    /// The catalog in which to bind the query of CREATE TABLE AS, which must not see its `table`.
+    pub fn for_filling(&mut self, table: Oid, visible: &Rc<Catalog>) -> Rc<Catalog> {
+        let mut catalog = visible.clone();
+        Rc::make_mut(&mut catalog).remove(table);
+        if let Some(view) = &mut self.own_mut().view
+            && Rc::ptr_eq(&view.visible, visible)
+        {
+            view.filling = Some((table, catalog.clone()));
+        }
+        catalog
     }
 
     fn is_tied_to_others(&self, view: &Viewpoint) -> bool {

@@ -55,7 +55,7 @@ impl Executor {
         let plan = loop {
             // The query is bound as any other would be now, but cannot name the table that it fills.
             let mut names = self.names(caller, txn).await?;
-            Rc::make_mut(&mut names.catalog).remove(table.oid);
+            names.catalog = (caller.draft.borrow_mut()).for_filling(table.oid, &names.catalog);
             let bound = bind::bind(&statement, &names, &[], Inference::FirstUse)?;
             let plan = plan::plan(bound, &names.catalog)?;
             if self.admit(&plan, caller, txn).await? == Admission::Granted {

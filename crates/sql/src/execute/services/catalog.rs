@@ -6,6 +6,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use schema::{Catalog, Oid, Privileges, Sequence};
 use syntax::ast::SetScope;
 use system::{Mirror, Positions, Relation, Rows, Source};
+use value::sequence::Position;
 use value::{Field, Record, SqlError, SqlState, Value};
 
 use super::Services;
@@ -102,7 +103,8 @@ impl Context<'_> {
     }
 
     async fn positions(&self) -> Result<Positions, Failure> {
-        let ask = async |it: &Rc<Sequence>| Ok((it.oid, self.executor.position_of(it).await?));
+        let (latest, _) = (self.executor.catalogs.latest(self.caller.database_oid)).await?;
+        let ask = async |it: &Rc<Sequence>| Ok((it.oid, self.position_now(it, &latest).await?));
         let (catalog, any_of) = (&self.run.catalog, Privileges::SELECT | Privileges::USAGE);
         let is_readable = |it: &&Rc<Sequence>| self.services().require(any_of, it.oid).is_ok();
         let sequences = stream::iter(catalog.sequences().filter(is_readable));
@@ -113,13 +115,25 @@ impl Context<'_> {
             .await
     }
 
+    /// One that another has altered since the snapshot has gone on with a new counter.
+    async fn position_now(
+        &self,
+        known: &Rc<Sequence>,
+        latest: &Catalog,
+    ) -> Result<Position, Failure> {
+        let is_own = self.caller.draft.borrow().is_changing(known.oid);
+        let newest = latest.sequence(known.oid).filter(|_| !is_own);
+        self.executor.position_of(newest.unwrap_or(known)).await
+    }
+
     pub(super) async fn sequence_rows(&self, calls: &[Row]) -> Result<Vec<Value>, Failure> {
+        let (latest, _) = (self.executor.catalogs.latest(self.caller.database_oid)).await?;
         let mut rows = Vec::new();
         for call in calls {
             let oid = call.first().and_then(Value::as_integer);
             let sequence = oid.and_then(|oid| self.run.catalog.sequence(Oid(oid as u32)));
             let sequence = sequence.ok_or_else(|| SqlError::internal("a sequence is gone"))?;
-            let [last, is_called] = self.executor.position_of(sequence).await?.values();
+            let [last, is_called] = self.position_now(sequence, &latest).await?.values();
             let fields = Sequence::COLUMNS.map(|(name, ty)| Field {
                 name: name.to_owned(),
                 ty,

@@ -6,7 +6,6 @@ use std::rc::Rc;
 
 use base::HashMap;
 use bind::definition::Hold;
-use futures_lite::future::zip;
 use schema::{Catalog, Oid, Privileges, Sequence};
 use txn::Counter;
 use value::sequence::{Position, Run};
@@ -31,20 +30,14 @@ impl Context<'_> {
     /// new counter, which goes on from where the old one stood once its gate was closed. So a number
     /// counts only if that is known not to have happened before it was drawn.
     pub(super) async fn next_values(&self, calls: &[Row]) -> Result<Vec<Value>, Failure> {
-        // A writer's commit is checked too, so its draw need not wait for that.
-        let is_writer = self.caller.draft.borrow().is_writer();
         let mut catalog = self.run.catalog.clone();
         loop {
             let known = Services {
                 catalog: &catalog,
                 ..self.services()
             };
-            let (draw, check) = (known.next_values(calls), self.newest_catalog(calls));
-            let (values, latest) = match is_writer {
-                true => zip(draw, check).await,
-                false => (draw.await, check.await),
-            };
-            let latest = latest?;
+            let values = known.next_values(calls).await;
+            let latest = self.newest_catalog(calls).await?;
             if known.has_sequences_of(&latest, calls) {
                 return values;
             }

@@ -8,7 +8,7 @@ use value::{Expr, SqlState};
 use super::column::append;
 use super::editor::{Editor, wrong_kind};
 use super::expression::renumbered;
-use super::{options, refuse};
+use super::{Hold, options, refuse};
 use crate::Bound;
 
 impl Editor<'_> {
@@ -31,6 +31,7 @@ impl Editor<'_> {
             for column in self.columns_of(element)? {
                 append(&mut table, column)?;
             }
+            self.hold_models(element, create)?;
         }
         self.put(table);
         let mut constraints = Vec::new();
@@ -49,6 +50,24 @@ impl Editor<'_> {
         }
         self.check_generated_columns(&self.table(oid))?;
         self.add_first_constraints(oid, constraints)
+    }
+
+    /// Keeps the relations whose columns it copies as they are, since their rows are often copied
+    /// next, by position. A query that is run is checked as any other, and needs no lock.
+    fn hold_models(&mut self, element: &TableElement, create: &CreateTable) -> Bound<()> {
+        let models = match element {
+            TableElement::Like(like) => vec![self.relation(&like.table)?.oid()],
+            TableElement::ColumnsOf(query, _) if create.source.is_none() => {
+                let needs = self.query(query)?.needs;
+                let is_relation = |oid: &Oid| self.catalog().relation(*oid).is_some();
+                needs.objects().filter(is_relation).collect()
+            }
+            _ => Vec::new(),
+        };
+        for model in models {
+            self.held.entry(model).or_insert(Hold::Rely);
+        }
+        Ok(())
     }
 
     fn columns_of(&self, element: &TableElement) -> Bound<Vec<Column>> {

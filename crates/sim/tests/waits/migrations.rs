@@ -150,6 +150,20 @@ fn so_do_they_when_a_table_is_created_from_them() {
 }
 
 #[test]
+fn a_table_whose_columns_have_been_copied_keeps_them_until_its_rows_are_too() {
+    for shape in ["(LIKE t)", "AS TABLE t WITH NO DATA"] {
+        let schema = "CREATE TABLE t (id int, v int, w int); INSERT INTO t VALUES (1, 2, 3)";
+        tell(schema, async |pair| {
+            pair.first(&format!("BEGIN; CREATE TABLE new {shape}"))
+                .await;
+            let copy = "INSERT INTO new TABLE t; COMMIT";
+            pair.waiting("ALTER TABLE t DROP v", copy).await;
+            assert_eq!(pair.first("TABLE new").await, "1 2 3", "{shape}");
+        });
+    }
+}
+
+#[test]
 fn no_write_commits_once_what_it_rests_on_has_changed_or_is_being_changed() {
     for (used, change) in [
         ("INSERT INTO outer_view VALUES (3)", REPLACE_VIEW),

@@ -1,5 +1,8 @@
 # Bugs, and what found them
 
+These are the bugs that were found up to `d6066e1`. Later ones have [a file each](bugs/README.md). Some below were in shortcuts that have since been
+removed, such as [guessed snapshots](oracle-off-the-path.md).
+
 ## An addition that rounds could give a wrong value
 
 On a `numeric(5, 2)` column at 1.00, `n + 0.005` was reserved as +0.01. If `n - 5` then committed

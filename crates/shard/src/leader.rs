@@ -17,6 +17,7 @@ use crate::lease::Lease;
 use crate::locks::{Adder, Locks, Tally, Want};
 use crate::machine::{self, Changes, Command, Part, PartId};
 use crate::meter::Meter;
+use crate::owners::Owners;
 use crate::participant::{Participant, Stage};
 use crate::protocol::{Caller, Heir, Outcome, Progress, Refusal};
 use crate::seat::Seat;
@@ -42,6 +43,7 @@ pub struct Leader {
     pub undecided: Undecided,
     pub arrivals: RefCell<Arrivals>,
     pub finished: Ended,
+    pub owners: Owners,
     pub sequences: RefCell<HashMap<Key, Rc<OpenSequence>>>,
     pub checked_spans: CheckedSpans,
     pub meter: Meter,
@@ -77,6 +79,7 @@ impl Leader {
             undecided: Undecided::above(state.lease),
             arrivals: Arrivals::above(state.lease).into(),
             finished: Ended::default(),
+            owners: Owners::after(state.last_commit),
             sequences: RefCell::default(),
             checked_spans: CheckedSpans::default(),
             meter: Meter::starting(node.host.now()),

@@ -41,6 +41,7 @@ mod lease;
 mod locks;
 mod machine;
 mod meter;
+mod owners;
 mod page_turns;
 mod participant;
 mod preview;

@@ -252,6 +252,20 @@ impl Writer<'_> {
         })
     }
 
+    /// What a lock is told of a row that has changed since its snapshot. See [`crate::owners`].
+    fn news(&self, key: &Key, lock: Lock, row: &Bytes) -> Result<Written, Refusal> {
+        let is_news = match (lock.mode, self.footing) {
+            (Mode::KeyShare, Footing::Newest) => {
+                (self.leader.owners).have_changed(key, self.caller.snapshot)
+            }
+            _ => Some(true),
+        };
+        match is_news.ok_or_else(|| Refusal::Conflict(key.clone()))? {
+            true => Ok(Written::LockedNewer(row.clone())),
+            false => Ok(Written::Locked(None)),
+        }
+    }
+
     fn judge(
         &self,
         target: &Target,
@@ -265,7 +279,7 @@ impl Writer<'_> {
         }
         Ok(match (change, target.row) {
             (Change::Lock(lock), Some(row)) if target.is_news_to(lock) => {
-                (Mark::Pin(lock.mode), Written::LockedNewer(row.clone()))
+                (Mark::Pin(lock.mode), self.news(target.key, lock, row)?)
             }
             (Change::Insert(_), Some(_)) => {
                 return Err(Refusal::Duplicate(target.key.clone()).into());

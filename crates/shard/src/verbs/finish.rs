@@ -5,12 +5,12 @@
 
 use std::rc::Rc;
 
-use base::{Key, TxnId};
+use base::{Key, Timestamp, TxnId};
 
 use crate::leader::Leader;
 use crate::machine::{Command, PartId};
 use crate::participant::{Addition, Participant, Stage};
-use crate::protocol::{Finish, Outcome, Refusal};
+use crate::protocol::{Finish, Mode, Outcome, Refusal};
 
 pub async fn finish(leader: Rc<Leader>, Finish { txn, outcome }: Finish) {
     leader.finished.note(txn);
@@ -26,6 +26,7 @@ pub async fn finish(leader: Rc<Leader>, Finish { txn, outcome }: Finish) {
     }
     if let Outcome::Committed(at) = outcome {
         leader.last_commit.update(|last| last.max(at));
+        note_owned_rows(&leader, &participant, at);
     }
     for addition in participant.additions.take() {
         finish_addition(&leader, txn, addition, outcome);
@@ -48,6 +49,23 @@ pub async fn finish(leader: Rc<Leader>, Finish { txn, outcome }: Finish) {
     if has_spilled {
         leader.locks.borrow().wake_behind(txn);
         leader.undo_orphans();
+    }
+}
+
+fn note_owned_rows(leader: &Leader, participant: &Participant, at: Timestamp) {
+    let (locks, txn) = (leader.locks.borrow(), participant.txn);
+    // The log, a spill and a blanket do not say how each written row was locked.
+    if txn.start() <= leader.lease.inherited
+        || leader.has_spilled(txn)
+        || locks.fingerprints.contains_key(&txn)
+    {
+        leader.owners.note_unknown(at);
+    }
+    for key in participant.keys.borrow().iter() {
+        let held = locks.held(txn, key);
+        if held.pin.max(held.write) == Some(Mode::Update) && locks.write(txn, key).is_some() {
+            leader.owners.note(key, at);
+        }
     }
 }
 

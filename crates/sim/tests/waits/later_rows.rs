@@ -126,6 +126,19 @@ fn for_key_share_shows_all_of_a_transfer_that_changes_a_unique_column() {
 }
 
 #[test]
+fn for_key_share_shows_all_of_a_transfer_that_locked_only_one_of_its_rows_for_update() {
+    tell(SCHEMA, async |pair| {
+        pair.first("BEGIN; SELECT FROM t WHERE id = 2 FOR UPDATE")
+            .await;
+        pair.second("BEGIN; SELECT 1").await;
+        let audit = "SELECT n FROM t ORDER BY id FOR KEY SHARE";
+        let transfer = "UPDATE t SET n = n - 10 WHERE id = 2; \
+                        UPDATE t SET n = n + 10 WHERE id = 6; COMMIT";
+        assert_eq!(pair.waiting(audit, transfer).await, "90 100 10");
+    });
+}
+
+#[test]
 fn for_key_share_shows_no_half_of_a_transfer() {
     tell(SCHEMA, async |pair| {
         let audit = "SELECT n FROM t ORDER BY id FOR KEY SHARE";

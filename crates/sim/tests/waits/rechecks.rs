@@ -81,17 +81,13 @@ fn a_row_that_was_waited_for_is_judged_as_it_now_is() {
 }
 
 #[test]
-fn for_key_share_judges_a_row_as_it_now_is_only_if_a_key_has_changed() {
+fn for_key_share_judges_the_row_that_a_holder_of_for_update_has_left() {
     let queries = [
-        ("SELECT age FROM pets WHERE id = 1", "1", "5"),
-        (
-            "SELECT id FROM pets WHERE id = 1 AND age = 1",
-            "1",
-            "SELECT 0",
-        ),
+        ("SELECT age FROM pets WHERE id = 1", "5"),
+        ("SELECT id FROM pets WHERE id = 1 AND age = 1", "SELECT 0"),
     ];
-    for (query, kept, judged) in queries {
-        for (change, answer) in [("age = 5", kept), ("age = 5, owner = 0", judged)] {
+    for (query, answer) in queries {
+        for change in ["age = 5", "age = 5, owner = 0"] {
             tell(SCHEMA, async |pair| {
                 pair.first("ALTER TABLE pets ADD UNIQUE (owner)").await;
                 pair.first("BEGIN; SELECT FROM pets WHERE id = 1 FOR UPDATE")

@@ -11,7 +11,7 @@ use base::Key;
 use bytes::Bytes;
 use plan::{Lock, LockTarget, RowLock};
 use schema::Table;
-use txn::{Change, IfHeld, Mode, TxnError, Written};
+use txn::{Change, IfHeld, Isolation, Mode, TxnError, Written};
 use value::{SqlError, Value, key};
 
 use super::{Pulled, Source, Stream};
@@ -185,17 +185,20 @@ async fn lock_keys(
     }
     cx.refuse_moved(table, if_moved, &written)?;
     if request.mode == Mode::KeyShare {
+        let isolation = txn.isolation();
         drop(txn);
-        keep_to_snapshot(cx, table, keys, &mut written).await?;
+        keep_to_snapshot(cx, table, isolation, keys, &mut written).await?;
     }
     Ok(written)
 }
 
 /// KEY SHARE keeps no update out, so it gives the snapshot's version of a row that has changed since.
+/// At READ COMMITTED the shard has seen to that, and reports only what a holder of FOR UPDATE has left.
 /// It meets a conflict if the key that it is meant to keep is among the changes.
 async fn keep_to_snapshot(
     cx: &Context<'_>,
     table: &Rc<Table>,
+    isolation: Isolation,
     keys: &[Key],
     written: &mut [Written],
 ) -> Result<(), Failure> {
@@ -204,6 +207,10 @@ async fn keep_to_snapshot(
     if newer.is_empty() {
         return Ok(());
     }
+    if isolation == Isolation::ReadCommitted && keys.len() > 1 {
+        // That holder may also have changed another of these, under a weaker lock.
+        return Err(cx.failure_in(table, TxnError::Conflict(newer[0].0.clone())));
+    }
     let keys = Vec::from_iter(newer.iter().map(|(key, _)| Key::clone(key)));
     for ((key, written), seen) in newer.into_iter().zip(cx.run.reader.get(&keys).await?) {
         if let (Some(seen), Some(newest)) = (&seen, written.row())
@@ -211,7 +218,9 @@ async fn keep_to_snapshot(
         {
             return Err(cx.failure_in(table, TxnError::Conflict(key.clone())));
         }
-        *written = Written::Locked(None);
+        if isolation != Isolation::ReadCommitted {
+            *written = Written::Locked(None);
+        }
     }
     Ok(())
 }

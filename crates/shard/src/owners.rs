@@ -1,0 +1,89 @@
+//! Remembers which rows were lately changed by a holder of the strongest lock.
+//!
+//! KEY SHARE keeps out only such a holder. So at READ COMMITTED it must judge the version that one
+//! has left, as any lock does. It must not show any other version that is newer than its snapshot,
+//! since that commit may also have changed a row which it has shown already. Versions do not say how
+//! their rows were locked, so the leader remembers that for a while.
+
+use std::cell::Cell;
+
+use base::{Key, Timestamp};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// Each row takes the place of an earlier one, by its hash.
+const PLACES: usize = 1 << 12;
+
+pub struct Owners {
+    places: Box<[Cell<Place>]>,
+    /// Nothing is known of the commits up to this.
+    unknown_through: Cell<Timestamp>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Place {
+    hash: u64,
+    committed: Timestamp,
+    /// The latest commit of the rows that had this place before.
+    forgotten: Timestamp,
+}
+
+impl Owners {
+    pub fn after(last_commit: Timestamp) -> Self {
+        Self {
+            places: vec![Cell::default(); PLACES].into(),
+            unknown_through: last_commit.into(),
+        }
+    }
+
+    pub fn note(&self, key: &Key, committed: Timestamp) {
+        let (hash, place) = self.place(key);
+        place.update(|old| Place {
+            hash,
+            committed,
+            forgotten: match old.hash == hash {
+                true => old.forgotten,
+                false => old.forgotten.max(old.committed),
+            },
+        });
+    }
+
+    /// For a commit of which it is not known how each row was locked.
+    pub fn note_unknown(&self, committed: Timestamp) {
+        self.unknown_through.update(|at| at.max(committed));
+    }
+
+    /// Whether such a holder has changed the row after `snapshot`, or `None` if that is not known.
+    pub fn have_changed(&self, key: &Key, snapshot: Timestamp) -> Option<bool> {
+        let (hash, place) = self.place(key);
+        let place = place.get();
+        if place.hash == hash && place.committed > snapshot {
+            return Some(true);
+        }
+        (place.forgotten.max(self.unknown_through.get()) <= snapshot).then_some(false)
+    }
+
+    fn place(&self, key: &Key) -> (u64, &Cell<Place>) {
+        let hash = xxh3_64(key.as_bytes());
+        (hash, &self.places[hash as usize % PLACES])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use base::{Slot, TableId};
+
+    use super::*;
+
+    #[test]
+    fn a_change_that_has_been_forgotten_is_never_denied() {
+        let key = |number: usize| Key::new(TableId(1), &number.to_be_bytes(), Slot(0));
+        let (owners, rows) = (Owners::after(Timestamp(3)), 0..4 * PLACES);
+        assert_eq!(owners.have_changed(&key(0), Timestamp(2)), None);
+        assert_eq!(owners.have_changed(&key(0), Timestamp(3)), Some(false));
+        (rows.clone()).for_each(|it| owners.note(&key(it), Timestamp(7)));
+        for row in rows.map(key) {
+            assert_ne!(owners.have_changed(&row, Timestamp(6)), Some(false));
+            assert_eq!(owners.have_changed(&row, Timestamp(7)), Some(false));
+        }
+    }
+}

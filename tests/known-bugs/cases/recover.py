@@ -1,0 +1,73 @@
+"""What `recover` still cannot do."""
+
+from rig import *
+
+
+def must(db, *words):
+    done = db.command(*words)
+    expect(not done.returncode, f"the setting up failed: {done.stderr}")
+
+
+def status(db):
+    return json.loads(db.command("status", "--json").stdout)
+
+
+def restart_in_group(db, name, group):
+    """A node's group id lets nftables tell its connections from others'."""
+    subprocess.run([db.binary, "local", "restart", name, "--dir", db.folder], group=group, check=True, capture_output=True)
+    db.pids[name] = next(node["pid"] for node in db.nodes() if node["name"] == name)
+
+
+@case("wrong", control=False)
+def a_coordinator_that_only_evicted_oracles_know_reads_no_stale_rows(db):
+    """It joined through two oracles that were cut off, and that `recover` then gave up while they still ran. The restored map does not
+    list it, so nobody tells it (placement/src/keeper/herald.rs `seek_strays`), and no request says whose timestamp it bears."""
+    evicted, beyond, between = ("oracle-1", "oracle-2"), 1001, 1002
+    for name in evicted:
+        restart_in_group(db, name, beyond)
+        time.sleep(1)
+    other = db.session(1)
+    other("CREATE TABLE t (id int PRIMARY KEY, n int)", "INSERT INTO t VALUES (1, 0)")
+    time.sleep(4)
+    ports = {node["name"]: node["address"].rsplit(":", 1)[1] for node in status(db)["nodes"]}
+    last, theirs = ports["oracle-3"], ", ".join(ports.pop(name) for name in evicted)
+    rules = f"""table ip cut {{ chain out {{ type filter hook output priority 0
+        meta skgid {beyond} tcp dport {{ {", ".join(ports.values())} }} drop
+        meta skgid != {{ {beyond}, {between} }} tcp dport {{ {theirs} }} drop
+        meta skgid {between} tcp dport {last} drop
+    }}; }}"""
+    subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
+    time.sleep(4)
+    with contextlib.suppress(subprocess.TimeoutExpired):  # It may wait for the cluster to be whole.
+        subprocess.run([db.binary, "local", "add", "--role", "coordinator", "--dir", db.folder], group=between, capture_output=True, timeout=15)
+    db.addresses = [node["sql_address"] for node in db.nodes("coordinator")]
+    must(db, "recover", "--yes")
+    for name in evicted:
+        db.pids.pop(name)  # They may stop, if they hear of it.
+    time.sleep(3)
+    other("UPDATE t SET n = 1 WHERE id = 1")
+    with contextlib.suppress(psycopg.OperationalError):  # To refuse is fair.
+        found = db.session(2, connect_timeout=5)("SET statement_timeout = 5000", "SELECT sum(n) FROM t")
+        expect(found == [(1,)], f"a commit was acknowledged, and a later transaction read {found}")
+
+
+@case("lost", control=False, data_nodes=6, seconds=240)
+def an_heir_whose_last_copy_missed_its_rows_serves_again_after_recover(db):
+    """One of the heir's nodes dies once it is founded, and the other two after the split. The source has let the rows go, and the shard
+    serves nothing (node/src/admin/recover.rs, `Unborn`)."""
+    s = db.session()
+    s("CREATE TABLE t (id int PRIMARY KEY, body text)", "INSERT INTO t SELECT g, repeat(md5(g::text), 100) FROM generate_series(1, 60000) g")
+    source = status(db)["shards"][0]["group"]["replicas"]
+    *lost, last = [node["name"] for node in db.nodes("data") if node["name"] not in source]
+    split = beside(db.command, "split", "0", "--onto", ",".join([*lost, last]))
+    while not split.done() and "copying" not in db.command("status", "--json").stdout.lower():
+        pass
+    db.kill(last)
+    expect(not split.result().returncode, f"the setting up failed: {split.result().stderr}")
+    time.sleep(1)
+    db.kill(*lost)
+    beside(db.command, "local", "restart", last)
+    time.sleep(5)
+    done = db.command("recover", "--yes")
+    error = db.session().error("SET statement_timeout = 5000", "SELECT count(*) FROM t")
+    expect(not error, f"recover said {done.stderr.strip()!r}, and reading the table gives {error}")

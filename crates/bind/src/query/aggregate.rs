@@ -40,11 +40,12 @@ impl Scope<'_> {
         let bound = bind(self);
         self.level_mut().in_aggregate = was_inside;
         let (mut call, ty) = bound?;
+        check_arguments(&mut call)?;
         let here = self.levels.len() - 1;
         let was_read = |&depth: &usize| self.levels[depth].references > before[depth].0;
         let owner = (0..=here).rfind(was_read).unwrap_or(here);
         if owner == here {
-            self.admit_aggregate(&mut call)?;
+            self.admit_aggregate()?;
             return Ok(Typed::new(self.defer(call)?, ty));
         }
         for (level, (_, captures)) in self.levels.iter_mut().zip(before).skip(owner + 1) {
@@ -54,19 +55,23 @@ impl Scope<'_> {
         Ok(Typed::new(self.carry(owner, outer.expr), ty))
     }
 
-    fn admit_aggregate(&self, call: &mut Deferred) -> Bound<()> {
-        if call.exprs_mut().iter().any(|it| holds_set(it)) {
-            return Err(misplaced_set("the arguments of aggregate functions"));
-        }
-        let is_deferred = |part: &Expr| Deferred::index(part).is_some();
+    fn admit_aggregate(&self) -> Bound<()> {
         let message = match self.clause() {
-            _ if call.exprs_mut().iter().any(|it| contains(it, &is_deferred)) => {
-                "aggregate function calls cannot contain aggregate or window function calls"
-                    .to_owned()
-            }
             Clause::Results | Clause::Having | Clause::Window => return Ok(()),
             other => format!("aggregate functions are not allowed in {}", other.name()),
         };
         Err(SqlError::new(SqlState::GROUPING_ERROR, message))
     }
+}
+
+fn check_arguments(call: &mut Deferred) -> Bound<()> {
+    if call.exprs_mut().iter().any(|it| holds_set(it)) {
+        return Err(misplaced_set("the arguments of aggregate functions"));
+    }
+    let is_deferred = |part: &Expr| Deferred::index(part).is_some();
+    if call.exprs_mut().iter().any(|it| contains(it, &is_deferred)) {
+        let message = "aggregate function calls cannot contain aggregate or window function calls";
+        return Err(SqlError::new(SqlState::GROUPING_ERROR, message));
+    }
+    Ok(())
 }

@@ -101,6 +101,10 @@ impl Level {
         self.barred.iter().flat_map(|it| &self.items[it.clone()])
     }
 
+    pub fn bars(&self, item: &Item) -> bool {
+        self.barred_items().any(|it| std::ptr::eq(it, item))
+    }
+
     /// Takes in a value of the level around this one.
     pub(super) fn admit(&mut self, value: Expr, inputs: &mut Inputs) -> Expr {
         match value {

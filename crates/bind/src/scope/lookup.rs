@@ -48,8 +48,16 @@ impl Scope<'_> {
 
     /// The column that the level at `depth` has by this name alone.
     pub fn unqualified(&self, depth: usize, name: &str) -> Bound<Option<ItemColumn>> {
-        let items = self.levels[depth].visible().iter();
-        only_column(items.filter(|item| !item.needs_qualifier), name)
+        let level = &self.levels[depth];
+        let items = level.visible().iter().filter(|item| !item.needs_qualifier);
+        only_column(items.clone(), name).map_err(|ambiguous| {
+            // PostgreSQL looks no further than a barred item that has one such column.
+            let mut having = items.map(|item| (item, only_column([item], name)));
+            match having.find(|(_, found)| !matches!(found, Ok(None))) {
+                Some((first, Ok(_))) if level.bars(first) => barred_reference(),
+                _ => ambiguous,
+            }
+        })
     }
 
     /// `(t).c` is `t.c`, if `t` is an item of FROM that has such a column.
@@ -190,9 +198,7 @@ impl Scope<'_> {
             let mut named = level.visible().iter().filter(|it| it.answers_to(qualifier));
             match (named.next(), named.next()) {
                 (None, _) => {}
-                (Some(item), _) if level.barred_items().any(|it| std::ptr::eq(it, item)) => {
-                    return Err(barred_reference());
-                }
+                (Some(item), _) if level.bars(item) => return Err(barred_reference()),
                 (Some(item), None) => return Ok(Some((depth, item))),
                 (Some(_), Some(_)) => {
                     let message = format!("table reference \"{qualifier}\" is ambiguous");

@@ -42,7 +42,7 @@ cut, snapshots sent and scans paged.
 off behind a dead leader's back, or a power cut during a move, a move back, a split or an oracle's replacement. Each takes many steps, and later writes
 or moves would cover up its harm, so it compares the replicas or demands a recovery at once. Tens of thousands of ordinary seeds had missed
 [three](bugs/a1-snapshot-sent-twice.md) [such](bugs/a2-vouch-for-half-taught-replicas.md) [bugs](bugs/a8-rival-configurations.md).
-Only seeds from 10,000,000 on draw an ambush or repeated requests, so that the fixed seeds and those that once failed keep their faults. Any seed takes them by `--fault`.
+Seeds below 10,000,000, and a stretch of those taken from the clock, draw no ambush or repeated requests, so that the fixed seeds and those that once failed keep their faults. Any seed takes them by `--fault`.
 
 ## Planted bugs showed that the first faults were too blunt
 

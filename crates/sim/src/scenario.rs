@@ -7,7 +7,7 @@ use node::Settings;
 use simhost::{Computing, Random};
 
 use crate::cluster::{Balancing, Layout};
-use crate::faults::{FIRST_WIDER_SEED, Fault, Faults, Targets};
+use crate::faults::{Fault, Faults, Targets, is_wider};
 use crate::workload::Load;
 
 /// Time enough for an ambush, and for all that it demands of the cluster afterwards.
@@ -78,7 +78,7 @@ impl Scenario {
 
 /// Now and then a run has an ambush in place of its other faults.
 pub fn draw_ambush(random: &Random, seed: u64) -> Option<Fault> {
-    (seed >= FIRST_WIDER_SEED && random.chance(0.05)).then(|| random.pick(&Fault::AMBUSHES))
+    (is_wider(seed) && random.chance(0.05)).then(|| random.pick(&Fault::AMBUSHES))
 }
 
 /// Now and then frames are so small that requests are cut into pieces, and whatever is not cut to

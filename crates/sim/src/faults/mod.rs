@@ -30,9 +30,12 @@ const MAX_AMBUSH: Duration = Duration::from_millis(1500);
 /// About how long a burst of transactions is in flight.
 const BURST_MS: u64 = 20;
 const LONGEST_MS: u64 = 30_000;
-/// Only the seeds from this one on draw repeated requests and ambushes. A new kind of fault changes all
-/// that a seed draws, and the lower ones, which are fixed or once failed, must keep their faults.
-pub const FIRST_WIDER_SEED: u64 = 10_000_000;
+
+/// Whether `seed` may draw repeated requests and ambushes. A new kind of fault changes all that a seed
+/// draws, and those that are fixed or once failed must keep their faults. Some were taken from the clock.
+pub fn is_wider(seed: u64) -> bool {
+    !matches!(seed, ..10_000_000 | 1_799_060_000_000_000..1_799_090_000_000_000)
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Fault {
@@ -131,7 +134,7 @@ impl Faults {
             false => (Targets::Everything, Fault::value_variants().to_vec()),
         };
         kinds.retain(|it| !Fault::AMBUSHES.contains(it));
-        kinds.retain(|it| *it != RepeatRequests || seed >= FIRST_WIDER_SEED);
+        kinds.retain(|it| *it != RepeatRequests || is_wider(seed));
         random.shuffle(&mut kinds);
         kinds.truncate(random.pick(&[1, 2, 2, 3, 4, 6, kinds.len()]));
         Self {

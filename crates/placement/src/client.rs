@@ -66,6 +66,9 @@ impl Client {
         let this = client.clone();
         reporter.offer_map(move || this.map());
         host.spawn(client.clone().beat(reporter.clone()));
+        if reporter.profile().role == Role::Coordinator {
+            host.spawn(client.clone().confirm_admission());
+        }
         Ok(client)
     }
 
@@ -126,6 +129,31 @@ impl Client {
     pub(crate) async fn update_for(&self, version: u64) -> Update {
         let update = || self.0.edition.borrow().update_for(version);
         self.0.changed.wait_for(update).await
+    }
+
+    /// The oracles that admitted a coordinator may be cut off, and then be given up. The restored map
+    /// would not list it, and nobody would come to tell it. So it asks the data nodes in turn until one
+    /// has the version that admitted it, which a recovery will find there, or else a restored one.
+    async fn confirm_admission(self) {
+        let above = self.map().version().saturating_sub(1);
+        for turn in 0.. {
+            self.0.host.sleep(HEARTBEAT).await;
+            let map = self.map();
+            let count = map.nodes_of(Role::Data).count().max(1);
+            let Some(witness) = map.nodes_of(Role::Data).nth(turn % count) else {
+                continue;
+            };
+            let link = self.0.links.to(&witness.address);
+            if let Ok(Some(theirs)) = link.call(&AskMap { above }, PATIENCE).await
+                && theirs.cluster() == map.cluster()
+            {
+                let is_restored = theirs.restored_at() > self.map().restored_at();
+                if is_restored && !base::planted!("take-admission-on-trust") {
+                    self.absorb(Update::Whole(Rc::unwrap_or_clone(theirs).into()));
+                }
+                return;
+            }
+        }
     }
 
     /// Sends heartbeats to one oracle for as long as it leads, and then tries the next.

@@ -30,6 +30,7 @@ pub const ENTRY_OVERHEAD_BYTES: usize = 64;
 enum Record {
     V1 {
         term: Term,
+        owed: Position,
         landmarks: Vec<Position>,
         configurations: Vec<(u64, Rc<Configuration>)>,
     },
@@ -39,6 +40,8 @@ pub struct GroupLog {
     context: Rc<Context>,
     group: GroupId,
     term: Term,
+    /// The floor of a replica that began empty. A lesser log is known to lack what was once acknowledged.
+    owed: Position,
     /// The position before the first entry, and then that of the first entry of each later term.
     landmarks: Vec<Position>,
     /// The configuration as of the base, and then each later one, with the index of its entry.
@@ -60,12 +63,14 @@ impl GroupLog {
         let stand_in = Rc::new(Configuration::stand_in(&spec.roster));
         let Record::V1 {
             term,
+            owed,
             landmarks,
             mut configurations,
         } = match &found.record {
             Some(record) => codec::decode(record).map_err(|_| damaged())?,
             None => Record::V1 {
                 term: Term(0),
+                owed: Position::ORIGIN,
                 landmarks: vec![Position::ORIGIN],
                 configurations: vec![(0, stand_in.clone())],
             },
@@ -87,6 +92,7 @@ impl GroupLog {
             group: spec.id,
             configurations,
             term,
+            owed,
             landmarks,
             totals: counts.map(|count| count * ENTRY_OVERHEAD_BYTES).collect(),
             cache: VecDeque::new(),
@@ -163,6 +169,17 @@ impl GroupLog {
         }
     }
 
+    pub fn owed(&self) -> Position {
+        self.owed
+    }
+
+    pub fn owe(&mut self, floor: Position) {
+        if floor != self.owed {
+            self.owed = floor;
+            self.record_change = Some(Durability::Synced);
+        }
+    }
+
     /// Adds consecutive entries, in place of any at or after the first of them.
     pub fn append(&mut self, entries: Vec<Entry>) {
         self.drop_from(entries[0].index);
@@ -228,6 +245,7 @@ impl GroupLog {
         if let Some(needed) = self.record_change.take() {
             let record = codec::encode(&Record::V1 {
                 term: self.term,
+                owed: self.owed,
                 landmarks: self.landmarks.clone(),
                 configurations: self.configurations.clone(),
             });

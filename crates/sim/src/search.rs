@@ -36,6 +36,7 @@ const STAGED_BUGS: &[&str] = &[
     "draw-within-an-earlier-lease",
     "fail-with-an-overtaken-write",
     "finish-unwanted-jobs",
+    "fit-a-shown-addition-again",
     "fold-behind-an-open-addition",
     "forget-a-short-journal",
     "forget-the-age-of-spares",
@@ -87,6 +88,7 @@ const STAGED_BUGS: &[&str] = &[
     "take-a-repeat-for-new",
     "take-a-split-for-over",
     "take-a-stale-link-for-a-death",
+    "take-admission-on-trust",
     "testify-from-an-old-disk",
     "trust-a-draw-past-the-lease",
     "trust-a-rejoined-replica",
@@ -94,6 +96,7 @@ const STAGED_BUGS: &[&str] = &[
     "turn-an-adder-out-of-its-row",
     "verify-only-what-is-stored",
     "verify-without-reading-at-the-commit",
+    "vouch-for-a-half-refilled-disk",
     "yield-to-every-rival",
 ];
 

@@ -170,12 +170,20 @@ fn an_oracle_on_an_empty_folder_counts_as_lost_if_no_two_others_can_refill_it() 
 
 /// Gives up two oracles that still run, and that only coordinator-2 reaches.
 async fn recover_while_two_oracles_run(cluster: &Cluster<'_>) {
+    cut_off_two_oracles(cluster).await;
+    recover_through_the_last_oracle(cluster).await;
+}
+
+async fn cut_off_two_oracles(cluster: &Cluster<'_>) {
     let others = [&["oracle-3", "coordinator-1", "operator"][..], &DATA].concat();
     let others = Vec::from_iter(others.iter().map(|it| cluster.machine(it)));
     for evicted in &ORACLES[..2] {
         (cluster.sim.network()).isolate(&cluster.machine(evicted), &others);
     }
     cluster.sim.sleep(A_WHILE / 2).await;
+}
+
+async fn recover_through_the_last_oracle(cluster: &Cluster<'_>) {
     let (operator, last) = (cluster.machine("operator"), cluster.machine("oracle-3"));
     let admin = node::Admin::new(&operator.host(), &[last.address()]);
     let recovery = operator.run(async move { admin.recover(|_| true).await });
@@ -219,6 +227,24 @@ fn a_coordinator_that_starts_while_the_evicted_still_run_waits_for_the_last_orac
         network.heal();
         let mut connection = cluster.connect_through(name).await;
         assert_eq!(integers(&mut connection, COUNT).await, [20, 40]);
+    });
+}
+
+#[test]
+fn a_coordinator_that_only_the_evicted_know_learns_of_the_recovery_from_a_data_node() {
+    tell_catching(&["take-admission-on-trust"], async |cluster| {
+        fill(cluster).await;
+        cluster.crash(&["coordinator-2"]);
+        cut_off_two_oracles(cluster).await;
+        let (network, name) = (cluster.sim.network(), "coordinator-3");
+        let unreached = ["oracle-3", "operator"].map(|it| cluster.machine(it));
+        network.isolate(&cluster.machine(name), &unreached);
+        cluster.start(&[name]);
+        let mut astray = cluster.connect_through(name).await;
+        recover_through_the_last_oracle(cluster).await;
+        add_to_every_row(cluster).await;
+        cluster.sim.sleep(A_WHILE / 10).await;
+        assert_eq!(integers(&mut astray, COUNT).await, [20, 40]);
     });
 }
 

@@ -23,6 +23,8 @@
 //! An operator's word that a disk is not old excuses the witnesses that are silent, and no more.
 //! Those that answer still set the floor. And the word cannot speak for what was discarded: a replica
 //! that is being taught the log anew may find itself a voter of a configuration that is long past.
+//! Nor can it speak for what was wiped. So a replica that began empty saves its floor, and after a
+//! restart the word counts only if its own log, or that of a voter which answers, has got so far.
 
 use std::rc::Rc;
 
@@ -327,17 +329,23 @@ impl Group {
             self.adopt_reported_term();
             tracing::debug!(group = %self.id, ?floor, term = self.raft.term, "has a floor");
             self.recovery.stage = Stage::Behind { floor };
+            if self.recovery.began_empty || self.last_position() < self.log().owed() {
+                self.raft.mut_store().owe(floor);
+            }
         }
     }
 
     /// The best log of the voters that still answer. There is no floor unless one of their logs, or
-    /// this replica's own, goes past every point at which it can have been discarded.
+    /// this replica's own, goes past every point at which it can have been discarded or wiped.
     fn floor_on_a_word(&self) -> Option<Position> {
         let answers = |node| self.peers[&node].unanswered_ticks < SILENT_TICKS;
         let reports =
             || (self.voters_reports()).filter_map(|(node, it)| answers(node).then_some(it));
         let theirs = reports().map(|it| &it.configuration);
-        (self.is_history_in(theirs.chain([&self.configuration]))).then(|| best_log(reports()))
+        let floor = best_log(reports());
+        let is_made_up = floor.max(self.last_position()) >= self.log().owed()
+            || base::planted!("vouch-for-a-half-refilled-disk");
+        (is_made_up && self.is_history_in(theirs.chain([&self.configuration]))).then_some(floor)
     }
 
     /// A learner's log could be the best and yet never lead, and none of it is committed alone.

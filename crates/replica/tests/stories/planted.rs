@@ -6,7 +6,7 @@ use base::probe;
 
 use crate::{disks, moves, restarts, snapshots};
 
-const CATCHERS: [(&str, fn()); 18] = [
+const CATCHERS: [(&str, fn()); 19] = [
     (
         "acknowledge-before-fsync",
         disks::a_follower_acknowledges_only_what_it_has_synced,
@@ -74,6 +74,10 @@ const CATCHERS: [(&str, fn()); 18] = [
     (
         "vote-by-own-old-log",
         restarts::a_replica_that_is_behind_votes_as_if_it_had_the_best_log,
+    ),
+    (
+        "vouch-for-a-half-refilled-disk",
+        restarts::a_restart_does_not_make_a_half_refilled_disk_fit_to_be_vouched_for,
     ),
     (
         "vouch-for-a-half-taught-replica",

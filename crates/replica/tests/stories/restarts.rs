@@ -254,6 +254,54 @@ fn nobody_can_vouch_for_a_disk_that_began_empty_and_has_caught_up_only_in_part()
     });
 }
 
+/// B is wiped, and has been taught only some of the log again when the power fails. A stays off.
+fn tell_of_a_half_refilled_disk(is_c_behind: bool, story: impl AsyncFn(&Cluster)) {
+    let settings = Settings {
+        max_entry_bytes: 200,
+        ..Settings::default()
+    };
+    tell(&settings, async |cluster| {
+        let (network, [a, b, c, ..]) = (cluster.sim.network(), &cluster.machines);
+        if is_c_behind {
+            network.cut(a, c);
+        }
+        cluster.commit_among(&[A], 200).await;
+        cluster.slow_disk(B, A_FEW_ROUND_TRIPS);
+        cluster.restart_empty(B);
+        cluster
+            .sim
+            .wait_until(|| cluster.status(B).synced > 5)
+            .await;
+        assert_eq!(cluster.status(B).waiting, Some(Wait::CatchingUp));
+        [a, b, c].into_iter().for_each(|it| it.cut_power());
+        cluster.slow_disk(B, Duration::from_millis(1));
+        network.heal();
+        [B, C].into_iter().for_each(|node| cluster.restart(node));
+        cluster.sim.sleep(A_LONG_TIME).await;
+        assert_eq!(cluster.replicas(C).vouch(GROUP), Ok(()));
+        story(cluster).await;
+        cluster.restart_all();
+        cluster.settle().await;
+    });
+}
+
+#[test]
+pub fn a_restart_does_not_make_a_half_refilled_disk_fit_to_be_vouched_for() {
+    tell_of_a_half_refilled_disk(true, async |cluster| {
+        let outcome = cluster.replicas(B).vouch(GROUP);
+        cluster.assert_no_leader_among(&[B, C]).await;
+        assert_eq!(outcome, Err(VouchError::Outdated));
+    });
+}
+
+#[test]
+fn a_half_refilled_disk_can_be_vouched_for_beside_a_voter_that_has_the_rest() {
+    tell_of_a_half_refilled_disk(false, async |cluster| {
+        assert_eq!(cluster.replicas(B).vouch(GROUP), Ok(()));
+        cluster.commit_among(&[B, C], 1).await;
+    });
+}
+
 #[test]
 pub fn a_copy_that_is_ahead_of_a_salvaged_one_is_replaced_whole() {
     tell(&Settings::default(), async |cluster| {

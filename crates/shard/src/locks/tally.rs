@@ -70,7 +70,9 @@ pub struct Tally {
 struct Sum {
     /// The newest version, folds on their way to the log included.
     newest: (Timestamp, Bytes),
-    bounds: Bounds,
+    /// `None` if inherited additions did not fit, since the row [showed some already](Tally::has_shown).
+    /// No more are then granted.
+    bounds: Option<Bounds>,
 }
 
 struct Reserved {
@@ -93,7 +95,7 @@ impl Tally {
     pub fn on(version: Version) -> Option<Self> {
         let row = version.row?;
         let sum = Some(Sum {
-            bounds: Bounds::exactly(&row),
+            bounds: Some(Bounds::exactly(&row)),
             newest: (version.committed, row),
         });
         Some(Self {
@@ -164,7 +166,11 @@ impl Tally {
 
     /// A mutation that is costly, or that meets a bug, must have the row to itself.
     pub fn judge(&self, mutation: &Mutation, parameters: &[Value]) -> Reservation {
-        let Some(Sum { newest, bounds }) = &self.sum else {
+        let Some(Sum {
+            newest,
+            bounds: Some(bounds),
+        }) = &self.sum
+        else {
             return Reservation::Irregular;
         };
         if base::planted!("ignore-other-reservations") {
@@ -180,8 +186,16 @@ impl Tally {
         increment: Increment,
         adder: Adder,
     ) -> Place {
-        if let Some(sum) = &mut self.sum {
-            sum.bounds.reserve(&increment).expect(WITHIN_BOUNDS);
+        if let Some(sum) = &mut self.sum
+            && let Some(bounds) = &mut sum.bounds
+            && bounds.reserve(&increment).is_err()
+        {
+            let is_inherited = self.reopened_at.is_some();
+            assert!(
+                is_inherited && !base::planted!("fit-a-shown-addition-again"),
+                "{WITHIN_BOUNDS}"
+            );
+            sum.bounds = None;
         }
         self.is_closed &= !self.open.is_empty();
         self.enter(holder, increment, adder)
@@ -224,8 +238,8 @@ impl Tally {
     pub fn cancel(&mut self, place: Place) {
         let increment = self.take(place);
         self.bytes -= cost(&increment);
-        if let Some(sum) = &mut self.sum {
-            sum.bounds.cancel(&increment).expect(WITHIN_BOUNDS);
+        if let Some(bounds) = self.sum.as_mut().and_then(|sum| sum.bounds.as_mut()) {
+            bounds.cancel(&increment).expect(WITHIN_BOUNDS);
         }
     }
 
@@ -300,7 +314,9 @@ impl Tally {
 impl Sum {
     /// Returns the new row, and the version that it replaces.
     fn add(&mut self, increment: &Increment, at: Timestamp) -> (Bytes, Version) {
-        self.bounds.commit(increment).expect(WITHIN_BOUNDS);
+        if let Some(bounds) = &mut self.bounds {
+            bounds.commit(increment).expect(WITHIN_BOUNDS);
+        }
         let new = increment.add_to(&self.newest.1).expect(WITHIN_BOUNDS);
         let (committed, old) = std::mem::replace(&mut self.newest, (at, new.clone()));
         let row = Some(old);

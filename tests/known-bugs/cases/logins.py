@@ -1,0 +1,28 @@
+"""Logins beside a host's own failing connections: journal/bugs/fx-logins-beside-many-failures.md."""
+
+import contextlib
+import threading
+import time
+
+import psycopg
+from rig import case, expect
+
+
+@case("promise", control=False)
+def a_login_waits_about_a_second_however_many_from_its_address_keep_failing(db):
+    """Promise 75. Verdicts for one address and role queue behind its failures (postgres/src/authentication/throttle.rs)."""
+    deadline = time.monotonic() + 12
+
+    def keep_failing():
+        while time.monotonic() < deadline:
+            with contextlib.suppress(psycopg.Error):
+                db.session(password="stale")
+
+    pool = [threading.Thread(target=keep_failing, daemon=True) for _ in range(120)]
+    for connection in pool:
+        connection.start()
+    time.sleep(8)
+    began = time.monotonic()
+    db.session()
+    waited = time.monotonic() - began
+    expect(waited < 2, f"the right password waited {waited:.1f} s")

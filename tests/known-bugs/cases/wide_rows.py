@@ -1,0 +1,21 @@
+"""Wide rows in the log (promise 11)."""
+
+import time
+
+from rig import beside, case, expect
+
+
+@case("promise", control=False)
+def writers_of_wide_rows_hold_up_nobody(db):
+    """Limit L2. A row goes through its shard's log as one entry, which every replica copies, syncs and applies before the entries
+    behind it. journal/bugs/ex-wide-rows-in-the-log.md."""
+    bystander, waits = db.session(1), []
+    bystander("CREATE TABLE wide (id int PRIMARY KEY, n int, body text)", "CREATE TABLE small (id int PRIMARY KEY, n int)")
+    bystander("INSERT INTO small SELECT g, 0 FROM generate_series(1, 12) g")
+    bystander(*(f"INSERT INTO wide VALUES ({key}, 0, repeat('x', 16000000))" for key in range(12)))
+    writers = [beside(db.session().error, *[f"UPDATE wide SET n = n + 1 WHERE id = {key}"] * 4) for key in range(12)]
+    while not all(writer.done() for writer in writers):
+        began = time.monotonic()
+        bystander("UPDATE small SET n = n + 1")
+        waits.append(time.monotonic() - began)
+    expect(max(waits) < 0.25, f"a writer of other rows waited {max(waits):.2f} s")

@@ -147,3 +147,18 @@ fn a_volatile_condition_is_judged_again_after_a_wait_though_it_reads_no_column()
         });
     }
 }
+
+#[test]
+fn a_range_of_labels_never_leaves_out_one_that_was_added_during_a_wait() {
+    tell(SCHEMA, async |pair| {
+        pair.first("CREATE TYPE mood AS ENUM ('sad'); ALTER TABLE pets ADD mood mood")
+            .await;
+        pair.first("BEGIN; SELECT FROM pets WHERE id = 1 FOR UPDATE")
+            .await;
+        pair.second("BEGIN; SELECT 1").await;
+        let range = "SELECT enum_range(mood, NULL) FROM pets WHERE id = 1 FOR UPDATE";
+        let change = "ALTER TYPE mood ADD VALUE 'glad'; \
+                      UPDATE pets SET mood = 'glad' WHERE id = 1; COMMIT";
+        assert_eq!(pair.waiting(range, change).await, "40001");
+    });
+}

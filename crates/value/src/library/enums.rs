@@ -23,15 +23,16 @@ pub(super) fn define(library: &mut Library) {
     });
     library.lenient("enum_range(anyenum) -> anyarray", |a| a.array(1).cloned());
     library.lenient("enum_range(anyenum, anyenum) -> anyarray", |a| {
+        let labels = a.array(2)?.elements();
+        // At READ COMMITTED, a row that was waited for may bear a label newer than the statement.
+        if (0..2).any(|bound| !a[bound].is_null() && !labels.contains(&a[bound])) {
+            let message = "could not serialize access due to a concurrent change to an enum";
+            return Err(SqlError::new(SqlState::SERIALIZATION_FAILURE, message));
+        }
         let is_within = |label: &&Value| **label >= a[0] && (a[1].is_null() || **label <= a[1]);
         Array::list(
             a.returns,
-            a.array(2)?
-                .elements()
-                .iter()
-                .filter(is_within)
-                .cloned()
-                .collect(),
+            labels.iter().filter(is_within).cloned().collect(),
         )
     });
 }

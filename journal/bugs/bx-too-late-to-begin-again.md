@@ -8,7 +8,8 @@ with `40001`. PostgreSQL gives the row under its new key. No wrong answer is giv
 **Cause.** A statement cannot follow a row to another key, and [begins again](b24-changed-key.md) instead. That is not
 possible for a cursor, whose snapshot is that of its `DECLARE`; for a portal that has given rows; for a statement that
 has sent more than 64 KiB of rows, taken a session's lock, called `setval`, or changed more at a shard than a savepoint
-can undo; or after 33 conflicts in a row. `FOR KEY SHARE` fails likewise for a change to any unique column, and
+can undo; or after 33 conflicts in a row. `FOR KEY SHARE` fails likewise for a change to any unique column, or
+if it locks several rows and a holder of `FOR UPDATE` has [changed one](b10-for-key-share.md); and
 `FOR UPDATE` for one to a column that a `LATERAL` item reads.
 
 **What was tried.** Beginning again now covers every other statement, and the first `Execute` of a portal with a row

@@ -29,6 +29,8 @@ pub struct Annex {
     pub locked: Vec<Rc<Table>>,
     /// Whether it changes or locks rows of its snapshot, which may have changed since.
     pub follows_rows: bool,
+    /// Whether any part of it inserts, updates or deletes.
+    pub writes: bool,
     /// Whether each row must pass all the steps that have effects before the next one starts.
     pub goes_row_by_row: bool,
 }
@@ -295,6 +297,7 @@ impl Annex {
             read: Vec::new(),
             locked: Vec::new(),
             follows_rows: false,
+            writes: false,
             goes_row_by_row: false,
         }
     }

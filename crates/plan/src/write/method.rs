@@ -19,6 +19,7 @@ impl Planner {
             kind,
             returning,
         } = write;
+        self.annex.writes = true;
         self.annex.follows_rows |=
             !matches!(&kind, WriteKind::Insert(it) if it.on_conflict.is_none());
         let draws_keys = matches!(&kind, WriteKind::Insert(it) if it.draws_keys);

@@ -1,5 +1,8 @@
 //! A statement at READ COMMITTED follows the rows of its snapshot, and takes up no others.
 
+use std::cell::Cell;
+
+use futures_lite::future::zip;
 use node::Settings;
 
 use crate::pair::{tell, tell_with};
@@ -149,4 +152,35 @@ fn for_key_share_shows_no_half_of_a_transfer() {
                         UPDATE t SET n = n + 10 WHERE id = 6; COMMIT";
         assert_eq!(pair.waiting(audit, transfer).await, "100 100 0");
     });
+}
+
+/// Two writers take turns at a row, so it has changed again whenever the audit gets it.
+#[test]
+fn for_key_share_is_not_starved_by_a_hot_row() {
+    for change in ["n = n - 1", "n = n - 1, serial = serial + 1"] {
+        tell(SCHEMA, async |pair| {
+            pair.first("ALTER TABLE t ADD serial int UNIQUE; UPDATE t SET serial = -id")
+                .await;
+            let (cluster, is_over) = (pair.cluster, Cell::new(false));
+            let transfer = format!(
+                "BEGIN ISOLATION LEVEL READ COMMITTED; SELECT FROM t WHERE id = 2 FOR UPDATE; \
+                 UPDATE t SET {change} WHERE id = 2; UPDATE t SET n = n + 1 WHERE id = 6; \
+                 SELECT pg_sleep(0.02); COMMIT"
+            );
+            let writer = async || {
+                let mut client = cluster.connect(0).await.unwrap();
+                while !is_over.get() {
+                    client.execute(&transfer).await.unwrap();
+                }
+            };
+            let auditor = async {
+                pair.second("BEGIN; SELECT pg_sleep(0.2)").await;
+                let audit = "SELECT sum(n) FROM (SELECT n FROM t FOR KEY SHARE) t";
+                assert_eq!(pair.second(audit).await, "200", "{change}");
+                is_over.set(true);
+                pair.second("COMMIT").await;
+            };
+            zip(auditor, zip(writer(), writer())).await;
+        });
+    }
 }

@@ -113,6 +113,7 @@ impl Session {
             locks: Default::default(),
             shield: Default::default(),
             has_lasting_effect: Default::default(),
+            holds_conflicting_row: Default::default(),
             sequences: Default::default(),
             draws: Default::default(),
             has_read_clock: Default::default(),

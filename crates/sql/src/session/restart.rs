@@ -3,11 +3,13 @@
 //! PostgreSQL follows a row to its new primary key, and works out lateral items afresh. Here the
 //! statement is taken back to a savepoint of its own, and begins again at a later snapshot, as if its
 //! client had sent it then. Its columns and first rows are held back meanwhile, so that the
-//! client cannot tell.
+//! client cannot tell. A query that already holds the row in question keeps its locks, or it could
+//! lose the race for a hot row every time.
 
 use std::rc::Rc;
 use std::sync::Arc;
 
+use plan::Root;
 use syntax::ast::Motion;
 use txn::Isolation;
 use value::{SqlError, Value, row};
@@ -102,6 +104,8 @@ impl Session {
             txn.set_savepoint();
             sink.held = Some(Default::default());
             let had_lasting_effect = caller.has_lasting_effect.take();
+            caller.holds_conflicting_row.set(false);
+            let only_locks = matches!(plan.0.root, Root::Query(_)) && !plan.0.annex.writes;
             let outcome = run(self, plan, &mut sink).await;
             let (caller, txn) = (&self.caller, self.transaction.as_mut());
             let txn = txn.expect("it has a snapshot");
@@ -110,10 +114,12 @@ impl Session {
             let is_conflict = outcome
                 .as_ref()
                 .is_err_and(|it| it.cause == Cause::Conflict);
+            let keeps_locks =
+                only_locks && caller.holds_conflicting_row.get() && txn.check_settled().is_ok();
             let restarts_now = is_conflict
                 && may_restart
                 && sink.held.take().is_some()
-                && txn.roll_back_to(depth).await.is_ok();
+                && (keeps_locks || txn.roll_back_to(depth).await.is_ok());
             txn.release_savepoint(depth);
             if !restarts_now {
                 let sent = sink.release().await;

@@ -207,16 +207,20 @@ async fn keep_to_snapshot(
     if newer.is_empty() {
         return Ok(());
     }
+    let conflict = |key: &Key| {
+        cx.caller.holds_conflicting_row.set(true);
+        Err(cx.failure_in(table, TxnError::Conflict(key.clone())))
+    };
     if isolation == Isolation::ReadCommitted && keys.len() > 1 {
         // That holder may also have changed another of these, under a weaker lock.
-        return Err(cx.failure_in(table, TxnError::Conflict(newer[0].0.clone())));
+        return conflict(newer[0].0);
     }
     let keys = Vec::from_iter(newer.iter().map(|(key, _)| Key::clone(key)));
     for ((key, written), seen) in newer.into_iter().zip(cx.run.reader.get(&keys).await?) {
         if let (Some(seen), Some(newest)) = (&seen, written.row())
             && table.is_rekeyed(&table.decode(seen)?, &table.decode(newest)?)
         {
-            return Err(cx.failure_in(table, TxnError::Conflict(key.clone())));
+            return conflict(key);
         }
         if isolation != Isolation::ReadCommitted {
             *written = Written::Locked(None);

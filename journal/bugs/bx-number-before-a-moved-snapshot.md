@@ -11,7 +11,8 @@ that transaction with `40001`.
 **Fix.** Once a serializable transaction has drawn from a sequence its snapshot does not move, and it is not run blind. It is run again, or
 gets `40001`. REPEATABLE READ is unchanged. It promises that a writer whose reads are unchanged carries on, so there, as at PostgreSQL's
 default level, only a number that is drawn after a lock follows that lock's order.
+The same holds of the times that `clock_timestamp()` and `statement_timestamp()` give, which the first fix left out.
 
-**Test.** `lock_order::a_serializable_transaction_keeps_no_number_from_before_a_commit_that_it_follows`.
+**Test.** `lock_order::a_serializable_transaction_keeps_no_number_from_before_a_commit_that_it_follows`, and its neighbour.
 
 **Cost.** Such a transaction goes a statement at a time, and has the write conflicts that it would have in PostgreSQL.

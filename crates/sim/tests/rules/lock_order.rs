@@ -174,6 +174,17 @@ fn a_serializable_transaction_keeps_no_number_from_before_a_commit_that_it_follo
     }
 }
 
+#[test]
+fn nor_does_a_serializable_transaction_keep_such_a_time() {
+    tell(async |bank| {
+        let (mut first, mut second) = (bank.teller().await, bank.teller().await);
+        let look = "BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT clock_timestamp()";
+        second.run(look).await.unwrap();
+        first.run(PAY_BOB).await.unwrap();
+        assert_eq!(state(second.run(PAY_BOB).await), "40001");
+    });
+}
+
 /// The other's number lies between the two that the first run drew.
 #[test]
 fn a_rerun_reuses_no_number_that_is_below_anothers() {

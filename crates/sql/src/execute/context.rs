@@ -110,6 +110,7 @@ impl<'a> Context<'a> {
             caller: self.caller,
             catalog: &self.run.catalog,
             definer: self.run.definer,
+            reader: Some(&self.run.reader),
         }
     }
 

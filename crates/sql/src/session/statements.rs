@@ -153,6 +153,7 @@ impl Session {
             caller: &self.caller,
             catalog: &names.catalog,
             definer: None,
+            reader: None,
         };
         let values = (arguments.iter()).map(|it| services.evaluate_at_once(it, &[], &[]));
         Ok((statement, values.collect::<Result<_, _>>()?))

@@ -13,6 +13,7 @@ use base::{Host, Timestamp};
 use plan::{NewRow, Target};
 use schema::{Catalog, Oid, Privileges};
 use syntax::ast::IsolationLevel;
+use txn::Reader;
 use value::{Columns, Expr, Held, Inquiry, Operation, Service, SqlError, Value, time};
 
 pub use draws::Draws;
@@ -32,11 +33,24 @@ pub struct Services<'a> {
     pub catalog: &'a Rc<Catalog>,
     /// The role whose rights count, if not the session's current one.
     pub definer: Option<Oid>,
+    /// The statement's, once it has begun to run.
+    pub reader: Option<&'a Reader>,
 }
 
 impl Services<'_> {
     fn current_role(&self) -> Oid {
         (self.definer).unwrap_or_else(|| self.caller.variables.actor().current)
+    }
+
+    fn is_serializable(&self) -> bool {
+        self.caller.variables.isolation() == IsolationLevel::Serializable
+    }
+
+    /// With a later snapshot it could follow a commit that has a higher number, or a later time.
+    fn fix_serializable_snapshot(&self) {
+        if let Some(reader) = self.reader.filter(|_| self.is_serializable()) {
+            reader.fix_snapshot();
+        }
     }
 
     /// Requires one of `any_of` on an object that an expression has come to name.
@@ -53,6 +67,7 @@ impl Services<'_> {
         let host = &self.executor.host;
         if matches!(service, Service::StatementTime | Service::ClockTime) {
             self.caller.has_read_clock.set(true);
+            self.fix_serializable_snapshot();
         }
         Ok(Some(match service {
             Service::TimeZone => Value::Text(self.caller.variables.style_name()),
@@ -169,10 +184,7 @@ impl Context<'_> {
                 Ok(calls.iter().map(|call| answer(call).into()).collect())
             }
             Service::NextValue => {
-                if self.is_serializable() {
-                    // With a later snapshot it could follow a commit that has a higher number.
-                    self.run.reader.fix_snapshot();
-                }
+                self.services().fix_serializable_snapshot();
                 self.next_values(&calls).await
             }
             Service::SetValue => self.set_values(&calls).await,
@@ -181,16 +193,12 @@ impl Context<'_> {
         }
     }
 
-    fn is_serializable(&self) -> bool {
-        self.caller.variables.isolation() == IsolationLevel::Serializable
-    }
-
     /// A blind transaction takes its locks only at its commit. So it may draw a number only before
     /// its first write, or the number would come ahead of a lock that it was meant to follow.
     /// A serializable one may not even then, since it would work on versions later than its number.
     async fn may_serve_blind(&self, service: Service) -> bool {
         service == Service::NextValue
-            && !self.is_serializable()
+            && !self.services().is_serializable()
             && (self.txn().await.gathered()).is_some_and(|blind| {
                 blind.rounds() == 0 || base::planted!("draw-ahead-of-the-lock")
             })

@@ -123,6 +123,7 @@ impl Shared<'_> {
             caller: self.caller,
             catalog: &self.run.catalog,
             definer: None,
+            reader: Some(&self.run.reader),
         }
     }
 

@@ -17,4 +17,6 @@ search finds it. So does a listed one for as long as the last oracle reaches it 
 Refusing old timestamps at the shards would also refuse honest reads of history, and would stop working once the
 new oracle has drifted back to the clock. A full fix needs every request, relayed or not, to name the map that its sender goes by.
 
+**Test.** `./dev known-bugs a_coordinator`.
+
 **For users.** Switch the lost oracles off before `recover`, as it asks. If they did run on, stop them and restart the coordinators.

@@ -11,5 +11,7 @@ had caught up. `recover` fails, and says that the copy dates from before the spl
 would pass for all of them. A split could wait until all three of the heir's copies have the rows, but then one dead node would hold up every split onto it,
 and the cluster is meant to go on without any one node.
 
+**Test.** `./dev known-bugs an_heir`.
+
 **For users.** Bring back a node that is down before anything else fails. If two of a shard's nodes are lost just after it was made by a split, try to get one of their
 disks back before running `recover`, which shuts them out. Otherwise restore from a dump.

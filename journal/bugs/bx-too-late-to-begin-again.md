@@ -16,5 +16,7 @@ if it locks several rows and a holder of `FOR UPDATE` has [changed one](b10-for-
 limit. To hold back more rows only moves the bound. The whole fix is to follow the row. Its marker would have to name the
 new key, and markers are tombstones, which hold nothing and so go by themselves at the horizon.
 
+**Test.** `./dev known-bugs a_locking_cursor`.
+
 **For users.** Run the transaction again on `40001`. Or keep primary keys unchanged, or lock rows with a statement that
 returns only their keys, a few hundred at a time, and not through a cursor.

@@ -11,4 +11,6 @@ old key. In the second, the later row is accepted, and its primary key noted as 
 
 **Fix.** None yet. The first needs the upsert to look among its own held changes, and the second to take its rows one by one.
 
+**Test.** `./dev known-bugs an_upsert`.
+
 **For users.** Change keys with an `UPDATE` of their own, before the upsert.

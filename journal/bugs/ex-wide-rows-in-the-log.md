@@ -11,6 +11,6 @@ behind it.
 **Fix.** None has been tried. The readers of wide rows no longer hold up others (E13). For writers, a row must be logged in pieces
 that a last entry joins, which changes the log, snapshots, splits and the undoing of large transactions.
 
-**Test.** `ledgerline drill hostile --scripts "huge rows" --connections 4`.
+**Test.** `./dev known-bugs writers_of_wide_rows`; `ledgerline drill hostile --scripts "huge rows" --connections 4`.
 
 **For users.** If other writers must never wait 250 ms, keep rows under 4 MB: store a larger value in several rows.

@@ -19,9 +19,9 @@ def restart_in_group(db, name, group):
 
 
 @case("wrong", control=False)
-def a_coordinator_that_only_evicted_oracles_know_reads_no_stale_rows(db):
-    """It joined through two oracles that were cut off, and that `recover` then gave up while they still ran. The restored map does not
-    list it, so nobody tells it (placement/src/keeper/herald.rs `seek_strays`), and no request says whose timestamp it bears."""
+def a_coordinator_that_missed_a_recovery_reads_no_stale_rows_on_its_return(db):
+    """It joined through two oracles that were cut off, and that `recover` then gave up while they still ran. It misses the recovery, and reads
+    before its next question to a data node (placement/src/client.rs `confirm_admission`). No request says whose timestamp it bears."""
     evicted, beyond, between = ("oracle-1", "oracle-2"), 1001, 1002
     for name in evicted:
         restart_in_group(db, name, beyond)
@@ -41,13 +41,21 @@ def a_coordinator_that_only_evicted_oracles_know_reads_no_stale_rows(db):
     with contextlib.suppress(subprocess.TimeoutExpired):  # It may wait for the cluster to be whole.
         subprocess.run([db.binary, "local", "add", "--role", "coordinator", "--dir", db.folder], group=between, capture_output=True, timeout=15)
     db.addresses = [node["sql_address"] for node in db.nodes("coordinator")]
+    astray = db.session(2)
+    astray("SET statement_timeout = 5000", "SELECT sum(n) FROM t")
+    data = ", ".join(port for name, port in ports.items() if name.startswith("data"))
+    rules = f"table ip away {{ chain out {{ type filter hook output priority 0; meta skgid {between} tcp dport {{ {data} }} reject with tcp reset; }}; }}"
+    subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
     must(db, "recover", "--yes")
     for name in evicted:
         db.pids.pop(name)  # They may stop, if they hear of it.
     time.sleep(3)
     other("UPDATE t SET n = 1 WHERE id = 1")
     with contextlib.suppress(psycopg.OperationalError):  # To refuse is fair.
-        found = db.session(2, connect_timeout=5)("SET statement_timeout = 5000", "SELECT sum(n) FROM t")
+        read = beside(astray, "SELECT sum(n) FROM t")
+        time.sleep(0.2)
+        subprocess.run(["nft", "delete", "table", "ip", "away"], check=True)
+        found = read.result()
         expect(found == [(1,)], f"a commit was acknowledged, and a later transaction read {found}")
 
 

@@ -73,9 +73,9 @@ impl Group {
         let is_learner = self.office.is_some() && !self.configuration.is_voter(peer);
         let is_copying = (self.office.as_ref()).is_some_and(|it| it.leadership.is_copying());
         match &message {
-            Message::Append { entries, .. } if is_learner => {
-                let bytes = entries.iter().map(log::size).sum();
-                self.send_lesson(peer, bytes, Body::Lesson(ticket, term, message));
+            Message::Append { after, entries, .. } if is_learner => {
+                let (after, bytes) = (after.index, entries.iter().map(log::size).sum());
+                self.send_lesson(peer, after, bytes, Body::Lesson(ticket, term, message));
             }
             Message::Heartbeat { .. } if is_learner => {
                 self.send(peer, Body::Lesson(ticket, term, message));

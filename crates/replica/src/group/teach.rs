@@ -3,12 +3,16 @@
 //! Its entries travel on the bulk link, and wait their turn at the node's throttle like any other
 //! copy. But as many bytes as the log grows by go at once, as they would to a voter. So a learner
 //! gains on the log at the throttle's rate, however fast the group is written.
+//!
+//! A leader sends again what goes unanswered, and waiting makes that likely. So only a learner's next
+//! append has a place at the throttle, and one that is sent again replaces those that it repeats.
+//! Otherwise repeats would book the throttle far ahead, and no copy would ever end.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::rc::Rc;
 
-use base::{LocalFuture, NodeId};
+use base::NodeId;
 
 use super::{Group, MAX_APPENDS_IN_FLIGHT};
 use crate::message::{Body, Envelope};
@@ -26,7 +30,13 @@ pub struct Lessons {
     allowance_bytes: usize,
 }
 
-type Lesson = (Option<LocalFuture<'static, ()>>, Envelope);
+struct Lesson {
+    /// The index of the entry before its first.
+    after: u64,
+    /// How much of it must have a turn at the throttle.
+    owed_bytes: usize,
+    envelope: Envelope,
+}
 
 impl Lessons {
     pub fn allow(&mut self, bytes: usize) {
@@ -68,7 +78,7 @@ impl Chase {
 }
 
 impl Group {
-    pub(super) fn send_lesson(&mut self, learner: NodeId, bytes: usize, body: Body) {
+    pub(super) fn send_lesson(&mut self, learner: NodeId, after: u64, bytes: usize, body: Body) {
         let envelope = self.envelope(body);
         let Some(follower) = (self.office.as_mut()).and_then(|it| it.followers.get_mut(&learner))
         else {
@@ -83,21 +93,26 @@ impl Group {
                 .links
                 .bulk_to(&self.peers[&learner].address)
                 .direct();
+            let context = self.context.clone();
             self.context.host.spawn(async move {
                 let next = || lessons.borrow_mut().as_mut()?.pop_front();
-                while let Some((turn, envelope)) = next() {
-                    if let Some(turn) = turn {
-                        turn.await;
+                while let Some(lesson) = next() {
+                    if lesson.owed_bytes > 0 {
+                        context.throttle.admit(lesson.owed_bytes).await;
                     }
-                    link.send(&envelope);
+                    link.send(&lesson.envelope);
                 }
                 lessons.take();
             });
         }
         let waiting = waiting.get_or_insert_default();
+        waiting.retain(|lesson| lesson.after < after);
         if waiting.len() < MAX_WAITING_LESSONS {
-            let turn = (owed_bytes > 0).then(|| self.context.throttle.admit(owed_bytes));
-            waiting.push_back((turn, envelope));
+            waiting.push_back(Lesson {
+                after,
+                owed_bytes,
+                envelope,
+            });
         }
     }
 }

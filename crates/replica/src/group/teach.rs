@@ -10,11 +10,14 @@
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
-use std::rc::Rc;
+use std::mem;
+use std::rc::{Rc, Weak};
 
 use base::NodeId;
+use rpc::Link;
 
 use super::{Group, MAX_APPENDS_IN_FLIGHT};
+use crate::context::Context;
 use crate::message::{Body, Envelope};
 
 /// How many appends may wait for the throttle. Any more are lost.
@@ -22,10 +25,14 @@ const MAX_WAITING_LESSONS: usize = 2 * MAX_APPENDS_IN_FLIGHT;
 /// A learner keeps up if it gets the whole log, as it stood at some moment, within this long.
 const LAP_TICKS: u32 = 10;
 
+/// Appends for one learner. A task sends them for as long as there are any, and this is not dropped.
 #[derive(Default)]
-pub struct Lessons {
-    /// Appends for one learner. A task sends them for as long as there are any.
-    waiting: Rc<RefCell<Option<VecDeque<Lesson>>>>,
+pub struct Lessons(Rc<RefCell<Queue>>);
+
+#[derive(Default)]
+struct Queue {
+    waiting: VecDeque<Lesson>,
+    has_task: bool,
     /// How much may yet be sent without a turn at the throttle.
     allowance_bytes: usize,
 }
@@ -33,21 +40,25 @@ pub struct Lessons {
 struct Lesson {
     /// The index of the entry before its first.
     after: u64,
-    /// How much of it must have a turn at the throttle.
-    owed_bytes: usize,
+    bytes: usize,
     envelope: Envelope,
 }
 
 impl Lessons {
     pub fn allow(&mut self, bytes: usize) {
-        self.allowance_bytes += bytes;
+        self.0.borrow_mut().allowance_bytes += bytes;
     }
+}
 
-    /// Returns how many of `bytes` the allowance does not cover.
-    fn spend(&mut self, bytes: usize) -> usize {
-        let covered = bytes.min(self.allowance_bytes);
+impl Queue {
+    /// The next to send, and how much of it the allowance does not cover. So a lesson that is
+    /// replaced or lost has spent none.
+    fn next(&mut self) -> Option<(Envelope, usize)> {
+        self.has_task = !self.waiting.is_empty();
+        let lesson = self.waiting.pop_front()?;
+        let covered = lesson.bytes.min(self.allowance_bytes);
         self.allowance_bytes -= covered;
-        bytes - covered
+        Some((lesson.envelope, lesson.bytes - covered))
     }
 }
 
@@ -80,39 +91,37 @@ impl Chase {
 impl Group {
     pub(super) fn send_lesson(&mut self, learner: NodeId, after: u64, bytes: usize, body: Body) {
         let envelope = self.envelope(body);
-        let Some(follower) = (self.office.as_mut()).and_then(|it| it.followers.get_mut(&learner))
+        let Some(follower) = (self.office.as_ref()).and_then(|it| it.followers.get(&learner))
         else {
             return;
         };
-        let owed_bytes = follower.lessons.spend(bytes);
-        let mut waiting = follower.lessons.waiting.borrow_mut();
-        if waiting.is_none() {
-            let lessons = follower.lessons.waiting.clone();
-            let link = self
-                .context
-                .links
-                .bulk_to(&self.peers[&learner].address)
-                .direct();
-            let context = self.context.clone();
-            self.context.host.spawn(async move {
-                let next = || lessons.borrow_mut().as_mut()?.pop_front();
-                while let Some(lesson) = next() {
-                    if lesson.owed_bytes > 0 {
-                        context.throttle.admit(lesson.owed_bytes).await;
-                    }
-                    link.send(&lesson.envelope);
-                }
-                lessons.take();
-            });
-        }
-        let waiting = waiting.get_or_insert_default();
-        waiting.retain(|lesson| lesson.after < after);
-        if waiting.len() < MAX_WAITING_LESSONS {
-            waiting.push_back(Lesson {
+        let mut queue = follower.lessons.0.borrow_mut();
+        queue.waiting.retain(|lesson| lesson.after < after);
+        if queue.waiting.len() < MAX_WAITING_LESSONS {
+            queue.waiting.push_back(Lesson {
                 after,
-                owed_bytes,
+                bytes,
                 envelope,
             });
         }
+        if !mem::replace(&mut queue.has_task, true) {
+            let link = self.context.links.bulk_to(&self.peers[&learner].address);
+            let task = teach(
+                self.context.clone(),
+                link.direct(),
+                Rc::downgrade(&follower.lessons.0),
+            );
+            self.context.host.spawn(task);
+        }
+    }
+}
+
+async fn teach(context: Rc<Context>, link: Link, queue: Weak<RefCell<Queue>>) {
+    let next = || queue.upgrade()?.borrow_mut().next();
+    while let Some((envelope, owed_bytes)) = next() {
+        if owed_bytes > 0 {
+            context.throttle.admit(owed_bytes).await;
+        }
+        link.send(&envelope);
     }
 }

@@ -14,8 +14,7 @@ adding it, if the row already had a version at or above its commit (`shard/src/v
 Such an addition could still overflow the bounds of its row, which already held the sum, and so kill each leader. A row whose inherited additions do not fit now grants no more
 until those have ended (`shard/src/locks/tally.rs`).
 
-That tolerance is needed for one more reason. A leader that has just restarted may ship a store whose rows are ahead of its last save. It cannot wait until it has applied its log again, since
-the follower that needs the snapshot may be the one that it needs to commit.
+A leader that had just restarted could still ship such a store. That is [mended too](ax-snapshot-before-the-replay.md).
 
 **Test.** `fresh_copy::recover_goes_on_from_a_copy_that_has_just_installed_a_snapshot` and `…_whose_store_is_ahead_of_its_log`;
 `fresh_copy::recover_goes_on_though_the_row_has_no_room_for_an_addition_that_it_already_shows`;

@@ -11,10 +11,8 @@ copy forward, and to the last batch of any older file.
 searched for seals, and a cut of anything that they cover is refused: the node halts with its files untouched (`disk/src/log/seal.rs`).
 Sound batches after a hole prove nothing by themselves, since a power cut saves unsynced pages in any order. A seal begins with a secret of the log's own, so a row cannot forge one.
 
-Damage that leaves no later seal, because it takes the very last batch or all of the rest of the file, still cannot be told from a power cut. To the other replicas that is an old disk.
-The node forgets its log from the first damaged batch on: its last sync, or at worst the newest file. The restart rule then refills it, and nothing is lost. A commit is lost only if its one other holder never
-returns and the damaged disk is vouched for, which is the loss of two disks. A mark outside the log would have to be synced after each sync of the log, and so double the time of a commit. An unsynced one is stale after
-a power cut, which is when `vouch` is used.
+Damage that leaves no later seal, because it takes the very last batch or all of the rest of the file, is cut off like a torn tail. To the other replicas that is an old disk, which
+the restart rule refills. It is [noticed in another way](ax-log-that-lost-its-end.md), so that it is not vouched for.
 
 **Test.** `a_hole_before_a_later_sync_is_an_error_and_nothing_is_cut`, `a_hole_in_what_a_purge_has_copied_forward_is_an_error` and
 `a_hole_among_writes_that_were_never_synced_is_a_torn_tail`, in `disk/src/log/tests.rs`.

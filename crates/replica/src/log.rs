@@ -17,7 +17,7 @@ use storage::{DiskError, Durability, Entry, LogChange};
 use crate::GroupSpec;
 use crate::configuration::Configuration;
 use crate::context::Context;
-use crate::message::Position;
+use crate::message::{MAX_COUNT, Position};
 
 /// What an entry counts for beyond its data, in every bound.
 pub const ENTRY_OVERHEAD_BYTES: usize = 64;
@@ -40,7 +40,7 @@ pub struct GroupLog {
     context: Rc<Context>,
     group: GroupId,
     term: Term,
-    /// The floor of a replica that began empty. A lesser log is known to lack what was once acknowledged.
+    /// The floor of a replica that began empty or damaged. A lesser log is known to lack what was once acknowledged.
     owed: Position,
     /// The position before the first entry, and then that of the first entry of each later term.
     landmarks: Vec<Position>,
@@ -87,7 +87,7 @@ impl GroupLog {
             *first = stand_in;
         }
         let counts = 0..=(last - base) as usize;
-        Ok(Self {
+        let mut log = Self {
             context: context.clone(),
             group: spec.id,
             configurations,
@@ -99,7 +99,11 @@ impl GroupLog {
             unwritten: Vec::new(),
             // What the last boot wrote may have outlived it without being synced.
             record_change: Some(Durability::Synced),
-        })
+        };
+        if found.is_cut_short {
+            log.note_loss();
+        }
+        Ok(log)
     }
 
     /// The position before the first entry.
@@ -171,6 +175,16 @@ impl GroupLog {
 
     pub fn owed(&self) -> Position {
         self.owed
+    }
+
+    /// Some of what was synced has gone, and only the other members can say how much.
+    pub fn note_loss(&mut self) {
+        tracing::warn!(group = %self.group, "the log has lost its end, so it cannot be vouched for");
+        self.owe(Position::new(MAX_COUNT, MAX_COUNT));
+    }
+
+    pub fn has_no_term(&self) -> bool {
+        self.term == Term(0)
     }
 
     pub fn owe(&mut self, floor: Position) {

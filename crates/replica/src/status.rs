@@ -92,7 +92,7 @@ pub enum VouchError {
     )]
     Incomplete,
     #[error(
-        "the replica's log ends before its disk was last wiped or its group last changed members, and no voter that answers has the rest; bring back another member, or see `ledgerline recover`"
+        "the replica's log ends before its disk was last wiped or damaged, or its group last changed members, and no voter that answers has the rest; bring back another member, or see `ledgerline recover`"
     )]
     Outdated,
 }

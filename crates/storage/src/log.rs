@@ -42,6 +42,8 @@ pub enum Durability {
 pub struct Recovered {
     pub record: Option<Bytes>,
     pub indexes: Range<u64>,
+    /// The log is known to have lost writes that were synced, since the record was last set.
+    pub is_cut_short: bool,
 }
 
 pub trait Log {

@@ -16,6 +16,7 @@ use storage::{Entry, LogChange};
 use super::Engine;
 
 const CUT_KEY: &[u8] = b"cut";
+const CUT_SHORT_KEY: &[u8] = b"short";
 const RECORD_KEY: &[u8] = b"record";
 const SEAL_KEY: &[u8] = b"seal";
 const FIRST_RECORD_REGION: u64 = 1 << 32;
@@ -53,6 +54,16 @@ pub fn record(engine: &Engine, group: GroupId) -> Option<Bytes> {
     engine
         .get(record_region(group), RECORD_KEY)
         .map(Bytes::from)
+}
+
+pub fn is_cut_short(engine: &Engine, group: GroupId) -> bool {
+    engine.get(record_region(group), CUT_SHORT_KEY).is_some()
+}
+
+/// Says of every group that it may have lost synced writes, until its record is next set.
+pub fn note_cut_short(engine: &Engine, batch: &mut LogBatch) -> Result<()> {
+    let mut regions = groups(engine).into_iter().map(record_region);
+    regions.try_for_each(|region| batch.put(region, CUT_SHORT_KEY.into(), vec![1]))
 }
 
 pub fn indexes(engine: &Engine, group: GroupId) -> Range<u64> {
@@ -134,6 +145,7 @@ impl Encoder {
             }
             LogChange::SetRecord(record) => {
                 batch.put(record_region(group), RECORD_KEY.into(), record.into())?;
+                batch.delete(record_region(group), CUT_SHORT_KEY.into());
             }
             LogChange::CutBefore(index) if index <= held.start => {}
             LogChange::CutBefore(index) if index < held.end => {

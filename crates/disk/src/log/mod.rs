@@ -2,8 +2,10 @@
 //!
 //! A torn tail is cut off at opening: to the replicas that is one more old disk. Damage anywhere
 //! before the last sync that the log itself tells of is an error, at opening or when the entry is read.
+//! Damage that takes the very end looks like a torn tail, and is cut off too, but each group is told.
 
 mod files;
+mod gauge;
 mod layout;
 mod purger;
 mod seal;
@@ -132,6 +134,7 @@ impl Log for SharedLog {
         Ok(Recovered {
             record: layout::record(&self.shared.engine, group),
             indexes: layout::indexes(&self.shared.engine, group),
+            is_cut_short: layout::is_cut_short(&self.shared.engine, group),
         })
     }
 

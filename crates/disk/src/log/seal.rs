@@ -39,6 +39,10 @@ impl Synced {
         *known = place.max(*known);
     }
 
+    pub fn goes_beyond(self, other: Self) -> bool {
+        self.0.iter().zip(other.0).any(|(own, other)| *own > other)
+    }
+
     pub fn covers(&self, series: Series, place: Place) -> bool {
         place < self.0[series as usize]
     }
@@ -106,8 +110,8 @@ impl Sealer {
     }
 
     /// Returns nothing if the seal is itself torn.
-    fn unseal(&self, bytes: &[u8]) -> Option<Synced> {
-        let synced = Synced(codec::decode(&bytes[self.secret.len()..]).ok()?);
+    pub fn unseal(&self, bytes: &[u8]) -> Option<Synced> {
+        let synced = Synced(codec::decode(bytes.get(self.secret.len()..)?).ok()?);
         bytes.starts_with(&self.seal(synced)).then_some(synced)
     }
 }

@@ -225,6 +225,43 @@ fn a_hole_among_writes_that_were_never_synced_is_a_torn_tail() {
     assert_eq!(read_all(&open(), GROUP).unwrap(), entries(1..first + 2, 1));
 }
 
+/// Cuts a file short in the middle of an entry, and deletes all the later ones.
+fn destroy_from_entry(folder: &TempDir, index: u64) {
+    let (text, mut is_past) = (format!("<{index} of 1>"), false);
+    for (path, bytes) in contents(folder) {
+        if is_past && seal::identify(&path).is_some() {
+            fs::remove_file(path).unwrap();
+        } else if let Some(at) = memchr::memmem::find(&bytes, text.as_bytes()) {
+            fs::write(path, &bytes[..at]).unwrap();
+            is_past = true;
+        }
+    }
+}
+
+#[test]
+fn a_log_that_has_lost_its_end_and_all_the_seals_there_says_so_until_each_record_is_set() {
+    for index in [3, 15] {
+        let folder = TempDir::new().unwrap();
+        let is_cut_short = || open(&folder).unwrap().recover(GROUP).unwrap().is_cut_short;
+        let set_record = || {
+            let record = LogChange::SetRecord("record".into());
+            write(&open(&folder).unwrap(), GROUP, record).unwrap();
+        };
+        set_record();
+        assert!(!is_cut_short());
+        let log = open(&folder).unwrap();
+        append_singly(&log, 1..15);
+        let last = vec![(GROUP, LogChange::Append(entries(15..16, 1)))];
+        block_on(log.write(last, Durability::Synced)).unwrap();
+        close(log);
+        destroy_from_entry(&folder, index);
+        assert!(is_cut_short());
+        assert!(is_cut_short());
+        set_record();
+        assert!(!is_cut_short());
+    }
+}
+
 #[test]
 fn a_hole_in_what_a_purge_has_copied_forward_is_an_error() {
     let folder = TempDir::new().unwrap();
@@ -366,6 +403,7 @@ proptest! {
             for (group, model) in &models {
                 prop_assert_eq!(log.groups().contains(group), model.record.is_some());
                 prop_assert_eq!(&log.recover(*group).unwrap().record, &model.record);
+                prop_assert!(!log.recover(*group).unwrap().is_cut_short);
                 prop_assert_eq!(&read_all(&log, *group).unwrap(), &model.entries);
             }
         }

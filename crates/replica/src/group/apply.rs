@@ -13,6 +13,8 @@ use crate::log::{self, GroupLog};
 use crate::message::{Digest, Label, Position};
 
 const MARK_KEY: &[u8] = b"applied";
+/// The position of the last entry whose writes are in the store, saved or not.
+const SHOWN_KEY: &[u8] = b"shown";
 
 /// The store's own word on what it holds, written whenever the state machine is saved.
 #[derive(Serialize, Deserialize)]
@@ -68,6 +70,9 @@ impl Contents {
         if !log.contains(applied) {
             // Whatever of this log was committed, the store has.
             base::rare!("replica: started with the store ahead of the log");
+            if log.has_no_term() {
+                log.note_loss();
+            }
             log.restart_at(applied, configuration);
         }
         Ok(Self::saved_at(applied))
@@ -91,6 +96,16 @@ impl Contents {
             Self::Useless | Self::Receiving { .. } | Self::Received(_) => None,
         }
     }
+}
+
+/// How far `log` must be applied before the store's rows and its saved state agree again. That much
+/// is committed, since it has been applied once.
+pub fn shown(store: &dyn View, group: GroupId, log: &GroupLog) -> Result<u64, DiskError> {
+    let shown = store.get(group, Space::Local, SHOWN_KEY)?;
+    let shown: Option<Position> = shown.map(|it| codec::decode(&it)).transpose()?;
+    Ok(shown
+        .filter(|it| log.contains(*it))
+        .map_or(0, |it| it.index))
 }
 
 /// Whether applying keeps within a tick of committing.
@@ -126,6 +141,10 @@ impl Group {
         self.raft.raft_log.applied = last.index;
         if let Contents::Whole { applied, .. } = &mut self.contents {
             *applied = Position::new(last.term.0, last.index);
+            if last.index > self.shown_at_start {
+                let shown = codec::encode(applied);
+                (writes.store).put(self.id, Space::Local, &[SHOWN_KEY], &[&shown]);
+            }
         }
     }
 

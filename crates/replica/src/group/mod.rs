@@ -60,6 +60,8 @@ pub struct Group {
     peers: BTreeMap<NodeId, Peer>,
     recovery: Recovery,
     contents: Contents,
+    /// The store held the writes of entries up to this index when the replica was opened.
+    shown_at_start: u64,
     pace: Pace,
     ambition: Ambition,
     syncs: Syncs,
@@ -91,10 +93,11 @@ impl Group {
         let mut log = GroupLog::recover(context, spec)?;
         let contents = Contents::recover(&*context.disk.store, spec.id, &mut log)?;
         let recovery = Recovery::new(spec, log.last());
+        let shown_at_start = apply::shown(&*context.disk.store, spec.id, &log)?;
         let mut raft = new_raft(context, log);
         if let Some(applied) = contents.applied() {
             machine.load(&*context.disk.store)?;
-            raft.raft_log.commit_to(applied.index);
+            raft.raft_log.commit_to(applied.index.max(shown_at_start));
             raft.raft_log.applied = applied.index;
         }
         let mut group = Self {
@@ -108,6 +111,7 @@ impl Group {
             peers: BTreeMap::new(),
             recovery,
             contents,
+            shown_at_start,
             pace: Pace::default(),
             ambition: Ambition::default(),
             syncs: Syncs::default(),

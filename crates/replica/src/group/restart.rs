@@ -25,6 +25,7 @@
 //! that is being taught the log anew may find itself a voter of a configuration that is long past.
 //! Nor can it speak for what was wiped. So a replica that began empty saves its floor, and after a
 //! restart the word counts only if its own log, or that of a voter which answers, has got so far.
+//! One that finds the end of its log destroyed has no such floor until all the others have answered.
 
 use std::rc::Rc;
 

@@ -107,6 +107,7 @@ impl Group {
     /// The store that was flushed may be that of a leap.
     pub(super) fn end_salvage(&mut self) {
         if self.salvage.take().is_some() {
+            self.raft.mut_store().owe(Position::ORIGIN);
             self.finish_recovery();
         }
     }

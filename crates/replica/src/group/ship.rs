@@ -5,6 +5,7 @@
 //!
 //! The view is frozen straight after a save. At any other time the store has the rows of later
 //! commands than its saved state, and the copy would make no sense without the entries in between.
+//! That is so after a restart too, until the entries that the store shows have been applied again.
 
 use std::cell::Cell;
 use std::ops::ControlFlow;
@@ -66,7 +67,7 @@ impl Group {
         let needs_cut_entries = self.progress(peer).next_idx <= log_base.index;
         let (Some(office), Some(position), Some(ticket)) = (
             &mut self.office,
-            self.contents.saved(),
+            (self.contents.saved()).filter(|it| it.index >= self.shown_at_start),
             self.peers[&peer].held,
         ) else {
             return;

@@ -46,6 +46,44 @@ fn a_log_that_lost_its_synced_tail_is_an_old_disk_even_if_the_store_is_ahead() {
 }
 
 #[test]
+fn a_log_that_is_known_to_have_lost_its_end_is_not_vouched_for_until_it_has_caught_up() {
+    tell(&Settings::default(), async |cluster| {
+        cluster.isolate(C);
+        cluster.commit_among(&[A], 30).await;
+        cluster.machines[A].crash();
+        cluster.machines[B].crash();
+        cluster.machines[B].drive().damage_end_of_log(15);
+        cluster.sim.network().heal();
+        for _ in 0..2 {
+            cluster.restart(B);
+            cluster.sim.sleep(A_LONG_TIME / 10).await;
+            assert_eq!(cluster.replicas(B).vouch(GROUP), Err(VouchError::Outdated));
+        }
+        cluster.restart(A);
+        cluster.settle().await;
+
+        cluster.machines[A].crash();
+        cluster.restart(B);
+        assert_eq!(cluster.replicas(B).vouch(GROUP), Ok(()));
+        cluster.commit_among(&[B, C], 1).await;
+    });
+}
+
+/// Until it has, a snapshot of it would have rows that its saved state knows nothing of.
+#[test]
+fn a_replica_whose_store_is_ahead_of_its_last_save_applies_that_much_again_with_no_help() {
+    tell(&Settings::default(), async |cluster| {
+        cluster.commit(10).await;
+        let (machine, applied) = (&cluster.machines[A], cluster.status(A).applied);
+        machine.run(machine.disk().store.flush()).await.unwrap();
+        cluster.isolate(A);
+        cluster.restart(A);
+        cluster.sim.sleep(A_LONG_TIME / 10).await;
+        assert!(cluster.status(A).applied >= applied);
+    });
+}
+
+#[test]
 fn a_store_older_than_its_log_is_not_loaded_nor_vouched_for_and_gets_a_snapshot() {
     tell(&tiny(), async |cluster| {
         cluster.commit(60).await;

@@ -51,6 +51,13 @@ impl LogState {
         (self.busy_until, self.failure) = (Duration::ZERO, None);
     }
 
+    pub fn note_cut_short(&mut self) {
+        (self.visible.values_mut()).for_each(|log| log.is_cut_short = true);
+        self.settled = self.visible.clone();
+        self.recent.clear();
+        self.synced = 0;
+    }
+
     /// Notes that every write under way will have completed by `time`.
     pub fn free_by(&mut self, time: Duration) {
         self.busy_until = self.busy_until.min(time);
@@ -74,6 +81,7 @@ impl LogState {
 struct GroupLog {
     record: Option<Bytes>,
     entries: VecDeque<Entry>,
+    is_cut_short: bool,
 }
 
 impl GroupLog {
@@ -102,7 +110,9 @@ fn apply(groups: &mut Groups, write: &Write) {
                 assert!(consecutive, "appended entries that are not consecutive");
                 entries.iter().for_each(|entry| log.append(entry));
             }
-            LogChange::SetRecord(record) => log.record = Some(record.clone()),
+            LogChange::SetRecord(record) => {
+                (log.record, log.is_cut_short) = (Some(record.clone()), false);
+            }
             LogChange::CutBefore(index) => {
                 let cut = log.entries.partition_point(|entry| entry.index < *index);
                 log.entries.drain(..cut);
@@ -126,6 +136,7 @@ impl Log for Handle {
         let recovered = state.visible.get(&group).map(|log| Recovered {
             record: log.record.clone(),
             indexes: log.indexes(),
+            is_cut_short: log.is_cut_short,
         });
         Ok(recovered.unwrap_or_default())
     }

@@ -243,6 +243,12 @@ impl Drive {
         self.0.log.borrow_mut().tear(writes);
     }
 
+    /// The same, but the log finds out as it opens.
+    pub fn damage_end_of_log(&self, writes: usize) {
+        self.tear_log(writes);
+        self.0.log.borrow_mut().note_cut_short();
+    }
+
     fn assert_idle(&self) {
         assert!(!self.0.in_use.get(), "crash the machine first");
     }

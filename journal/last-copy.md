@@ -49,5 +49,5 @@ checker and the drill (`--schedule losses`) both demand that.
 ## What is left
 
 - Two lost copies that still run, cut off from the map but not from some coordinator that is too, go on serving it. Only switching them off prevents that.
-- If the last copy of an heir missed some of the rows that were ceded to it, it has no slots. The command says so, and cannot mend it: the source has let those rows go.
+- An heir's last copy that missed its rows is [sent them again](bugs/ax-heir-with-no-rows.md), unless all three copies once had them. So an old disk as the last copy may have no slots. The command says so.
 - The seeded search has no such fault: with other faults about, it cannot know that the survivor lacks nothing.

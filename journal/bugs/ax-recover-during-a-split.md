@@ -11,10 +11,9 @@ Status: mended
 **Cause.** Once the map listed an heir as a shard, everyone took the split to be over in both logs.
 
 **Fix.** A source gives up slots only to an heir that has inherited, so an heir whose reports do not say is recovered first. A source that still holds
-slots which the map gives to the next shard cedes them again, and one whose heir has lost a copy tells it again. Only a shard that the cluster was
+slots which the map gives to the next shard cedes them again, and one whose heir has no slots tells it again. Only a shard that the cluster was
 laid out with takes its slots from the map. An heir that is being founded holds nothing, and no command waits for it.
 
 **Test.** `crates/node/tests/stories/last_of_a_split.rs`, with a planted bug for each.
 
-**Cost.** The map has one more field. If the heir's last copy lacks rows that its source has ceded, those are among what `recover` loses: the shard then
-serves nothing, and the command says so.
+**Cost.** The map has one more field. An heir whose last copy lacks its rows is [sent them again](ax-heir-with-no-rows.md).

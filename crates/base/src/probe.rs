@@ -22,7 +22,7 @@ thread_local! {
     static PLANTED: Cell<Option<&'static str>> = const { Cell::new(None) };
 }
 
-/// Counts a visit to a rare branch. A long simulator run fails if one is never reached.
+/// Counts a visit to a rare branch. A long simulator run fails if one is never reached, unless a story stages it.
 #[macro_export]
 macro_rules! rare {
     ($name:literal) => {
@@ -61,6 +61,11 @@ pub fn take_rare_counts() -> BTreeMap<&'static str, u64> {
         counts.entry(name).or_default();
     }
     counts
+}
+
+/// Whether this thread has visited a rare branch since its counts were last taken.
+pub fn has_reached(name: &str) -> bool {
+    REACHED.with_borrow(|reached| reached.contains_key(name))
 }
 
 /// The names of the bugs that can be planted, in order.

@@ -118,9 +118,9 @@ impl Follower {
         }
     }
 
-    /// The last copy of either side may have missed the end of a split that the map takes to be over.
+    /// A source's last copy may have missed the end of a split that the map takes to be over.
     /// Returns whether that could be so.
-    fn press_ended_split(&self, map: &ClusterMap, source: ShardId, heir: &ShardInfo) -> bool {
+    fn press_ended_split(&self, source: ShardId, heir: &ShardInfo) -> bool {
         if base::planted!("take-a-split-for-over") {
             return false;
         }
@@ -128,11 +128,7 @@ impl Follower {
         if may_be_unceded {
             self.shards.cede(source, heir);
         }
-        let may_be_untold = heir.holders().any(|it| map.has_removed(it));
-        if may_be_untold {
-            self.shards.remind_heir(source);
-        }
-        may_be_unceded || may_be_untold
+        may_be_unceded
     }
 
     /// Returns whether any of this node's shards is being split.
@@ -141,7 +137,7 @@ impl Follower {
         let mut is_any = false;
         for pair in map.shards().windows(2) {
             if pair[0].is_held_by(self.id) && !map.has_laid_out(pair[1].id) {
-                is_any |= self.press_ended_split(map, pair[0].id, &pair[1]);
+                is_any |= self.press_ended_split(pair[0].id, &pair[1]);
             }
         }
         for split in map.splits().iter().filter(|split| is_here(split.source)) {

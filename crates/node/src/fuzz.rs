@@ -69,6 +69,7 @@ fn bodies_of(method: Method) -> Bodies {
         Method::Verify => Bodies::request::<ToShard<verb::Verify>>(),
         Method::Parcel => shard::fuzz::PARCEL,
         Method::Inherit => shard::fuzz::INHERIT,
+        Method::Muster => shard::fuzz::MUSTER,
         Method::Advance => Bodies::request::<ToShard<verb::Advance>>(),
         Method::Holders => Bodies::request::<ToShard<verb::Holders>>(),
         Method::Relay => Bodies::RELAY,

@@ -34,7 +34,7 @@ pub struct Report {
 }
 
 impl Report {
-    pub(crate) fn replica(&self, group: GroupId) -> Option<&ReplicaStatus> {
+    pub fn replica(&self, group: GroupId) -> Option<&ReplicaStatus> {
         self.replicas.iter().find(|replica| replica.group == group)
     }
 }

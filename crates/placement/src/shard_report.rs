@@ -12,6 +12,8 @@ pub struct ShardReport {
     /// The newest heir that it has ceded to or given up. It will cede nothing more to that one, or
     /// to any older.
     pub last_heir: Option<ShardId>,
+    /// The heirs whose rows it still keeps, and would send again.
+    pub wards: Vec<ShardId>,
     /// About how much its rows' newest versions take.
     pub bytes: u64,
     /// The latest of its commits and leases. No snapshot above this has been served.

@@ -167,6 +167,16 @@ impl Replicas {
         self.with_groups(|groups| groups.get(&group)?.leader())
     }
 
+    /// The index of the last entry that this replica has applied.
+    pub fn applied(&self, group: GroupId) -> Option<u64> {
+        self.with_groups(|groups| Some(groups.get(&group)?.status().applied))
+    }
+
+    /// How many voters this replica, as their leader, knows to have synced the log up to `index`.
+    pub fn voters_with(&self, group: GroupId, index: u64) -> usize {
+        self.with_groups(|groups| groups.get(&group).map_or(0, |it| it.voters_with(index)))
+    }
+
     /// `None` unless this replica takes itself to lead `group`.
     pub fn claim(&self, group: GroupId) -> Option<Claim> {
         self.with_groups(|groups| groups.get(&group)?.claim())

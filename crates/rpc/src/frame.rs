@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{CallError, Method};
 
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 pub const HEADER_BYTES: usize = 2 + size_of::<u64>();
 const LENGTH_BYTES: usize = size_of::<u32>();
 

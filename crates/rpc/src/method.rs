@@ -65,6 +65,9 @@ pub enum Method {
 
     // From an operator to the primary oracle.
     LeapCatalog,
+
+    // From a shard to its heir.
+    Muster,
 }
 
 impl Method {

@@ -36,6 +36,7 @@ impl Shards {
         self.heed_finishes(server);
         self.serve_heirs(server, split::receive);
         self.serve_heirs(server, split::inherit);
+        self.serve_heirs(server, split::muster);
     }
 
     fn serve<V: Verb + Send, Work>(&self, server: &Server, work: fn(Rc<Leader>, V) -> Work)

@@ -13,14 +13,15 @@ use crate::versions::{self, Version};
 /// A key and its value, as a store holds them or once did.
 pub type Record = (Space, Bytes, Bytes);
 
-/// All that is replicated of a group, in order, but for rows that it has ceded.
+/// All that is replicated of a group, in order, but for what it has ceded.
 pub fn records(store: &dyn View, group: GroupId) -> Result<Vec<Record>, DiskError> {
     let held = group.shard().map(|_| slots(store, group)).transpose()?;
     let is_ceded = |slot| held.flatten().is_some_and(|held| !held.contains(slot));
     let mut records = Vec::new();
     for space in Space::REPLICATED {
         store.scan(group, space, &[], None, &mut |key, value| {
-            if !versions::slot_of(space, key).is_some_and(is_ceded) {
+            let is_kept = space == Space::State && machine::item_kept_for(key).is_some();
+            if !is_kept && !versions::slot_of(space, key).is_some_and(is_ceded) {
                 let [key, value] = [key, value].map(Bytes::copy_from_slice);
                 records.push((space, key, value));
             }

@@ -1,5 +1,6 @@
 //! What a shard's replicas agree on, and the log commands that change it.
 
+mod custody;
 mod estate;
 
 use std::cell::RefCell;
@@ -8,7 +9,7 @@ use std::ops::ControlFlow;
 use std::rc::Rc;
 
 use base::codec::{self, Malformed};
-use base::{GroupId, HashMap, Key, Slot, TableId, Term, Timestamp, TxnId};
+use base::{GroupId, HashMap, Key, ShardId, Slot, TableId, Term, Timestamp, TxnId};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -16,6 +17,7 @@ use smallvec::SmallVec;
 use storage::{Batch, DiskError, Space, View};
 use value::Increment;
 
+pub use self::custody::{Custody, item_kept_for};
 pub use self::estate::Estate;
 use crate::bequest::Bequest;
 use crate::history::Bounds;
@@ -27,8 +29,10 @@ use crate::versions::RowWrite;
 
 // The first byte of each key in `Space::State`.
 const BOUNDS: u8 = b'b';
+const CUSTODY: u8 = b'k';
 const DECISION: u8 = b'd';
 const HOLDING: u8 = b's';
+const KEPT_ITEM: u8 = b'i';
 const LAST_COMMIT: u8 = b'c';
 const LEASE: u8 = b'l';
 const PART: u8 = b'p';
@@ -124,6 +128,7 @@ pub struct Replicated {
     pub is_sieve_stale: bool,
     /// Whether anything may have been left to reclaim since the node last looked.
     pub has_changed: bool,
+    custody: BTreeMap<ShardId, Custody>,
     parts: HashMap<PartId, KeptPart>,
     /// Parts that are finished, and that the store still has.
     stale: Vec<PartId>,
@@ -173,6 +178,7 @@ impl Replicated {
             last_purged: None,
             is_sieve_stale: false,
             has_changed: true,
+            custody: BTreeMap::new(),
             parts: HashMap::default(),
             stale: Vec::new(),
             bequest: Default::default(),
@@ -205,6 +211,9 @@ impl Replicated {
         }
         for (table, dropped_by) in self.records(store, PURGE)? {
             self.purging.insert(table?, codec::decode(&dropped_by)?);
+        }
+        for (heir, custody) in self.records(store, CUSTODY)? {
+            self.custody.insert(heir?, codec::decode(&custody)?);
         }
         Ok(())
     }

@@ -45,6 +45,8 @@ pub struct Tenure {
     pub leadership: Leadership,
     pub has_served: Cell<bool>,
     pub ceding: Ceding,
+    /// An index of the log by which this shard held its slots, once its source has asked.
+    pub inherited_by: Cell<Option<u64>>,
     no_handover_until: Cell<Option<Instant>>,
 }
 
@@ -145,6 +147,7 @@ impl Seat {
             shard: self.shard,
             slots: holding.slots(),
             last_heir: holding.last_heir,
+            wards: state.wards().map(|it| it.heir.route.shard).collect(),
             bytes: holding.sizes.total_bytes(),
             last_used: state.last_commit.max(state.lease),
             requests_per_second: self.leader().and_then(|it| it.meter.per_second(now)),
@@ -200,6 +203,7 @@ impl StateMachine for Machine {
             leadership,
             has_served: Cell::default(),
             ceding: Ceding::default(),
+            inherited_by: Cell::default(),
             no_handover_until: Cell::default(),
         });
         seat.tenure.replace(Some(tenure.clone()));
@@ -210,7 +214,7 @@ impl StateMachine for Machine {
         if let Some(slots) = state.holding.slots().or(founding) {
             seat.serve(&tenure, slots, seat.node.host.or_halt(bequest));
         }
-        seat.remind_heir(&tenure);
+        seat.remind_heirs(&tenure);
     }
 
     fn is_ready_to_bequeath(&self) -> bool {

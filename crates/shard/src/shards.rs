@@ -115,15 +115,6 @@ impl Shards {
         }
     }
 
-    /// Has `source` tell its newest heir once more that it has ceded, if it leads and is not busy.
-    pub fn remind_heir(&self, source: ShardId) {
-        if let Some(seat) = self.seat(source)
-            && let Some(tenure) = seat.tenure().filter(|it| !it.ceding.is_busy())
-        {
-            seat.remind_heir(&tenure);
-        }
-    }
-
     /// Whether this node's replica of `shard` holds `slot`, or has yet to learn what it holds.
     pub fn may_hold(&self, shard: ShardId, slot: Slot) -> bool {
         let slots = self.seat(shard).map(|it| it.state.borrow().holding.slots());

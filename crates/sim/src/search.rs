@@ -54,6 +54,7 @@ const STAGED_BUGS: &[&str] = &[
     "leave-with-a-reserve",
     "let-a-holder-put-off-a-revocation",
     "let-a-late-copy-wait",
+    "let-go-of-ceded-rows-at-once",
     "name-no-way-out-of-a-replacement",
     "never-rest-the-lane",
     "never-wait-longer-for-an-heir",
@@ -100,6 +101,15 @@ const STAGED_BUGS: &[&str] = &[
     "yield-to-every-rival",
 ];
 
+/// The rare branches that need an operator who knows what is lost, a client that is no superuser, or
+/// two transactions that each define a table. A story stages each, and fails unless it is reached.
+const STAGED_BRANCHES: &[&str] = &[
+    "replica: a last copy starts its group anew",
+    "shard: a holder is evicted",
+    "shard: an heir is sent its rows again",
+    "txn: a wait for a table's writers is a deadlock",
+];
+
 /// The planted bugs that a search must catch.
 pub fn bugs_to_catch() -> Vec<&'static str> {
     let mut bugs = probe::plantable_bugs();
@@ -128,7 +138,7 @@ pub struct Findings {
 
 impl Findings {
     pub fn unreached(&self) -> impl Iterator<Item = &'static str> {
-        let branches = self.rare_branches.iter();
+        let branches = (self.rare_branches.iter()).filter(|it| !STAGED_BRANCHES.contains(it.0));
         branches.filter_map(|(name, seeds)| (*seeds == 0).then_some(*name))
     }
 

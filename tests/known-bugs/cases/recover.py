@@ -57,25 +57,3 @@ def a_coordinator_that_missed_a_recovery_reads_no_stale_rows_on_its_return(db):
         subprocess.run(["nft", "delete", "table", "ip", "away"], check=True)
         found = read.result()
         expect(found == [(1,)], f"a commit was acknowledged, and a later transaction read {found}")
-
-
-@case("lost", control=False, data_nodes=6, seconds=240)
-def an_heir_whose_last_copy_missed_its_rows_serves_again_after_recover(db):
-    """One of the heir's nodes dies once it is founded, and the other two after the split. The source has let the rows go, and the shard
-    serves nothing (node/src/admin/recover.rs, `Unborn`)."""
-    s = db.session()
-    s("CREATE TABLE t (id int PRIMARY KEY, body text)", "INSERT INTO t SELECT g, repeat(md5(g::text), 100) FROM generate_series(1, 60000) g")
-    source = status(db)["shards"][0]["group"]["replicas"]
-    *lost, last = [node["name"] for node in db.nodes("data") if node["name"] not in source]
-    split = beside(db.command, "split", "0", "--onto", ",".join([*lost, last]))
-    while not split.done() and "copying" not in db.command("status", "--json").stdout.lower():
-        pass
-    db.kill(last)
-    expect(not split.result().returncode, f"the setting up failed: {split.result().stderr}")
-    time.sleep(1)
-    db.kill(*lost)
-    beside(db.command, "local", "restart", last)
-    time.sleep(5)
-    done = db.command("recover", "--yes")
-    error = db.session().error("SET statement_timeout = 5000", "SELECT count(*) FROM t")
-    expect(not error, f"recover said {done.stderr.strip()!r}, and reading the table gives {error}")

@@ -95,6 +95,9 @@ impl Admin {
         loop {
             let began = self.host.now();
             let survey = self.survey().await.map_err(VouchError::from)?;
+            if is_sending_rows_to_an_heir(&survey) {
+                deadline = began + RECOVERY_PATIENCE;
+            }
             let is_late = began > deadline;
             if let Some(map) = &survey.map {
                 let findings = survey.findings(map);
@@ -194,6 +197,26 @@ impl Admin {
             }
         }
     }
+}
+
+/// Whether an heir that has a leader and no slots is being sent its rows, which takes as long as a split.
+fn is_sending_rows_to_an_heir(survey: &Survey) -> bool {
+    let Some(map) = &survey.map else {
+        return false;
+    };
+    let leaders = Vec::from_iter(survey.reports.values().flat_map(|report| {
+        let leads = |it: &&ShardReport| {
+            (report.replica(it.shard.into())).is_some_and(|it| it.role == replica::Role::Leader)
+        };
+        report.shards.iter().filter(leads)
+    }));
+    let unborn = leaders.iter().filter(|it| it.slots.is_none());
+    unborn.filter_map(|it| map.shard(it.shard)).any(|heir| {
+        let has_rows = |it: &&ShardReport| {
+            it.wards.contains(&heir.id) || it.slots.is_some_and(|it| it.last == heir.slots.last)
+        };
+        leaders.iter().any(has_rows)
+    })
 }
 
 impl RecoveryPlan {

@@ -1,11 +1,16 @@
 //! Nodes are lost in the middle of a split, or the copy that is left has missed its end.
 
-use base::ShardId;
+use std::cell::Cell;
+use std::rc::Rc;
+
+use base::{ShardId, probe};
+use futures_util::future::{join, join_all, select};
 use node::{RecoverError, SplitOrder};
 use rpc::{Label, Method};
 use simhost::Fate;
+use workload::connection::{Connection, Login};
 
-use crate::cluster::{A_WHILE, Cluster, DATA, tell, tell_catching};
+use crate::cluster::{A_WHILE, Cluster, DATA, integers, tell, tell_catching};
 use crate::last_copy::{add_to_every_row, count, fill, leave_behind, recover, replace};
 
 const HEIRS: [&str; 3] = ["data-4", "data-5", "data-6"];
@@ -17,7 +22,11 @@ async fn start(cluster: &Cluster<'_>) {
 }
 
 async fn split(cluster: &Cluster<'_>) -> ShardId {
-    let (shard, at, onto) = (ShardId(0), None, HEIRS.map(str::to_owned).into());
+    split_onto(cluster, ShardId(0), HEIRS).await
+}
+
+async fn split_onto(cluster: &Cluster<'_>, shard: ShardId, onto: [&str; 3]) -> ShardId {
+    let (at, onto) = (None, onto.map(str::to_owned).into());
     let order = SplitOrder { shard, at, onto };
     cluster.admin().split(&order).await.unwrap()
 }
@@ -57,29 +66,217 @@ fn a_source_that_missed_its_own_cession_cedes_again_to_an_heir_that_was_never_to
 
 #[test]
 fn an_heir_that_missed_only_the_news_of_its_inheritance_is_told_again() {
-    tell_catching(&["take-a-split-for-over"], async |cluster| {
+    tell_catching(&["let-go-of-ceded-rows-at-once"], async |cluster| {
         start(cluster).await;
         split_untold(cluster).await;
         leave_behind(cluster, "data-6", HEIRS);
         cluster.sim.network().release();
         assert_eq!(count(cluster).await, [20, 20]);
+        cluster.sim.sleep(A_WHILE / 10).await;
         cluster.crash(&HEIRS[..2]);
         recover(cluster).await;
         assert_eq!(count(cluster).await, [20, 20]);
     });
 }
 
+/// The last of `onto` dies once the heir is founded, and the split ends without it.
+async fn split_without_one(cluster: &Cluster<'_>, onto: [&str; 3]) -> ShardId {
+    lose_every(cluster, Method::Parcel);
+    let heir = split_onto(cluster, ShardId(0), onto).await;
+    cluster.sim.sleep(A_WHILE / 10).await;
+    cluster.crash(&onto[2..]);
+    cluster.sim.network().release();
+    cluster.admin().await_heir(heir).await.unwrap();
+    cluster.sim.sleep(A_WHILE / 10).await;
+    heir
+}
+
+async fn recover_from_the_one(cluster: &Cluster<'_>, of: [&str; 3]) {
+    (DATA.iter()).for_each(|name| cluster.machine(name).drive().compact());
+    cluster.crash(&of[..2]);
+    cluster.start(&of[2..]);
+    recover(cluster).await;
+}
+
+/// So that a few rows spill, and take many parcels.
+fn restart_small(cluster: &Cluster<'_>, name: &str) {
+    let mut config = cluster.config(name);
+    let shard = &mut config.settings.shard;
+    (shard.spill_bytes, shard.lot_bytes) = (1000, 500);
+    drop(cluster.launch(name, config));
+}
+
+async fn make_sources_small(cluster: &Cluster<'_>) {
+    for name in DATA {
+        restart_small(cluster, name);
+        cluster.healthy().await;
+    }
+}
+
+async fn is_any_row_kept(cluster: &Cluster<'_>) -> bool {
+    let address = cluster.machine(DATA[0]).address();
+    let report = cluster.admin().report(&address).await.unwrap();
+    report.shards.iter().any(|it| !it.wards.is_empty())
+}
+
 #[test]
-fn an_heir_that_missed_all_its_rows_does_not_pass_for_an_empty_shard() {
-    tell_catching(&["found-an-heir-afresh"], async |cluster| {
+fn an_heir_whose_last_copy_missed_all_its_rows_is_sent_them_again() {
+    let bugs = &["found-an-heir-afresh", "let-go-of-ceded-rows-at-once"];
+    tell_catching(bugs, async |cluster| {
         start(cluster).await;
-        lose_every(cluster, Method::Parcel);
-        let heir = split(cluster).await;
-        cluster.sim.sleep(A_WHILE / 10).await;
-        cluster.crash(&["data-6"]);
-        cluster.sim.network().release();
-        cluster.admin().await_heir(heir).await.unwrap();
+        split_without_one(cluster, HEIRS).await;
+        recover_from_the_one(cluster, HEIRS).await;
+        add_to_every_row(cluster).await;
+        assert_eq!(count(cluster).await, [20, 40]);
+        replace(cluster, &[]).await;
+        assert!(!is_any_row_kept(cluster).await);
+    });
+}
+
+#[test]
+fn a_node_that_missed_a_split_of_its_own_shard_is_enough_for_both_halves() {
+    tell(async |cluster| {
+        fill(cluster).await;
+        split_without_one(cluster, DATA).await;
+        recover_from_the_one(cluster, DATA).await;
+        add_to_every_row(cluster).await;
+        assert_eq!(count(cluster).await, [20, 40]);
+    });
+}
+
+#[test]
+fn an_heir_that_is_sent_its_rows_again_gives_way_to_an_heir_of_its_own() {
+    tell(async |cluster| {
+        start(cluster).await;
+        let heir = split_without_one(cluster, HEIRS).await;
+        let next = split_onto(cluster, heir, DATA).await;
+        cluster.admin().await_heir(next).await.unwrap();
+        recover_from_the_one(cluster, HEIRS).await;
+        add_to_every_row(cluster).await;
+        assert_eq!(count(cluster).await, [20, 40]);
+    });
+}
+
+#[test]
+fn kept_rows_outlive_their_sources_restarts_and_later_splits_and_show_no_undone_spill() {
+    tell(async |cluster| {
+        start(cluster).await;
+        make_sources_small(cluster).await;
+        let mut connection = cluster.connect().await;
+        let large = "BEGIN; UPDATE t SET n = 100; \
+                     INSERT INTO t SELECT id, 100 FROM generate_series(21, 200) id";
+        connection.query(large).await.unwrap();
+        split_without_one(cluster, HEIRS).await;
+        connection.query("ROLLBACK").await.unwrap();
+        let next = split_onto(cluster, ShardId(0), DATA).await;
+        cluster.admin().await_heir(next).await.unwrap();
+        cluster.wipe(&DATA[..1]);
+        (DATA.iter()).for_each(|name| cluster.machine(name).cut_power());
+        cluster.start(&DATA);
+        cluster.sim.sleep(A_WHILE / 4).await;
+        recover_from_the_one(cluster, HEIRS).await;
+        assert_eq!(count(cluster).await, [20, 20]);
+        add_to_every_row(cluster).await;
+    });
+}
+
+/// The heir never served, so its source has all that was committed or prepared.
+#[test]
+fn rows_that_are_sent_again_keep_each_transfer_whole_though_their_sender_crashes() {
+    tell(async |cluster| {
+        start(cluster).await;
+        make_sources_small(cluster).await;
+        let (sim, name) = (cluster.sim, "coordinator-1");
+        let coordinator = cluster.launch(name, cluster.config(name)).await.unwrap();
+        let transfer_for_ever = async |client: usize| {
+            let (near, far) = (sim.network()).stream(
+                &sim.machine(&format!("client-{client}")),
+                &cluster.machine(name),
+            );
+            coordinator.sql().unwrap().serve(far);
+            let mut connection = Connection::open(near, &Login::default()).await.unwrap();
+            let first = 1 + 4 * client;
+            let transfer = format!(
+                "UPDATE t SET n = n - 3 WHERE id = {first}; \
+                 UPDATE t SET n = n + 1 WHERE id BETWEEN {first} + 1 AND {first} + 3"
+            );
+            loop {
+                let _either_way = connection.query(&transfer).await;
+                sim.sleep(A_WHILE / 2000).await;
+            }
+        };
+        let split_untold_without_one = async {
+            lose_every(cluster, Method::Parcel);
+            let heir = split(cluster).await;
+            sim.sleep(A_WHILE / 20).await;
+            cluster.crash(&HEIRS[2..]);
+            lose_every(cluster, Method::Inherit);
+            cluster.admin().await_heir(heir).await.unwrap();
+        };
+        let load = Box::pin(join_all((0..5).map(transfer_for_ever)));
+        select(load, Box::pin(split_untold_without_one)).await;
+
         cluster.crash(&HEIRS[..2]);
+        let passed = Cell::new(sim.random().below(8));
+        let is_reached = Rc::new(Cell::new(false));
+        let reached = is_reached.clone();
+        sim.network().intercept(move |frame| {
+            let is_parcel = |label| matches!(label, Label::Request(Method::Parcel, _));
+            if rpc::labels(frame.bytes).any(is_parcel) {
+                reached.set(reached.get() || passed.replace(passed.get().saturating_sub(1)) == 0);
+            }
+            Fate::Deliver
+        });
+        let crash_the_senders = async {
+            sim.wait_until(|| is_reached.get()).await;
+            DATA.iter().for_each(|name| restart_small(cluster, name));
+        };
+        cluster.start(&HEIRS[2..]);
+        cluster.settled().await;
+        let admin = cluster.admin();
+        let (recovered, ()) = join(admin.recover(|_| true), crash_the_senders).await;
+        recovered.unwrap();
+        assert_eq!(count(cluster).await, [20, 20]);
+        add_to_every_row(cluster).await;
+    });
+    assert!(probe::has_reached("shard: an heir is handed prepared rows"));
+    assert!(probe::has_reached("shard: an heir is sent its rows again"));
+}
+
+#[test]
+fn sequences_do_not_repeat_in_an_heir_that_is_sent_its_rows_again() {
+    tell(async |cluster| {
+        start(cluster).await;
+        let mut connection = cluster.connect().await;
+        let draw = |n| format!("SELECT nextval('s{n}')");
+        for n in 0..8 {
+            let create = format!("CREATE SEQUENCE s{n}");
+            connection.query(&create).await.unwrap();
+        }
+        split_without_one(cluster, HEIRS).await;
+        for n in 0..8 {
+            assert_eq!(integers(&mut connection, &draw(n)).await, [1]);
+        }
+        recover_from_the_one(cluster, HEIRS).await;
+        for n in 0..8 {
+            assert!(integers(&mut connection, &draw(n)).await > [1]);
+        }
+    });
+}
+
+#[test]
+fn a_source_lets_the_rows_go_once_the_last_copy_of_its_heir_has_them_and_recover_then_says_so() {
+    tell(async |cluster| {
+        start(cluster).await;
+        let heir = split_without_one(cluster, HEIRS).await;
+        assert!(is_any_row_kept(cluster).await);
+        let old_disk = cluster.machine("data-6").drive().copy();
+        cluster.start(&["data-6"]);
+        cluster.sim.sleep(A_WHILE / 4).await;
+        assert!(!is_any_row_kept(cluster).await);
+
+        cluster.crash(&HEIRS);
+        cluster.machine("data-6").drive().restore(&old_disk);
         cluster.start(&["data-6"]);
         cluster.settled().await;
         let refused = cluster.admin().recover(|_| true).await;

@@ -66,6 +66,7 @@ impl Watch {
                     shard: shard.id,
                     slots: Some(shard.slots),
                     last_heir: None,
+                    wards: Vec::new(),
                     bytes: 0,
                     requests_per_second: Some(self.requests_per_second),
                 });

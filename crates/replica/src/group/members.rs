@@ -41,6 +41,15 @@ impl Group {
         self.log().configuration_at(self.raft.raft_log.committed)
     }
 
+    pub fn voters_with(&self, index: u64) -> usize {
+        let voters = self.configuration.voters.iter();
+        let has_synced = |it: &&Member| self.progress(it.node).matched >= index;
+        voters
+            .filter(|_| self.office.is_some())
+            .filter(has_synced)
+            .count()
+    }
+
     /// The other voters, best leader first.
     pub(super) fn other_voters(&self) -> Vec<NodeId> {
         let members = self.configuration.members().map(|member| member.node);

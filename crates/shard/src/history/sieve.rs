@@ -16,6 +16,8 @@ pub struct Leftovers {
     purging: BTreeMap<TableId, Timestamp>,
     /// None while an heir is receiving, and nothing is dropped.
     slots: Option<SlotRange>,
+    /// Ceded slots whose rows stay as they are, since an heir may need them again.
+    kept: Vec<SlotRange>,
 }
 
 impl Leftovers {
@@ -25,7 +27,15 @@ impl Leftovers {
             row_horizon: state.row_horizon(),
             purging: state.purging.clone(),
             slots: state.holding.slots(),
+            kept: state.wards().map(|it| it.heir.route.slots).collect(),
         }
+    }
+
+    fn is_kept(&self, space: Space, key: &[u8]) -> bool {
+        let has_key = |kept: &SlotRange| {
+            versions::slot_of(space, key).is_some_and(|slot| kept.contains(slot))
+        };
+        self.kept.iter().any(has_key)
     }
 
     fn is_being_purged(&self, key: &[u8], value: &[u8]) -> bool {
@@ -37,7 +47,7 @@ impl Leftovers {
 
 impl Sieve for Leftovers {
     fn drops(&self, space: Space, key: &[u8], value: &[u8]) -> bool {
-        if self.slots.is_none() {
+        if self.slots.is_none() || self.is_kept(space, key) {
             return false;
         }
         let is_past = |moment: Timestamp| moment < self.row_horizon;
@@ -62,6 +72,7 @@ impl Sieve for Leftovers {
     fn has_moved(&self, space: Space, key: &[u8]) -> bool {
         let slot = versions::slot_of(space, key);
         (self.slots.zip(slot)).is_some_and(|(held, slot)| !held.contains(slot))
+            && !self.is_kept(space, key)
     }
 }
 
@@ -79,6 +90,7 @@ mod tests {
             row_horizon: Timestamp::ZERO,
             purging: [(table, Timestamp(7))].into(),
             slots: Some(SlotRange::ALL),
+            kept: Vec::new(),
         };
         let key = Key::new(table, b"row", Slot(1));
         let drops = |committed: u64| {

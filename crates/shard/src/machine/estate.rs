@@ -10,7 +10,7 @@ use storage::{Batch, Space};
 
 use super::{Changes, KeptPart, Part, PartBytes, PartId, Replicated};
 use crate::history::Bounds;
-use crate::split::{Item, Parcel, Sizes, Step};
+use crate::split::{Cut, Item, Parcel, Sizes, Step};
 
 /// What an heir takes over from its source's memory, apart from prepared rows.
 #[derive(Serialize, Deserialize)]
@@ -44,6 +44,7 @@ impl Replicated {
             is_sieve_stale: _,
             has_changed: _,
             stale: _,
+            custody: _,
             bequest: _,
             // Their records are among the stored keys.
             spills: _,
@@ -77,15 +78,14 @@ impl Replicated {
         match step {
             Step::Found(slots) => self.holding.found(slots),
             Step::Pause(served) => self.lease = served,
-            Step::Cede {
-                heir,
-                handed,
-                bytes,
-            } => {
-                if let Some(kept) = self.holding.cede(heir, handed, bytes) {
-                    self.keep_only(kept)?;
+            Step::CedeOutright(cut) => self.cede(cut)?,
+            Step::Cede(cut) => {
+                if self.holding.without(&cut.heir).is_some() {
+                    self.take_custody(&cut, batch)?;
+                    self.cede(cut)?;
                 }
             }
+            Step::Release(heir) => self.end_custody(heir, batch),
             Step::Relinquish(heir) => {
                 if let Some(kept) = self.holding.relinquish(heir) {
                     self.keep_only(kept)?;
@@ -96,12 +96,17 @@ impl Replicated {
                 self.holding.close(heir);
             }
             Step::Receive(parcel) => self.receive(&parcel, batch)?,
-            Step::Inherit(slots, handed) => {
-                self.holding.inherit(slots, handed);
-                self.is_sieve_stale = true;
-            }
+            Step::Inherit(slots, handed) => match self.holding.inherit(slots, handed) {
+                Some(kept) if kept != slots => self.keep_only(kept)?,
+                _ => self.is_sieve_stale = true,
+            },
         }
         Ok(())
+    }
+
+    fn cede(&mut self, cut: Cut) -> Result<(), Malformed> {
+        let kept = self.holding.cede(cut.heir, cut.handed, cut.bytes);
+        kept.map_or(Ok(()), |kept| self.keep_only(kept))
     }
 
     fn keep_only(&mut self, kept: SlotRange) -> Result<(), Malformed> {
@@ -125,7 +130,8 @@ impl Replicated {
         let group = self.group;
         // Even if it seems empty: after a crash the store may show more than the state that it saved.
         if from.is_start() && !base::planted!("keep-an-earlier-attempt") {
-            *self = Self::new(group);
+            let before = mem::replace(self, Self::new(group));
+            (self.salvages, self.holding.heirs) = (before.salvages, before.holding.heirs);
             (Space::REPLICATED.iter()).for_each(|space| batch.clear_space(group, *space));
         }
         self.holding.receive_up_to(from.next());
@@ -151,6 +157,7 @@ impl Replicated {
                     self.spills.borrow_mut().forget(self.bounds.horizon);
                 }
                 Item::Part(id, part) => self.keep_part(id, part),
+                Item::Salvaged(times) => self.salvages = self.salvages.saturating_add(times),
             }
         }
         Ok(())

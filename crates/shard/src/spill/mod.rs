@@ -125,6 +125,13 @@ impl Spills {
         self.set(group, txn, Record::Committed(at), batch);
     }
 
+    /// The keys and values by which a store says all this.
+    pub fn records(&self) -> impl Iterator<Item = ([u8; 9], Vec<u8>)> {
+        let open = (self.open.iter()).map(|(txn, spans)| (*txn, Record::Open(spans.clone())));
+        let committed = (self.committed.iter()).map(|(txn, at)| (*txn, Record::Committed(*at)));
+        (open.chain(committed)).map(|stored| (record_key(stored.0), codec::encode(&stored)))
+    }
+
     /// Follows a change that is copied into the store from another shard's.
     pub fn mirror(
         &mut self,

@@ -9,10 +9,10 @@ use futures_lite::future::zip;
 use replica::Deposed;
 use storage::Batch;
 
-use super::Step;
 use super::heir::Inherit;
 use super::parcel::{Attempt, Parcel, Position};
 use super::stream::{Backlog, Overflowed, Pages};
+use super::{Cut, Step};
 use crate::Router;
 use crate::bequest::Bequest;
 use crate::machine::Command;
@@ -24,7 +24,7 @@ use crate::shards::DataNode;
 /// cut that runs out of time doubles the wait of the next, so that one succeeds over any link.
 const FIRST_CUT_PATIENCE: Duration = Duration::from_millis(300);
 /// The pause before a cut, or the news of one, is tried again.
-const RETRY_PAUSE: Duration = Duration::from_millis(500);
+pub(super) const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 /// A source does one thing at a time: it copies to an heir, or tells one that it has inherited.
 #[derive(Default)]
@@ -49,6 +49,15 @@ impl Ceding {
     }
 }
 
+impl Tenure {
+    /// The start of an attempt that is later than any before it.
+    pub(super) fn begin_attempt(&self) -> Position {
+        self.ceding.attempts.update(|attempts| attempts + 1);
+        let (term, number) = (self.leadership.term(), self.ceding.attempts.get());
+        Position::start(Attempt { term, number })
+    }
+}
+
 impl Seat {
     /// Begins an attempt to cede to `heir`, unless there is no call for one.
     pub fn cede(self: &Rc<Self>, heir: Heir) {
@@ -69,10 +78,13 @@ impl Seat {
     }
 
     /// An earlier leader may have ceded, and died before it could say so.
-    pub fn remind_heir(self: &Rc<Self>, tenure: &Rc<Tenure>) {
-        if let Some((heir, handed)) = self.state.borrow().holding.newest_heir()
-            && !base::planted!("leave-an-heir-waiting")
-        {
+    pub fn remind_heirs(self: &Rc<Self>, tenure: &Rc<Tenure>) {
+        if base::planted!("leave-an-heir-waiting") {
+            return;
+        }
+        let state = self.state.borrow();
+        (state.wards()).for_each(|custody| self.look_after(tenure, custody));
+        if let Some((heir, handed)) = state.holding.newest_heir() {
             let (seat, courier) = (self.clone(), self.node.router.for_copying_to(&heir));
             self.occupy(tenure, async move {
                 seat.tell_heir(&courier, &heir, handed, None).await;
@@ -91,21 +103,25 @@ impl Seat {
         });
     }
 
-    async fn tell_heir(
+    /// Returns whether the heir holds its slots. If not, it lacks what was `handed`.
+    pub(super) async fn tell_heir(
         &self,
         courier: &Router,
         &Heir { route, .. }: &Heir,
         handed: Position,
         bequest: Option<Bequest>,
-    ) {
+    ) -> bool {
         let verb = Inherit {
             slots: route.slots,
             handed,
             bequest,
         };
         let news = ToShard { route, verb };
-        while !matches!(courier.call(&news).await, Ok(true)) {
-            self.node.host.sleep(RETRY_PAUSE).await;
+        loop {
+            match courier.call(&news).await {
+                Ok(has_inherited) => return has_inherited,
+                Err(_) => self.node.host.sleep(RETRY_PAUSE).await,
+            }
         }
     }
 }
@@ -140,18 +156,14 @@ impl From<Overflowed> for Dropped {
 
 impl Cession {
     fn new(seat: &Rc<Seat>, tenure: &Rc<Tenure>, heir: Heir) -> Self {
-        let Ceding {
-            attempts, backlog, ..
-        } = &tenure.ceding;
-        attempts.update(|attempts| attempts + 1);
-        backlog.replace(Some(Backlog::new(heir.route.slots, &seat.node.settings)));
-        let (term, number) = (tenure.leadership.term(), attempts.get());
+        let backlog = Backlog::new(heir.route.slots, &seat.node.settings);
+        tenure.ceding.backlog.replace(Some(backlog));
         Self {
             seat: seat.clone(),
             tenure: tenure.clone(),
             courier: seat.node.router.for_copying_to(&heir),
             heir,
-            handed: Position::start(Attempt { term, number }),
+            handed: tenure.begin_attempt(),
             parcel: None,
             cut_patience: FIRST_CUT_PATIENCE,
         }
@@ -174,6 +186,9 @@ impl Cession {
         self.tenure.ceding.backlog.take();
         let (seat, heir) = (&self.seat, &self.heir);
         (seat.tell_heir(&self.courier, heir, self.handed, Some(bequest))).await;
+        let state = seat.state.borrow();
+        let custody = state.wards().find(|it| it.heir.route == heir.route);
+        seat.look_after(&self.tenure, custody.expect("it has just ceded"));
         Ok(())
     }
 
@@ -234,12 +249,12 @@ impl Cession {
         }
         if let Ok(Ok(())) = sent {
             let (heir, handed) = (self.heir.clone(), self.handed);
-            let cede = Step::Cede {
+            let cut = Cut {
                 heir,
                 handed,
                 bytes,
             };
-            self.log(cede).await?;
+            self.log(Step::Cede(cut)).await?;
         }
 
         let held = state.borrow().holding.slots().expect("a source has slots");
@@ -304,7 +319,7 @@ impl Cession {
 }
 
 /// Reads the next page off this thread, and waits for the turn to send it.
-async fn read_page(node: &DataNode, mut pages: Pages) -> (Vec<u8>, Pages) {
+pub(super) async fn read_page(node: &DataNode, mut pages: Pages) -> (Vec<u8>, Pages) {
     let frozen = node.store.freeze();
     let read = node.host.offload(move || (pages.read(&*frozen), pages));
     let (items, pages) = read.await;

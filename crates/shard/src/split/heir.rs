@@ -3,6 +3,7 @@
 use std::rc::Rc;
 
 use base::SlotRange;
+use placement::REPLICAS;
 use rpc::Method;
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +27,39 @@ impl Verb for Inherit {
     /// Whether the heir now holds its slots.
     type Answer = bool;
     const METHOD: Method = Method::Inherit;
+}
+
+/// Asks whether the source must still keep the ceded rows.
+#[derive(Serialize, Deserialize)]
+pub struct Muster;
+
+#[derive(Serialize, Deserialize)]
+pub enum Strength {
+    /// It holds no slots, and has gone on from a last copy this often.
+    Unborn { salvages: u32 },
+    /// It holds its slots, but one of its copies may not, or it has too few.
+    Short,
+    /// Any one of its copies would hold them.
+    Full,
+}
+
+impl Verb for Muster {
+    type Answer = Strength;
+    const METHOD: Method = Method::Muster;
+}
+
+pub async fn muster(seat: Rc<Seat>, tenure: Rc<Tenure>, _: Muster) -> Result<Strength, Refusal> {
+    let (state, replicas, group) = (seat.state.borrow(), &seat.node.replicas, seat.shard.into());
+    if state.holding.slots().is_none() {
+        let salvages = state.salvages;
+        return Ok(Strength::Unborn { salvages });
+    }
+    let inherited_by = (tenure.inherited_by.get()).or_else(|| replicas.applied(group));
+    tenure.inherited_by.set(inherited_by);
+    Ok(match inherited_by {
+        Some(index) if replicas.voters_with(group, index) >= REPLICAS => Strength::Full,
+        _ => Strength::Short,
+    })
 }
 
 pub async fn receive(seat: Rc<Seat>, tenure: Rc<Tenure>, parcel: Parcel) -> Result<bool, Refusal> {

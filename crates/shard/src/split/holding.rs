@@ -10,7 +10,7 @@ use crate::protocol::Heir;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Holding {
     title: Title,
-    /// Those that it has ceded slots to, oldest first.
+    /// Those that it has ceded slots to, oldest first. With no slots, those that it must give way to.
     pub heirs: Vec<Heir>,
     /// How much the newest of them had received.
     handed: Option<Position>,
@@ -34,12 +34,8 @@ pub enum Step {
     Found(SlotRange),
     /// A source's leader has stopped, having served no snapshot above this.
     Pause(Timestamp),
-    /// A source gives up the heir's slots, unless that was called off.
-    Cede {
-        heir: Heir,
-        handed: Position,
-        bytes: u64,
-    },
+    /// Like `Cede`, but the rows are not kept. It is found only in the logs of earlier versions.
+    CedeOutright(Cut),
     /// Nothing will be ceded to this heir.
     CallOff(ShardId),
     /// An heir takes in a parcel, if it is the next.
@@ -49,6 +45,19 @@ pub enum Step {
     /// A last copy gives up whatever it holds from this shard's first slot on. It had ceded those
     /// slots, in entries that were lost.
     Relinquish(Heir),
+    /// A source gives up the heir's slots, unless that was called off, and keeps their rows for it.
+    Cede(Cut),
+    /// Every copy of this heir has its rows, so the source may drop them.
+    Release(ShardId),
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Cut {
+    pub heir: Heir,
+    /// How much the heir has received.
+    pub handed: Position,
+    /// How much its rows take.
+    pub bytes: u64,
 }
 
 impl Holding {
@@ -93,16 +102,20 @@ impl Holding {
         Some(kept)
     }
 
-    /// Returns the slots that are left, if it held any of the heir's.
+    /// Returns the slots that are left, if it held any of the heir's. One that has no slots yet gives
+    /// them up as it inherits.
     pub fn relinquish(&mut self, mut heir: Heir) -> Option<SlotRange> {
-        let (SlotRange { first, last }, cut) = (self.slots()?, heir.route.slots.first);
+        let Some(SlotRange { first, last }) = self.slots() else {
+            self.heirs.push(heir);
+            return None;
+        };
+        let cut = heir.route.slots.first;
         if cut <= first || last < cut || base::planted!("salvage-with-ceded-slots") {
             return None;
         }
         heir.route.slots.last = last;
         let last = Slot(cut.0 - 1);
         self.title = Title::Holds(SlotRange { first, last });
-        self.close(heir.route.shard);
         self.heirs.push(heir);
         self.handed = None;
         self.slots()
@@ -128,7 +141,7 @@ impl Holding {
     }
 
     /// Whether a parcel that starts at `from` comes next. A later attempt replaces an earlier, and
-    /// a source begins none once it has proposed to cede: so what was ceded is never replaced.
+    /// a source begins none once it has proposed to cede, unless the heir has lost what was ceded.
     pub fn awaits(&self, from: Position) -> bool {
         match self.title {
             Title::Empty => from.is_start(),
@@ -144,10 +157,16 @@ impl Holding {
         self.title = Title::Receiving(position);
     }
 
-    pub fn inherit(&mut self, slots: SlotRange, handed: Position) {
-        if self.title == Title::Receiving(handed) {
-            self.title = Title::Holds(slots);
+    /// Returns the slots that it takes up, if it does so now.
+    pub fn inherit(&mut self, slots: SlotRange, handed: Position) -> Option<SlotRange> {
+        if self.title != Title::Receiving(handed) {
+            return None;
         }
+        self.title = Title::Holds(slots);
+        for heir in std::mem::take(&mut self.heirs) {
+            self.relinquish(heir);
+        }
+        self.slots()
     }
 }
 

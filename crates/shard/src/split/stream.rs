@@ -7,10 +7,11 @@
 use std::collections::VecDeque;
 use std::ops::ControlFlow;
 
-use base::{GroupId, SlotRange};
+use base::{GroupId, ShardId, SlotRange};
 use storage::{Change, DiskError, Space, View};
 
 use super::parcel::Item;
+use crate::protocol::Route;
 use crate::{Settings, machine, spill, versions};
 
 /// One parcel is on its way at a time, so this bounds the rate of writes that a copy keeps up with.
@@ -102,6 +103,8 @@ pub struct Pages {
     group: GroupId,
     held: SlotRange,
     ceded: SlotRange,
+    /// The heir that the rows have been kept for, if they were ceded earlier.
+    ward: Option<ShardId>,
     page_bytes: usize,
     /// Those that it has yet to finish, and its next key in the first.
     spaces: &'static [Space],
@@ -117,12 +120,21 @@ impl Pages {
             group,
             held,
             ceded,
+            ward: None,
             // About half of what is read is sent.
             page_bytes: 2 * settings.lot_bytes,
             spaces: &Space::REPLICATED,
             next: Vec::new(),
             held_bytes: 0,
             ceded_bytes: 0,
+        }
+    }
+
+    /// A walk through what has been kept of `heir`'s since the cut.
+    pub fn kept_for(heir: Route, group: GroupId, settings: &Settings) -> Self {
+        Self {
+            ward: Some(heir.shard),
+            ..Self::new(group, heir.slots, heir.slots, settings)
         }
     }
 
@@ -141,8 +153,13 @@ impl Pages {
             }
             read_bytes += key.len() + value.len();
             self.weigh(space, key, value);
-            if is_owed(self.ceded, space, key) {
-                Item::Put(space, key, value).append_to(&mut items);
+            let ward = self.ward.filter(|_| space == Space::State);
+            match ward {
+                Some(_) if machine::item_kept_for(key) == ward => items.extend_from_slice(value),
+                // These have changed since the cut.
+                Some(_) if spill::record_of(key).is_some() => {}
+                _ if !is_owed(self.ceded, space, key) => {}
+                _ => Item::Put(space, key, value).append_to(&mut items),
             }
             ControlFlow::Continue(())
         })?;

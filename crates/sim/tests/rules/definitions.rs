@@ -112,6 +112,8 @@ fn a_wait_for_writers_can_time_out_or_be_a_deadlock() {
             (inserted.unwrap().count(), &*state(truncated)),
             (1, "40P01")
         );
+        let branch = "txn: a wait for a table's writers is a deadlock";
+        assert!(base::probe::has_reached(branch));
     });
 }
 

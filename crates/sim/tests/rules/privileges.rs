@@ -203,6 +203,7 @@ fn a_role_cannot_put_off_its_revocation_by_holding_a_lock() {
             assert!(clerk.run(READ).await.is_err());
         });
     }
+    assert!(base::probe::has_reached("shard: a holder is evicted"));
 }
 
 #[test]

@@ -24,6 +24,8 @@ async fn lose_two_and_recover(sim: &Sim, trial: &Trial<'_>, of: &[Member], survi
     of[(survivor + 2) % 3].bury();
     sim.sleep(3 * SECOND).await;
     trial.cluster.admin().recover(|_| true).await.unwrap();
+    let branch = "replica: a last copy starts its group anew";
+    assert!(base::probe::has_reached(branch));
     trial.await_commits(SOME_COMMITS).await;
 }
 

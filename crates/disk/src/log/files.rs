@@ -180,6 +180,8 @@ pub struct FileWriter {
 
 impl WriteExt for FileWriter {
     fn truncate(&mut self, offset: usize) -> io::Result<()> {
+        // A write that ran out of room is taken back, and the next sync must not count it.
+        self.file.written.fetch_min(offset as u64, SeqCst);
         self.real.truncate(offset)
     }
 

@@ -72,4 +72,4 @@ was awaited, because the variables had been decoded. They are now decoded again 
 
 Wrong passwords lock nothing, since that would let a guesser keep the owner out. They queue only behind those of their own
 address ([F17](bugs/f17-many-connections-bought-guesses.md)). The delay falls on right
-answers too, or a guesser would simply hang up on any answer that was slow.
+answers too, or a guesser would simply hang up on any answer that was slow. The queue does not, since a place in it is not given back.

@@ -1,16 +1,23 @@
-# FX. A login waits for more than 1 s if over 25 connections from its address keep failing
+# Fx. A wrong password waits for more than 1 s if over 25 connections from its address keep failing
 
 Status: open
 
-**How it showed.** With 120 connections that retried a stale password, the right password for that role, from that address, waited
-about 5 s. Past 250 it may get `53300`. The promise is a delay of at most 1 s.
+**How it showed.** With 120 connections that retry a stale password, each is refused after about 5 s. Past 250, any attempt from that
+address at that role may get `53300`. The promise is `28P01`, after at most 1 s.
 
-**Cause.** [The bound on guesses](f17-many-connections-bought-guesses.md) makes an address's verdicts queue.
+**Cause.** [The bound on guesses](f17-many-connections-bought-guesses.md) gives an address 25 verdicts a second at one role.
 
-**What was tried.** The queue's turn went from 100 ms to 40, and its first 8 s were made free, which moved the threshold from about 10
-connections to 25. A right password cannot skip the queue, since the wait would then be the verdict. Without the queue, one address
-gets some 2,000 guesses a second, which is worse.
+**What was tried.** [A right password no longer queues](fx-right-password-queued.md). No design keeps both that bound and the rest of
+the promise. If N connections are each refused within a second and try again, their address is told of N wrong passwords a second. So for N
+above the bound, some refusal must be later than that, or some attempt go unjudged, unless a retry can be told from a guess. It cannot:
 
-**Test.** `./dev known-bugs a_login_waits`.
+- A proof by SCRAM is mixed with the client's own nonce. Two proofs of one wrong password have nothing in common that the server can see.
+- Nor can it recognise a role's former password, since the client works out its proof with the new salt.
+- To exempt an address that has logged in would exempt the very hosts that an intruder is likeliest to share.
+- A wait before the exchange would hold up the right password too.
+
+Without the bound one address gets some 2,000 guesses a second, which is worse.
+
+**Test.** `./dev known-bugs a_wrong_password`.
 
 **For users.** After changing a password, stop the processes that still have the old one. Other addresses are not slowed.

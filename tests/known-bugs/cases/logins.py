@@ -9,8 +9,8 @@ from rig import case, expect
 
 
 @case("promise", control=False)
-def a_login_waits_about_a_second_however_many_from_its_address_keep_failing(db):
-    """Promise 75. Verdicts for one address and role queue behind its failures (postgres/src/authentication/throttle.rs)."""
+def a_wrong_password_waits_about_a_second_however_many_from_its_address_keep_failing(db):
+    """Promise 75. Refusals for one address and role queue (postgres/src/authentication/throttle.rs)."""
     deadline = time.monotonic() + 12
 
     def keep_failing():
@@ -23,6 +23,7 @@ def a_login_waits_about_a_second_however_many_from_its_address_keep_failing(db):
         connection.start()
     time.sleep(8)
     began = time.monotonic()
-    db.session()
+    with contextlib.suppress(psycopg.Error):
+        db.session(password="stale")
     waited = time.monotonic() - began
-    expect(waited < 2, f"the right password waited {waited:.1f} s")
+    expect(waited < 2, f"a wrong password waited {waited:.1f} s")

@@ -111,10 +111,13 @@ impl Authenticator {
             let error = SqlError::new(SqlState::TOO_MANY_CONNECTIONS, message);
             return Err(error.with_hint("The password was not judged. Try again later."));
         }
-        let delay = throttle.delay(source, name, now);
-        match has_passed {
-            true => throttle.note_success(source, name, now),
-            false => throttle.note_failure(source, name, now),
+        let delay;
+        if has_passed {
+            delay = throttle.delay(source, name, now);
+            throttle.note_success(source, name, now);
+        } else {
+            delay = throttle.delay_of_failure(source, name, now);
+            throttle.note_failure(source, name, now);
         }
         Ok(delay)
     }
@@ -198,5 +201,22 @@ pub fn fuzz(input: &[u8]) {
             let verdict = challenge.check(&message().unwrap_or_default(), &verifier);
             assert!(!matches!(verdict, Ok(Some(_))), "a proof was forged");
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_right_password_does_not_queue_behind_wrong_ones() {
+        let authenticator = Authenticator::new(None, b"key");
+        let (source, now) = (IpAddr::from([10, 0, 0, 1]), Duration::from_hours(1));
+        let attempt = |has_passed| authenticator.count(source, "teller", has_passed, now);
+        let longest = (0..400).map(|_| attempt(false).unwrap()).max().unwrap();
+        assert!(longest > 5 * throttle::MAX_DELAY);
+        assert_eq!(attempt(true).unwrap(), throttle::MAX_DELAY);
+        let judged = (0..400).filter(|_| attempt(false).is_ok()).count();
+        assert!(judged < 60 && attempt(true).is_err());
     }
 }

@@ -2,8 +2,11 @@
 //!
 //! Failures are counted for each role at each address, and more leniently for each address. Once
 //! there have been a few, every verdict waits, right or wrong, so a guesser gains nothing by giving
-//! up on a slow one. Verdicts also queue behind that address's earlier failures, so that many
-//! connections buy no more guesses than a few. The waits are bounded, and no role is ever locked.
+//! up on a slow one. No role is ever locked.
+//!
+//! Many connections buy no more guesses than a few: each failure takes a turn in a queue, and an
+//! attempt that finds the queue full is not judged. That alone bounds the guesses, so a right password
+//! need not wait for its turn. A wrong one does, which keeps a pool that retries from filling the queue.
 
 use std::hash::{BuildHasher, Hash, RandomState};
 use std::net::IpAddr;
@@ -49,15 +52,19 @@ impl Default for Throttle {
 }
 
 impl Throttle {
-    /// How long the verdict on an attempt must wait.
+    /// How long the verdict on any attempt must wait.
     pub fn delay(&mut self, source: IpAddr, role: &str, now: Duration) -> Duration {
         let of_role = self.failures((source, role), now).count;
         let of_address = self.failures(source, now).count;
         let excess = (of_role.checked_sub(FREE_FAILURES_OF_A_ROLE))
             .max(of_address.checked_sub(FREE_FAILURES_OF_AN_ADDRESS));
         let doubled = |times| FIRST_DELAY.saturating_mul(2_u32.saturating_pow(times));
-        let delay = excess.map_or(Duration::ZERO, doubled).min(MAX_DELAY);
-        delay.max(self.queue(source, role, now))
+        excess.map_or(Duration::ZERO, doubled).min(MAX_DELAY)
+    }
+
+    /// How long a refusal must.
+    pub fn delay_of_failure(&mut self, source: IpAddr, role: &str, now: Duration) -> Duration {
+        (self.delay(source, role, now)).max(self.queue(source, role, now))
     }
 
     /// Whether an attempt must be turned away unjudged.
@@ -133,7 +140,7 @@ mod tests {
         let (mut throttle, mut delays) = (Throttle::default(), Vec::new());
         for _ in 0..1000 {
             if !throttle.is_swamped(GUESSER, "teller", NOW) {
-                delays.push(throttle.delay(GUESSER, "teller", NOW));
+                delays.push(throttle.delay_of_failure(GUESSER, "teller", NOW));
                 throttle.note_failure(GUESSER, "teller", NOW);
             }
         }
@@ -154,7 +161,7 @@ mod tests {
             assert!(!throttle.is_swamped(GUESSER, role, now));
             assert!(!throttle.is_swamped(GUESSER, "teller", now));
             longest = longest.max(throttle.delay(GUESSER, role, now));
-            *turn += throttle.delay(GUESSER, "teller", now);
+            *turn += throttle.delay_of_failure(GUESSER, "teller", now);
             throttle.note_failure(GUESSER, "teller", now);
         }
         longest
@@ -164,7 +171,7 @@ mod tests {
     fn a_pool_with_a_stale_password_keeps_out_nobody_at_its_address() {
         assert_eq!(longest_wait_beside(25, "teller"), MAX_DELAY);
         assert_eq!(longest_wait_beside(200, "auditor"), MAX_DELAY);
-        assert!(longest_wait_beside(240, "teller") < MAX_QUEUE);
+        assert_eq!(longest_wait_beside(240, "teller"), MAX_DELAY);
     }
 
     #[test]

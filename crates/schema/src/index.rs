@@ -54,8 +54,9 @@ pub enum IndexState {
     WriteOnly,
     /// The same, now that no writer is left who does not keep it up.
     Backfilling,
-    /// Complete, but built from later rows than the transaction's snapshot shows. It is kept up and
-    /// it enforces uniqueness, but a query must not use it. No index is stored in this state.
+    /// Complete, but built from later rows than the transaction's snapshot shows, or on a column that
+    /// only those keep free of nulls. It is kept up and it enforces uniqueness, but a query must not
+    /// use it. No index is stored in this state.
     AheadOfSnapshot,
     Ready,
 }

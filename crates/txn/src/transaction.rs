@@ -154,6 +154,10 @@ impl Transaction {
         matches!(self.reach, Reach::Catalog)
     }
 
+    pub fn has_changed_rows(&self) -> bool {
+        self.home.is_some()
+    }
+
     /// Whether it holds locks and has changed nothing, so that its commit takes no timestamp.
     pub fn has_only_locked(&self) -> bool {
         self.has_pins && self.home.is_none()

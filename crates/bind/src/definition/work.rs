@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use schema::{Column, ForeignKey, Oid, Presence, Rule, Sequence, Source, Table};
+use schema::{Column, Constraint, ForeignKey, Oid, Presence, Rule, Sequence, Source, Table};
 use value::{Expr, Type, Value};
 
 use super::editor::Editor;
@@ -158,19 +158,30 @@ impl Editor<'_> {
                 work.push(Work::NotNull { table, column });
             }
         }
-        let checks = new.constraints.iter();
-        for check in checks.filter(|it| it.is_validated && matches!(it.rule, Rule::Check(_))) {
-            if !self.was_validated(check.oid) {
-                let constraint = check.oid;
-                work.push(Work::Validate { constraint });
-            }
-        }
+        work.extend(self.checks_to_validate(old, &new));
         let is_built = |id| old.indexes.iter().any(|it| it.id == id);
         let unbuilt = new
             .indexes
             .iter()
             .filter(|it| it.is_complete() && !is_built(it.id));
         work.extend(unbuilt.map(|it| Work::Build { index: it.oid }));
+    }
+
+    /// The operators of a column's new type may give other answers for the same stored values.
+    fn checks_to_validate(&self, old: &Table, new: &Table) -> Vec<Work> {
+        let is_retyped =
+            |at: usize| (old.columns.get(at)).is_some_and(|it| it.ty != new.columns[at].ty);
+        let is_in_doubt = |check: &&Constraint| match &check.rule {
+            Rule::Check(condition) if check.is_validated => {
+                !self.was_validated(check.oid)
+                    || columns_read(condition).into_iter().any(is_retyped)
+            }
+            _ => false,
+        };
+        let checks = new.constraints.iter().filter(is_in_doubt);
+        checks
+            .map(|it| Work::Validate { constraint: it.oid })
+            .collect()
     }
 
     fn foreign_keys_to_validate(&self, child: &Table) -> Vec<Work> {

@@ -60,6 +60,85 @@ fn it_still_reads_a_table_that_has_only_gained_an_index_or_a_comment() {
 }
 
 #[test]
+fn its_snapshot_keeps_its_order_when_it_forbids_a_null_that_another_has_since_filled_in() {
+    tell(SCHEMA, async |pair| {
+        pair.first("INSERT INTO t VALUES (3, NULL); CREATE INDEX ON t (v, id)")
+            .await;
+        pair.second(SNAPSHOT).await;
+        pair.first("UPDATE t SET v = 9 WHERE id = 3").await;
+        let forbid = "ALTER TABLE t ALTER v SET NOT NULL";
+        assert_eq!(pair.second(forbid).await, "ALTER TABLE");
+        let first = "SELECT id FROM t ORDER BY v NULLS FIRST LIMIT 1";
+        assert_eq!(pair.second(first).await, "3");
+    });
+}
+
+#[test]
+fn a_write_that_has_missed_a_new_index_is_not_looked_for_in_it() {
+    tell(SCHEMA, async |pair| {
+        let lock = "SELECT pg_advisory_lock(1)";
+        pair.first(lock).await;
+        pair.second("BEGIN").await;
+        // It is planned before the build, and writes nothing until that has ended.
+        let insert = "INSERT INTO t SELECT 3, 3 FROM pg_advisory_xact_lock(1)";
+        let build = "CREATE INDEX ON t (v); SELECT pg_advisory_unlock(1)";
+        assert_eq!(pair.waiting(insert, build).await, "INSERT 0 1");
+        assert_eq!(pair.second("SELECT id FROM t WHERE v = 3").await, "40001");
+    });
+}
+
+#[test]
+fn an_index_that_has_gone_is_not_said_to_be_of_the_wrong_kind() {
+    for change in ["DROP INDEX i", "TRUNCATE t"] {
+        tell(SCHEMA, async |pair| {
+            pair.first("CREATE INDEX i ON t (v)").await;
+            pair.second(SNAPSHOT).await;
+            pair.first(change).await;
+            pair.second(DEFINE).await;
+            let all = "SELECT ledgerline.check_index(indexrelid::regclass) FROM pg_index";
+            assert_eq!(pair.second(all).await, "40001", "{change}");
+        });
+    }
+    tell(SCHEMA, async |pair| {
+        pair.first("CREATE INDEX i ON t (v)").await;
+        let oid = pair.second("SELECT 'i'::regclass::oid").await;
+        pair.first("DROP INDEX i").await;
+        let check = format!("SELECT ledgerline.check_index({oid}::regclass)");
+        assert_eq!(pair.second(&check).await, "42P01");
+        let table = "SELECT ledgerline.check_index('t')";
+        assert_eq!(pair.second(table).await, "42809");
+    });
+}
+
+#[test]
+fn a_check_is_made_again_under_a_wider_type_though_no_row_is_rewritten() {
+    let schema = "CREATE TABLE t (v int CHECK (length(to_hex(v)) <= 8)); INSERT INTO t VALUES (-1)";
+    tell(schema, async |pair| {
+        let widen = "ALTER TABLE t ALTER v TYPE bigint";
+        assert_eq!(pair.first(widen).await, "23514");
+        pair.first("UPDATE t SET v = 1").await;
+        assert_eq!(pair.first(widen).await, "ALTER TABLE");
+    });
+}
+
+#[test]
+fn a_parents_key_is_not_converted_under_a_deferred_check() {
+    let schema = "CREATE TABLE parent (id int PRIMARY KEY, v int);
+        CREATE TABLE child (id int REFERENCES parent INITIALLY DEFERRED)";
+    let pending = "BEGIN; INSERT INTO child VALUES (1); INSERT INTO parent VALUES (1)";
+    for (change, answer) in [
+        ("ALTER TABLE parent ALTER id TYPE numeric", "55006"),
+        ("ALTER TABLE parent ALTER id TYPE bigint", "COMMIT"),
+        ("ALTER TABLE parent ALTER v TYPE numeric", "COMMIT"),
+    ] {
+        tell(schema, async |pair| {
+            let migration = format!("{pending}; {change}; COMMIT");
+            assert_eq!(pair.first(&migration).await, answer, "{change}");
+        });
+    }
+}
+
+#[test]
 fn create_table_as_does_not_copy_storage_that_is_newer_than_its_snapshot() {
     tell(SCHEMA, async |pair| {
         pair.second(SNAPSHOT).await;

@@ -9,7 +9,7 @@ use base::{Timestamp, TxnId};
 use bind::definition::{Claim, Hold};
 use plan::Plan;
 use schema::{Catalog, Gate, Oid, Permit, SearchPath, Version};
-use txn::{IfHeld, Transaction, TxnError};
+use txn::{IfHeld, Isolation, Transaction, TxnError};
 
 use super::news::announce_holding;
 use super::stored::{CLUSTER, Entry};
@@ -44,7 +44,9 @@ impl From<TxnError> for Refusal {
 impl Draft {
     /// Admits a statement, unless it must wait or its transaction has changed the catalog.
     pub fn admit_at_once(&mut self, plan: &Plan, path: &SearchPath, txn: &Transaction) -> bool {
-        let is_admitted = !self.has_changes() && self.awaited(plan, txn).is_empty();
+        let is_admitted = !self.has_changes()
+            && self.awaited(plan, txn).is_empty()
+            && self.check_own_writes(plan, txn).is_ok();
         if is_admitted {
             let (catalog, path) = (plan.annex.catalog.clone(), path.clone());
             self.admit(plan, &Basis { catalog, path });
@@ -59,6 +61,20 @@ impl Draft {
             if self.admitted.iter().all(|(oid, _)| *oid != table.oid) {
                 self.admitted.push((table.oid, table.version));
             }
+        }
+    }
+
+    /// At READ COMMITTED, a change may pass a statement that holds no row yet. What that then writes is
+    /// in no new index or storage, where the next statement would look for it.
+    fn check_own_writes(&self, plan: &Plan, txn: &Transaction) -> Result<(), Failure> {
+        if txn.isolation() != Isolation::ReadCommitted || !txn.has_changed_rows() {
+            return Ok(());
+        }
+        let catalog = &plan.annex.catalog;
+        let mut used = (self.admitted.iter()).filter(|(oid, _)| plan.used.contains(oid));
+        match used.find(|(oid, version)| !admits(catalog, *oid, *version)) {
+            Some((oid, _)) => Err(Failure::concurrent_definition(catalog.table(*oid))),
+            None => Ok(()),
         }
     }
 
@@ -198,6 +214,7 @@ impl Catalogs {
         };
         let basis = Basis { catalog, path };
         draft.borrow().check_snapshot_suits(plan, &basis, txn)?;
+        draft.borrow().check_own_writes(plan, txn)?;
         let awaited = draft.borrow().awaited(plan, txn);
         if !awaited.is_empty() {
             base::rare!("sql: a writer waits for a table's definition");

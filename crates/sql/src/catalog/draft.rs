@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use bind::definition::{AccessChange, Claim, Hold};
 use imbl::{OrdMap, OrdSet, Vector};
-use schema::{Actor, Catalog, IndexState, Object, Oid, Permit, Sequence, Table, Version};
+use schema::{Actor, Catalog, IndexKey, IndexState, Object, Oid, Permit, Sequence, Table, Version};
 use smallvec::SmallVec;
 use txn::{CatalogEpoch, Isolation, Transaction};
 
@@ -233,7 +233,15 @@ pub(super) fn overlay<'a>(
 fn fit_to_snapshot(table: &Rc<Table>, old: Option<&Rc<Table>>) -> Option<Table> {
     let was_ready =
         |id| old.is_some_and(|old| old.indexes.iter().any(|it| it.id == id && it.is_readable()));
-    let is_ahead = |index: &schema::Index| index.is_readable() && !was_ready(index.id);
+    // A query would trust such an index to have no nulls, and take its order for another.
+    let has_lost_nulls = |column: usize| {
+        let was = old.and_then(|old| old.columns.get(column));
+        table.columns[column].is_not_null && was.is_some_and(|it| !it.is_not_null)
+    };
+    let is_ahead = |index: &schema::Index| {
+        let mut columns = index.keys.iter().filter_map(IndexKey::column);
+        index.is_readable() && (!was_ready(index.id) || columns.any(has_lost_nulls))
+    };
     table.indexes.iter().any(is_ahead).then(|| {
         let mut table = Table::clone(table);
         for index in table.indexes.iter_mut().filter(|it| is_ahead(it)) {

@@ -13,7 +13,7 @@ use std::rc::Rc;
 
 use bind::definition::{Claim, Hold};
 use plan::Plan;
-use schema::{Catalog, Oid, SearchPath};
+use schema::{Catalog, Oid, Relation, SearchPath};
 use txn::Transaction;
 
 use super::Draft;
@@ -71,6 +71,24 @@ impl Draft {
         match plan.used.iter().find(|oid| own.newer_rows.contains(*oid)) {
             Some(oid) => Err(Failure::unseen_rows(plan.annex.catalog.table(*oid))),
             None => Ok(()),
+        }
+    }
+
+    /// The same of an index that a running statement has come to name.
+    pub fn check_snapshot_suits_index(&self, index: Oid) -> Result<(), Failure> {
+        let Some(view) = self.view() else {
+            return Ok(());
+        };
+        match (view.then.relation(index), view.committed.relation(index)) {
+            (Some(Relation::Index(then, _)), Some(Relation::Index(now, _)))
+                if then.id == now.id =>
+            {
+                Ok(())
+            }
+            (Some(Relation::Index(table, _)), _) => {
+                Err(Failure::concurrent_definition(Some(table)))
+            }
+            _ => Ok(()),
         }
     }
 

@@ -28,11 +28,18 @@ impl Context<'_> {
         let Value::Label(named) = index else {
             return Ok(Value::Null);
         };
-        let oid = u32::try_from(named.number).map(Oid).ok();
-        let Some(Relation::Index(table, index)) = oid.and_then(|it| self.run.catalog.relation(it))
-        else {
-            let message = format!("\"{}\" is not an index", named.name);
-            return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message).into());
+        let oid = Oid(u32::try_from(named.number).unwrap_or_default());
+        (self.caller.draft.borrow()).check_snapshot_suits_index(oid)?;
+        let (table, index) = match self.run.catalog.relation(oid) {
+            Some(Relation::Index(table, index)) => (table, index),
+            None if oid >= Oid::FIRST_FREE => {
+                let message = format!("could not open relation with OID {}", oid.0);
+                return Err(SqlError::new(SqlState::UNDEFINED_TABLE, message).into());
+            }
+            _ => {
+                let message = format!("\"{}\" is not an index", named.name);
+                return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message).into());
+            }
         };
         (self.services()).require(schema::Privileges::SELECT, table.oid)?;
         if !index.is_readable() {

@@ -131,8 +131,9 @@ fn refuse_if_checks_are_pending(
         let is_kept = |new: &Rc<Table>| {
             new.id == old.id && new.foreign_keys().count() >= old.foreign_keys().count()
         };
-        if !alteration.catalog.table(old.oid).is_some_and(is_kept)
-            && caller.deferred.borrow().awaits(old.oid)
+        let (new, deferred) = (alteration.catalog.table(old.oid), caller.deferred.borrow());
+        if (!new.is_some_and(is_kept) && deferred.awaits(old.oid))
+            || new.is_some_and(|new| new.id != old.id && deferred.is_outdated_by(new))
         {
             let (verb, name) = (definition.tag, &old.name);
             let message = format!("cannot {verb} \"{name}\" because it has pending trigger events");

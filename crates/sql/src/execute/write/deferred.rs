@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use base::HashMap;
 use plan::{Annex, Link, Reference};
-use schema::{Deferral, Oid};
+use schema::{Deferral, Oid, Table};
 use syntax::ast::{SetConstraints, Timing};
 use txn::Transaction;
 use value::SqlError;
@@ -56,6 +56,18 @@ impl Deferred {
             plan::End::Child => link.reference.child.oid == table,
             plan::End::Parent => link.reference.parent.oid == table,
         })
+    }
+
+    /// Whether a check has yet to look for values of other types than `parent` now has.
+    pub fn is_outdated_by(&self, parent: &Table) -> bool {
+        let lots = self.0.iter().flat_map(|state| &state.lots);
+        let references = lots.flat_map(|lot| &lot.links).map(|link| &link.reference);
+        references
+            .filter(|it| it.parent.oid == parent.oid)
+            .any(|it| {
+                let is_retyped = |&at: &usize| it.parent.columns[at].ty != parent.columns[at].ty;
+                it.key.parent_columns.iter().any(is_retyped)
+            })
     }
 
     fn puts_off(&self, reference: &Reference) -> bool {

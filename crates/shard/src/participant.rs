@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::sync::Arc;
+use std::time::Duration;
 
 use base::{Key, Signal, Slot, Timestamp, TxnId};
 use serde::{Deserialize, Serialize};
@@ -51,8 +52,8 @@ pub struct Participant {
     pub waiting_sweeps: Cell<u32>,
     /// Whether its wait may be refused for a crowd. One for an advisory lock is meant to be long.
     pub minds_crowds: Cell<bool>,
-    /// Whether its wait, if it lasts, is ended by evicting whoever holds the row.
-    pub evicts: Cell<bool>,
+    /// How long its wait may last, if it is then ended by evicting whoever holds the row.
+    pub evicts_after: Cell<Option<Duration>>,
     pub vigil: Cell<Vigil>,
     pub changed: Signal,
 }
@@ -155,7 +156,7 @@ impl Participant {
             silent_sweeps: Cell::default(),
             waiting_sweeps: Cell::default(),
             minds_crowds: Cell::default(),
-            evicts: Cell::default(),
+            evicts_after: Cell::default(),
             vigil: Cell::default(),
             changed: Signal::default(),
         }

@@ -20,8 +20,6 @@ pub const SWEEP_EVERY: Duration = Duration::from_millis(50);
 const ABANDONED_SWEEPS: u32 = 24;
 /// A blind transaction has at least this long to reach all of its shards.
 const GENERATION_SWEEPS: u64 = 30;
-/// A lock that may evict its holders first gives them this long to finish.
-const EVICTION_SWEEPS: u32 = 100;
 
 impl Leader {
     pub async fn sweep(self: Rc<Self>) {
@@ -103,9 +101,9 @@ impl Leader {
 
     /// Each eviction hands the row to the next in its queue, who is evicted in turn. A holder that is
     /// committing is left to finish.
-    fn evict_blockers(&self, waiter: &Participant) {
-        if !waiter.evicts.get()
-            || waiter.waiting_sweeps.get() < EVICTION_SWEEPS
+    pub fn evict_blockers(&self, waiter: &Participant) {
+        let waited = || SWEEP_EVERY * waiter.waiting_sweeps.get();
+        if waiter.evicts_after.get().is_none_or(|it| waited() < it)
             || base::planted!("let-a-holder-put-off-a-revocation")
         {
             return;

@@ -184,8 +184,7 @@ impl Failure {
 
     /// The role that made a transaction's definitions has since lost a right that they may have needed.
     pub(crate) fn demoted_author() -> Self {
-        let detail =
-            "A role that this transaction relied on has lost an attribute or a membership.";
+        let detail = "A role that this transaction relied on has lost a right.";
         let (error, cause) = (conflict().with_detail(detail), Cause::Conflict);
         Self { error, cause }
     }

@@ -24,6 +24,8 @@ pub struct Relation {
 pub enum Source {
     /// Ask [`Mirror::rows`], which remembers them.
     Catalog(fn(&Mirror) -> Vec<Row>),
+    /// The same, of the catalog by which privileges are judged, since it says what the role may do.
+    Rights(fn(&Mirror) -> Vec<Row>),
     Sequences(fn((&Mirror, &Positions)) -> Vec<Row>),
     Settings(fn(&[Setting]) -> Vec<Row>),
     Cursors(fn(&[Rc<OpenCursor>]) -> Vec<Row>),

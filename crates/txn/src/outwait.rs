@@ -17,8 +17,6 @@ const FIRST_PAUSE: Duration = Duration::from_millis(2);
 const LONGEST_PAUSE: Duration = Duration::from_millis(40);
 /// A commit that takes longer is stuck, most likely with its coordinator, and is not waited for.
 const COMMIT_PATIENCE: Duration = Duration::from_secs(1);
-/// How long [`IfHeld::Evict`] waits, which is as long as it does for a row.
-const EVICTION_PATIENCE: Duration = Duration::from_secs(5);
 
 impl Transaction {
     /// Returns once no other that has already begun is found to hold any, twice running: the pause
@@ -53,7 +51,7 @@ impl Transaction {
             }
             if were_none {
                 pause = FIRST_PAUSE;
-            } else if if_held == IfHeld::Evict && host.now() - began >= EVICTION_PATIENCE {
+            } else if (if_held.evicts_after()).is_some_and(|it| host.now() - began >= it) {
                 return Ok(());
             } else if !if_held.waits() && pause == LONGEST_PAUSE {
                 return Err(TxnError::Held(key));

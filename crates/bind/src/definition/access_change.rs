@@ -142,13 +142,16 @@ fn protection(cluster: &Cluster, object: &Object) -> Option<String> {
 
 fn is_narrowed(before: &Catalog, old: &Object, new: &Object) -> bool {
     let now = lists(new);
+    let can_lose = |role| !before.rights(role).is_superuser();
     let loses = |number: i16, grant: &schema::Grant| {
         let acl = now.iter().find(|it| it.0 == number);
-        let kept = acl.map(|it| it.1.held_by(|it| it == grant.grantee).0);
-        !kept.unwrap_or_default().contains(grant.privileges)
-            && !before.rights(grant.grantee).is_superuser()
+        let kept = acl.map(|it| it.1.held_by(|it| it == grant.grantee));
+        let (privileges, options) = kept.unwrap_or_default();
+        !(privileges.contains(grant.privileges) && options.contains(grant.options))
+            && can_lose(grant.grantee)
     };
     // A view reads with its owner's privileges, and a database's owner has `pg_database_owner`'s.
-    (old.owner() != new.owner() && matches!(old, Object::View(_) | Object::Database(_)))
+    let lends_rights = matches!(old, Object::View(_) | Object::Database(_));
+    (old.owner() != new.owner() && (lends_rights || old.owner().is_some_and(can_lose)))
         || (lists(old).iter()).any(|(number, acl)| acl.grants().iter().any(|it| loses(*number, it)))
 }

@@ -157,11 +157,15 @@ impl Editor<'_> {
                 urgent.insert(Claim::Object(oid));
             }
         }
-        if !urgent.is_empty() {
+        if self.disowns || !urgent.is_empty() {
             // The revocation takes effect only with the rest of its statement, as in DROP OWNED.
             let is_in_charge = |claim: &&Claim| match claim {
-                Claim::Object(oid) => (before.object(*oid).and_then(|it| it.owner()))
-                    .is_some_and(|owner| rights.acts_as(owner)),
+                Claim::Object(oid) => match before.object(*oid) {
+                    Some(Object::DefaultAcl(it)) => rights.acts_as(it.role),
+                    object => {
+                        (object.and_then(|it| it.owner())).is_some_and(|it| rights.acts_as(it))
+                    }
+                },
                 Claim::Name(..) => false,
             };
             urgent.extend(claims.keys().filter(is_in_charge).cloned());

@@ -31,6 +31,8 @@ pub struct Editor<'a> {
     /// The sequences that it has given options, even if those change nothing.
     pub retuned: BTreeSet<Oid>,
     pub awaited_index: Option<Oid>,
+    /// Whether it is DROP OWNED, which is a revocation even if no list of privileges changes.
+    pub disowns: bool,
     pub notices: Vec<String>,
     pub warnings: Vec<SqlError>,
 }
@@ -47,6 +49,7 @@ impl<'a> Editor<'a> {
             seized: BTreeSet::new(),
             retuned: BTreeSet::new(),
             awaited_index: None,
+            disowns: false,
             notices: Vec::new(),
             warnings: Vec::new(),
         }

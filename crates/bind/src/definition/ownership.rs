@@ -71,6 +71,7 @@ impl Editor<'_> {
     /// Drops what `roles` own in this database, and revokes what they have been granted.
     pub fn drop_owned(&mut self, roles: &[Role], behavior: Behavior) -> Bound<()> {
         let roles = self.former_owners(roles, "drop")?;
+        self.disowns = true;
         let is_theirs = |object: &&Object| match object {
             Object::DefaultAcl(it) => roles.contains(&it.role),
             _ => object.owner().is_some_and(|it| roles.contains(&it)),

@@ -141,21 +141,30 @@ pub enum IfHeld {
     Wait,
     Fail,
     Skip,
-    /// Waits for a few seconds, and then takes all of the holder's locks at this shard from it.
-    Evict,
+    /// Waits for this long, and then takes all of the holder's locks at this shard from it.
+    Evict {
+        after_millis: u16,
+    },
 }
 
 impl Lock {
     /// Whether it shares a key, as an advisory lock or a definition is shared. As in PostgreSQL, it
     /// then never goes ahead of a waiter that it would keep out. One that evicts may not wait so long.
     pub fn keeps_its_place(self) -> bool {
-        self.aim == Aim::Key && self.mode <= Mode::Share && self.if_held != IfHeld::Evict
+        self.aim == Aim::Key && self.mode <= Mode::Share && self.if_held.evicts_after().is_none()
     }
 }
 
 impl IfHeld {
     pub fn waits(self) -> bool {
-        matches!(self, Self::Wait | Self::Evict)
+        matches!(self, Self::Wait | Self::Evict { .. })
+    }
+
+    pub fn evicts_after(self) -> Option<Duration> {
+        match self {
+            Self::Evict { after_millis } => Some(Duration::from_millis(after_millis.into())),
+            Self::Wait | Self::Fail | Self::Skip => None,
+        }
     }
 }
 

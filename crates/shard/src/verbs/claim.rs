@@ -73,8 +73,10 @@ impl Writer<'_> {
         participant.turned_away.take();
         let is_for_a_key = matches!(change, Change::Lock(lock) if lock.aim == Aim::Key);
         participant.minds_crowds.set(!is_for_a_key);
-        let evicts = matches!(change, Change::Lock(lock) if lock.if_held == IfHeld::Evict);
-        participant.evicts.set(evicts);
+        participant.evicts_after.set(match change {
+            Change::Lock(lock) => lock.if_held.evicts_after(),
+            _ => None,
+        });
         let giving_up = participant.while_writing(|| self.reason_to_stop(key, change));
         let waiting = or(async { giving_up.await? }, claim);
         let waiting = base::waiting::announced(&leader.node.host, waiting);
@@ -108,6 +110,7 @@ impl Writer<'_> {
                 return Ok(claim);
             }
             (locks.borrow_mut()).queue(participant, key, want, self.temper(change));
+            self.leader.evict_blockers(participant);
             let turn = || {
                 let is_granted = participant.awaited.borrow().is_none();
                 let granted = is_granted.then_some(Ok(Claim::Granted(before)));

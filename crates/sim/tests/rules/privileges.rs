@@ -230,6 +230,124 @@ fn nor_by_holding_anything_else_that_the_revocation_needs() {
 }
 
 #[test]
+fn nor_one_that_takes_only_an_option_or_an_ownership_or_what_is_owned() {
+    let own = "CREATE TABLE own (id int); ALTER TABLE own OWNER TO clerk";
+    let defaults = "ALTER DEFAULT PRIVILEGES FOR ROLE clerk GRANT";
+    for (setup, hold, revocation) in [
+        (
+            "GRANT SELECT ON accounts TO clerk WITH GRANT OPTION",
+            "GRANT SELECT ON accounts TO PUBLIC",
+            "REVOKE GRANT OPTION FOR SELECT ON accounts FROM clerk CASCADE",
+        ),
+        (
+            &format!("{own}; REVOKE ALL ON own FROM clerk"),
+            "COMMENT ON TABLE own IS 'mine'",
+            "ALTER TABLE own OWNER TO ledgerline",
+        ),
+        (own, "LOCK own", "DROP OWNED BY clerk"),
+        (
+            &format!("{defaults} SELECT ON TABLES TO staff"),
+            &format!("{defaults} INSERT ON TABLES TO staff"),
+            "DROP OWNED BY clerk",
+        ),
+    ] {
+        tell(async |bank| {
+            let mut clerk = clerk(bank).await;
+            bank.teller().await.run(setup).await.unwrap();
+            clerk.run(&format!("BEGIN; {hold}")).await.unwrap();
+            bank.within(6 * SECOND, revoke(bank, revocation)).await;
+            assert!(clerk.run("COMMIT").await.is_err(), "{hold}");
+        });
+    }
+}
+
+#[test]
+fn a_revocation_waits_five_seconds_in_all_however_many_hold_it_up() {
+    tell(async |bank| {
+        let (_clerk, mut holders) = (clerk(bank).await, Vec::new());
+        let grant = "GRANT CREATE ON SCHEMA public TO clerk; \
+            GRANT CREATE ON DATABASE ledgerline TO clerk";
+        bank.teller().await.run(grant).await.unwrap();
+        let tables = (0..40).map(|n| (format!("CREATE TABLE t{n} ()"), format!("LOCK t{n}")));
+        let others = [
+            ("CREATE TABLE w (n int)", "INSERT INTO w VALUES (1)"),
+            ("SELECT 1", "CREATE SCHEMA own"),
+        ];
+        for (setup, hold) in tables.chain(others.map(|(a, b)| (a.into(), b.into()))) {
+            let mut holder = bank.teller().await;
+            for step in ["SET ROLE clerk", &setup, "BEGIN", &hold] {
+                holder.run(step).await.unwrap();
+            }
+            holders.push(holder);
+        }
+        let revocation = revoke(bank, "DROP OWNED BY clerk");
+        bank.within(6 * SECOND, revocation).await;
+        for holder in &mut holders {
+            assert!(holder.run("COMMIT").await.is_err());
+        }
+    });
+}
+
+#[test]
+fn a_definition_does_not_commit_once_a_right_to_its_schema_or_database_is_gone() {
+    let table = "CREATE SCHEMA s; CREATE TABLE s.t ()";
+    for (setup, definition, revocation) in [
+        (
+            &*format!("{table}; ALTER SCHEMA s OWNER TO clerk"),
+            "DROP TABLE s.t",
+            "ALTER SCHEMA s OWNER TO ledgerline",
+        ),
+        (
+            &format!("{table}; ALTER TABLE s.t OWNER TO clerk; GRANT USAGE ON SCHEMA s TO staff"),
+            "DROP TABLE s.t",
+            "REVOKE USAGE ON SCHEMA s FROM staff",
+        ),
+        (
+            "ALTER DATABASE ledgerline OWNER TO clerk",
+            "GRANT CREATE ON SCHEMA public TO clerk",
+            "ALTER DATABASE ledgerline OWNER TO ledgerline",
+        ),
+        (
+            "ALTER DATABASE ledgerline OWNER TO staff",
+            "DROP TABLE accounts",
+            "ALTER DATABASE ledgerline OWNER TO ledgerline",
+        ),
+    ] {
+        tell(async |bank| {
+            let mut clerk = clerk(bank).await;
+            bank.teller().await.run(setup).await.unwrap();
+            let begin = format!("BEGIN; {definition}");
+            clerk.run(&begin).await.unwrap();
+            revoke(bank, revocation).await;
+            assert_eq!(state(clerk.run("COMMIT").await), "40001", "{revocation}");
+        });
+    }
+}
+
+#[test]
+fn a_write_does_not_commit_once_its_right_to_a_sequence_is_gone() {
+    for (revocation, is_refused) in [
+        ("REVOKE USAGE ON t_id_seq FROM staff", true),
+        ("REVOKE staff FROM clerk", true),
+        ("REVOKE ALL ON accounts FROM staff", false),
+    ] {
+        tell(async |bank| {
+            let mut clerk = clerk(bank).await;
+            let setup = "CREATE TABLE t (id serial); GRANT INSERT ON t TO clerk; \
+                GRANT USAGE ON t_id_seq TO staff";
+            bank.teller().await.run(setup).await.unwrap();
+            let insert = "BEGIN; INSERT INTO t DEFAULT VALUES";
+            clerk.run(insert).await.unwrap();
+            revoke(bank, revocation).await;
+            match (clerk.run("COMMIT").await, is_refused) {
+                (commit, true) => assert_eq!(state(commit), REFUSED),
+                (commit, false) => drop(commit.unwrap()),
+            }
+        });
+    }
+}
+
+#[test]
 fn a_definition_brings_back_no_privilege_on_a_table_that_has_been_rewritten() {
     tell(async |bank| {
         let mut clerk = clerk(bank).await;
@@ -292,6 +410,21 @@ fn an_open_transaction_is_told_of_todays_privileges() {
             has_table_privilege('accounts', 'select')::int";
         assert_eq!(clerk.run(ask).await.unwrap().integers(), [[0, 0]]);
     });
+}
+
+#[test]
+fn and_of_todays_memberships_by_the_information_schema() {
+    for view in ["enabled_roles", "applicable_roles"] {
+        tell(async |bank| {
+            let mut clerk = clerk(bank).await;
+            let ask =
+                format!("SELECT count(*) FROM information_schema.{view} WHERE role_name = 'staff'");
+            clerk.run("BEGIN").await.unwrap();
+            assert_eq!(clerk.run(&ask).await.unwrap().integers(), [[1]]);
+            revoke(bank, REVOCATIONS[1]).await;
+            assert_eq!(clerk.run(&ask).await.unwrap().integers(), [[0]]);
+        });
+    }
 }
 
 #[test]

@@ -3,8 +3,9 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::time::Duration;
 
-use base::Key;
+use base::{Instant, Key};
 use bind::definition::{AcceptSetting, Alteration, Circumstances, Claim, Hold, Step, Work, define};
 use schema::{Actor, Catalog, Namespace, Object, Oid, Relation, SearchPath, Table};
 use txn::{Aim, Change, IfHeld, Lock, Mode, Transaction};
@@ -20,6 +21,8 @@ use crate::Failure;
 const MAX_ROUNDS: usize = 32;
 /// The most definitions in one request, so that it fits in a frame.
 const MAX_BATCH: usize = 16;
+/// How long a revocation waits, for all of its locks together, before it evicts their holders.
+const REVOCATION_PATIENCE: Duration = Duration::from_secs(5);
 
 /// A step, and who takes it.
 pub struct Request<'a> {
@@ -88,7 +91,8 @@ impl<'a> Author<'a> {
 
     /// Afterwards, a fresh timestamp shows every row that the alteration's work must see.
     pub async fn settle(&mut self, request: &Request<'_>) -> Result<Settled, Failure> {
-        let salt = self.catalogs.salt();
+        let (catalogs, salt) = (self.catalogs, self.catalogs.salt());
+        let deadline = catalogs.now() + REVOCATION_PATIENCE;
         for _ in 0..MAX_ROUNDS {
             let (committed, _) = self.catalogs.latest(self.database).await?;
             let draft = self.draft.borrow().clone();
@@ -110,20 +114,19 @@ impl<'a> Author<'a> {
             let mut alteration = define_from(Oids::TRIAL)?;
             self.claim_what_it_relies_on(&committed, &mut alteration);
             let if_held = |claim: &Claim| match alteration.urgent.contains(claim) {
-                true => IfHeld::Evict,
+                true => catalogs.evicting_at(deadline),
                 false => request.if_held,
             };
             if (self.hold(&names.catalog, &alteration.claims, if_held)).await? {
                 continue;
             }
             if let count @ 1.. = alteration.next_free.0 - Oids::TRIAL.0 {
-                let catalogs = self.catalogs;
                 alteration = define_from(catalogs.oids.take(count, &catalogs.coordinator).await?)?;
             }
             if !alteration.changed.is_empty() || !alteration.gated.is_empty() {
                 self.draft.borrow().check_admitted(&committed)?;
             }
-            (self.hold_others_back(&committed, &alteration, request.if_held)).await?;
+            (self.hold_others_back(&committed, &alteration, request.if_held, deadline)).await?;
             let newer_rows = self.catch_up(&committed, &alteration).await?;
             // What it makes is its own already, for its work may draw from a new sequence.
             let (before, changed) = (names.catalog, alteration.changed.iter());
@@ -148,20 +151,22 @@ impl<'a> Author<'a> {
         committed: &Catalog,
         alteration: &Alteration,
         if_held: IfHeld,
+        deadline: Instant,
     ) -> Result<(), Failure> {
+        let catalogs = self.catalogs;
         let is_urgent = |oid: &Oid| alteration.urgent.contains(&Claim::Object(*oid));
-        let if_held = match !alteration.urgent.is_empty() && alteration.gated.iter().all(is_urgent)
-        {
-            true => IfHeld::Evict,
+        let evicts = !alteration.urgent.is_empty() && alteration.gated.iter().all(is_urgent);
+        let if_held = || match evicts {
+            true => catalogs.evicting_at(deadline),
             false => if_held,
         };
         let gated = (&alteration.gated[..], &alteration.seized[..]);
-        self.shut_out(committed, gated, if_held).await?;
+        self.shut_out(committed, gated, if_held()).await?;
         if !alteration.numbered.is_empty() {
-            (self.txn.outwait_holders(&alteration.numbered, if_held)).await?;
+            (self.txn.outwait_holders(&alteration.numbered, if_held())).await?;
         }
         // Only now, for the writers that were waited for may have had to draw.
-        (self.shut_out(committed, (&alteration.restarted, &[]), if_held)).await
+        (self.shut_out(committed, (&alteration.restarted, &[]), if_held())).await
     }
 
     /// From now on a change to what it has written waits for it. It waits itself for any change that
@@ -206,7 +211,9 @@ impl<'a> Author<'a> {
                 Change::Lock(Lock { mode, aim, if_held }),
             )
         };
-        for batch in lacking.chunks(MAX_BATCH) {
+        // Each wait before an eviction must know how much patience the earlier ones have left.
+        let evicts = (lacking.iter()).any(|(claim, _)| if_held(claim).evicts_after().is_some());
+        for batch in lacking.chunks(if evicts { 1 } else { MAX_BATCH }) {
             self.txn.write(batch.iter().map(lock).collect()).await?;
             self.draft
                 .borrow_mut()
@@ -294,7 +301,7 @@ impl<'a> Author<'a> {
             .map(|id| stored::grave(id, self.txn.catalog_epoch()))
             .collect();
         let mut draft = self.draft.borrow().clone();
-        draft.note_definition(*actor, committed, before);
+        draft.note_definition(*actor, committed, before, alteration);
         let own = draft.own_mut();
         own.note_access_changes(&alteration.access_changes, *actor, before);
         own.newer_rows.extend(newer_rows.iter().copied());
@@ -334,6 +341,12 @@ impl<'a> Author<'a> {
 }
 
 impl Catalogs {
+    fn evicting_at(&self, deadline: Instant) -> IfHeld {
+        let left = deadline - self.now().min(deadline);
+        let after_millis = u16::try_from(left.as_millis()).unwrap_or(u16::MAX);
+        IfHeld::Evict { after_millis }
+    }
+
     /// Takes a step that involves no rows, in a transaction of its own. It leaves the sponsor's shield
     /// raised, unless it fails before its commit.
     pub async fn alter_apart(

@@ -74,21 +74,21 @@ pub const RELATIONS: &[Definition] = &[
         is_grantable varchar = it.is_grantable,
     },
     relation! {
-        applicable_roles 13236, Catalog |mirror|
+        applicable_roles 13236, Rights |mirror|
         for (member, it) in memberships(mirror) =>
         grantee name = mirror.role_name(member),
         role_name name = mirror.role_name(it.group),
         is_grantable varchar = it.is_admin,
     },
     relation! {
-        administrable_role_authorizations 13241, Catalog |mirror|
+        administrable_role_authorizations 13241, Rights |mirror|
         for (member, it) in memberships(mirror).filter(|it| it.1.is_admin) =>
         grantee name = mirror.role_name(member),
         role_name name = mirror.role_name(it.group),
         is_grantable varchar = it.is_admin,
     },
     relation! {
-        enabled_roles 13325, Catalog |mirror|
+        enabled_roles 13325, Rights |mirror|
         for it in mirror.catalog().cluster().roles().filter(|it| mirror.acts_as(it.oid)) =>
         role_name name = &it.name,
     },

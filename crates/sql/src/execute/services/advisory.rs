@@ -41,7 +41,7 @@ impl Context<'_> {
             self.run.notices.borrow_mut().push(message);
         }
         Ok(match if_held {
-            IfHeld::Wait | IfHeld::Evict => void(),
+            IfHeld::Wait | IfHeld::Evict { .. } => void(),
             IfHeld::Fail | IfHeld::Skip => is_done.into(),
         })
     }

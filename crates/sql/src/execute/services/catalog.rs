@@ -89,6 +89,9 @@ impl Context<'_> {
                 };
                 return Ok(listed.mirror().rows(relation, compute));
             }
+            Source::Rights(compute) => {
+                return Ok(self.services().todays_mirror().rows(relation, compute));
+            }
             Source::Sequences(compute) => {
                 compute((&self.services().mirror(), &self.positions().await?))
             }

@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use base::HashMap;
 use bind::definition::Hold;
-use schema::{Catalog, Oid, Privileges, Sequence};
+use schema::{Catalog, Extent, Need, Needs, Oid, Permit, Privileges, Sequence, Use};
 use txn::Counter;
 use value::sequence::{Position, Run};
 use value::{Label, SqlError, SqlState, Value, key};
@@ -121,7 +121,7 @@ impl Services<'_> {
                 Some(sequence) => {
                     // An identity column's call has a second operand, and needs no privilege.
                     if alike[0].len() == 1 {
-                        self.require(Privileges::USAGE | Privileges::UPDATE, sequence.oid)?;
+                        self.require_right_to_draw(sequence.oid)?;
                     }
                     self.draw(sequence, alike.len(), &mut values).await?;
                 }
@@ -129,6 +129,25 @@ impl Services<'_> {
             }
         }
         Ok(values)
+    }
+
+    /// A row may get the number, so the commit must find that right still there. The commit of a blind
+    /// transaction is in the epoch that it planned for, and a definition has a warrant of its own.
+    fn require_right_to_draw(&self, sequence: Oid) -> Result<(), SqlError> {
+        let any_of = Privileges::USAGE | Privileges::UPDATE;
+        self.require(any_of, sequence)?;
+        let (actor, draft) = (self.caller.variables.actor(), &self.caller.draft);
+        let is_blind = self.reader.is_some_and(|it| it.is_speculative());
+        if self.definer.is_none() && !is_blind && !draft.borrow().is_changing(sequence) {
+            let what = Use::Object(sequence, any_of, Extent::Whole);
+            let needs = Needs {
+                uses: [Need { via: None, what }].into(),
+                ..Needs::default()
+            };
+            let permit = Permit::new(actor, needs, self.caller.judge_or(self.catalog));
+            draft.borrow_mut().rely_on(&permit.into());
+        }
+        Ok(())
     }
 
     async fn draw(

@@ -171,7 +171,7 @@ async fn lock_keys(
     let changes = Vec::from_iter(keys.iter().map(|key| (key.clone(), Change::Lock(request))));
     let (mut txn, reader) = (cx.txn().await, &cx.run.reader);
     let written = match request.if_held {
-        IfHeld::Wait | IfHeld::Evict => txn.write_in_order(reader, changes).await,
+        IfHeld::Wait | IfHeld::Evict { .. } => txn.write_in_order(reader, changes).await,
         IfHeld::Fail | IfHeld::Skip => txn.write_found(reader, changes).await,
     };
     let mut written = written.map_err(|error| cx.failure_in(table, error))?;

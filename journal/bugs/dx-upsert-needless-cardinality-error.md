@@ -1,16 +1,17 @@
-# Dx. Two kinds of upsert still get `21000` for a key that they vacate
+# Dx. Two kinds of upsert got `21000` for a key that they vacate
 
-Status: open
+Status: mended
 
-**How it showed.** `DO UPDATE` changes a row's key, and another row of the same statement proposes the old key. PostgreSQL inserts it.
-Here the statement fails, and stores nothing, if it also reads a table that its transaction has written, or if the first row was met by
-another unique key than the primary one. Some 700 random upserts that do this gave no other rows than PostgreSQL's where both succeeded.
+**How it showed.** `DO UPDATE` changed a row's key, and another row of the same statement proposed the old key. PostgreSQL inserts it.
+Here the statement failed if it also read a table that its transaction had written, or if the first row was met by another unique key
+than the primary one. With a serial key, a value that an update vacated in a second unique column got `23505`.
 
-**Cause.** In the first kind the changes are held back until the statement has read all its input, so the shard still has the row at the
-old key. In the second, the later row is accepted, and its primary key noted as changed, before the earlier row's update is worked out.
+**Cause.** The first kind is [that of the lost row](dx-upsert-loses-a-moved-row.md). In the second, the later row was accepted, and its
+primary key noted as changed, before the earlier row's update was worked out.
 
-**Fix.** None yet. The first needs the upsert to look among its own held changes, and the second to take its rows one by one.
+**Fix.** A proposal whose primary key is that of a row which an earlier proposal is about to update tries again after that update.
+The rows that a round inserts are sent after its updates.
 
-**Test.** `./dev known-bugs an_upsert`.
+**Test.** `tests/sql/postgres/vacated_keys.slt`.
 
-**For users.** Change keys with an `UPDATE` of their own, before the upsert.
+**Cost.** Such a proposal takes one more round. No other does.

@@ -6,6 +6,6 @@ Status: mended
 
 **Cause.** Both proposals met the same row before either had changed it.
 
-**Fix.** The later one tries again. Two kinds of statement [still get the error](dx-upsert-needless-cardinality-error.md).
+**Fix.** The later one tries again. Two kinds of statement [were mended later](dx-upsert-needless-cardinality-error.md).
 
 **Test.** `tests/sql/postgres/needless_errors.slt`.

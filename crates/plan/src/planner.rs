@@ -31,6 +31,8 @@ pub struct Annex {
     pub follows_rows: bool,
     /// Whether any part of it inserts, updates or deletes.
     pub writes: bool,
+    /// Whether any part of it has `ON CONFLICT`.
+    pub upserts: bool,
     /// Whether each row must pass all the steps that have effects before the next one starts.
     pub goes_row_by_row: bool,
 }
@@ -298,6 +300,7 @@ impl Annex {
             locked: Vec::new(),
             follows_rows: false,
             writes: false,
+            upserts: false,
             goes_row_by_row: false,
         }
     }

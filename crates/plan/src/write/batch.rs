@@ -71,6 +71,11 @@ impl Batch {
         self.first.iter().map(|(key, _)| key)
     }
 
+    /// In the order in which they take effect.
+    pub fn changes(&self) -> impl Iterator<Item = &(Key, Change)> {
+        self.rounds().flatten()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.bytes == 0
     }

@@ -35,6 +35,7 @@ impl Planner {
         let (method, tag): (_, fn(_) -> _) = match kind {
             WriteKind::Insert(insertion) => {
                 let insert = self.insert(*insertion, &table)?;
+                self.annex.upserts |= insert.upsert.is_some();
                 if let Some(upsert) = &insert.upsert
                     && let ([None], Some(resolution)) = (&upsert.arbiters[..], &upsert.resolution)
                     && resolution.view.is_none()

@@ -3,9 +3,10 @@
 use std::mem;
 use std::rc::Rc;
 
-use base::{HashSet, Key};
+use base::{HashMap, HashSet, Key};
 use plan::{Batch, Departure, Link};
 use schema::Table;
+use txn::Change;
 use value::SqlError;
 
 use crate::Failure;
@@ -17,11 +18,19 @@ pub struct Aftermath {
     /// The rows that it has written, of those that it could meet again.
     touched: HashSet<Key>,
     held_back: Vec<(Rc<Table>, Batch)>,
+    /// What the last of those does to each key. It is kept only if the statement has an upsert.
+    held_changes: HashMap<Key, HeldChange>,
     pub(super) departures: Vec<Departure>,
     /// Those whose parents may be missing.
     pub(super) doubtful: Vec<Link>,
     bytes: usize,
     share: Share,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum HeldChange {
+    Fills,
+    Vacates,
 }
 
 impl Context<'_> {
@@ -60,8 +69,21 @@ impl Context<'_> {
         self.run.aftermath.borrow().touched.contains(key)
     }
 
+    pub(super) fn held_change_to(&self, key: &Key) -> Option<HeldChange> {
+        self.run.aftermath.borrow().held_changes.get(key).copied()
+    }
+
     pub(super) fn hold_back(&self, table: &Rc<Table>, batch: Batch) -> Result<(), SqlError> {
         self.retain(batch.size_bytes())?;
+        for (key, change) in batch.changes().filter(|_| self.run.annex.upserts) {
+            let change = match change {
+                Change::Insert(_) | Change::Put(Some(_)) => HeldChange::Fills,
+                Change::Remove(_) | Change::Put(None) => HeldChange::Vacates,
+                Change::InsertOrFind(..) | Change::Mutate(..) | Change::Lock(_) => continue,
+            };
+            self.retain(size_of::<(Key, HeldChange)>() + key.as_bytes().len())?;
+            (self.run.aftermath.borrow_mut().held_changes).insert(key.clone(), change);
+        }
         (self.run.aftermath.borrow_mut().held_back).push((table.clone(), batch));
         Ok(())
     }

@@ -16,6 +16,7 @@ use txn::{Aim, Blind, Change, Isolation, Mode, TxnError, Upserts, Written};
 use value::{SqlError, SqlState, row};
 
 use super::Writer;
+use super::aftermath::HeldChange;
 use crate::execute::Row;
 use crate::{Failure, RowSink};
 
@@ -114,23 +115,34 @@ impl<S: RowSink> Writer<'_, '_, S> {
             .iter()
             .filter_map(|it| it.obstacle.as_ref()?.found.as_ref());
         self.pace.observe(found.map(Bytes::len));
-        self.defer_to_earlier(upsert, &mut proposals)?;
-        let given_back = self.give_back(&mut proposals).await?;
-        let (mut again, mut obstructed) = (Vec::new(), Vec::new());
+        let unsettled = self.defer_to_earlier(upsert, &mut proposals)?;
+        self.give_back(&mut proposals).await?;
+        let (mut winners, mut again, mut obstructed) = (Vec::new(), Vec::new(), Vec::new());
         for proposal in proposals {
             match &proposal.obstacle {
-                None => outcomes.push(self.accept(upsert, proposal)?),
-                Some(obstacle) if given_back.contains(&obstacle.key) => again.push(proposal),
+                None => winners.push(proposal),
+                Some(obstacle) if unsettled.contains(&obstacle.key) => again.push(proposal),
                 Some(_) => obstructed.push(proposal),
             }
-            if self.is_full() {
-                self.send_all().await?;
+        }
+        if upsert.resolution.is_some() || self.write.overlap.is_written {
+            for winner in &winners {
+                self.cx.touch(&winner.row.key)?;
             }
         }
         if let Some(resolution) = &upsert.resolution {
             let met = self.lock_obstacles(obstructed, &mut again).await?;
             (self.pace).observe(met.iter().map(|(_, pair)| row::held_bytes(pair)));
             self.resolve(resolution, met, outcomes, &mut again).await?;
+        }
+        // These come after the updates, which may vacate keys of theirs that no arbiter judges.
+        for winner in winners {
+            let (target, batch) = (&self.write.target, &mut self.effects.batch);
+            let row = target.insert(winner.row, &winner.claimed, batch)?;
+            outcomes.push((winner.place, row));
+            if self.is_full() {
+                self.send_all().await?;
+            }
         }
         // Arrivals too, since the next proposals must meet them.
         self.send_all().await?;
@@ -153,16 +165,22 @@ impl<S: RowSink> Writer<'_, '_, S> {
             key,
             found,
         };
+        let mut retaken = HashSet::default();
         for proposal in proposals.iter_mut().filter(|it| it.obstacle.is_none()) {
             let Some((key, row)) = Upsert::claim(self.table(), arbiter, &proposal.row)? else {
                 continue;
             };
-            if self.holds_back() && self.cx.has_touched(&key) {
-                proposal.obstacle = Some(obstacle(key, None));
-                continue;
+            // The shard knows nothing yet of the changes that are held back.
+            match self.cx.held_change_to(&key) {
+                Some(HeldChange::Vacates) if retaken.insert(key.clone()) => {
+                    proposal.claimed.push(key);
+                }
+                Some(_) => proposal.obstacle = Some(obstacle(key, None)),
+                None => {
+                    batch.add(0, key.clone(), Change::InsertOrFind(row, mode));
+                    claimants.push((proposal, key));
+                }
             }
-            batch.add(0, key.clone(), Change::InsertOrFind(row, mode));
-            claimants.push((proposal, key));
         }
         let answers = self.cx.send(self.table(), batch).await?;
         for ((proposal, key), answer) in claimants.into_iter().zip(answers) {
@@ -175,64 +193,58 @@ impl<S: RowSink> Writer<'_, '_, S> {
     }
 
     /// Makes a winner try again if it has a key that an earlier proposal, which must itself try
-    /// again, may yet want. So the outcome is that of taking the rows one by one.
+    /// again, may yet want, or the primary key of a row that an earlier one is about to update. So the
+    /// outcome is that of taking the rows one by one. Returns the keys at which an obstacle is no
+    /// reason to give up.
     fn defer_to_earlier(
         &self,
         upsert: &Upsert,
         proposals: &mut [Proposal<'_>],
-    ) -> Result<(), SqlError> {
-        let (mut in_vain, mut contested) = (HashSet::default(), HashSet::default());
+    ) -> Result<HashSet<Key>, SqlError> {
+        let (mut unsettled, mut contested) = (HashSet::default(), HashSet::default());
         for proposal in proposals {
             if proposal.obstacle.is_none() {
-                let key = proposal.claimed.iter().find(|it| contested.contains(*it));
-                proposal.obstacle = key.map(|key| Obstacle {
-                    arbiter: None,
-                    key: key.clone(),
-                    found: None,
-                });
+                let mut keys = proposal.claimed.iter().chain([&proposal.row.key]);
+                if let Some(key) = keys.find(|it| contested.contains(*it)) {
+                    unsettled.insert(key.clone());
+                    proposal.obstacle = Some(Obstacle {
+                        arbiter: None,
+                        key: key.clone(),
+                        found: None,
+                    });
+                }
             }
             let Some(obstacle) = &proposal.obstacle else {
                 continue;
             };
-            in_vain.extend(proposal.claimed.iter().cloned());
-            if in_vain.contains(&obstacle.key) {
+            unsettled.extend(proposal.claimed.iter().cloned());
+            if unsettled.contains(&obstacle.key) {
                 for arbiter in &upsert.arbiters {
                     let claim = Upsert::claim(self.table(), arbiter.as_ref(), &proposal.row)?;
                     contested.extend(claim.map(|(key, _)| key));
                 }
+            } else if let (Some(_), Some(index), Some(entry)) =
+                (&upsert.resolution, obstacle.arbiter, &obstacle.found)
+            {
+                contested.insert(self.table().owner_of(index, entry)?);
             }
         }
-        Ok(())
+        Ok(unsettled)
     }
 
-    /// Empties the keys that were won in vain, and returns them. A statement that holds its changes
-    /// back empties the others too, and keeps just their locks.
-    async fn give_back(&self, proposals: &mut [Proposal<'_>]) -> Result<HashSet<Key>, Failure> {
-        let (mut batch, mut in_vain) = (Batch::default(), HashSet::default());
+    /// Empties the keys that were won in vain. A statement that holds its changes back empties the
+    /// others too, and keeps just their locks.
+    async fn give_back(&self, proposals: &mut [Proposal<'_>]) -> Result<(), Failure> {
+        let mut batch = Batch::default();
         for proposal in proposals {
-            let has_lost = proposal.obstacle.is_some();
-            if !(has_lost || self.holds_back()) {
-                continue;
-            }
-            for key in proposal.claimed.drain(..) {
-                batch.add(0, key.clone(), Change::Put(None));
-                match has_lost {
-                    true => in_vain.insert(key),
-                    false => self.cx.touch(&key)?,
-                };
+            if proposal.obstacle.is_some() || self.holds_back() {
+                let claimed = proposal.claimed.drain(..);
+                for key in claimed.filter(|it| self.cx.held_change_to(it).is_none()) {
+                    batch.add(0, key, Change::Put(None));
+                }
             }
         }
-        self.cx.send(self.table(), batch).await?;
-        Ok(in_vain)
-    }
-
-    fn accept(&mut self, upsert: &Upsert, winner: Proposal<'_>) -> Result<(usize, Row), SqlError> {
-        if upsert.resolution.is_some() || self.write.overlap.is_written {
-            self.cx.touch(&winner.row.key)?;
-        }
-        let (target, batch) = (&self.write.target, &mut self.effects.batch);
-        let row = target.insert(winner.row, &winner.claimed, batch)?;
-        Ok((winner.place, row))
+        self.cx.send(self.table(), batch).await.map(drop)
     }
 
     /// For each proposal, the row in its way followed by its own. If that row has left the key by the

@@ -33,3 +33,6 @@ pub use rows::Rows;
 pub use session::{OpenCursor, Setting};
 
 type Row = Vec<value::Value>;
+
+/// The schema that shows the cluster.
+pub const OWN_SCHEMA: &str = "ledgerline";

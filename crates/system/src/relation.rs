@@ -97,7 +97,7 @@ pub static SCHEMAS: [BuiltInSchema; 2] = [
 /// The catalogs leave this one out, or every dump would try to create it.
 static LEDGERLINE: BuiltInSchema = BuiltInSchema {
     oid: Oid(15000),
-    name: "ledgerline",
+    name: crate::OWN_SCHEMA,
     relations: &[cluster::RELATIONS],
 };
 

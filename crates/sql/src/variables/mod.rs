@@ -124,8 +124,16 @@ impl Values {
             let names = rule::names(self.get(&table::SEARCH_PATH))
                 .into_iter()
                 .flatten();
-            let expand = |name| if name == "$user" { user.into() } else { name };
-            self.search_path = names.map(expand).collect();
+            // The first role is named as our own schema is, whose tables must not hide its user's.
+            let own_schema = (user != system::OWN_SCHEMA).then(|| user.to_owned());
+            let expand = |name| {
+                if name == "$user" {
+                    own_schema.clone()
+                } else {
+                    Some(name)
+                }
+            };
+            self.search_path = names.filter_map(expand).collect();
         }
         if name == table::TIME_ZONE.name || name == table::INTERVAL_STYLE.name {
             let intervals = match self.get(&table::INTERVAL_STYLE) {

@@ -32,6 +32,9 @@ impl Scope<'_> {
         if schema == Schema::Postgres && signature::is_aggregate(name) {
             return self.aggregate(call);
         }
+        if call.within_group && is_window_function(name) {
+            return Err(SqlError::unsupported("a hypothetical-set aggregate"));
+        }
         let (CallArguments::All(arguments), None, []) =
             (&call.arguments, &call.filter, &call.order[..])
         else {

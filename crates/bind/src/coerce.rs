@@ -2,8 +2,9 @@
 
 use value::signature::{self, Coercion, Signature};
 use value::time::Style;
-use value::{Expr, Modifier, Operation, Service, SqlError, SqlState, Type, Value, wire};
+use value::{Expr, Modifier, Operation, Pattern, Service, SqlError, SqlState, Type, Value, wire};
 
+use crate::query::contains;
 use crate::scope::{Clause, Scope, Typed};
 use crate::{Bound, TimeLiterals};
 use schema::Column;
@@ -114,11 +115,36 @@ impl Scope<'_> {
         let pairs = arguments.into_iter().zip(&signature.parameters);
         let operands = pairs.map(|(argument, &ty)| self.convert(argument, ty));
         let mut operands = operands.collect::<Bound<Vec<_>>>()?;
+        if let Some(Operation::Function(function, _)) =
+            signature.function.operation(signature.returns)
+        {
+            let declared = &function.declaration().parameters;
+            for (place, operand) in operands.iter_mut().enumerate() {
+                let pattern = declared.get(place).or(declared.last()).map(|it| it.pattern);
+                if !matches!(pattern, Some(Pattern::Exactly(_))) {
+                    self.mark_type(operand, signature.parameters[place]);
+                }
+            }
+        }
         operands.extend_from_slice(&signature.extra);
         if signature.function.needs_labels() {
             operands.push(Expr::Constant(self.labels(signature.returns)?.1));
         }
         Ok(operands)
+    }
+
+    /// In a definition, notes the type of an expression whose place would take any other. A constant
+    /// does not show it: a null could be of any type, and a `json` is just text.
+    pub fn mark_type(&self, expr: &mut Expr, ty: Type) {
+        let is_vague = |part: &Expr| match part {
+            Expr::Constant(Value::Text(_)) => ty != Type::Text,
+            Expr::Constant(Value::Integer(_)) => ty != Type::Integer,
+            _ => *part == Expr::Constant(Value::Null),
+        };
+        if matches!(self.clause(), Clause::Stored(_)) && contains(expr, &is_vague) {
+            let value = std::mem::replace(expr, Expr::Constant(Value::Null));
+            *expr = Expr::Apply(Operation::Written(ty), vec![value]);
+        }
     }
 
     /// Converts the operands of `construct`, such as COALESCE, to the one type that suits them all.

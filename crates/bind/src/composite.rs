@@ -109,6 +109,7 @@ impl Scope<'_> {
         })?;
         Array::check_dimensions(subscripts.len())?;
         let mut operands = vec![whole.expr];
+        self.mark_type(&mut operands[0], whole.ty.unwrap_or(part));
         for subscript in subscripts {
             let mut bound = |bound: Option<&Expression>, otherwise: i32| match bound {
                 Some(bound) => self.index(bound),
@@ -232,7 +233,8 @@ impl Scope<'_> {
         let mut fields = Vec::new();
         for (index, value) in self.row_values(values)?.into_iter().enumerate() {
             let modifier = value.modifier;
-            let (expr, ty) = self.settle(value)?;
+            let (mut expr, ty) = self.settle(value)?;
+            self.mark_type(&mut expr, ty);
             let value = Typed {
                 modifier,
                 ..Typed::new(expr, ty)

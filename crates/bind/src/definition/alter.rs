@@ -78,6 +78,9 @@ impl Editor<'_> {
             (Kind::View, Action::Column(from, ColumnAction::Rename(to))) => {
                 self.rename_view_column(oid, from, to)
             }
+            (Kind::View, Action::Column(_, ColumnAction::SetDefault(_))) => {
+                Err(SqlError::unsupported("a default on a column of a view"))
+            }
             (Kind::Type, Action::RenameLabel(from, to)) => self.rename_label(oid, from, to),
             (
                 Kind::Type,

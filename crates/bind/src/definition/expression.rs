@@ -60,7 +60,7 @@ impl Editor<'_> {
 
     /// What `USING` makes of a row of `table`, for `column`.
     pub fn transformed(&self, value: &Expression, table: &Table, column: &Column) -> Bound<Expr> {
-        self.stored("transform expressions", Some(table), |it| {
+        self.stored(Clause::TRANSFORM, Some(table), |it| {
             Ok(it.assigned(value, column)?.unmarked())
         })
     }

@@ -32,10 +32,11 @@ impl Editor<'_> {
         let ty = table.columns[column].ty;
         check_identity_type(ty)?;
         let mut name = self.relation_name(table, &[&table.columns[column].name], "seq");
-        let mut others = Vec::new();
+        let (mut others, mut persistence) = (Vec::new(), table.persistence);
         for option in options {
             match option {
                 SequenceOption::Name(given) => name.clone_from(&given.name),
+                SequenceOption::Persistence(given) => persistence = *given,
                 SequenceOption::As(_) | SequenceOption::OwnedBy(_) => {
                     return refuse(SqlState::SYNTAX_ERROR, "conflicting or redundant options");
                 }
@@ -49,7 +50,7 @@ impl Editor<'_> {
                 table: table.oid,
                 column,
             }),
-            persistence: table.persistence,
+            persistence,
             ..self.new_sequence(table.schema, &name, ty)
         };
         let oid = sequence.oid;
@@ -131,11 +132,9 @@ impl Editor<'_> {
                 SequenceOption::Cache(cache) => it.cache = *cache,
                 SequenceOption::Cycle(cycles) => it.cycles = *cycles,
                 SequenceOption::OwnedBy(owner) => it.owned_by = self.owner(&it, owner.as_ref())?,
-                SequenceOption::Name(_) => {
-                    return refuse(
-                        SqlState::SYNTAX_ERROR,
-                        "invalid sequence option SEQUENCE NAME",
-                    );
+                SequenceOption::Name(_) | SequenceOption::Persistence(_) => {
+                    let message = "SEQUENCE NAME, LOGGED and UNLOGGED are only for a new identity";
+                    return refuse(SqlState::SYNTAX_ERROR, message);
                 }
             }
         }

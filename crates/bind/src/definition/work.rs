@@ -123,9 +123,12 @@ impl Editor<'_> {
                     self.conversions[&table].values.get(&position),
                 ) {
                     (Presence::Visible, Some(value)) => value.clone(),
-                    (Presence::Dropped, _) => Expr::Constant(Value::Null),
-                    _ if position < old.columns.len() => Expr::Column(position),
-                    _ => column.default(),
+                    (Presence::Visible | Presence::Hidden, _) if position < old.columns.len() => {
+                        Expr::Column(position)
+                    }
+                    (Presence::Hidden, _) => column.default(),
+                    // A new column with no value to convert was given any default only afterwards.
+                    (Presence::Visible | Presence::Dropped, _) => Expr::Constant(Value::Null),
                 }
             });
             let (from, values) = (old.clone(), values.collect());

@@ -197,7 +197,7 @@ impl Scope<'_> {
 
         let (keys, outputs) = (groups.keys.clone(), groups.outputs.clone());
         let count = aggregates.len();
-        let relation = groups.aggregate(input, aggregates, &masks)?;
+        let relation = groups.aggregate(input, aggregates, &masks, |it| self.has_effects(it))?;
         let first = relation.width() - count;
         let column = |place| match place {
             Place::Aggregate(index) => Some(Expr::Column(first + index)),

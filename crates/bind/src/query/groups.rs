@@ -54,8 +54,12 @@ impl Groups {
         input: Relation,
         mut aggregates: Vec<Aggregate>,
         masks: &[Vec<i64>],
+        has_effects: impl Fn(&Expr) -> bool,
     ) -> Bound<Relation> {
         let mut input = expand_sets(input, &mut self.keys)?;
+        if self.sets.len() > 1 {
+            input = self.compute_effects(input, &mut aggregates, has_effects);
+        }
         if self.sets.len() > 1 || !masks.is_empty() {
             input = self.repeat_for_each_set(input, &mut aggregates, masks);
         }
@@ -64,6 +68,28 @@ impl Groups {
             keys: self.keys,
             aggregates,
         })
+    }
+
+    /// Adds a column for each key, filter and argument that has effects, so that it is worked out
+    /// once for each row, and all the sets agree on its value.
+    fn compute_effects(
+        &mut self,
+        input: Relation,
+        aggregates: &mut [Aggregate],
+        has_effects: impl Fn(&Expr) -> bool,
+    ) -> Relation {
+        let compute = |input: Relation, exprs: Vec<&mut Expr>| {
+            let mut row = columns_of(&input);
+            for expr in exprs.into_iter().filter(|it| has_effects(it)) {
+                row.push(std::mem::replace(expr, Expr::Column(row.len())));
+            }
+            input.project(row)
+        };
+        let filters = aggregates.iter_mut().flat_map(|it| &mut it.filter);
+        let input = compute(input, self.keys.iter_mut().chain(filters).collect());
+        (aggregates.iter_mut()).for_each(|it| it.heed_filter_in(&has_effects));
+        let arguments = aggregates.iter_mut().flat_map(|it| &mut it.arguments);
+        compute(input, arguments.collect())
     }
 
     /// Joins each row to a row for each set, which says which keys count. An outer join, because

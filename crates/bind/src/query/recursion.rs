@@ -4,7 +4,7 @@
 //! more rows out.
 
 use syntax::ast;
-use value::{SqlError, SqlState};
+use value::{Modifier, SqlError, SqlState, Type};
 
 use super::with::{State, rename};
 use super::{Query, Unsettled};
@@ -40,6 +40,7 @@ impl Scope<'_> {
         let (entry, id) = (&mut self.levels[depth].with[index], self.budget.fresh_id());
         let plain = |column: &ResultColumn| ResultColumn {
             origin: None,
+            modifier: lasting_modifier(column),
             ..column.clone()
         };
         let mut columns: Vec<_> = seed.query.columns.iter().map(plain).collect();
@@ -112,7 +113,7 @@ pub fn check_recursive(
         ));
     }
     for (number, (seed, overall)) in (1..).zip(seed.iter().zip(overall)) {
-        if (seed.ty, seed.modifier) != (overall.ty, overall.modifier) {
+        if (seed.ty, lasting_modifier(seed)) != (overall.ty, lasting_modifier(overall)) {
             let [seed, overall] = [seed, overall].map(|it| it.ty.display(it.modifier));
             let message = format!(
                 "recursive query column {number} has type {seed} in non-recursive term \
@@ -123,6 +124,11 @@ pub fn check_recursive(
         }
     }
     Ok(())
+}
+
+/// The fields of the records in an array may be known in one round, and not in the next.
+fn lasting_modifier(column: &ResultColumn) -> Option<Modifier> {
+    (column.modifier).filter(|_| column.ty.element() != Some(Type::Record))
 }
 
 fn invalid(message: impl Into<String>) -> SqlError {

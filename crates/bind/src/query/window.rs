@@ -131,6 +131,11 @@ impl Scope<'_> {
             }
             return Ok((WindowFunction::Aggregate(aggregate), ty));
         }
+        if !call.names.is_empty() || !call.order.is_empty() {
+            return Err(SqlError::unsupported(
+                "a named argument or ORDER BY inside a window function",
+            ));
+        }
         let arguments = match &call.arguments {
             CallArguments::All(arguments) if call.filter.is_none() => self.bind_all(arguments)?,
             CallArguments::Star if call.filter.is_none() => Vec::new(),

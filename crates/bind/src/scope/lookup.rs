@@ -18,6 +18,10 @@ impl Scope<'_> {
     }
 
     pub fn described_column(&mut self, ColumnName { table, name }: &ColumnName) -> Bound<Found> {
+        // It would be kept as a number, which a table has no longer once it is restored or copied.
+        if let (Clause::Stored(place), "tableoid") = (self.clause(), name.as_str()) {
+            return Err(SqlError::unsupported(format!("tableoid in {place}")));
+        }
         if let Some(table) = table {
             let (depth, item) = self.item(table)?;
             let column = only_column([item], name)?;
@@ -138,6 +142,13 @@ impl Scope<'_> {
 
     pub fn whole_row(&mut self, table: &QualifiedName) -> Bound<Typed> {
         let (depth, _) = self.item(table)?;
+        // It would be kept as a list of today's columns, and would lack any that are added.
+        if let Clause::Stored(place) = self.clause()
+            && place != Clause::TRANSFORM
+        {
+            let error = SqlError::unsupported(format!("a table's whole row in {place}"));
+            return Err(error.with_hint("Name its columns."));
+        }
         let mut row = self.at_level(depth, |scope| {
             let mut row = match scope.item(table)?.1 {
                 item if item.is_scalar => return Ok(scope.star(Some(table))?.remove(0).0),

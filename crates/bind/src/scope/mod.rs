@@ -86,6 +86,9 @@ pub enum Clause {
 }
 
 impl Clause {
+    /// The place of the one expression in a definition that is used once and not kept.
+    pub const TRANSFORM: &str = "transform expressions";
+
     pub fn name(self) -> &'static str {
         match self {
             Self::Results => "the select list",

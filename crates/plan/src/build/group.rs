@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use value::{AggregateFunction, Direction, Expr, Operation, Output, Selection, Value};
+use bind::algebra::WindowFunction;
+use value::{AggregateFunction, Direction, Expr, Output, Selection, Value};
 
 use super::shape::{sort_keys, unfiltered};
 use super::{Built, Demand, Estimate, Need, cheapest};
@@ -92,9 +93,7 @@ impl Planner {
         if let Some(read) = self.group_on_shards(&input, grouping.clone()) {
             return self.built(read, layout, on_shards);
         }
-        let filters = grouping.aggregates.iter_mut().flat_map(|it| &mut it.filter);
-        let input = self.precompute(input, filters.filter(|it| !it.is_pure()));
-        grouping.aggregates.iter_mut().for_each(heed_filter);
+        let input = self.precompute_filters(input, grouping.aggregates.iter_mut().collect());
         let input = self.precompute(input, grouping.exprs_mut().filter(|it| !it.is_pure()));
         (grouping.exprs_mut()).for_each(|it| *it = place(it, &input.layout));
         let aggregate = Aggregate {
@@ -102,6 +101,14 @@ impl Planner {
             selection: unfiltered(grouping.output()),
         };
         self.built(aggregate, layout, here)
+    }
+
+    /// Adds a column for each FILTER that is not pure, and has the arguments that are not heed it.
+    fn precompute_filters(&mut self, input: Built, mut calls: Vec<&mut value::Aggregate>) -> Built {
+        let filters = calls.iter_mut().flat_map(|it| &mut it.filter);
+        let input = self.precompute(input, filters.filter(|it| !it.is_pure()));
+        (calls.into_iter()).for_each(|call| call.heed_filter_in(|it| !it.is_pure()));
+        input
     }
 
     fn group_on_shards(&mut self, input: &Built, mut grouping: Grouping) -> Option<Read> {
@@ -200,6 +207,11 @@ impl Planner {
         ));
         let rest = rest.given_order(&below.order);
         let input = self.build(&window.input, below);
+        let aggregates = calls.iter_mut().filter_map(|it| match &mut it.function {
+            WindowFunction::Aggregate(aggregate) => Some(aggregate),
+            _ => None,
+        });
+        let input = self.precompute_filters(input, aggregates.collect());
         let exprs = calls.iter_mut().flat_map(|it| it.exprs_mut());
         let input = self.precompute(input, exprs.filter(|it| !it.is_pure()));
         let exprs = calls.iter_mut().flat_map(|it| it.exprs_mut());
@@ -226,20 +238,5 @@ impl Grouping {
             keys: self.keys,
             aggregates: self.aggregates,
         }
-    }
-}
-
-/// Arguments that are to be computed beforehand must still be so only for rows that pass the filter.
-fn heed_filter(aggregate: &mut value::Aggregate) {
-    let Some(filter) = &aggregate.filter else {
-        return;
-    };
-    for argument in aggregate.arguments.iter_mut().filter(|it| !it.is_pure()) {
-        let arms = vec![
-            filter.clone(),
-            argument.clone(),
-            Expr::Constant(Value::Null),
-        ];
-        *argument = Expr::Apply(Operation::Case, arms);
     }
 }

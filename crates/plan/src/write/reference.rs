@@ -197,9 +197,11 @@ impl Departure {
     }
 }
 
-/// Integers of any widths compare as they are, and a cast could overflow.
+/// Integers of any widths compare as they are, and a cast could overflow. So does a text with a
+/// name, and a cast could cut it short.
 fn comparable(value: Expr, from: Type, to: Type) -> Expr {
-    match from.is_integer() && to.is_integer() {
+    let is_text = matches!(from, Type::Text | Type::Varchar);
+    match (from.is_integer() && to.is_integer()) || (is_text && to == Type::Name) {
         true => value,
         false => value.cast(from, to),
     }

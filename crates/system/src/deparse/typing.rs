@@ -43,7 +43,7 @@ impl Printer<'_> {
     pub(super) fn common_type<'e>(&self, all: impl IntoIterator<Item = &'e Expr>) -> Option<Type> {
         let types = all.into_iter().filter_map(|it| self.type_of(it));
         types.reduce(|common, next| match (common, next) {
-            (Type::Varchar, Type::Text) => next,
+            (Type::Varchar, Type::Text) | (Type::Integer, Type::Oid) => next,
             _ if next.is_integer() && next.size_bytes() > common.size_bytes() => next,
             _ => common,
         })

@@ -11,7 +11,7 @@ use self::spread::Moments;
 pub use self::spread::Spread;
 use crate::effort::BYTE;
 use crate::{
-    Arithmetic, Columns, Expr, Function, Held, Numeric, SortKey, SqlError, Type, Value,
+    Arithmetic, Columns, Expr, Function, Held, Numeric, Operation, SortKey, SqlError, Type, Value,
     compare_rows, row,
 };
 
@@ -55,6 +55,21 @@ impl Aggregate {
             Accumulator::new(self).0,
             State::Distinct(..) | State::Rows(..)
         )
+    }
+
+    /// Makes the chosen arguments null for the rows that fail the filter, so that they can be
+    /// computed beforehand for every row.
+    pub fn heed_filter_in(&mut self, is_chosen: impl Fn(&Expr) -> bool) {
+        let Some(filter) = &self.filter else {
+            return;
+        };
+        for argument in self.arguments.iter_mut().filter(|it| is_chosen(it)) {
+            let null = Expr::Constant(Value::Null);
+            *argument = Expr::Apply(
+                Operation::Case,
+                vec![filter.clone(), argument.clone(), null],
+            );
+        }
     }
 }
 

@@ -130,7 +130,7 @@ fn from_integer(integer: i64, to: Type) -> Result<Value, SqlError> {
         }
         Type::Char => {
             let byte = i8::try_from(integer).map_err(|_| to.out_of_range())?;
-            wire::char_of_byte(byte.cast_unsigned())
+            wire::given_char(byte.cast_unsigned())?
         }
         _ => to.narrow(integer.into())?,
     })

@@ -3,7 +3,7 @@
 use bytes::BufMut;
 
 use super::input::anonymous_input;
-use super::{byte_of_char, char_of_byte, parse, take, utf8};
+use super::{byte_of_char, given_char, parse, take, utf8};
 use crate::time::{Date, Interval, Time, Timestamp};
 use crate::{
     Array, Dimension, Float, Inet, Numeric, Padded, Record, SqlError, SqlState, Type, Value,
@@ -48,7 +48,7 @@ pub(super) fn read(ty: Type, mut bytes: &[u8]) -> Result<Value, SqlError> {
         Type::Numeric => Value::Numeric(Numeric::read_binary(rest)?),
         Type::Real => Value::Real(Float(f32::from_be_bytes(take(rest)?).into())),
         Type::Double => f64::from_be_bytes(take(rest)?).into(),
-        Type::Char => char_of_byte(u8::from_be_bytes(take(rest)?)),
+        Type::Char => given_char(u8::from_be_bytes(take(rest)?))?,
         Type::Uuid => Value::Uuid(take(rest)?),
         Type::Date => match Date(int4(rest)?) {
             date @ (Date::INFINITY | Date::MINUS_INFINITY) => date.into(),

@@ -23,7 +23,7 @@ pub fn parse_in(ty: Type, text: &str, style: &Style) -> Result<Value, SqlError> 
         | Type::RegRole => text.into(),
         Type::Bpchar => Value::Padded(Padded(text.into())),
         Type::Name => text[..text.floor_char_boundary(MAX_NAME_BYTES)].into(),
-        Type::Char => char_of_byte(byte_of_char(text)),
+        Type::Char => given_char(byte_of_char(text))?,
         Type::Bytea => bytea::parse(text)?.into(),
         Type::Uuid => Value::Uuid(parse_uuid(text).ok_or_else(|| ty.invalid_syntax(text))?),
         Type::Inet => Value::Inet(Inet::parse(text).ok_or_else(|| ty.invalid_syntax(text))?),
@@ -52,6 +52,14 @@ pub(crate) fn char_of_byte(byte: u8) -> Value {
         0 => "".into(),
         1..0x80 => char::from(byte).to_string().into(),
         _ => format!("\\{byte:03o}").into(),
+    }
+}
+
+/// A byte beyond ASCII is held as its octal escape, which would sort as a backslash does.
+pub(crate) fn given_char(byte: u8) -> Result<Value, SqlError> {
+    match byte.is_ascii() {
+        true => Ok(char_of_byte(byte)),
+        false => Err(SqlError::unsupported("a \"char\" that is not ASCII")),
     }
 }
 

@@ -13,7 +13,7 @@ use std::io::Write;
 use base::effort;
 
 pub use self::input::parse_in;
-pub(crate) use self::input::{byte_of_char, char_of_byte};
+pub(crate) use self::input::{byte_of_char, char_of_byte, given_char};
 use crate::effort::BYTE;
 use crate::time::Style;
 use crate::{SqlError, SqlState, Type, Value};

@@ -97,4 +97,6 @@ pub enum SequenceOption {
     OwnedBy(Option<(QualifiedName, String)>),
     /// Of an identity column's sequence.
     Name(QualifiedName),
+    /// Likewise, where it is not the table's.
+    Persistence(Persistence),
 }

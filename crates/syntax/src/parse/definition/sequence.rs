@@ -4,6 +4,7 @@ use std::mem::discriminant;
 
 use pg_query::NodeEnum;
 use pg_query::protobuf as pg;
+use schema::Persistence;
 use value::{SqlError, SqlState};
 
 use super::{name, new_relation, redundant_options, relation, words};
@@ -66,6 +67,8 @@ fn option(option: &str, value: Option<NodeEnum>) -> Parsed<SequenceOption> {
         ("cache", Some(value)) => SequenceOption::Cache(bigint(value)?),
         ("cycle", Some(value)) => SequenceOption::Cycle(node::constant_text(value)? == "true"),
         ("sequence_name", Some(value)) => SequenceOption::Name(name(value)?),
+        ("logged", _) => SequenceOption::Persistence(Persistence::Permanent),
+        ("unlogged", _) => SequenceOption::Persistence(Persistence::Unlogged),
         ("owned_by", Some(value)) => {
             let mut words = words(value)?;
             let column = node::present(words.pop())?;

@@ -1,0 +1,15 @@
+# Dx. A dump, or a change of type, gave a constant in a default or a check another type
+
+Status: mended
+
+**How it showed.** `DEFAULT json_build_object('k', '{}'::json)` was printed with `'{}'::text`, so the restored table stored a string for the object.
+`NULL::int[] || 1` became null, and `to_jsonb(NULL::text)` did not restore.
+
+**Cause.** A bound constant does not record its type. The printer took it from the function's declaration, which says nothing of a
+polymorphic argument, nor of a field of a row.
+
+**Fix.** In a definition, the binder marks the type of such an argument, as it does a written cast.
+
+**Test.** `tests/sql/postgres/rare_definitions.slt`.
+
+**Cost.** Definitions that are already stored have no marks, and print as before until they are made again.

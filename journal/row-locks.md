@@ -27,7 +27,8 @@ the shard hears, and the next thing that client does may be to try the row.
 **Too many.** A pin has no row to spill. Spilling it as a write of the same row would make a version,
 and so fail other writers with 40001. Refusing would fail a large COPY into a table with a foreign key.
 So past 32 MiB a transaction's pins become *blankets* over ranges of keys, which keep out too many but
-never too few.
+never too few. (A blanket now also has a hash of each key, so it keeps out nobody else, and
+[those spill to the store](bugs/bx-locks-fill-a-node.md).)
 
 ## Late copies
 

@@ -13,4 +13,4 @@ and so still waits until they fit.
 **Test.** `sizes::a_handover_passes_on_more_than_fits_in_a_frame`; seed 2002157.
 
 **Cost.** A shard serves nobody while its bequest is logged, which now takes longer if more than 64 MiB is locked. Its
-nodes hold copies of the bequest meanwhile.
+nodes hold copies of the bequest meanwhile. That proved too slow near the node's bound, so [less is now left to hand on](bx-handover-of-a-full-node.md).

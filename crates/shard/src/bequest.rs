@@ -18,12 +18,15 @@ use crate::arrivals::Arrivals;
 use crate::footprint::row_cost;
 use crate::journal::Journal;
 use crate::leader::Leader;
-use crate::locks::{Adder, Fingerprints, Locks, Pins, Want};
+use crate::locks::{Adder, Fingerprints, HandedFingerprints, Locks, Pins, Want};
 use crate::machine::Command;
 use crate::participant::{LastWrite, Participant, Stage};
 use crate::protocol::{Mode, Stay};
 use crate::verbs;
 use crate::versions::RowWrite;
+
+/// A node hands on all that it holds, unless that is this many times what its changed rows may take.
+const AMPLE_SHARES: usize = 3;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Bequest {
@@ -44,7 +47,7 @@ struct Bequeathed {
     /// A lock with no write is one that a failed transaction keeps for its rerun.
     locks: Vec<(Key, Mode, Option<RowWrite>)>,
     pins: Pins,
-    fingerprints: Option<Fingerprints>,
+    fingerprints: HandedFingerprints,
     journal: Journal,
     additions: Vec<(Key, Increment, Adder)>,
 }
@@ -53,6 +56,7 @@ impl Leader {
     /// Ends this leader's service, and leaves its successor what it needs to carry on unnoticed.
     pub fn bequeath(&self) {
         self.give_back_reserves();
+        self.shed_journals();
         let bequest = codec::encode(&self.bequest());
         let piece_bytes = self.node.settings.spill_bytes;
         for (number, piece) in bequest.chunks(piece_bytes).enumerate() {
@@ -67,6 +71,25 @@ impl Leader {
             bequest_bytes: bequest.len(),
         }));
         self.end();
+    }
+
+    /// A node that copied too much in one turn would be taken for dead, and all of its transactions
+    /// would fail. Journals cannot spill, so the longest are forgotten: that fails only a later rewind.
+    fn shed_journals(&self) {
+        let settings = &self.node.settings;
+        if self.node.locked_bytes.get() <= AMPLE_SHARES * settings.max_unspilled_bytes {
+            return;
+        }
+        let mut participants = Vec::from_iter(self.locks.borrow().participants().cloned());
+        participants.sort_by_key(|it| (it.journal.borrow().content_bytes(), it.txn));
+        let mut total_bytes = 0;
+        for participant in participants {
+            let mut journal = participant.journal.borrow_mut();
+            total_bytes += journal.content_bytes();
+            if total_bytes > settings.max_note_bytes {
+                journal.forget();
+            }
+        }
     }
 
     /// All that is in memory now, and neither logged nor proposed. The node's bound on locked rows
@@ -115,7 +138,10 @@ impl Leader {
         participant.last_write.replace(bequeathed.last_write);
         participant.silent_sweeps.set(0);
         locks.inherit_pins(&participant, bequeathed.pins);
-        (locks.fingerprints).extend(bequeathed.fingerprints.map(|it| (bequeathed.txn, it)));
+        if let Some(fingerprints) = bequeathed.fingerprints.take_up() {
+            (participant.fingerprints_footprint).grow(&self.node, fingerprints.size_bytes());
+            locks.fingerprints.insert(bequeathed.txn, fingerprints);
+        }
         for (key, mode, write) in bequeathed.locks {
             locks.seize(&participant, &key, Want::Write(mode));
             if let Some(write) = write {
@@ -166,6 +192,7 @@ fn describe(participant: &Participant, locks: &Locks) -> Option<Bequeathed> {
     let has_pins = !is_logged && !base::planted!("bequeath-no-pins");
     let unlogged = additions.iter().filter(|it| it.part.is_none());
     let unlogged = unlogged.map(|it| (it.key.clone(), locks.increment(it).clone(), it.adder));
+    let fingerprints = locks.fingerprints.get(&txn).filter(|_| has_pins);
     Some(Bequeathed {
         txn,
         stay: participant.stay.get(),
@@ -179,7 +206,7 @@ fn describe(participant: &Participant, locks: &Locks) -> Option<Bequeathed> {
         } else {
             Pins::default()
         },
-        fingerprints: locks.fingerprints.get(&txn).filter(|_| has_pins).cloned(),
+        fingerprints: HandedFingerprints::of(fingerprints.cloned()),
         journal: participant.journal.borrow().clone(),
         additions: unlogged.collect(),
         stage,

@@ -31,9 +31,20 @@ pub fn pins_cost(count: usize, key_bytes: usize) -> usize {
 pub struct Footprint {
     bytes: Cell<usize>,
     node_bytes: OnceCell<Rc<Cell<usize>>>,
+    /// The node's total of unspilled rows, if it counts towards that too.
+    unspilled_bytes: Option<OnceCell<Rc<Cell<usize>>>>,
 }
 
 impl Footprint {
+    /// One for rows that could spill.
+    pub fn of_rows() -> Self {
+        Self {
+            bytes: Cell::default(),
+            node_bytes: OnceCell::new(),
+            unspilled_bytes: Some(OnceCell::new()),
+        }
+    }
+
     pub fn bytes(&self) -> usize {
         self.bytes.get()
     }
@@ -41,6 +52,10 @@ impl Footprint {
     pub fn grow(&self, node: &DataNode, bytes: usize) {
         let node_bytes = self.node_bytes.get_or_init(|| node.locked_bytes.clone());
         node_bytes.update(|held| held + bytes);
+        if let Some(total) = &self.unspilled_bytes {
+            let total = total.get_or_init(|| node.unspilled_bytes.clone());
+            total.update(|held| held + bytes);
+        }
         self.bytes.update(|held| held + bytes);
     }
 
@@ -66,21 +81,11 @@ impl Footprint {
             .with_hint("Write fewer very wide rows at once."))
     }
 
-    /// Fails a transaction that has locked so many rows that even their hashes fill the node.
-    pub fn check_locks(&self, node: &DataNode) -> Result<(), SqlError> {
-        let limit_bytes = node.settings.max_locked_bytes;
-        if !self.is_too_large(node, limit_bytes) || self.bytes() <= node.settings.max_note_bytes {
-            return Ok(());
-        }
-        let detail = format!("A data node may hold {limit_bytes} bytes of row locks.");
-        Err(SqlError::new(SqlState::OUT_OF_MEMORY, "out of memory")
-            .with_detail(detail)
-            .with_hint("Lock fewer rows in one transaction."))
-    }
-
     pub fn clear(&self) {
-        if let Some(node_bytes) = self.node_bytes.get() {
-            node_bytes.update(|held| held - self.bytes.take());
+        let bytes = self.bytes.take();
+        let totals = self.unspilled_bytes.iter().chain([&self.node_bytes]);
+        for total in totals.filter_map(OnceCell::get) {
+            total.update(|held| held - bytes);
         }
     }
 }

@@ -6,6 +6,7 @@ use base::{GroupId, HashMap, Key, KeySpan, SlotRange, TableId, Timestamp};
 use bytes::Bytes;
 use storage::{DiskError, Space, View};
 
+use crate::locks;
 use crate::machine::{self, Replicated};
 use crate::spill;
 use crate::versions::{self, Version};
@@ -58,13 +59,15 @@ pub fn versions_among(records: &[Record]) -> Result<Vec<(Key, Version)>, DiskErr
     Ok(found)
 }
 
-/// Whether a record is of the past: an old version, a tombstone or a decision.
+/// Whether a record is of the past: an old version, a tombstone, a decision or a pin's fingerprint.
 pub fn is_history((space, key, value): &Record) -> bool {
     match space {
         Space::Latest => versions::split(value).is_ok_and(|(_, row)| row.is_none()),
         Space::History => true,
         Space::State => {
-            machine::decision_of(key).is_some() || spill::commit_in(key, value).is_some()
+            machine::decision_of(key).is_some()
+                || locks::fingerprint_of(key).is_some()
+                || spill::commit_in(key, value).is_some()
         }
         Space::Local => false,
     }

@@ -79,6 +79,12 @@ impl Journal {
         self.bytes
     }
 
+    /// The size of the keys and rows in its notes.
+    pub fn content_bytes(&self) -> usize {
+        self.bytes
+            .saturating_sub(self.notes.len() * size_of::<Note>())
+    }
+
     /// Drops the notes for want of room, unless they are very few.
     pub fn forget(&mut self) {
         if self.notes.len() <= ALWAYS_UNDOABLE && !base::planted!("forget-a-short-journal") {

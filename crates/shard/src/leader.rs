@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
-use base::{GroupId, HashMap, Key, ShardId, SlotRange, Term, Timestamp, TxnId, codec};
+use base::{GroupId, HashMap, HashSet, Key, ShardId, SlotRange, Term, Timestamp, TxnId, codec};
 use futures_lite::future::or;
 use replica::{Deposed, Leadership};
 use tokio::sync::Notify;
@@ -19,11 +19,11 @@ use crate::machine::{self, Changes, Command, Part, PartId};
 use crate::meter::Meter;
 use crate::owners::Owners;
 use crate::participant::{Participant, Stage};
-use crate::protocol::{Caller, Heir, Outcome, Progress, Refusal};
+use crate::protocol::{Caller, Heir, Mode, Outcome, Progress, Refusal};
 use crate::seat::Seat;
 use crate::shards::DataNode;
 use crate::spill::{Spills, UnderWay};
-use crate::verbs::{CheckedSpans, OpenSequence};
+use crate::verbs::{CheckedSpans, OpenSequence, replacement_marker};
 use crate::versions::{Version, Versions};
 
 pub struct Leader {
@@ -123,8 +123,14 @@ impl Leader {
         match changes {
             Changes::Writes(writes) => {
                 participant.part.set(Some(number));
+                let keys = HashSet::from_iter(writes.iter().map(|(key, _)| key.clone()));
                 for (key, write) in writes {
-                    locks.seize(&participant, &key, Want::Write(write.mode()));
+                    // A row that takes another's place looks like an update, but was first a deletion.
+                    let mode = match keys.contains(&replacement_marker(&key)) {
+                        true => Mode::Update,
+                        false => write.mode(),
+                    };
+                    locks.seize(&participant, &key, Want::Write(mode));
                     locks.set_write(&key, write);
                 }
             }

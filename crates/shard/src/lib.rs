@@ -73,9 +73,11 @@ pub struct Settings {
     pub lease: Duration,
     /// A transaction spills its rows at a shard whenever they take this much memory,
     pub spill_bytes: usize,
-    /// or sooner, unless it is small, while all of a node's locked rows take more than this.
+    /// or sooner, unless it is small, while all of a node's locked rows take more than this,
     pub max_locked_bytes: usize,
-    /// Its pins and its journal cannot spill. Beyond this much they are blanketed, or forgotten.
+    /// or its changed rows more than this. A node that is stopping must log those within seconds.
+    pub max_unspilled_bytes: usize,
+    /// Beyond this much its pins are blanketed, or its journal is forgotten.
     pub max_note_bytes: usize,
     /// A row takes no more additions while those that are not yet stored take this much memory.
     pub max_tally_bytes: usize,
@@ -103,6 +105,7 @@ impl Default for Settings {
             lease: Duration::from_millis(500),
             spill_bytes: 1 << 20,
             max_locked_bytes: 1 << 30,
+            max_unspilled_bytes: 64 << 20,
             max_note_bytes: 32 << 20,
             max_tally_bytes: 1 << 20,
             preview_rows: 64,

@@ -21,7 +21,7 @@ pub use self::custody::{Custody, item_kept_for};
 pub use self::estate::Estate;
 use crate::bequest::Bequest;
 use crate::history::Bounds;
-use crate::locks::Pins;
+use crate::locks::{Lot, Pins};
 use crate::protocol::Outcome;
 use crate::spill::{Spills, Undo};
 use crate::split::{Holding, Step};
@@ -31,6 +31,7 @@ use crate::versions::RowWrite;
 const BOUNDS: u8 = b'b';
 const CUSTODY: u8 = b'k';
 const DECISION: u8 = b'd';
+pub const FINGERPRINT: u8 = b'f';
 const HOLDING: u8 = b's';
 const KEPT_ITEM: u8 = b'i';
 const LAST_COMMIT: u8 = b'c';
@@ -73,6 +74,8 @@ pub enum Command {
     },
     /// The shard goes on from its last copy.
     Salvage,
+    /// Followed by the [`Lot`].
+    Fingerprints,
 }
 
 /// Finishes a part that is a committed addition, by writing the version that it comes to.
@@ -316,12 +319,8 @@ impl Replicated {
                 write.commit(group, &key, at, batch);
             }
             Command::Spill(txn) => self.spill(txn, &codec::decode::<Vec<_>>(command)?, batch),
-            Command::Undo(undo) => {
-                for row in &undo.rows {
-                    self.holding.sizes.grow(row.key.table(), row.growth_bytes);
-                }
-                self.spills.borrow_mut().undo(group, undo, batch);
-            }
+            Command::Fingerprints => codec::decode::<Lot>(command)?.apply(group, batch),
+            Command::Undo(undo) => self.undo(undo, batch),
             Command::Split(step) => self.apply_step(step, batch)?,
         }
         Ok(())
@@ -348,6 +347,13 @@ impl Replicated {
         }
         let keys = rows.iter().map(|(key, _)| key);
         self.spills.borrow_mut().cover(self.group, txn, keys, batch);
+    }
+
+    fn undo(&mut self, undo: Undo, batch: &mut Batch) {
+        for row in &undo.rows {
+            self.holding.sizes.grow(row.key.table(), row.growth_bytes);
+        }
+        self.spills.borrow_mut().undo(self.group, undo, batch);
     }
 
     fn commit_part(

@@ -150,7 +150,7 @@ impl Participant {
             writes: Cell::default(),
             copies: Cell::default(),
             last_write: RefCell::default(),
-            footprint: Footprint::default(),
+            footprint: Footprint::of_rows(),
             notes_footprint: Footprint::default(),
             fingerprints_footprint: Footprint::default(),
             silent_sweeps: Cell::default(),

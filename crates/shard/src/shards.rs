@@ -44,6 +44,8 @@ pub struct DataNode {
     pub graves: Graves,
     /// The sum of all the participants' footprints.
     pub locked_bytes: Rc<Cell<usize>>,
+    /// The part of that sum which is changed rows.
+    pub unspilled_bytes: Rc<Cell<usize>>,
     pub bulk_lane: BulkLane,
     pub wide_rows: WideRows,
     pub page_turns: PageTurns,
@@ -74,6 +76,7 @@ impl Shards {
             settings,
             graves: Graves::default(),
             locked_bytes: Rc::default(),
+            unspilled_bytes: Rc::default(),
             bulk_lane: BulkLane::new(host),
             wide_rows: WideRows::default(),
             page_turns: PageTurns::default(),

@@ -6,6 +6,7 @@ use base::{SlotRange, TableId, Timestamp};
 use storage::{Sieve, Space};
 
 use super::Bounds;
+use crate::locks;
 use crate::machine::{self, Replicated};
 use crate::{spill, versions};
 
@@ -62,7 +63,8 @@ impl Sieve for Leftovers {
             }
             Space::History => versions::replaced_at(key).is_some_and(is_past),
             Space::State => {
-                machine::decision_of(key).is_some_and(|txn| txn.start() < self.bounds.mark)
+                let txn = machine::decision_of(key).or_else(|| locks::fingerprint_of(key));
+                txn.is_some_and(|txn| txn.start() < self.bounds.mark)
                     || spill::commit_in(key, value).is_some_and(|(_, at)| at < self.bounds.horizon)
             }
             Space::Local => false,

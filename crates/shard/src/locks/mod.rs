@@ -21,7 +21,9 @@ use std::rc::{Rc, Weak};
 
 use base::{HashMap, Key, KeySpan, Signal, TxnId};
 
-pub use self::fingerprints::Fingerprints;
+pub use self::fingerprints::{
+    Fingerprints, HandedFingerprints, Lot, Shelf, Shelves, fingerprint_of,
+};
 use self::lock::Hold;
 pub use self::lock::{Held, Lock, Want};
 use self::pins::Blanket;

@@ -13,7 +13,7 @@ use std::rc::Rc;
 use base::{Key, KeySpan, Slot, TxnId};
 use serde::{Deserialize, Serialize};
 
-use super::{Held, Locks, Want};
+use super::{Fingerprints, Held, Locks, Shelves, Want};
 use crate::participant::Participant;
 use crate::protocol::Mode;
 
@@ -114,32 +114,50 @@ impl Locks {
     }
 
     /// A transaction of another session whose blanket keeps `asker` from having the row in `mode`.
-    pub fn blanketer(&self, asker: &Participant, key: &Key, mode: Mode) -> Option<TxnId> {
+    pub fn blanketer(
+        &self,
+        asker: &Participant,
+        key: &Key,
+        mode: Mode,
+        shelves: &dyn Shelves,
+    ) -> Option<TxnId> {
         let bars = |(holder, blanket): &&(TxnId, Blanket)| {
+            let has_key = |it: &Fingerprints| it.include(*holder, blanket.mode, key, shelves);
             *holder != asker.txn
                 && (!asker.is_companion(*holder) || base::planted!("wait-behind-ones-own-blanket"))
                 && blanket.mode.conflicts_with(mode)
                 && blanket.spans.iter().any(|it| it.contains(key.as_bytes()))
-                && (self.fingerprints.get(holder)).is_none_or(|it| it.include(blanket.mode, key))
+                && (self.fingerprints.get(holder)).is_none_or(has_key)
                 && !base::planted!("ignore-a-blanket")
         };
         self.blankets.iter().find(bars).map(|(holder, _)| *holder)
     }
 
     /// The strongest pin of `txn`'s on the row that has given way to a blanket.
-    pub fn blanketed_pin(&self, txn: TxnId, key: &Key) -> Option<Mode> {
+    pub fn blanketed_pin(&self, txn: TxnId, key: &Key, shelves: &dyn Shelves) -> Option<Mode> {
         let fingerprints = self.fingerprints.get(&txn)?;
-        (Mode::ALL.into_iter()).rfind(|mode| fingerprints.include(*mode, key))
+        (Mode::ALL.into_iter()).rfind(|mode| fingerprints.include(txn, *mode, key, shelves))
     }
 
     /// Takes the row from under its blankets, if they hold more of it than `most`.
-    pub fn uncover(&mut self, participant: &Rc<Participant>, key: &Key, most: Option<Mode>) {
+    pub fn uncover(
+        &mut self,
+        participant: &Rc<Participant>,
+        key: &Key,
+        most: Option<Mode>,
+        shelves: &dyn Shelves,
+    ) {
         let Some(fingerprints) = self.fingerprints.get_mut(&participant.txn) else {
             return;
         };
-        let stronger = Mode::ALL.into_iter().filter(|mode| Some(*mode) > most);
-        let removed = stronger.filter(|mode| fingerprints.remove(*mode, key));
-        if let (1.., Some(mode)) = (removed.count(), most) {
+        let mut was_covered = false;
+        for mode in Mode::ALL.into_iter().filter(|mode| Some(*mode) > most) {
+            if fingerprints.include(participant.txn, mode, key, shelves) {
+                fingerprints.remove(mode, key);
+                was_covered = true;
+            }
+        }
+        if let Some(mode) = most.filter(|_| was_covered) {
             // A pin that was made stronger before it gave way left no fingerprint of its own.
             self.seize(participant, key, Want::Pin(mode));
         }

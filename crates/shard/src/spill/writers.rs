@@ -4,7 +4,6 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use base::{HashSet, Key, TxnId, codec};
-use value::SqlError;
 
 use super::lane::Room;
 use crate::footprint::pins_cost;
@@ -12,6 +11,7 @@ use crate::leader::Leader;
 use crate::machine::Command;
 use crate::participant::Participant;
 use crate::protocol::{Footing, Mode, Refusal};
+use crate::verbs::replacement_marker;
 use crate::versions::{RowWrite, Version};
 
 /// The transactions for which the leader is at work on the log.
@@ -46,13 +46,16 @@ impl Leader {
             Footing::Blind | Footing::Standing => Ok(()),
             Footing::Snapshot | Footing::Peek | Footing::Newest => {
                 footprint.check_room(&self.node)?;
-                self.bound_notes(participant)?;
+                self.bound_notes(participant);
+                if self.must_spill_fingerprints(participant) {
+                    Box::pin(self.spill_fingerprints(participant)).await?;
+                }
                 self.spill_if_large(participant).await
             }
         }
     }
 
-    fn bound_notes(&self, participant: &Rc<Participant>) -> Result<(), SqlError> {
+    fn bound_notes(&self, participant: &Rc<Participant>) {
         let pin_bytes = {
             let pinned = participant.pinned.borrow();
             pins_cost(pinned.keys().len(), pinned.key_bytes())
@@ -64,22 +67,13 @@ impl Leader {
         footprint.clear();
         footprint.grow(&self.node, pin_bytes + journal.bytes());
         if !footprint.is_too_large(&self.node, self.node.settings.max_note_bytes) {
-            return Ok(());
+            return;
         }
         if pin_bytes <= journal.bytes() {
-            journal.forget();
-            return Ok(());
+            return journal.forget();
         }
         self.locks.borrow_mut().blanket_pins(participant);
         self.count_fingerprints(participant);
-        participant.fingerprints_footprint.check_locks(&self.node)
-    }
-
-    pub fn count_fingerprints(&self, participant: &Participant) {
-        let (locks, footprint) = (self.locks.borrow(), &participant.fingerprints_footprint);
-        let fingerprints = locks.fingerprints.get(&participant.txn);
-        footprint.clear();
-        footprint.grow(&self.node, fingerprints.map_or(0, |it| it.size_bytes()));
     }
 
     /// One lot gathers while the last is on its way, and no more, so a writer goes no faster than
@@ -106,7 +100,10 @@ impl Leader {
     }
 
     pub fn must_spill(&self, participant: &Participant) -> bool {
-        (participant.footprint).is_too_large(&self.node, self.node.settings.spill_bytes)
+        let (node, footprint) = (&self.node, &participant.footprint);
+        let is_crowded = node.unspilled_bytes.get() > node.settings.max_unspilled_bytes;
+        footprint.is_too_large(node, node.settings.spill_bytes)
+            || (is_crowded && !footprint.is_small())
     }
 
     /// Waits for the row to reach the store, if `writer` is spilling it.
@@ -176,13 +173,27 @@ impl Leader {
         (latest.committed == txn.start()).then_some(latest)
     }
 
-    /// Whether the row that `spiller` has spilled comes or goes, rather than only changing.
+    /// A row's newest version that has committed, given its newest of all.
+    pub fn beneath_spill(&self, key: &Key, latest: Version) -> Option<Version> {
+        if !self.spills.borrow().is_open(TxnId(latest.committed)) {
+            return Some(latest);
+        }
+        let replaced = self
+            .versions()
+            .replaced_at(key.as_bytes(), latest.committed);
+        self.node.host.or_halt(replaced)
+    }
+
+    /// Whether the row that `spiller` has spilled comes, goes or is replaced, rather than only changing.
     pub fn has_spilled_key(&self, spiller: TxnId, key: &Key) -> bool {
+        let marker = replacement_marker(key);
         let replaces = self.versions().replaced_at(key.as_bytes(), spiller.start());
         let write = RowWrite {
             row: self.latest(key).and_then(|latest| latest.row),
             replaces: self.node.host.or_halt(replaces),
         };
         write.mode() == Mode::Update
+            || self.locks.borrow().write(spiller, &marker).is_some()
+            || self.spilled_by(spiller, &marker).is_some()
     }
 }

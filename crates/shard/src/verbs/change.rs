@@ -142,7 +142,9 @@ impl Writer<'_> {
         };
         let (leader, txn) = (self.leader, self.participant.txn);
         let mut held = leader.locks.borrow().held(txn, key);
-        held.pin = held.pin.max(leader.locks.borrow().blanketed_pin(txn, key));
+        held.pin = held
+            .pin
+            .max(leader.locks.borrow().blanketed_pin(txn, key, &**leader));
         let own = leader.locks.borrow().write(txn, key).cloned();
         let own = own.map(|write| write.row);
         let own = own.or_else(|| Some(leader.spilled_by(txn, key)?.row));
@@ -184,7 +186,13 @@ impl Writer<'_> {
         let held_bytes = own.as_ref().map(|own| row_cost(key, own));
         let RowWrite { row, replaces } = own.unwrap_or_else(|| {
             let stored = || previewed.unwrap_or_else(|| leader.latest_stored(key));
-            let replaces = leader.latest_unstored(key).or_else(stored);
+            // Only a KEY SHARE gets past another's spilled row, and must not go by that.
+            let replaces = (leader.latest_unstored(key).or_else(stored)).and_then(|it| {
+                match it.committed == participant.txn.start() {
+                    true => Some(it),
+                    false => leader.beneath_spill(key, it),
+                }
+            });
             let row = replaces.as_ref().and_then(|latest| latest.row.clone());
             RowWrite { row, replaces }
         });

@@ -160,7 +160,12 @@ impl Writer<'_> {
         let spiller = leader.spiller(key, txn);
         let spiller =
             spiller.filter(|it| mode > Mode::KeyShare || leader.has_spilled_key(*it, key));
-        spiller.or_else(|| leader.locks.borrow().blanketer(self.participant, key, mode))
+        spiller.or_else(|| {
+            leader
+                .locks
+                .borrow()
+                .blanketer(self.participant, key, mode, &**leader)
+        })
     }
 
     /// Keeps a rerun from waiting for its own earlier runs, which no deadlock detector would see.

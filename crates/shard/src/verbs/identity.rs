@@ -11,7 +11,7 @@ use super::write::Writer;
 use crate::protocol::{Change, Refusal, move_marker};
 use crate::versions::Version;
 
-fn replacement_marker(key: &Key) -> Key {
+pub fn replacement_marker(key: &Key) -> Key {
     Key::new(TableId::REPLACEMENT_MARKERS, key.as_bytes(), key.slot())
 }
 
@@ -27,7 +27,9 @@ impl Writer<'_> {
     }
 
     fn is_marked(&self, marker: &Key) -> bool {
-        (self.leader.latest(marker)).is_some_and(|it| self.is_after_snapshot(&it))
+        let latest = self.leader.latest(marker);
+        let committed = latest.and_then(|it| self.leader.beneath_spill(marker, it));
+        committed.is_some_and(|it| self.is_after_snapshot(&it))
     }
 
     /// Whether an insert would succeed a deleted row at `key`, which the transaction holds.

@@ -30,6 +30,7 @@ pub use decide::decide;
 pub use finish::finish;
 pub use fused::fused;
 pub use holders::holders;
+pub use identity::replacement_marker;
 pub use keep_alive::keep_alive;
 pub use prepare::{log_changes, prepare};
 pub use read::read;

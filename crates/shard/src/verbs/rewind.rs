@@ -86,6 +86,7 @@ async fn retrace(
     to: Savepoint,
 ) -> Result<(), Refusal> {
     loop {
+        leader.spill_fingerprints(participant).await?;
         leader.spill_if_large(participant).await?;
         let notes = participant.journal.borrow().since(to, ROWS_IN_A_TURN);
         if notes.is_empty() {
@@ -127,7 +128,7 @@ async fn restore(
     if !base::planted!("rewind-no-addition") {
         (leader.locks.borrow_mut()).keep_additions(participant, &key, additions);
     }
-    (leader.locks.borrow_mut()).uncover(participant, &key, held.pin);
+    (leader.locks.borrow_mut()).uncover(participant, &key, held.pin, leader);
     let own = leader.locks.borrow().write(participant.txn, &key).cloned();
     // An earlier leader may have acted on this note and on an older one, and so released the row.
     let is_still_held = own.is_some() || leader.spilled_by(participant.txn, &key).is_some();

@@ -1,10 +1,13 @@
 //! Large transactions, whose rows are in the store before they commit. Here every write is large.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures_lite::future::zip;
 use node::Settings;
 use shard::protocol::Refusal;
+use simhost::Fate;
 
 use crate::stage::*;
 
@@ -177,6 +180,66 @@ fn a_node_short_of_memory_has_middling_transactions_spill_but_not_small_ones() {
 }
 
 #[test]
+fn many_middling_transactions_leave_little_for_a_handover_to_log() {
+    for (max_unspilled_bytes, is_little) in [(300_000, true), (1 << 30, false)] {
+        let mut settings = Settings::default();
+        settings.shard.max_unspilled_bytes = max_unspilled_bytes;
+        tell_with(settings, &[], async |bank| {
+            let table =
+                "CREATE TABLE t (tenant bigint, id int, body text, PRIMARY KEY (tenant, id))";
+            bank.teller().await.run(table).await.unwrap();
+            let mut writers = Vec::new();
+            for id in 0..20 {
+                let insert = format!("INSERT INTO t VALUES (bob, {id}, repeat('a', 200000))");
+                writers.push(bank.holder(&insert).await);
+            }
+            bank.sim.sleep(SECOND).await;
+            let sent_bytes = Rc::new(Cell::new(0));
+            let counter = sent_bytes.clone();
+            bank.cluster.network.intercept(move |frame| {
+                counter.update(|bytes| bytes + frame.bytes.len());
+                Fate::Deliver
+            });
+            bank.hand_over(bank.group(Bob)).await;
+            assert_eq!(sent_bytes.get() < 1_000_000, is_little, "{sent_bytes:?}");
+            for writer in &mut writers {
+                writer.run("COMMIT").await.unwrap();
+            }
+            let rows = writers[0].run("SELECT count(*) FROM t").await.unwrap();
+            assert_eq!(rows.integers(), [[20]]);
+        });
+    }
+}
+
+#[test]
+fn a_node_with_too_much_to_hand_over_forgets_the_longest_journals_and_fails_nobody() {
+    let mut settings = Settings::default();
+    settings.shard.max_unspilled_bytes = 100_000;
+    settings.shard.max_note_bytes = 500_000;
+    tell_with(settings, &[], async |bank| {
+        let table = "CREATE TABLE t (tenant bigint, id int, body text, PRIMARY KEY (tenant, id))";
+        bank.teller().await.run(table).await.unwrap();
+        let mut writers = Vec::new();
+        for (first, width) in [(100, 100), (200, 20_000), (300, 21_000), (400, 22_000)] {
+            let ids = format!("generate_series({first}, {first} + 19)");
+            let twice = format!(
+                "INSERT INTO t SELECT bob, {ids}, repeat('a', {width}); SAVEPOINT s; \
+                 UPDATE t SET body = '' WHERE id / 100 * 100 = {first}"
+            );
+            writers.push(bank.holder(&twice).await);
+        }
+        bank.hand_over(bank.group(Bob)).await;
+        assert_eq!(state(writers[3].run("ROLLBACK TO s").await), "54000");
+        writers[2].run("COMMIT").await.unwrap();
+        for writer in &mut writers[..2] {
+            writer.run("ROLLBACK TO s; COMMIT").await.unwrap();
+        }
+        let counts = "SELECT count(*), count(*) FILTER (WHERE body = '') FROM t";
+        assert_eq!(writers[0].run(counts).await.unwrap().integers(), [[60, 20]]);
+    });
+}
+
+#[test]
 fn a_new_leader_undoes_a_spill_that_was_not_prepared() {
     tell_large(&[], async |bank| {
         let mut writer = spilled_transfer(bank).await;
@@ -326,5 +389,56 @@ fn a_spill_over_versions_newer_than_its_start_hides_none_of_them_from_its_reader
             assert_eq!(reader.balances().await, [100, balance]);
         }
         assert_eq!(bank.balances().await, [100, 123]);
+    });
+}
+
+const REPLACE: &str = "DELETE FROM accounts WHERE id = bob; INSERT INTO accounts VALUES (bob, 7)";
+const KEY_SHARE: &str = "SELECT balance FROM accounts WHERE id = bob FOR KEY SHARE";
+
+#[test]
+fn a_row_that_is_being_replaced_keeps_out_those_who_would_share_its_key() {
+    tell_large(&[], async |bank| {
+        let _replacer = bank.holder(REPLACE).await;
+        bank.sim.sleep(SECOND).await;
+        let mut sharer = bank.teller().await;
+        let at_once = format!("{KEY_SHARE} NOWAIT");
+        assert_eq!(state(sharer.run(&at_once).await), "55P03");
+    });
+}
+
+#[test]
+fn so_does_one_that_a_new_leader_finds_prepared() {
+    tell(async |bank| {
+        let (cluster, mut replacer) = (&bank.cluster, bank.holder(REPLACE).await);
+        let decide = Passage::Sent(rpc::Method::Decide);
+        divert(cluster, &cluster.coordinators[1], decide, Fate::Hold);
+        let commit = bank.stalled(50 * MILLISECOND, replacer.run("COMMIT")).await;
+        bank.hand_over(bank.group(Bob)).await;
+        let mut sharer = bank.teller().await;
+        drop(bank.stalled(SECOND / 2, sharer.run(KEY_SHARE)).await);
+        cluster.network.release();
+        commit.await.unwrap();
+    });
+}
+
+#[test]
+fn a_spilled_update_does_not_hide_that_a_parent_is_newer_than_a_childs_snapshot() {
+    tell_large(&[], async |bank| {
+        let mut teller = bank.teller().await;
+        let table = "CREATE TABLE cards (id int PRIMARY KEY, account bigint REFERENCES accounts)";
+        teller.run(table).await.unwrap();
+        let mut updater = bank.holder("SELECT").await;
+        let mut child = bank.fixed_reader().await;
+        teller
+            .run("INSERT INTO accounts VALUES (1000, 1)")
+            .await
+            .unwrap();
+        updater
+            .run("UPDATE accounts SET balance = 2 WHERE id = 1000")
+            .await
+            .unwrap();
+        bank.sim.sleep(SECOND).await;
+        let orphan = child.run("INSERT INTO cards VALUES (1, 1000)").await;
+        assert_eq!(state(orphan), "40001");
     });
 }

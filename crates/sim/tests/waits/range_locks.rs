@@ -6,16 +6,19 @@ use crate::pair::{Pair, tell_with};
 
 const FREE: &str = "SELECT id FROM t ORDER BY id FOR UPDATE SKIP LOCKED";
 
-fn with_odd_rows_locked(story: impl AsyncFnOnce(&mut Pair)) {
+/// The story is told with the hashes of the keys in memory, and again with them in the store.
+fn with_odd_rows_locked(story: impl AsyncFn(&mut Pair)) {
     let schema = "CREATE TABLE t (tenant int, id int, PRIMARY KEY (tenant, id)); \
                   INSERT INTO t SELECT 1, generate_series(1, 7)";
-    let mut settings = Settings::default();
-    settings.shard.max_note_bytes = 1;
-    tell_with(settings, schema, async |pair| {
-        pair.first("BEGIN; SELECT FROM t WHERE id % 2 = 1 FOR UPDATE")
-            .await;
-        story(pair).await;
-    });
+    for spill_bytes in [1 << 20, 1] {
+        let mut settings = Settings::default();
+        (settings.shard.max_note_bytes, settings.shard.spill_bytes) = (1, spill_bytes);
+        tell_with(settings, schema, async |pair| {
+            pair.first("BEGIN; SELECT FROM t WHERE id % 2 = 1 FOR UPDATE")
+                .await;
+            story(pair).await;
+        });
+    }
 }
 
 #[test]
@@ -51,17 +54,19 @@ fn a_rollback_to_a_savepoint_releases_just_the_locks_that_came_since() {
 }
 
 #[test]
-fn a_transaction_whose_locks_find_no_room_at_all_fails_and_nobody_else() {
+fn a_transaction_may_lock_more_rows_than_even_their_hashes_have_room_for() {
     let schema = "CREATE TABLE t (tenant int, id int, PRIMARY KEY (tenant, id)); \
                   INSERT INTO t SELECT 1, generate_series(1, 8000)";
     let mut settings = Settings::default();
     settings.shard.max_note_bytes = 50_000;
     settings.shard.max_locked_bytes = 100_000;
     tell_with(settings, schema, async |pair| {
-        let lock =
-            |most| format!("SELECT count(*) FROM (SELECT FROM t WHERE id <= {most} FOR UPDATE) l");
-        assert_eq!(pair.first(&format!("BEGIN; {}", lock(2000))).await, "2000");
-        assert_eq!(pair.first(&lock(8000)).await, "53200");
-        assert_eq!(pair.second("DELETE FROM t WHERE id = 7").await, "DELETE 1");
+        let lock = "SELECT count(*) FROM (SELECT FROM t WHERE id % 3000 > 0 FOR UPDATE) l";
+        assert_eq!(pair.first(&format!("BEGIN; {lock}")).await, "7998");
+        assert_eq!(pair.second(FREE).await, "3000 6000");
+        pair.hand_over_every_shard().await;
+        assert_eq!(pair.second(FREE).await, "3000 6000");
+        let delete = "DELETE FROM t WHERE id = 7";
+        assert_eq!(pair.waiting(delete, "COMMIT").await, "DELETE 1");
     });
 }

@@ -1,7 +1,9 @@
 //! Locks and savepoints that were there before the split.
 
+use node::Settings;
+
 use crate::locks::{is_held, lock};
-use crate::stage::tell;
+use crate::stage::{SECOND, tell, tell_with};
 
 use super::name;
 
@@ -41,5 +43,37 @@ fn each_half_keeps_its_open_additions() {
         first.run("ROLLBACK TO s; COMMIT").await.unwrap();
         let balances = teller.run("SELECT balance FROM accounts").await.unwrap();
         assert_eq!(balances.integers(), [[102]; 3]);
+    });
+}
+
+#[test]
+fn each_half_keeps_just_the_locks_whose_hashes_have_spilled_and_those_go_in_the_end() {
+    let mut settings = Settings::default();
+    (settings.shard.max_note_bytes, settings.shard.spill_bytes) = (1, 1);
+    settings.history.retention = SECOND;
+    tell_with(settings, &[], async |bank| {
+        let halves = bank.halves();
+        let names = halves.map(name);
+        let undone = "SAVEPOINT s; SELECT FROM accounts FOR UPDATE; ROLLBACK TO s";
+        let mut holder = bank.holder(undone).await;
+        holder.run("SELECT FROM accounts FOR SHARE").await.unwrap();
+        bank.pass_ages().await;
+        bank.split_off(halves[1]).await;
+        for name in &names {
+            assert!(is_held(bank, name, "NO KEY UPDATE").await);
+            assert!(!is_held(bank, name, "SHARE").await);
+        }
+        let count_history = |account| {
+            let store = bank.leader(account).drive().inspect();
+            let records = shard::inspect::records(&*store, bank.group(account)).unwrap();
+            records
+                .iter()
+                .filter(|it| shard::inspect::is_history(it))
+                .count()
+        };
+        assert!(halves.map(count_history).iter().all(|count| *count > 0));
+        holder.run("COMMIT").await.unwrap();
+        bank.pass_ages().await;
+        assert_eq!(halves.map(count_history), [0, 0]);
     });
 }

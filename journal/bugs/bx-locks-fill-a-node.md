@@ -18,5 +18,5 @@ The statement of 5 million children now succeeds with 256 MiB.
 
 **Cost.** Past about 65,000 locks at a shard, each further lock is logged, and takes about 26 bytes in each replica's store until some
 time after its transaction ends. A writer whose key is within the range of such a conflicting blanket reads the store once more. The
-log has a new command, the store a new kind of key and a bequest a new variant, so the protocol between nodes is now 3. Folders of
+log has a new command, the store a new kind of key and a bequest a new variant, which are part of version 3 of the protocol between nodes. Folders of
 format 2 are read as before.

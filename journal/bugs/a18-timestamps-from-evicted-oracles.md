@@ -13,8 +13,8 @@ the map, and otherwise names the one that has not. Comparing terms would have he
 
 A coordinator that reaches neither the survivor nor the operator went on reading stale rows from the data nodes. So that leader also goes by way of those,
 and `recover` gives it 5 s to find a coordinator that does not answer. One that started later could still join through the evicted, and stay with them. So a
-coordinator now asks the data nodes whether the map that admits it has been restored since, and a data node asks its own disk. [Two cases remain](ax-coordinator-that-only-the-evicted-know.md), which is why
-`recover` asks that the lost be switched off.
+coordinator now asks the data nodes whether the map that admits it has been restored since, and a data node asks its own disk. [Generations](ax-coordinator-that-only-the-evicted-know.md) cover
+the coordinator that none of this reaches in time.
 
 **Test.** `last_map::a_coordinator_that_reaches_the_last_oracle_leaves_the_evicted_that_still_run`, with the planted bug `keep-to-an-evicted-primary`;
 `last_map::a_coordinator_that_reaches_only_the_evicted_is_told_by_way_of_a_data_node`, with `know-no-relays`;

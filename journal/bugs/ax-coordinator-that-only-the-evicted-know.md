@@ -1,22 +1,27 @@
-# AX. A coordinator that only evicted oracles know of reads stale rows
+# AX. A coordinator that only evicted oracles knew of read stale rows
 
-Status: open
+Status: mended
 
 **How it showed.** Two oracles were given up with `recover` while they still ran, against its instructions. A coordinator that had first joined through
-those two, after they were cut off and before the recovery, went on taking their timestamps. It read about a minute in the past, and missed acknowledged commits, for as long as it ran.
+those two, after they were cut off and before the recovery, went on taking their timestamps. It read about a minute in the past, and missed acknowledged commits.
 
-**Cause.** A data node serves any snapshot above its horizon, and a request does not say which oracles issued it. The leader of the restored map
-[goes to every coordinator that it lists](a18-timestamps-from-evicted-oracles.md), but could not find one that it does not list.
+**Cause.** A data node serves any snapshot above its horizon, and nothing said which oracles had issued it. The leader of the restored map
+[goes to every coordinator that it lists](a18-timestamps-from-evicted-oracles.md), and a new coordinator asks the data nodes whether its map has been restored. But both
+take time, and a coordinator that was cut off during the recovery could read first.
 
-**What is mended.** A coordinator that has joined now asks one data node after another, twice a second, until one has the version of the map that admitted it or a later one. A recovery finds
-that version there, and so lists the coordinator. If the answer is a restored map, the coordinator goes by it (`placement/src/client.rs`). The test is
-`last_map::a_coordinator_that_only_the_evicted_know_learns_of_the_recovery_from_a_data_node`, with the planted bug `take-admission-on-trust`. It costs one more copy of the map at each start of a coordinator.
+**Fix.** The map counts *generations*: one begins whenever `recover` restores it or evicts a node.
+- Every frame bears the latest generation that its sender has heard of, and a node notes that before it reads the frame (`rpc/src/generation.rs`). So it passes through relays, and
+  from a leader to the followers that may succeed it, whether or not their own maps are behind.
+- A node that has heard of a later generation than its map's takes no timestamps, and fetches the map from the data nodes or another oracle (`oracle/src/client.rs`, `placement/src/client.rs`).
+- Each snapshot knows the generation that issued it, and that is checked after every answer from a shard (`txn/src/snapshot.rs`). A shard that has a commit of a later
+  generation has said so in that very answer. The statement is then run again, or its transaction fails with `40001`.
 
-**What is left.** A coordinator that was cut off from the data nodes too during the recovery reads stale rows from when it reaches them again until its next question is answered, or the last oracle's next
-search finds it. So does a listed one for as long as the last oracle reaches it by no way at all. None [commits below a later version](a19-commit-below-a-later-version.md).
-Refusing old timestamps at the shards would also refuse honest reads of history, and would stop working once the
-new oracle has drifted back to the clock. A full fix needs every request, relayed or not, to name the map that its sender goes by.
+To refuse old timestamps at the shards would have refused honest reads of history too, and would stop working once the new oracle had drifted back to the clock.
 
-**Test.** `./dev known-bugs a_coordinator`.
+A coordinator that reaches nothing but evicted nodes cannot be told, since they look like a whole cluster to it. Until it reaches any other node it reads no
+row that they do not hold, but answers from its cached catalog.
 
-**For users.** Switch the lost oracles off before `recover`, as it asks. If they did run on, stop them and restart the coordinators.
+**Test.** `crates/node/tests/stories/generations.rs`, its first three stories, with the planted bugs `hear-of-no-generation` and `outlive-a-generation`.
+
+**Cost.** A transaction that is open across a `recover` fails with `40001` at its next read or write, whichever shard that is at. The generation takes a byte of a
+frame's header that was zero or one, so a cluster that was never recovered sends what it did. It stops rising at 254, and only the earlier guards remain from then on. The map's log has one more command.

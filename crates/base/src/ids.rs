@@ -50,6 +50,11 @@ id! {
     Term(u64)
 }
 id! {
+    /// Counts the times that a cluster has given up nodes which may still be running.
+    #[derive(Default)]
+    Generation(u8)
+}
+id! {
     /// A table. Never reused, so a dropped table's rows cannot appear in its namesake.
     TableId(u64)
 }

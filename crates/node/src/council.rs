@@ -4,7 +4,7 @@
 use std::rc::Rc;
 
 use base::{GroupId, Host};
-use placement::Council;
+use placement::{ClusterMap, Council};
 use replica::Replicas;
 use rpc::Links;
 
@@ -31,12 +31,15 @@ pub(crate) fn oracle_client(
 ) -> oracle::Client {
     let mut map = placement.map();
     let client = oracle::Client::new(host, links, map.oracles());
+    client.follow(map.oracles(), map.generation());
     let (follower, placement) = (client.clone(), placement.clone());
     host.spawn(async move {
         loop {
-            let known = map.council_version();
-            map = placement.map_when(|it| it.council_version() > known).await;
-            follower.follow(map.oracles());
+            let is_news = |it: &ClusterMap| {
+                it.council_version() > map.council_version() || it.generation() > map.generation()
+            };
+            map = placement.map_when(is_news).await;
+            follower.follow(map.oracles(), map.generation());
         }
     });
     client

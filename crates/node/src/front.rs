@@ -6,7 +6,7 @@ use std::sync::Arc;
 use base::Host;
 use placement::Feed;
 use postgres::{Seats, Service};
-use rpc::{Links, Outages};
+use rpc::{LatestGeneration, Links, Outages};
 use shard::Router;
 use txn::{Coordinator, Desk};
 
@@ -18,6 +18,7 @@ use crate::council::oracle_client;
 pub struct Front {
     map: Feed,
     outages: Outages,
+    generation: LatestGeneration,
     settings: Settings,
     seats: Arc<Seats>,
     memory: sql::Memory,
@@ -37,6 +38,7 @@ impl Front {
         let front = Self {
             map: Feed::open(host, &placement),
             outages: links.outages(),
+            generation: links.generation().clone(),
             settings,
             seats: Arc::default(),
             memory,
@@ -47,7 +49,7 @@ impl Front {
 
     /// Starts serving on `host`, which is a further thread.
     pub fn open(&self, host: &Host) -> Service {
-        let links = Links::sharing(host, self.outages.clone());
+        let links = Links::sharing(host, self.outages.clone(), self.generation.clone());
         let placement = self.map.follow(host, &links);
         let coordinator = coordinator(host, &links, &placement);
         coordinator.use_desk(self.desk.clone());

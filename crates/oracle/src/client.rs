@@ -8,7 +8,7 @@ use std::cell::{Cell, OnceCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{Address, Host, Instant, SharedCell, Signal, Timestamp};
+use base::{Address, Generation, Host, Instant, SharedCell, Signal, Timestamp};
 use futures_lite::future::or;
 use rpc::{CallError, Link, Links};
 
@@ -43,6 +43,8 @@ struct State {
     host: Host,
     links: Links,
     oracles: SharedCell<Vec<Link>>,
+    /// Of the map that named the oracles, if a map did.
+    generation: Cell<Option<Generation>>,
     /// The oracle to ask first.
     primary: SharedCell<Link>,
     /// Which of the others to ask beside it. This moves on whenever one lets a batch down.
@@ -75,6 +77,7 @@ impl Client {
             host: host.clone(),
             links: links.clone(),
             oracles: SharedCell::new(oracles.iter().map(|it| links.to(it)).collect()),
+            generation: Cell::default(),
             primary: links.to(&oracles[0]).into(),
             standby: Cell::new(host.random() as u8 as usize),
             gathering: SharedCell::default(),
@@ -106,7 +109,10 @@ impl Client {
     /// The same, if one is at hand.
     pub fn spare(&self) -> Option<Stamp> {
         let mut spares = self.0.spares.get();
-        if spares.count == 0 || self.0.host.now() > spares.expiry {
+        if spares.count == 0
+            || self.0.host.now() > spares.expiry
+            || self.is_superseded(spares.next.generation)
+        {
             return None;
         }
         let spare = spares.next;
@@ -132,6 +138,12 @@ impl Client {
         self.0.ask_primary(ask).await
     }
 
+    /// Whether this node has heard that `generation` is over. Its oracles may have been given up, and
+    /// a timestamp of theirs be below a commit that was acknowledged before it was asked for.
+    pub fn is_superseded(&self, generation: Generation) -> bool {
+        generation < self.0.links.generation().get()
+    }
+
     /// The way to each oracle node.
     pub fn links(&self) -> Vec<Link> {
         self.0.oracles.borrow().clone()
@@ -139,8 +151,9 @@ impl Client {
 
     /// From now on, looks for the primary among these, and heeds no other. One that has been given up
     /// may still run, and take itself to be the primary.
-    pub fn follow(&self, oracles: Vec<Address>) {
+    pub fn follow(&self, oracles: Vec<Address>, generation: Generation) {
         assert!(!oracles.is_empty(), "a cluster has oracles");
+        self.0.generation.set(Some(generation));
         let links = oracles.iter().map(|address| self.0.links.to(address));
         self.0.oracles.replace(links.collect());
         let primary = self.0.primary.borrow().clone();
@@ -232,11 +245,16 @@ impl State {
         let (mut deadline, mut unreachable) = (None, None);
         for attempt in 0usize.. {
             let asked = self.primary.borrow().clone();
+            let latest = self.links.generation();
+            let generation = self.generation.get().unwrap_or(latest.get());
             let hint = match ask(&asked).await {
-                Ok(Ok(_)) if !self.is_heeded(&asked) => None,
+                Ok(Ok(_)) if !self.is_heeded(&asked) || generation < latest.get() => None,
                 Ok(Ok(stamp)) => {
                     self.primary.replace(asked);
-                    return Ok(stamp);
+                    return Ok(Stamp {
+                        generation,
+                        ..stamp
+                    });
                 }
                 Ok(Err(NotPrimary(hint))) => hint,
                 Err(_) => {

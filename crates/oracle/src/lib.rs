@@ -5,6 +5,8 @@
 //!   above every window. So no timestamp repeats.
 //! - A batch counts only once a majority has confirmed the primary's term after the request was
 //!   made. So a timestamp is above all that were issued before it was asked for.
+//! - Oracles that were given up may still run. A client heeds none of a generation that its node
+//!   knows to be over, and says of each timestamp which generation issued it.
 //! - A schema change commits at the first timestamp of a new [`CatalogEpoch`].
 //!
 //! Clocks only make timestamps readable. This crate knows nothing of what they are used for.
@@ -18,7 +20,7 @@ mod protocol;
 
 use std::time::Duration;
 
-use base::Timestamp;
+use base::{Generation, Timestamp};
 use serde::{Deserialize, Serialize};
 
 pub use client::{Client, SPARE_LIFE, Unavailable};
@@ -29,9 +31,20 @@ pub use machine::{salvage_commands, serve};
 pub struct Stamp {
     pub timestamp: Timestamp,
     pub catalog: CatalogEpoch,
+    /// Of the oracles that issued it. The client fills it in, and it is never sent.
+    #[serde(skip)]
+    pub generation: Generation,
 }
 
 impl Stamp {
+    pub fn new(timestamp: Timestamp, catalog: CatalogEpoch) -> Self {
+        Self {
+            timestamp,
+            catalog,
+            generation: Generation::default(),
+        }
+    }
+
     /// A later stamp of the same batch.
     fn plus(self, places: u16) -> Self {
         let timestamp = Timestamp(self.timestamp.0 + u64::from(places));

@@ -55,7 +55,7 @@ impl Primary {
     pub async fn unconfirmed_timestamps(self: Rc<Self>, count: u32) -> Result<Stamp, Deposed> {
         let timestamp = self.issue(count).await?;
         let catalog = self.catalog.get();
-        Ok(Stamp { timestamp, catalog })
+        Ok(Stamp::new(timestamp, catalog))
     }
 
     pub async fn change_catalog(self: Rc<Self>) -> Result<Stamp, Deposed> {
@@ -76,7 +76,7 @@ impl Primary {
             self.catalog.update(|epoch| CatalogEpoch(epoch.0 + epochs));
         }
         let catalog = self.catalog.get();
-        Ok(Stamp { timestamp, catalog })
+        Ok(Stamp::new(timestamp, catalog))
     }
 
     /// Gives back what is left of the window, so that the successor's timestamps do not jump.

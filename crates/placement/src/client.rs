@@ -17,7 +17,7 @@ pub(crate) const HEARTBEAT: Duration = Duration::from_millis(500);
 /// The pause between tries while the node is kept waiting: to join, for founding to end, or for
 /// the next step of a move or split.
 const EAGER_PAUSE: Duration = Duration::from_millis(100);
-/// How many data nodes a coordinator asks for their maps as it joins. The first answer will do.
+/// How many data nodes are asked for their maps at once. The first answer will do.
 const MAX_WITNESSES: usize = 8;
 
 #[derive(Clone)]
@@ -74,6 +74,7 @@ impl Client {
 
     pub(crate) fn of(host: &Host, links: &Links, id: NodeId, map: Rc<ClusterMap>) -> Self {
         map.enforce(host);
+        links.generation().note(map.generation());
         let state = Rc::new(State {
             id,
             host: host.clone(),
@@ -121,6 +122,7 @@ impl Client {
         }
         if self.map().version() > before {
             self.map().enforce(&self.0.host);
+            self.0.links.generation().note(self.map().generation());
             self.0.changed.notify();
         }
     }
@@ -147,12 +149,45 @@ impl Client {
             if let Ok(Some(theirs)) = link.call(&AskMap { above }, PATIENCE).await
                 && theirs.cluster() == map.cluster()
             {
-                let is_restored = theirs.restored_at() > self.map().restored_at();
+                let is_restored = theirs.recovered_at() > self.map().recovered_at();
                 if is_restored && !base::planted!("take-admission-on-trust") {
                     self.absorb(Update::Whole(Rc::unwrap_or_clone(theirs).into()));
                 }
                 return;
             }
+        }
+    }
+
+    /// Whether this node has heard of a generation that its map has yet to reach.
+    fn is_superseded(&self) -> bool {
+        self.map().generation() < self.0.links.generation().get()
+    }
+
+    /// A node that is superseded gets no timestamps until it knows which oracles are left. It may reach
+    /// none but those that were given up, so it asks the data nodes.
+    async fn fetch_restored_map(&self) {
+        if !self.is_superseded() {
+            return;
+        }
+        let map = self.map();
+        let (ours, above) = (&map, map.version());
+        let ask = |witness: &NodeInfo| {
+            let link = self.0.links.to(&witness.address);
+            let call = link.call(&AskMap { above }, PATIENCE);
+            Box::pin(async move {
+                let theirs = call.await.ok().flatten();
+                let theirs = theirs.filter(|it| it.cluster() == ours.cluster());
+                (theirs.filter(|it| it.generation() > ours.generation())).ok_or(())
+            })
+        };
+        let mut witnesses = Vec::from_iter(map.nodes_of(Role::Data));
+        let first = self.0.host.random() as usize % witnesses.len().max(1);
+        witnesses.rotate_left(first);
+        let calls = Vec::from_iter(witnesses.into_iter().take(MAX_WITNESSES).map(ask));
+        if !calls.is_empty()
+            && let Ok((restored, _slower)) = select_ok(calls).await
+        {
+            self.absorb(Update::Whole(Rc::unwrap_or_clone(restored).into()));
         }
     }
 
@@ -167,6 +202,7 @@ impl Client {
                 .links
                 .to(&oracles[oracles.len() - 1 - turn % oracles.len()]);
             loop {
+                self.fetch_restored_map().await;
                 let reply = match link.call(&self.heartbeat(&reporter), PATIENCE).await {
                     Ok(Ok(reply)) => reply,
                     Err(CallError::Barred) => self.0.host.halt(Refusal::Removed),
@@ -175,6 +211,9 @@ impl Client {
                 spacing = reply.spacing;
                 if let Some(update) = reply.update {
                     self.absorb(update);
+                }
+                if self.is_superseded() {
+                    break;
                 }
                 let is_awaited = !self.map().is_established() || self.map().is_busy(self.0.id);
                 let pause = if is_awaited { EAGER_PAUSE } else { HEARTBEAT };
@@ -211,7 +250,8 @@ async fn superseding(
         true => reporter.map()?,
         false => select_ok(calls).await.ok()?.0?,
     };
-    let is_superseded = later.cluster() == map.cluster() && later.restored_at() > map.restored_at();
+    let is_superseded =
+        later.cluster() == map.cluster() && later.recovered_at() > map.recovered_at();
     (is_superseded && !base::planted!("join-through-the-evicted")).then_some(later)
 }
 

@@ -9,7 +9,7 @@ mod shard;
 
 use std::ops::Range;
 
-use base::{ClusterId, GroupId, Host, KeyId, NodeId, ShardId, Slot};
+use base::{Address, ClusterId, GroupId, Host, KeyId, NodeId, ShardId, Slot};
 use replica::{Founding, GroupSpec, Member, Roster};
 use serde::{Deserialize, Serialize};
 
@@ -105,6 +105,11 @@ impl ClusterMap {
     /// Whether the node has been removed or evicted, and so may take no further part.
     pub fn has_removed(&self, id: NodeId) -> bool {
         self.find_node(id).and_then(Refusal::of).is_some()
+    }
+
+    /// Whether the node at `address` was given up, and has yet to be replaced.
+    pub fn has_evicted(&self, address: &Address) -> bool {
+        (self.nodes.iter()).any(|it| it.standing == Standing::Evicted && it.address == *address)
     }
 
     /// The keys of removed nodes, but for any that a member shares.

@@ -1,6 +1,6 @@
-//! What a frame holds: a header that names the sender's cluster, then any number of parcels.
+//! What a frame holds: a header that names the sender's cluster and generation, then any number of parcels.
 
-use base::{ClusterId, codec};
+use base::{ClusterId, Generation, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::{CallError, Method};
@@ -41,10 +41,11 @@ impl From<BadFrame> for std::io::Error {
     }
 }
 
-/// Fills in the header, for which `frame` has left room.
-pub fn seal(frame: &mut [u8], cluster: Option<ClusterId>) {
+/// Fills in the header, for which `frame` has left room. Its second byte is zero if the sender has
+/// no cluster, and otherwise one more than the generation.
+pub fn seal(frame: &mut [u8], cluster: Option<ClusterId>, generation: Generation) {
     frame[0] = VERSION;
-    frame[1] = cluster.is_some().into();
+    frame[1] = cluster.map_or(0, |_| generation.0.saturating_add(1));
     frame[2..HEADER_BYTES].copy_from_slice(&cluster.map_or(0, |id| id.0).to_le_bytes());
 }
 
@@ -86,6 +87,7 @@ pub fn labels(frame: &[u8]) -> impl Iterator<Item = Label> {
 /// A frame being read.
 pub struct Parcels<'a> {
     pub cluster: Option<ClusterId>,
+    pub generation: Generation,
     rest: &'a [u8],
 }
 
@@ -97,6 +99,7 @@ impl<'a> Parcels<'a> {
         match *header {
             [VERSION, known, cluster @ ..] => Ok(Self {
                 cluster: (known != 0).then(|| ClusterId(u64::from_le_bytes(cluster))),
+                generation: Generation(known.saturating_sub(1)),
                 rest,
             }),
             [version, ..] => Err(BadFrame::Version(version)),
@@ -123,7 +126,7 @@ mod tests {
     fn frame_of_one_request() -> Vec<u8> {
         let mut frame = vec![0; HEADER_BYTES];
         append(&mut frame, Label::Request(Method::Found, 9), &"hi");
-        seal(&mut frame, Some(ClusterId(5)));
+        seal(&mut frame, Some(ClusterId(5)), Generation(0));
         frame
     }
 

@@ -12,6 +12,7 @@ mod detour;
 mod dialer;
 mod frame;
 pub mod fuzz;
+mod generation;
 mod link;
 mod links;
 mod method;
@@ -27,6 +28,7 @@ use serde::{Deserialize, Serialize};
 
 pub use dialer::MAX_QUEUEING;
 pub use frame::{Label, labels};
+pub use generation::LatestGeneration;
 pub use link::Link;
 pub use links::Links;
 pub use method::Method;

@@ -8,7 +8,7 @@ use crate::detour::Detour;
 use crate::pacer::Pacer;
 use crate::relay::{Hop, Lane, Relayed};
 use crate::wire::{Endpoint, Wire};
-use crate::{Link, Outages};
+use crate::{LatestGeneration, Link, Outages};
 
 #[derive(Clone)]
 pub struct Links(Rc<State>);
@@ -25,15 +25,16 @@ type Relays = dyn Fn(&Address) -> Vec<Address>;
 
 impl Links {
     pub fn new(host: &Host) -> Self {
-        Self::sharing(host, Outages::default())
+        Self::sharing(host, Outages::default(), LatestGeneration::default())
     }
 
-    /// The links of a further thread, which add to its node's `outages`.
-    pub fn sharing(host: &Host, outages: Outages) -> Self {
+    /// The links of a further thread, which add to its node's `outages` and `generation`.
+    pub fn sharing(host: &Host, outages: Outages, generation: LatestGeneration) -> Self {
         Self(Rc::new(State {
             endpoint: Endpoint {
                 host: host.clone(),
                 cluster: Rc::default(),
+                generation,
                 outages,
             },
             pacer: Rc::default(),
@@ -54,6 +55,10 @@ impl Links {
 
     pub fn outages(&self) -> Outages {
         self.endpoint().outages.clone()
+    }
+
+    pub fn generation(&self) -> &LatestGeneration {
+        &self.endpoint().generation
     }
 
     pub fn to(&self, address: &Address) -> Link {

@@ -8,11 +8,12 @@ use std::collections::VecDeque;
 use std::io;
 
 use base::network::Outgoing;
-use base::{ClusterId, Host, Limits, Phase, SharedCell, Signal};
+use base::{Limits, Phase, SharedCell, Signal};
 
 use crate::CallError;
 use crate::frame::{self, Body, HEADER_BYTES, Label};
 use crate::pacer::Pacer;
+use crate::wire::Endpoint;
 
 /// A frame takes no more parcels once it is this fraction of the largest: 256 KiB.
 const FULL_FRAMES_IN_LARGEST: usize = 256;
@@ -88,10 +89,10 @@ impl Outbox {
     pub async fn pour_into(
         &self,
         mut connection: Box<dyn Outgoing>,
-        host: &Host,
-        cluster: &Cell<Option<ClusterId>>,
+        endpoint: &Endpoint,
         pacer: Option<&Pacer>,
     ) -> io::Result<()> {
+        let host = &endpoint.host;
         loop {
             let is_filled =
                 || !self.frames.borrow().is_empty() || !self.wide_replies.borrow().is_empty();
@@ -101,14 +102,14 @@ impl Outbox {
             }
             host.end_of_turn(Phase::Send).await;
             for mut frame in self.frames.take() {
-                frame::seal(&mut frame, cluster.get());
+                endpoint.seal(&mut frame);
                 connection.send(&frame).await?;
                 let sent = frame.len() - HEADER_BYTES;
                 self.queued_bytes.update(|sum| sum - sent);
             }
             let wide = self.wide_replies.borrow_mut().pop_front();
             if let Some(mut frame) = wide {
-                frame::seal(&mut frame, cluster.get());
+                endpoint.seal(&mut frame);
                 connection.send(&frame).await?;
             }
         }
@@ -127,7 +128,7 @@ mod tests {
         assert_eq!((1..20).filter(is_taken).count(), 9);
         assert_eq!(outbox.push(Label::Reply(20), &()), Ok(()));
         let labels = |mut frame: Vec<u8>| {
-            frame::seal(&mut frame, None);
+            frame::seal(&mut frame, None, base::Generation(0));
             Vec::from_iter(frame::labels(&frame))
         };
         let first = Vec::from_iter(outbox.frames.take().into_iter().flat_map(labels));

@@ -20,7 +20,6 @@ use tokio::sync::oneshot;
 use crate::frame::{Body, CallId, Label, Parcels, Verbatim};
 use crate::outbox::Outbox;
 use crate::relay::{Hop, Probe};
-use crate::wire::Endpoint;
 use crate::{CallError, Links, Message, Method, Request};
 
 /// The pause after a failure to accept, such as having no file descriptor left.
@@ -209,14 +208,12 @@ impl Server {
     }
 
     async fn converse(self, connection: Connection) {
-        let Endpoint { host, cluster, .. } = self.links.endpoint();
+        let endpoint = self.links.endpoint();
         let peer = Rc::new(Peer {
-            outbox: Outbox::new(host.limits()),
+            outbox: Outbox::new(endpoint.host.limits()),
             cancellable: SharedCell::default(),
         });
-        let sending = peer
-            .outbox
-            .pour_into(connection.outgoing, host, cluster, None);
+        let sending = peer.outbox.pour_into(connection.outgoing, endpoint, None);
         if let Err(error) = or(self.receive(connection.incoming, &peer), sending).await
             && error.kind() == io::ErrorKind::InvalidData
         {
@@ -229,6 +226,9 @@ impl Server {
             let frame = poll_fn(|context| from.poll_receive(context)).await?;
             let mut parcels = Parcels::open(&frame)?;
             let is_barred = from.is_barred();
+            if !is_barred {
+                self.links.endpoint().note_generation(&parcels);
+            }
             while let Some((label, body)) = parcels.take()? {
                 let answer = match label {
                     Label::Request(_, id) if is_barred => {

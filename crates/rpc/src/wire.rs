@@ -18,11 +18,11 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
 use crate::dialer::Dialer;
-use crate::frame::{Body, CallId, Label, Parcels};
+use crate::frame::{self, Body, CallId, Label, Parcels};
 use crate::outages::Outages;
 use crate::outbox::Outbox;
 use crate::pacer::{OpenCall, Pacer};
-use crate::{CallError, Method, Request};
+use crate::{CallError, LatestGeneration, Method, Request};
 
 const TICK: Duration = Duration::from_millis(100);
 /// A wire is down once its peer has answered nothing for this long, or its connection has failed.
@@ -50,16 +50,33 @@ const MAX_IDLE_RETRIES: u32 = 60;
 pub struct Endpoint {
     pub host: Host,
     pub cluster: Rc<Cell<Option<ClusterId>>>,
+    pub generation: LatestGeneration,
     pub outages: Outages,
+}
+
+impl Endpoint {
+    pub fn seal(&self, frame: &mut [u8]) {
+        frame::seal(frame, self.cluster.get(), self.generation.get());
+    }
+
+    pub fn note_generation(&self, parcels: &Parcels) {
+        if parcels.generation > self.generation.get()
+            && parcels.cluster == self.cluster.get()
+            && !base::planted!("hear-of-no-generation")
+            // This would hide the want of two other guards.
+            && !base::planted!("commit-below-a-later-version")
+            && !base::planted!("take-admission-on-trust")
+        {
+            self.generation.note(parcels.generation);
+        }
+    }
 }
 
 #[derive(Clone)]
 pub struct Wire(Rc<State>);
 
 struct State {
-    host: Host,
-    cluster: Rc<Cell<Option<ClusterId>>>,
-    outages: Outages,
+    endpoint: Endpoint,
     pacer: Option<Rc<Pacer>>,
     address: Address,
     dialer: Dialer,
@@ -114,16 +131,9 @@ impl Terms {
 impl Wire {
     pub fn new(endpoint: &Endpoint, to: &Address, pacer: Option<Rc<Pacer>>) -> Self {
         pacer.iter().for_each(|it| it.add_peer());
-        let Endpoint {
-            host,
-            cluster,
-            outages,
-        } = endpoint.clone();
         Self(Rc::new(State {
-            outbox: Outbox::new(host.limits()),
-            host,
-            cluster,
-            outages,
+            outbox: Outbox::new(endpoint.host.limits()),
+            endpoint: endpoint.clone(),
             pacer,
             address: to.clone(),
             dialer: Dialer::default(),
@@ -229,7 +239,7 @@ impl State {
         self.used.notify();
         let before = self.connection.replace(Phase::Running);
         if before != Phase::Running {
-            self.host.spawn(self.clone().run(before));
+            self.endpoint.host.spawn(self.clone().run(before));
         }
         self.outbox.push(label, body)
     }
@@ -237,7 +247,7 @@ impl State {
     /// The life of one connection.
     async fn run(self: Rc<Self>, before: Phase) {
         if before == Phase::Failed {
-            self.host.sleep(RECONNECT_PAUSE).await;
+            self.endpoint.host.sleep(RECONNECT_PAUSE).await;
         }
         if let Err(error) = or(self.converse(), self.watch()).await {
             tracing::debug!(peer = %self.address, %error, "link closed");
@@ -251,7 +261,7 @@ impl State {
     fn go_down(self: &Rc<Self>) {
         if !self.is_down.get() && self.idle_retries.get() < MAX_IDLE_RETRIES {
             self.set_down(true);
-            self.host.spawn(self.clone().retry());
+            self.endpoint.host.spawn(self.clone().retry());
         }
     }
 
@@ -266,7 +276,7 @@ impl State {
         let mut report = None;
         for retries in 1.. {
             let up = self.went_up_or_down.wait_until(|| !self.is_down.get());
-            if self.host.timeout(RETRY_PAUSE, up).await.is_ok() {
+            if self.endpoint.host.timeout(RETRY_PAUSE, up).await.is_ok() {
                 return;
             }
             self.idle_retries.update(|count| count + 1);
@@ -274,7 +284,7 @@ impl State {
                 break;
             }
             if retries >= RETRIES_BEFORE_REPORT {
-                report.get_or_insert_with(|| self.outages.report(&self.address));
+                report.get_or_insert_with(|| self.endpoint.outages.report(&self.address));
             }
             let _lost = self.push(Label::Ping, &());
         }
@@ -282,11 +292,14 @@ impl State {
     }
 
     async fn converse(&self) -> io::Result<()> {
-        let connection = self.dialer.connect(&self.host, &self.address).await?;
+        let connection = self
+            .dialer
+            .connect(&self.endpoint.host, &self.address)
+            .await?;
         shun_if_barred(&*connection.incoming)?;
         let outgoing = connection.outgoing;
         let pacer = self.pacer.as_deref();
-        let sending = (self.outbox).pour_into(outgoing, &self.host, &self.cluster, pacer);
+        let sending = (self.outbox).pour_into(outgoing, &self.endpoint, pacer);
         let ending = or(self.receive(connection.incoming), sending).await;
         for (_, call) in self.calls.take() {
             let _caller_left = call.caller.send(Err(CallError::Severed));
@@ -302,6 +315,7 @@ impl State {
             self.trusted_ticks.set(QUIET_TICKS);
             self.set_down(false);
             let mut parcels = Parcels::open(&frame)?;
+            self.endpoint.note_generation(&parcels);
             while let Some((label, body)) = parcels.take()? {
                 match label {
                     Label::Reply(id) => self.answer(id, Ok(frame.slice_ref(body))),
@@ -360,8 +374,9 @@ impl State {
 
     /// All of a thread's wires tick together, so that they wake it once.
     async fn next_tick(&self) {
-        let past = self.host.now().since_start.as_nanos() % TICK.as_nanos();
-        self.host
+        let past = self.endpoint.host.now().since_start.as_nanos() % TICK.as_nanos();
+        self.endpoint
+            .host
             .sleep(TICK - Duration::from_nanos(past as u64))
             .await;
     }

@@ -20,7 +20,8 @@ use crate::wide_rows::WideRows;
 use crate::{Router, Settings};
 
 /// What the last copy of a shard must apply, given any shard that holds the slots just above its own.
-pub fn salvage_commands(map: &ClusterMap, next: Option<&ShardInfo>) -> Vec<Vec<u8>> {
+/// Its sequences leap once for each of `losses`.
+pub fn salvage_commands(map: &ClusterMap, next: Option<&ShardInfo>, losses: usize) -> Vec<Vec<u8>> {
     let relinquish = next.map(|next| {
         let (shard, slots) = (next.id, next.slots);
         let replicas = next.holders().map(|id| map.node(id).address.clone());
@@ -29,7 +30,9 @@ pub fn salvage_commands(map: &ClusterMap, next: Option<&ShardInfo>) -> Vec<Vec<u
             replicas: replicas.collect(),
         }))
     });
-    let commands = relinquish.into_iter().chain([Command::Salvage]);
+    let commands = relinquish
+        .into_iter()
+        .chain((0..losses).map(|_| Command::Salvage));
     commands.map(|command| codec::encode(&command)).collect()
 }
 

@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{HashMap, Host, SharedCell, SlotRange, Timestamp, TxnId};
+use base::{Generation, HashMap, Host, SharedCell, SlotRange, Timestamp, TxnId};
 use oracle::{Stamp, Unavailable};
 use shard::protocol::{Footing, KEEP_ALIVE_EVERY, KeepAlive, ToShard};
 use shard::{BulkLane, Router};
 use tokio::sync::oneshot;
 
 use crate::holds::Holds;
-use crate::{Desk, Transaction, TxnError};
+use crate::{Desk, Interruption, Transaction, TxnError};
 
 /// How long a rerun has to take over its predecessor's locks. If it goes another way it may wait for
 /// someone who waits for them, and no deadlock detector would see that.
@@ -88,6 +88,15 @@ impl Shared {
     ) -> Result<Stamp, Unavailable> {
         let stamp = self.host.timeout(LOCKED_PATIENCE, stamp).await;
         stamp.unwrap_or(Err(Unavailable))
+    }
+
+    /// Fails if a timestamp of `generation` may be below commits that came before it, or have been
+    /// used to read a copy that was given up.
+    pub fn check_generation(&self, generation: Generation) -> Result<(), TxnError> {
+        if self.oracle.is_superseded(generation) && !base::planted!("outlive-a-generation") {
+            return Err(TxnError::Interrupted(Interruption::Recovered));
+        }
+        Ok(())
     }
 
     async fn keep_writers_alive(self: Rc<Self>) {

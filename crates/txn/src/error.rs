@@ -44,6 +44,8 @@ pub enum Interruption {
     ShardUnavailable,
     #[error("the oracle has no primary that this coordinator can reach")]
     OracleUnavailable,
+    #[error("the transaction's snapshot is from before `ledgerline recover` gave up some nodes")]
+    Recovered,
     #[error("the transaction cannot be run without a snapshot")]
     NeedsSnapshot,
     #[error("a read took so long that the fate of a row that it met was forgotten")]

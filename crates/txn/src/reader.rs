@@ -65,7 +65,9 @@ impl Reader {
         let (_under_way, mut rows) = (self.begin_read(), Vec::with_capacity(keys.len()));
         for keys in keys.chunks(MAX_READ_KEYS) {
             self.snapshot.note_keys(keys);
-            rows.extend(rereading(|| self.get_some(keys)).await?);
+            let found = rereading(|| self.get_some(keys)).await;
+            self.snapshot.check_generation(&self.shared)?;
+            rows.extend(found?);
         }
         Ok(rows)
     }

@@ -1,6 +1,7 @@
 //! Moves sequences, which no transaction holds up or takes back.
 
 use base::{Key, Timestamp};
+use oracle::Stamp;
 use shard::protocol::{Advance, Advanced, Motion};
 use value::sequence::{Position, Progression, Run};
 
@@ -17,7 +18,7 @@ impl Coordinator {
     /// come after all that were drawn before this call, on any coordinator.
     pub async fn draw(&self, counter: Counter, wanted: u64) -> Result<Option<Run>, TxnError> {
         if let Some(recent) = self.0.oracle.spare()
-            && let Some(drawn) = (self.draw_on_a_lease(&counter, wanted, recent.timestamp)).await?
+            && let Some(drawn) = self.draw_on_a_lease(&counter, wanted, recent).await?
         {
             return Ok(drawn.run);
         }
@@ -30,8 +31,11 @@ impl Coordinator {
     }
 
     pub async fn set_position(&self, counter: Counter, to: Position) -> Result<(), TxnError> {
-        let motion = Motion::Jump(to, self.now().await?);
-        self.advance(&counter, motion, None).await.map(drop)
+        let now = self.0.oracle.now().await?;
+        let motion = Motion::Jump(to, now.timestamp);
+        self.advance(&counter, motion, None).await?;
+        // One that is too old is taken for a late copy, and moves nothing.
+        self.0.check_generation(now.generation)
     }
 
     /// Draws in one round trip. `None` if the leader that answered may have been deposed.
@@ -39,11 +43,13 @@ impl Coordinator {
         &self,
         counter: &Counter,
         wanted: u64,
-        recent: Timestamp,
+        recent: Stamp,
     ) -> Result<Option<Advanced>, TxnError> {
         let now = self.0.oracle.now();
-        let drawn = (self.advance(counter, Motion::Draw(wanted), Some(recent))).await?;
-        let is_covered = now.await.is_ok_and(|now| now.timestamp <= drawn.lease);
+        let drawn = (self.advance(counter, Motion::Draw(wanted), Some(recent.timestamp))).await?;
+        let is_covered = now.await.is_ok_and(|now| {
+            now.timestamp <= drawn.lease && !self.0.oracle.is_superseded(recent.generation)
+        });
         if is_covered || base::planted!("trust-a-draw-past-the-lease") {
             return Ok(Some(drawn));
         }

@@ -9,7 +9,7 @@
 use std::mem;
 use std::rc::Rc;
 
-use base::{Key, KeySpan, SharedCell, SlotRange, Timestamp};
+use base::{Generation, Key, KeySpan, SharedCell, SlotRange, Timestamp};
 use oracle::{CatalogEpoch, Stamp};
 
 use crate::coordinator::Shared;
@@ -30,6 +30,7 @@ pub struct Snapshot {
     pub timestamp: Timestamp,
     /// That of its timestamp, unless it is imported.
     pub catalog: CatalogEpoch,
+    generation: Generation,
     pub is_imported: bool,
     held: Option<Rc<Held>>,
     pub read_set: Option<Rc<SharedCell<ReadSet>>>,
@@ -41,10 +42,11 @@ pub struct Snapshot {
 
 impl Snapshot {
     /// One that keeps no history, for a transaction that reads nothing.
-    pub fn unheld(Stamp { timestamp, catalog }: Stamp) -> Self {
+    pub fn unheld(stamp: Stamp) -> Self {
         Self {
-            timestamp,
-            catalog,
+            timestamp: stamp.timestamp,
+            catalog: stamp.catalog,
+            generation: stamp.generation,
             is_imported: false,
             held: None,
             read_set: None,
@@ -73,6 +75,12 @@ impl Snapshot {
             true => Ok(()),
             false => Err(TxnError::Interrupted(Interruption::NeedsSnapshot)),
         }
+    }
+
+    /// Must succeed after a shard has answered at this snapshot, before any use is made of the answer.
+    /// A shard that has commits of a later generation has said so by then.
+    pub fn check_generation(&self, shared: &Shared) -> Result<(), TxnError> {
+        shared.check_generation(self.generation)
     }
 
     pub fn note_keys<'a>(&self, keys: impl IntoIterator<Item = &'a Key>) {

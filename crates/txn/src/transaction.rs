@@ -225,7 +225,8 @@ impl Transaction {
         if !self.set_aside.is_empty() {
             self.snapshot.note_keys(changes.iter().map(|(key, _)| key));
         }
-        let written = match self.write_in_pieces(snapshot, changes, &read).await {
+        let written = self.write_in_pieces(snapshot, changes, &read).await;
+        let written = match self.snapshot.check_generation(&self.shared).and(written) {
             Ok(written) => written,
             Err(error) => return Err(Box::pin(self.note_failure(&read, error)).await),
         };

@@ -152,10 +152,12 @@ impl Admin {
         }
         for &(finding, survivor) in &scene.last_copies {
             let commands = match finding.group.shard() {
-                Some(shard) => match scene.commands_for_shard(shard) {
-                    Some(commands) => commands,
-                    None => continue,
-                },
+                Some(shard) => {
+                    match scene.commands_for_shard(shard, scene.losses(finding, survivor)) {
+                        Some(commands) => commands,
+                        None => continue,
+                    }
+                }
                 None if finding.group == GroupId::MAP && survey.best_informed().is_none() => {
                     (scene.map).salvage_commands(finding.down.iter().map(|it| it.id))
                 }
@@ -340,7 +342,7 @@ impl<'a> Scene<'a> {
 
     /// A node that serves, and whose map is from before the oracles were given up.
     fn stray(&self) -> Option<&NodeInfo> {
-        let restored = self.map.restored_at()?;
+        let restored = self.map.recovered_at()?;
         let is_behind = |it: &Report| it.starting.is_none() && it.map_version < restored;
         let mut nodes = self.map.members().filter(|it| it.role != Role::Oracle);
         nodes.find(|it| self.survey.of(it).is_some_and(is_behind))
@@ -357,9 +359,30 @@ impl<'a> Scene<'a> {
         self.reports().find(is_short).map(|report| report.shard)
     }
 
+    /// How often the group may have gone on from a last copy since this one's time, counting now. The
+    /// copy may be older than an earlier recovery, after which sequences leapt and were drawn from.
+    /// That one gave up members which the copy still names, and so leaves more than two gone.
+    fn losses(&self, finding: &Finding<'_>, survivor: &NodeInfo) -> usize {
+        let replicas = self
+            .survey
+            .of(survivor)
+            .into_iter()
+            .flat_map(|it| &it.replicas);
+        let remnants = replicas
+            .filter(|it| it.group == finding.group)
+            .flat_map(|it| &it.remnant);
+        let named = remnants.flat_map(|it| it.electorates.iter().flatten().copied());
+        let mut gone = BTreeSet::from_iter(named.filter(|it| self.map.has_removed(*it)));
+        gone.extend(finding.down.iter().map(|it| it.id));
+        match base::planted!("leap-once-for-all-losses") {
+            true => 1,
+            false => gone.len().saturating_sub(1).max(1),
+        }
+    }
+
     /// The copy may have missed a split. If so, it must let go of the slots that another shard now serves.
     /// But it keeps them for an heir that has not inherited, so this is `None` until that is known.
-    fn commands_for_shard(&self, id: ShardId) -> Option<Vec<Vec<u8>>> {
+    fn commands_for_shard(&self, id: ShardId, losses: usize) -> Option<Vec<Vec<u8>>> {
         let own = self
             .map
             .group_of(id)
@@ -372,10 +395,10 @@ impl<'a> Scene<'a> {
         above.sort_by_key(|it| it.slots.first);
         for next in above {
             if self.has_inherited(next)? {
-                return Some(shard::salvage_commands(self.map, Some(next)));
+                return Some(shard::salvage_commands(self.map, Some(next), losses));
             }
         }
-        Some(shard::salvage_commands(self.map, None))
+        Some(shard::salvage_commands(self.map, None, losses))
     }
 
     /// Only a leader is sure to have applied its whole log, so an heir is recovered before its source.

@@ -254,6 +254,27 @@ fn a_last_copy_that_missed_a_split_lets_go_of_what_the_heir_serves() {
 }
 
 #[test]
+fn a_copy_from_before_an_earlier_recovery_repeats_no_number_that_was_given_after_it() {
+    tell_catching(&["leap-once-for-all-losses"], async |cluster| {
+        const DRAW: &str = "SELECT nextval('s')";
+        fill(cluster).await;
+        (cluster.connect().await.query("CREATE SEQUENCE s").await).unwrap();
+        cluster.settled().await;
+        let old = cluster.machine("data-2").drive().copy();
+        cluster.crash(&["data-1", "data-3"]);
+        recover(cluster).await;
+        replace(cluster, &["data-4", "data-5"]).await;
+        let given = integers::<1>(&mut cluster.connect().await, DRAW).await;
+
+        cluster.crash(&["data-2", "data-4", "data-5"]);
+        cluster.machine("data-2").drive().restore(&old);
+        cluster.start(&["data-2"]);
+        recover(cluster).await;
+        assert!(integers(&mut cluster.connect().await, DRAW).await > given);
+    });
+}
+
+#[test]
 fn a_node_that_is_only_just_starting_is_vouched_for_too() {
     tell(async |cluster| {
         fill(cluster).await;

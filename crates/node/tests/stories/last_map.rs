@@ -174,16 +174,20 @@ async fn recover_while_two_oracles_run(cluster: &Cluster<'_>) {
     recover_through_the_last_oracle(cluster).await;
 }
 
-async fn cut_off_two_oracles(cluster: &Cluster<'_>) {
+pub async fn cut_off_two_oracles(cluster: &Cluster<'_>) {
+    isolate_two_oracles(cluster);
+    cluster.sim.sleep(A_WHILE / 2).await;
+}
+
+pub fn isolate_two_oracles(cluster: &Cluster<'_>) {
     let others = [&["oracle-3", "coordinator-1", "operator"][..], &DATA].concat();
     let others = Vec::from_iter(others.iter().map(|it| cluster.machine(it)));
     for evicted in &ORACLES[..2] {
         (cluster.sim.network()).isolate(&cluster.machine(evicted), &others);
     }
-    cluster.sim.sleep(A_WHILE / 2).await;
 }
 
-async fn recover_through_the_last_oracle(cluster: &Cluster<'_>) {
+pub async fn recover_through_the_last_oracle(cluster: &Cluster<'_>) {
     let (operator, last) = (cluster.machine("operator"), cluster.machine("oracle-3"));
     let admin = node::Admin::new(&operator.host(), &[last.address()]);
     let recovery = operator.run(async move { admin.recover(|_| true).await });
@@ -241,9 +245,14 @@ fn a_coordinator_that_only_the_evicted_know_learns_of_the_recovery_from_a_data_n
         network.isolate(&cluster.machine(name), &unreached);
         cluster.start(&[name]);
         let mut astray = cluster.connect_through(name).await;
+        assert_eq!(integers(&mut astray, COUNT).await, [20, 20]);
         recover_through_the_last_oracle(cluster).await;
         add_to_every_row(cluster).await;
+        let create = "CREATE TABLE later (id int)";
+        cluster.connect().await.query(create).await.unwrap();
         cluster.sim.sleep(A_WHILE / 10).await;
+        // By its old catalog it would refuse this, and ask no shard.
+        astray.query("SELECT * FROM later").await.unwrap();
         assert_eq!(integers(&mut astray, COUNT).await, [20, 40]);
     });
 }

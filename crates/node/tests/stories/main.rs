@@ -4,6 +4,7 @@ mod cluster;
 mod disks;
 mod format;
 mod founding;
+mod generations;
 mod joining;
 mod last_copy;
 mod last_map;

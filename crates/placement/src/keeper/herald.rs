@@ -60,10 +60,10 @@ impl State {
                 self.leader()
                     .and(self.map())
                     .ok()
-                    .filter(|it| it.restored_at().is_some())
+                    .filter(|it| it.recovered_at().is_some())
             };
             let map = self.news.wait_for(restored).await;
-            let since = map.restored_at();
+            let since = map.recovered_at();
             let nodes = map.members().filter(|it| it.role != Role::Oracle);
             let strays: Vec<_> = nodes
                 .filter(|it| !found.contains(&(it.id, since)))
@@ -76,7 +76,7 @@ impl State {
     }
 
     fn relays_to_stray(&self, peer: &Address) -> Option<Vec<Address>> {
-        let map = self.map().ok().filter(|it| it.restored_at().is_some())?;
+        let map = self.map().ok().filter(|it| it.recovered_at().is_some())?;
         let mut nodes = map.members().filter(|it| it.role != Role::Oracle);
         let stray = nodes.find(|it| it.address == *peer)?;
         Some(map.relays(stray.id, peer))
@@ -87,7 +87,7 @@ impl State {
         let link = self.links.to(&node.address);
         let tell = |update| link.call(&News { update }, PATIENCE);
         let version = tell(Update::Steps(Vec::new())).await.ok()?;
-        if Some(version) >= map.restored_at() {
+        if Some(version) >= map.recovered_at() {
             return Some(version);
         }
         tell(Update::Whole(map.clone().into())).await.ok()

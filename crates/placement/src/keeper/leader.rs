@@ -84,7 +84,11 @@ impl Leader<'_> {
     }
 
     pub async fn stand(&self, Stand { node, from, to }: Stand) -> Result<Standing, Setback> {
-        self.propose(&Change::Stand { node, from, to }).await?;
+        let change = match to {
+            Standing::Evicted => Change::Evict(node),
+            _ => Change::Stand { node, from, to },
+        };
+        self.propose(&change).await?;
         let map = self.keeper.map()?;
         Ok(map
             .find_node(node)

@@ -61,6 +61,8 @@ pub(crate) enum Change {
     Restore(Box<ClusterMap>),
     /// This node has joined with this key, which is barred if it is removed.
     Identify(NodeId, KeyId),
+    /// Gives up a data node or an oracle while the map has a leader, and so begins a generation.
+    Evict(NodeId),
 }
 
 impl ClusterMap {
@@ -91,6 +93,10 @@ impl ClusterMap {
             Change::ReplaceOracle { evicted, spare } => self.replace_evicted_oracle(evicted, spare),
             Change::Restore(found) => self.restore(*found),
             Change::Identify(node, key) => self.identify(node, key),
+            Change::Evict(node) => {
+                let evicted = self.stand(node, Standing::Active, Standing::Evicted);
+                evicted.map(|()| self.begin_generation())
+            }
         };
         if made.is_some() {
             self.version += 1;

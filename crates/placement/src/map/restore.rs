@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use base::{NodeId, codec};
+use base::{Generation, NodeId, codec};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -75,9 +75,20 @@ impl ClusterMap {
         ancestor.is_none_or(|it| Some(it) == committed.lineage.0.back())
     }
 
-    /// The first version since the map last went on from a last copy, if it ever has.
-    pub fn restored_at(&self) -> Option<u64> {
+    /// Whoever is evicted may still run. So though no version is skipped, every node must be told, as
+    /// if the map had been restored.
+    pub(super) fn begin_generation(&mut self) {
+        self.skipped.push(self.version + 1..self.version + 1);
+    }
+
+    /// The first version of this generation, unless no node has ever been given up.
+    pub fn recovered_at(&self) -> Option<u64> {
         self.skipped.last().map(|versions| versions.end)
+    }
+
+    pub fn generation(&self) -> Generation {
+        // A frame has room for no more.
+        Generation(self.skipped.len().min(usize::from(u8::MAX - 1)) as u8)
     }
 
     /// Checks that `node`, which has acted on the version `saved`, may go by this one. If this is not
@@ -120,6 +131,21 @@ mod tests {
         let mut map = with(common.clone(), own);
         map.apply(Change::Restore(with(common, found).into()));
         map.nodes().iter().map(|it| it.name.clone()).collect()
+    }
+
+    #[test]
+    fn to_evict_a_node_from_a_map_that_is_led_begins_a_generation_and_skips_nothing() {
+        let oracle = Profile {
+            name: "o".into(),
+            role: Role::Oracle,
+            address: "o:1".into(),
+            sql_address: None,
+            zone: None,
+        };
+        let mut map = ClusterMap::founded(ClusterId(7), &[oracle]);
+        (0..2).for_each(|_| map.apply(Change::Evict(NodeId(1))));
+        assert_eq!((map.version(), map.recovered_at()), (1, Some(1)));
+        assert_eq!(map.generation(), Generation(1));
     }
 
     #[test]

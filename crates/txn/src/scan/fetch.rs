@@ -95,7 +95,9 @@ impl Fetches {
     }
 
     pub async fn next(&mut self) -> Result<Option<(usize, Fetched)>, TxnError> {
-        let next = self.pending.next().await.transpose()?;
+        let next = self.pending.next().await;
+        self.snapshot.check_generation(&self.shared)?;
+        let next = next.transpose()?;
         if let Some((_, fetched)) = &next
             && let [Selected::Rows(rows), ..] = &fetched.selected[..]
         {

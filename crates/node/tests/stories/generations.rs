@@ -1,0 +1,128 @@
+//! Nodes that were given up still run, and go on serving a coordinator that the others may not reach.
+
+use futures_util::future::join;
+use rpc::{Label, Method};
+use simhost::{Fate, Stream};
+use workload::connection::Connection;
+
+use crate::cluster::{A_WHILE, Cluster, DATA, ORACLES, integers, tell_catching};
+use crate::last_copy::{COUNT, add_to_every_row, count, fill};
+use crate::last_map::{cut_off_two_oracles, isolate_two_oracles, recover_through_the_last_oracle};
+use crate::last_of_a_split::lose_every;
+
+const BUGS: &[&str] = &["hear-of-no-generation", "outlive-a-generation"];
+const STRAY: &str = "coordinator-3";
+
+/// The coordinator joins through the two, and is cut off from all else while they are given up and
+/// a one is added to every row. It is never told by the last oracle, whose map does not list it.
+async fn lead_astray(cluster: &Cluster<'_>) -> Connection<Stream> {
+    fill(cluster).await;
+    cut_off_two_oracles(cluster).await;
+    let (network, stray) = (cluster.sim.network(), cluster.machine(STRAY));
+    let unreached = ["oracle-3", "operator"].map(|it| cluster.machine(it));
+    network.isolate(&stray, &unreached);
+    // It must not find out by asking in good time.
+    lose_every(cluster, Method::Map);
+    let mut astray = cluster.connect_through(STRAY).await;
+    assert_eq!(integers(&mut astray, COUNT).await, [20, 20]);
+    network.isolate(&stray, &DATA.map(|it| cluster.machine(it)));
+    recover_through_the_last_oracle(cluster).await;
+    add_to_every_row(cluster).await;
+    astray
+}
+
+/// Lets it reach `nodes` again while it is waiting for them, and later lets it ask for their maps.
+async fn let_back(cluster: &Cluster<'_>, nodes: &[&str]) {
+    let (network, stray) = (cluster.sim.network(), cluster.machine(STRAY));
+    cluster.sim.sleep(A_WHILE / 100).await;
+    network.heal();
+    isolate_two_oracles(cluster);
+    for unreached in [&["oracle-3", "operator"][..], &DATA].concat() {
+        if !nodes.contains(&unreached) {
+            network.cut(&stray, &cluster.machine(unreached));
+        }
+    }
+    cluster.sim.sleep(A_WHILE / 7).await;
+    network.release();
+}
+
+#[test]
+fn a_statement_whose_snapshot_came_from_the_evicted_is_run_again_with_a_true_one() {
+    tell_catching(BUGS, async |cluster| {
+        let mut astray = lead_astray(cluster).await;
+        let (read, ()) = join(integers(&mut astray, COUNT), let_back(cluster, &DATA)).await;
+        assert_eq!(read, [20, 40]);
+    });
+}
+
+#[test]
+fn so_is_one_that_reads_by_key_and_by_way_of_a_relay() {
+    tell_catching(BUGS, async |cluster| {
+        let mut astray = lead_astray(cluster).await;
+        let read = integers(&mut astray, "SELECT n FROM t WHERE id = 7");
+        let (read, ()) = join(read, let_back(cluster, &DATA[..1])).await;
+        assert_eq!(read, [2]);
+    });
+}
+
+#[test]
+fn a_transaction_keeps_no_snapshot_from_the_evicted_once_its_coordinator_knows_better() {
+    tell_catching(&["outlive-a-generation"], async |cluster| {
+        let mut astray = lead_astray(cluster).await;
+        astray.query("BEGIN; SELECT 1").await.unwrap();
+        let_back(cluster, &DATA).await;
+        cluster.settled().await;
+        let refusal = astray.query(COUNT).await.unwrap_err();
+        assert!(refusal.to_string().contains("gave up"), "{refusal}");
+        astray.query("ROLLBACK").await.unwrap();
+        assert_eq!(integers(&mut astray, COUNT).await, [20, 40]);
+    });
+}
+
+/// Gives up two data nodes that still run, and that only the connection's coordinator reaches.
+async fn recover_while_two_data_nodes_run(cluster: &Cluster<'_>) -> Connection<Stream> {
+    fill(cluster).await;
+    let mut between = cluster.connect_through("coordinator-2").await;
+    let others = [&ORACLES[..], &["data-3", "coordinator-1", "operator"]].concat();
+    let others = Vec::from_iter(others.iter().map(|it| cluster.machine(it)));
+    for evicted in &DATA[..2] {
+        (cluster.sim.network()).isolate(&cluster.machine(evicted), &others);
+    }
+    cluster.sim.sleep(A_WHILE / 2).await;
+    assert_eq!(integers(&mut between, COUNT).await, [20, 20]);
+    recover_through_the_last_oracle(cluster).await;
+    between
+}
+
+#[test]
+fn a_coordinator_reads_and_commits_nothing_at_two_evicted_copies_that_still_have_a_leader() {
+    tell_catching(&["keep-to-an-evicted-leader"], async |cluster| {
+        let mut between = recover_while_two_data_nodes_run(cluster).await;
+        add_to_every_row(cluster).await;
+        assert_eq!(integers(&mut between, COUNT).await, [20, 40]);
+        between.query("UPDATE t SET n = n + 1").await.unwrap();
+        assert_eq!(count(cluster).await, [20, 60]);
+    });
+}
+
+#[test]
+fn nor_does_one_that_gets_timestamps_and_no_news_of_the_map() {
+    tell_catching(&["hear-of-no-generation"], async |cluster| {
+        cluster.sim.network().intercept(|frame| {
+            let is_news = |it| {
+                matches!(
+                    it,
+                    Label::Request(Method::Heartbeat | Method::MapNews | Method::Relay, _)
+                )
+            };
+            let is_its = [frame.from, frame.to].contains(&"coordinator-2");
+            match is_its && rpc::labels(frame.bytes).any(is_news) {
+                true => Fate::Lose,
+                false => Fate::Deliver,
+            }
+        });
+        let mut between = recover_while_two_data_nodes_run(cluster).await;
+        add_to_every_row(cluster).await;
+        assert_eq!(integers(&mut between, COUNT).await, [20, 40]);
+    });
+}

@@ -14,7 +14,8 @@ the retention had passed, and was then emptied, new rows and all. A lost `DROP`,
   begun, only the rows that the lost statement had discarded go.
 
 **Test.** `lost_definitions::a_table_whose_truncation_was_lost_keeps_its_rows_however_long_the_shard_was_down`, with the planted bugs
-`heed-a-void-grave` and `purge-while-a-shard-is-down`, and `sieve::tests::a_purge_takes_no_version_that_is_later_than_the_drop`.
+`heed-a-void-grave` and `purge-while-a-shard-is-down`, and `sieve::tests::a_purge_takes_no_version_that_is_later_than_the_drop`. In
+`lost_definitions::a_copy_that_is_stale_beyond_the_retention_serves_and_loses_only_its_own_changes` the purge has run, and the homes have forgotten the copy's prepared rows.
 
 **Cost.** A table that really was dropped within the retention before a loss, or between the loss and `recover`, keeps its space for good. No
 dropped table is reclaimed while a shard is down. A grave's row has a second column, and the reckoners' messages a new field.

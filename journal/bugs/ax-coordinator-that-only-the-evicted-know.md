@@ -24,4 +24,4 @@ row that they do not hold, but answers from its cached catalog.
 **Test.** `crates/node/tests/stories/generations.rs`, its first three stories, with the planted bugs `hear-of-no-generation` and `outlive-a-generation`.
 
 **Cost.** A transaction that is open across a `recover` fails with `40001` at its next read or write, whichever shard that is at. The generation takes a byte of a
-frame's header that was zero or one, so a cluster that was never recovered sends what it did. It stops rising at 254, and only the earlier guards remain from then on. The map's log has one more command.
+frame's header that was zero or one. It stops rising at 254, and only the earlier guards remain from then on. The map's log has one more command.

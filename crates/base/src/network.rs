@@ -21,11 +21,6 @@ pub trait Network {
         Limits::default()
     }
 
-    /// The key by which peers know this node, if the cluster has certified one.
-    fn own_key(&self) -> Option<KeyId> {
-        None
-    }
-
     /// Says, for the whole process, which keys are [barred](Incoming::is_barred) as of this version
     /// of the cluster map. An older version than the last is ignored.
     fn bar(&self, _version: u64, _keys: Vec<KeyId>) {}
@@ -53,6 +48,11 @@ pub trait Incoming {
     /// Whether the peer may give an operator's orders. A network without credentials lets anyone.
     fn may_administer(&self) -> bool {
         true
+    }
+
+    /// The key that the peer has proved that it holds, if the cluster has certified that.
+    fn peer_key(&self) -> Option<KeyId> {
+        None
     }
 
     /// Whether the peer's key is that of a node which has been removed. This may change at any time.

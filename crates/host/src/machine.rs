@@ -187,10 +187,6 @@ impl Network for Machine {
         }
     }
 
-    fn own_key(&self) -> Option<KeyId> {
-        self.credentials.as_ref()?.own_key().map(KeyId)
-    }
-
     fn bar(&self, version: u64, keys: Vec<KeyId>) {
         if let Some(credentials) = &self.credentials {
             credentials.bar(version, keys.into_iter().map(|key| key.0).collect());

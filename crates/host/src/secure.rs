@@ -6,7 +6,7 @@ use std::time::Duration;
 use std::{io, net};
 
 use base::network::{Connection, Incoming, Listener};
-use base::{Address, LocalFuture};
+use base::{Address, KeyId, LocalFuture};
 use bytes::Bytes;
 use tls::{Credentials, Kind, Purpose, Stream};
 use tokio::net::TcpStream;
@@ -51,6 +51,10 @@ impl Incoming for Certified {
 
     fn may_administer(&self) -> bool {
         self.peer == Kind::Admin
+    }
+
+    fn peer_key(&self) -> Option<KeyId> {
+        self.peer_key.map(KeyId)
     }
 
     fn is_barred(&self) -> bool {

@@ -179,6 +179,16 @@ impl Enrolled {
         host::enrolment::keep_fresh(self.applicant.clone(), self.credentials.clone(), oracles)
     }
 
+    /// What a node does once it has been removed, so that its folder no longer holds the authority.
+    pub fn farewell(&self) -> impl FnOnce() + use<> {
+        let applicant = self.applicant.clone();
+        move || {
+            if let Err(error) = applicant.give_up_authority() {
+                tracing::warn!(%error, "cannot delete this node's copy of the authority's key");
+            }
+        }
+    }
+
     /// What a coordinator checks its clients' passwords with.
     pub fn authenticator(&self) -> postgres::Authenticator {
         let read = |name| files::read_secret(&self.applicant.folder.join(name));

@@ -4,6 +4,7 @@
 //! no moment at which a stranger could found the cluster instead.
 
 use std::fs;
+use std::io::ErrorKind;
 use std::time::{Duration, Instant};
 
 use anyhow::bail;
@@ -170,6 +171,16 @@ async fn enrol_founders(
                 named.retain(|it| !known.contains(it));
                 known.extend_from_slice(&named);
                 waiting.extend(named);
+            }
+            Err(error)
+                if error.kind() == ErrorKind::PermissionDenied
+                    && error.raw_os_error().is_none() =>
+            {
+                bail!(
+                    "the node at {oracle} is not given the authority: {error}\n\
+                 hint: to refill an oracle, or to found another cluster, start it with the token of \
+                 `ledgerline token --oracle`"
+                )
             }
             Err(error) if Instant::now() >= deadline => bail!(
                 "gave up waiting: the oracle at {oracle} does not answer: {error}; \

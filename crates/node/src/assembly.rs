@@ -24,6 +24,7 @@ pub struct Node {
     reporter: Reporter,
     placement: Option<placement::Client>,
     sql: Option<(postgres::Service, Front)>,
+    notary: Option<Rc<Notary>>,
 }
 
 impl Node {
@@ -44,6 +45,13 @@ impl Node {
     /// The newest version that a data node or coordinator has seen.
     pub fn map(&self) -> Option<Rc<ClusterMap>> {
         self.placement.as_ref().map(placement::Client::map)
+    }
+
+    /// Has an oracle `act` just before it halts, should it hear that it has been removed.
+    pub fn on_removal_of_oracle(&self, act: impl FnOnce() + 'static) {
+        if let Some(notary) = &self.notary {
+            notary.on_removal.set(Some(Box::new(act)));
+        }
     }
 
     /// Passes on the node's work, for a bounded time. The caller then ends the process.
@@ -129,7 +137,10 @@ impl Assembly {
         host.spawn(notary.clone().keep_up(links.clone(), keeper.clone()));
 
         let replicas = self.replicas(id, disk);
-        let node = self.clone().started(id, Some(replicas.clone()));
+        let node = Node {
+            notary: Some(notary.clone()),
+            ..self.clone().started(id, Some(replicas.clone()))
+        };
         self.host.clone().spawn(async move {
             let charter = notary.charter_when(|it| it.is_holder(id)).await;
             self.take_seat(&charter, &replicas, &keeper);
@@ -144,6 +155,7 @@ impl Assembly {
         oracle::serve(
             host,
             replicas,
+            &self.links,
             server,
             group(GroupId::ORACLE),
             settings.oracle,
@@ -254,6 +266,7 @@ impl Assembly {
             reporter: self.reporter,
             placement: None,
             sql: None,
+            notary: None,
         }
     }
 }

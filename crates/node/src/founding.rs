@@ -8,7 +8,7 @@ use std::time::Duration;
 use base::{Address, ClusterId, Host, NodeId, Signal};
 use futures_util::future::{join_all, select};
 use placement::messages::{PATIENCE, Setback};
-use placement::{Council, Keeper, Membership, Reporter};
+use placement::{Council, Keeper, Membership, Refusal, Reporter};
 use rpc::{Links, Message, Method, Request, Server};
 use serde::{Deserialize, Serialize};
 use storage::Log;
@@ -59,6 +59,7 @@ pub(crate) struct Notary {
     is_asked_to_found: Cell<bool>,
     /// The founder has been told where this oracle stands since it last began to ask the others.
     has_told_founder: Cell<bool>,
+    pub on_removal: Cell<Option<Box<dyn FnOnce()>>>,
 }
 
 impl Notary {
@@ -81,6 +82,7 @@ impl Notary {
             kept: Signal::default(),
             is_asked_to_found: Cell::new(false),
             has_told_founder: Cell::new(false),
+            on_removal: Cell::default(),
         });
         let this = notary.clone();
         server.on_request(move |purpose: AskStance, responder| {
@@ -159,7 +161,13 @@ impl Notary {
             let from_others = pin!(self.learn_from_others(known.clone(), &links));
             let (charter, _) = select(from_map, from_others).await.factor_first();
             if charter != known {
-                self.host.or_halt(self.keep(charter).await);
+                let kept = self.keep(charter).await;
+                if let Err(StartError::Refused(Refusal::Removed)) = kept
+                    && let Some(act) = self.on_removal.take()
+                {
+                    act();
+                }
+                self.host.or_halt(kept);
             }
         }
     }

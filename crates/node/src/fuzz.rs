@@ -50,6 +50,7 @@ fn bodies_of(method: Method) -> Bodies {
         Method::Timestamps => oracle::fuzz::TIMESTAMPS,
         Method::ChangeCatalog => oracle::fuzz::CHANGE_CATALOG,
         Method::LeapCatalog => oracle::fuzz::LEAP_CATALOG,
+        Method::WallClock => oracle::fuzz::WALL_CLOCK,
         Method::Heartbeat => placement::fuzz::HEARTBEAT,
         Method::Waits => Bodies::request::<shard::deadlock::Waits>(),
         Method::Hold => Bodies::request::<shard::history::Hold>(),

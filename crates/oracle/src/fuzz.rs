@@ -3,12 +3,15 @@
 use rpc::fuzz::{Bodies, round_trip};
 
 use crate::machine::Command;
-use crate::protocol::{ChangeCatalog, LeapCatalog, Second, Timestamps, UnconfirmedTimestamps};
+use crate::protocol::{
+    ChangeCatalog, LeapCatalog, Second, Timestamps, UnconfirmedTimestamps, WallClock,
+};
 
 pub const TIMESTAMPS: Bodies = Bodies::request::<Timestamps>();
 pub const LEAP_CATALOG: Bodies = Bodies::request::<LeapCatalog>();
 pub const CHANGE_CATALOG: Bodies = Bodies::request::<ChangeCatalog>();
 pub const UNCONFIRMED_TIMESTAMPS: Bodies = Bodies::request::<UnconfirmedTimestamps>();
+pub const WALL_CLOCK: Bodies = Bodies::request::<WallClock>();
 pub const SECOND: Bodies = Bodies::request::<Second>();
 
 /// Reads any bytes as a command of the oracle's log.

@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use base::{GroupId, Host, Timestamp, codec};
 use replica::{Deposed, GroupSpec, Leadership, Replicas, StateMachine};
-use rpc::Server;
+use rpc::{Links, Server};
 use serde::{Deserialize, Serialize};
 use storage::{Batch, DiskError, Space, View};
 
 use crate::primary::Primary;
 use crate::protocol::{
-    ChangeCatalog, LeapCatalog, NotPrimary, Second, Timestamps, UnconfirmedTimestamps,
+    ChangeCatalog, LeapCatalog, NotPrimary, Second, Timestamps, UnconfirmedTimestamps, WallClock,
 };
 use crate::{CatalogEpoch, Settings};
 
@@ -50,12 +50,15 @@ pub fn salvage_commands(last_used: Timestamp) -> Vec<Vec<u8>> {
 pub fn serve(
     host: &Host,
     replicas: &Replicas,
+    links: &Links,
     server: &Server,
     group: GroupSpec,
     settings: Settings,
 ) {
     let machine = Machine {
         host: host.clone(),
+        replicas: replicas.clone(),
+        links: links.clone(),
         settings,
         limits: Limits::default(),
         primary: Rc::default(),
@@ -73,6 +76,8 @@ pub fn serve(
         })
     });
     server.serve(move |Second| ready(standby.testimony(GroupId::ORACLE)));
+    let clock = host.clone();
+    server.on_request(move |WallClock, responder| responder.reply(&clock.wall_clock()));
     let same_door = door.clone();
     server.serve(move |Timestamps { count }| {
         (door.clone()).ask(async move |primary: Rc<Primary>| primary.timestamps(count).await)
@@ -120,6 +125,8 @@ impl Door {
 
 struct Machine {
     host: Host,
+    replicas: Replicas,
+    links: Links,
     settings: Settings,
     limits: Limits,
     primary: Rc<RefCell<Option<Rc<Primary>>>>,
@@ -153,7 +160,9 @@ impl StateMachine for Machine {
 
     fn lead(&mut self, leadership: Leadership) {
         let primary = Primary::new(&self.host, leadership, self.limits, self.settings.window);
-        self.primary.replace(Some(Rc::new(primary)));
+        let (primary, replicas) = (Rc::new(primary), self.replicas.clone());
+        (self.host).spawn(primary.clone().keep_time(replicas, self.links.clone()));
+        self.primary.replace(Some(primary));
     }
 
     fn bequeath(&mut self) {

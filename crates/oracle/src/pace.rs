@@ -8,6 +8,8 @@ use base::{Instant, Timestamp};
 const SLEW: u32 = 10;
 /// A new primary follows its wall clock this far ahead at once, to make up for an outage.
 const MAX_LEAP: Duration = Duration::from_secs(60 * 60);
+/// Clocks agree if they are no further apart than this.
+const MAX_SKEW: Duration = Duration::from_secs(60);
 
 /// A time that advances with the monotonic clock, and leans towards the wall clock.
 pub struct Pace {
@@ -24,6 +26,20 @@ impl Pace {
             _ => wall.clamp(earlier, earlier + MAX_LEAP),
         };
         Self { time, read_at: now }
+    }
+
+    /// Whether the wall clock is further ahead than a new primary goes on its own word.
+    pub fn is_far_behind(&self, wall_clock: Duration) -> bool {
+        Timestamp::ZERO + wall_clock > self.time + MAX_SKEW
+    }
+
+    /// Goes all the way to the wall clock, if there are `others` and all of them agree with it.
+    pub fn catch_up(&mut self, now: Instant, wall_clock: Duration, others: &[Duration]) {
+        let agrees = |other: &Duration| other.abs_diff(wall_clock) <= MAX_SKEW;
+        if !others.is_empty() && others.iter().all(agrees) {
+            self.time = self.time.max(Timestamp::ZERO + wall_clock);
+            self.read_at = now;
+        }
     }
 
     pub fn read(&mut self, now: Instant, wall_clock: Duration) -> Timestamp {

@@ -5,17 +5,27 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use base::{Host, Signal, Timestamp, codec};
-use replica::{Deposed, Leadership};
+use futures_util::future::try_join_all;
+use replica::{Deposed, Leadership, Member, Replicas};
+use rpc::Links;
 
 use crate::machine::{Command, Limits};
 use crate::pace::Pace;
+use crate::protocol::WallClock;
 use crate::{CatalogEpoch, Stamp};
+
+/// How long the other oracles have to say what time it is.
+const CLOCK_PATIENCE: Duration = Duration::from_millis(200);
+/// An idle primary logs a ceiling this often, which is well within what a successor makes up for.
+const IDLE_RESERVATION: Duration = Duration::from_secs(20 * 60);
 
 pub struct Primary {
     host: Host,
     leadership: Leadership,
     window: Duration,
     pace: RefCell<Pace>,
+    is_pace_set: Cell<bool>,
+    pace_set: Signal,
     /// Every timestamp issued so far, by any primary, is at or below this.
     issued: Cell<Timestamp>,
     /// The log holds a ceiling at least this high.
@@ -31,16 +41,45 @@ impl Primary {
         if base::planted!("oracle-forgets-ceiling") {
             limits.ceiling = Timestamp::ZERO;
         }
+        let pace = Pace::resume(limits.ceiling, host.now(), host.wall_clock());
         Self {
             host: host.clone(),
             leadership,
             window,
-            pace: Pace::resume(limits.ceiling, host.now(), host.wall_clock()).into(),
+            is_pace_set: Cell::new(!pace.is_far_behind(host.wall_clock())),
+            pace_set: Signal::default(),
+            pace: pace.into(),
             issued: limits.ceiling.into(),
             reserved: limits.ceiling.into(),
             is_reserving: false.into(),
             reservation_ended: Signal::default(),
             catalog: limits.catalog.into(),
+        }
+    }
+
+    /// Keeps the ceiling near the wall clock for as long as this is the primary. After a long outage
+    /// one clock cannot tell whether it has been stepped, so it first asks all the others.
+    pub async fn keep_time(self: Rc<Self>, replicas: Replicas, links: Links) {
+        if !self.is_pace_set.get() {
+            let ask = |it: &Member| links.to(&it.address).call(&WallClock, CLOCK_PATIENCE);
+            let calls = Vec::from_iter(replicas.neighbours().iter().map(ask));
+            if let Ok(others) = try_join_all(calls).await
+                && !base::planted!("ask-no-other-clock")
+            {
+                let (now, wall_clock) = (self.host.now(), self.host.wall_clock());
+                self.pace.borrow_mut().catch_up(now, wall_clock, &others);
+            }
+            self.is_pace_set.set(true);
+            self.pace_set.notify();
+        }
+        let (host, primary) = (self.host.clone(), Rc::downgrade(&self));
+        drop(self);
+        while !base::planted!("let-an-idle-ceiling-age") {
+            host.sleep(IDLE_RESERVATION).await;
+            match primary.upgrade() {
+                Some(primary) if primary.issue(1).await.is_ok() => {}
+                _ => return,
+            }
         }
     }
 
@@ -87,6 +126,9 @@ impl Primary {
 
     /// Returns the first of `count` fresh timestamps, having run no other task since taking them.
     async fn issue(self: &Rc<Self>, count: u32) -> Result<Timestamp, Deposed> {
+        if !self.is_pace_set.get() {
+            self.pace_set.wait_until(|| self.is_pace_set.get()).await;
+        }
         let (now, wall_clock) = (self.host.now(), self.host.wall_clock());
         let time = self.pace.borrow_mut().read(now, wall_clock);
         let attempt = || {

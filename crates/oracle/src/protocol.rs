@@ -1,5 +1,7 @@
 //! What clients ask of the primary, and of a standby.
 
+use std::time::Duration;
+
 use base::Address;
 use replica::{Claim, Testimony};
 use rpc::{Message, Method, Request};
@@ -30,6 +32,10 @@ pub struct ChangeCatalog;
 /// The same, for an epoch that [has leapt](crate::CatalogEpoch::has_leapt_since).
 #[derive(Serialize, Deserialize)]
 pub struct LeapCatalog;
+
+/// Asks another oracle what its wall clock says.
+#[derive(Serialize, Deserialize)]
+pub struct WallClock;
 
 /// Names the oracle that most likely is the primary, if that is known.
 #[derive(Debug, Serialize, Deserialize)]
@@ -75,4 +81,12 @@ impl Message for Second {
 
 impl Request for Second {
     type Reply = Option<Testimony>;
+}
+
+impl Message for WallClock {
+    const METHOD: Method = Method::WallClock;
+}
+
+impl Request for WallClock {
+    type Reply = Duration;
 }

@@ -13,7 +13,7 @@ use std::cell::{Cell, RefCell, RefMut};
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{Address, Host, ShardId, Signal};
+use base::{Address, Host, KeyId, ShardId, Signal};
 use replica::{Founding, GroupSpec, Leadership, Replicas};
 use rpc::{Links, Server};
 
@@ -74,7 +74,10 @@ impl Keeper {
             news: Signal::default(),
         });
         let this = state.clone();
-        server.serve(move |join| this.clone().join(join));
+        server.on_request(move |join: Join, responder| {
+            let reply = this.clone().join(join, responder.caller_key());
+            (this.host).spawn(async move { responder.reply(&reply.await) });
+        });
         let this = state.clone();
         server.serve(move |request| this.clone().lay_out(request));
         let this = state.clone();
@@ -157,8 +160,8 @@ impl State {
         })
     }
 
-    async fn join(self: Rc<Self>, join: Join) -> JoinReply {
-        let outcome = async { self.leader()?.admit(&join).await }.await;
+    async fn join(self: Rc<Self>, join: Join, key: Option<KeyId>) -> JoinReply {
+        let outcome = async { self.leader()?.admit(&join, key).await }.await;
         if !matches!(outcome, Err(Setback::Refused(_))) {
             self.roll.borrow_mut().note(join.report, self.host.now());
         }

@@ -4,7 +4,7 @@ use std::cell::{Cell, OnceCell, RefCell};
 use std::fmt::Display;
 use std::rc::Rc;
 
-use base::{Address, BootId, ClusterId, GroupId, Host, KeyId};
+use base::{Address, BootId, ClusterId, GroupId, Host};
 use replica::{ReplicaStatus, Replicas, Sickness, VouchError};
 use rpc::{Outages, Server};
 use serde::{Deserialize, Serialize};
@@ -19,7 +19,6 @@ const MAX_UNREACHABLE: usize = 16;
 pub struct Report {
     pub profile: Profile,
     pub boot: BootId,
-    pub key: Option<KeyId>,
     /// `None` until its disk, or else an oracle, has told it.
     pub cluster: Option<ClusterId>,
     /// Of a data node's or a coordinator's copy of the map. Zero if it has none.
@@ -47,7 +46,6 @@ type MapSource = Box<dyn Fn() -> Rc<ClusterMap>>;
 struct State {
     profile: Profile,
     boot: BootId,
-    key: Option<KeyId>,
     outages: Outages,
     cluster: Cell<Option<ClusterId>>,
     map: RefCell<Option<MapSource>>,
@@ -61,7 +59,6 @@ impl Reporter {
         let reporter = Self(Rc::new(State {
             profile,
             boot: BootId(host.random()),
-            key: host.network().own_key(),
             outages,
             cluster: Cell::default(),
             map: RefCell::default(),
@@ -134,7 +131,6 @@ impl Reporter {
         Report {
             profile: self.0.profile.clone(),
             boot: self.0.boot,
-            key: self.0.key,
             cluster: self.0.cluster.get(),
             map_version: self.map().map_or(0, |map| map.version()),
             starting: self.0.starting.borrow().clone(),

@@ -239,7 +239,7 @@ impl Replicas {
     }
 
     /// The other members of this node's groups, each once.
-    fn neighbours(&self) -> Vec<Member> {
+    pub fn neighbours(&self) -> Vec<Member> {
         let mut members: Vec<_> =
             self.with_groups(|groups| groups.values().flat_map(Group::members).cloned().collect());
         members.retain(|member| member.node != self.context.node);

@@ -68,6 +68,9 @@ pub enum Method {
 
     // From a shard to its heir.
     Muster,
+
+    // Between oracles.
+    WallClock,
 }
 
 impl Method {
@@ -83,6 +86,12 @@ impl Method {
                 | Self::Recover
                 | Self::LeapCatalog
         )
+    }
+
+    /// A node is known by the key with which it joins, so it must not borrow a relay's. Nor may it
+    /// hide a join in a parcel for a second relay.
+    pub fn may_be_relayed(self) -> bool {
+        !matches!(self, Self::Join | Self::Relay)
     }
 
     /// Whether this may pass between a node of a cluster and a process that has no cluster.

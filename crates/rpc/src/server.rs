@@ -12,7 +12,7 @@ use base::effort::{self, BUDGET, Fault, SLICE};
 use base::host::Pool;
 use base::network::{Connection, Incoming, Listener};
 use base::waiting::Observer;
-use base::{Address, ClusterId, HashMap, SharedCell};
+use base::{Address, ClusterId, HashMap, KeyId, SharedCell};
 use futures_lite::future::or;
 use serde::Serialize;
 use tokio::sync::oneshot;
@@ -39,6 +39,7 @@ pub struct Server {
 /// The other end of one connection.
 struct Peer {
     outbox: Outbox,
+    key: Option<KeyId>,
     /// A handler learns that its call is cancelled when the call's entry is dropped.
     cancellable: SharedCell<HashMap<CallId, oneshot::Sender<()>>>,
 }
@@ -58,6 +59,11 @@ impl<Reply: Serialize> Responder<Reply> {
     /// Tells the caller's [`Observer`](base::waiting::Observer) that the reply may be long in coming.
     pub fn say_waiting(&self) {
         self.caller.say_waiting();
+    }
+
+    /// The key of whoever is at the other end of the connection, which may be a relay.
+    pub fn caller_key(&self) -> Option<KeyId> {
+        self.caller.peer.upgrade()?.key
     }
 
     pub fn reply(self, reply: &Reply) {
@@ -211,6 +217,7 @@ impl Server {
         let endpoint = self.links.endpoint();
         let peer = Rc::new(Peer {
             outbox: Outbox::new(endpoint.host.limits()),
+            key: connection.incoming.peer_key(),
             cancellable: SharedCell::default(),
         });
         let sending = peer.outbox.pour_into(connection.outgoing, endpoint, None);
@@ -293,7 +300,7 @@ impl Server {
 fn pass_on(links: &Links, mut body: &[u8], caller: Option<Caller>) -> Result<(), Malformed> {
     let hop: Hop = codec::take(&mut body)?;
     // The peer will take the parcel for this node's own, so this node must have judged its sender.
-    if !links.endpoint().host.network().knows_barred_keys() {
+    if !links.endpoint().host.network().knows_barred_keys() || !hop.method.may_be_relayed() {
         return Ok(());
     }
     let (wire, body) = (links.onward_wire(&hop), Verbatim(body));

@@ -247,6 +247,26 @@ fn a_cut_link_goes_by_way_of_a_relay_and_is_reported_until_it_is_mended() {
     });
 }
 
+/// The peer would take the relay's key for the caller's.
+#[test]
+fn no_relay_passes_on_a_request_to_join() {
+    #[derive(Serialize, Deserialize)]
+    struct Join;
+    impl Message for Join {
+        const METHOD: Method = Method::Join;
+    }
+    impl Request for Join {
+        type Reply = ();
+    }
+    tell(async |peers, _| {
+        let (link, _links) = peers.link_by_way_of(&[&peers.sim.machine("relay")]);
+        assert_eq!(link.call(&Join, SECOND).await, Err(CallError::NotServed));
+        peers.sim.network().cut(&peers.caller, &peers.server);
+        peers.insist(&link).await;
+        assert_eq!(link.call(&Join, SECOND).await, Err(CallError::TimedOut));
+    });
+}
+
 #[test]
 fn a_detour_whose_relay_dies_finds_another() {
     tell(async |peers, _| {

@@ -149,7 +149,7 @@ impl Seat {
             last_heir: holding.last_heir,
             wards: state.wards().map(|it| it.heir.route.shard).collect(),
             bytes: holding.sizes.total_bytes(),
-            last_used: state.last_commit.max(state.lease),
+            last_used: (state.last_commit.max(state.lease)).max(state.bounds.cutoff),
             requests_per_second: self.leader().and_then(|it| it.meter.per_second(now)),
         }
     }

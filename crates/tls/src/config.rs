@@ -116,7 +116,6 @@ pub(crate) struct Configs {
     /// One for each [`Purpose`].
     pub calling: [Arc<ClientConfig>; Purpose::ALL.len()],
     pub sql: SqlServer,
-    pub own_key: Option<u128>,
 }
 
 impl Configs {
@@ -141,7 +140,6 @@ impl Configs {
         calling.resumption = Resumption::disabled();
         calling.enable_sni = false;
         Ok(Self {
-            own_key: own.claims.key_id(),
             answering: finish(answering, &Purpose::ALL.map(Purpose::protocol)),
             calling: Purpose::ALL.map(|purpose| {
                 let mut config = calling.clone();

@@ -81,11 +81,6 @@ impl Credentials {
         lock(&self.0.configs).sql.clone()
     }
 
-    /// A hash of this process's key, if the cluster has certified that.
-    pub fn own_key(&self) -> Option<u128> {
-        lock(&self.0.configs).own_key
-    }
-
     /// Replaces the list of keys that are no longer believed, unless this `version` of it is older.
     pub fn bar(&self, version: u64, keys: BTreeSet<u128>) {
         let mut barred = lock(&self.0.barred);
@@ -168,6 +163,12 @@ impl Credentials {
 }
 
 impl<S> Stream<S> {
+    /// Whether the peer has shown a token that was made after its cluster was founded.
+    pub(crate) fn has_latecomer(&self) -> bool {
+        let claims = self.peer_certificate().and_then(Claims::of);
+        claims.is_some_and(|it| it.name == crate::token::LATECOMER)
+    }
+
     /// A hash of the peer's key, if the cluster has certified that.
     pub fn peer_key(&self) -> Option<u128> {
         Claims::of(self.peer_certificate()?)?.key_id()

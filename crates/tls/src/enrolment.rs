@@ -6,8 +6,8 @@
 //! applicant shows      it applies to                  and is granted
 //! a token              an oracle                      a certificate
 //! an oracle's token    an oracle                      a certificate, and the authority
-//! any token            `ledgerline init`, which       a certificate, and the authority
-//!                      calls the founding oracles
+//! any token from       `ledgerline init`, which       a certificate, and the authority
+//! before the founding  calls the founding oracles
 //! its certificate      an oracle                      a fresh one, for the same key and names
 //! ```
 //!
@@ -29,7 +29,8 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use crate::authority::{Subject, new_key};
 use crate::certificate::Claims;
 use crate::{
-    Authority, Caller, Credentials, Error, Kind, NODE_LIFETIME, OperatorFolder, Token, files,
+    Authority, Caller, Credentials, Error, Kind, NODE_LIFETIME, OperatorFolder, Stream, Token,
+    files,
 };
 
 /// A node as its certificate will describe it, and the folder in which it will keep that.
@@ -143,6 +144,15 @@ impl Applicant {
         self.folder.join(files::AUTHORITY).exists()
     }
 
+    /// For an oracle that has been removed. An operator's folder keeps its own.
+    pub fn give_up_authority(&self) -> io::Result<()> {
+        let is_an_operators = OperatorFolder::at(&self.folder).password_path().exists();
+        match self.has_authority() && !is_an_operators {
+            true => std::fs::remove_file(self.folder.join(files::AUTHORITY)),
+            false => Ok(()),
+        }
+    }
+
     fn application(&self) -> Result<Application, Error> {
         let path = self.folder.join(files::NODE.key);
         let key = match files::if_present(files::read_secret(&path))? {
@@ -218,9 +228,14 @@ pub async fn answer(
 
 /// Answers, as `ledgerline init`, a founding oracle. Returns the oracles that it was told to join.
 pub async fn bootstrap(
-    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    stream: &mut Stream<impl AsyncRead + AsyncWrite + Unpin>,
     operator: &OperatorFolder,
 ) -> io::Result<Vec<String>> {
+    // The operator's folder may be a copy from before the founding, and the true oracles down.
+    if stream.has_latecomer() {
+        let why = "its token was made after the cluster was already founded";
+        return Err(io::Error::new(ErrorKind::PermissionDenied, why));
+    }
     let application: Application = receive(stream).await?;
     let grant = grant(operator.path(), &application, NODE_LIFETIME).map_err(io::Error::other)?;
     send(stream, &Verdict::Ok(grant)).await?;

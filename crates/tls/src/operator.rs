@@ -17,6 +17,7 @@ use rustls::pki_types::PrivatePkcs8KeyDer;
 
 use crate::authority::{Subject, new_key, random};
 use crate::config::{Configs, Identity};
+use crate::token::LATECOMER;
 use crate::{Authority, Credentials, Error, Kind, Token, credentials, files};
 
 const PASSWORD: &str = "password";
@@ -91,7 +92,11 @@ impl OperatorFolder {
     }
 
     pub fn token(&self, kind: Kind, lifetime: Duration) -> Result<Token, Error> {
-        Token::issue(&self.authority()?, kind, lifetime)
+        let name = match kind == Kind::Joiner && self.founded_path().exists() {
+            true => LATECOMER,
+            false => kind.unit(),
+        };
+        Token::issue(&self.authority()?, kind, name, lifetime)
     }
 
     /// What a command shows to the cluster.

@@ -17,6 +17,8 @@ use crate::{Authority, Credentials, Error, Kind};
 pub const TOKEN_LIFETIME: Duration = Duration::from_hours(24);
 /// Lets people, and scanners for leaked secrets, see what this is.
 pub(crate) const PREFIX: &str = "ledgerline-join-1.";
+/// The name in a plain token that was made after its cluster was founded.
+pub(crate) const LATECOMER: &str = "ledgerline-latecomer";
 
 /// A certificate that expires, with its key. It pins the authority by holding its certificate.
 #[derive(Serialize, Deserialize)]
@@ -27,11 +29,16 @@ pub struct Token {
 }
 
 impl Token {
-    pub fn issue(authority: &Authority, kind: Kind, lifetime: Duration) -> Result<Self, Error> {
+    pub(crate) fn issue(
+        authority: &Authority,
+        kind: Kind,
+        name: &str,
+        lifetime: Duration,
+    ) -> Result<Self, Error> {
         let key = new_key()?;
         let subject = Subject {
             kind,
-            name: kind.unit(),
+            name,
             hosts: &[],
             lifetime,
         };

@@ -5,7 +5,8 @@ use std::time::Duration;
 use base::ShardId;
 use futures_util::future::join;
 use node::ClusterStatus;
-use simhost::Stream;
+use rpc::{Label, Method};
+use simhost::{Fate, Stream};
 use workload::connection::Connection;
 
 use crate::cluster::{A_WHILE, Cluster, ORACLES, integers, tell, tell_catching};
@@ -99,6 +100,51 @@ fn a_table_whose_truncation_was_lost_keeps_its_rows_however_long_the_shard_was_d
         .await;
         cluster.sim.sleep(3 * RETENTION).await;
         assert_eq!(integers(&mut connection, COUNT).await, [200]);
+    });
+}
+
+/// By then the other shards have purged the table, and the homes forgotten how every transaction ended.
+#[test]
+fn a_copy_that_is_stale_beyond_the_retention_serves_and_loses_only_its_own_changes() {
+    for shard in [CATALOG, OIDS, ShardId(0)] {
+        tell(async |cluster| {
+            let mut connection = fill(cluster).await;
+            let create = "CREATE TABLE u (id int PRIMARY KEY, n int); \
+                          INSERT INTO u SELECT generate_series(1, 100), 0";
+            run(&mut connection, create).await;
+            // The copy is left with prepared rows.
+            lose_every_message(cluster, Method::Finish);
+            run(&mut connection, "UPDATE u SET n = 1").await;
+            lose_two_copies(cluster, shard, async {
+                cluster.sim.network().release();
+                run(&mut connection, "UPDATE u SET n = 2; TRUNCATE t").await;
+                for _ in 0..5 {
+                    cluster.sim.sleep(RETENTION).await;
+                    run(&mut connection, "UPDATE u SET n = 2").await;
+                }
+            })
+            .await;
+            recover(cluster).await;
+            let mut connection = cluster.connect().await;
+            let rows = "SELECT count(*), count(*) FILTER (WHERE n = 2) FROM u";
+            let [all, kept] = integers(&mut connection, rows).await;
+            assert!(all == 100 && (60..100).contains(&kept), "{all} {kept}");
+            let anew =
+                "UPDATE u SET n = 2; DELETE FROM t; INSERT INTO t SELECT generate_series(1, 100)";
+            run(&mut connection, anew).await;
+            cluster.sim.sleep(3 * RETENTION).await;
+            assert_eq!(integers(&mut connection, rows).await, [100, 100]);
+            assert_eq!(integers(&mut connection, COUNT).await, [100]);
+        });
+    }
+}
+
+fn lose_every_message(cluster: &Cluster<'_>, lost: Method) {
+    cluster.sim.network().intercept(move |frame| {
+        match rpc::labels(frame.bytes).any(|it| it == Label::Message(lost)) {
+            true => Fate::Lose,
+            false => Fate::Deliver,
+        }
     });
 }
 

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use base::{GroupId, NodeId, ShardId, codec};
+use base::{GroupId, KeyId, NodeId, ShardId, codec};
 use replica::{Deposed, Leadership, Replicas};
 
 use super::State;
@@ -22,7 +22,12 @@ pub(super) struct Leader<'a> {
 }
 
 impl Leader<'_> {
-    pub async fn admit(&self, join: &Join) -> Result<(NodeId, Rc<ClusterMap>), Setback> {
+    /// `key` is the one that the applicant's connection has proved.
+    pub async fn admit(
+        &self,
+        join: &Join,
+        key: Option<KeyId>,
+    ) -> Result<(NodeId, Rc<ClusterMap>), Setback> {
         let (host, nodes) = (&self.keeper.host, self.keeper.map()?.nodes().len());
         let turn = self.keeper.door.take_turn(host.now(), nodes);
         host.sleep_until(turn.ok_or(Setback::Crowded)?).await;
@@ -42,7 +47,7 @@ impl Leader<'_> {
         }
         let map = self.keeper.map()?;
         let id = map.recognise(applicant)?;
-        let key = join.report.key.filter(|_| applicant.role != Role::Oracle);
+        let key = key.filter(|_| applicant.role != Role::Oracle);
         if let Some(key) = key.filter(|key| map.node(id).key != Some(*key)) {
             self.propose(&Change::Identify(id, key)).await?;
         }

@@ -77,7 +77,6 @@ impl Watch {
                     unreachable: Vec::new(),
                     profile: node.profile(),
                     boot: BootId(1),
-                    key: None,
                     starting: None,
                     replicas: replicas.collect(),
                     shards: shards.collect(),

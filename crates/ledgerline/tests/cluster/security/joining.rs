@@ -9,7 +9,7 @@ use tls::{Kind, TOKEN_LIFETIME, Token, files};
 use super::fleet::Fleet;
 use crate::bad_input::assert_refused;
 use crate::commands::printed;
-use crate::fixture::eventually;
+use crate::fixture::{TestCluster, eventually};
 
 fn files_under(folder: &Path) -> Vec<PathBuf> {
     let within = |path: PathBuf| match path.is_dir() {
@@ -106,7 +106,23 @@ async fn init_gives_no_plain_token_the_authority_of_a_founded_cluster() {
     fleet.kill("oracle-2");
     fleet.kill("oracle-3");
     assert_refused(fleet.run("init"), "already founded");
+    // And then only the token, as if the folder had been restored from its first backup.
+    fs::remove_file(fleet.operator().founded_path()).unwrap();
+    assert_refused(fleet.run("init --wait 5"), "already founded");
     assert!(!folder.join("certs/authority.pem").exists());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_oracle_that_is_removed_deletes_its_copy_of_the_authority() {
+    let cluster = TestCluster::start().await;
+    let folder = cluster.operator().unwrap().path().to_owned();
+    let holds_authority = |name| folder.join(name).join(files::AUTHORITY).exists();
+    assert!(holds_authority("oracle-1"));
+    printed(cluster.command("local add --role oracle"));
+    printed(cluster.command("node remove oracle-1"));
+    let is_gone = || (!holds_authority("oracle-1")).then_some(());
+    eventually("it is deleted", is_gone).await;
+    assert!(holds_authority("oracle-2") && holds_authority("oracle-4") && holds_authority(""));
 }
 
 #[tokio::test(flavor = "multi_thread")]

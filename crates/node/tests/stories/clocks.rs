@@ -1,0 +1,65 @@
+//! Hours go by in which no timestamp is issued.
+
+use std::time::Duration;
+
+use simhost::Sim;
+
+use crate::cluster::{Cluster, ORACLES, everyone, integers, tell, tell_catching};
+
+const HOUR: Duration = Duration::from_secs(60 * 60);
+
+/// How many minutes timestamps are behind the coordinator's wall clock.
+async fn minutes_behind(cluster: &Cluster<'_>) -> i64 {
+    let lag = "SELECT ((extract(epoch FROM now()) - ledgerline.now() / 1e9) / 60)::bigint";
+    integers::<1>(&mut cluster.connect().await, lag).await[0]
+}
+
+#[test]
+fn timestamps_tell_the_time_after_a_night_without_power() {
+    tell_catching(&["ask-no-other-clock"], async |cluster| {
+        cluster.found().await;
+        assert_eq!(minutes_behind(cluster).await, 0);
+        cluster.crash(&everyone());
+        for name in everyone() {
+            cluster.machine(name).set_wall_clock_forward(12 * HOUR);
+        }
+        cluster.start(&everyone());
+        assert_eq!(minutes_behind(cluster).await, 0);
+    });
+}
+
+#[test]
+fn two_clocks_that_are_stepped_alike_throw_timestamps_ahead_by_an_hour_at_most() {
+    tell(async |cluster| {
+        cluster.found().await;
+        assert_eq!(minutes_behind(cluster).await, 0);
+        cluster.crash(&ORACLES);
+        for name in &ORACLES[..2] {
+            cluster.machine(name).set_wall_clock_forward(1000 * HOUR);
+        }
+        cluster.start(&ORACLES);
+        assert!(minutes_behind(cluster).await >= -2 * 60);
+    });
+}
+
+#[test]
+fn timestamps_tell_the_time_when_a_primary_dies_that_has_long_been_idle() {
+    let lag = || {
+        let sim = &Sim::new(0);
+        sim.run(async {
+            let cluster = &Cluster::new(sim);
+            cluster.found().await;
+            assert_eq!(minutes_behind(cluster).await, 0);
+            cluster.crash(&["coordinator-1"]);
+            sim.sleep(HOUR + HOUR / 6).await;
+            let primary = cluster.admin().status().await.unwrap().oracle.leader;
+            cluster.crash(&[&primary.unwrap()]);
+            minutes_behind(cluster).await
+        })
+    };
+    assert_eq!(lag(), 0);
+    base::probe::plant(Some("let-an-idle-ceiling-age"));
+    let planted = lag();
+    base::probe::plant(None);
+    assert!(planted > 0);
+}

@@ -3,10 +3,12 @@
 use base::{GroupId, ShardId};
 use futures_util::future::join;
 use node::{RecoverError, RecoveryPlan, Refusal, SplitOrder, StartError};
+use rpc::Method;
 
 use crate::cluster::{
     A_WHILE, Cluster, DATA, ORACLES, everyone, has_leaders, integers, tell, tell_catching,
 };
+use crate::last_of_a_split::lose_every;
 
 pub const COUNT: &str = "SELECT count(*), sum(n) FROM t";
 
@@ -206,6 +208,7 @@ fn copies_that_were_only_frozen_cannot_add_to_the_new_history() {
         assert_eq!(count(cluster).await, [20, 20]);
 
         // Until they can hear of their eviction, they reach only the survivor and each other.
+        lose_every(cluster, Method::Map);
         let oracles = ORACLES.map(|name| cluster.machine(name));
         for machine in &lost {
             cluster.sim.network().isolate(machine, &oracles);

@@ -9,7 +9,7 @@ use tls::{Kind, TOKEN_LIFETIME, Token, files};
 use super::fleet::Fleet;
 use crate::bad_input::assert_refused;
 use crate::commands::printed;
-use crate::fixture::{TestCluster, eventually};
+use crate::fixture::{BINARY, TestCluster, eventually};
 
 fn files_under(folder: &Path) -> Vec<PathBuf> {
     let within = |path: PathBuf| match path.is_dir() {
@@ -119,7 +119,14 @@ async fn an_oracle_that_is_removed_deletes_its_copy_of_the_authority() {
     let holds_authority = |name| folder.join(name).join(files::AUTHORITY).exists();
     assert!(holds_authority("oracle-1"));
     printed(cluster.command("local add --role oracle"));
-    printed(cluster.command("node remove oracle-1"));
+    // Given the cluster's folder, the command would kill the process before it had heard.
+    let mut removal = cluster.with_environment(BINARY);
+    printed(
+        removal
+            .args(["node", "remove", "oracle-1"])
+            .output()
+            .unwrap(),
+    );
     let is_gone = || (!holds_authority("oracle-1")).then_some(());
     eventually("it is deleted", is_gone).await;
     assert!(holds_authority("oracle-2") && holds_authority("oracle-4") && holds_authority(""));

@@ -7,18 +7,12 @@ before it and one after.
 
 **Cause.** Each row was returned as it was when it was locked, and that lock keeps no update out.
 
-**Fix.** It returns the snapshot's version. If a unique column has changed, the statement [begins again](b24-changed-key.md).
+**Fix.** It returns the snapshot's version.
 
 That alone caused a wrong answer, which the check of the promises found. One who waited for a holder of `FOR UPDATE` was shown the
 row from before that holder's change, so a closed account got an order. A leader now remembers which rows such holders have lately
-changed (`shard/src/owners.rs`), and READ COMMITTED judges the newest version of just those, as PostgreSQL does. Where the leader
-cannot tell, or several rows are locked together and so might show part of a commit, the statement begins again.
-
-That in turn starved a query of a hot row. It gave up its locks to begin again, found the row changed once more, and got `40001`
-after 33 tries. A query that writes nothing now keeps its locks when it begins again for such a row (`sql/src/session/restart.rs`).
-One that writes, or [cannot begin again](bx-too-late-to-begin-again.md), may still get `40001`. A row that is locked by itself, as
-one table's of a join may be, is not judged together with the others. If one writer had locked only some of them `FOR UPDATE`, the
-query can then show its changes to those alone, just as in PostgreSQL.
+changed (`shard/src/owners.rs`), and READ COMMITTED judges the newest version of just those, as PostgreSQL does, and of those of which the
+leader cannot tell. If that would [show part of a commit](bx-key-share-in-a-join.md), the statement [begins again](b24-changed-key.md).
 
 **Test.** `later_rows::for_key_share_shows_no_half_of_a_transfer`; `later_rows::for_key_share_is_not_starved_by_a_hot_row`;
 `rechecks::for_key_share_judges_the_row_that_a_holder_of_for_update_has_left`.

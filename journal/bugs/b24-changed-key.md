@@ -9,7 +9,7 @@ had. So did `FOR UPDATE`, when a column that a `LATERAL` item reads had changed.
 which the client had seen nothing was run again, and only within ten seconds.
 
 **Fix.** At READ COMMITTED, a statement that changes or locks existing rows runs under a savepoint of its own. After a
-conflict it goes back to that, and begins again at a later snapshot (`sql/src/session/restart.rs`). Its first 64 KiB of
+conflict it goes back to that, and begins again at a later snapshot (`sql/src/session/restart.rs`). Its
 rows are held back meanwhile. The first `Execute` of a portal with a row limit does the same.
 The simulator no longer excuses a `40001` at READ COMMITTED for a changed key, unless the shards have been given too little memory to undo a statement.
 
@@ -21,4 +21,4 @@ The simulator no longer excuses a `40001` at READ COMMITTED for a changed key, u
 **Cost.** Shards keep a note of each row that such a statement changes, until the next. A statement that begins again
 draws new numbers from its sequences.
 
-**What is left.** A statement that [cannot begin again](bx-too-late-to-begin-again.md) still gets `40001`.
+**What is left.** A statement that [cannot begin again](bx-too-late-to-begin-again.md) follows the row instead, and in a few races still gets `40001`.

@@ -7,9 +7,10 @@ Status: mended
 **Cause.** Late copies of a finished transaction's first writes reached two shards. One took a lock, and the other waited for one, so together they closed
 a cycle. The living transaction was the younger.
 
-**Fix.** A leader remembers some 16,000 transactions that have lately ended, and lets no copy of theirs wait. A copy that is later than that, or that
-reaches a leader which never heard of the end, can still cause a needless `40P01`. It commits nothing in any case.
+**Fix.** A leader remembers some 16,000 transactions that have lately ended, and lets no copy of theirs wait. That left a copy which is later still, or
+reaches a leader that never heard of the end. So the wait of a transaction's first write at a shard is not reported to the detectors until its coordinator has said that it lives,
+which that does as soon as it hears of the wait.
 
-**Test.** `lock_order::late_copies_of_a_finished_transactions_writes_deadlock_with_nobody`.
+**Test.** `lock_order::late_copies_of_a_finished_transactions_writes_deadlock_with_nobody`, and its neighbour.
 
-**Cost.** 128 KiB for each shard that a node leads.
+**Cost.** 128 KiB for each shard that a node leads, and one more request for a first write that waits over 20 ms.

@@ -1,17 +1,28 @@
-# BX. At READ COMMITTED, a join `FOR KEY SHARE` can show half a transfer
+# BX. At READ COMMITTED, a statement that locked some of its rows could show or store half a transfer
 
-Status: open
+Status: mended
 
 **How it showed.** A transfer locked only its payer `FOR UPDATE`, and a self-join of both accounts `FOR KEY SHARE` waited for it. The join
-showed the debit without the credit. PostgreSQL 15.20 gives the same answer, but our promise is stronger.
+showed the debit without the credit. So did a join `FOR UPDATE OF` one account, a subquery beside a locked row, `UPDATE ... FROM`, `DELETE ... USING`,
+`RETURNING`, an upsert, `MERGE` and a `WITH` that writes, some of which stored the wrong sum. PostgreSQL 15.20 gives the same answers, but our promise is stronger.
 
-**Cause.** That lock judges the newest version of a row that a holder of `FOR UPDATE` has changed, and the snapshot's version of any other
-([B10](b10-for-key-share.md)). Rows that are locked together make the statement begin again. Those of a join are locked one table at a time.
+**Cause.** Such a statement judges the newest version of each row that it locks, and reads the others as of its snapshot. So does `FOR KEY SHARE`,
+unless a holder of `FOR UPDATE` has changed the row ([B10](b10-for-key-share.md)).
 
-**What was tried.** To give the snapshot's version always showed a closed account as open. To begin again gave a needless `40001` at a
-hot row two times in three, until a query kept its locks meanwhile. A statement that writes cannot do that yet. If it kept its locks and
-undid only its writes, every such statement could begin again, whatever it had locked.
+**Fix.** The statement notes the rows of both kinds. At its end it asks the shards which commits have changed the first kind since its snapshot, and if
+there are any, whether one of those changed the second (`txn/src/mixed.rs`). If so it [begins again](b24-changed-key.md). Otherwise its answer is PostgreSQL's.
+After two such attempts it takes the locks of the last before it takes its next snapshot, so a hot row cannot starve it (`sql/src/execute/judged.rs`).
+Reads that only choose the rows, as in `WHERE id IN (SELECT ...)`, do not count (`plan/src/choosing.rs`).
+A statement that [cannot begin again](bx-too-late-to-begin-again.md) gets `40001`.
 
-**Test.** `./dev known-bugs a_join_for_key_share`.
+The snapshot also chooses which rows are locked, so a plain `FOR SHARE` showed a debit and left out the account that the same transfer had opened, or had made match.
+A locking clause with no `LIMIT` and no `SKIP LOCKED` now also begins again, if a commit that gave one of its rows other values changed anything where it had searched.
+That is only a suspicion, so it fails no statement: a cursor, a statement that has begun again eight times, and one that may be too large to take back, keep to the rows of their snapshot, as in PostgreSQL.
+So does every `UPDATE` and `DELETE` ([B9](b9-later-rows.md)), and a locking clause whose rows were only deleted.
 
-**For users.** Audit with no locking clause, or `FOR SHARE`, or at REPEATABLE READ.
+**Test.** `torn_reads`, in `crates/sim/tests/waits`.
+
+**Cost.** At READ COMMITTED, a statement that both reads some rows and changes others at their shards, or upserts them, takes two more round trips. One that locks
+its rows first takes them only if one has changed or is missing. If one has changed, the shards also look again through what was read without a lock.
+A locking clause over a range of hot rows may run three times.
+A statement that begins again twice may keep a lock on a row that it no longer wants. There is a new request between nodes, so their protocol is now version 3.

@@ -1,4 +1,4 @@
-# Bx. A serializable transaction kept a number from before a commit that it followed
+# Bx. A transaction kept a number from before a commit that it followed
 
 Status: mended
 
@@ -9,10 +9,12 @@ that transaction with `40001`.
 **Cause.** It moved its snapshot past the other's commit, or was run blind, as if it had begun later. Its number was still the early one.
 
 **Fix.** Once a serializable transaction has drawn from a sequence its snapshot does not move, and it is not run blind. It is run again, or
-gets `40001`. REPEATABLE READ is unchanged. It promises that a writer whose reads are unchanged carries on, so there, as at PostgreSQL's
-default level, only a number that is drawn after a lock follows that lock's order.
-The same holds of the times that `clock_timestamp()` and `statement_timestamp()` give, which the first fix left out.
+gets `40001`. The same holds of the times that `clock_timestamp()` and `statement_timestamp()` give, which the first fix left out.
+The second left out those among the arguments of `EXECUTE`, which also let a blind transaction read the clock ahead of its lock, and gave `statement_timestamp()` the time of the statement before.
 
-**Test.** `lock_order::a_serializable_transaction_keeps_no_number_from_before_a_commit_that_it_follows`, and its neighbour.
+REPEATABLE READ had the same fault, and PostgreSQL fails the transaction at that level too. There a draw now counts as a read of its sequence: the snapshot moves only if
+nobody else has drawn since (`txn/src/refresh.rs`). A transaction that draws and then updates a row is not run blind, unless the column is reservable.
 
-**Cost.** Such a transaction goes a statement at a time, and has the write conflicts that it would have in PostgreSQL.
+**Test.** `lock_order::a_transaction_keeps_no_number_from_before_a_commit_that_it_follows`, and the three after it.
+
+**Cost.** Such a transaction goes a statement at a time, and has the write conflicts that it would have in PostgreSQL. To avoid them, update first and insert numbered rows last, or use READ COMMITTED.

@@ -1,22 +1,29 @@
-# BX. READ COMMITTED still gets 40001 for a changed key, if its statement cannot begin again
+# BX. READ COMMITTED still gets 40001 in a few races, if its statement cannot begin again
 
 Status: open
 
 **How it showed.** A cursor `FOR UPDATE` waited for a row whose holder changed its primary key, and its `FETCH` failed
-with `40001`. PostgreSQL gives the row under its new key. No wrong answer is given, and nothing is lost.
+with `40001`. PostgreSQL gives the row under its new key. So did a statement that had returned over 64 KiB, and a cursor `FOR KEY SHARE`
+after any holder of `FOR UPDATE`. No wrong answer is given, and nothing is lost.
 
-**Cause.** A statement cannot follow a row to another key, and [begins again](b24-changed-key.md) instead. That is not
+**Cause.** A statement could not follow a row to another key, and [began again](b24-changed-key.md) instead. That is not
 possible for a cursor, whose snapshot is that of its `DECLARE`; for a portal that has given rows; for a statement that
-has sent more than 64 KiB of rows, taken a session's lock, called `setval`, or changed more at a shard than a savepoint
-can undo; or after 33 conflicts in a row. `FOR KEY SHARE` fails likewise for a change to any unique column, or
-if it locks several rows and a holder of `FOR UPDATE` has [changed one](b10-for-key-share.md); and
-`FOR UPDATE` for one to a column that a `LATERAL` item reads.
+has sent rows on, taken a session's lock, called `setval`, or changed more at a shard than a savepoint
+can undo; or after 257 conflicts in a row.
 
-**What was tried.** Beginning again now covers every other statement, and the first `Execute` of a portal with a row
-limit. To hold back more rows only moves the bound. The whole fix is to follow the row. Its marker would have to name the
-new key, and markers are tombstones, which hold nothing and so go by themselves at the horizon.
+**What is mended.** Those three. The marker that a move leaves now names the new key, and a lock that cannot begin again follows it from commit to commit
+(`txn/src/moves.rs`). A statement's rows are held back until they take a sixteenth of the memory for clients, 38 MiB by default. `FOR KEY SHARE` judges
+the newer row as any lock does.
 
-**Test.** `./dev known-bugs a_locking_cursor`.
+**What is left.** A statement that cannot begin again still gets `40001`
 
-**For users.** Run the transaction again on `40001`. Or keep primary keys unchanged, or lock rows with a statement that
-returns only their keys, a few hundred at a time, and not through a cursor.
+- if another row has passed through the old key or the new one, as when two rows swap keys. Markers name keys, and rows have no identity of their own;
+- if the key feeds an outer join, or a changed column feeds a `LATERAL` item, since neither is worked out afresh;
+- if it is an `UPDATE` or a `DELETE` that the shards work out, or a `MERGE`;
+- or if it would otherwise show [half of a commit](bx-key-share-in-a-join.md). Only a later snapshot could help there, and a cursor may not take one.
+
+**Test.** Of what is mended, `moved_rows::a_cursor_follows_a_row_to_its_new_key` and its neighbours. Of the rest, `./dev known-bugs a_locking_cursor`.
+
+**Cost.** A marker holds a key, where it was a tombstone. Those of earlier builds are read, and not followed. Rows that are held back reach the client later, and count against its coordinator's memory.
+
+**For users.** Run the transaction again on `40001`. Or keep primary keys unchanged, and let a locking cursor read only the tables that it locks.

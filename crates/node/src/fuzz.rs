@@ -72,6 +72,7 @@ fn bodies_of(method: Method) -> Bodies {
         Method::Inherit => shard::fuzz::INHERIT,
         Method::Muster => shard::fuzz::MUSTER,
         Method::Advance => Bodies::request::<ToShard<verb::Advance>>(),
+        Method::Commits => Bodies::request::<ToShard<verb::Commits>>(),
         Method::Holders => Bodies::request::<ToShard<verb::Holders>>(),
         Method::Relay => Bodies::RELAY,
         Method::Probe => Bodies::PROBE,

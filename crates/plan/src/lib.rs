@@ -15,6 +15,7 @@
 mod access;
 mod blind;
 mod build;
+mod choosing;
 mod expr;
 mod interplay;
 mod node;
@@ -83,6 +84,7 @@ pub fn plan(mut statement: BoundStatement, catalog: &Rc<Catalog>) -> Planned<Pla
     };
     let mut annex = planner.finish()?;
     annex.goes_row_by_row = interplay::must_go_row_by_row(&root, &annex);
+    annex.reads_only_to_choose = choosing::reads_only_to_choose(&root, &annex);
     let written = written_by(&root, &annex);
     let named = statement.permit.needs().objects();
     let used = BTreeSet::from_iter(named.chain(written.iter().map(|table| table.oid)));

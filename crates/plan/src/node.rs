@@ -90,6 +90,18 @@ pub struct Read {
     pub width: usize,
     /// If present, the access names whole keys, and they are read by being locked.
     pub lock: Option<RowLock>,
+    pub purpose: Purpose,
+}
+
+/// What a statement does with the rows that one scan finds.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    /// It uses them as they are.
+    Read,
+    /// It changes them, or locks some of them, and judges each as it then is.
+    Judge,
+    /// The same, for a locking clause that is meant to give all the rows that match.
+    LockAll,
 }
 
 /// Runs a selection over the rows of a table whose keys the input gives, in that order.
@@ -99,6 +111,7 @@ pub struct Fetch {
     pub table: Rc<Table>,
     pub hoisted: Vec<Binding>,
     pub selection: Arc<Selection>,
+    pub purpose: Purpose,
 }
 
 /// One of two ways to the same rows, the first of which is open only to some parameters.
@@ -281,6 +294,10 @@ pub struct Lock {
     pub outer_joins: Vec<OuterJoin>,
     /// Must then still hold for such a row.
     pub recheck: Option<Expr>,
+    /// And so must this, for one that has been followed to another key.
+    pub recheck_keys: Option<Expr>,
+    /// Whether all that is used of its rows, or judged again, comes of the tables that it locks.
+    pub uses_only_its_targets: bool,
     /// Whether the statement has said in what order to lock.
     pub is_ordered: bool,
 }
@@ -309,13 +326,15 @@ pub struct RowLock {
 }
 
 /// What a statement at READ COMMITTED does about a row whose primary key has changed since its
-/// snapshot. It cannot follow the row to its new key.
+/// snapshot.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum IfMoved {
     /// The statement would not want the row at any other key.
     PassOver,
     /// It meets a conflict, and so begins again if it can, since it may still want the row.
     Fail,
+    /// The same, but if it cannot begin again it locks the row at its new key.
+    Follow,
 }
 
 impl Operator {

@@ -1,5 +1,6 @@
 //! What is shared while one statement is planned: its slots, subqueries and common tables.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -10,7 +11,8 @@ use value::{Expr, Operation, Service, SqlError, SqlState, Value, Volatility};
 
 use crate::build::{Demand, Estimate, Need};
 use crate::expr::Id;
-use crate::{Binding, Node, Operator, Planned, Uses, Write};
+use crate::tree::Shaped;
+use crate::{Binding, Node, Operator, Planned, Purpose, Uses, Write};
 
 /// How deep a query may be, as a tree to plan and as streams that pull from each other.
 const MAX_DEPTH: usize = 300;
@@ -29,10 +31,13 @@ pub struct Annex {
     pub locked: Vec<Rc<Table>>,
     /// Whether it changes or locks rows of its snapshot, which may have changed since.
     pub follows_rows: bool,
-    /// Whether any part of it inserts, updates or deletes.
-    pub writes: bool,
     /// Whether any part of it has `ON CONFLICT`.
     pub upserts: bool,
+    /// Whether it also goes by its snapshot: for rows that it reads without a lock or locks for KEY
+    /// SHARE, or to tell that a locking clause has left none out.
+    pub keeps_old_rows: bool,
+    /// Whether what it reads without a lock only chooses the rows that it locks.
+    pub reads_only_to_choose: bool,
     /// Whether each row must pass all the steps that have effects before the next one starts.
     pub goes_row_by_row: bool,
 }
@@ -59,6 +64,8 @@ pub enum CommonBody {
 pub struct Planner {
     pub(crate) annex: Annex,
     pub(crate) uses: Uses,
+    /// By one of its columns, for each scan whose rows are locked or changed.
+    pub(crate) purposes: BTreeMap<Id, Purpose>,
     subqueries: Rc<[algebra::Subquery]>,
     common_estimates: Vec<Estimate>,
     /// How many parameters are the same throughout the statement, as the slots after them are not.
@@ -86,6 +93,7 @@ impl Planner {
         let mut planner = Self {
             annex: Annex::new(catalog),
             uses,
+            purposes: BTreeMap::new(),
             subqueries: nested.subqueries.into(),
             common_estimates: Vec::new(),
             clients_parameters: slots.start,
@@ -112,7 +120,18 @@ impl Planner {
     /// A node that gives the relation's rows.
     pub fn query(&mut self, relation: &Relation) -> Planned<Node> {
         let shaped = self.lower(relation)?;
-        let node = self.whole(&shaped).node;
+        self.node_for(&shaped)
+    }
+
+    /// The same, if its first column is of the rows that a write is to change.
+    pub(crate) fn rows_to_change(&mut self, relation: &Relation) -> Planned<Node> {
+        let shaped = self.lower(relation)?;
+        self.purposes.insert(shaped.columns[0], Purpose::Judge);
+        self.node_for(&shaped)
+    }
+
+    fn node_for(&mut self, shaped: &Shaped) -> Planned<Node> {
+        let node = self.whole(shaped).node;
         self.annex.check_depth(&node)?;
         Ok(node)
     }
@@ -299,8 +318,9 @@ impl Annex {
             read: Vec::new(),
             locked: Vec::new(),
             follows_rows: false,
-            writes: false,
             upserts: false,
+            keeps_old_rows: false,
+            reads_only_to_choose: false,
             goes_row_by_row: false,
         }
     }

@@ -71,6 +71,9 @@ pub enum Method {
 
     // Between oracles.
     WallClock,
+
+    // To the leader of a shard.
+    Commits,
 }
 
 impl Method {

@@ -29,6 +29,7 @@ impl Shards {
         self.serve(server, verbs::prepare);
         self.serve(server, verbs::fused);
         self.serve(server, verbs::verify);
+        self.serve(server, verbs::commits);
         self.serve(server, verbs::decide);
         self.serve(server, verbs::keep_alive);
         self.serve(server, verbs::holders);

@@ -62,7 +62,9 @@ pub fn versions_among(records: &[Record]) -> Result<Vec<(Key, Version)>, DiskErr
 /// Whether a record is of the past: an old version, a tombstone, a decision or a pin's fingerprint.
 pub fn is_history((space, key, value): &Record) -> bool {
     match space {
-        Space::Latest => versions::split(value).is_ok_and(|(_, row)| row.is_none()),
+        Space::Latest => {
+            versions::split(value).is_ok_and(|(_, row)| row.is_none() || versions::is_marker(key))
+        }
         Space::History => true,
         Space::State => {
             machine::decision_of(key).is_some()

@@ -19,11 +19,11 @@ use crate::machine::{self, Changes, Command, Part, PartId};
 use crate::meter::Meter;
 use crate::owners::Owners;
 use crate::participant::{Participant, Stage};
-use crate::protocol::{Caller, Heir, Mode, Outcome, Progress, Refusal};
+use crate::protocol::{Caller, Heir, Mode, Outcome, Progress, Refusal, replacement_marker};
 use crate::seat::Seat;
 use crate::shards::DataNode;
 use crate::spill::{Spills, UnderWay};
-use crate::verbs::{CheckedSpans, OpenSequence, replacement_marker};
+use crate::verbs::{CheckedSpans, OpenSequence};
 use crate::versions::{Version, Versions};
 
 pub struct Leader {
@@ -236,6 +236,7 @@ impl Leader {
             return Err(Refusal::LocksLost);
         };
         participant.silent_sweeps.set(0);
+        participant.is_known_to_live.set(true);
         Ok(participant.clone())
     }
 

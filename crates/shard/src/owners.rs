@@ -1,9 +1,9 @@
 //! Remembers which rows were lately changed by a holder of the strongest lock.
 //!
 //! KEY SHARE keeps out only such a holder. So at READ COMMITTED it must judge the version that one
-//! has left, as any lock does. It must not show any other version that is newer than its snapshot,
-//! since that commit may also have changed a row which it has shown already. Versions do not say how
-//! their rows were locked, so the leader remembers that for a while.
+//! has left, as any lock does. Otherwise it keeps to its snapshot. Were it to show every newer version,
+//! it would often show part of a commit and have to begin again, and it cannot keep such writers out
+//! meanwhile. Versions do not say how their rows were locked, so the leader remembers that for a while.
 
 use std::cell::Cell;
 
@@ -52,14 +52,12 @@ impl Owners {
         self.unknown_through.update(|at| at.max(committed));
     }
 
-    /// Whether such a holder has changed the row after `snapshot`, or `None` if that is not known.
-    pub fn have_changed(&self, key: &Key, snapshot: Timestamp) -> Option<bool> {
+    /// False only if no such holder has changed the row after `snapshot`.
+    pub fn may_have_changed(&self, key: &Key, snapshot: Timestamp) -> bool {
         let (hash, place) = self.place(key);
         let place = place.get();
-        if place.hash == hash && place.committed > snapshot {
-            return Some(true);
-        }
-        (place.forgotten.max(self.unknown_through.get()) <= snapshot).then_some(false)
+        place.hash == hash && place.committed > snapshot
+            || place.forgotten.max(self.unknown_through.get()) > snapshot
     }
 
     fn place(&self, key: &Key) -> (u64, &Cell<Place>) {
@@ -78,12 +76,12 @@ mod tests {
     fn a_change_that_has_been_forgotten_is_never_denied() {
         let key = |number: usize| Key::new(TableId(1), &number.to_be_bytes(), Slot(0));
         let (owners, rows) = (Owners::after(Timestamp(3)), 0..4 * PLACES);
-        assert_eq!(owners.have_changed(&key(0), Timestamp(2)), None);
-        assert_eq!(owners.have_changed(&key(0), Timestamp(3)), Some(false));
+        assert!(owners.may_have_changed(&key(0), Timestamp(2)));
+        assert!(!owners.may_have_changed(&key(0), Timestamp(3)));
         (rows.clone()).for_each(|it| owners.note(&key(it), Timestamp(7)));
         for row in rows.map(key) {
-            assert_ne!(owners.have_changed(&row, Timestamp(6)), Some(false));
-            assert_eq!(owners.have_changed(&row, Timestamp(7)), Some(false));
+            assert!(owners.may_have_changed(&row, Timestamp(6)));
+            assert!(!owners.may_have_changed(&row, Timestamp(7)));
         }
     }
 }

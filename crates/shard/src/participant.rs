@@ -48,6 +48,9 @@ pub struct Participant {
     pub fingerprints_footprint: Footprint,
     /// Sweeps since its coordinator was last heard from.
     pub silent_sweeps: Cell<u32>,
+    /// Whether its coordinator has been heard from since its first write. Until then that may be a
+    /// late copy, of a transaction that is over and so can be in no deadlock.
+    pub is_known_to_live: Cell<bool>,
     /// Sweeps since it began to wait.
     pub waiting_sweeps: Cell<u32>,
     /// Whether its wait may be refused for a crowd. One for an advisory lock is meant to be long.
@@ -154,6 +157,7 @@ impl Participant {
             notes_footprint: Footprint::default(),
             fingerprints_footprint: Footprint::default(),
             silent_sweeps: Cell::default(),
+            is_known_to_live: Cell::default(),
             waiting_sweeps: Cell::default(),
             minds_crowds: Cell::default(),
             evicts_after: Cell::default(),

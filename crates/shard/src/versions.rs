@@ -13,7 +13,7 @@
 use std::collections::BTreeSet;
 use std::ops::{ControlFlow, Deref};
 
-use base::{GroupId, Key, Slot, Timestamp};
+use base::{GroupId, Key, Slot, TableId, Timestamp};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use storage::{Batch, DiskError, Space, View};
@@ -53,6 +53,11 @@ pub fn split(stored: &[u8]) -> Result<(Timestamp, Option<&[u8]>), DiskError> {
 /// Whether a stored version bears a timestamp after `moment`.
 pub fn is_later(stored: &[u8], moment: Timestamp) -> bool {
     split(stored).is_ok_and(|(committed, _)| committed > moment)
+}
+
+/// Whether a stored key is that of a [move's marker](crate::protocol::move_marker).
+pub fn is_marker(key: &[u8]) -> bool {
+    key.starts_with(&TableId::MOVE_MARKERS.0.to_be_bytes())
 }
 
 /// The slot of the row whose version a stored key holds, if it holds one.
@@ -95,8 +100,12 @@ impl<Row: Deref<Target = [u8]>> RowWrite<Row> {
         }
     }
 
-    /// How much more the newest version of its row will take. A deleted row counts for nothing.
+    /// How much more the newest version of its row will take. A deleted row counts for nothing, and
+    /// nor does a marker, which goes by itself.
     pub fn growth_bytes(&self, key: &Key) -> i64 {
+        if is_marker(key.as_bytes()) {
+            return 0;
+        }
         let stored = |row: &Row| (key.as_bytes().len() + TIMESTAMP_BYTES + row.len()) as i64;
         let old = self.replaces.as_ref().and_then(|old| old.row.as_ref());
         self.row.as_ref().map_or(0, stored) - old.map_or(0, stored)

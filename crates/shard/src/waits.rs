@@ -63,7 +63,10 @@ impl Leader {
 
     fn waits(&self) -> Vec<Wait> {
         let is_alert = self.alert_looks.get() > 0;
-        let is_chosen = |it: &Participant| is_alert || it.waiting_sweeps.get() >= LASTING_SWEEPS;
+        let is_chosen = |it: &Participant| {
+            (it.is_known_to_live.get() || base::planted!("let-a-late-copy-wait"))
+                && (is_alert || it.waiting_sweeps.get() >= LASTING_SWEEPS)
+        };
         let locks = self.locks.borrow();
         let wait = |waiter: &Rc<Participant>| {
             let ahead = locks.deferred_to_by(waiter);

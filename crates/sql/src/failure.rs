@@ -176,6 +176,14 @@ impl Failure {
         Self { error, cause }
     }
 
+    /// A statement at READ COMMITTED has seen only part of a commit.
+    pub(crate) fn torn_read() -> Self {
+        let detail = "Another transaction changed both rows that this statement locked, and rows \
+                      that it read as of its snapshot.";
+        let (error, cause) = (conflict().with_detail(detail), Cause::Conflict);
+        Self { error, cause }
+    }
+
     pub(crate) fn restarted_sequence(name: &str) -> Self {
         let detail = format!("Sequence \"{name}\" was altered or dropped under this transaction.");
         let (error, cause) = (conflict().with_detail(detail), Cause::Conflict);

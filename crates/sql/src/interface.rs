@@ -12,7 +12,7 @@ use value::{SqlError, SqlState, Value};
 
 use crate::authorization::Clearance;
 use crate::catalog::Draft;
-use crate::execute::{Deferred, Draws, LateRows, Sequences, Watches};
+use crate::execute::{Attempt, Deferred, Draws, LateRows, Sequences, Watches};
 use crate::variables::Variables;
 use crate::{Description, Prepared, ResultColumn};
 
@@ -51,9 +51,8 @@ pub struct Caller {
     /// Whether the open block has taken or released one of those, set a sequence or moved a held
     /// cursor, which no rollback undoes.
     pub(crate) has_lasting_effect: Cell<bool>,
-    /// Is set when a statement meets a conflict at a row that it has locked, and would not meet it
-    /// again if it kept that lock.
-    pub(crate) holds_conflicting_row: Cell<bool>,
+    /// Lives while the running statement could be taken back, and begin again unseen.
+    pub(crate) attempt: Weak<Attempt>,
     /// Whether its transaction was opened by BEGIN, and so may stay open for long.
     pub(crate) is_in_block: bool,
     pub(crate) sequences: RefCell<Rc<Sequences>>,

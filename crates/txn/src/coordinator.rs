@@ -114,13 +114,15 @@ impl Shared {
                         .push(*txn);
                 }
             }
-            for request in by_shard.into_values() {
-                let shared = self.clone();
-                self.host.spawn(async move {
-                    let call = shared.router.call(&request);
-                    let _repeated_soon = shared.host.timeout(KEEP_ALIVE_EVERY, call).await;
-                });
-            }
+            (by_shard.into_values()).for_each(|request| self.keep_alive(request));
         }
+    }
+
+    pub fn keep_alive(self: &Rc<Self>, request: ToShard<KeepAlive>) {
+        let shared = self.clone();
+        self.host.spawn(async move {
+            let call = shared.router.call(&request);
+            let _repeated_soon = shared.host.timeout(KEEP_ALIVE_EVERY, call).await;
+        });
     }
 }

@@ -60,6 +60,17 @@ impl Notes {
         self.grow(id, bytes);
     }
 
+    /// Takes back what [`add_key`](Self::add_key) has noted. A span that covers the key still does.
+    pub fn remove_key(&mut self, key: &Key) {
+        if let Some(table) = self.tables.get_mut(&key.table()) {
+            table.keys.remove(key);
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        (self.tables.values()).all(|it| !it.is_whole && it.keys.is_empty() && it.spans.is_empty())
+    }
+
     pub fn covers(&self, key: &Key) -> bool {
         let has_it = |(slots, span): &(SlotRange, KeySpan)| {
             slots.contains(key.slot()) && span.contains(key.as_bytes())

@@ -1,11 +1,12 @@
 //! Reads rows as of one snapshot, whatever its transaction goes on to do.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use base::{Key, ShardId, Slot, SlotRange, TableId, Timestamp, TxnId};
 use bytes::Bytes;
 use futures_util::future::try_join_all;
-use shard::protocol::{Caller, Found, Read, Refusal, Route, ToShard};
+use shard::protocol::{Caller, Found, Read, Reads, Refusal, Route, ToShard};
 use smallvec::SmallVec;
 
 use crate::coordinator::Shared;
@@ -57,6 +58,41 @@ impl Reader {
         self.snapshot.read_set = None;
         self.written_tables.clear();
         self
+    }
+
+    /// A [detached](Self::detached) one, at a timestamp from its snapshot up to the present.
+    pub(crate) fn later(&self, timestamp: Timestamp) -> Self {
+        let mut later = self.clone().detached();
+        (later.snapshot.timestamp, later.snapshot.guarded_reads) = (timestamp, None);
+        later
+    }
+
+    /// Notes these as if it had read them.
+    pub fn note_keys<'a>(&self, keys: impl IntoIterator<Item = &'a Key>) {
+        self.snapshot.note_keys(keys);
+    }
+
+    pub(crate) async fn now(&self) -> Result<Timestamp, TxnError> {
+        let shared = &self.shared;
+        Ok((shared.while_holding_locks(shared.oracle.now()).await?).timestamp)
+    }
+
+    /// The commits since its snapshot that have changed any of `keys`, up to and including `through`.
+    pub(crate) async fn commits_to(
+        &self,
+        keys: Vec<Key>,
+        through: Timestamp,
+    ) -> Result<BTreeSet<Timestamp>, TxnError> {
+        let reads = Reads {
+            snapshot: self.snapshot(),
+            keys,
+            spans: Vec::new(),
+        };
+        Ok(self
+            .shared
+            .router
+            .commits(self.txn, &reads, through)
+            .await?)
     }
 
     /// The row at each key, if there is one.

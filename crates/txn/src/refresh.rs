@@ -4,15 +4,20 @@
 //! still snapshot isolation, and CockroachDB calls it a *read refresh*. Rows that it has locked cannot
 //! have changed, so one that locks all that it reads never has a conflict. But a lock is lost with its
 //! shard's leader, so the shards are also asked whether the transaction still holds its locks.
+//!
+//! To draw from a sequence is to read it. If another has drawn since, the transaction could not have
+//! had its numbers by beginning now, and they would be below those of a commit that it follows.
 
+use std::mem;
 use std::rc::Rc;
 
 use base::{Key, KeySpan, SharedCell, SlotRange, TableId, Timestamp};
-use futures_util::future::try_join;
+use futures_util::future::{try_join_all, try_join3};
 use shard::protocol::{Change, Footing, OnConflict, Reach, Reads};
+use value::sequence::Run;
 
 use crate::notes::Notes;
-use crate::{Reader, Transaction, TxnError};
+use crate::{Coordinator, Counter, Reader, Transaction, TxnError};
 
 /// What a transaction above READ COMMITTED shares with all of its readers.
 #[derive(Default)]
@@ -22,6 +27,8 @@ pub struct ReadSet {
     pub moved_to: Option<Timestamp>,
     /// Whether it may not move, as when the client knows it and so may read at it in some other way.
     pub is_fixed: bool,
+    /// The last numbers that it has drawn from each sequence.
+    draws: Vec<(Counter, Run)>,
     reads_begun: u64,
     reads_under_way: usize,
 }
@@ -50,6 +57,19 @@ impl Reader {
             self.fix_snapshot();
         }
         self.snapshot()
+    }
+
+    /// From now on the snapshot moves only while nobody else has drawn from this sequence.
+    pub fn note_draw(&self, counter: Counter, run: Run) {
+        let Some(read_set) = &self.snapshot.read_set else {
+            return;
+        };
+        let read_set = &mut *read_set.borrow_mut();
+        read_set.reads_begun += 1;
+        match (read_set.draws.iter_mut()).find(|(it, _)| it.key == counter.key) {
+            Some((_, last)) => read_set.is_fixed |= !run.follows(mem::replace(last, run)),
+            None => read_set.draws.push((counter, run)),
+        }
     }
 
     /// From now on a write that meets a newer row is a conflict.
@@ -95,13 +115,17 @@ impl Transaction {
         let conflict = || TxnError::Conflict(stale.clone());
         let read_set = self.snapshot.read_set.clone().ok_or_else(conflict)?;
         let now = (self.shared.while_holding_locks(self.shared.oracle.now())).await?;
-        let (notes, reads_begun) = {
+        let (notes, draws, reads_begun) = {
             let read_set = read_set.borrow();
             // Another epoch may have other tables, or other rows in them.
             if now.catalog != self.snapshot.catalog || read_set.reads_under_way > 0 {
                 return Err(conflict());
             }
-            (read_set.notes.clone(), read_set.reads_begun)
+            (
+                read_set.notes.clone(),
+                read_set.draws.clone(),
+                read_set.reads_begun,
+            )
         };
         let reads = notes.into_reads(self.snapshot());
         let check_reads = async {
@@ -118,7 +142,16 @@ impl Transaction {
                 false => self.confirm_locks().await,
             }
         };
-        match try_join(check_reads, check_locks).await {
+        let coordinator = Coordinator(self.shared.clone());
+        let check_draw =
+            async |(counter, last): (Counter, Run)| match coordinator.position_of(counter).await?
+                == last.end()
+            {
+                true => Ok(()),
+                false => Err(conflict()),
+            };
+        let check_draws = try_join_all(draws.into_iter().map(check_draw));
+        match try_join3(check_reads, check_locks, check_draws).await {
             Err(TxnError::StaleRead(_)) => return Err(conflict()),
             verdict => _ = verdict?,
         }

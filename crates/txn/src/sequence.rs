@@ -8,6 +8,7 @@ use value::sequence::{Position, Progression, Run};
 use crate::{Coordinator, TxnError};
 
 /// A sequence: where its position is kept, and how that moves.
+#[derive(Clone)]
 pub struct Counter {
     pub key: Key,
     pub progression: Progression,

@@ -34,7 +34,8 @@ pub struct Snapshot {
     pub is_imported: bool,
     held: Option<Rc<Held>>,
     pub read_set: Option<Rc<SharedCell<ReadSet>>>,
-    /// Where a peek notes its reads, if a rollback to a savepoint could release their locks.
+    /// Where reads are noted that are in no read set: those of a peek, if a rollback to a savepoint
+    /// could release their locks, and those of a [`MixedRead`](crate::MixedRead).
     pub guarded_reads: Option<Rc<SharedCell<Notes>>>,
     /// A speculative transaction has no timestamp to read at.
     pub is_readable: bool,

@@ -1,18 +1,20 @@
 //! A running transaction: its snapshot, and how far it has got at each shard.
 
 use std::cell::Cell;
+use std::pin::pin;
 use std::rc::Rc;
 use std::slice::from_ref;
 use std::sync::Arc;
 use std::time::Duration;
 
+use base::waiting::Observer;
 use base::{Key, Slot, SlotRange, TableId, Timestamp, TxnId};
 use bytes::Bytes;
 use futures_util::future::try_join_all;
 use oracle::{CatalogEpoch, Stamp};
 use shard::protocol::{
-    Aim, Attest, Caller, Change, Footing, OnConflict, Outcome, Reach, Refusal, Route, ToShard,
-    Write, Written,
+    Aim, Attest, Caller, Change, Footing, KeepAlive, OnConflict, Outcome, Reach, Refusal, Route,
+    ToShard, Write, Written, Wrote,
 };
 
 use smallvec::SmallVec;
@@ -161,6 +163,10 @@ impl Transaction {
     /// Whether it holds locks and has changed nothing, so that its commit takes no timestamp.
     pub fn has_only_locked(&self) -> bool {
         self.has_pins && self.home.is_none()
+    }
+
+    pub fn has_locked_nothing(&self) -> bool {
+        self.progress.iter().next().is_none()
     }
 
     pub fn reader(&self) -> Reader {
@@ -350,7 +356,7 @@ impl Transaction {
                 .collect();
             let shards = writes.iter().map(|write| write.route.shard);
             let _trip = self.meter.leave_for(shards);
-            match try_join_all(writes.iter().map(|write| router.call(write))).await {
+            match try_join_all(writes.iter().map(|write| self.send(write))).await {
                 Err(Refusal::Ceded(_)) => {}
                 answers => {
                     let fates = writes.into_iter().zip(answers?).map(|(write, wrote)| {
@@ -364,6 +370,23 @@ impl Transaction {
             let changes = in_order(writes.into_iter().map(|write| write.verb.changes), &order);
             (shares, order) = deal(router, changes, slot);
         }
+    }
+
+    /// A shard cannot tell a first write from a late copy of one, and takes no wait of such a copy for
+    /// part of a deadlock. So if this waits, the shard is told at once that the transaction lives.
+    async fn send(&self, write: &ToShard<Write>) -> Result<Wrote, Refusal> {
+        let call = pin!(self.shared.router.call(write));
+        if write.verb.caller.progress.is_some() {
+            return call.await;
+        }
+        let outer = Observer::current();
+        let on_wait = || {
+            outer.iter().for_each(Observer::tell);
+            let (route, txns) = (write.route, vec![self.id]);
+            let verb = KeepAlive { txns };
+            self.shared.keep_alive(ToShard { route, verb });
+        };
+        Observer::default().watch(call, on_wait).await
     }
 
     fn to_write(

@@ -5,10 +5,10 @@ use txn::{Aim, IfHeld, Mode};
 use value::{Expr, Output};
 
 use super::estimate::KEY_COST;
-use super::{Built, Demand};
+use super::{Built, Demand, Need};
 use crate::expr::{Id, Ids, all_of, columns_of, fixes_columns, place, place_of};
 use crate::tree;
-use crate::{IfMoved, Lock, LockTarget, Operator, OuterJoin, Planner, Read, RowLock};
+use crate::{IfMoved, Lock, LockTarget, Operator, OuterJoin, Planner, Purpose, Read, RowLock};
 
 /// A table to lock, with the ids of its columns.
 type Target = (algebra::LockTarget, Vec<Id>);
@@ -16,10 +16,16 @@ type Target = (algebra::LockTarget, Vec<Id>);
 impl Planner {
     /// The conditions of a demand sink below the lock, so that no row is locked only to be dropped.
     pub(super) fn lock(&mut self, lock: &tree::Lock, mut demand: Demand) -> Built {
-        for (target, _) in &lock.targets {
+        for (target, columns) in &lock.targets {
+            let wants_all = matches!(demand.need, Need::All) && target.wait != LockWait::SkipLocked;
+            self.purposes.entry(columns[0]).or_insert(match wants_all {
+                true => Purpose::LockAll,
+                false => Purpose::Judge,
+            });
             if self.annex.locked.iter().all(|it| it.id != target.table.id) {
                 self.annex.locked.push(target.table.clone());
             }
+            self.annex.keeps_old_rows |= !brings_row(target);
         }
         self.annex.follows_rows = true;
         let conditions = std::mem::take(&mut demand.conditions);
@@ -73,8 +79,10 @@ impl Planner {
             }
         }
         let rechecked = self.at_risk(recheck, &may_change);
+        let rekeyed = self.conditions_on_keys(lock, recheck, &may_change);
         let judged = columns_of(outer_joins.iter().map(|(it, _)| it).chain(&rechecked));
-        let wanted = &below.columns | &judged;
+        let used = &below.columns | &judged;
+        let wanted = &used | &columns_of(&rekeyed);
         below.columns = &(&wanted - &brought) | &(&keys | &lateral);
         let input = self.build(&lock.input, below);
         let mut layout = input.layout.clone();
@@ -99,16 +107,36 @@ impl Planner {
             width: layout.len(),
             outer_joins: outer_joins.iter().map(outer_join).collect(),
             recheck: rechecked.map(|it| place(&it, &layout)),
+            recheck_keys: rekeyed.map(|it| place(&it, &layout)),
+            uses_only_its_targets: used.is_subset(&locked_columns(lock)),
             is_ordered: lock.is_ordered,
         };
         self.built(operator, layout, input.estimate.costing(KEY_COST))
     }
 
-    /// Those of `conditions` that read a column which may change, or are volatile, as one.
+    /// Those of `conditions` that must be judged again, as one.
     fn at_risk(&self, conditions: &[Expr], may_change: &Ids) -> Option<Expr> {
-        let is_at_risk =
-            |it: &&Expr| self.is_volatile(it) || !columns_of([*it]).is_disjoint(may_change);
-        all_of(conditions.iter().filter(is_at_risk).cloned().collect())
+        let at_risk = conditions
+            .iter()
+            .filter(|it| self.is_at_risk(it, may_change));
+        all_of(at_risk.cloned().collect())
+    }
+
+    fn is_at_risk(&self, condition: &Expr, may_change: &Ids) -> bool {
+        self.is_volatile(condition) || !columns_of([condition]).is_disjoint(may_change)
+    }
+
+    /// The further conditions that must be judged again for a row that is followed to another key.
+    fn conditions_on_keys(
+        &self,
+        lock: &tree::Lock,
+        recheck: &[Expr],
+        may_change: &Ids,
+    ) -> Option<Expr> {
+        let is_followed = |it: &&Target| row_lock(it, lock, recheck).if_moved == IfMoved::Follow;
+        let keys = (lock.targets.iter().filter(is_followed)).flat_map(key_of);
+        let others = recheck.iter().filter(|it| !self.is_at_risk(it, may_change));
+        self.at_risk(&Vec::from_iter(others.cloned()), &keys.collect())
     }
 }
 
@@ -131,11 +159,14 @@ fn row_lock(target: &Target, lock: &tree::Lock, recheck: &[Expr]) -> RowLock {
     // A row that has just moved was locked a moment ago, so SKIP LOCKED may skip it.
     let is_unwanted = target.0.wait == LockWait::SkipLocked
         || fixes_columns(recheck, &key_of(target), &locked_columns(lock));
+    let outer_joins = lock.outer_joins.iter().flat_map(|(it, _)| it);
+    let built_on = columns_of(outer_joins.chain(&lock.lateral));
     RowLock {
         request: request(&target.0),
         if_moved: match is_unwanted {
             true => IfMoved::PassOver,
-            false => IfMoved::Fail,
+            false if key_of(target).iter().any(|id| built_on.contains(id)) => IfMoved::Fail,
+            false => IfMoved::Follow,
         },
     }
 }

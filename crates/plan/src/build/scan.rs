@@ -11,7 +11,7 @@ use super::{Built, Demand, Estimate, cheapest};
 use crate::access::{KeyColumn, MAX_SPLITS};
 use crate::expr::{Id, all_of, conjuncts, disjuncts, fill_slots, fixed_column, place};
 use crate::tree::{Ordered, Scan};
-use crate::{Access, Binding, Choice, Fetch, Planner, Read};
+use crate::{Access, Binding, Choice, Fetch, Planner, Purpose, Read};
 
 /// An OR with more arms than this is not read arm by arm.
 const MAX_ARMS: usize = 16;
@@ -65,6 +65,11 @@ impl Planner {
             guards,
         });
         self.meet(built, rest)
+    }
+
+    fn purpose_of(&self, scan: &Scan) -> Purpose {
+        let columns = scan.first..scan.first + scan.table.columns.len();
+        (self.purposes.range(columns).next()).map_or(Purpose::Read, |(_, it)| *it)
     }
 
     fn best_path(&mut self, task: &Task<'_>) -> Built {
@@ -160,6 +165,7 @@ impl Planner {
             table: table.clone(),
             hoisted: task.hoisted.clone(),
             selection: selection(table.padding.clone(), &conditions, &stored, output),
+            purpose: self.purpose_of(task.scan),
         };
         let estimate = input.estimate.looking_up(KEY_COST).filtered(&conditions);
         let built = self.built(fetch, layout, estimate);
@@ -217,7 +223,9 @@ impl Planner {
             direction,
             width: layout.len(),
             lock: None,
+            purpose: self.purpose_of(task.scan),
         };
+        self.annex.keeps_old_rows |= read.purpose != Purpose::Judge;
         if !self.annex.read.contains(&store.id) {
             self.annex.read.push(store.id);
         }

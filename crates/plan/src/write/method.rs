@@ -19,7 +19,6 @@ impl Planner {
             kind,
             returning,
         } = write;
-        self.annex.writes = true;
         self.annex.follows_rows |=
             !matches!(&kind, WriteKind::Insert(it) if it.on_conflict.is_none());
         let draws_keys = matches!(&kind, WriteKind::Insert(it) if it.draws_keys);
@@ -53,7 +52,7 @@ impl Planner {
             }
             WriteKind::Merge(rows, merging) => {
                 let if_moved = if_moved(&table, std::slice::from_ref(&merging.condition));
-                let rows = self.query(&rows)?;
+                let rows = self.rows_to_change(&rows)?;
                 (Method::Merge(rows, merging, if_moved), CommandTag::Merge)
             }
             WriteKind::Delete(choice) => {
@@ -127,7 +126,7 @@ impl Planner {
         let (keys, filter) = match Access::naming_whole_keys(table, filter.as_ref()) {
             Some((access, rest)) => (Keys::Named(access), rest),
             None if guard.is_some() || overlap.is_written => return Ok(None),
-            None => (Keys::Found(self.query(&changing.keys())?), filter),
+            None => (Keys::Found(self.rows_to_change(&changing.keys())?), filter),
         };
         let mutation = Mutation {
             reservable: (0..table.columns.len())
@@ -185,7 +184,7 @@ impl Planner {
         };
         let columns = |all: &Vec<Assignment>| all.iter().map(|it| it.column).collect();
         Ok(Rewrite {
-            rows: self.query(&Relation::Lock(lock.into()).project(outputs.collect()))?,
+            rows: self.rows_to_change(&Relation::Lock(lock.into()).project(outputs.collect()))?,
             assigned: changing.assignments.as_ref().map(columns),
             may_repeat,
         })

@@ -55,9 +55,8 @@ impl Sieve for Leftovers {
         match space {
             _ if self.has_moved(space, key) => true,
             Space::Latest | Space::History if self.is_being_purged(key, value) => true,
-            Space::Latest => {
-                versions::split(value).is_ok_and(|(at, row)| row.is_none() && is_past(at))
-            }
+            Space::Latest => versions::split(value)
+                .is_ok_and(|(at, row)| (row.is_none() || versions::is_marker(key)) && is_past(at)),
             Space::History if base::planted!("drop-a-version-by-its-own-age") => {
                 versions::split(value).is_ok_and(|(at, _)| is_past(at))
             }

@@ -19,7 +19,7 @@ pub use self::packed::PackedSelection;
 pub use self::sequence::{Advance, Advanced, Motion};
 pub use self::write::{
     ALWAYS_UNDOABLE, Aim, Attest, Change, Footing, IfHeld, Lock, Mode, OnConflict, Rewind,
-    Savepoint, Savepoints, Write, Written, Wrote, move_marker,
+    Savepoint, Savepoints, Write, Written, Wrote, move_marker, replacement_marker,
 };
 
 /// How often a coordinator says which of its transactions are still running.
@@ -375,6 +375,23 @@ impl Verb for Verify {
     type Answer = Option<Vec<u8>>;
     const METHOD: Method = Method::Verify;
     const PATIENCE: Duration = Scan::PATIENCE;
+}
+
+/// Asks which commits have changed any of some rows. Fails with a conflict if they are very many.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Commits {
+    pub txn: TxnId,
+    pub after: Timestamp,
+    pub through: Timestamp,
+    pub rows: Rows,
+}
+
+impl Verb for Commits {
+    /// Their timestamps, and the key of a span from which it has yet to look.
+    type Answer = (Vec<Timestamp>, Option<Vec<u8>>);
+    const METHOD: Method = Method::Commits;
+    const PATIENCE: Duration = Scan::PATIENCE;
+    const IS_CANCELLABLE: bool = true;
 }
 
 impl Decide {

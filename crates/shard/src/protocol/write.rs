@@ -198,12 +198,17 @@ pub enum Written {
     Stale,
 }
 
-/// The key at which an update leaves a tombstone when it moves the row at `key` to another key.
+/// The key at which an update leaves the new key of the row that it moves away from `key`.
 ///
-/// The tombstone lets a writer at READ COMMITTED tell a moved row from a deleted one. It is at the
-/// row's own shard, commits with the move, and is collected at the horizon like any other.
+/// The marker lets a writer at READ COMMITTED tell a moved row from a deleted one, and follow it. It
+/// is at the row's own shard, commits with the move, and is collected at the horizon like a tombstone.
 pub fn move_marker(key: &Key) -> Key {
     Key::new(TableId::MOVE_MARKERS, key.as_bytes(), key.slot())
+}
+
+/// The key at which an insert leaves a tombstone when it succeeds a deleted row at `key`.
+pub fn replacement_marker(key: &Key) -> Key {
+    Key::new(TableId::REPLACEMENT_MARKERS, key.as_bytes(), key.slot())
 }
 
 /// The answer to a [`Write`].

@@ -1,14 +1,15 @@
 //! Has all of a serializable transaction's reads checked, each where its rows are.
 //!
-//! Its coordinator does this, and so does a home that replaces its commit timestamp.
+//! Its coordinator does this, and so does a home that replaces its commit timestamp. The commits
+//! that have changed some rows are listed in the same way.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use base::{Key, KeySpan, SlotRange, Timestamp, TxnId};
 use futures_util::future::try_join_all;
 
 use super::Router;
-use crate::protocol::{IfOlder, Reads, Refusal, Route, Rows, ToShard, Verify};
+use crate::protocol::{Commits, IfOlder, Reads, Refusal, Route, Rows, ToShard, Verify};
 
 /// The most keys in one request, so that a leader is not held up by it.
 const MAX_KEYS: usize = 256;
@@ -40,6 +41,39 @@ impl Router {
             match try_join_all(checks).await {
                 Err(Refusal::Ceded(_)) => {}
                 verdict => return verdict.map(drop),
+            }
+        }
+    }
+
+    /// The commits that have changed any of `reads`, up to and including `through`.
+    pub async fn commits(
+        &self,
+        txn: TxnId,
+        reads: &Reads,
+        through: Timestamp,
+    ) -> Result<BTreeSet<Timestamp>, Refusal> {
+        let list = async |(route, rows)| {
+            let verb = Commits {
+                txn,
+                after: reads.snapshot,
+                through,
+                rows,
+            };
+            let (mut request, mut commits) = (ToShard { route, verb }, BTreeSet::new());
+            loop {
+                let (more, rest) = self.call(&request).await?;
+                commits.extend(more);
+                match (rest, &mut request.verb.rows) {
+                    (Some(rest), Rows::Span(_, span)) => span.start = rest,
+                    _ => return Ok(commits),
+                }
+            }
+        };
+        loop {
+            let shares = (self.share_keys(&reads.keys)).chain(self.share_spans(&reads.spans));
+            match try_join_all(shares.map(list)).await {
+                Err(Refusal::Ceded(_)) => {}
+                lists => return Ok(lists?.into_iter().flatten().collect()),
             }
         }
     }

@@ -52,8 +52,13 @@ impl Leader {
 impl Sight {
     /// Whether a version with this stamp had committed by the snapshot.
     pub fn shows(&self, stamp: Timestamp) -> bool {
+        self.commit_of(stamp) <= self.snapshot && self.standing(stamp).is_none()
+    }
+
+    /// When a version with this stamp committed, if that was after the snapshot.
+    pub fn commit_of(&self, stamp: Timestamp) -> Timestamp {
         let commit = (self.committed.as_ref()).and_then(|commits| commits.get(&TxnId(stamp)));
-        *commit.unwrap_or(&stamp) <= self.snapshot && self.standing(stamp).is_none()
+        *commit.unwrap_or(&stamp)
     }
 
     /// A row's newest version, if that is spilled and the reader cannot ignore it.

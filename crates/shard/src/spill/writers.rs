@@ -10,8 +10,7 @@ use crate::footprint::pins_cost;
 use crate::leader::Leader;
 use crate::machine::Command;
 use crate::participant::Participant;
-use crate::protocol::{Footing, Mode, Refusal};
-use crate::verbs::replacement_marker;
+use crate::protocol::{Footing, Mode, Refusal, replacement_marker};
 use crate::versions::{RowWrite, Version};
 
 /// The transactions for which the leader is at work on the log.

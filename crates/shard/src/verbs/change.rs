@@ -261,16 +261,12 @@ impl Writer<'_> {
     }
 
     /// What a lock is told of a row that has changed since its snapshot. See [`crate::owners`].
-    fn news(&self, key: &Key, lock: Lock, row: &Bytes) -> Result<Written, Refusal> {
-        let is_news = match (lock.mode, self.footing) {
-            (Mode::KeyShare, Footing::Newest) => {
-                (self.leader.owners).have_changed(key, self.caller.snapshot)
-            }
-            _ => Some(true),
-        };
-        match is_news.ok_or_else(|| Refusal::Conflict(key.clone()))? {
-            true => Ok(Written::LockedNewer(row.clone())),
-            false => Ok(Written::Locked(None)),
+    fn news(&self, key: &Key, lock: Lock, row: &Bytes) -> Written {
+        let is_news = (lock.mode, self.footing) != (Mode::KeyShare, Footing::Newest)
+            || (self.leader.owners).may_have_changed(key, self.caller.snapshot);
+        match is_news {
+            true => Written::LockedNewer(row.clone()),
+            false => Written::Locked(None),
         }
     }
 
@@ -287,7 +283,7 @@ impl Writer<'_> {
         }
         Ok(match (change, target.row) {
             (Change::Lock(lock), Some(row)) if target.is_news_to(lock) => {
-                (Mark::Pin(lock.mode), self.news(target.key, lock, row)?)
+                (Mark::Pin(lock.mode), self.news(target.key, lock, row))
             }
             (Change::Insert(_), Some(_)) => {
                 return Err(Refusal::Duplicate(target.key.clone()).into());

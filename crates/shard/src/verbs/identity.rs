@@ -2,18 +2,14 @@
 //!
 //! A writer at READ COMMITTED follows the rows of its snapshot through their later updates. It takes
 //! up no other row, or it would act on some of one commit's rows and not on the rest. Versions do
-//! not say which row they are of, so two kinds of tombstone at companion keys do: one that
+//! not say which row they are of, so two kinds of marker at companion keys do: one that
 //! [a move](move_marker) leaves, and one that an insert leaves when it takes a deleted row's key.
 
-use base::{Key, TableId};
+use base::Key;
 
 use super::write::Writer;
-use crate::protocol::{Change, Refusal, move_marker};
+use crate::protocol::{Change, Refusal, move_marker, replacement_marker};
 use crate::versions::Version;
-
-pub fn replacement_marker(key: &Key) -> Key {
-    Key::new(TableId::REPLACEMENT_MARKERS, key.as_bytes(), key.slot())
-}
 
 impl Writer<'_> {
     /// Whether an update has moved a row away from `key` since the snapshot.

@@ -9,6 +9,7 @@ pub async fn keep_alive(leader: Rc<Leader>, KeepAlive { txns }: KeepAlive) -> Re
     let locks = leader.locks.borrow();
     for participant in txns.into_iter().filter_map(|txn| locks.participant(txn)) {
         participant.silent_sweeps.set(0);
+        participant.is_known_to_live.set(true);
     }
     Ok(())
 }

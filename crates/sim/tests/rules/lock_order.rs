@@ -148,10 +148,11 @@ fn a_whole_transaction_draws_a_number_and_reads_the_clock_only_once_it_has_its_l
 
 /// PostgreSQL fails the one that drew first, so the numbers follow the order of the commits.
 #[test]
-fn a_serializable_transaction_keeps_no_number_from_before_a_commit_that_it_follows() {
+fn a_transaction_keeps_no_number_from_before_a_commit_that_it_follows() {
     let post = |writer| format!("INSERT INTO events (writer) VALUES ({writer})");
-    let begin = "BEGIN ISOLATION LEVEL SERIALIZABLE";
-    for is_whole in [true, false] {
+    let levels = ["SERIALIZABLE", "REPEATABLE READ"];
+    for (level, is_whole) in levels.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        let begin = format!("BEGIN ISOLATION LEVEL {level}");
         tell(async |bank| {
             let mut second = with_events(bank, &[PAY_BOB, &post(2)]).await;
             let mut first = bank.holder(LOCK_BOB).await;
@@ -175,14 +176,51 @@ fn a_serializable_transaction_keeps_no_number_from_before_a_commit_that_it_follo
 }
 
 #[test]
-fn nor_does_a_serializable_transaction_keep_such_a_time() {
+fn a_snapshot_still_moves_at_repeatable_read_if_nobody_else_has_drawn() {
     tell(async |bank| {
-        let (mut first, mut second) = (bank.teller().await, bank.teller().await);
-        let look = "BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT clock_timestamp()";
-        second.run(look).await.unwrap();
+        let (mut first, mut second) = (bank.teller().await, with_events(bank, &[]).await);
+        let post = "INSERT INTO events (writer) VALUES (2)";
+        second.run(&format!("BEGIN; {post}; {post}")).await.unwrap();
         first.run(PAY_BOB).await.unwrap();
-        assert_eq!(state(second.run(PAY_BOB).await), "40001");
+        second.run(&format!("{PAY_BOB}; COMMIT")).await.unwrap();
     });
+}
+
+#[test]
+fn nor_does_a_serializable_transaction_keep_such_a_time() {
+    for look in [
+        "SELECT clock_timestamp()",
+        "EXECUTE show(clock_timestamp())",
+        "SELECT 1; EXECUTE show(statement_timestamp())",
+    ] {
+        tell(async |bank| {
+            let (mut first, mut second) = (bank.teller().await, bank.teller().await);
+            let prepare = "PREPARE show (timestamptz) AS SELECT $1";
+            second.run(prepare).await.unwrap();
+            let look = format!("BEGIN ISOLATION LEVEL SERIALIZABLE; {look}");
+            second.run(&look).await.unwrap();
+            first.run(PAY_BOB).await.unwrap();
+            assert_eq!(state(second.run(PAY_BOB).await), "40001", "{look}");
+        });
+    }
+}
+
+#[test]
+fn a_time_among_the_arguments_of_execute_follows_the_lock_too() {
+    for clock in ["clock_timestamp()", "statement_timestamp()"] {
+        tell(async |bank| {
+            let prepare = "PREPARE post AS INSERT INTO events VALUES (-2, 2, NULL, $1)";
+            let post = format!("EXECUTE post({clock})");
+            let mut second = with_events(bank, &[prepare, PAY_BOB, &post]).await;
+            let mut first = bank.holder(LOCK_BOB).await;
+            let whole = format!("{BEGIN}; {PAY_BOB}; {post}; COMMIT");
+            let whole = bank.stalled(A_WHILE, second.run(&whole)).await;
+            let rest = "INSERT INTO events VALUES (-1, 1, NULL, clock_timestamp()); COMMIT";
+            first.run(rest).await.unwrap();
+            whole.await.unwrap();
+            assert_eq!(writers_by(&mut first, "at").await, [1, 2], "{clock}");
+        });
+    }
 }
 
 /// The other's number lies between the two that the first run drew.
@@ -267,6 +305,19 @@ fn late_copies_of_a_finished_transactions_writes_deadlock_with_nobody() {
         let transfer = bank.begin_on_newest().await;
         let [debit, credit] = [(Alice, -10), (Bob, 10)].map(|it| transfer.write(&[it]));
         transfer.finish(Outcome::Aborted).await;
+        transfer.fall_silent();
+        let mut teller = bank.holder(&LOCK_BOB.replace("bob", "alice")).await;
+        bank.call(Bob, credit).await.unwrap();
+        let (_late_debit, lock) = zip(bank.call(Alice, debit), teller.run(LOCK_BOB)).await;
+        lock.unwrap();
+    });
+}
+
+#[test]
+fn nor_do_they_at_a_leader_that_never_heard_of_its_end() {
+    tell_catching(&["let-a-late-copy-wait"], async |bank| {
+        let transfer = bank.begin_on_newest().await;
+        let [debit, credit] = [(Alice, -10), (Bob, 10)].map(|it| transfer.write(&[it]));
         transfer.fall_silent();
         let mut teller = bank.holder(&LOCK_BOB.replace("bob", "alice")).await;
         bank.call(Bob, credit).await.unwrap();

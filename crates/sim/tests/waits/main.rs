@@ -11,4 +11,5 @@ mod range_locks;
 mod rechecks;
 mod sequences;
 mod table_locks;
+mod torn_reads;
 mod unique_keys;

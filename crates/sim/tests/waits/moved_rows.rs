@@ -140,14 +140,98 @@ fn a_statement_outside_a_block_is_run_again_and_finds_the_row_even_if_its_move_w
 }
 
 #[test]
-fn a_cursor_judges_moves_by_its_own_snapshot() {
-    tell(SCHEMA, async |pair| {
-        pair.second("BEGIN; DECLARE c CURSOR FOR SELECT n FROM t FOR UPDATE")
-            .await;
-        pair.first("UPDATE t SET id = 3 WHERE id = 1").await;
-        pair.second("SELECT 1").await;
-        assert_eq!(pair.second("FETCH ALL c").await, "40001");
-    });
+fn a_cursor_follows_a_row_to_its_new_key() {
+    let set = |change| format!("UPDATE t SET {change} WHERE name = 'x'");
+    let (to_3, to_4) = (set("id = 3"), set("id = 4, n = 7"));
+    let histories = [
+        (vec![to_3.clone()], "3 100"),
+        (vec![to_3.clone(), set("n = 7")], "3 7"),
+        (vec![to_3.clone(), to_4.clone()], "4 7"),
+        (vec![format!("{to_3}; {to_4}")], "4 7"),
+        (
+            vec![format!("DELETE FROM t WHERE id = 2; {}", set("id = 2"))],
+            "2 100",
+        ),
+        (vec![to_3.clone(), set("id = 9")], "FETCH 0"),
+        (
+            vec![to_3.clone(), "DELETE FROM t WHERE id = 3".into()],
+            "FETCH 0",
+        ),
+    ];
+    for (commits, answer) in histories {
+        for chosen in [
+            "id IN (1, 2, 3, 4) AND tag = 'x' FOR UPDATE",
+            "id < 9 AND tag = 'x' FOR SHARE",
+        ] {
+            tell(SCHEMA, async |pair| {
+                let query = format!("SELECT id, n FROM t WHERE {chosen}");
+                pair.second(&format!("BEGIN; DECLARE c CURSOR FOR {query}"))
+                    .await;
+                for commit in &commits {
+                    pair.first(commit).await;
+                }
+                pair.second("SELECT 1").await;
+                assert_eq!(pair.second("FETCH ALL c").await, answer, "{commits:?}");
+                let free = "SELECT count(*) FROM (SELECT FROM t WHERE tag = 'x' \
+                            FOR UPDATE SKIP LOCKED) free";
+                assert_eq!(pair.first(free).await, "0", "{commits:?}");
+            });
+        }
+    }
+}
+
+#[test]
+fn so_does_one_that_names_its_keys_or_only_shares_them() {
+    for (chosen, answer) in [
+        ("id IN (1, 3) FOR UPDATE", "3"),
+        ("id IN (1, 2) ORDER BY id FOR UPDATE", "2"),
+        ("name = 'x' FOR KEY SHARE", "3"),
+    ] {
+        tell(SCHEMA, async |pair| {
+            pair.first("BEGIN; UPDATE t SET id = 3 WHERE id = 1").await;
+            let cursor = format!("BEGIN; DECLARE c CURSOR FOR SELECT id FROM t WHERE {chosen}");
+            pair.second(&cursor).await;
+            assert_eq!(pair.waiting("FETCH ALL c", "COMMIT").await, answer);
+        });
+    }
+}
+
+#[test]
+fn a_cursor_takes_no_other_row_for_one_that_has_moved() {
+    for commits in [
+        "UPDATE t SET id = 3 - id",
+        "DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (1, 'x'); UPDATE t SET id = 3 WHERE id = 1",
+    ] {
+        tell(SCHEMA, async |pair| {
+            pair.second("BEGIN; DECLARE c CURSOR FOR SELECT n FROM t WHERE name = 'x' FOR UPDATE")
+                .await;
+            pair.first(commits).await;
+            assert_eq!(pair.second("FETCH ALL c").await, "40001");
+        });
+    }
+}
+
+#[test]
+fn a_statement_that_has_returned_much_or_set_a_sequence_still_finds_a_moved_row() {
+    for (sql, answer) in [
+        (
+            "UPDATE t SET n = 1 RETURNING repeat('x', 1000)",
+            2000 * 1001 - 1,
+        ),
+        (
+            "SELECT setval('s', 1) FROM t ORDER BY id FOR UPDATE",
+            2000 * 2 - 1,
+        ),
+    ] {
+        tell(SCHEMA, async |pair| {
+            pair.first("CREATE SEQUENCE s; INSERT INTO t SELECT generate_series(3, 2000)")
+                .await;
+            pair.first("BEGIN; UPDATE t SET id = 9999 WHERE id = 2000")
+                .await;
+            pair.second("BEGIN; SELECT 1").await;
+            assert_eq!(pair.waiting(sql, "COMMIT").await.len(), answer, "{sql}");
+        });
+    }
 }
 
 #[test]

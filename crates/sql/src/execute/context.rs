@@ -8,7 +8,7 @@ use base::effort;
 use plan::Annex;
 use schema::{Catalog, Oid};
 use tokio::sync::{Mutex, MutexGuard};
-use txn::{Reader, Transaction};
+use txn::{Isolation, MixedRead, Reader, Transaction};
 use value::{Selected, Selector, SqlError, Value};
 
 use super::Executor;
@@ -47,6 +47,8 @@ pub struct Run {
     pub parameters: Parameters,
     /// Shows its snapshot, and what its transaction had written before it began.
     pub reader: Reader,
+    /// Present if it may use both versions of its snapshot and newer ones.
+    pub(super) mixed: Option<Box<MixedRead>>,
     /// The role whose rights its expressions have in place of the session's: that of a table's
     /// owner, in a foreign key's action.
     pub(super) definer: Option<Oid>,
@@ -58,7 +60,11 @@ pub struct Run {
 
 impl Run {
     pub fn new(annex: &Rc<Annex>, parameters: &Parameters, txn: &Transaction) -> Self {
+        let is_mixed = annex.follows_rows
+            && annex.keeps_old_rows
+            && txn.isolation() == Isolation::ReadCommitted;
         Self {
+            mixed: is_mixed.then(|| MixedRead::new(&txn.reader()).into()),
             catalog: annex.catalog.clone(),
             reader: txn.reader(),
             annex: annex.clone(),
@@ -101,6 +107,7 @@ impl<'a> Context<'a> {
         if !self.run.annex.common_tables.is_empty() {
             Box::pin(self.finish_common_writes()).await?;
         }
+        self.refuse_if_torn().await?;
         self.settle().await
     }
 

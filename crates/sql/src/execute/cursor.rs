@@ -114,8 +114,13 @@ impl Executor {
             && let Some(taken) = rows.take(&cx, wanted - sent).await?
         {
             sent += taken.len() as u64;
+            // One that may begin again first takes all of its locks, so as to know which they are.
+            if cx.attempt().is_none() {
+                cx.refuse_if_torn().await?;
+            }
             sink.rows(taken).await?;
         }
+        cx.refuse_if_torn().await?;
         cx.hold(&mut rows.share, rows.ahead_bytes + rows.streams_bytes.get())?;
         run.send_notices(sink);
         Ok(sent)

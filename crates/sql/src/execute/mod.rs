@@ -6,6 +6,7 @@ mod define;
 mod evaluate;
 mod explain;
 mod gather;
+mod judged;
 mod kept;
 mod memory;
 mod services;
@@ -23,6 +24,7 @@ use value::SqlError;
 
 pub use context::{Context, Parameters, Row, Run};
 pub use cursor::{Held, Reading};
+pub use judged::Attempt;
 pub use services::{Draws, Sequences, Services};
 pub use stream::Stream;
 pub use watch::{SavepointNumber, Watches};

@@ -14,6 +14,7 @@ use std::time::Duration;
 use base::Timestamp;
 use bytes::Bytes;
 use plan::Plan;
+use syntax::ast::IsolationLevel;
 use txn::{Blind, BlindError, CatalogEpoch, Transaction, TxnError, Upserts};
 
 use crate::{Caller, CommandTag, Engine, Failure, Invocation, Prepared, RowSink};
@@ -145,6 +146,17 @@ impl Course {
         let tag = engine.execute(invocation, transaction, sink).await?;
         if invocation.caller.has_read_clock.get() {
             // That time may be meant to follow a lock, and none is taken until the commit.
+            return Err(Failure::needs_snapshot());
+        }
+        let (level, draws) = (
+            invocation.caller.variables.isolation(),
+            &invocation.caller.draws,
+        );
+        if level == IsolationLevel::RepeatableRead
+            && !draws.borrow().is_empty()
+            && transaction.gathered().is_some_and(Blind::takes_a_turn)
+        {
+            // It could update a row after a writer that has drawn a later number.
             return Err(Failure::needs_snapshot());
         }
         let rounds = transaction.gathered().map_or(0, Blind::rounds);

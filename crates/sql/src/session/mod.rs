@@ -113,7 +113,7 @@ impl Session {
             locks: Default::default(),
             shield: Default::default(),
             has_lasting_effect: Default::default(),
-            holds_conflicting_row: Default::default(),
+            attempt: Default::default(),
             sequences: Default::default(),
             draws: Default::default(),
             has_read_clock: Default::default(),
@@ -426,13 +426,18 @@ impl Session {
             }
             _ => {}
         }
+        self.note_statement_time();
+        (statement.writes()).map_or(Ok(()), |name| self.caller.refuse_if_read_only(name))
+    }
+
+    /// Also opens a block, if the statement is in none.
+    fn note_statement_time(&mut self) {
         let is_first = self.state.block == Block::Idle;
         self.open_implicit_block();
         self.caller.statement_time = match is_first {
             true => self.caller.block_time,
             false => self.engine.wall_time(),
         };
-        (statement.writes()).map_or(Ok(()), |name| self.caller.refuse_if_read_only(name))
     }
 
     pub fn has_deferred_checks(&self) -> bool {

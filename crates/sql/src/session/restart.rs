@@ -1,27 +1,30 @@
-//! Runs a statement again, at READ COMMITTED, when it cannot follow a row that has changed.
+//! Runs a statement again, at READ COMMITTED, when the newest versions of its rows will not do.
 //!
-//! PostgreSQL follows a row to its new primary key, and works out lateral items afresh. Here the
-//! statement is taken back to a savepoint of its own, and begins again at a later snapshot, as if its
-//! client had sent it then. Its columns and first rows are held back meanwhile, so that the
-//! client cannot tell. A query that already holds the row in question keeps its locks, or it could
-//! lose the race for a hot row every time.
+//! One of them may have another primary key by now, or a lateral item may rest on an older version.
+//! Or they may show part of a commit whose other rows the statement has read as of its snapshot.
+//! The statement is then taken back to a savepoint of its own, and begins again at a later snapshot,
+//! as if its client had sent it then. Its columns and rows are held back meanwhile, so that the
+//! client cannot tell.
 
 use std::rc::Rc;
 use std::sync::Arc;
 
-use plan::Root;
 use syntax::ast::Motion;
 use txn::Isolation;
 use value::{SqlError, Value, row};
 
 use super::{Cursor, Session};
 use crate::engine::Admitted;
-use crate::{Cause, CommandTag, Failure, Invocation, Origin, Prepared, ResultColumn, RowSink};
+use crate::execute::Attempt;
+use crate::{
+    Cause, Charge, CommandTag, Failure, Invocation, Origin, Prepared, ResultColumn, RowSink,
+};
 
 /// Past this the client gets the conflict.
-const MAX_RESTARTS: usize = 32;
-/// A statement that has returned more than this sends its rows on, and cannot begin again.
-const MAX_HELD_BYTES: usize = 64 << 10;
+const MAX_RESTARTS: usize = 256;
+/// A statement sends its rows on, and so cannot begin again, once they take this fraction of the
+/// memory for its coordinator's clients, or once that has run short.
+const HOLDINGS_IN_MEMORY: usize = 16;
 
 /// Holds back the start of a statement's results.
 struct Holding<'a, S> {
@@ -30,12 +33,13 @@ struct Holding<'a, S> {
     held: Option<Results>,
 }
 
-#[derive(Default)]
 struct Results {
+    attempt: Rc<Attempt>,
     /// A second run may have others, if a definition has changed too.
     columns: Option<Vec<ResultColumn>>,
-    rows: Vec<Vec<Value>>,
-    bytes: usize,
+    batches: Vec<Vec<Vec<Value>>>,
+    charge: Charge,
+    max_bytes: usize,
 }
 
 impl Session {
@@ -88,65 +92,97 @@ impl Session {
         run: impl AsyncFn(&mut Self, Admitted, &mut Holding<'_, S>) -> Result<T, Failure>,
     ) -> Result<T, Failure> {
         let mut sink = Holding { sink, held: None };
-        let mut restarts = 0;
-        loop {
-            let plan = self.admitted_plan(statement, parameters).await?;
-            if !plan.0.annex.follows_rows || self.isolation() != Isolation::ReadCommitted {
-                return run(self, plan, &mut sink).await;
-            }
+        let plan = self.admitted_plan(statement, parameters).await?;
+        if !plan.0.annex.follows_rows || self.isolation() != Isolation::ReadCommitted {
+            return run(self, plan, &mut sink).await;
+        }
 
-            let number = self.next_savepoint_number();
-            let (caller, txn) = (&self.caller, self.transaction.as_mut());
-            let txn = txn.expect("it has a snapshot");
-            let (variables, deferred) =
-                (caller.variables.clone(), caller.deferred.borrow().clone());
-            let (draft, depth) = (caller.draft.borrow().clone(), txn.savepoints());
-            txn.set_savepoint();
-            sink.held = Some(Default::default());
-            let had_lasting_effect = caller.has_lasting_effect.take();
-            caller.holds_conflicting_row.set(false);
-            let only_locks = matches!(plan.0.root, Root::Query(_)) && !plan.0.annex.writes;
-            let outcome = run(self, plan, &mut sink).await;
-            let (caller, txn) = (&self.caller, self.transaction.as_mut());
-            let txn = txn.expect("it has a snapshot");
-            let may_restart = restarts < MAX_RESTARTS && !caller.has_lasting_effect.get();
-            (caller.has_lasting_effect).update(|has| has || had_lasting_effect);
-            let is_conflict = outcome
-                .as_ref()
-                .is_err_and(|it| it.cause == Cause::Conflict);
-            let keeps_locks =
-                only_locks && caller.holds_conflicting_row.get() && txn.check_settled().is_ok();
-            let restarts_now = is_conflict
-                && may_restart
-                && sink.held.take().is_some()
-                && (keeps_locks || txn.roll_back_to(depth).await.is_ok());
-            txn.release_savepoint(depth);
-            if !restarts_now {
-                let sent = sink.release().await;
-                return outcome.and_then(|done| Ok(sent.map(|()| done)?));
+        let number = self.next_savepoint_number();
+        let (caller, txn) = (&self.caller, self.transaction.as_mut());
+        let txn = txn.expect("it has a snapshot");
+        let (variables, deferred) = (caller.variables.clone(), caller.deferred.borrow().clone());
+        let (draft, depth) = (caller.draft.borrow().clone(), txn.savepoints());
+        txn.set_savepoint();
+        let had_lasting_effect = caller.has_lasting_effect.take();
+        let attempt = Attempt::first(txn);
+        sink.held = Some(self.hold_results(attempt));
+        let mut outcome = run(self, plan, &mut sink).await;
+        // A lock that is taken again may no longer be wanted, so it may be the cause of a deadlock.
+        let mut has_retaken = false;
+        for _ in 0..MAX_RESTARTS {
+            let is_conflict = match outcome.as_ref().err().map(|it| it.cause) {
+                Some(Cause::Conflict) => true,
+                Some(Cause::Deadlock) if has_retaken => false,
+                _ => break,
+            };
+            let txn = self.transaction.as_mut().expect("it has a snapshot");
+            let may_restart = !self.caller.has_lasting_effect.get();
+            let Some(Results { attempt, .. }) = sink.held.take_if(|_| may_restart) else {
+                break;
+            };
+            if txn.roll_back_to(depth).await.is_err() {
+                break;
             }
 
             base::rare!("sql: a statement is run again at a later snapshot");
-            self.caller.variables = variables;
-            self.caller.deferred = deferred.into();
+            self.caller.variables = variables.clone();
+            self.caller.deferred = deferred.clone().into();
             self.caller.draft.get_mut().go_back_to(&draft);
             self.caller.watches.get_mut().go_back_to(number);
-            self.take_snapshot().await?;
-            restarts += 1;
+            let charge = self.engine.executor().memory.charge();
+            sink.held = Some(self.hold_results(attempt.next(charge)));
+            has_retaken = is_conflict && attempt.has_noted_locks();
+            let again = async {
+                if has_retaken {
+                    let txn = self.transaction.as_mut().expect("it has a snapshot");
+                    attempt.retake_locks(txn).await?;
+                }
+                self.take_snapshot().await?;
+                let plan = self.admitted_plan(statement, parameters).await?;
+                run(self, plan, &mut sink).await
+            };
+            outcome = Box::pin(again).await;
+        }
+        (self.caller.has_lasting_effect).update(|has| has || had_lasting_effect);
+        let txn = self.transaction.as_mut().expect("it has a snapshot");
+        txn.release_savepoint(depth);
+        sink.conclude(outcome).await
+    }
+
+    fn hold_results(&mut self, attempt: Attempt) -> Results {
+        let (attempt, memory) = (Rc::new(attempt), &self.engine.executor().memory);
+        self.caller.attempt = Rc::downgrade(&attempt);
+        Results {
+            attempt,
+            columns: None,
+            batches: Vec::new(),
+            charge: memory.charge(),
+            max_bytes: memory.limit_bytes() / HOLDINGS_IN_MEMORY,
         }
     }
 }
 
 impl<S: RowSink> Holding<'_, S> {
+    /// Sends what is held, unless there was a conflict, since it may then show part of a commit.
+    async fn conclude<T>(mut self, outcome: Result<T, Failure>) -> Result<T, Failure> {
+        if (outcome.as_ref()).is_err_and(|it| it.cause == Cause::Conflict) {
+            return outcome;
+        }
+        let sent = self.release().await;
+        outcome.and_then(|done| Ok(sent.map(|()| done)?))
+    }
+
     async fn release(&mut self) -> Result<(), SqlError> {
-        let Results { columns, rows, .. } = self.held.take().unwrap_or_default();
-        if let Some(columns) = columns {
-            self.sink.columns(&columns);
+        let Some(held) = self.held.take() else {
+            return Ok(());
+        };
+        if let Some(columns) = &held.columns {
+            self.sink.columns(columns);
         }
-        match rows.is_empty() {
-            true => Ok(()),
-            false => self.sink.rows(rows).await,
+        for rows in held.batches {
+            self.sink.rows(rows).await?;
         }
+        Ok(())
     }
 }
 
@@ -162,11 +198,11 @@ impl<S: RowSink> RowSink for Holding<'_, S> {
         let Some(held) = &mut self.held else {
             return self.sink.rows(rows).await;
         };
-        held.bytes += rows.iter().map(|it| row::held_bytes(it)).sum::<usize>();
-        held.rows.extend(rows);
-        match held.bytes > MAX_HELD_BYTES {
-            true => self.release().await,
-            false => Ok(()),
+        let bytes = held.charge.bytes() + rows.iter().map(|it| row::held_bytes(it)).sum::<usize>();
+        held.batches.push(rows);
+        match bytes <= held.max_bytes && held.charge.try_set(bytes).is_ok() {
+            true => Ok(()),
+            false => self.release().await,
         }
     }
 

@@ -4,7 +4,8 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use base::HashMap;
-use value::{SqlError, SqlState, Type, Value};
+use txn::{Isolation, Transaction};
+use value::{Operation, Service, SqlError, SqlState, Type, Value};
 
 use super::course::Course;
 use super::guess::Guess;
@@ -144,16 +145,30 @@ impl Session {
         execute: &Execute,
     ) -> Result<(Rc<Described>, Arc<[Value]>), Failure> {
         let statement = self.statement(&execute.name)?.clone();
-        self.open_implicit_block();
+        self.note_statement_time();
         let names = self.names().await?;
         self.caller.clearance.get_mut().forget_judge();
         let arguments = bind::arguments(execute, &statement.description.parameters, &names)?;
+        let is_clock = |it| {
+            matches!(
+                it,
+                Operation::Service(Service::ClockTime | Service::StatementTime)
+            )
+        };
+        if arguments.iter().any(|it| it.contains(&is_clock)) {
+            // As in any statement, the time must follow the locks that come before it.
+            self.course.turn_ordinary()?;
+            if self.isolation() == Isolation::Serializable {
+                self.take_snapshot().await?;
+            }
+        }
+        let reader = self.transaction.as_ref().map(Transaction::reader);
         let services = Services {
             executor: self.engine.executor(),
             caller: &self.caller,
             catalog: &names.catalog,
             definer: None,
-            reader: None,
+            reader: reader.as_ref(),
         };
         let values = (arguments.iter()).map(|it| services.evaluate_at_once(it, &[], &[]));
         Ok((statement, values.collect::<Result<_, _>>()?))

@@ -7,6 +7,7 @@
 //! fail, for ever. So only the older pushes, and the younger waits for it, as in wound-wait.
 
 mod checked;
+mod commits;
 mod judge;
 
 use std::rc::Rc;
@@ -16,6 +17,7 @@ use futures_util::future::try_join_all;
 
 use self::checked::CheckedSpan;
 pub use self::checked::CheckedSpans;
+pub use self::commits::commits;
 use self::judge::{Finding, Judge, Rivals};
 use crate::leader::Leader;
 use crate::participant::Stage;

@@ -181,6 +181,10 @@ impl Services<'_> {
                 _ => self.advance(sequence, wanted).await?,
             };
             (self.caller.draws.borrow_mut()).note(sequence, wanted, drawn);
+            // The numbers of a sequence that sessions cache are in no order anyway.
+            if let Some(reader) = self.reader.filter(|_| sequence.cache == 1) {
+                reader.note_draw(counter(sequence), drawn);
+            }
             run = Some(drawn);
         }
     }

@@ -5,13 +5,14 @@
 
 use std::mem;
 use std::rc::Rc;
+use std::slice::from_ref;
 
 use async_trait::async_trait;
 use base::Key;
 use bytes::Bytes;
-use plan::{Lock, LockTarget, RowLock};
+use plan::{IfMoved, Lock, LockTarget, Read, RowLock};
 use schema::Table;
-use txn::{Change, IfHeld, Isolation, Mode, TxnError, Written};
+use txn::{Change, Isolation, Mode, Reader, TxnError, Written};
 use value::{SqlError, Value, key};
 
 use super::{Pulled, Source, Stream};
@@ -21,13 +22,20 @@ use crate::execute::{Context, Parameters, Row};
 /// More rows than this, in no stated order, are locked shard by shard: a round trip for each shard,
 /// where keeping their order could take one for each row.
 const MAX_ROWS_IN_TURN: usize = 32;
+/// Through how many commits a row is followed from key to key.
+const MAX_MOVES: usize = 1024;
 
 /// A row on its way through its locks.
 struct Candidate {
     row: Row,
     /// Whether any part of it is from a version that is newer than the statement's snapshot.
     is_newer: bool,
+    /// Whether any part of it has been followed to another key.
+    has_moved: bool,
 }
+
+/// The answer to a lock, and the key to which its row was followed, if it was.
+type Answer = (Written, Option<Key>);
 
 pub struct Locking {
     lock: Rc<Lock>,
@@ -64,7 +72,7 @@ impl Locking {
         let mut written: Vec<_> = turns.into_iter().zip(written).collect();
         written.sort_by_key(|(place, _)| *place);
         let mut locked = Vec::with_capacity(rows.len());
-        for (mut candidate, (place, written)) in rows.into_iter().zip(written) {
+        for (mut candidate, (place, (written, new_key))) in rows.into_iter().zip(written) {
             let is_newer = match written {
                 Written::Locked(_) => false,
                 Written::LockedNewer(_) => true,
@@ -84,6 +92,7 @@ impl Locking {
                 }
             }
             candidate.is_newer |= is_newer;
+            candidate.has_moved |= new_key.is_some();
             locked.push(candidate);
         }
         Ok(locked)
@@ -95,6 +104,14 @@ impl Locking {
         cx: &Context<'_>,
         mut rows: Vec<Candidate>,
     ) -> Result<Vec<Row>, Failure> {
+        if let Some(recheck) = &self.lock.recheck_keys
+            && rows.iter().any(|it| it.has_moved)
+        {
+            let moved = rows.iter().filter(|it| it.has_moved);
+            let moved = Vec::from_iter(moved.map(|it| it.row.clone()));
+            let mut passes = (cx.test(recheck, &moved, &self.parameters).await?).into_iter();
+            rows.retain(|it| !it.has_moved || passes.next() == Some(true));
+        }
         let changed = rows.iter_mut().filter(|it| it.is_newer);
         let mut newer = Vec::from_iter(changed.map(|it| mem::take(&mut it.row)));
         for join in &self.lock.outer_joins {
@@ -129,8 +146,11 @@ impl Source for Locking {
         };
         let candidate = |mut row: Row| {
             row.resize(self.lock.width, Value::Null);
-            let is_newer = false;
-            Candidate { row, is_newer }
+            Candidate {
+                row,
+                is_newer: false,
+                has_moved: false,
+            }
         };
         let mut rows = Vec::from_iter(rows.into_iter().map(candidate));
         for target in &self.lock.targets {
@@ -144,61 +164,118 @@ impl Source for Locking {
     }
 }
 
-/// The row at each key, if there is one and it could be locked.
+/// The row at each of `keys`, which are among those that `read` names, if it could be locked.
 pub async fn lock_rows(
     cx: &Context<'_>,
-    table: &Rc<Table>,
+    read: &Read,
+    parameters: &Parameters,
     keys: &[Key],
     lock: RowLock,
 ) -> Result<Vec<Option<Bytes>>, Failure> {
     refuse_if_read_only(cx)?;
-    let written = lock_keys(cx, table, keys, lock).await?;
-    Ok(written.iter().map(|it| it.row().cloned()).collect())
+    let answers = lock_keys(cx, &read.table, keys, lock).await?;
+    let named = match answers.iter().any(|(_, new_key)| new_key.is_some()) {
+        true => read.access.keys(parameters)?,
+        false => Vec::new(),
+    };
+    let row = |(written, new_key): &Answer| {
+        let is_named = new_key.as_ref().is_none_or(|key| named.contains(key));
+        written.row().filter(|_| is_named).cloned()
+    };
+    Ok(answers.iter().map(row).collect())
 }
 
 fn refuse_if_read_only(cx: &Context<'_>) -> Result<(), SqlError> {
     (cx.caller).refuse_if_read_only("SELECT FOR UPDATE or FOR SHARE")
 }
 
-/// As in PostgreSQL, a cursor passes over the rows that its own transaction has changed since it
-/// was opened.
 async fn lock_keys(
     cx: &Context<'_>,
     table: &Rc<Table>,
     keys: &[Key],
     RowLock { request, if_moved }: RowLock,
+) -> Result<Vec<Answer>, Failure> {
+    let mut written = lock_found(cx, table, &cx.run.reader, keys, request).await?;
+    cx.note_locked(keys, request, &written).await?;
+    if request.mode == Mode::KeyShare && cx.txn().await.isolation() != Isolation::ReadCommitted {
+        keep_to_snapshot(cx, table, keys, &mut written).await?;
+    }
+    let follows = if_moved == IfMoved::Follow && cx.attempt().is_none();
+    if !follows {
+        cx.refuse_moved(table, if_moved, &written)?;
+    }
+    let mut answers = Vec::with_capacity(keys.len());
+    for (key, written) in keys.iter().zip(written) {
+        answers.push(match written {
+            Written::Moved if follows => Box::pin(follow(cx, table, key, request)).await?,
+            _ => (written, None),
+        });
+    }
+    Ok(answers)
+}
+
+/// Locks the rows that `reader` has at `keys`. As in PostgreSQL, a cursor passes over the rows that
+/// its own transaction has changed since it was opened.
+async fn lock_found(
+    cx: &Context<'_>,
+    table: &Rc<Table>,
+    reader: &Reader,
+    keys: &[Key],
+    request: txn::Lock,
 ) -> Result<Vec<Written>, Failure> {
     let changes = Vec::from_iter(keys.iter().map(|key| (key.clone(), Change::Lock(request))));
-    let (mut txn, reader) = (cx.txn().await, &cx.run.reader);
-    let written = match request.if_held {
-        IfHeld::Wait | IfHeld::Evict { .. } => txn.write_in_order(reader, changes).await,
-        IfHeld::Fail | IfHeld::Skip => txn.write_found(reader, changes).await,
+    let mut txn = cx.txn().await;
+    let written = match request.if_held.waits() {
+        true => txn.write_in_order(reader, changes).await,
+        false => txn.write_found(reader, changes).await,
     };
     let mut written = written.map_err(|error| cx.failure_in(table, error))?;
     if let Some(watch) = &cx.run.kept.watch {
         for (key, written) in keys.iter().zip(&mut written) {
             match watch.has_seen(key) {
-                true => *written = Written::Unmatched,
+                true => *written = Written::Skipped,
                 false => watch.note_lock(key),
             }
         }
     }
-    cx.refuse_moved(table, if_moved, &written)?;
-    if request.mode == Mode::KeyShare {
-        let isolation = txn.isolation();
-        drop(txn);
-        keep_to_snapshot(cx, table, isolation, keys, &mut written).await?;
-    }
     Ok(written)
 }
 
-/// KEY SHARE keeps no update out, so it gives the snapshot's version of a row that has changed since.
-/// At READ COMMITTED the shard has seen to that, and reports only what a holder of FOR UPDATE has left.
-/// It meets a conflict if the key that it is meant to keep is among the changes.
+/// Locks the row that has moved away from `key`, wherever it now is.
+async fn follow(
+    cx: &Context<'_>,
+    table: &Rc<Table>,
+    key: &Key,
+    request: txn::Lock,
+) -> Result<Answer, Failure> {
+    let (mut key, mut reader) = (key.clone(), cx.run.reader.clone());
+    for _ in 0..MAX_MOVES {
+        let Some(next) = reader.follow(&key).await? else {
+            break;
+        };
+        (key, reader) = next;
+        let keys = from_ref(&key);
+        let mut written = lock_found(cx, table, &reader, keys, request).await?;
+        if let Written::Locked(row) = &mut written[0] {
+            let row = match row.take() {
+                None => reader.get(keys).await?.pop().flatten(),
+                row => row,
+            };
+            written[0] = row.map_or(Written::Unmatched, Written::LockedNewer);
+        }
+        cx.note_locked(keys, request, &written).await?;
+        if written != [Written::Moved] {
+            return Ok((written.remove(0), Some(key)));
+        }
+    }
+    Err(Failure::moved_row(table))
+}
+
+/// KEY SHARE keeps no update out, so above READ COMMITTED it gives the snapshot's version of a row
+/// that has changed since. It meets a conflict if the key that it is meant to keep is among the changes.
 async fn keep_to_snapshot(
     cx: &Context<'_>,
     table: &Rc<Table>,
-    isolation: Isolation,
     keys: &[Key],
     written: &mut [Written],
 ) -> Result<(), Failure> {
@@ -207,24 +284,14 @@ async fn keep_to_snapshot(
     if newer.is_empty() {
         return Ok(());
     }
-    let conflict = |key: &Key| {
-        cx.caller.holds_conflicting_row.set(true);
-        Err(cx.failure_in(table, TxnError::Conflict(key.clone())))
-    };
-    if isolation == Isolation::ReadCommitted && keys.len() > 1 {
-        // That holder may also have changed another of these, under a weaker lock.
-        return conflict(newer[0].0);
-    }
     let keys = Vec::from_iter(newer.iter().map(|(key, _)| Key::clone(key)));
     for ((key, written), seen) in newer.into_iter().zip(cx.run.reader.get(&keys).await?) {
         if let (Some(seen), Some(newest)) = (&seen, written.row())
             && table.is_rekeyed(&table.decode(seen)?, &table.decode(newest)?)
         {
-            return conflict(key);
+            return Err(cx.failure_in(table, TxnError::Conflict(key.clone())));
         }
-        if isolation != Isolation::ReadCommitted {
-            *written = Written::Locked(None);
-        }
+        *written = Written::Locked(None);
     }
     Ok(())
 }

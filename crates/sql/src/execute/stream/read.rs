@@ -121,8 +121,11 @@ impl Reading {
                 cx.note_shards(node, some.iter().map(|key| Some(key.slot())));
                 let rows = match read.lock {
                     None => cx.get(some).await?,
-                    Some(lock) => Box::pin(lock_rows(cx, &read.table, some, lock)).await?,
+                    Some(lock) => Box::pin(lock_rows(cx, read, parameters, some, lock)).await?,
                 };
+                if read.lock.is_none() || rows.contains(&None) {
+                    cx.note_read(read.purpose, some);
+                }
                 self.pace.note(rows.len(), stored_bytes(&rows));
                 keys.nth(some.len() - 1);
                 Ok(Some(select(cx, &read.selection, &rows, parameters).await?))
@@ -157,7 +160,7 @@ fn scan(
     parameters: &Parameters,
     wanted: usize,
 ) -> Pages {
-    let reader = &cx.run.reader;
+    let reader = cx.reader(read.purpose);
     let scan = Scan {
         span: keys,
         slot,
@@ -211,6 +214,7 @@ impl Source for Fetching {
             Rc::as_ptr(fetch).addr(),
             keys.iter().map(|key| Some(key.slot())),
         );
+        cx.note_read(fetch.purpose, &keys);
         let rows = cx.get(&keys).await?;
         self.pace.note(rows.len(), stored_bytes(&rows));
         let selected = select(cx, &fetch.selection, &rows, &self.parameters).await?;

@@ -53,7 +53,7 @@ impl Context<'_> {
     }
 
     /// Counts memory that is kept until the statement ends.
-    pub(super) fn retain(&self, bytes: usize) -> Result<(), SqlError> {
+    pub(in crate::execute) fn retain(&self, bytes: usize) -> Result<(), SqlError> {
         let aftermath = &mut *self.run.aftermath.borrow_mut();
         aftermath.bytes += bytes;
         self.hold(&mut aftermath.share, aftermath.bytes)

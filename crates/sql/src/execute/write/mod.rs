@@ -30,6 +30,7 @@ pub use late::LateRows;
 pub use load::Loader;
 
 use self::pace::Pace;
+use super::judged::Order;
 use super::{Context, Parameters, Row, Stream};
 use crate::{CommandTag, Failure, RowSink};
 
@@ -102,10 +103,13 @@ impl Context<'_> {
         changes: plan::Changes,
     ) -> Result<Vec<Written>, Failure> {
         let watched = self.caller.watches.borrow().keys_among(&changes);
-        let mut txn = self.txn().await;
-        let written = txn.write(changes).await;
+        let judging = self.judging(&changes);
+        let written = self.txn().await.write(changes).await;
         let written = written.map_err(|error| self.failure_in(table, error))?;
         (self.caller.watches.borrow()).note_changes(self, watched, &written)?;
+        if !judging.is_empty() {
+            Box::pin(self.note_judged(judging, Order::AtOnce, &written)).await?;
+        }
         Ok(written)
     }
 
@@ -116,7 +120,7 @@ impl Context<'_> {
         if_moved: IfMoved,
         written: &[Written],
     ) -> Result<(), Failure> {
-        match if_moved == IfMoved::Fail && written.contains(&Written::Moved) {
+        match if_moved != IfMoved::PassOver && written.contains(&Written::Moved) {
             true => Err(Failure::moved_row(table)),
             false => Ok(()),
         }

@@ -1,0 +1,34 @@
+//! Tells whether all that a statement reads without a lock serves only to choose the rows that it locks.
+//!
+//! So it is with `WHERE id IN (SELECT ...)`. Nothing that such a statement shows, stores or judges again
+//! then comes of two versions of the data, and at READ COMMITTED it need not begin again for that.
+
+use value::Expr;
+
+use crate::{Annex, CommonBody, Method, Operator, Root, Write};
+
+pub fn reads_only_to_choose(root: &Root, annex: &Annex) -> bool {
+    let reads = |exprs: Vec<&Expr>| !annex.subqueries_in(exprs).is_empty();
+    let mut node = match root {
+        Root::Query(node) | Root::Declare(node, _) => node,
+        Root::Write(Write {
+            method: Method::Rewrite(rewrite),
+            returning,
+            ..
+        }) if !reads(returning.iter().flat_map(|it| it.iter()).collect()) => &rewrite.rows,
+        _ => return false,
+    };
+    let mut bodies = annex.common_tables.iter().map(|table| &table.body);
+    if bodies.any(|body| matches!(body, CommonBody::Write(_))) {
+        return false;
+    }
+    while !reads(node.operator.exprs()) {
+        match (&node.operator, &node.operator.inputs()[..]) {
+            (Operator::Lock(lock), _) => return lock.uses_only_its_targets,
+            (Operator::Fetch(_), _) => break,
+            (_, &[input]) => node = input,
+            _ => break,
+        }
+    }
+    matches!(&node.operator, Operator::Read(read) if read.lock.is_some())
+}

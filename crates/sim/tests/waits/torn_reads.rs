@@ -1,0 +1,176 @@
+//! A statement at READ COMMITTED that judges a commit's version of one row sees that commit's other
+//! rows too. Accounts 1 and 2 always hold 200.
+
+use std::cell::Cell;
+
+use futures_lite::future::zip;
+use node::Settings;
+
+use crate::pair::{tell, tell_with};
+
+const SCHEMA: &str = "CREATE TABLE t (id int PRIMARY KEY, n int, total int, name text UNIQUE); \
+                      CREATE TABLE other (id int PRIMARY KEY, n int); \
+                      INSERT INTO t VALUES (1, 100, 0, 'a'), (2, 100, 0, 'b'); \
+                      INSERT INTO other VALUES (1, 0)";
+const HOLD: &str = "BEGIN; SELECT FROM t WHERE id = 1 FOR UPDATE";
+const TRANSFER: &str = "UPDATE t SET n = n - 10 WHERE id = 1; UPDATE t SET n = n + 10 WHERE id = 2";
+
+/// Each waits for account 1, and gives the sum of both.
+const AUDITS: [&str; 15] = [
+    "SELECT sum(n) FROM (SELECT n FROM t ORDER BY id FOR SHARE) t",
+    "SELECT a.n + b.n FROM t a, t b WHERE a.id = 1 AND b.id = 2 FOR KEY SHARE",
+    "SELECT a.n + b.n FROM t a, t b WHERE a.id = 2 AND b.id = 1 FOR KEY SHARE",
+    "SELECT a.n + b.n FROM t a, t b WHERE a.id = 1 AND b.id = 2 FOR UPDATE OF a",
+    "SELECT a.n + b.n FROM t a, t b WHERE a.id = 1 AND b.id = 2 \
+     FOR SHARE OF a FOR KEY SHARE OF b",
+    "SELECT sum((SELECT n FROM t WHERE id = g FOR KEY SHARE)) FROM generate_series(1, 2) g",
+    "SELECT n + (SELECT sum(n) FROM t WHERE id > 1) FROM t WHERE id = 1 FOR UPDATE",
+    "WITH a AS (SELECT n FROM t WHERE id = 1 FOR SHARE) SELECT a.n + t.n FROM a, t WHERE name = 'b'",
+    "UPDATE t SET total = t.n + b.n FROM t b WHERE t.id = 1 AND b.id = 2 RETURNING t.total",
+    "UPDATE t SET total = n + (SELECT n FROM t WHERE id = 2) WHERE id = 1 RETURNING total",
+    "UPDATE t SET total = 1 WHERE id = 1 RETURNING n + (SELECT n FROM t WHERE id = 2)",
+    "DELETE FROM t USING t b WHERE t.id = 1 AND b.id = 2 RETURNING t.n + b.n",
+    "WITH a AS (UPDATE t SET total = 1 WHERE id = 1 RETURNING n) \
+     INSERT INTO other SELECT 2, a.n + t.n FROM a, t WHERE id = 2 RETURNING n",
+    "INSERT INTO t SELECT 1, n FROM t WHERE id = 2 \
+     ON CONFLICT (id) DO UPDATE SET total = t.n + excluded.n RETURNING total",
+    "MERGE INTO t USING t b ON t.id = 1 AND b.id = 2 WHEN MATCHED THEN UPDATE SET total = t.n + b.n; \
+     SELECT total FROM t WHERE id = 1",
+];
+
+#[test]
+fn no_statement_shows_or_stores_half_of_a_transfer() {
+    for spill_bytes in [1, Settings::default().shard.spill_bytes] {
+        for audit in AUDITS {
+            let mut settings = Settings::default();
+            settings.shard.spill_bytes = spill_bytes;
+            tell_with(settings, SCHEMA, async |pair| {
+                pair.first(HOLD).await;
+                pair.second("BEGIN; SELECT 1").await;
+                let transfer = format!("{TRANSFER}; COMMIT");
+                assert_eq!(pair.waiting(audit, &transfer).await, "200", "{audit}");
+            });
+        }
+    }
+}
+
+#[test]
+fn nor_does_a_change_that_a_shard_works_out() {
+    tell(SCHEMA, async |pair| {
+        pair.first(HOLD).await;
+        pair.second("BEGIN; SELECT 1").await;
+        let audit = "UPDATE t SET total = n + (SELECT n FROM other WHERE id = 1) WHERE id = 1";
+        let transfer = "UPDATE t SET n = 90 WHERE id = 1; UPDATE other SET n = 10; COMMIT";
+        assert_eq!(pair.waiting(audit, transfer).await, "UPDATE 1");
+        assert_eq!(pair.second("SELECT total FROM t WHERE id = 1").await, "100");
+    });
+}
+
+#[test]
+fn a_locking_query_leaves_out_no_account_that_the_transfer_opened_or_made_match() {
+    let opening = "UPDATE t SET n = 90 WHERE id = 1; INSERT INTO t VALUES (3, 10, 0); COMMIT";
+    let filling = "UPDATE t SET n = n + 20 * id - 30; COMMIT";
+    for (chosen, transfer) in [
+        ("true FOR SHARE", opening),
+        ("true FOR KEY SHARE", opening),
+        ("id IN (1, 2, 3) FOR UPDATE", opening),
+        ("id = 1 OR n > 100 FOR SHARE", filling),
+        ("name < 'c' AND (id = 1 OR n > 100) FOR SHARE", filling),
+    ] {
+        tell(SCHEMA, async |pair| {
+            pair.first(HOLD).await;
+            pair.second("BEGIN; SELECT 1").await;
+            let audit = format!("SELECT sum(n) FROM (SELECT n FROM t WHERE {chosen}) t");
+            assert_eq!(pair.waiting(&audit, transfer).await, "200", "{audit}");
+        });
+    }
+}
+
+/// It would otherwise begin again, and choose another row, as often as a rival got there first.
+#[test]
+fn a_subquery_that_only_chooses_the_rows_keeps_to_the_snapshot() {
+    let chosen = "id = (SELECT id FROM t ORDER BY n DESC, id LIMIT 1)";
+    for sql in [
+        format!("UPDATE t SET total = n WHERE {chosen} RETURNING total"),
+        format!("SELECT n FROM t WHERE {chosen} FOR UPDATE"),
+        format!(
+            "DELETE FROM t WHERE {} RETURNING n",
+            chosen.replace('=', "IN")
+        ),
+    ] {
+        tell(SCHEMA, async |pair| {
+            pair.first(HOLD).await;
+            pair.second("BEGIN; SELECT 1").await;
+            let transfer = format!("{TRANSFER}; COMMIT");
+            assert_eq!(pair.waiting(&sql, &transfer).await, "90", "{sql}");
+        });
+    }
+}
+
+/// Writers take turns at the accounts, so they have changed again whenever the audit gets one.
+#[test]
+fn a_hot_row_starves_none_of_them() {
+    for audit in AUDITS {
+        tell(SCHEMA, async |pair| {
+            let (cluster, is_over) = (pair.cluster, Cell::new(false));
+            let transfer = format!("{HOLD}; {TRANSFER}; SELECT pg_sleep(0.02); COMMIT");
+            let writer = async || {
+                let mut client = cluster.connect(0).await.unwrap();
+                let level = "SET default_transaction_isolation = 'read committed'";
+                client.execute(level).await.unwrap();
+                while !is_over.get() {
+                    client.execute(&transfer).await.unwrap();
+                }
+            };
+            let auditor = async {
+                pair.second("BEGIN; SELECT pg_sleep(0.2)").await;
+                assert_eq!(pair.second(audit).await, "200", "{audit}");
+                is_over.set(true);
+                pair.second("ROLLBACK").await;
+            };
+            zip(auditor, zip(writer(), writer())).await;
+        });
+    }
+}
+
+const JOIN: &str = "BEGIN; DECLARE c CURSOR FOR \
+                    SELECT t.n, other.n FROM t, other ORDER BY t.id FOR UPDATE OF t";
+
+#[test]
+fn a_cursor_goes_on_past_commits_that_it_sees_whole_or_not_at_all() {
+    tell(SCHEMA, async |pair| {
+        pair.second(JOIN).await;
+        pair.first("UPDATE other SET n = 1").await;
+        pair.first(TRANSFER).await;
+        pair.first("UPDATE other SET n = 2").await;
+        assert_eq!(pair.second("FETCH c").await, "90 0");
+        assert_eq!(pair.second("FETCH c").await, "110 0");
+    });
+}
+
+#[test]
+fn a_cursor_fails_rather_than_show_half_of_one() {
+    tell(SCHEMA, async |pair| {
+        pair.second(JOIN).await;
+        pair.first("UPDATE t SET n = 90 WHERE id = 2; UPDATE other SET n = 10")
+            .await;
+        assert_eq!(pair.second("FETCH c").await, "100 0");
+        assert_eq!(pair.second("FETCH c").await, "40001");
+    });
+}
+
+#[test]
+fn a_cursor_for_key_share_judges_what_a_holder_of_for_update_has_left() {
+    for (change, answer) in [
+        ("n = 90 WHERE id = 1", "90 100"),
+        ("n = 90, name = 'x' WHERE id = 1", "90 100"),
+        ("n = n + 20 * id - 30", "40001"),
+    ] {
+        tell(SCHEMA, async |pair| {
+            pair.first(&format!("{HOLD}; UPDATE t SET {change}")).await;
+            pair.second("BEGIN; DECLARE c CURSOR FOR SELECT n FROM t ORDER BY id FOR KEY SHARE")
+                .await;
+            assert_eq!(pair.waiting("FETCH ALL c", "COMMIT").await, answer);
+        });
+    }
+}

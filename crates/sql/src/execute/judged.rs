@@ -1,0 +1,241 @@
+//! Keeps account of the rows whose newest versions a statement at READ COMMITTED judges.
+//!
+//! If it has thereby seen [part of a commit](txn::MixedRead), it meets a conflict, and so begins
+//! again if it can. It could lose that race at a hot row every time. So a statement that has lost
+//! twice takes the locks of its last attempt before it takes its next snapshot.
+
+use std::cell::{Cell, RefCell};
+use std::mem;
+use std::rc::Rc;
+
+use base::Key;
+use plan::Purpose;
+use txn::{Aim, Change, IfHeld, Lock, Mode, Reader, Transaction, TxnError, Written};
+use value::Action;
+
+use super::Context;
+use crate::{Charge, Failure};
+
+/// A gap is only ever suspected, so it fails no statement. After this, rows that its snapshot does not
+/// choose are left out, as in PostgreSQL.
+const MAX_RESTARTS_FOR_GAPS: usize = 8;
+/// Nor is a statement taken back for one after more changes than this, unless it is the first of its
+/// transaction to lock anything. Its shards might have no room to note them all.
+const MAX_CHANGES_FOR_GAPS: usize = 50_000;
+
+/// One run of a statement that can begin again.
+pub struct Attempt {
+    restarts: usize,
+    is_first_to_lock: bool,
+    changes: Cell<usize>,
+    /// Absent if its locks are not noted.
+    taken: Option<RefCell<Taken>>,
+}
+
+struct Taken {
+    rounds: Vec<(Order, Vec<(Key, Change)>)>,
+    charge: Charge,
+}
+
+/// How the locks of one round are taken.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Order {
+    InTurn,
+    AtOnce,
+}
+
+impl Attempt {
+    pub fn first(txn: &Transaction) -> Self {
+        Self {
+            restarts: 0,
+            is_first_to_lock: txn.has_locked_nothing(),
+            changes: Cell::default(),
+            taken: None,
+        }
+    }
+
+    /// The one after this. It notes its locks, as far as `charge` can grow.
+    pub fn next(&self, charge: Charge) -> Self {
+        let rounds = Vec::new();
+        Self {
+            restarts: self.restarts + 1,
+            is_first_to_lock: self.is_first_to_lock,
+            changes: Cell::default(),
+            taken: Some(Taken { rounds, charge }.into()),
+        }
+    }
+
+    pub fn has_noted_locks(&self) -> bool {
+        (self.taken.iter()).any(|it| !it.borrow().rounds.is_empty())
+    }
+
+    pub async fn retake_locks(&self, txn: &mut Transaction) -> Result<(), TxnError> {
+        let rounds = (self.taken.as_ref()).map(|it| mem::take(&mut it.borrow_mut().rounds));
+        let (rounds, reader) = (rounds.unwrap_or_default(), txn.reader());
+        for (order, locks) in rounds {
+            match order {
+                Order::InTurn => txn.write_in_order(&reader, locks).await?,
+                Order::AtOnce => txn.write(locks).await?,
+            };
+        }
+        Ok(())
+    }
+
+    fn minds_gaps(&self) -> bool {
+        self.restarts < MAX_RESTARTS_FOR_GAPS
+            && (self.is_first_to_lock || self.changes.get() <= MAX_CHANGES_FOR_GAPS)
+    }
+
+    fn note(&self, order: Order, locks: impl Iterator<Item = (Key, Change)>) {
+        let Some(mut taken) = self.taken.as_ref().map(RefCell::borrow_mut) else {
+            return;
+        };
+        let locks = Vec::from_iter(locks);
+        let key_bytes: usize = locks.iter().map(|(key, _)| key.as_bytes().len()).sum();
+        let bytes = taken.charge.bytes() + size_of_val(&locks[..]) + key_bytes;
+        if !locks.is_empty() && taken.charge.try_set(bytes).is_ok() {
+            taken.rounds.push((order, locks));
+        }
+    }
+}
+
+/// For each of some changes that judges its row, the key and the lock that it amounts to.
+pub(super) type Judging = Vec<Option<(Key, Lock)>>;
+
+impl Context<'_> {
+    /// Present if the statement could begin again.
+    pub(super) fn attempt(&self) -> Option<Rc<Attempt>> {
+        (self.caller.attempt.upgrade()).filter(|_| !self.caller.has_lasting_effect.get())
+    }
+
+    /// What a scan is to read with.
+    pub(super) fn reader(&self, purpose: Purpose) -> &Reader {
+        match (&self.run.mixed, purpose) {
+            (Some(mixed), Purpose::Read) if !self.run.annex.reads_only_to_choose => mixed.reader(),
+            (Some(mixed), Purpose::LockAll) if self.attempt().is_some() => mixed.searcher(),
+            _ => &self.run.reader,
+        }
+    }
+
+    /// For rows that are read by key, and so not with that.
+    pub(super) fn note_read<'k>(&self, purpose: Purpose, keys: impl IntoIterator<Item = &'k Key>) {
+        if self.run.mixed.is_some() {
+            self.reader(purpose).note_keys(keys);
+        }
+    }
+
+    fn keeps_account(&self) -> bool {
+        self.run.mixed.is_some() || self.attempt().is_some_and(|it| it.taken.is_some())
+    }
+
+    /// Empty if no account is being kept.
+    pub(super) fn judging(&self, changes: &[(Key, Change)]) -> Judging {
+        if !self.keeps_account() {
+            return Vec::new();
+        }
+        let judging = |(key, change): &(Key, Change)| lock_of(change).map(|it| (key.clone(), it));
+        changes.iter().map(judging).collect()
+    }
+
+    /// For the rows of a locking clause.
+    pub(super) async fn note_locked(
+        &self,
+        keys: &[Key],
+        lock: Lock,
+        answers: &[Written],
+    ) -> Result<(), Failure> {
+        if !self.keeps_account() {
+            return Ok(());
+        }
+        let judging = keys.iter().map(|key| Some((key.clone(), lock))).collect();
+        let order = match lock.if_held.waits() {
+            true => Order::InTurn,
+            false => Order::AtOnce,
+        };
+        Box::pin(self.note_judged(judging, order, answers)).await
+    }
+
+    pub(super) async fn note_judged(
+        &self,
+        judging: Judging,
+        order: Order,
+        answers: &[Written],
+    ) -> Result<(), Failure> {
+        let answered = || {
+            (judging.iter().zip(answers)).filter_map(|(it, answer)| it.as_ref().zip(Some(answer)))
+        };
+        if let Some(attempt) = self.attempt() {
+            attempt.changes.update(|count| count + answers.len());
+            let held = answered().filter(|(_, it)| it.has_changed_row() || it.has_pinned_row());
+            attempt.note(
+                order,
+                held.map(|((key, lock), _)| (key.clone(), again(*lock))),
+            );
+        }
+        let Some(mixed) = &self.run.mixed else {
+            return Ok(());
+        };
+        let mut judged = Vec::new();
+        for ((key, lock), answer) in answered() {
+            if let Written::LockedNewer(row) = answer {
+                mixed.note_newer(key, row);
+            }
+            match (answer, lock.mode) {
+                (Written::Locked(_), Mode::KeyShare) => mixed.reader().note_keys([key]),
+                (Written::Locked(_), _) if lock.aim == Aim::Row => {}
+                (Written::Skipped | Written::Inserted, _) => {}
+                (Written::LockedNewer(row), Mode::KeyShare) => {
+                    self.retain(key.as_bytes().len() + row.len())?;
+                    mixed.note_unguarded(key, row);
+                    judged.push(key.clone());
+                }
+                _ => judged.push(key.clone()),
+            }
+        }
+        Ok(Box::pin(mixed.note_judged(judged)).await?)
+    }
+
+    pub(super) async fn refuse_if_torn(&self) -> Result<(), Failure> {
+        let Some(mixed) = &self.run.mixed else {
+            return Ok(());
+        };
+        let minds_gaps = self.attempt().is_some_and(|it| it.minds_gaps());
+        let is_torn = async {
+            Ok::<_, TxnError>(minds_gaps && mixed.may_have_gaps().await? || mixed.is_torn().await?)
+        };
+        match Box::pin(is_torn).await? {
+            true => Err(Failure::torn_read()),
+            false => Ok(()),
+        }
+    }
+}
+
+/// `None` if the statement makes nothing of the row that `change` finds.
+fn lock_of(change: &Change) -> Option<Lock> {
+    let (aim, if_held) = (Aim::Row, IfHeld::Wait);
+    let mode = match change {
+        Change::Mutate(it, _) if it.is_reservable() => return None,
+        Change::Mutate(it, _) if matches!(it.action, Action::Delete) => Mode::Update,
+        Change::Mutate(..) => Mode::NoKeyUpdate,
+        Change::InsertOrFind(_, mode) => (*mode)?,
+        Change::Lock(lock) if lock.aim == Aim::Row => return Some(*lock),
+        Change::Lock(lock) if lock.aim == Aim::NewestRow && lock.mode > Mode::KeyShare => {
+            return Some(*lock);
+        }
+        _ => return None,
+    };
+    Some(Lock { mode, aim, if_held })
+}
+
+/// Takes `lock` on whatever row is now at its key. If that cannot be had at once, the statement
+/// itself will find out.
+fn again(lock: Lock) -> Change {
+    Change::Lock(Lock {
+        aim: Aim::NewestRow,
+        if_held: match lock.if_held {
+            IfHeld::Fail => IfHeld::Skip,
+            other => other,
+        },
+        ..lock
+    })
+}

@@ -1,0 +1,206 @@
+//! Tells whether a statement at READ COMMITTED has seen only part of some commit.
+//!
+//! Such a statement *judges* the newest version of each row that it locks or changes, and reads all
+//! else as of its snapshot. Its read is *torn* if one commit since then has changed rows of both kinds.
+//! So the shards are asked which commits changed the judged rows, and then, if there are any, whether
+//! one of those changed the rest. A commit that changed only one kind is seen whole, or not at all.
+//!
+//! The snapshot also chooses which rows are locked. So a locking clause may show a commit's change to
+//! one row, and leave a *gap* where that commit inserted another, or made it match.
+
+use std::collections::BTreeSet;
+use std::mem;
+use std::rc::Rc;
+
+use base::{Key, SharedCell, Timestamp};
+use bytes::Bytes;
+
+use crate::notes::Notes;
+use crate::{Reader, TxnError};
+
+/// More judged rows than this are looked into at once, so that their keys need not be kept.
+const MAX_UNDATED: usize = 4096;
+/// With newer versions of more bytes than this, a gap is suspected without a look at them.
+const MAX_NEWER_BYTES: usize = 64 << 10;
+
+pub struct MixedRead {
+    /// Notes what it reads in `unchecked`.
+    reader: Reader,
+    /// What has been read as of the snapshot, since the last check.
+    unchecked: Rc<SharedCell<Notes>>,
+    /// Notes what it reads in `searched`.
+    searcher: Reader,
+    /// Where a locking clause has looked for its rows.
+    searched: Rc<SharedCell<Notes>>,
+    state: SharedCell<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// What was read as of the snapshot before that.
+    checked: Notes,
+    /// Judged rows whose commits have yet to be asked for.
+    undated: Vec<Key>,
+    /// The commits since the snapshot that have changed judged rows.
+    seen: BTreeSet<Timestamp>,
+    /// Those of them that have been found since the last check.
+    newly_seen: BTreeSet<Timestamp>,
+    /// The newer versions that were judged under a lock which lets them go on changing.
+    unguarded: Vec<(Key, Bytes)>,
+    /// The first of the newer versions that any lock has met, and the size of them all.
+    newer: Vec<(Key, Bytes)>,
+    newer_bytes: usize,
+}
+
+impl MixedRead {
+    pub fn new(reader: &Reader) -> Self {
+        let noting = || {
+            let (mut reader, notes) = (reader.clone(), Rc::<SharedCell<Notes>>::default());
+            reader.snapshot.guarded_reads = Some(notes.clone());
+            (reader, notes)
+        };
+        let ((reader, unchecked), (searcher, searched)) = (noting(), noting());
+        Self {
+            reader,
+            unchecked,
+            searcher,
+            searched,
+            state: SharedCell::default(),
+        }
+    }
+
+    /// For rows that will not be judged.
+    pub fn reader(&self) -> &Reader {
+        &self.reader
+    }
+
+    /// For a search whose rows will all be locked.
+    pub fn searcher(&self) -> &Reader {
+        &self.searcher
+    }
+
+    pub fn note_newer(&self, key: &Key, row: &Bytes) {
+        let state = &mut *self.state.borrow_mut();
+        state.newer_bytes += key.as_bytes().len() + row.len();
+        if state.newer_bytes <= MAX_NEWER_BYTES {
+            state.newer.push((key.clone(), row.clone()));
+        }
+    }
+
+    /// Whether a commit that has given a locked row other values has also changed anything where
+    /// rows were looked for. In a span, that may be only the same row.
+    pub async fn may_have_gaps(&self) -> Result<bool, TxnError> {
+        let newer_bytes = self.state.borrow().newer_bytes;
+        if newer_bytes == 0 || self.searched.borrow().is_empty() {
+            return Ok(false);
+        }
+        if newer_bytes > MAX_NEWER_BYTES {
+            return Ok(true);
+        }
+        let (newer, mut searched) = (
+            self.state.borrow().newer.clone(),
+            self.searched.borrow().clone(),
+        );
+        newer.iter().for_each(|(key, _)| searched.remove_key(key));
+        if searched.is_empty() {
+            return Ok(false);
+        }
+        let changed = self.differing(newer, self.reader.snapshot()).await?;
+        let commits = self.reader.commits_to(changed, self.reader.now().await?);
+        self.has_changed(searched, &commits.await?).await
+    }
+
+    /// For rows of which a version newer than the snapshot may have been judged.
+    pub async fn note_judged(&self, keys: Vec<Key>) -> Result<(), TxnError> {
+        self.state.borrow_mut().undated.extend(keys);
+        let is_full = self.state.borrow().undated.len() > MAX_UNDATED;
+        match is_full {
+            true => self.date(self.reader.now().await?).await,
+            false => Ok(()),
+        }
+    }
+
+    /// For the version of a judged row that was shown under KEY SHARE.
+    pub fn note_unguarded(&self, key: &Key, row: &Bytes) {
+        (self.state.borrow_mut().unguarded).push((key.clone(), row.clone()));
+    }
+
+    /// May be asked again as the statement goes on.
+    pub async fn is_torn(&self) -> Result<bool, TxnError> {
+        let (is_mixed, is_dated) = {
+            let state = self.state.borrow();
+            let is_dated = state.undated.is_empty() && state.newly_seen.is_empty();
+            let has_read = !(state.checked.is_empty() && self.unchecked.borrow().is_empty());
+            (has_read || !state.unguarded.is_empty(), is_dated)
+        };
+        if !is_mixed {
+            return Ok(false);
+        }
+        if !is_dated {
+            let now = self.reader.now().await?;
+            self.date(now).await?;
+            self.note_overtaken(now).await?;
+        }
+        if self.state.borrow().seen.is_empty() {
+            return Ok(false);
+        }
+        let unchecked = self.unchecked.take();
+        let (newly_seen, checked) = {
+            let state = &mut *self.state.borrow_mut();
+            let newly_seen = mem::take(&mut state.newly_seen);
+            let checked = (!newly_seen.is_empty()).then(|| state.checked.clone());
+            state.checked.absorb(unchecked.clone());
+            (newly_seen, checked.unwrap_or_default())
+        };
+        let seen = self.state.borrow().seen.clone();
+        Ok(self.has_changed(checked, &newly_seen).await?
+            || self.has_changed(unchecked, &seen).await?)
+    }
+
+    async fn date(&self, now: Timestamp) -> Result<(), TxnError> {
+        let keys = mem::take(&mut self.state.borrow_mut().undated);
+        let commits = self.reader.commits_to(keys, now).await?;
+        let state = &mut *self.state.borrow_mut();
+        let is_new = |commit: &Timestamp| state.seen.insert(*commit);
+        (state.newly_seen).extend(commits.into_iter().filter(is_new));
+        Ok(())
+    }
+
+    /// An unguarded row that has changed again is as stale as one that was read at the snapshot.
+    async fn note_overtaken(&self, now: Timestamp) -> Result<(), TxnError> {
+        let shown = self.state.borrow().unguarded.clone();
+        self.reader.note_keys(&self.differing(shown, now).await?);
+        Ok(())
+    }
+
+    /// The keys of those of `rows` that are not as they were at `timestamp`.
+    async fn differing(
+        &self,
+        rows: Vec<(Key, Bytes)>,
+        timestamp: Timestamp,
+    ) -> Result<Vec<Key>, TxnError> {
+        let keys = Vec::from_iter(rows.iter().map(|(key, _)| key.clone()));
+        let then = self.reader.later(timestamp).get(&keys).await?;
+        let differs = |((key, row), then): ((Key, Bytes), _)| (then != Some(row)).then_some(key);
+        Ok(rows.into_iter().zip(then).filter_map(differs).collect())
+    }
+
+    /// Whether any of `commits` has changed any of `reads`.
+    async fn has_changed(
+        &self,
+        reads: Notes,
+        commits: &BTreeSet<Timestamp>,
+    ) -> Result<bool, TxnError> {
+        let (Some(first), Some(&last)) = (commits.first(), commits.last()) else {
+            return Ok(false);
+        };
+        let Some(reads) = reads.into_reads(Timestamp(first.0 - 1)) else {
+            return Ok(false);
+        };
+        let (router, txn) = (&self.reader.shared.router, self.reader.txn);
+        Ok(!router
+            .commits(txn, &reads, last)
+            .await?
+            .is_disjoint(commits))
+    }
+}

@@ -3,9 +3,9 @@
 Status: mended
 
 **How it showed.** `DEFAULT json_build_object('k', '{}'::json)` was printed with `'{}'::text`, so the restored table stored a string for the object.
-`NULL::int[] || 1` became null, and `to_jsonb(NULL::text)` did not restore.
+`NULL::int[] || 1` became null, and `to_jsonb(NULL::text)` did not restore. Nor did `CHECK (tags::text[] <@ ARRAY['a'])` on a `varchar[]`, which lost its cast.
 
-**Cause.** A bound constant does not record its type. The printer took it from the function's declaration, which says nothing of a
+**Cause.** A bound constant does not record its type, and a cast that changes no value leaves no trace. The printer took it from the function's declaration, which says nothing of a
 polymorphic argument, nor of a field of a row.
 
 **Fix.** In a definition, the binder marks the type of such an argument, as it does a written cast.

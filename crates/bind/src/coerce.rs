@@ -4,7 +4,6 @@ use value::signature::{self, Coercion, Signature};
 use value::time::Style;
 use value::{Expr, Modifier, Operation, Pattern, Service, SqlError, SqlState, Type, Value, wire};
 
-use crate::query::contains;
 use crate::scope::{Clause, Scope, Typed};
 use crate::{Bound, TimeLiterals};
 use schema::Column;
@@ -133,15 +132,11 @@ impl Scope<'_> {
         Ok(operands)
     }
 
-    /// In a definition, notes the type of an expression whose place would take any other. A constant
-    /// does not show it: a null could be of any type, and a `json` is just text.
+    /// In a definition, notes the type of an expression whose place would take any other. The
+    /// expression may not show it: a null could be of any type, a `json` is just text, and a cast
+    /// from `varchar[]` to `text[]` takes no operation.
     pub fn mark_type(&self, expr: &mut Expr, ty: Type) {
-        let is_vague = |part: &Expr| match part {
-            Expr::Constant(Value::Text(_)) => ty != Type::Text,
-            Expr::Constant(Value::Integer(_)) => ty != Type::Integer,
-            _ => *part == Expr::Constant(Value::Null),
-        };
-        if matches!(self.clause(), Clause::Stored(_)) && contains(expr, &is_vague) {
+        if matches!(self.clause(), Clause::Stored(_)) {
             let value = std::mem::replace(expr, Expr::Constant(Value::Null));
             *expr = Expr::Apply(Operation::Written(ty), vec![value]);
         }

@@ -109,7 +109,9 @@ impl Scope<'_> {
         })?;
         Array::check_dimensions(subscripts.len())?;
         let mut operands = vec![whole.expr];
-        self.mark_type(&mut operands[0], whole.ty.unwrap_or(part));
+        if !operands[0].reads_columns() {
+            self.mark_type(&mut operands[0], whole.ty.unwrap_or(part));
+        }
         for subscript in subscripts {
             let mut bound = |bound: Option<&Expression>, otherwise: i32| match bound {
                 Some(bound) => self.index(bound),

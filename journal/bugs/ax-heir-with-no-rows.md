@@ -12,14 +12,15 @@ rows, the records of spills, the lease and the bounds (`shard/src/machine/custod
 The source's leader asks the heir's twice a second whether all three of its voters have synced their logs as far as the inheritance, and then logs that the rows may go.
 
 If the heir's leader has no slots, and its log lacks what was handed over, the source sends everything again (`shard/src/split/custodian.rs`). So the heir goes on from the moment of
-the split, like any shard whose last copy was behind: its sequences leap, and it gives way to any heir of its own. `recover` waits for as long as the copy takes.
+the split, like any shard whose last copy was behind: its sequences leap, and it gives way to any heir of its own. `recover` waits for as long as the copy takes. It takes even an empty
+replica for the last copy of such an heir, since a node may die before it has logged anything.
 
 The split itself waits for nothing. To wait for all three copies would have let one dead node hold up every split onto it.
 
 Two neighbours are mended with it. An heir whose last copy had missed only the word to serve took up all its slots, even those that it had since ceded. And it was never
 told again if its source had split once more.
 
-**Test.** `last_of_a_split::an_heir_whose_last_copy_missed_all_its_rows_is_sent_them_again` and the six stories after it, in `node`. The planted bug is `let-go-of-ceded-rows-at-once`.
+**Test.** `last_of_a_split::an_heir_whose_last_copy_missed_all_its_rows_is_sent_them_again` and the seven stories after it, in `node`. The planted bug is `let-go-of-ceded-rows-at-once`.
 
 **Cost.** Ceded rows keep their space at the source for about a second longer, or until a copy of the heir that is down has come back or been replaced. Meanwhile the source's scans
 step over them, and its snapshots carry them. A shard's log has two new commands and its state two new kinds of key; folders of format 2 are read as before. There is a new request between

@@ -3,6 +3,8 @@
 use base::{ShardId, SlotRange, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use crate::ShardInfo;
+
 /// All but the load is from the shard's committed log, so any replica's word is good, if perhaps old.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardReport {
@@ -20,4 +22,12 @@ pub struct ShardReport {
     pub last_used: Timestamp,
     /// `None` unless this replica leads, and has led for long enough to know.
     pub requests_per_second: Option<u32>,
+}
+
+impl ShardReport {
+    /// Whether it has kept the rows that it ceded to `heir`, or could still cede them.
+    pub fn has_rows_for(&self, heir: &ShardInfo) -> bool {
+        let ends_with = |it: SlotRange| it.first < heir.slots.first && it.last == heir.slots.last;
+        self.wards.contains(&heir.id) || self.slots.is_some_and(ends_with)
+    }
 }

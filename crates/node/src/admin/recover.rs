@@ -213,12 +213,8 @@ fn is_sending_rows_to_an_heir(survey: &Survey) -> bool {
         report.shards.iter().filter(leads)
     }));
     let unborn = leaders.iter().filter(|it| it.slots.is_none());
-    unborn.filter_map(|it| map.shard(it.shard)).any(|heir| {
-        let has_rows = |it: &&ShardReport| {
-            it.wards.contains(&heir.id) || it.slots.is_some_and(|it| it.last == heir.slots.last)
-        };
-        leaders.iter().any(has_rows)
-    })
+    let mut heirs = unborn.filter_map(|it| map.shard(it.shard));
+    heirs.any(|heir| leaders.iter().any(|it| it.has_rows_for(heir)))
 }
 
 impl RecoveryPlan {

@@ -134,6 +134,24 @@ fn an_heir_whose_last_copy_missed_all_its_rows_is_sent_them_again() {
 }
 
 #[test]
+fn so_is_one_whose_last_copy_is_empty_even_by_a_source_that_missed_the_split_too() {
+    for is_source_lost in [false, true] {
+        tell(async |cluster| {
+            start(cluster).await;
+            leave_behind(cluster, "data-2", DATA);
+            split_without_one(cluster, HEIRS).await;
+            cluster.wipe(&HEIRS[2..]);
+            if is_source_lost {
+                cluster.crash(&["data-1", "data-3"]);
+            }
+            recover_from_the_one(cluster, HEIRS).await;
+            add_to_every_row(cluster).await;
+            assert_eq!(count(cluster).await, [20, 40]);
+        });
+    }
+}
+
+#[test]
 fn a_node_that_missed_a_split_of_its_own_shard_is_enough_for_both_halves() {
     tell(async |cluster| {
         fill(cluster).await;

@@ -50,10 +50,24 @@ impl Survey {
                 (shard.id.into(), holders.collect())
             });
         let groups = own.into_iter().chain(shards);
-        (groups.map(|(group, members)| self.finding(group, members))).collect()
+        (groups.map(|(group, members)| self.finding(map, group, members))).collect()
     }
 
-    fn finding<'a>(&self, group: GroupId, members: Vec<&'a NodeInfo>) -> Finding<'a> {
+    /// Whether `group` is an heir whose source could send it its rows again.
+    fn has_rows_for(&self, map: &ClusterMap, group: GroupId) -> bool {
+        let Some(heir) = group.shard().and_then(|id| map.group_of(id)) else {
+            return false;
+        };
+        let mut shards = self.reports.values().flat_map(|it| &it.shards);
+        shards.any(|it| it.has_rows_for(heir))
+    }
+
+    fn finding<'a>(
+        &self,
+        map: &ClusterMap,
+        group: GroupId,
+        members: Vec<&'a NodeInfo>,
+    ) -> Finding<'a> {
         let is_blank =
             |it: &Report| self.established && group.shard().is_none() && it.cluster.is_none();
         let is_up = |node: &&NodeInfo| self.of(node).is_some_and(|it| !is_blank(it));
@@ -74,7 +88,14 @@ impl Survey {
             // With every member's answer, the restart rule finds the best copy by itself.
             Prognosis::Viable
         } else {
-            weigh(&replicas)
+            // An heir that is sent its rows again needs nothing of its own to go on from.
+            let empty = replicas.iter().find(|(_, it)| !it.established);
+            match (weigh(&replicas), empty) {
+                (Prognosis::NoCopy, Some((node, _))) if self.has_rows_for(map, group) => {
+                    Prognosis::LastCopy(node.id)
+                }
+                (prognosis, _) => prognosis,
+            }
         };
         let doubted = replicas.iter();
         let doubted = doubted.filter(|(_, it)| {

@@ -65,7 +65,7 @@ impl Group {
         } else {
             self.restart_log_at(position);
         }
-        self.contents = Contents::saved_at(position);
+        (self.contents, self.shown_at_start) = (Contents::saved_at(position), 0);
         self.raft.raft_log.applied = position.index;
         let loaded = self.machine.load(&*self.context.disk.store);
         self.context.host.or_halt(loaded);

@@ -48,12 +48,17 @@ pub struct Salvage {
 
 impl Group {
     pub(super) fn remnant(&self) -> Option<Remnant> {
-        let has_store = self.contents.applied().is_some() || self.salvage.is_some();
         let last = self.last_position();
-        (has_store && self.configuration.number > 0 && self.leader().is_none()).then(|| Remnant {
+        (self.could_go_on_alone() && self.configuration.number > 0).then(|| Remnant {
             last: (last.term, last.index),
             electorates: self.configuration.electorates(),
         })
+    }
+
+    /// Even an empty replica could, though it has no remnant to offer.
+    fn could_go_on_alone(&self) -> bool {
+        let has_store = self.contents.applied().is_some() || self.salvage.is_some();
+        has_store && self.leader().is_none()
     }
 
     /// Returns whether the order is taken, now or earlier. From now on no peer is heeded until the leap.
@@ -62,7 +67,7 @@ impl Group {
         if self.raft.term >= term {
             return true;
         }
-        if self.remnant().is_none() || self.own_member().is_none() || term >= MAX_COUNT {
+        if !self.could_go_on_alone() || self.own_member().is_none() || term >= MAX_COUNT {
             return false;
         }
         tracing::warn!(group = %self.id, "an operator has made this replica the only copy");

@@ -32,7 +32,8 @@ fn the_fixed_seeds_pass_beside_migrations() {
 
 #[test]
 fn the_faults_that_no_fixed_seed_draws_pass() {
-    for fault in Fault::AMBUSHES.into_iter().chain([Fault::RepeatRequests]) {
+    let repeats = [Fault::RepeatRequests, Fault::RepeatAcrossSplit];
+    for fault in Fault::AMBUSHES.into_iter().chain(repeats) {
         assert_passes(&Search {
             fault: Some(fault),
             ..Search::of(0..SEEDS_FOR_ONE_FAULT)

@@ -91,6 +91,8 @@ pub enum Fault {
     /// The power fails while shards move, move back or split, or as an oracle is replaced. One machine
     /// stays off, and an operator vouches.
     Blackout,
+    /// Requests that were sent before or during a split arrive again after it. This runs only by name.
+    RepeatAcrossSplit,
 }
 
 impl Fault {
@@ -133,7 +135,7 @@ impl Faults {
             true => (Targets::OtherCoordinators, vec![Crash, Freeze, Isolate]),
             false => (Targets::Everything, Fault::value_variants().to_vec()),
         };
-        kinds.retain(|it| !Fault::AMBUSHES.contains(it));
+        kinds.retain(|it| !Fault::AMBUSHES.contains(it) && *it != RepeatAcrossSplit);
         kinds.retain(|it| *it != RepeatRequests || is_wider(seed));
         random.shuffle(&mut kinds);
         kinds.truncate(random.pick(&[1, 2, 2, 3, 4, 6, kinds.len()]));
@@ -260,6 +262,7 @@ impl Saboteur {
             Fault::CutOffFromOracles => self.cut_off_from_oracles().await,
             Fault::SlowMachine => self.slow_machine().await,
             Fault::RepeatRequests => self.repeat_requests().await,
+            Fault::RepeatAcrossSplit => self.repeat_across_split().await,
             Fault::DelayPrepares => self.delay_prepares().await,
             Fault::ResendSnapshot => self.resend_snapshot().await,
             Fault::CallOffMove => self.call_off_move().await,

@@ -84,6 +84,40 @@ impl Saboteur {
         }
     }
 
+    pub(super) async fn repeat_across_split(&self) {
+        use Method::{Advance, Decide, Finish, Fused, Inherit, Parcel, Prepare, Rewind, Write};
+        let mut methods = vec![
+            Write, Rewind, Prepare, Fused, Decide, Finish, Advance, Parcel, Inherit,
+        ];
+        self.random.shuffle(&mut methods);
+        methods.truncate(self.random.pick(&[1, 2, 4, methods.len()]));
+        let is_repeated = move |label| match label {
+            Label::Request(method, _) | Label::Message(method) => methods.contains(&method),
+            _ => false,
+        };
+        let network = &self.cluster.network;
+        network.intercept(
+            move |frame| match rpc::labels(frame.bytes).any(&is_repeated) {
+                true => Fate::Repeat,
+                false => Fate::Deliver,
+            },
+        );
+        let shards = || self.cluster.map().shards().len();
+        let before = shards();
+        self.order_split().await;
+        let is_over = async {
+            while shards() == before {
+                self.idle(20).await;
+            }
+        };
+        _ = self.host.timeout(MAX_AMBUSH, is_over).await;
+        if self.random.chance(0.3) {
+            self.crash(&[self.holder()]).await;
+        }
+        self.idle(self.random.pick(&[0, 300])).await;
+        network.release();
+    }
+
     /// The source's last answers before the split are lost, so its callers ask both halves again.
     async fn cut_unheard(&self, source: &Member) {
         let network = &self.cluster.network;

@@ -8,6 +8,7 @@ use std::cell::Cell;
 use std::future::poll_fn;
 use std::rc::Rc;
 use std::task::Poll;
+use std::time::{Duration, Instant};
 
 use base::{LocalFuture, Phase, Signal};
 
@@ -15,6 +16,8 @@ use crate::polling::Poller;
 
 /// Starts a phase even if tasks keep waking each other.
 const MAX_LAPS: usize = 16;
+/// Sockets and timers are looked at after any turn that ends this long after the last look.
+const MAX_UNREAD: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub struct Turns {
@@ -55,7 +58,7 @@ impl Turns {
     /// The keeper task.
     pub async fn keep(self: Rc<Self>) {
         let is_awaited = || self.gates.iter().any(|gate| gate.is_awaited.get());
-        let mut poller = Poller::new();
+        let (mut poller, mut last_read) = (Poller::new(), Instant::now());
         loop {
             let sleep = self.became_awaited.wait_until(is_awaited);
             poller.pause(is_awaited, sleep).await;
@@ -67,9 +70,11 @@ impl Turns {
                 }
             }
             lap().await;
-            if is_awaited() {
-                // The thread will not come to rest, which is when it would read its sockets.
+            // The thread reads its sockets when it comes to rest. That may be far off even if no phase
+            // is awaited yet, as when tasks that give way take turns.
+            if is_awaited() || last_read.elapsed() >= MAX_UNREAD {
                 tokio::task::yield_now().await;
+                last_read = Instant::now();
             }
         }
     }

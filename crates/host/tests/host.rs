@@ -5,6 +5,7 @@ use std::future::poll_fn;
 use std::io::{self, ErrorKind, Write};
 use std::net::{TcpListener, TcpStream};
 use std::rc::Rc;
+use std::time::Duration;
 
 use base::effort::{self, Fault, SLICE};
 use base::host::Pool;
@@ -255,4 +256,26 @@ fn work_is_never_suspended_under_the_borrow_of_a_shared_cell() {
         futures_lite::future::zip(borrower, async { *cell.borrow() }).await
     });
     assert_eq!(outcome.unwrap(), (Ok(()), 1));
+}
+
+#[test]
+fn timers_are_heeded_between_the_slices_of_tasks_that_take_turns() {
+    let slices_in_a_sleep = host::run(None, async |host| {
+        let slices = Rc::new(Cell::new(0));
+        for _ in 0..3 {
+            let (own, slices) = (host.clone(), slices.clone());
+            host.spawn(async move {
+                loop {
+                    own.give_way().await;
+                    std::thread::sleep(Duration::from_millis(2));
+                    slices.update(|count| count + 1);
+                }
+            });
+        }
+        for _ in 0..10 {
+            host.sleep(Duration::from_millis(1)).await;
+        }
+        slices.get() / 10
+    });
+    assert!(slices_in_a_sleep.unwrap() < 20);
 }

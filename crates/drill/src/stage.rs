@@ -32,6 +32,8 @@ const REST: Duration = Duration::from_secs(1);
 const POLL_PAUSE: Duration = Duration::from_millis(100);
 /// For anything that must happen sooner or later, on however slow a machine.
 const PATIENCE: Duration = Duration::from_secs(120);
+/// A lead goes to its group's preferred member once that has kept up for 3 s, and so within this time.
+const HANDOVER_DELAY: Duration = Duration::from_secs(5);
 /// A node that has been slow again and again stays on probation for over ten minutes.
 const LONGEST_PROBATION: Duration = Duration::from_secs(900);
 
@@ -51,6 +53,10 @@ impl Stage<'_> {
         if harm.is_grey() {
             self.await_health()?;
             self.stop.sleep(BASELINE + REST)?;
+        }
+        if harm == Harm::Overload {
+            // Its target is no election at all, so none that was ordered earlier may be still to come.
+            self.await_steady_leads()?;
         }
         let before = self.settle()?;
         let nodes = match (harm, victim) {
@@ -111,6 +117,19 @@ impl Stage<'_> {
         self.await_status(trouble)?;
         self.await_commits()?;
         self.await_status(trouble)
+    }
+
+    fn await_steady_leads(&mut self) -> anyhow::Result<()> {
+        let (mut known, mut since) = (Vec::new(), Instant::now());
+        self.poll(|stage| {
+            let status = stage.cluster.status().map_err(|it| it.to_string())?;
+            let terms = Vec::from_iter(groups(&status).map(|group| group.term));
+            if terms != known {
+                (known, since) = (terms, Instant::now());
+            }
+            let is_steady = since.elapsed() >= HANDOVER_DELAY;
+            is_steady.then_some(()).ok_or("leads keep moving".into())
+        })
     }
 
     fn await_health(&mut self) -> anyhow::Result<()> {

@@ -5,6 +5,7 @@
 
 use std::sync::{Arc, LazyLock};
 
+use rustls::NamedGroup::{X25519, secp256r1};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{Resumption, verify_server_cert_signed_by_trust_anchor};
 use rustls::crypto::{self, CryptoProvider};
@@ -21,7 +22,7 @@ use rustls::{
 use crate::Kind;
 use crate::certificate::Claims;
 
-/// ring's algorithms, with the cheapest cipher first.
+/// ring's algorithms, with the cheapest cipher and key exchange first.
 pub(crate) static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     #[expect(
         deprecated,
@@ -29,6 +30,7 @@ pub(crate) static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     )]
     let mut provider = crypto::ring::default_provider();
     (provider.cipher_suites).sort_by_key(|it| it.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
+    (provider.kx_groups).sort_by_key(|it| (it.name() != X25519, it.name() != secp256r1));
     Arc::new(provider)
 });
 
@@ -221,5 +223,15 @@ impl ServerCertVerifier for AnyHost {
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
         (PROVIDER.signature_verification_algorithms).supported_schemes()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_key_exchange_that_is_offered_first_is_the_cheapest() {
+        assert_eq!(PROVIDER.kx_groups[0].name(), X25519);
     }
 }

@@ -1,9 +1,10 @@
 //! `ledgerline drill hostile`: the check of promise 9, Contained.
 //!
 //! The client is [`workload::hostile`]. This adds what only Ledgerline can be asked: whether a node
-//! has stopped, or a group has held an election.
+//! has stopped or taken too much memory, or a group has held an election.
 
 mod elections;
+mod memory;
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -17,6 +18,7 @@ use workload::hostile::{self, Report};
 use workload::{Login, Target};
 
 use self::elections::Elections;
+use self::memory::Memory;
 use crate::stage::{Cluster, Shape};
 use crate::stop::Stop;
 
@@ -91,18 +93,26 @@ impl Args {
         let end = (self.seconds).map(|it| Instant::now() + Duration::from_secs(it.into()));
         let (mut elections, mut last_look) = (Elections::default(), Instant::now());
         before.iter().for_each(|it| elections.note(&it.groups));
+        let mut memory = Memory::from_environment()?;
         let report = hostile::run(target, &self.options, seed, || {
+            memory.look_at(own.map(Cluster::processes).unwrap_or_default());
             if before.is_some() && last_look.elapsed() >= CENSUS_EVERY {
                 // A look that is missed can only leave a term without its excuse.
                 (Census::take(target, own).iter()).for_each(|it| elections.note(&it.groups));
                 last_look = Instant::now();
             }
             stop.is_asked()
+                || !memory.breaches().is_empty()
                 || end.is_some_and(|end| Instant::now() >= end)
                 || own.is_some_and(|cluster| cluster.expect_running().is_err())
         })?;
         writeln!(stdout(), "\n{report}")?;
         let mut breaches = self.breaches(&report);
+        if let Some(cluster) = own {
+            memory.look_at(cluster.processes());
+            writeln!(stdout(), "{memory}")?;
+            breaches.extend(memory.breaches());
+        }
         if let Some(before) = before {
             match census() {
                 Ok(after) => {

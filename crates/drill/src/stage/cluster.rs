@@ -56,11 +56,7 @@ impl Cluster {
         }
         let local = Arc::new(Mutex::new(local));
         let shared = local.clone();
-        let network = Network::new(move || {
-            let known = lock(&shared).clone();
-            let named = |node: &LocalNode| Some((node.name.clone(), known.pid(&node.name)?));
-            known.nodes().iter().filter_map(named).collect()
-        })?;
+        let network = Network::new(move || processes(&shared))?;
         let aside = Mutex::default();
         let cluster = Self {
             local,
@@ -106,6 +102,11 @@ impl Cluster {
         self.network
             .relay(&node.name, front.as_str(), back.as_str())?;
         Ok(())
+    }
+
+    /// The name and the id of each that runs.
+    pub fn processes(&self) -> Vec<(String, u32)> {
+        processes(&self.local)
     }
 
     pub fn network(&self) -> &Network {
@@ -199,6 +200,12 @@ impl Cluster {
             let _the_last_read_will_tell = self.thaw(name).and_then(|()| self.launch(name));
         }
     }
+}
+
+fn processes(local: &Mutex<local::Cluster>) -> Vec<(String, u32)> {
+    let known = lock(local).clone();
+    let named = |node: &LocalNode| Some((node.name.clone(), known.pid(&node.name)?));
+    known.nodes().iter().filter_map(named).collect()
 }
 
 fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {

@@ -18,10 +18,11 @@ use anyhow::ensure;
 
 use super::template::Template;
 
-const FILES: [&str; 3] = [
+const FILES: [&str; 4] = [
     include_str!("scripts/expressions.sql"),
     include_str!("scripts/statements.sql"),
     include_str!("scripts/sizes.sql"),
+    include_str!("scripts/memory.sql"),
 ];
 
 #[derive(Default)]

@@ -27,6 +27,9 @@ pub struct Catalog {
     holders: OrdMap<Oid, Oid>,
     /// The parent and the child of every foreign key.
     references: OrdSet<(Oid, Oid)>,
+    /// About how much memory each stored definition takes, and all of them.
+    weights: OrdMap<Oid, usize>,
+    weight_bytes: usize,
 }
 
 /// The things whose names must differ within a schema.
@@ -111,6 +114,8 @@ impl Catalog {
             enums: OrdMap::new(),
             holders: OrdMap::new(),
             references: OrdSet::new(),
+            weights: OrdMap::new(),
+            weight_bytes: 0,
         };
         catalog.put(Object::Schema(Schema::public().into()));
         catalog
@@ -303,6 +308,22 @@ impl Catalog {
             }
             _ => {}
         }
+    }
+
+    pub fn weight_bytes(&self) -> usize {
+        self.weight_bytes
+    }
+
+    pub fn weight_of(&self, oid: Oid) -> usize {
+        self.weights.get(&oid).copied().unwrap_or(0)
+    }
+
+    pub fn set_weight(&mut self, oid: Oid, bytes: usize) {
+        let before = match bytes {
+            0 => self.weights.remove(&oid),
+            _ => self.weights.insert(oid, bytes),
+        };
+        self.weight_bytes = self.weight_bytes + bytes - before.unwrap_or(0);
     }
 
     pub fn set_gate(&mut self, table: Oid, gate: Option<Gate>) {

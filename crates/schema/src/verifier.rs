@@ -26,6 +26,9 @@ impl Verifier {
     pub const MAX_SALT_BYTES: usize = 256;
     pub const MAX_ITERATIONS: u32 = 1_000_000;
 
+    /// Preparing a password cannot pause, and takes time for each of its characters.
+    pub const MAX_PASSWORD_BYTES: usize = 16 << 10;
+
     /// The verifier of `password`. Working it out takes a few milliseconds.
     pub fn derive(password: &str, salt: &[u8]) -> Self {
         Self::derive_with(password, salt, Self::ITERATIONS)

@@ -167,7 +167,7 @@ impl SqlError {
     pub fn new(state: SqlState, message: impl Into<String>) -> Self {
         Self(Box::new(Report {
             state,
-            message: message.into(),
+            message: abridged(message.into()),
             detail: None,
             provenance: None,
             hint: None,
@@ -204,7 +204,7 @@ impl SqlError {
     }
 
     pub fn with_detail(mut self, detail: impl Into<String>) -> Self {
-        self.detail = Some(detail.into());
+        self.detail = Some(abridged(detail.into()));
         self
     }
 
@@ -220,7 +220,7 @@ impl SqlError {
     }
 
     pub fn with_hint(mut self, hint: impl Into<String>) -> Self {
-        self.hint = Some(hint.into());
+        self.hint = Some(abridged(hint.into()));
         self
     }
 
@@ -230,7 +230,7 @@ impl SqlError {
     }
 
     pub fn with_context(mut self, context: impl Into<String>) -> Self {
-        self.context = Some(context.into());
+        self.context = Some(abridged(context.into()));
         self
     }
 
@@ -247,6 +247,15 @@ impl SqlError {
     pub fn with_constraint(mut self, constraint: impl Into<String>) -> Self {
         self.constraint = Some(constraint.into());
         self
+    }
+}
+
+/// An error may quote a client's value, and nobody counts the memory of one that is on its way.
+fn abridged(text: String) -> String {
+    const MAX_TEXT_BYTES: usize = 64 << 10;
+    match text.len() > MAX_TEXT_BYTES {
+        true => format!("{}...", &text[..text.floor_char_boundary(MAX_TEXT_BYTES)]),
+        false => text,
     }
 }
 

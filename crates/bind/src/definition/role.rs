@@ -97,6 +97,11 @@ impl Editor<'_> {
             let hint = "Give the password itself, or its SCRAM-SHA-256 verifier.";
             return Err(SqlError::unsupported("an MD5 password").with_hint(hint));
         }
+        if text.len() > Verifier::MAX_PASSWORD_BYTES {
+            let most = Verifier::MAX_PASSWORD_BYTES;
+            let message = format!("a password cannot be longer than {most} bytes");
+            return refuse(SqlState::PROGRAM_LIMIT_EXCEEDED, message);
+        }
         let verifier =
             Verifier::parse(text).unwrap_or_else(|| Verifier::derive(text, &self.given.salt));
         let (salt_bytes, iterations) = (Verifier::MAX_SALT_BYTES, Verifier::MAX_ITERATIONS);

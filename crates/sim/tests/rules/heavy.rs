@@ -11,7 +11,7 @@ use futures_util::future::join;
 use rpc::{Label, Method};
 use simhost::Fate;
 
-use crate::stage::{Alice, Bank, Bob, Carol, MILLISECOND, SECOND, state, tell};
+use crate::stage::{Alice, Bank, Bob, Carol, MILLISECOND, SECOND, state, tell, tell_with};
 
 fn list(text: &str, count: usize) -> String {
     vec![text; count].join(", ")
@@ -264,5 +264,46 @@ fn a_lack_of_memory_stops_no_definition_that_is_committing_and_no_rollback() {
             let found = answer.is_err().then(|| state(answer));
             assert_eq!(found.as_deref(), outcome, "{statement}");
         }
+    });
+}
+
+#[test]
+fn an_error_quotes_only_the_beginning_of_a_long_value() {
+    tell(async |bank| {
+        let mut teller = bank.teller().await;
+        let failure = teller.run("SELECT repeat('é', 1000000)::int").await.err();
+        assert!(format!("{:?}", failure.unwrap()).len() < 100_000);
+    });
+}
+
+#[test]
+fn definitions_cannot_fill_the_coordinators_and_can_always_be_dropped() {
+    let mut settings = node::Settings::default();
+    settings.sql.max_catalog_bytes = 1 << 20;
+    tell_with(settings, &[], async |bank| {
+        let (mut teller, long) = (bank.teller().await, "x".repeat(400_000));
+        let create = |name| format!("CREATE TABLE {name} (id int, body text DEFAULT '{long}')");
+        let all = ["a", "b", "c", "d"].map(create).join(";");
+        assert_eq!(state(teller.run(&all).await), "54000");
+        let mut made = Vec::new();
+        for name in ["a", "b", "c", "d"] {
+            match teller.run(&create(name)).await {
+                Ok(_) => made.push(name),
+                refusal => assert_eq!(state(refusal), "54000"),
+            }
+        }
+        assert!((1..=2).contains(&made.len()));
+        let replace = format!("DROP TABLE a; {}", create("e"));
+        teller.run(&replace).await.unwrap();
+    });
+}
+
+#[test]
+fn a_password_that_would_take_seconds_to_prepare_is_refused() {
+    tell(async |bank| {
+        let mut teller = bank.teller().await;
+        let create = |count| format!("CREATE ROLE clerk PASSWORD '{}'", "é".repeat(count));
+        assert_eq!(state(teller.run(&create(100_000)).await), "54000");
+        teller.run(&create(1000)).await.unwrap();
     });
 }

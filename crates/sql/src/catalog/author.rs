@@ -305,11 +305,14 @@ impl<'a> Author<'a> {
         let own = draft.own_mut();
         own.note_access_changes(&alteration.access_changes, *actor, before);
         own.newer_rows.extend(newer_rows.iter().copied());
+        let mut growth_bytes = 0;
         for &oid in &alteration.changed {
             let (old, new) = (before.object(oid), after.object(oid));
             let object = new.as_ref().or(old.as_ref()).expect("it has changed");
             let entry = Entry::of(database, object);
-            changes.push(entry.change_to(new.as_ref())?);
+            let (key, change) = entry.change_to(new.as_ref())?;
+            growth_bytes += draft.own_mut().gain.note(committed, oid, &change);
+            changes.push((key, change));
             draft.own_mut().entries.insert(entry);
             match &new {
                 Some(Object::Table(table)) => changes.extend(build::declared(before, table)),
@@ -324,6 +327,9 @@ impl<'a> Author<'a> {
             // Its own writes are to the version that it has just made, and need no other's leave.
             draft.admitted.retain(|(table, _)| *table != oid);
             draft.own_mut().objects.insert(oid, new);
+        }
+        if growth_bytes > 0 {
+            (draft.own_mut().gain).check(committed, self.catalogs.max_weight_bytes)?;
         }
         self.write(changes).await?;
         self.catalogs.rebase(database, &mut draft, self.txn).await?;

@@ -12,7 +12,7 @@ use value::{SqlError, SqlState};
 use super::load::Loaded;
 use super::oids::Oids;
 use super::{ByEpoch, snapshot_epoch};
-use crate::Failure;
+use crate::{Failure, Settings};
 
 /// What one thread of a coordinator knows of all the catalogs.
 #[derive(Clone)]
@@ -22,6 +22,7 @@ pub struct Catalogs {
     pub(super) oids: Rc<Oids>,
     /// How many rows one step of an index's build takes on.
     pub(super) batch_rows: usize,
+    pub(super) max_weight_bytes: usize,
     databases: Rc<SharedCell<HashMap<Oid, Cached>>>,
 }
 
@@ -33,12 +34,13 @@ struct Cached {
 }
 
 impl Catalogs {
-    pub fn new(host: &Host, coordinator: &Coordinator, batch_rows: usize) -> Self {
+    pub fn new(host: &Host, coordinator: &Coordinator, settings: &Settings) -> Self {
         let catalogs = Self {
             host: host.clone(),
             coordinator: coordinator.clone(),
             oids: Rc::default(),
-            batch_rows,
+            batch_rows: settings.max_batch_rows,
+            max_weight_bytes: settings.max_catalog_bytes,
             databases: Rc::default(),
         };
         host.spawn(catalogs.clone().adopt_orphaned_builds());

@@ -14,6 +14,7 @@ use super::gate::Leftover;
 use super::stored::Entry;
 use super::uses::Basis;
 use super::warrant::Warrant;
+use super::weight::Gain;
 use super::{Catalogs, snapshot_epoch};
 use crate::Failure;
 
@@ -41,6 +42,7 @@ pub struct Own {
     pub objects: OrdMap<Oid, Option<Object>>,
     /// Every row of the catalog that it has written.
     pub entries: OrdSet<Entry>,
+    pub gain: Gain,
     pub leftovers: Vector<Rc<Leftover>>,
     /// Each with the name of the role that had logged in, and that of the database.
     pub access_changes: Vector<(AccessChange, String, String)>,

@@ -10,6 +10,7 @@ use txn::Reader;
 
 use super::news::{Bookmark, News};
 use super::stored::{self, CLUSTER, Entry};
+use super::weight;
 use crate::Failure;
 
 #[derive(Clone)]
@@ -59,6 +60,7 @@ impl Loaded {
                 catalog.set_gate(entry.oid, row.map_or(Ok(None), |row| stored::decode(&row))?);
                 continue;
             }
+            catalog.set_weight(entry.oid, row.as_deref().map_or(0, weight::of_row));
             let built_in = || Ok(Catalog::new(database).object(entry.oid));
             match row.map_or_else(built_in, |row| stored::decode(&row))? {
                 Some(Object::Table(table)) => catalog.put(Rc::unwrap_or_clone(table).into()),

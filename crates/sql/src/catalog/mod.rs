@@ -32,6 +32,7 @@ mod sponsor;
 mod stored;
 mod uses;
 mod warrant;
+mod weight;
 
 use txn::{CatalogEpoch, Transaction};
 

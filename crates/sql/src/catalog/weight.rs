@@ -1,0 +1,47 @@
+//! Bounds the memory that a database's definitions take.
+//!
+//! Every coordinator holds all of them for good, and must load them to drop any. So a definition that
+//! would take them past the bound is refused. One that drops or shrinks something never is.
+
+use imbl::OrdMap;
+use schema::{Catalog, Oid};
+use txn::Change;
+use value::{SqlError, SqlState};
+
+/// About what a part of a definition takes in memory, beyond its text.
+const PART_BYTES: usize = 64;
+
+pub fn of_row(row: &[u8]) -> usize {
+    row.len() + PART_BYTES * row.iter().filter(|byte| **byte == b'{').count()
+}
+
+/// What one transaction's changes add to the weight of the committed catalog.
+#[derive(Clone, Default)]
+pub struct Gain {
+    weights: OrdMap<Oid, usize>,
+    bytes: isize,
+}
+
+impl Gain {
+    /// Takes in the change to one object's row, and says how much heavier it makes that.
+    pub fn note(&mut self, committed: &Catalog, oid: Oid, change: &Change) -> isize {
+        let new = match change {
+            Change::Put(Some(row)) => of_row(row),
+            _ => 0,
+        };
+        let old = self.weights.insert(oid, new);
+        let old = old.unwrap_or_else(|| committed.weight_of(oid));
+        let growth_bytes = new.cast_signed() - old.cast_signed();
+        self.bytes += growth_bytes;
+        growth_bytes
+    }
+
+    pub fn check(&self, committed: &Catalog, max_bytes: usize) -> Result<(), SqlError> {
+        if committed.weight_bytes().saturating_add_signed(self.bytes) <= max_bytes {
+            return Ok(());
+        }
+        let message = format!("a database's definitions may take at most {max_bytes} bytes");
+        Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
+            .with_hint("Drop what is not needed, or give every coordinator more --memory."))
+    }
+}

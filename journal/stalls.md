@@ -1,5 +1,8 @@
 # The stalls that the hostile client left
 
+Wide rows now go through the log [in pieces](bugs/ex-wide-rows-in-the-log.md), and one cause of stalls on a busy machine
+[has since been found](bugs/ex-sockets-unread-between-slices.md).
+
 The [first million](hostile-client.md#where-it-stands) hostile statements held a bystander up for over 250 ms 29 times, even without
 wide rows. All figures here are from the debug build, with disks in memory, on 32 cores with a load average of 58 to 80. Before and after
 ran side by side, each on a cluster of three data nodes, while one client made transfers.

@@ -2,15 +2,39 @@
 
 Status: open
 
-**How it showed.** `ledgerline drill hostile` reports waits of up to 586 ms, nearly all while scripts update rows of 16 MB ([the
-measurements](../stalls.md#where-it-stands)). It does not pass.
+**How it showed.** `ledgerline drill hostile` reported waits of up to 586 ms, nearly all while scripts updated rows of 16 MB ([the
+measurements](../stalls.md#where-it-stands)). Beside twelve sessions that update such rows, a writer of other rows waited up to 1.5 s.
 
-**Cause.** A row goes through its shard's log as one entry, which every replica copies, syncs and applies before the entries
-behind it.
+**Cause.** There were four. A row went through its shard's log as one entry, of 32 MB with the version that it replaces, which every
+replica copied, sent and synced before the entries behind it. Three such rows filled the store's buffers, and a full store applies
+nobody's commands until a flush has ended. Writers that came together read their rows in one turn. And each copy that a serving thread
+makes takes fresh memory, whose page faults were most of that thread's time.
 
-**Fix.** None has been tried. The readers of wide rows no longer hold up others (E13). For writers, a row must be logged in pieces
-that a last entry joins, which changes the log, snapshots, splits and the undoing of large transactions.
+**What was done.** The first three are mended.
 
-**Test.** `./dev known-bugs writers_of_wide_rows`; `ledgerline drill hostile --scripts "huge rows" --connections 4`.
+- A command of over 6 MiB goes through the log in pieces of 1 MiB, one at a time, and a short last entry applies it
+  (`shard/src/spill/pieces.rs`). A replica is not saved while it holds pieces, so snapshots and splits know nothing of them.
+- A large command waits until the store has room to spare, and the wide rows of other leaders do not count towards a pause
+  (`disk/src/store/backlog.rs`).
+- Writers of a row that is known to be wide take turns at the thread, and its command is encoded on another.
+
+These are release builds, with twelve writers of 16 MB on three data nodes, on 32 cores that other work shared:
+
+| | load average | waits over 250 ms | longest |
+|---|---|---|---|
+| before, disks in memory | 61 | 18 | 1,512 ms |
+| after, disks in memory | 56 | 1 | 254 ms, and the next 104 |
+| after, all nodes on one busy disk | 56 to 92 | 6 to 20 | 1,019 to 1,931 ms |
+
+**What is left.** A serving thread still reads the row twice, and copies it twice into the store. That takes some tens of milliseconds
+where fresh memory is cheap. In the last row's runs it was not: the virtual machine's page faults took most of the thread's time, while
+few syncs took over 80 ms. Ending that needs a store that takes a value without copying it, and reads wide ones off the thread.
+
+**Test.** `./dev known-bugs writers_of_wide_rows`, which now passes on some runs. For what is mended,
+`sizes::a_transfer_goes_between_the_pieces_of_a_very_wide_row` and the four stories after it, and
+`backlog::tests::large_writers_wait_for_a_flush_before_their_rows_can_make_all_pause`.
+
+**Cost.** A shard's log has three more kinds of command, which an earlier version cannot read. On a slow disk, wide updates take up to
+twice as long. A store's buffers may hold up to 100 MiB more, for the default `--memory`.
 
 **For users.** If other writers must never wait 250 ms, keep rows under 4 MB: store a larger value in several rows.

@@ -53,6 +53,11 @@ pub trait StateMachine {
     /// again, over a store that may already show them. So what this writes must bear repeating.
     fn apply(&mut self, command: &[u8], batch: &mut Batch);
 
+    /// Saves and snapshots are put off until this holds, which it must again soon.
+    fn is_ready_to_save(&self) -> bool {
+        true
+    }
+
     /// Writes all that `load` will need, as of the last command. Called about ten times a second,
     /// so state that lives for less than that seldom reaches the store at all.
     fn save(&mut self, batch: &mut Batch);

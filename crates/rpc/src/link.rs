@@ -68,6 +68,12 @@ impl Link {
         }
     }
 
+    /// Waits until little is unsent, or the link is down. If every large request is sent straight after
+    /// this, a small one finds only one of them ahead.
+    pub async fn await_room(&self) {
+        self.wire.await_room().await;
+    }
+
     /// Sends `message`, or loses it.
     pub fn send<M: Message>(&self, message: &M) {
         match self.take_detour() {

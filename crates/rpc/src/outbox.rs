@@ -1,14 +1,17 @@
 //! Parcels waiting for one connection, gathered into frames.
 //!
 //! Wide replies wait apart, and go one at a time between the other frames. So however many want a
-//! wide row, the rest wait for one copy of it at most, and are never refused on its account.
+//! wide row, the rest wait for one copy of it at most, and are never refused on its account. While
+//! more wait, each is followed by a rest, so that the peer's thread has time for its other work.
 
 use std::cell::Cell;
 use std::collections::VecDeque;
 use std::io;
+use std::time::Duration;
 
 use base::network::Outgoing;
 use base::{Limits, Phase, SharedCell, Signal};
+use futures_lite::future::or;
 
 use crate::CallError;
 use crate::frame::{self, Body, HEADER_BYTES, Label};
@@ -19,9 +22,13 @@ use crate::wire::Endpoint;
 const FULL_FRAMES_IN_LARGEST: usize = 256;
 /// With this much unsent, further parcels are refused.
 const MAX_QUEUED_BYTES: usize = 128 << 20;
+/// A large request waits while more than this fraction of the largest frame is unsent: 1 MiB.
+const BACKLOGS_IN_LARGEST: usize = 64;
+/// A wide reply that calls for a longer rest was held up by something other than its width.
+const MAX_REST: Duration = Duration::from_millis(200);
 const NEW_FRAME_BYTES: usize = 2 << 10;
 /// A reply is wide if it is longer than this, which is more than a page of ordinary rows.
-const WIDE_BYTES: usize = 2 << 20;
+pub const WIDE_BYTES: usize = 2 << 20;
 
 pub struct Outbox {
     limits: Limits,
@@ -30,6 +37,7 @@ pub struct Outbox {
     /// Each is a frame of its own.
     wide_replies: SharedCell<VecDeque<Vec<u8>>>,
     filled: Signal,
+    drained: Signal,
 }
 
 impl Outbox {
@@ -40,6 +48,7 @@ impl Outbox {
             queued_bytes: Cell::default(),
             wide_replies: SharedCell::default(),
             filled: Signal::default(),
+            drained: Signal::default(),
         }
     }
 
@@ -83,6 +92,13 @@ impl Outbox {
         self.frames.borrow_mut().clear();
         self.wide_replies.borrow_mut().clear();
         self.queued_bytes.set(0);
+        self.drained.notify();
+    }
+
+    pub async fn until_nearly_empty(&self) {
+        let most_bytes = self.limits.frame_bytes / BACKLOGS_IN_LARGEST;
+        let is_so = || self.queued_bytes.get() <= most_bytes;
+        self.drained.wait_until(is_so).await;
     }
 
     /// Sends frames as they fill, until the connection fails.
@@ -93,10 +109,14 @@ impl Outbox {
         pacer: Option<&Pacer>,
     ) -> io::Result<()> {
         let host = &endpoint.host;
+        let mut rests_until = None;
         loop {
-            let is_filled =
-                || !self.frames.borrow().is_empty() || !self.wide_replies.borrow().is_empty();
-            self.filled.wait_until(is_filled).await;
+            let has_frames = || !self.frames.borrow().is_empty();
+            let is_filled = || has_frames() || !self.wide_replies.borrow().is_empty();
+            match rests_until {
+                None => self.filled.wait_until(is_filled).await,
+                Some(end) => or(self.filled.wait_until(has_frames), host.sleep_until(end)).await,
+            }
             if let Some(pacer) = pacer {
                 pacer.await_slot(host).await;
             }
@@ -106,11 +126,17 @@ impl Outbox {
                 connection.send(&frame).await?;
                 let sent = frame.len() - HEADER_BYTES;
                 self.queued_bytes.update(|sum| sum - sent);
+                self.drained.notify();
             }
-            let wide = self.wide_replies.borrow_mut().pop_front();
+            rests_until.take_if(|end| host.now() >= *end);
+            let is_due = |_: &mut _| rests_until.is_none();
+            let wide = self.wide_replies.borrow_mut().pop_front_if(is_due);
             if let Some(mut frame) = wide {
+                let began = host.now();
                 endpoint.seal(&mut frame);
                 connection.send(&frame).await?;
+                let (now, is_crowded) = (host.now(), !self.wide_replies.borrow().is_empty());
+                rests_until = is_crowded.then(|| now + (2 * (now - began)).min(MAX_REST));
             }
         }
     }

@@ -12,13 +12,13 @@ use base::effort::{self, BUDGET, Fault, SLICE};
 use base::host::Pool;
 use base::network::{Connection, Incoming, Listener};
 use base::waiting::Observer;
-use base::{Address, ClusterId, HashMap, KeyId, SharedCell};
+use base::{Address, ClusterId, HashMap, KeyId, Phase, SharedCell};
 use futures_lite::future::or;
 use serde::Serialize;
 use tokio::sync::oneshot;
 
 use crate::frame::{Body, CallId, Label, Parcels, Verbatim};
-use crate::outbox::Outbox;
+use crate::outbox::{Outbox, WIDE_BYTES};
 use crate::relay::{Hop, Probe};
 use crate::{CallError, Links, Message, Method, Request};
 
@@ -252,6 +252,9 @@ impl Server {
                 if let Some(answer) = answer {
                     let _lost = peer.outbox.push(answer, &());
                 }
+            }
+            if frame.len() > WIDE_BYTES {
+                self.links.endpoint().host.end_of_turn(Phase::Send).await;
             }
         }
     }

@@ -20,7 +20,7 @@ use tokio::sync::oneshot;
 use crate::dialer::Dialer;
 use crate::frame::{self, Body, CallId, Label, Parcels};
 use crate::outages::Outages;
-use crate::outbox::Outbox;
+use crate::outbox::{Outbox, WIDE_BYTES};
 use crate::pacer::{OpenCall, Pacer};
 use crate::{CallError, LatestGeneration, Method, Request};
 
@@ -162,6 +162,10 @@ impl Wire {
     pub async fn until_down_is(&self, is_down: bool) {
         let is_so = || self.is_down() == is_down;
         self.0.went_up_or_down.wait_until(is_so).await;
+    }
+
+    pub async fn await_room(&self) {
+        or(self.0.outbox.until_nearly_empty(), self.until_down_is(true)).await;
     }
 
     /// Notes that the peer is still of interest, so that a wire that is down goes on trying it.
@@ -323,6 +327,9 @@ impl State {
                     Label::Waiting(id) => self.note_waiting(id),
                     _ => {}
                 }
+            }
+            if frame.len() > WIDE_BYTES {
+                self.endpoint.host.end_of_turn(base::Phase::Send).await;
             }
         }
     }

@@ -76,6 +76,13 @@ pub enum Command {
     Salvage,
     /// Followed by the [`Lot`].
     Fingerprints,
+    /// Followed by the next bytes of a very wide command.
+    Piece,
+    /// Applies the command that the pieces make up.
+    JoinPieces {
+        bytes: usize,
+    },
+    ForgetPieces,
 }
 
 /// Finishes a part that is a committed addition, by writing the version that it comes to.
@@ -138,6 +145,8 @@ pub struct Replicated {
     /// The latest bequest, and the term that it ended once it is whole. It is never saved: without
     /// it transactions lose their locks, and no more.
     bequest: (Vec<u8>, Option<Term>),
+    /// What has come of a very wide command. Nothing is saved while there is any.
+    pieces: Vec<u8>,
     /// The leader reads this too.
     pub spills: Rc<RefCell<Spills>>,
 }
@@ -185,6 +194,7 @@ impl Replicated {
             parts: HashMap::default(),
             stale: Vec::new(),
             bequest: Default::default(),
+            pieces: Vec::new(),
             spills: Rc::default(),
         }
     }
@@ -277,12 +287,7 @@ impl Replicated {
                     self.bequest = Default::default();
                 }
             }
-            Command::Bequeath { offset } => {
-                if offset == 0 {
-                    self.bequest = Default::default();
-                }
-                self.bequest.0.extend_from_slice(command);
-            }
+            Command::Bequeath { offset } => self.add_to_bequest(offset, command),
             Command::Retire {
                 term,
                 served,
@@ -292,6 +297,9 @@ impl Replicated {
                 // A replica that started in the middle of a bequest has only its end.
                 self.bequest.1 = (self.bequest.0.len() == bequest_bytes).then_some(term);
             }
+            Command::Piece => self.pieces.extend_from_slice(command),
+            Command::JoinPieces { bytes } => self.join_pieces(bytes, batch)?,
+            Command::ForgetPieces => self.pieces = Vec::new(),
             Command::Salvage if base::planted!("salvage-without-counting") => {}
             Command::Salvage => self.salvages += 1,
             Command::Advance(to) => self.advance(to),
@@ -324,6 +332,22 @@ impl Replicated {
             Command::Split(step) => self.apply_step(step, batch)?,
         }
         Ok(())
+    }
+
+    fn add_to_bequest(&mut self, offset: usize, bytes: &[u8]) {
+        if offset == 0 {
+            self.bequest = Default::default();
+        }
+        self.bequest.0.extend_from_slice(bytes);
+    }
+
+    fn join_pieces(&mut self, bytes: usize, batch: &mut Batch) -> Result<(), Misfit> {
+        let whole = Some(std::mem::take(&mut self.pieces)).filter(|it| it.len() == bytes);
+        self.apply(&whole.ok_or(Misfit::Diverged(self.group))?, batch)
+    }
+
+    pub fn has_pieces(&self) -> bool {
+        !self.pieces.is_empty()
     }
 
     fn take_note_of(&mut self, command: &Command) {

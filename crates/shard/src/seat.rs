@@ -189,6 +189,10 @@ impl StateMachine for Machine {
         }
     }
 
+    fn is_ready_to_save(&self) -> bool {
+        !self.0.state.borrow().has_pieces() || base::planted!("save-among-pieces")
+    }
+
     fn save(&mut self, batch: &mut Batch) {
         self.0.state.borrow_mut().save(batch);
         if self.0.state.borrow().is_sieve_stale {
@@ -207,6 +211,9 @@ impl StateMachine for Machine {
             no_handover_until: Cell::default(),
         });
         seat.tenure.replace(Some(tenure.clone()));
+        if state.has_pieces() && !base::planted!("keep-an-earlier-leaders-pieces") {
+            drop(tenure.log(&Command::ForgetPieces));
+        }
         let founding = seat.founding_slots.filter(|_| state.holding.is_empty());
         if let Some(slots) = founding {
             drop(tenure.log(&Command::Split(Step::Found(slots))));

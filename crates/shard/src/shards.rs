@@ -8,6 +8,7 @@ use placement::{ClusterMap, ShardInfo, ShardReport};
 use replica::{GroupSpec, Replicas};
 use rpc::Server;
 use storage::Store;
+use tokio::sync::Semaphore;
 
 use crate::history::{self, Graves};
 use crate::machine::Command;
@@ -16,6 +17,7 @@ use crate::protocol::{Heir, Route};
 use crate::seat::{Machine, Seat};
 use crate::spill::BulkLane;
 use crate::split::Step;
+use crate::verbs::MAX_WIDE_PAGES;
 use crate::wide_rows::WideRows;
 use crate::{Router, Settings};
 
@@ -50,8 +52,12 @@ pub struct DataNode {
     /// The part of that sum which is changed rows.
     pub unspilled_bytes: Rc<Cell<usize>>,
     pub bulk_lane: BulkLane,
+    /// For transactions that are not small, but too small to have spilled. No wide row delays them here.
+    pub prepare_lane: BulkLane,
     pub wide_rows: WideRows,
     pub page_turns: PageTurns,
+    /// The places for wide pages that are being read, or are not yet on their way.
+    pub wide_pages: Semaphore,
 }
 
 #[derive(Clone)]
@@ -81,8 +87,10 @@ impl Shards {
             locked_bytes: Rc::default(),
             unspilled_bytes: Rc::default(),
             bulk_lane: BulkLane::new(host),
+            prepare_lane: BulkLane::new(host),
             wide_rows: WideRows::default(),
             page_turns: PageTurns::default(),
+            wide_pages: Semaphore::new(MAX_WIDE_PAGES),
         };
         let shards = Self {
             node: node.into(),

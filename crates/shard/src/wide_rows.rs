@@ -1,7 +1,7 @@
-//! Keeps the readers of a wide row from taking the node's thread all at once.
+//! Keeps the readers and writers of wide rows from taking the node's thread all at once.
 //!
 //! Copying such a row takes milliseconds, and one frame may ask for it a hundred times. Its width is
-//! learned by reading it, so the keys of those read lately are kept, and their readers take turns.
+//! learned by reading it, so the keys of those met lately are kept, and whoever wants one takes turns.
 
 use std::cell::RefCell;
 

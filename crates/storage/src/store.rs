@@ -79,6 +79,11 @@ pub trait Store: View {
     /// False while flushes are far behind. A writer that carries on regardless will be blocked.
     fn has_room(&self) -> bool;
 
+    /// False somewhat sooner. Whoever would add megabytes waits for this, so that others need not wait.
+    fn has_room_to_spare(&self) -> bool {
+        self.has_room()
+    }
+
     /// Replaces the group's sieve, until the store is closed.
     fn sift(&self, group: GroupId, sieve: Arc<dyn Sieve>);
 

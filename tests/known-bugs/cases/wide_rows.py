@@ -7,8 +7,8 @@ from rig import beside, case, expect
 
 @case("promise", control=False)
 def writers_of_wide_rows_hold_up_nobody(db):
-    """Limit L2. A row goes through its shard's log as one entry, which every replica copies, syncs and applies before the entries
-    behind it. journal/bugs/ex-wide-rows-in-the-log.md."""
+    """Limit L2. A serving thread copies a row whole to read it and to store it, which takes long where page faults are slow.
+    journal/bugs/ex-wide-rows-in-the-log.md."""
     bystander, waits = db.session(1), []
     bystander("CREATE TABLE wide (id int PRIMARY KEY, n int, body text)", "CREATE TABLE small (id int PRIMARY KEY, n int)")
     bystander("INSERT INTO small SELECT g, 0 FROM generate_series(1, 12) g")

@@ -23,6 +23,9 @@ const MAX_RUNS: usize = 128;
 const FLUSHES_TO_PAUSE: usize = 2;
 /// With this many, one that has not paused is blocked.
 const FLUSHES_TO_BLOCK: usize = 3;
+/// This many flushes' worth of wide values count towards neither. Several leaders may each have let
+/// one in at the same moment, when there was room to spare.
+const WIDE_FLUSHES: usize = 2;
 
 pub struct Backlog {
     /// A flush is due at this size, at the latest.
@@ -57,6 +60,10 @@ fn draw_early_bytes(flush_bytes: usize) -> usize {
 }
 
 impl State {
+    fn is_flushing(&self) -> bool {
+        self.failure.is_none() && (self.is_flush_asked || self.flushing > 0)
+    }
+
     fn replace(&mut self, places: Range<usize>, merged: Option<Run>) {
         let old = self.runs.splice(places, merged.map(Arc::new));
         let retired = old.map(|run| (Arc::downgrade(&run), run.size_bytes()));
@@ -102,6 +109,13 @@ impl Backlog {
         !self.is_behind(&self.state(), FLUSHES_TO_PAUSE)
     }
 
+    /// Whether it is less than halfway from one flush's worth to a pause.
+    pub fn has_room_to_spare(&self) -> bool {
+        let state = self.state();
+        let is_near = size_bytes(&state.runs) > (1 + FLUSHES_TO_PAUSE) * self.flush_bytes / 2;
+        !(is_near && state.is_flushing() || self.is_behind(&state, FLUSHES_TO_PAUSE))
+    }
+
     /// Blocks while the flushes are too far behind. Fails if one ever has.
     pub fn wait_for_room(&self) -> Result<(), DiskError> {
         let must_wait = |it: &mut State| self.is_behind(it, FLUSHES_TO_BLOCK);
@@ -112,10 +126,13 @@ impl Backlog {
 
     /// Whether more than `flushes` would take has gathered, and waiting will change that.
     fn is_behind(&self, state: &State, flushes: usize) -> bool {
-        let is_flushing = state.failure.is_none() && (state.is_flush_asked || state.flushing > 0);
         let runs = &state.runs;
-        is_flushing
-            && (size_bytes(runs) > flushes * self.flush_bytes || runs.len() > flushes * MAX_RUNS)
+        let bytes = || {
+            let wide_bytes: usize = runs.iter().map(|run| run.wide_bytes()).sum();
+            size_bytes(runs) - wide_bytes.min(WIDE_FLUSHES * self.flush_bytes)
+        };
+        state.is_flushing()
+            && (bytes() > flushes * self.flush_bytes || runs.len() > flushes * MAX_RUNS)
     }
 
     /// Runs `read` on the runs, oldest first. RocksDB has all that came before them.
@@ -208,6 +225,26 @@ mod tests {
         let (mut run, value) = (Run::default(), Some(&[0; 1000][..]));
         run.set(Update { key, value });
         run
+    }
+
+    #[test]
+    fn large_writers_wait_for_a_flush_before_their_rows_can_make_all_pause() {
+        let backlog = Backlog::new(3 << 20);
+        let push_wide = || {
+            let key = &Prefix::new(GroupId(16), Space::Latest).join(b"key");
+            let (mut run, row) = (Run::default(), vec![0; 2 << 20]);
+            let value = Some(&row[..]);
+            run.set(Update { key, value });
+            let _is_flush_due = backlog.push(run);
+        };
+        while backlog.has_room_to_spare() {
+            push_wide();
+        }
+        // Two other leaders had each let a row in too.
+        (0..2).for_each(|_| push_wide());
+        assert!(backlog.has_room());
+        backlog.flush(|_| Ok(())).unwrap();
+        assert!(backlog.has_room_to_spare());
     }
 
     #[test]

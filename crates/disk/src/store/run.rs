@@ -15,6 +15,7 @@ use super::key::{Prefix, Span, compare};
 const HEADER_BYTES: usize = 2 * size_of::<u32>();
 /// In place of a value's length.
 const DELETED: u32 = u32::MAX;
+const MIN_WIDE_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy)]
 pub struct Update<'a> {
@@ -28,6 +29,8 @@ pub struct Run {
     /// Whatever older runs and RocksDB hold under these is gone.
     cleared: Vec<Prefix>,
     bytes: Vec<u8>,
+    /// How much of that is in values of a megabyte or more.
+    wide_bytes: usize,
     index: HashTable<u32>,
     order: OnceLock<Vec<u32>>,
 }
@@ -82,7 +85,11 @@ impl Run {
         let header = u64::from(narrow(key.len())) | u64::from(value_bytes) << u32::BITS;
         self.bytes.extend_from_slice(&header.to_le_bytes());
         self.bytes.extend_from_slice(key);
-        self.bytes.extend_from_slice(value.unwrap_or_default());
+        let value = value.unwrap_or_default();
+        self.bytes.extend_from_slice(value);
+        if value.len() >= MIN_WIDE_BYTES {
+            self.wide_bytes += value.len();
+        }
         offset
     }
 
@@ -92,6 +99,10 @@ impl Run {
 
     pub fn size_bytes(&self) -> usize {
         self.bytes.len() + self.index.allocation_size() + self.index.len() * size_of::<u32>()
+    }
+
+    pub fn wide_bytes(&self) -> usize {
+        self.wide_bytes
     }
 
     pub fn cleared(&self) -> &[Prefix] {

@@ -92,6 +92,21 @@ async fn a_data_node_keeps_only_so_many_answers_with_a_wide_row() {
 }
 
 #[tokio::test]
+async fn a_crowd_that_scans_wide_rows_stays_within_the_data_nodes_memory() {
+    let (cluster, client) = start_small().await;
+    let setup = "CREATE TABLE wide (id int PRIMARY KEY, body text); \
+                 INSERT INTO wide VALUES (1, repeat('x', 10000000))";
+    client.batch_execute(setup).await.unwrap();
+    let readers = join_all((0..150).map(|_| cluster.connect(0))).await;
+    let scan = "SELECT count(body || random()) FROM wide";
+    let _any_may_fail = join_all(readers.iter().map(|it| it.batch_execute(scan))).await;
+    assert_serves_a_bystander(&cluster).await;
+    for node in ["data-1", "data-2", "data-3"] {
+        assert_took_at_most(&cluster, node, 2 * MEMORY_MIB);
+    }
+}
+
+#[tokio::test]
 async fn a_client_that_dies_behind_a_long_pipeline_loses_its_locks() {
     let (cluster, rival) = start_small().await;
     let mut socket = log_in(&cluster);

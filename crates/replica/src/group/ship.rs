@@ -49,6 +49,9 @@ impl Group {
 
     /// The store must have been given a save, and nothing since.
     pub fn open_shipments(&mut self) {
+        if !self.machine.is_ready_to_save() {
+            return;
+        }
         for peer in self.followers() {
             self.open_shipment(peer);
         }

@@ -46,6 +46,7 @@ impl Replicated {
             stale: _,
             custody: _,
             bequest: _,
+            pieces: _,
             // Their records are among the stored keys.
             spills: _,
             last_purged: _,

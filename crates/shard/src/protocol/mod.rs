@@ -46,6 +46,11 @@ pub trait Verb: Serialize + DeserializeOwned + 'static {
         false
     }
 
+    /// Whether it waits for its link to have little else to send.
+    fn is_bulky(&self, _: Limits) -> bool {
+        false
+    }
+
     /// Whether its caller is told at once that it has arrived, and is waiting for its answer.
     fn wants_receipt(&self, _: Limits) -> bool {
         false
@@ -308,6 +313,10 @@ impl Verb for Fused {
     /// With the latest timestamp, as for a [`Prepare`].
     type Answer = (Vec<Written>, Timestamp);
     const METHOD: Method = Method::Fused;
+
+    fn is_bulky(&self, limits: Limits) -> bool {
+        write::are_bulky(&self.changes, limits)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

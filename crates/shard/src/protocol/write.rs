@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use base::{Key, TableId, TxnId};
+use base::{Key, Limits, TableId, TxnId};
 use bytes::Bytes;
 use rpc::Method;
 use serde::{Deserialize, Serialize};
@@ -218,11 +218,21 @@ pub struct Wrote {
     pub written: Vec<Written>,
 }
 
+/// By default, whether they take more than 64 KiB.
+pub(super) fn are_bulky(changes: &[(Key, Change)], limits: Limits) -> bool {
+    let sizes = changes.iter().map(|(_, change)| change.size_bytes());
+    sizes.sum::<usize>() > limits.frame_bytes / 1024
+}
+
 impl Verb for Write {
     type Answer = Wrote;
     const METHOD: Method = Method::Write;
     const EVALUATES: bool = true;
     const WAITS_FOR_LOCKS: bool = true;
+
+    fn is_bulky(&self, limits: Limits) -> bool {
+        are_bulky(&self.changes, limits)
+    }
 
     fn is_heavy(&self) -> bool {
         self.changes.iter().any(|(_, change)| match change {

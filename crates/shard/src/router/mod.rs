@@ -130,6 +130,9 @@ impl Router {
         let (host, route) = (&self.0.host, request.route);
         let (mut deadline, mut lost) = (None, None);
         while let Some(link) = self.guess(route.shard) {
+            if request.verb.is_bulky(host.limits()) {
+                Box::pin(link.await_room()).await;
+            }
             match link.call(request, V::PATIENCE).await {
                 Ok(Err(Refusal::NotLeader(hint))) => self.redirect(route.shard, &link, hint),
                 Ok(Err(Refusal::Ceded(heirs))) => {

@@ -16,10 +16,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use base::{Host, Instant};
+use storage::Store;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// A command that calls for a longer rest was held up by something other than its width.
 const MAX_REST: Duration = Duration::from_millis(750);
+const STORE_POLL: Duration = Duration::from_millis(10);
 
 pub struct BulkLane {
     host: Host,
@@ -31,7 +33,13 @@ pub struct BulkLane {
 /// Room for one command, which is to be kept until that is applied.
 pub struct Room {
     _bytes: OwnedSemaphorePermit,
-    _rest: Option<Rest>,
+    rest: Option<Rest>,
+}
+
+impl Room {
+    pub fn is_whole_lane(&self) -> bool {
+        self.rest.is_some()
+    }
 }
 
 /// Closes the lane, when it is dropped, for twice as long as it has lived.
@@ -52,6 +60,15 @@ impl BulkLane {
         }
     }
 
+    /// A full store applies nobody's commands, so a large one also waits until it cannot fill `store`.
+    pub async fn enter_for(&self, store: &dyn Store, bytes: usize) -> Room {
+        let room = self.enter(bytes).await;
+        while !store.has_room_to_spare() {
+            self.host.sleep(STORE_POLL).await;
+        }
+        room
+    }
+
     pub async fn enter(&self, bytes: usize) -> Room {
         let is_wide = bytes > self.capacity_bytes / 4;
         let bytes = if is_wide { self.capacity_bytes } else { bytes };
@@ -65,7 +82,7 @@ impl BulkLane {
         }
         Room {
             _bytes: permit,
-            _rest: is_wide.then(|| Rest {
+            rest: is_wide.then(|| Rest {
                 host: self.host.clone(),
                 since: self.host.now(),
                 until: self.rests_until.clone(),

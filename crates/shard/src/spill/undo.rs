@@ -90,9 +90,10 @@ impl Leader {
                 base::rare!("shard: a rewind undoes some spilled rows");
                 let (rows, rest) = (page.rows, self.spills.borrow().open[&txn].clone());
                 let command = codec::encode(&Command::Undo(Undo { txn, rows, rest }));
-                let room = self.node.bulk_lane.enter(command.len()).await;
+                let room = self.enter_lane(command.len()).await;
+                let remainder = self.send_ahead(command, &room).await?;
                 spiller.check_writing()?;
-                self.send_to_store(spiller, command, Vec::new(), Some(room));
+                self.send_to_store(spiller, remainder.into_command(), Vec::new(), Some(room));
                 self.await_spill(spiller).await?;
             }
         }
@@ -117,8 +118,12 @@ impl Leader {
                 Page::new(Versions { store, group }, slots, txn, settings).fill(&wanted, spans)
             });
             let command = codec::encode(&Command::Undo(self.node.host.or_halt(page.await)));
-            let _room = self.node.bulk_lane.enter(command.len()).await;
-            if self.leadership.propose(command).await.is_err() {
+            let room = self.enter_lane(command.len()).await;
+            let Ok(remainder) = self.send_ahead(command, &room).await else {
+                return;
+            };
+            let logged = self.leadership.propose(remainder.into_command());
+            if logged.await.is_err() {
                 return;
             }
             self.locks.borrow().wake_behind(txn);

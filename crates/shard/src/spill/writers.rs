@@ -90,11 +90,45 @@ impl Leader {
             return Ok(());
         }
         self.await_spill(participant).await?;
-        let room = (self.node.bulk_lane.enter(participant.footprint.bytes())).await;
+        let room = self.enter_lane(participant.footprint.bytes()).await;
         participant.check_writing()?;
+        if self.goes_in_pieces(&room, participant.footprint.bytes()) {
+            return Box::pin(self.spill_in_pieces(participant, room)).await;
+        }
         // Once it is open it holds the sieve back, but not before.
         self.check_horizon(participant.txn.start())?;
         self.spill(participant, Some(room));
+        Ok(())
+    }
+
+    pub(super) async fn enter_lane(&self, bytes: usize) -> Room {
+        let node = &self.node;
+        node.bulk_lane.enter_for(&*node.store, bytes).await
+    }
+
+    /// Its rows stay as they are meanwhile, unless a later request overtakes this one.
+    async fn spill_in_pieces(
+        self: &Rc<Self>,
+        participant: &Rc<Participant>,
+        room: Room,
+    ) -> Result<(), Refusal> {
+        let (txn, request) = (participant.txn, participant.writes.get());
+        let rows: Vec<_> = {
+            let (locks, keys) = (self.locks.borrow(), participant.keys.borrow());
+            let rows = locks.writes(txn, &keys).into_iter();
+            rows.map(|(key, it)| (key.clone(), it.clone())).collect()
+        };
+        let encode = move || codec::encode(&(Command::Spill(txn), rows));
+        let command = self.node.host.offload(encode).await;
+        let remainder = self.send_ahead(command, &room).await?;
+        participant.check_writing()?;
+        if participant.writes.get() != request {
+            return Err(Refusal::NotLeader(None));
+        }
+        self.check_horizon(txn.start())?;
+        participant.footprint.clear();
+        let keys = participant.keys.take().into_vec();
+        self.send_to_store(participant, remainder.into_command(), keys, Some(room));
         Ok(())
     }
 

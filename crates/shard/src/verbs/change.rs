@@ -64,6 +64,7 @@ impl Writer<'_> {
             return Ok(Written::Locked(None));
         }
         leader.come_back_to(participant, key).await?;
+        self.await_turn_at(key).await?;
         self.note_in_journal(key);
         if participant.has_open_addition(key) {
             return match Box::pin(self.change_added_row(key, change)).await {
@@ -103,6 +104,12 @@ impl Writer<'_> {
         outcome
     }
 
+    async fn await_turn_at(&self, key: &Key) -> Result<(), Refusal> {
+        let (node, keys) = (&self.leader.node, std::slice::from_ref(key));
+        node.wide_rows.await_turn(&node.host, keys).await;
+        self.participant.check_writing()
+    }
+
     fn may_refresh(&self) -> bool {
         self.if_locked == IfLocked::Wait(OnConflict::Refresh)
     }
@@ -128,6 +135,7 @@ impl Writer<'_> {
         loop {
             let change = job.change();
             computed.push(self.compute(*job).await?);
+            self.await_turn_at(key).await?;
             match self.change_held_row(key, change, before, None, &computed) {
                 Ok(written) => return Ok(written),
                 Err(Unjudged::Refused(refusal)) => return Err(refusal),
@@ -196,7 +204,9 @@ impl Writer<'_> {
             let row = replaces.as_ref().and_then(|latest| latest.row.clone());
             RowWrite { row, replaces }
         });
-        base::effort::spend(row.as_ref().map_or(0, Bytes::len));
+        let row_bytes = row.as_ref().map_or(0, Bytes::len);
+        base::effort::spend(row_bytes);
+        leader.node.wide_rows.note(key, row_bytes);
         let is_unseen = |latest: &&Version| held_bytes.is_none() && self.is_unseen(latest);
         let target = Target {
             key,
@@ -216,6 +226,7 @@ impl Writer<'_> {
             }
             Mark::Row(row) => {
                 let write = RowWrite { row, replaces };
+                leader.node.wide_rows.note(key, write.size_bytes());
                 let growth_bytes = row_cost(key, &write).saturating_sub(held_bytes.unwrap_or(0));
                 participant.footprint.grow(&leader.node, growth_bytes);
                 leader.locks.borrow_mut().set_write(key, write);

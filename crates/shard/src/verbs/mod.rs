@@ -34,6 +34,6 @@ pub use keep_alive::keep_alive;
 pub use prepare::{log_changes, prepare};
 pub use read::read;
 pub use rewind::rewind;
-pub use scan::scan;
+pub use scan::{MAX_WIDE_PAGES, scan};
 pub use verify::{CheckedSpans, commits, verify};
 pub use write::write;

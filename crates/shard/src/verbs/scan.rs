@@ -20,6 +20,7 @@ use value::{Selector, SqlError};
 use crate::Settings;
 use crate::leader::Leader;
 use crate::protocol::{Doubt, Found, Page, PageEnd, Refusal, Scan, too_large};
+use crate::shards::DataNode;
 use crate::spill::Sight;
 use crate::uncommitted::Uncommitted;
 use crate::versions::{self, Versions};
@@ -33,6 +34,12 @@ const PAGE_EFFORT: u64 = 64 * SLICE;
 /// A page is read among the brief jobs if it costs no more than this, and this for each row.
 const BRIEF_EFFORT: u64 = 4 * SLICE;
 const BRIEF_EFFORT_FOR_A_ROW: u64 = 1024;
+/// Passing a row of this size is paid for by the byte, whatever is selected of it.
+const COSTLY_ROW_BYTES: usize = 64 << 10;
+/// A page is wide if it passes a row of this size, or comes to more than that.
+const WIDE_BYTES: usize = 2 << 20;
+/// Threads read wide pages far faster than the node sends them, so a node has only so many at once.
+pub const MAX_WIDE_PAGES: usize = 4;
 
 pub async fn scan(leader: Rc<Leader>, mut request: Scan) -> Result<Page, Refusal> {
     leader.admit(request.caller).await?;
@@ -56,7 +63,7 @@ pub async fn scan(leader: Rc<Leader>, mut request: Scan) -> Result<Page, Refusal
         settings,
         max_reply_bytes: 2 * leader.node.host.limits().row_bytes(),
     };
-    let reading = read_page(&leader.node.host, capture.into());
+    let reading = read_in_turn(&leader.node, capture.into());
     let page = leader.node.page_turns.take(txn, reading).await;
     let page = leader.node.host.or_halt(page.map_err(SqlError::from)?);
     // The sieve has gone on meanwhile, in the frozen view too.
@@ -82,21 +89,36 @@ struct Capture {
 
 type Reading = Result<Result<Page, SqlError>, DiskError>;
 
+/// A page that proves wide is read again once it has a place. Its reply takes long to copy, so that
+/// is made in a turn of its own.
+async fn read_in_turn(node: &DataNode, capture: Arc<Capture>) -> Result<Reading, Fault> {
+    let host = &node.host;
+    if let Some(reading) = read_narrow_page(host, capture.clone()).await? {
+        return Ok(reading);
+    }
+    let _place = node.wide_pages.acquire().await;
+    let read = move || capture.read(usize::MAX).expect("it may be of any width");
+    let reading = Box::pin(host.compute(PAGE_EFFORT + BUDGET, read)).await?;
+    Box::pin(host.give_way()).await;
+    Ok(reading)
+}
+
 /// A page that proves costly is begun again in another pool, where it delays no audit.
-async fn read_page(host: &Host, capture: Arc<Capture>) -> Result<Reading, Fault> {
-    let first = capture.clone();
-    match (host.compute_in(Pool::Brief, BRIEF_EFFORT, move || first.read())).await {
-        Err(Fault::TooCostly) => (host.compute(PAGE_EFFORT + BUDGET, move || capture.read())).await,
+async fn read_narrow_page(host: &Host, capture: Arc<Capture>) -> Result<Option<Reading>, Fault> {
+    let read = move || capture.read(WIDE_BYTES);
+    match (host.compute_in(Pool::Brief, BRIEF_EFFORT, read.clone())).await {
+        Err(Fault::TooCostly) => host.compute(PAGE_EFFORT + BUDGET, read).await,
         reading => reading,
     }
 }
 
 impl Capture {
-    fn read(&self) -> Reading {
+    /// Gives up if a row, or the page, is larger than `max_bytes`.
+    fn read(&self, max_bytes: usize) -> Option<Reading> {
         let (store, group) = (&*self.store, self.group);
         let (selection, parameters) = match self.request.selection.unpack() {
             Ok(unpacked) => unpacked,
-            Err(error) => return Ok(Err(error)),
+            Err(error) => return Some(Ok(Err(error))),
         };
         let walk = Walk {
             versions: Versions { store, group },
@@ -111,6 +133,7 @@ impl Capture {
             effort: Effort::from_now(),
             settings: &self.settings,
             max_reply_bytes: self.max_reply_bytes,
+            max_bytes,
         };
         walk.page(&self.request, self.cut.clone())
     }
@@ -144,32 +167,38 @@ struct Walk<'a> {
     effort: Effort,
     settings: &'a Settings,
     max_reply_bytes: usize,
+    max_bytes: usize,
 }
 
 /// Why a walk ended before its span did.
 enum Stop {
     Page(PageEnd),
+    Wide,
     Sql(SqlError),
     Disk(DiskError),
 }
 
 impl Walk<'_> {
-    fn page(mut self, scan: &Scan, cut: Option<Vec<u8>>) -> Reading {
+    fn page(mut self, scan: &Scan, cut: Option<Vec<u8>>) -> Option<Reading> {
         let end = match self.walk(scan) {
             Ok(()) => cut.map_or(PageEnd::Finished, |key| self.end_before(key)),
             Err(Stop::Page(end)) => end,
-            Err(Stop::Sql(error)) => return Ok(Err(error)),
-            Err(Stop::Disk(error)) => return Err(error),
+            Err(Stop::Wide) => return None,
+            Err(Stop::Sql(error)) => return Some(Ok(Err(error))),
+            Err(Stop::Disk(error)) => return Some(Err(error)),
         };
         if self.selector.size_bytes() > self.max_reply_bytes {
             let what = "what is selected from one row";
-            return Ok(Err(too_large(what, self.max_reply_bytes)));
+            return Some(Ok(Err(too_large(what, self.max_reply_bytes))));
         }
-        Ok(Ok(Page {
+        if self.selector.size_bytes() + self.doubt_bytes > self.max_bytes {
+            return None;
+        }
+        Some(Ok(Ok(Page {
             selected: self.selector.finish(),
             doubts: self.doubts,
             end,
-        }))
+        })))
     }
 
     fn walk(&mut self, Scan { span, .. }: &Scan) -> Result<(), Stop> {
@@ -201,6 +230,11 @@ impl Walk<'_> {
     fn committed(&mut self, key: &[u8], stored: &[u8]) -> Result<(), Stop> {
         self.inserted_before(Some(key))?;
         self.make_room(key)?;
+        if stored.len() > self.max_bytes {
+            return Err(Stop::Wide);
+        } else if stored.len() >= COSTLY_ROW_BYTES {
+            effort::spend(stored.len());
+        }
         // Ceded rows linger until the store's sieve comes to them.
         let is_ceded = Key::slot_in(key).is_some_and(|slot| !self.slots.contains(slot));
         if is_ceded && !base::planted!("scan-ceded-rows") {

@@ -20,7 +20,14 @@ const FILL: &str =
     "INSERT INTO wide SELECT bob, g, repeat('a', 10000) FROM generate_series(1, 12) g";
 
 fn tell_small(bugs: &[&'static str], story: impl AsyncFn(&Bank, &mut Teller)) {
-    let mut settings = Settings::default();
+    tell_small_with(Settings::default(), bugs, story);
+}
+
+fn tell_small_with(
+    mut settings: Settings,
+    bugs: &[&'static str],
+    story: impl AsyncFn(&Bank, &mut Teller),
+) {
     settings.replica.max_entry_bytes = 1000;
     settings.replica.snapshot_chunk_bytes = 1000;
     settings.shard.spill_bytes = 2000;
@@ -172,6 +179,131 @@ fn wide_rows_leave_the_log_to_others_for_most_of_the_time() {
         });
         // The last waits for seven syncs, and seven rests of two.
         bank.stalled(20 * sync, join_all(inserts)).await.await;
+    });
+}
+
+const WIDEN: &str = "UPDATE wide SET body = repeat('b', 15000) WHERE tenant = bob AND id = 1";
+
+/// Has a writer's [`WIDEN`] get halfway through the log, where a sync takes 20 ms.
+async fn halfway<'a>(
+    bank: &'a Bank<'_>,
+    writer: &'a mut Teller,
+) -> impl Future<Output = Result<(), String>> + use<'a> {
+    writer.run(FILL).await.unwrap();
+    bank.settled().await;
+    bank.sim.sleep(SECOND).await;
+    bank.slow_down_disks(20 * MILLISECOND);
+    writer.run("BEGIN").await.unwrap();
+    let widen = async {
+        for sql in [WIDEN, "COMMIT"] {
+            writer.run(sql).await.map_err(|it| state(Err(it)))?;
+        }
+        Ok(())
+    };
+    bank.stalled(250 * MILLISECOND, widen).await
+}
+
+#[test]
+fn a_transfer_goes_between_the_pieces_of_a_very_wide_row() {
+    tell_small(&["log-a-wide-command-whole"], async |bank, teller| {
+        let mut writer = bank.teller().await;
+        let widening = halfway(bank, &mut writer).await;
+        let transfer = teller.transfer(&[(Bob, 1)]);
+        bank.within(150 * MILLISECOND, transfer).await.unwrap();
+        widening.await.unwrap();
+        assert_eq!(count(teller, "wide WHERE length(body) = 15000").await, 1);
+    });
+}
+
+#[test]
+fn a_replica_that_restarts_among_the_pieces_of_a_row_still_gets_all_of_it() {
+    let mut settings = Settings::default();
+    settings.replica.flush_every_bytes = 1;
+    tell_small_with(settings, &["save-among-pieces"], async |bank, teller| {
+        let mut writer = bank.teller().await;
+        let widening = halfway(bank, &mut writer).await;
+        let leader = bank.leader(Bob);
+        let mut nodes = bank.cluster.data_nodes.iter();
+        let follower = nodes.find(|it| it.name() != leader.name()).unwrap();
+        follower.crash();
+        follower.start();
+        widening.await.unwrap();
+        bank.within(20 * SECOND, bank.cluster.caught_up()).await;
+        bank.settled().await;
+        assert_eq!(count(teller, "wide WHERE length(body) = 15000").await, 1);
+    });
+}
+
+#[test]
+fn the_pieces_of_a_row_whose_leader_died_are_no_part_of_the_next() {
+    tell_small(&["keep-an-earlier-leaders-pieces"], async |bank, teller| {
+        let mut writer = bank.teller().await;
+        let widening = halfway(bank, &mut writer).await;
+        bank.kill_leader(Bob).await;
+        let _either_way = widening.await;
+        let again = WIDEN.replace("'b'", "'c'");
+        bank.within(20 * SECOND, teller.run(&again)).await.unwrap();
+        assert_eq!(count(teller, "wide WHERE left(body, 1) = 'c'").await, 1);
+    });
+}
+
+#[test]
+fn a_wide_row_outlasts_a_handover_among_its_pieces() {
+    tell_small(&[], async |bank, teller| {
+        let mut writer = bank.teller().await;
+        let widening = halfway(bank, &mut writer).await;
+        let (widened, _) = join(widening, bank.hand_over(bank.group(Bob))).await;
+        widened.unwrap();
+        assert_eq!(count(teller, "wide WHERE length(body) = 15000").await, 1);
+    });
+}
+
+#[test]
+fn a_wide_row_that_is_cancelled_among_its_pieces_leaves_none() {
+    tell_small(&[], async |bank, teller| {
+        teller.run(FILL).await.unwrap();
+        bank.sim.sleep(SECOND).await;
+        bank.slow_down_disks(20 * MILLISECOND);
+        let begin = "BEGIN; SAVEPOINT s; SET statement_timeout = 250";
+        teller.run(begin).await.unwrap();
+        assert_eq!(state(teller.run(WIDEN).await), "57014");
+        teller.run("ROLLBACK TO s").await.unwrap();
+        teller.run(&WIDEN.replace("'b'", "'c'")).await.unwrap();
+        teller.run("COMMIT").await.unwrap();
+        assert_eq!(count(teller, "wide WHERE left(body, 1) = 'c'").await, 1);
+        let given_up = "shard: a wide command is given up among its pieces";
+        assert_eq!(probe::take_rare_counts()[given_up], 1);
+    });
+}
+
+#[test]
+fn a_transfer_does_not_wait_for_a_crowd_of_large_transactions_to_prepare() {
+    let mut settings = Settings::default();
+    settings.replica.max_entry_bytes = 1000;
+    settings.replica.max_unapplied_bytes = 50_000;
+    prove(&["prepare-large-transactions-at-once"], |bug| {
+        let sim = Sim::new(0);
+        sim.network().set_limits(Limits {
+            frame_bytes: 1 << 20,
+            ..Limits::default()
+        });
+        sim.run(async {
+            let (bank, mut writers) = (Bank::open(&sim, settings.clone()).await, Vec::new());
+            let mut teller = bank.teller().await;
+            teller.run(TABLES).await.unwrap();
+            probe::plant(bug);
+            for id in 0..30 {
+                let insert = format!("INSERT INTO wide VALUES (bob, {id}, repeat('a', 70000))");
+                writers.push(bank.holder(&insert).await);
+            }
+            let sync = 20 * MILLISECOND;
+            bank.slow_down_disks(sync);
+            let commits = join_all(writers.iter_mut().map(|it| it.run("COMMIT")));
+            let commits = bank.stalled(sync, commits).await;
+            let transfer = teller.transfer(&[(Bob, 1)]);
+            bank.within(10 * sync, transfer).await.unwrap();
+            assert!(commits.await.iter().all(Result::is_ok));
+        });
     });
 }
 

@@ -1,0 +1,14 @@
+# EX. Hundreds of transactions of just under a megabyte held up other writers for seconds
+
+Status: mended
+
+**How it showed.** 300 sessions each updated a row of 450 KB, and a writer of other rows waited up to 20 s on a busy machine.
+
+**Cause.** Only a transaction that spills waited for its turn at the log. Smaller ones were all logged at once, and filled the store,
+which then applied nobody's commands.
+
+**Fix.** A transaction of over 64 KiB waits in a lane before it prepares, and for room to spare in the store (`shard/src/verbs/prepare.rs`).
+
+**Test.** `sizes::a_transfer_does_not_wait_for_a_crowd_of_large_transactions_to_prepare`.
+
+**Cost.** A node prepares at most 8 MiB of such transactions at a time.

@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use base::TableId;
-use schema::{Catalog, IndexState, Object, Oid, Persistence, Relation, Table, Version};
+use schema::{Catalog, Column, IndexState, Object, Oid, Persistence, Relation, Table, Version};
 
 use super::AccessChange;
 use super::dependency::{depended_on, dependencies};
 use super::editor::Editor;
+use super::expression::columns_read;
 use super::work::Work;
 
 pub struct Alteration {
@@ -31,8 +32,8 @@ pub struct Alteration {
     pub numbered: Vec<TableId>,
     /// In the order in which to do it.
     pub work: Vec<Work>,
-    /// The tables whose stored values are lost to their users: they are dropped, truncated or
-    /// renamed, or lose a column.
+    /// The tables whose stored values are lost to their users: they or their columns are dropped,
+    /// emptied or renamed, their schema is renamed, or a view no longer reads them.
     pub retired: Vec<Oid>,
     /// Storage that nothing will refer to.
     pub discarded: Vec<TableId>,
@@ -207,18 +208,43 @@ impl Editor<'_> {
     }
 
     fn retired(&self, changed: &BTreeSet<Oid>) -> Vec<Oid> {
-        let loses_values = |old: &&Rc<Table>| {
-            self.catalog().table(old.oid).is_none_or(|new| {
-                let is_rewritten =
-                    (self.conversions.get(&old.oid)).is_some_and(|it| it.must_rewrite);
-                let mut columns = old.visible_columns();
-                (new.id != old.id && !is_rewritten)
-                    || (new.schema, &new.name) != (old.schema, &old.name)
-                    || columns.any(|(position, _)| !new.columns[position].is_visible())
-            })
+        let (before, after, mut retired) = (self.before(), self.catalog(), BTreeSet::new());
+        for &oid in changed {
+            match (before.object(oid), after.object(oid)) {
+                (Some(Object::Table(old)), _) if self.loses_values(&old) => _ = retired.insert(oid),
+                (Some(Object::Schema(old)), Some(Object::Schema(new))) if old.name != new.name => {
+                    retired.extend(
+                        before
+                            .tables()
+                            .filter(|it| it.schema == oid)
+                            .map(|it| it.oid),
+                    );
+                }
+                (Some(Object::View(old)), Some(Object::View(new))) => {
+                    let is_kept = |oid: &Oid| new.sources.iter().any(|it| it.relation == *oid);
+                    let sources = old.sources.iter().map(|it| it.relation);
+                    retired.extend(sources.filter(|it| !is_kept(it)));
+                }
+                _ => {}
+            }
+        }
+        retired.into_iter().collect()
+    }
+
+    fn loses_values(&self, old: &Table) -> bool {
+        let Some(new) = self.catalog().table(old.oid) else {
+            return true;
         };
-        let tables = changed.iter().filter_map(|oid| self.before().table(*oid));
-        tables.filter(loses_values).map(|it| it.oid).collect()
+        let conversion = self.conversions.get(&old.oid);
+        let is_lost = |(at, column): (usize, &Column)| {
+            let value = conversion.and_then(|it| it.values.get(&at));
+            !new.columns[at].is_visible()
+                || new.columns[at].name != column.name
+                || value.is_some_and(|it| !columns_read(it).contains(&at))
+        };
+        (new.id != old.id && !conversion.is_some_and(|it| it.must_rewrite))
+            || (new.schema, &new.name) != (old.schema, &old.name)
+            || old.visible_columns().any(is_lost)
     }
 
     /// Those for whose readers PostgreSQL would wait. Each such table is also fenced or locked.

@@ -139,6 +139,33 @@ fn a_parents_key_is_not_converted_under_a_deferred_check() {
 }
 
 #[test]
+fn a_migration_puts_no_copy_that_has_missed_a_row_in_the_place_of_a_column_a_view_or_a_schema() {
+    let column = "ALTER TABLE blue.u ADD m int; UPDATE blue.u SET m = n";
+    let table = "LOCK blue.u; INSERT INTO green.u TABLE blue.u";
+    for (copy, swap) in [
+        (column, "ALTER TABLE blue.u RENAME n TO old"),
+        (column, "ALTER TABLE blue.u ALTER n TYPE text USING m"),
+        (table, "ALTER SCHEMA blue RENAME TO old"),
+        (
+            table,
+            "CREATE OR REPLACE VIEW front AS SELECT 1 AS n FROM green.u",
+        ),
+    ] {
+        for (rival, is_refused) in [("blue.u", true), ("log", false)] {
+            tell(SCHEMA, async |pair| {
+                pair.first("CREATE VIEW front AS SELECT 1 AS n FROM blue.u")
+                    .await;
+                pair.second(SNAPSHOT).await;
+                pair.first(&format!("INSERT INTO {rival} VALUES (3)")).await;
+                assert!(pair.second(copy).await.ends_with(" 0"));
+                assert_eq!(pair.second(swap).await == "40001", is_refused, "{swap}");
+                assert_eq!(pair.second("COMMIT").await == "COMMIT", !is_refused);
+            });
+        }
+    }
+}
+
+#[test]
 fn create_table_as_does_not_copy_storage_that_is_newer_than_its_snapshot() {
     tell(SCHEMA, async |pair| {
         pair.second(SNAPSHOT).await;

@@ -42,6 +42,8 @@ pub struct Alteration {
     /// The first that it has not used.
     pub next_free: Oid,
     pub access_changes: Vec<AccessChange>,
+    /// Whether its client will take a right to be gone. Another may have revoked that a moment ago.
+    pub revokes: bool,
     pub notices: Vec<String>,
     pub warnings: Vec<value::SqlError>,
 }
@@ -109,9 +111,11 @@ impl Editor<'_> {
         let kept = restarted.iter().copied();
         let kept = Vec::from_iter(kept.filter(|oid| self.catalog().sequence(*oid).is_some()));
         let access_change = |oid: &Oid| AccessChange::between(before, self.catalog(), *oid);
+        let access_changes = Vec::from_iter(changed.iter().filter_map(access_change));
         Alteration {
             urgent: self.urgent(&changed, &claims),
-            access_changes: changed.iter().filter_map(access_change).collect(),
+            revokes: access_changes.iter().any(|it| it.is_revocation),
+            access_changes,
             numbered: numbered_by(before, &kept),
             restarted,
             gated: BTreeSet::from_iter(gated.copied()).into_iter().collect(),

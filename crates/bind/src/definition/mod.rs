@@ -35,7 +35,7 @@ mod work;
 use std::rc::Rc;
 
 use schema::{Catalog, IndexState, Namespace, Oid};
-use syntax::ast::definition::{Command, Kind};
+use syntax::ast::definition::{Command, GrantTarget, Kind};
 use value::{SqlError, SqlState};
 
 pub use access_change::AccessChange;
@@ -99,7 +99,30 @@ pub fn define(step: Step<'_>, circumstances: Circumstances<'_>) -> Bound<Alterat
     outcome.map_err(|error| name_enums(&editor.names, error))?;
     editor.require_for_outcome()?;
     editor.apply_default_acls();
-    Ok(editor.finish())
+    let mut alteration = editor.finish();
+    alteration.revokes |= matches!(step, Step::Run(command) if is_meant_to_revoke(command));
+    Ok(alteration)
+}
+
+/// A change of owner is left out, since a dump has one for each object, and most change nothing.
+fn is_meant_to_revoke(command: &Command) -> bool {
+    match command {
+        Command::Grant(it) => {
+            !it.verb.is_grant() && !matches!(it.target, GrantTarget::Future { .. })
+        }
+        Command::GrantRole(it) => !it.verb.is_grant(),
+        Command::AlterRole(_, it) => [
+            it.is_superuser,
+            it.inherits,
+            it.creates_roles,
+            it.creates_databases,
+            it.can_log_in,
+        ]
+        .contains(&Some(false)),
+        Command::Drop(it) => it.kind == Kind::Role,
+        Command::DropOwned(..) | Command::ReassignOwned(..) => true,
+        _ => false,
+    }
 }
 
 impl Editor<'_> {

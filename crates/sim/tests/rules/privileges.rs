@@ -428,6 +428,33 @@ fn and_of_todays_memberships_by_the_information_schema() {
 }
 
 #[test]
+fn a_revocation_that_another_has_just_made_is_acknowledged_no_sooner() {
+    let give = "ALTER TABLE accounts OWNER TO ledgerline";
+    let own = "REVOKE ALL ON accounts FROM staff; ALTER TABLE accounts OWNER TO clerk";
+    let cases = REVOCATIONS[..4].iter().map(|it| ("SELECT 1", *it, false));
+    for (setup, revocation, overlaps) in cases.chain([(own, give, true)]) {
+        tell(async |bank| {
+            let mut clerk = clerk(bank).await;
+            let (mut first, mut second) = (bank.teller().await, bank.teller().await);
+            first.run(setup).await.unwrap();
+            first.run(&format!("BEGIN; {revocation}")).await.unwrap();
+            clerk.run(&format!("BEGIN; {READ}")).await.unwrap();
+            let [commit, repeat] = if overlaps { [30, 0] } else { [0, 30] };
+            let commit = async {
+                bank.sim.sleep(commit * MILLISECOND).await;
+                first.run("COMMIT").await.unwrap();
+            };
+            let repeat = async {
+                bank.sim.sleep(repeat * MILLISECOND).await;
+                second.run(revocation).await.unwrap();
+                assert_eq!(state(clerk.run(READ).await), REFUSED, "{revocation}");
+            };
+            zip(commit, repeat).await;
+        });
+    }
+}
+
+#[test]
 fn an_evicted_transaction_does_not_go_by_its_own_copy_of_its_role() {
     tell_catching(&["go-by-an-evicted-draft"], async |bank| {
         let mut clerk = clerk(bank).await;

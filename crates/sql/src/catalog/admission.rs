@@ -285,7 +285,7 @@ impl Catalogs {
         draft.leftovers().for_each(|it| it.note_committed());
         if let Some(own) = &draft.own {
             own.log_access_changes("committed");
-            if own.has_revoked() && !base::planted!("acknowledge-a-revocation-at-once") {
+            if own.has_revoked && !base::planted!("acknowledge-a-revocation-at-once") {
                 self.host.sleep(REVOCATION_WAIT).await;
             }
         }

@@ -112,6 +112,10 @@ impl<'a> Author<'a> {
                 define(request.step, circumstances)
             };
             let mut alteration = define_from(Oids::TRIAL)?;
+            if alteration.revokes {
+                // Even if it then finds that whoever it has waited for has done the same.
+                self.draft.borrow_mut().own_mut().has_revoked = true;
+            }
             self.claim_what_it_relies_on(&committed, &mut alteration);
             let if_held = |claim: &Claim| match alteration.urgent.contains(claim) {
                 true => catalogs.evicting_at(deadline),

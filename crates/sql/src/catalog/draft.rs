@@ -46,6 +46,8 @@ pub struct Own {
     pub leftovers: Vector<Rc<Leftover>>,
     /// Each with the name of the role that had logged in, and that of the database.
     pub access_changes: Vector<(AccessChange, String, String)>,
+    /// Whether its commit must wait out the leases on privileges.
+    pub has_revoked: bool,
     /// One for each definition that a revocation could yet undo.
     pub warrants: Vector<Warrant>,
     /// The tables into whose new storage it has copied rows that its snapshot does not show.
@@ -82,10 +84,6 @@ impl Own {
         let place = database.map_or("", |it| &it.name);
         let logged = |it: &AccessChange| (it.clone(), user.clone(), place.to_owned());
         self.access_changes.extend(changes.iter().map(logged));
-    }
-
-    pub fn has_revoked(&self) -> bool {
-        self.access_changes.iter().any(|it| it.0.is_revocation)
     }
 
     pub fn log_access_changes(&self, outcome: &str) {

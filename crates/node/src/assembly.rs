@@ -90,7 +90,7 @@ pub async fn start(host: &Host, config: Config, disk: Option<Disk>) -> Result<No
     })?;
     let assembly = Assembly {
         host: host.clone(),
-        reporter: Reporter::serve(host, &server, links.outages(), profile),
+        reporter: Reporter::serve(host, &server, &links, profile),
         config,
         links,
         server,

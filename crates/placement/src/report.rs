@@ -4,9 +4,9 @@ use std::cell::{Cell, OnceCell, RefCell};
 use std::fmt::Display;
 use std::rc::Rc;
 
-use base::{Address, BootId, ClusterId, GroupId, Host};
+use base::{Address, BootId, ClusterId, Generation, GroupId, Host};
 use replica::{ReplicaStatus, Replicas, Sickness, VouchError};
-use rpc::{Outages, Server};
+use rpc::{LatestGeneration, Links, Outages, Server};
 use serde::{Deserialize, Serialize};
 
 use crate::messages::{AskMap, AskReport, Recover, Vouch};
@@ -23,6 +23,8 @@ pub struct Report {
     pub cluster: Option<ClusterId>,
     /// Of a data node's or a coordinator's copy of the map. Zero if it has none.
     pub map_version: u64,
+    /// The latest that it has heard of, which may be later than its map's.
+    pub generation: Generation,
     /// What the node is waiting for, until it has started.
     pub starting: Option<String>,
     pub replicas: Vec<ReplicaStatus>,
@@ -47,6 +49,7 @@ struct State {
     profile: Profile,
     boot: BootId,
     outages: Outages,
+    generation: LatestGeneration,
     cluster: Cell<Option<ClusterId>>,
     map: RefCell<Option<MapSource>>,
     starting: RefCell<Option<String>>,
@@ -55,11 +58,12 @@ struct State {
 }
 
 impl Reporter {
-    pub fn serve(host: &Host, server: &Server, outages: Outages, profile: Profile) -> Self {
+    pub fn serve(host: &Host, server: &Server, links: &Links, profile: Profile) -> Self {
         let reporter = Self(Rc::new(State {
             profile,
             boot: BootId(host.random()),
-            outages,
+            outages: links.outages(),
+            generation: links.generation().clone(),
             cluster: Cell::default(),
             map: RefCell::default(),
             starting: RefCell::new(Some("it is starting".into())),
@@ -133,6 +137,7 @@ impl Reporter {
             boot: self.0.boot,
             cluster: self.0.cluster.get(),
             map_version: self.map().map_or(0, |map| map.version()),
+            generation: self.0.generation.get(),
             starting: self.0.starting.borrow().clone(),
             replicas: replicas.map(Replicas::statuses).unwrap_or_default(),
             shards: self.0.shards.borrow()(),

@@ -77,6 +77,7 @@ const STAGED_BUGS: &[&str] = &[
     "relinquish-to-an-untold-heir",
     "resend-to-every-leader",
     "reserve-what-was-read",
+    "restore-below-a-generation",
     "reuse-numbers-around-anothers",
     "salvage-and-await-the-lost",
     "salvage-the-oracle-as-it-was",

@@ -10,7 +10,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use base::{GroupId, ShardId, Timestamp};
+use base::{Generation, GroupId, ShardId, Timestamp};
 use placement::messages::{PATIENCE, Recover};
 use placement::{
     ClusterMap, Finding, NodeInfo, Prognosis, Report, Role, ShardInfo, ShardReport, Standing,
@@ -159,7 +159,8 @@ impl Admin {
                     }
                 }
                 None if finding.group == GroupId::MAP && survey.best_informed().is_none() => {
-                    (scene.map).salvage_commands(finding.down.iter().map(|it| it.id))
+                    let lost = finding.down.iter().map(|it| it.id);
+                    scene.map.salvage_commands(lost, scene.latest_generation())
                 }
                 None if scene.has_heard_every_shard() && is_all_told => {
                     oracle::salvage_commands(scene.last_used(|_| true))
@@ -287,6 +288,12 @@ impl<'a> Scene<'a> {
 
     fn reports(&self) -> impl Iterator<Item = &ShardReport> {
         self.survey.reports.values().flat_map(|it| &it.shards)
+    }
+
+    fn latest_generation(&self) -> Generation {
+        let reports = self.survey.reports.values();
+        let ours = reports.filter(|it| it.cluster == Some(self.map.cluster()));
+        ours.map(|it| it.generation).max().unwrap_or_default()
     }
 
     fn last_used(&self, counts: impl Fn(ShardId) -> bool) -> Timestamp {

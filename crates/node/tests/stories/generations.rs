@@ -126,3 +126,27 @@ fn nor_does_one_that_gets_timestamps_and_no_news_of_the_map() {
         assert_eq!(integers(&mut between, COUNT).await, [20, 40]);
     });
 }
+
+#[test]
+fn a_map_that_missed_two_evictions_of_which_nodes_have_heard_is_restored_above_them() {
+    tell_catching(&["restore-below-a-generation"], async |cluster| {
+        fill(cluster).await;
+        cluster.crash(&["oracle-3", "data-1", "data-3"]);
+        cluster.sim.sleep(A_WHILE / 5).await;
+        cluster.sim.network().intercept(|frame| {
+            let is_news = |it| matches!(it, Label::Request(Method::Heartbeat | Method::MapNews, _));
+            match rpc::labels(frame.bytes).any(is_news) {
+                true => Fate::Lose,
+                false => Fate::Deliver,
+            }
+        });
+        let admin = cluster.admin();
+        let _either_way = (cluster.sim.host().timeout(A_WHILE, admin.recover(|_| true))).await;
+        cluster.crash(&ORACLES[..2]);
+        cluster.sim.network().release();
+        cluster.start(&["oracle-3"]);
+        cluster.settled().await;
+        admin.recover(|_| true).await.unwrap();
+        assert_eq!(count(cluster).await, [20, 20]);
+    });
+}

@@ -38,10 +38,19 @@ impl Lineage {
 
 impl ClusterMap {
     /// What the last copy of the map must apply, given that this is the newest version to be found.
-    pub fn salvage_commands(&self, lost: impl Iterator<Item = NodeId>) -> Vec<Vec<u8>> {
+    /// Nodes may have `heard` of a generation whose map is lost, and would heed no oracle of an earlier one.
+    pub fn salvage_commands(
+        &self,
+        lost: impl Iterator<Item = NodeId>,
+        heard: Generation,
+    ) -> Vec<Vec<u8>> {
+        let mut found = self.clone();
+        if !base::planted!("restore-below-a-generation") {
+            found.count_generations_to(heard.0.into());
+        }
         let (from, to) = (Standing::Active, Standing::Evicted);
         let evictions = lost.map(|node| Change::Stand { node, from, to });
-        let changes = [Change::Restore(self.clone().into())].into_iter();
+        let changes = [Change::Restore(found.into())].into_iter();
         changes
             .chain(evictions)
             .map(|it| codec::encode(&it))
@@ -50,6 +59,7 @@ impl ClusterMap {
 
     pub(super) fn restore(&mut self, found: Self) -> Option<()> {
         (found.cluster == self.cluster).then(|| {
+            self.count_generations_to(found.skipped.len());
             match self.descends_from(&found) {
                 true => self.adopt_council(&found.council()),
                 false => *self = found,
@@ -63,6 +73,12 @@ impl ClusterMap {
             (self.shards.iter_mut()).for_each(|shard| shard.roster += VERSIONS_LEAPT);
             self.revise_council();
         })
+    }
+
+    fn count_generations_to(&mut self, count: usize) {
+        while self.skipped.len() < count {
+            self.begin_generation();
+        }
     }
 
     /// A last copy applies its whole log. That may end in changes which never committed, and whose

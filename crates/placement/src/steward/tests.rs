@@ -73,6 +73,7 @@ impl Watch {
                 Report {
                     cluster: None,
                     map_version: 0,
+                    generation: base::Generation(0),
                     sickness: None,
                     unreachable: Vec::new(),
                     profile: node.profile(),

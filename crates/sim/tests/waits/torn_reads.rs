@@ -133,6 +133,27 @@ fn a_hot_row_starves_none_of_them() {
     }
 }
 
+#[test]
+fn nor_a_change_that_passes_it_over() {
+    tell(SCHEMA, async |pair| {
+        let (cluster, is_over) = (pair.cluster, Cell::new(false));
+        let writer = async {
+            let mut client = cluster.connect(0).await.unwrap();
+            let transfer = "UPDATE t SET n = n - 1 WHERE id = 1; UPDATE other SET n = n + 1";
+            while !is_over.get() {
+                client.execute(transfer).await.unwrap();
+            }
+        };
+        let changer = async {
+            let sql = "BEGIN; UPDATE t SET total = \
+                       (SELECT n FROM other WHERE pg_sleep(0.1) IS NOT NULL) WHERE id = 1 AND n > 100";
+            assert_eq!(pair.second(sql).await, "UPDATE 0");
+            is_over.set(true);
+        };
+        zip(changer, writer).await;
+    });
+}
+
 const JOIN: &str = "BEGIN; DECLARE c CURSOR FOR \
                     SELECT t.n, other.n FROM t, other ORDER BY t.id FOR UPDATE OF t";
 

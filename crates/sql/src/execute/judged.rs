@@ -184,6 +184,8 @@ impl Context<'_> {
                 (Written::Locked(_), Mode::KeyShare) => mixed.reader().note_keys([key]),
                 (Written::Locked(_), _) if lock.aim == Aim::Row => {}
                 (Written::Skipped | Written::Inserted, _) => {}
+                // Nothing comes of a row that a change passes over, and no lock would keep it still.
+                (Written::Unmatched, _) if lock.aim == Aim::NewestRow => {}
                 (Written::LockedNewer(row), Mode::KeyShare) => {
                     self.retain(key.as_bytes().len() + row.len())?;
                     mixed.note_unguarded(key, row);
@@ -212,7 +214,7 @@ impl Context<'_> {
 
 /// `None` if the statement makes nothing of the row that `change` finds.
 fn lock_of(change: &Change) -> Option<Lock> {
-    let (aim, if_held) = (Aim::Row, IfHeld::Wait);
+    let (aim, if_held) = (Aim::NewestRow, IfHeld::Wait);
     let mode = match change {
         Change::Mutate(it, _) if it.is_reservable() => return None,
         Change::Mutate(it, _) if matches!(it.action, Action::Delete) => Mode::Update,

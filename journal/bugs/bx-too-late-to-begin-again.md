@@ -17,13 +17,13 @@ the newer row as any lock does.
 
 **What is left.** A statement that cannot begin again still gets `40001`
 
-- if another row has passed through the old key or the new one, as when two rows swap keys. Markers name keys, and rows have no identity of their own;
+- if one commit passes several rows through a key, as when two swap theirs, and also changes them in another statement. Rows have no identity of their own, and are then told apart by their values;
 - if the key feeds an outer join, or a changed column feeds a `LATERAL` item, since neither is worked out afresh;
 - if it is an `UPDATE` or a `DELETE` that the shards work out, or a `MERGE`;
 - or if it would otherwise show [half of a commit](bx-key-share-in-a-join.md). Only a later snapshot could help there, and a cursor may not take one.
 
 **Test.** Of what is mended, `moved_rows::a_cursor_follows_a_row_to_its_new_key` and its neighbours. Of the rest, `./dev known-bugs a_locking_cursor`.
 
-**Cost.** A marker holds a key, where it was a tombstone. Those of earlier builds are read, and not followed. Rows that are held back reach the client later, and count against its coordinator's memory.
+**Cost.** A marker holds a key and two hashes, where it was a tombstone. Those of earlier builds are read, and not followed. Rows that are held back reach the client later, and count against its coordinator's memory.
 
 **For users.** Run the transaction again on `40001`. Or keep primary keys unchanged, and let a locking cursor read only the tables that it locks.

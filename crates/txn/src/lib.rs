@@ -46,6 +46,7 @@ pub use coordinator::Coordinator;
 pub use desk::Desk;
 pub use error::{Interruption, TxnError};
 pub use mixed::MixedRead;
+pub use moves::Move;
 pub use oracle::CatalogEpoch;
 pub use reader::Reader;
 pub use scan::{Order, OwnWrites, Pages, Scan};

@@ -174,8 +174,8 @@ impl Target {
         } else {
             let marker = txn::move_marker(&old_key);
             effects.batch.add(0, old_key, Change::Put(None));
-            let new_key = Bytes::copy_from_slice(new.key.as_bytes());
-            effects.batch.add(0, marker, Change::Put(Some(new_key)));
+            let news = txn::Move::new(old, &new.values, new.key.clone()).encode();
+            effects.batch.add(0, marker, Change::Put(Some(news)));
             (effects.arrivals).add(0, new.key, Change::Insert(new.encoded));
         }
         self.follow_update(old, &new.values, effects)?;

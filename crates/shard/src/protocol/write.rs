@@ -196,9 +196,11 @@ pub enum Written {
     /// The row is newer than the snapshot, so neither this change nor any after it has been made. A
     /// row that was to be changed or locked is kept locked, so that it cannot change again.
     Stale,
+    /// As [`Written::Moved`], of a lock, but the key has a row: another, or the same one come back.
+    Displaced,
 }
 
-/// The key at which an update leaves the new key of the row that it moves away from `key`.
+/// The key at which an update says where it has moved the row that was at `key`.
 ///
 /// The marker lets a writer at READ COMMITTED tell a moved row from a deleted one, and follow it. It
 /// is at the row's own shard, commits with the move, and is collected at the horizon like a tombstone.
@@ -323,7 +325,7 @@ impl Written {
             | Self::Deleted(row)
             | Self::LockedNewer(row) => Some(row),
             Self::Locked(row) => row.as_ref(),
-            Self::Unmatched | Self::Skipped | Self::Moved | Self::Stale => None,
+            Self::Unmatched | Self::Skipped | Self::Moved | Self::Stale | Self::Displaced => None,
             Self::Inserted | Self::Mutated => None,
         }
     }

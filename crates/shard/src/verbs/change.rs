@@ -40,6 +40,8 @@ enum Identity {
     /// It is still there, or has been deleted.
     InPlace,
     Moved,
+    /// It has moved, and the key has a row again.
+    Displaced,
     /// The statement found none there, or the one that it found has been replaced.
     Another,
 }
@@ -261,6 +263,7 @@ impl Writer<'_> {
             base::rare!("shard: a writer finds that its row has moved to another key");
             // A marker does not say whether the row came back, or another took its place.
             return match is_there {
+                true if matches!(change, Change::Lock(_)) => Ok(Identity::Displaced),
                 true => conflict(),
                 false => Ok(Identity::Moved),
             };
@@ -290,6 +293,7 @@ impl Writer<'_> {
         match self.check_identity(target, &change, computed)? {
             Identity::InPlace => {}
             Identity::Moved => return Ok((Mark::Nothing, Written::Moved)),
+            Identity::Displaced => return Ok((Mark::Nothing, Written::Displaced)),
             Identity::Another => return Ok((Mark::Nothing, Written::Unmatched)),
         }
         Ok(match (change, target.row) {

@@ -197,17 +197,25 @@ fn so_does_one_that_names_its_keys_or_only_shares_them() {
 }
 
 #[test]
-fn a_cursor_takes_no_other_row_for_one_that_has_moved() {
-    for commits in [
-        "UPDATE t SET id = 3 - id",
-        "DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (1, 'x'); UPDATE t SET id = 3 WHERE id = 1",
+fn a_cursor_tells_apart_the_rows_that_pass_through_one_key() {
+    let set = |old, new| format!("UPDATE t SET id = {new} WHERE id = {old}; ");
+    let replace = "DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (1, 'x'); ";
+    for (commit, all, first) in [
+        ("UPDATE t SET id = 3 - id".to_owned(), "2 x 1 y", "FETCH 0"),
+        ("UPDATE t SET id = id + 1".to_owned(), "2 x 3 y", "FETCH 0"),
+        (set(1, 0) + &set(2, 1) + &set(0, 2), "2 x 1 y", "FETCH 0"),
+        (set(1, 0) + &set(0, 1), "1 x 2 y", "1 x"),
+        (replace.to_owned() + &set(1, 3), "40001", "FETCH 0"),
     ] {
-        tell(SCHEMA, async |pair| {
-            pair.second("BEGIN; DECLARE c CURSOR FOR SELECT n FROM t WHERE name = 'x' FOR UPDATE")
-                .await;
-            pair.first(commits).await;
-            assert_eq!(pair.second("FETCH ALL c").await, "40001");
-        });
+        for (chosen, answer) in [("ORDER BY id", all), ("WHERE id = 1", first)] {
+            tell(SCHEMA, async |pair| {
+                let query = format!("SELECT id, name FROM t {chosen} FOR UPDATE");
+                pair.second(&format!("BEGIN; DECLARE c CURSOR FOR {query}"))
+                    .await;
+                pair.first(&commit).await;
+                assert_eq!(pair.second("FETCH ALL c").await, answer, "{commit}");
+            });
+        }
     }
 }
 

@@ -200,15 +200,22 @@ async fn lock_keys(
     if request.mode == Mode::KeyShare && cx.txn().await.isolation() != Isolation::ReadCommitted {
         keep_to_snapshot(cx, table, keys, &mut written).await?;
     }
-    let follows = if_moved == IfMoved::Follow && cx.attempt().is_none();
+    let follows = if_moved != IfMoved::Fail && cx.attempt().is_none();
     if !follows {
         cx.refuse_moved(table, if_moved, &written)?;
     }
     let mut answers = Vec::with_capacity(keys.len());
     for (key, written) in keys.iter().zip(written) {
-        answers.push(match written {
-            Written::Moved if follows => Box::pin(follow(cx, table, key, request)).await?,
-            _ => (written, None),
+        let is_sought = written == Written::Displaced
+            || written == Written::Moved && if_moved == IfMoved::Follow;
+        let answer = match follows && is_sought {
+            true => Box::pin(follow(cx, table, key, request)).await?,
+            false => (written, None),
+        };
+        let has_left = answer.1.as_ref().is_some_and(|new_key| new_key != key);
+        answers.push(match has_left && if_moved == IfMoved::PassOver {
+            true => (Written::Unmatched, None),
+            false => answer,
         });
     }
     Ok(answers)
@@ -250,7 +257,7 @@ async fn follow(
 ) -> Result<Answer, Failure> {
     let (mut key, mut reader) = (key.clone(), cx.run.reader.clone());
     for _ in 0..MAX_MOVES {
-        let Some(next) = reader.follow(&key).await? else {
+        let Some(next) = reader.follow(&key, |row| table.decode(row)).await? else {
             break;
         };
         (key, reader) = next;
@@ -264,7 +271,7 @@ async fn follow(
             written[0] = row.map_or(Written::Unmatched, Written::LockedNewer);
         }
         cx.note_locked(keys, request, &written).await?;
-        if written != [Written::Moved] {
+        if !matches!(written[0], Written::Moved | Written::Displaced) {
             return Ok((written.remove(0), Some(key)));
         }
     }

@@ -120,7 +120,8 @@ impl Context<'_> {
         if_moved: IfMoved,
         written: &[Written],
     ) -> Result<(), Failure> {
-        match if_moved != IfMoved::PassOver && written.contains(&Written::Moved) {
+        let is_wanted = if_moved != IfMoved::PassOver && written.contains(&Written::Moved);
+        match is_wanted || written.contains(&Written::Displaced) {
             true => Err(Failure::moved_row(table)),
             false => Ok(()),
         }

@@ -28,8 +28,8 @@ pub struct Participant {
     pub additions: RefCell<SmallVec<[Addition; 1]>>,
     /// The lock that it is queued for.
     pub awaited: RefCell<Option<(Key, Mode)>>,
-    /// Or the transaction whose spilled or blanketed row it waits for, and that row.
-    pub behind: RefCell<Option<Box<(TxnId, Key)>>>,
+    /// Or the transaction whose spilled or blanketed row it waits for, that row, and the mode it wants.
+    pub behind: RefCell<Option<Box<(TxnId, Key, Mode)>>>,
     /// Why its wait has been ended for it.
     pub turned_away: Cell<Option<Box<Refusal>>>,
     /// What else holds locks for its session.
@@ -190,7 +190,7 @@ impl Participant {
 
     pub fn row_awaited_from(&self, keeper: TxnId) -> Option<Key> {
         let behind = self.behind.borrow();
-        let (txn, key) = behind.as_deref()?;
+        let (txn, key, _) = behind.as_deref()?;
         (*txn == keeper).then(|| key.clone())
     }
 

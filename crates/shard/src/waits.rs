@@ -7,7 +7,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::Phase;
+use base::{Phase, TxnId};
 
 use crate::deadlock::{Reporter, Victim, Wait, Waits, consult};
 use crate::leader::Leader;
@@ -75,11 +75,25 @@ impl Leader {
                 seniority: waiter.seniority.get(),
                 companions: waiter.companions.borrow().clone().unwrap_or_default(),
                 is_deferring: !ahead.is_empty(),
-                holders: [locks.awaited_by(waiter), ahead].concat(),
+                holders: [self.holders_against(waiter), ahead].concat(),
             }
         };
         let waiters = (locks.participants()).filter(|it| it.is_waiting() && is_chosen(it));
         waiters.map(wait).collect()
+    }
+
+    /// All who hold the row that `waiter` wants. It waits for one kind at a time, those in memory or
+    /// a keeper, but a deadlock may run through any of them.
+    fn holders_against(&self, waiter: &Participant) -> Vec<TxnId> {
+        let (locks, behind) = (self.locks.borrow(), waiter.behind.borrow());
+        let kept = behind.as_deref().map(|(_, key, mode)| (key.clone(), *mode));
+        let wanted = waiter.awaited.borrow().clone().or(kept);
+        let Some((key, mode)) = wanted.filter(|_| !base::planted!("name-only-one-keeper")) else {
+            return locks.awaited_by(waiter);
+        };
+        let blockers = locks.blockers(waiter, &key, mode);
+        let blockers = blockers.iter().map(|holder| holder.txn);
+        blockers.chain(self.keepers(waiter, &key, mode)).collect()
     }
 
     /// Every oracle node runs a detector. They choose the same victims, so any one will do.
@@ -111,16 +125,17 @@ impl Leader {
     }
 
     fn break_deadlock(&self, victim: Victim) {
-        let mut locks = self.locks.borrow_mut();
-        let Some(waiter) = locks.participant(victim.waiter).cloned() else {
+        let Some(waiter) = self.locks.borrow().participant(victim.waiter).cloned() else {
             return;
         };
+        let holders = self.holders_against(&waiter);
+        let mut locks = self.locks.borrow_mut();
         if victim.is_deferring {
             if locks.deferred_to_by(&waiter).contains(&victim.holder) {
                 base::rare!("shard: a sharer goes ahead to break a deadlock");
                 locks.let_ahead(&waiter);
             }
-        } else if locks.awaited_by(&waiter).contains(&victim.holder) {
+        } else if holders.contains(&victim.holder) {
             base::rare!("shard: a deadlock is broken");
             locks.turn_away(&waiter, Refusal::Deadlock);
         }

@@ -63,6 +63,7 @@ const STAGED_BUGS: &[&str] = &[
     "let-an-idle-ceiling-age",
     "log-a-wide-command-whole",
     "name-no-way-out-of-a-replacement",
+    "name-only-one-keeper",
     "never-rest-the-lane",
     "never-wait-longer-for-an-heir",
     "outlive-a-generation",

@@ -117,7 +117,7 @@ impl Locks {
             let blockers = self.blockers(waiter, key, *mode);
             return blockers.iter().map(|holder| holder.txn).collect();
         }
-        Vec::from_iter(waiter.behind.borrow().as_deref().map(|(txn, _)| *txn))
+        Vec::from_iter(waiter.behind.borrow().as_deref().map(|(txn, ..)| *txn))
     }
 
     /// The waiters that `waiter` lets go first, if no holder keeps it out.

@@ -113,14 +113,14 @@ impl Locks {
         (self.blankets).extend(blankets.map(|blanket| (participant.txn, blanket)));
     }
 
-    /// A transaction of another session whose blanket keeps `asker` from having the row in `mode`.
-    pub fn blanketer(
+    /// The transactions of other sessions whose blankets keep `asker` from having the row in `mode`.
+    pub fn blanketers(
         &self,
         asker: &Participant,
         key: &Key,
         mode: Mode,
         shelves: &dyn Shelves,
-    ) -> Option<TxnId> {
+    ) -> Vec<TxnId> {
         let bars = |(holder, blanket): &&(TxnId, Blanket)| {
             let has_key = |it: &Fingerprints| it.include(*holder, blanket.mode, key, shelves);
             *holder != asker.txn
@@ -130,7 +130,8 @@ impl Locks {
                 && (self.fingerprints.get(holder)).is_none_or(has_key)
                 && !base::planted!("ignore-a-blanket")
         };
-        self.blankets.iter().find(bars).map(|(holder, _)| *holder)
+        let barring = self.blankets.iter().filter(bars);
+        barring.map(|(holder, _)| *holder).collect()
     }
 
     /// The strongest pin of `txn`'s on the row that has given way to a blanket.

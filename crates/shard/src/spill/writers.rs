@@ -199,6 +199,14 @@ impl Leader {
         (stamp != writer && spills.is_open(stamp)).then_some(stamp)
     }
 
+    /// The other transactions that hold the row against `mode`, without a lock in memory.
+    pub fn keepers(&self, asker: &Participant, key: &Key, mode: Mode) -> Vec<TxnId> {
+        let spiller = self.spiller(key, asker.txn);
+        let spiller = spiller.filter(|it| mode > Mode::KeyShare || self.has_spilled_key(*it, key));
+        let blanketers = self.locks.borrow().blanketers(asker, key, mode, self);
+        spiller.into_iter().chain(blanketers).collect()
+    }
+
     /// The row's newest version, if `txn` has spilled it and not committed.
     pub fn spilled_by(&self, txn: TxnId, key: &Key) -> Option<Version> {
         let is_open = self.spills.borrow().is_open(txn);
@@ -218,7 +226,7 @@ impl Leader {
     }
 
     /// Whether the row that `spiller` has spilled comes, goes or is replaced, rather than only changing.
-    pub fn has_spilled_key(&self, spiller: TxnId, key: &Key) -> bool {
+    fn has_spilled_key(&self, spiller: TxnId, key: &Key) -> bool {
         let marker = replacement_marker(key);
         let replaces = self.versions().replaced_at(key.as_bytes(), spiller.start());
         let write = RowWrite {

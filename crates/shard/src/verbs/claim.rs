@@ -102,7 +102,8 @@ impl Writer<'_> {
         loop {
             let is_unkept = || {
                 let keeper = self.keeper(key, want.mode());
-                (participant.behind).replace(keeper.map(|txn| (txn, key.clone()).into()));
+                (participant.behind)
+                    .replace(keeper.map(|txn| (txn, key.clone(), want.mode()).into()));
                 keeper.is_none()
             };
             participant.changed.wait_until(is_unkept).await;
@@ -156,16 +157,8 @@ impl Writer<'_> {
 
     /// Another transaction that holds the row against `mode`, without a lock in memory.
     fn keeper(&self, key: &Key, mode: Mode) -> Option<TxnId> {
-        let (leader, txn) = (self.leader, self.participant.txn);
-        let spiller = leader.spiller(key, txn);
-        let spiller =
-            spiller.filter(|it| mode > Mode::KeyShare || leader.has_spilled_key(*it, key));
-        spiller.or_else(|| {
-            leader
-                .locks
-                .borrow()
-                .blanketer(self.participant, key, mode, &**leader)
-        })
+        let keepers = self.leader.keepers(self.participant, key, mode);
+        keepers.first().copied()
     }
 
     /// Keeps a rerun from waiting for its own earlier runs, which no deadlock detector would see.

@@ -442,3 +442,24 @@ fn a_spilled_update_does_not_hide_that_a_parent_is_newer_than_a_childs_snapshot(
         assert_eq!(state(orphan), "40001");
     });
 }
+
+#[test]
+fn a_deadlock_through_either_of_two_blankets_is_broken_in_time() {
+    let mut settings = settings();
+    settings.shard.max_note_bytes = 1;
+    tell_with(settings, &["name-only-one-keeper"], async |bank| {
+        let update = |whose| format!("UPDATE accounts SET balance = 0 WHERE id = {whose}");
+        let share = "SELECT FROM accounts WHERE id = bob FOR SHARE";
+        for place in 0..2 {
+            let mut writer = bank.holder(&update("alice")).await;
+            let mut sharers = [bank.holder(share).await, bank.holder(share).await];
+            let (of_alice, of_bob) = (update("alice"), update("bob"));
+            let write = bank.stalled(SECOND, writer.run(&of_bob)).await;
+            let closing = bank.within(200 * MILLISECOND, sharers[place].run(&of_alice));
+            assert_eq!(state(closing.await), "40P01");
+            sharers[1 - place].run("ROLLBACK").await.unwrap();
+            write.await.unwrap();
+            writer.run("ROLLBACK").await.unwrap();
+        }
+    });
+}

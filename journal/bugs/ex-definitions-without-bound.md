@@ -8,7 +8,7 @@ Status: mended
 **Cause.** Each definition was bounded, but not their sum, and every coordinator holds them all.
 
 **Fix.** A statement that would take a database's definitions past 304 MiB, for the default `--memory`, fails with `54000`. Dropping and
-shrinking are never refused (`sql/src/catalog/weight.rs`). Transactions that define side by side do not see each other's share, and each
-database has its own bound.
+shrinking are never refused (`sql/src/catalog/weight.rs`). What an open transaction has defined also counts as
+its growth when the process is short of memory. Each database has its own bound.
 
 **Test.** `heavy::definitions_cannot_fill_the_coordinators_and_can_always_be_dropped`.

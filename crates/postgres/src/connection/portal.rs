@@ -161,7 +161,10 @@ impl Portals {
     /// Changes the named portals, and keeps count of their size.
     fn edit_named(&mut self, edit: impl FnOnce(&mut HashMap<Rc<str>, Portal>)) {
         edit(Rc::make_mut(&mut self.named));
-        let sizes = (self.named.iter()).map(|(name, portal)| name.len() + portal.size_bytes());
+        let sizes = (self.named.iter()).map(|(name, portal)| {
+            let is_open = matches!(portal.stage, Stage::Open(_));
+            name.len() + portal.size_bytes() + usize::from(is_open) * Cursor::UNCOUNTED_BYTES
+        });
         self.named_bytes = sizes.sum();
     }
 

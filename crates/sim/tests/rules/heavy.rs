@@ -307,3 +307,34 @@ fn a_password_that_would_take_seconds_to_prepare_is_refused() {
         teller.run(&create(1000)).await.unwrap();
     });
 }
+
+/// Runs the statements that `nth` gives, on a coordinator with little memory, until one is refused.
+fn tell_of_hoarding(first: &str, nth: impl Fn(usize) -> String) {
+    let mut settings = node::Settings::default();
+    settings.sql.max_all_held_bytes = 8 << 20;
+    tell_with(settings, &[], async |bank| {
+        let mut teller = bank.teller().await;
+        teller.run(first).await.unwrap();
+        for number in 0..500 {
+            if let refusal @ Err(_) = teller.run(&nth(number)).await {
+                assert!(number > 20);
+                return assert_eq!(state(refusal), "53200");
+            }
+        }
+        panic!("none was refused");
+    });
+}
+
+#[test]
+fn cursors_that_each_hold_little_are_counted_together() {
+    let declare = |it| format!("DECLARE c{it} CURSOR WITH HOLD FOR SELECT repeat('x', 50000)");
+    tell_of_hoarding("SELECT 1", declare);
+}
+
+#[test]
+fn the_definitions_that_savepoints_keep_are_counted() {
+    let long = "x".repeat(100_000);
+    let create = format!("BEGIN; CREATE TABLE t (id int, body text DEFAULT '{long}')");
+    let alter = |it| format!("SAVEPOINT s; ALTER TABLE t ALTER id SET DEFAULT {it}");
+    tell_of_hoarding(&create, alter);
+}

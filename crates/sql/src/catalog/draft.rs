@@ -100,6 +100,12 @@ impl Draft {
         self.permits.clone_from(&saved.permits);
     }
 
+    /// About how much memory the definitions take that it has made since it was `earlier`.
+    pub fn bytes_apart_from(&self, earlier: Option<&Self>) -> usize {
+        let earlier = earlier.and_then(|it| Some(&it.own.as_ref()?.gain));
+        (self.own.as_ref()).map_or(0, |own| own.gain.bytes_apart_from(earlier))
+    }
+
     pub(super) fn own_mut(&mut self) -> &mut Own {
         Rc::make_mut(self.own.get_or_insert_default())
     }

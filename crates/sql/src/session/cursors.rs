@@ -65,6 +65,9 @@ impl Cursors {
 }
 
 impl Cursor {
+    /// The engine does not count rows that take so little, but a session may keep a thousand cursors.
+    pub const UNCOUNTED_BYTES: usize = 64 << 10;
+
     pub fn has_outlasted_transaction(&self) -> bool {
         self.has_outlasted_transaction.get()
     }
@@ -104,6 +107,12 @@ impl Session {
         if declare.is_some() && !is_held && self.state.block == Block::Idle {
             let message = "DECLARE CURSOR can only be used in transaction blocks";
             return Err(SqlError::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, message).into());
+        }
+        if is_held {
+            // It may be a transaction by itself, after which it is too late to refuse it.
+            let open = (self.caller.declared.iter()).filter(|it| it.strong_count() > 0);
+            let bytes = Cursor::UNCOUNTED_BYTES;
+            self.engine.memory().check(bytes, open.count() * bytes)?;
         }
         self.ready_to_open(prepared).await?;
         let plan = self.admitted_plan((prepared, origin), parameters).await?;

@@ -103,7 +103,8 @@ impl Session {
         let bytes = 2 * size_of::<Savepoint>()
             + name.len()
             + variables.bytes_apart_from(last.map(|it| &it.variables))
-            + deferred.bytes_apart_from(last.map(|it| &it.deferred));
+            + deferred.bytes_apart_from(last.map(|it| &it.deferred))
+            + (self.caller.draft.get_mut()).bytes_apart_from(last.map(|it| &it.draft));
         let total_bytes = savepoints.held_bytes() + bytes;
         self.engine.memory().check(bytes, total_bytes)?;
         let number = self.next_savepoint_number();

@@ -20,7 +20,7 @@ take time, and a coordinator that was cut off during the recovery could read fir
 To refuse old timestamps at the shards would have refused honest reads of history too, and would stop working once the new oracle had drifted back to the clock.
 
 A coordinator that reaches nothing but evicted nodes cannot be told, since they look like a whole cluster to it. Until it reaches any other node it reads no
-row that they do not hold, but answers from its cached catalog.
+row that they do not hold, but answers from its cached catalog. That is why `recover` still asks that the lost be switched off.
 
 **Test.** `crates/node/tests/stories/generations.rs`, its first three stories, with the planted bugs `hear-of-no-generation` and `outlive-a-generation`; and its last, with `restore-below-a-generation`.
 

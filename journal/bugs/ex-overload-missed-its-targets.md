@@ -12,7 +12,8 @@ The election was no fault of the cluster's. The fault before had replaced two or
 leader handed over to it, as it should. The logs show that 0.3 s into the overload, before its first client had logged in.
 
 **Fix.** X25519 comes first, and then P-256. Before an overload, the drill waits until no term has changed for 5 s. Its targets are as
-they were.
+they were. The drill's own clients still hash 2,000 passwords within those 3 s, so it needs idle cores: at a load average of 100 on 32
+cores, a run after the fix had no election, but 843 requests went unanswered.
 
 **Test.** `config::tests::the_key_exchange_that_is_offered_first_is_the_cheapest`;
 `ledgerline drill --schedule last-copy:primary,overload --require-targets`.

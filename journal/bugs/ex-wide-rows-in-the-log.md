@@ -29,6 +29,10 @@ These are release builds, with twelve writers of 16 MB on three data nodes, on 3
 **What is left.** A serving thread still reads the row twice, and copies it twice into the store. That takes some tens of milliseconds
 where fresh memory is cheap. In the last row's runs it was not: the virtual machine's page faults took most of the thread's time, while
 few syncs took over 80 ms. Ending that needs a store that takes a value without copying it, and reads wide ones off the thread.
+Hundreds of sessions at once on narrower rows have the same effect, and so have a hundred readers of wide rows at one coordinator.
+
+`ledgerline drill hostile` has since been run only at load averages of 60 to 100, where it stopped no node and took none past 400 MiB, but
+counted 2 long waits in 26,217 statements, and 24 in 27,701. It has not been tried on a quiet machine.
 
 **Test.** `./dev known-bugs writers_of_wide_rows`, which now passes on some runs. For what is mended,
 `sizes::a_transfer_goes_between_the_pieces_of_a_very_wide_row` and the four stories after it, and

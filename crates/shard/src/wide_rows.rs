@@ -7,7 +7,7 @@ use std::cell::RefCell;
 
 use base::{HashSet, Host, Key};
 
-const MIN_WIDE_BYTES: usize = 1 << 20;
+const MIN_WIDE_BYTES: usize = 128 << 10;
 /// Past this many, all are forgotten.
 const MAX_KEYS: usize = 1024;
 

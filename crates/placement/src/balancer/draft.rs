@@ -2,6 +2,7 @@
 
 use base::{NodeId, Slot, SlotRange};
 
+use super::level::TOLERANCE;
 use super::{Load, Usage};
 use crate::layout::{Crowding, crowding};
 use crate::map::Change;
@@ -90,6 +91,8 @@ pub(super) struct Piece<'a> {
     pub slots: SlotRange,
     pub seats: Seats,
     pub weight: Weight,
+    /// Its shard holds a lump: more data than its slots account for, by more than the tolerance.
+    pub is_fat: bool,
     pub fate: Fate,
 }
 
@@ -135,12 +138,17 @@ impl<'a> Draft<'a> {
         };
         let usage = load.usage.as_deref().unwrap_or_default();
         let weigh = scale(usage, draft.active);
-        for (place, shard) in map.shards().iter().enumerate() {
+        let weights = Vec::from_iter(map.shards().iter().enumerate().map(|(place, shard)| {
+            weigh(usage.get(place).copied().unwrap_or_default(), shard.slots)
+        }));
+        let density = usual_density(map.shards(), &weights);
+        for (shard, weight) in map.shards().iter().zip(weights) {
             draft.add(Piece {
                 shard,
                 slots: shard.slots,
                 seats: std::array::from_fn(|seat| draft.place_of(shard.replicas[seat])),
-                weight: weigh(usage.get(place).copied().unwrap_or_default(), shard.slots),
+                weight,
+                is_fat: weight.of(Measure::Data) - density * width(shard.slots) > TOLERANCE,
                 fate: match (load.led.contains(&shard.id), shard.is_moving()) {
                     (false, _) => Fate::Stalled,
                     (true, true) => Fate::UnderWay,
@@ -272,6 +280,15 @@ impl<'a> Draft<'a> {
 /// The share that these have of all slots.
 pub(crate) fn width(slots: SlotRange) -> f64 {
     (f64::from(slots.last.0 - slots.first.0) + 1.0) / (f64::from(u32::MAX) + 1.0)
+}
+
+/// The median of the shards' data for their width. A few lumps would raise the mean.
+fn usual_density(shards: &[ShardInfo], weights: &[Weight]) -> f64 {
+    let shards = shards.iter().zip(weights);
+    let mut all =
+        Vec::from_iter(shards.map(|(it, weight)| weight.of(Measure::Data) / width(it.slots)));
+    all.sort_by(f64::total_cmp);
+    (all.get(all.len().saturating_sub(1) / 2).copied()).unwrap_or_default()
 }
 
 /// Weighs one of the shards that have these usages, against a fair share among `nodes`.

@@ -66,7 +66,8 @@ pub(super) fn level(draft: &mut Draft) {
         Way::Free
     };
     heirs.retain(|&it| {
-        draft.nodes[draft.pieces[it].seats[0]].info.id != draft.pieces[it].shard.replicas[0]
+        let heir = &draft.pieces[it];
+        !heir.is_fat && draft.nodes[heir.seats[0]].info.id != heir.shard.replicas[0]
     });
     seat_in_a_ring(draft, &heirs);
     even_out(draft, Measure::Data, last_resort);
@@ -142,14 +143,21 @@ impl Search<'_, '_> {
             self.level(from) - self.level(to),
         );
         let fits = |part: f64| weight * part <= gap * MOST_OF_A_GAP;
-        let (way, part, seats) = if fits(1.0) {
-            let is_free = piece.fate == Fate::Inherits || piece.seats.contains(&to);
+        let is_member = piece.seats.contains(&to);
+        // The node that gets a fat shard must shed many thin ones. So one is copied only for the sake of
+        // the data, and only whole, since nobody knows which part of it holds the lump.
+        let is_anchored = piece.is_fat && !is_member;
+        let may_go_whole =
+            !is_anchored || self.measure == Measure::Data && piece.fate != Fate::Inherits;
+        let (way, part, seats) = if fits(1.0) && may_go_whole {
+            let is_free = piece.fate == Fate::Inherits || is_member;
             (if is_free { Way::Free } else { Way::Copy }, 1.0, passed)
         } else {
             let part = self.part(piece, from, to)?;
-            if fits(part) {
+            if fits(part) && !is_anchored {
                 (Way::Cut, part, passed)
-            } else if self.is_lopsided(piece) && self.level(from) > 1.0 + TOLERANCE {
+            } else if (is_anchored || self.is_lopsided(piece)) && self.level(from) > 1.0 + TOLERANCE
+            {
                 (Way::Probe, part, piece.seats)
             } else {
                 return None;
@@ -210,7 +218,7 @@ impl Search<'_, '_> {
         if piece.fate != Fate::Stays || least > 0.5 || !has_room {
             return None;
         }
-        if self.is_lopsided(piece) {
+        if piece.is_fat || self.is_lopsided(piece) {
             return Some(0.5);
         }
         let amount = amount(self.level(from) - 1.0, 1.0 - self.level(to));

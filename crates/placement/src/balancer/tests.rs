@@ -268,6 +268,46 @@ fn assert_copies_are_safe(world: &World) {
     }
 }
 
+fn end_apart_and_still(
+    places: &[(u32, u32)],
+    shards: usize,
+    events: Vec<(Event, bool)>,
+    hot: Vec<(Slot, f64)>,
+    fat: Vec<(Slot, f64)>,
+) {
+    let mut world = World::on(places, shards);
+    (world.hot, world.fat, world.noise) = (hot, fat, 0.02);
+    live_through(&mut world, events);
+    assert_copies_are_safe(&world);
+    assert_stays_still(&mut world);
+}
+
+/// Random cases that once failed.
+#[test]
+#[rustfmt::skip]
+fn noise_sends_no_fat_shard_to_a_node_that_must_then_shed_many_thin_ones() {
+    end_apart_and_still(&[(1, 0), (2, 0), (2, 0)], 18,
+        vec![(Event::Join(vec![(0, 0), (0, 2)]), true)],
+        vec![(Slot(1365516314), 0.2028715541846379)],
+        vec![(Slot(1306325445), 0.27607959976628765), (Slot(2900091848), 0.25837353377808486)]);
+    end_apart_and_still(&[(1, 0), (0, 0), (3, 2), (3, 2), (0, 2), (2, 2), (0, 0), (2, 2)], 32,
+        vec![],
+        vec![(Slot(3783566420), 0.24760610134267638), (Slot(4140999428), 0.013735746359257258), (Slot(1258323327), 0.24384117685960002)],
+        vec![(Slot(880914797), 0.19438364852098122)]);
+    end_apart_and_still(&[(0, 1), (1, 2), (0, 1), (3, 2), (1, 0), (1, 1)], 18,
+        vec![(Event::Join(vec![(3, 1), (1, 1)]), false)],
+        vec![],
+        vec![(Slot(3561986586), 0.1735650274025855), (Slot(3930071550), 0.29599227333139716), (Slot(2713163149), 0.1716765034081192)]);
+    end_apart_and_still(&[(0, 0), (1, 2), (0, 1), (2, 1), (3, 1), (1, 0), (0, 0), (1, 0)], 37,
+        vec![(Event::Join(vec![(2, 2), (3, 2), (2, 1)]), false), (Event::Heat(vec![]), false), (Event::Heat(vec![(320797946, 0.6282008621321308), (2247751286, 0.05499349072914996)]), true)],
+        vec![(Slot(301986096), 0.05999396061543463), (Slot(3501812378), 0.1695266340531729)],
+        vec![(Slot(1942845112), 0.29550616724778644), (Slot(1782617361), 0.16563471361755602)]);
+    end_apart_and_still(&[(2, 2), (1, 2), (0, 0), (0, 1), (0, 1), (2, 1), (0, 0)], 17,
+        vec![(Event::Heat(vec![(1660133107, 0.23255241152307674), (3759541523, 0.18099916422848278)]), false), (Event::Join(vec![(3, 1), (0, 2)]), false)],
+        vec![(Slot(3814215531), 0.23537318725618891), (Slot(2163869009), 0.2166062933463797), (Slot(3727607552), 0.10956790619018847)],
+        vec![(Slot(1050224491), 0.09929394314418384), (Slot(251102170), 0.2464665133455102)]);
+}
+
 proptest! {
     #[test]
     fn whatever_happens_it_ends_even_and_stays_still(
@@ -293,10 +333,6 @@ proptest! {
         hot in vec((any::<u32>().prop_map(Slot), 0.0..0.3), 0..4),
         fat in vec((any::<u32>().prop_map(Slot), 0.0..0.3), 0..4),
     ) {
-        let mut world = World::on(&places, shards);
-        (world.hot, world.fat, world.noise) = (hot, fat, 0.02);
-        live_through(&mut world, events);
-        assert_copies_are_safe(&world);
-        assert_stays_still(&mut world);
+        end_apart_and_still(&places, shards, events, hot, fat);
     }
 }

@@ -1,10 +1,11 @@
-# Dx. Two kinds of missing SQL got `42809`, and not `0A000`
+# Dx. Some missing SQL got other codes than `0A000`
 
 Status: mended
 
-**How it showed.** `rank(1) WITHIN GROUP (ORDER BY a)`, and `ALTER VIEW ... SET DEFAULT`, were reported as the client's mistakes.
+**How it showed.** `rank(1) WITHIN GROUP (ORDER BY a)`, and `ALTER VIEW ... SET DEFAULT`, were reported as the client's mistakes (`42809`).
+So were arithmetic on `inet` (`42883`), and a foreign key from a `timestamp` to a `date` or from a `double precision` to a `real` (`42804`).
 
-**Cause.** Neither was recognised.
+**Cause.** None was recognised.
 
 **Fix.** Each is refused by name.
 

@@ -13,3 +13,8 @@ polymorphic argument, nor of a field of a row.
 **Test.** `tests/sql/postgres/rare_definitions.slt`.
 
 **Cost.** Definitions that are already stored have no marks, and print as before until they are made again.
+
+**Later.** Four more constants lost their types, in a dump or when `ALTER COLUMN TYPE` bound a default again: a `regtype` or its kin, which became
+a number; the argument of `pg_typeof`; a `json` that is cast to `jsonb`; and a null of an enum, which let the type be dropped and so left a dump
+that did not restore. The first three are marked too, and a mark now counts as a use of its type. `pg_typeof` of an untyped literal is refused
+in a definition. `tests/sql/postgres/respelled_defaults.slt` shows them.

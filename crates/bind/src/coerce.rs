@@ -47,7 +47,12 @@ impl Scope<'_> {
             (Some(from), expr) if from != to && matches!(to.scalar(), Type::Enum(_)) => {
                 self.finish_input(expr.cast(from, to), to)
             }
-            (Some(from), expr) => Ok(expr.cast(from, to)),
+            (Some(from), mut expr) => {
+                if (from, to) == (Type::Json, Type::Jsonb) {
+                    self.mark_type(&mut expr, from);
+                }
+                Ok(expr.cast(from, to))
+            }
             (None, Expr::Constant(Value::Text(text))) => self.read_literal(&text, to),
             (None, Expr::Parameter(index)) => {
                 self.inputs.infer(index, to)?;
@@ -83,7 +88,12 @@ impl Scope<'_> {
             _ => value,
         };
         self.note_literal(text, ty, &value);
-        Ok(Expr::Constant(value))
+        let mut constant = Expr::Constant(value);
+        // An unmarked reference is taken to be to a relation.
+        if ty.is_reference() && ty != Type::RegClass {
+            self.mark_type(&mut constant, ty);
+        }
+        Ok(constant)
     }
 
     /// Makes a value of type `ty` out of what [`wire`] read as one. See [`Type::needs_catalog`].
@@ -114,10 +124,10 @@ impl Scope<'_> {
         let pairs = arguments.into_iter().zip(&signature.parameters);
         let operands = pairs.map(|(argument, &ty)| self.convert(argument, ty));
         let mut operands = operands.collect::<Bound<Vec<_>>>()?;
-        if let Some(Operation::Function(function, _)) =
+        if let Some(Operation::Function(..) | Operation::Service(_)) =
             signature.function.operation(signature.returns)
         {
-            let declared = &function.declaration().parameters;
+            let declared = &signature.function.declaration().parameters;
             for (place, operand) in operands.iter_mut().enumerate() {
                 let pattern = declared.get(place).or(declared.last()).map(|it| it.pattern);
                 if !matches!(pattern, Some(Pattern::Exactly(_))) {

@@ -5,7 +5,7 @@ use value::{
     Expr, Label, Modifier, Operation, Service, SqlError, SqlState, Type, Value, Volatility,
 };
 
-use crate::scope::{KnownField, RecordKind, Scope, Typed, syntax_error};
+use crate::scope::{Clause, KnownField, RecordKind, Scope, Typed, syntax_error};
 use crate::{Bound, ResultColumn};
 
 /// PostgreSQL's for the type of a literal that nothing has settled.
@@ -96,6 +96,12 @@ impl Scope<'_> {
                 name: "unknown".into(),
             }),
         };
+        if let Clause::Stored(place) = self.clause()
+            && place != Clause::TRANSFORM
+        {
+            let feature = format!("pg_typeof of an untyped literal in {place}");
+            return Err(SqlError::unsupported(feature));
+        }
         Ok(Some(Typed::new(Expr::Constant(label), Type::RegType)))
     }
 

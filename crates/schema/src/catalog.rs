@@ -212,7 +212,9 @@ impl Catalog {
                 Ok(oid) => self.object(Oid(oid)).map(|it| it.oid()),
                 Err(_) => self.enum_of_label(label).map(|it| it.oid),
             },
-            Expr::Apply(Operation::Cast(ty) | Operation::Array(ty), _) => enum_in(*ty),
+            Expr::Apply(Operation::Cast(ty) | Operation::Array(ty) | Operation::Written(ty), _) => {
+                enum_in(*ty)
+            }
             _ => None,
         };
         let within = expr.operands().iter().flat_map(|it| self.mentions(it));

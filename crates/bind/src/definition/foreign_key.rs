@@ -6,7 +6,7 @@ use schema::{
 };
 use syntax::ast::definition as ast;
 use value::signature::{Coercion, coercion};
-use value::{Expr, SqlError, SqlState};
+use value::{Expr, SqlError, SqlState, Type};
 
 use super::constraint::constraint_place;
 use super::editor::Editor;
@@ -126,11 +126,21 @@ pub fn check_types(child: &Table, parent: &Table, key: &ForeignKey) -> Bound<()>
     for (&own, &other) in key.columns.iter().zip(&key.parent_columns) {
         let (own, other) = (&child.columns[own], &parent.columns[other]);
         let (from, to) = (own.ty, other.ty);
-        if (from.is_integer() && to.is_integer()) || coercion(from, to) == Some(Coercion::Implicit)
-        {
-            if Expr::Column(0).cast(from, to).is_pure() {
-                continue;
-            }
+        let converts = (from.is_integer() && to.is_integer())
+            || coercion(from, to) == Some(Coercion::Implicit);
+        if converts && Expr::Column(0).cast(from, to).is_pure() {
+            continue;
+        }
+        // PostgreSQL compares these as they are, where a cast would round.
+        let narrows = matches!(
+            (from, to),
+            (Type::Double, Type::Real)
+                | (
+                    Type::Timestamp | Type::TimestampTz,
+                    Type::Date | Type::Timestamp
+                )
+        );
+        if converts || narrows {
             let error = SqlError::unsupported(format!("a foreign key from {from} to {to}"));
             return Err(error.with_hint("Give both columns the same type."));
         }

@@ -39,6 +39,7 @@ impl Connection<'_> {
             self.take_turn().await?;
         }
         self.start_queries_before(statement).await?;
+        let mark = self.output.mark();
         let tag = match statement {
             Statement::Session(statement) => self.control(statement, rows).await,
             // These are boxed so that they do not swell the future of every other statement.
@@ -49,7 +50,12 @@ impl Connection<'_> {
             Statement::CopyIn(copy) => Box::pin(self.copy_in(call.prepared, &copy.options)).await,
             Statement::CopyOut(copy) => Box::pin(self.copy_out(call, &copy.options)).await,
             _ => self.run_on_data(call, rows).await,
-        }?;
+        };
+        // A client that stops at the first row of a RETURNING must not miss the error behind it.
+        if tag.is_err() && changes_rows(statement) && self.output.is_unseen_since(mark) {
+            self.output.rewind(mark);
+        }
+        let tag = tag?;
         // A failure undoes whatever the statement has set.
         if self.session.block() != Block::Idle && !ends_work(statement) {
             self.charge.try_set(self.held_bytes())?;
@@ -230,6 +236,10 @@ impl Connection<'_> {
         encoder.finish(&mut self.output.replies)?;
         Ok(tag)
     }
+}
+
+fn changes_rows(statement: &Statement) -> bool {
+    statement.writes().is_some() && !matches!(statement, Statement::Definition(_))
 }
 
 /// Whether it commits or rolls back. Neither may be reported to have failed once it is done.

@@ -20,7 +20,7 @@ pub struct Cursor {
     pub columns: Vec<ResultColumn>,
     /// The size of the parameters that it keeps.
     pub parameter_bytes: usize,
-    /// Absent while it is being read, and once it has ended with its transaction.
+    /// Absent while it is being read, and once it has failed or ended with its transaction.
     rows: Cell<Option<Rows>>,
     has_outlasted_transaction: Cell<bool>,
     /// The row that it is on, counted from 1, or would be if it had not run off the end.
@@ -252,7 +252,10 @@ impl Session {
         let executor = self.engine.executor();
         let tables = self.engine.written_by(prepared, &self.caller, txn).await?;
         for cursor in self.cursors.0.iter().filter_map(Weak::upgrade) {
-            let mut rows = cursor.take_rows()?;
+            // One that has failed, under a savepoint, has no rows left to show.
+            let Some(mut rows) = cursor.rows.take() else {
+                continue;
+            };
             if let Rows::Streaming(reading) = &mut rows
                 && tables.iter().any(|it| reading.would_see_writes_to(it))
                 && !base::planted!("show-a-cursor-later-writes")

@@ -188,7 +188,7 @@ impl Session {
     fn go_back_to(&mut self, depth: usize) {
         let stack = Rc::make_mut(&mut self.state.savepoints.stack);
         stack.truncate(depth + 1);
-        self.caller.variables = stack[depth].variables.clone();
+        self.caller.variables.go_back_to(&stack[depth].variables);
         self.caller.deferred = stack[depth].deferred.clone().into();
         (self.caller.watches.get_mut()).go_back_to(stack[depth].number);
         self.caller.draft.get_mut().go_back_to(&stack[depth].draft);

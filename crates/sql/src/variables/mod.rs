@@ -360,19 +360,22 @@ impl Variables {
         self.keep_custom_names();
     }
 
-    /// Goes back to the lasting values. As in PostgreSQL, an application's own variable outlives its
-    /// value, and is then empty.
+    /// Goes back to the lasting values.
     fn keep_custom_names(&mut self) {
         let (lasting, current) = (self.lasting.get_mut(), self.current.get_mut());
-        if !Rc::ptr_eq(lasting, current) {
-            for name in current.texts.keys().filter(|it| table::is_custom(it)) {
-                if !lasting.texts.contains_key(name) {
-                    // One that there is no room for is forgotten.
-                    let _ = Rc::make_mut(lasting).set(name, "");
-                }
-            }
-        }
+        add_custom_names(lasting, current);
         *current = lasting.clone();
+    }
+
+    /// Undoes all that has been set since `earlier`.
+    pub fn go_back_to(&mut self, earlier: &Self) {
+        let undone = std::mem::replace(self, earlier.clone())
+            .current
+            .into_inner();
+        if !Rc::ptr_eq(&undone, self.current.get_mut()) {
+            add_custom_names(self.lasting.get_mut(), &undone);
+            add_custom_names(self.current.get_mut(), &undone);
+        }
     }
 
     pub fn open_block(&mut self) {
@@ -387,7 +390,8 @@ impl Variables {
 
     pub fn roll_back(&mut self) {
         *self.lasting.get_mut() = self.committed.clone();
-        *self.current.get_mut() = self.committed.clone();
+        self.keep_custom_names();
+        self.commit();
     }
 
     pub fn report(&self, Reported(reported): &mut Reported, mut report: impl FnMut(&str, &str)) {
@@ -401,6 +405,19 @@ impl Variables {
             if (known.as_ref()).is_none_or(|known| known.get(variable) != text) {
                 report(variable.name, text);
             }
+        }
+    }
+}
+
+/// As in PostgreSQL, an application's own variable outlives its value, and is then empty.
+fn add_custom_names(values: &mut Rc<Values>, undone: &Rc<Values>) {
+    if Rc::ptr_eq(values, undone) {
+        return;
+    }
+    for name in undone.texts.keys().filter(|it| table::is_custom(it)) {
+        if !values.texts.contains_key(name) {
+            // One that there is no room for is forgotten.
+            let _ = Rc::make_mut(values).set(name, "");
         }
     }
 }

@@ -321,7 +321,8 @@ impl Sum {
             (AggregateFunction::SumAsBigInt, _) => Type::BigInt.narrow(self.integers)?,
             (AggregateFunction::SumAsNumeric, total) => total,
             (_, Value::Numeric(total)) => total.divide(&i128::from(self.count).into())?.into(),
-            (_, Value::Double(total)) => (total.0 / self.count as f64).into(),
+            // As in PostgreSQL, the total starts from zero, and so is never minus zero.
+            (_, Value::Double(total)) => ((0.0 + total.0) / self.count as f64).into(),
             (_, Value::Interval(total)) => total.divide(self.count as f64)?.into(),
             _ => return Err(SqlError::ill_typed()),
         })

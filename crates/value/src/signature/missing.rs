@@ -1,6 +1,8 @@
 //! What PostgreSQL has and we lack. Naming one is refused as unsupported, where a misspelling
 //! does not exist.
 
+use crate::Type;
+
 const FUNCTIONS: &str = "
     aclexplode acosd array_to_tsvector asind atan2d atand bit_count broadcast convert corr cosd
     cotd covar_pop covar_samp current_query current_time daterange
@@ -20,6 +22,8 @@ const FUNCTIONS: &str = "
 
 const OPERATORS: &str = "@@ @? <-> -|- &< &>";
 
+const INET_OPERATORS: &str = "+ - & | ~";
+
 const TYPES: &str = "
     aclitem bit box cid cidr circle datemultirange daterange int4multirange int4range
     int8multirange int8range jsonpath line lseg macaddr macaddr8 money nummultirange numrange path
@@ -35,8 +39,9 @@ pub(super) fn is_function(name: &str) -> bool {
     name.starts_with("pg_") || is_among(FUNCTIONS, name)
 }
 
-pub(super) fn is_operator(name: &str) -> bool {
+pub(super) fn is_operator(name: &str, operands: &[Option<Type>]) -> bool {
     is_among(OPERATORS, name)
+        || (operands.contains(&Some(Type::Inet)) && is_among(INET_OPERATORS, name))
 }
 
 pub fn is_missing_type(name: &str) -> bool {

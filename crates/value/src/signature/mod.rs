@@ -40,7 +40,7 @@ pub fn operator(name: &str, arguments: &[Option<Type>]) -> Result<Signature<Oper
     };
     let chosen =
         choose(candidates(name, arguments), arguments).map_err(|failure| match failure {
-            _ if missing::is_operator(name) => {
+            _ if missing::is_operator(name, arguments) => {
                 SqlError::unsupported(format!("operator {}", call()))
             }
             Failure::NoMatch => {

@@ -272,10 +272,11 @@ fn split_abbreviation(name: &str) -> (&str, &str) {
 }
 
 /// A moment within `jiff`'s years at which every zone has the offset that it has at `micros`:
-/// no rules changed in the distant past, and in the distant future they repeat with the calendar.
+/// in the distant past and the distant future, all rules repeat with the calendar.
 fn for_jiff(micros: i128) -> jiff::Timestamp {
     let cycle = i128::from(CYCLE_DAYS * DAY);
-    let near = micros.max(-cycle).min(cycle + micros.rem_euclid(cycle));
+    let phase = micros.rem_euclid(cycle);
+    let near = micros.clamp(phase - 2 * cycle, phase + cycle);
     let seconds = (near as i64 - Timestamp::UNIX_EPOCH.0).div_euclid(SECOND);
-    jiff::Timestamp::from_second(seconds).expect("the years 1600 to 2800 are in range")
+    jiff::Timestamp::from_second(seconds).expect("the years 1200 to 2800 are in range")
 }

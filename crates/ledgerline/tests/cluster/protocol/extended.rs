@@ -42,6 +42,19 @@ fn an_error_undoes_its_pipeline_and_skips_to_the_sync() {
 }
 
 #[test]
+fn a_write_that_fails_returns_no_rows() {
+    let server = Server::shared();
+    let mut client = server.connect();
+    client.run("CREATE TABLE unreturned (id bigint PRIMARY KEY, up bigint REFERENCES unreturned)");
+    let orphan = "INSERT INTO unreturned VALUES (1, 2) RETURNING id";
+    assert_eq!(client.query(orphan), "ERROR 23503, idle");
+    client.parse("", orphan).bind("", "", &[]).execute("", 1);
+    assert_eq!(client.sync().outcomes(), "ERROR 23503, idle");
+    client.statement(&format!("WITH new AS ({orphan}) TABLE new"));
+    assert_eq!(client.sync().outcomes(), "ERROR 23503, idle");
+}
+
+#[test]
 fn a_flush_gets_the_replies_but_only_a_sync_commits() {
     let server = Server::shared();
     let (mut client, mut other) = (server.with_accounts("flushed"), server.connect());

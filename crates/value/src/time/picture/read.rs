@@ -133,8 +133,11 @@ impl<'a> Reading<'a> {
             (self.numbers).retain(|(it, _)| discriminant(it) != discriminant(&code));
             self.numbers.push((code, number));
         }
-        for _ in field.suffix.chars() {
-            self.skip(|_| true);
+        // Only a number that can be an ordinal has a suffix.
+        if width(field.code).is_some() && !matches!(code, Code::ZoneHour | Code::ZoneMinute) {
+            for _ in field.suffix.chars() {
+                self.skip(|_| true);
+            }
         }
         Ok(())
     }
@@ -157,7 +160,11 @@ impl<'a> Reading<'a> {
             None => false,
         };
         let is_fixed = digits_follow && field.is_padded() && field.suffix.is_empty();
-        let (number, length) = self.number(field, width(field.code).filter(|_| is_fixed))?;
+        let digits = match field.code {
+            Code::SecondOfDay => Some(field.spelling.len()),
+            code => width(code),
+        };
+        let (number, length) = self.number(field, digits.filter(|_| is_fixed))?;
         Ok(match field.code {
             Code::Fraction(places) if length > places => return Err(self.overflow()),
             Code::Fraction(_) => number * 10_i64.pow(6 - length as u32),
@@ -256,7 +263,8 @@ impl<'a> Reading<'a> {
     }
 
     fn year(&self) -> i64 {
-        let is_short = |(code, _): &(Code, i64)| matches!(code, Code::Year(..3));
+        let is_short =
+            |(code, _): &(Code, i64)| matches!(code, Code::Year(..3) | Code::IsoYear(..3));
         let year = self.part(Code::Year(4)).or(self.part(Code::IsoYear(4)));
         let is_before_christ = self.get(Code::Era { is_dotted: false }) == Some(2);
         let signed = |number: i64| if is_before_christ { -number } else { number };
@@ -285,6 +293,13 @@ impl<'a> Reading<'a> {
             .part(Julian)
             .map(|day| Civil::from_days(day - JULIAN_2000));
         let year = julian.map_or_else(|| self.year(), |it| it.year);
+        let has_year = year != 0 || self.get(Era { is_dotted: false }) == Some(2);
+        let has_date = self.get(Month).min(self.get(WeekOfMonth).or(self.get(Day))) > Some(1);
+        let counts_days = [Week, DayOfYear, IsoDayOfYear].map(|it| self.part(it).is_some());
+        if counts_days.contains(&true) && !has_year && !has_date {
+            let message = "cannot calculate day of year without year information";
+            return Err(malformed(message));
+        }
         if is_iso {
             let named = self.part(WeekdayName).map(|day| (day + 5) % 7 + 1);
             let weekday = self.part(IsoWeekday).or(named).unwrap_or(1);

@@ -10,6 +10,8 @@ use schema::Oid;
 pub struct Overlap {
     /// Other than to choose the rows of an UPDATE or a DELETE. Such a read must not see what is written.
     pub is_read: bool,
+    /// By a locking clause, which is such a read, and would be given the newest version of each row.
+    pub is_locked: bool,
     /// By another write, which must not change the same rows.
     pub is_written: bool,
 }
@@ -23,6 +25,7 @@ struct Count {
     scans: usize,
     /// How many of those choose the rows of an UPDATE or a DELETE.
     choices: usize,
+    is_locked: bool,
     writes: usize,
 }
 
@@ -49,6 +52,7 @@ impl Uses {
             .get(&table)
             .map_or_else(Overlap::default, |count| Overlap {
                 is_read: count.scans > count.choices,
+                is_locked: count.is_locked,
                 is_written: count.writes > 1,
             })
     }
@@ -66,8 +70,14 @@ impl Uses {
     fn add_query(&mut self, query: &mut Relation) {
         let mut unseen = vec![query];
         while let Some(relation) = unseen.pop() {
-            if let Relation::Scan(table) = relation {
-                self.0.entry(table.oid).or_default().scans += 1;
+            match relation {
+                Relation::Scan(table) => self.0.entry(table.oid).or_default().scans += 1,
+                Relation::Lock(lock) => {
+                    for target in &lock.targets {
+                        self.0.entry(target.table.oid).or_default().is_locked = true;
+                    }
+                }
+                _ => {}
             }
             unseen.extend(relation.inputs_mut());
         }

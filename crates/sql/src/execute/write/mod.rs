@@ -1,8 +1,8 @@
 //! Runs INSERT, UPDATE, DELETE, MERGE and COPY FROM.
 //!
 //! A statement must not see its own writes. Its reads show none in a table that its transaction had
-//! not written before, which covers most. Otherwise, if it reads what it writes, its changes are
-//! *held back* until it has read everything.
+//! not written before, unless they lock. That covers most. Otherwise, if it reads what it writes, its
+//! changes are *held back* until it has read everything.
 
 mod aftermath;
 mod change;
@@ -160,7 +160,8 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
     }
 
     fn holds_back(&self) -> bool {
-        self.write.overlap.is_read && self.sees_own_writes()
+        let overlap = self.write.overlap;
+        overlap.is_locked || (overlap.is_read && self.sees_own_writes())
     }
 
     /// The next rows of a stream that locks them, or for which they will be locked.

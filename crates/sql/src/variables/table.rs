@@ -199,6 +199,15 @@ const TUNING: &[&str] = &[
     "parallel",
     "log_",
     "statistics",
+    "debug_",
+    "trace_",
+    "gin_",
+    "_concurrency",
+    "_tablespaces",
+    "_compression",
+    "_abbreviations",
+    "backslash_quote",
+    "client_connection_check_interval",
 ];
 
 pub fn all() -> impl Iterator<Item = &'static Variable> {

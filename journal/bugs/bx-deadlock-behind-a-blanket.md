@@ -7,6 +7,7 @@ cycle lasted until `lock_timeout`. Two transactions shared a row under blankets,
 
 **Cause.** A waiter named either the holders in memory, or else the first transaction that had spilled or blanketed the row.
 
-**Fix.** It names them all.
+**Fix.** It names them all. At first that read the row from the store for each waiter in each report, so 40 waiters for a row of 15 MB held up their
+node for over 200 ms at a time. A report now reads no row whose spiller is known, or that is held in memory.
 
-**Test.** `spills::a_deadlock_through_either_of_two_blankets_is_broken_in_time`.
+**Test.** `spills::a_deadlock_through_either_of_two_blankets_is_broken_in_time` and `those_who_wait_for_a_spilled_row_do_not_have_it_read_for_each_report`.

@@ -17,4 +17,4 @@ journals, up to 32 MiB, and forgets the rest. Their transactions go on, and can 
 each node stops in under a second.
 
 **Cost.** Middling transactions spill sooner on a node that has many. A transaction whose journal was forgotten gets `54000` if it
-then rolls back to one of the savepoints that it had written under, as it already did at a node that was short of memory.
+then rolls back to one of the savepoints that it had written under, as it already did at a node that was short of memory. That is [still open](bx-journal-forgotten-at-a-handover.md).

@@ -17,5 +17,5 @@ transaction's start. A spilled [marker](b11-replaced-row.md) hid a committed one
 **Fix.** A write counts as a deletion if its transaction has also written the row's replacement marker. Whoever judges a row or a
 marker looks beneath a version that has not committed.
 
-**Test.** `spills::a_row_that_is_being_replaced_keeps_out_those_who_would_share_its_key`, `so_does_one_that_a_new_leader_finds_prepared`
-and `a_spilled_update_does_not_hide_that_a_parent_is_newer_than_a_childs_snapshot`.
+**Test.** `spills::a_row_that_is_being_replaced_keeps_out_those_who_would_share_its_key`, `so_does_one_that_a_new_leader_finds_prepared`,
+`a_spilled_update_does_not_hide_that_a_parent_is_newer_than_a_childs_snapshot` and `a_spilled_marker_does_not_hide_that_a_row_was_replaced_before`.

@@ -21,6 +21,7 @@ the newer row as any lock does.
 - if the key feeds an outer join, or a changed column feeds a `LATERAL` item, since neither is worked out afresh;
 - if it is an `UPDATE` or a `DELETE` that the shards work out, or a `MERGE`;
 - or if it would otherwise show [half of a commit](bx-key-share-in-a-join.md). Only a later snapshot could help there, and a cursor may not take one.
+  `FOR KEY SHARE` must also assume this of a commit that spans a change of leader, or of a [large one](bx-key-share-after-a-large-update.md) that deleted or locked `FOR UPDATE` in its table.
 
 **Test.** Of what is mended, `moved_rows::a_cursor_follows_a_row_to_its_new_key` and its neighbours. Of the rest, `./dev known-bugs a_locking_cursor`.
 

@@ -27,6 +27,8 @@ use crate::versions::RowWrite;
 
 /// A node hands on all that it holds, unless that is this many times what its changed rows may take.
 const AMPLE_SHARES: usize = 3;
+/// An answer that was given this long ago, and not asked for again, has all but surely arrived.
+const ARRIVED_SWEEPS: u32 = 20;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Bequest {
@@ -57,6 +59,7 @@ impl Leader {
     pub fn bequeath(&self) {
         self.give_back_reserves();
         self.shed_journals();
+        self.shed_answers();
         let bequest = codec::encode(&self.bequest());
         let piece_bytes = self.node.settings.spill_bytes;
         for (number, piece) in bequest.chunks(piece_bytes).enumerate() {
@@ -88,6 +91,24 @@ impl Leader {
             total_bytes += journal.content_bytes();
             if total_bytes > settings.max_note_bytes {
                 journal.forget();
+            }
+        }
+    }
+
+    /// The rows in a write's answer are kept only in case that was lost. If they come to much, those of
+    /// the oldest answers are forgotten.
+    fn shed_answers(&self) {
+        let mut participants = Vec::from_iter(self.locks.borrow().participants().cloned());
+        participants.retain(|it| it.answered_sweeps.get() >= ARRIVED_SWEEPS);
+        participants.sort_by_key(|it| (it.answered_sweeps.get(), it.txn));
+        let mut total_bytes = 0;
+        for participant in participants {
+            let mut last_write = participant.last_write.borrow_mut();
+            let bytes = last_write.echoed_bytes();
+            if total_bytes + bytes <= self.node.settings.max_note_bytes {
+                total_bytes += bytes;
+            } else {
+                last_write.forget();
             }
         }
     }

@@ -7,16 +7,18 @@
 
 use std::cell::Cell;
 
-use base::{Key, Timestamp};
+use base::{Key, TableId, Timestamp};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Each row takes the place of an earlier one, by its hash.
 const PLACES: usize = 1 << 12;
+/// Tables share this many places, by their ids.
+const TABLE_PLACES: usize = 251;
 
 pub struct Owners {
     places: Box<[Cell<Place>]>,
-    /// Nothing is known of the commits up to this.
-    unknown_through: Cell<Timestamp>,
+    /// Nothing is known of a table's commits up to this.
+    unknown_through: Box<[Cell<Timestamp>]>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -31,7 +33,7 @@ impl Owners {
     pub fn after(last_commit: Timestamp) -> Self {
         Self {
             places: vec![Cell::default(); PLACES].into(),
-            unknown_through: last_commit.into(),
+            unknown_through: vec![Cell::new(last_commit); TABLE_PLACES].into(),
         }
     }
 
@@ -49,7 +51,12 @@ impl Owners {
 
     /// For a commit of which it is not known how each row was locked.
     pub fn note_unknown(&self, committed: Timestamp) {
-        self.unknown_through.update(|at| at.max(committed));
+        (self.unknown_through.iter()).for_each(|it| it.update(|at| at.max(committed)));
+    }
+
+    /// The same, if that is so only of one table's rows.
+    pub fn note_unknown_in(&self, table: TableId, committed: Timestamp) {
+        self.unknown_in(table).update(|at| at.max(committed));
     }
 
     /// False only if no such holder has changed the row after `snapshot`.
@@ -57,7 +64,11 @@ impl Owners {
         let (hash, place) = self.place(key);
         let place = place.get();
         place.hash == hash && place.committed > snapshot
-            || place.forgotten.max(self.unknown_through.get()) > snapshot
+            || place.forgotten.max(self.unknown_in(key.table()).get()) > snapshot
+    }
+
+    fn unknown_in(&self, table: TableId) -> &Cell<Timestamp> {
+        &self.unknown_through[table.0 as usize % TABLE_PLACES]
     }
 
     fn place(&self, key: &Key) -> (u64, &Cell<Place>) {
@@ -68,7 +79,7 @@ impl Owners {
 
 #[cfg(test)]
 mod tests {
-    use base::{Slot, TableId};
+    use base::Slot;
 
     use super::*;
 

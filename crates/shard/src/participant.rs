@@ -1,10 +1,11 @@
 //! One transaction's stay at one leader.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use base::{Key, Signal, Slot, Timestamp, TxnId};
+use base::{Key, Signal, Slot, TableId, Timestamp, TxnId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -21,6 +22,8 @@ pub struct Participant {
     /// The rows that it is the writer of and has not spilled, oldest first.
     pub keys: RefCell<SmallVec<[Key; 1]>>,
     pub pinned: RefCell<PinnedKeys>,
+    /// The tables in which it has taken the strongest lock on any row. See [`crate::owners`].
+    pub owned_tables: RefCell<BTreeSet<TableId>>,
     pub journal: RefCell<Journal>,
     /// The number of the part that holds its writes and pins, once that is on its way to the log.
     pub part: Cell<Option<u32>>,
@@ -42,6 +45,8 @@ pub struct Participant {
     /// How many copies of write requests have arrived.
     pub copies: Cell<u64>,
     pub last_write: RefCell<LastWrite>,
+    /// Sweeps since its latest write request ended, or came again.
+    pub answered_sweeps: Cell<u32>,
     pub footprint: Footprint,
     /// That of its pins and its journal.
     pub notes_footprint: Footprint,
@@ -93,6 +98,8 @@ pub enum Course {
     Done,
     /// It failed under a savepoint.
     Refused(Box<Refusal>),
+    /// It is done, and its answer was too large to hand over. A copy fails.
+    Forgotten,
 }
 
 impl LastWrite {
@@ -102,14 +109,26 @@ impl LastWrite {
         rows.map(|row| row.len()).sum()
     }
 
-    pub fn written(&self) -> Vec<Written> {
-        self.rows.iter().map(|(_, it)| it.clone()).collect()
+    pub fn written(&self) -> Result<Vec<Written>, Refusal> {
+        match self.course {
+            Course::Forgotten => Err(Refusal::LocksLost),
+            _ => Ok(self.rows.iter().map(|(_, it)| it.clone()).collect()),
+        }
+    }
+
+    /// Drops its rows, if it has ended.
+    pub fn forget(&mut self) {
+        match self.course {
+            Course::Done => (self.rows, self.course) = (Vec::new(), Course::Forgotten),
+            Course::Refused(_) => self.rows.clear(),
+            Course::Running | Course::Interrupted | Course::Forgotten => {}
+        }
     }
 
     pub fn answer(&self) -> Option<Result<Vec<Written>, Refusal>> {
         match &self.course {
             Course::Running | Course::Interrupted => None,
-            Course::Done => Some(Ok(self.written())),
+            Course::Done | Course::Forgotten => Some(self.written()),
             Course::Refused(why) => Some(Err(Refusal::clone(why))),
         }
     }
@@ -141,6 +160,7 @@ impl Participant {
             stage: Stage::Writing.into(),
             keys: RefCell::default(),
             pinned: RefCell::default(),
+            owned_tables: RefCell::default(),
             journal: RefCell::default(),
             part: Cell::default(),
             additions: RefCell::default(),
@@ -153,6 +173,7 @@ impl Participant {
             writes: Cell::default(),
             copies: Cell::default(),
             last_write: RefCell::default(),
+            answered_sweeps: Cell::default(),
             footprint: Footprint::of_rows(),
             notes_footprint: Footprint::default(),
             fingerprints_footprint: Footprint::default(),
@@ -223,6 +244,7 @@ impl Participant {
     /// Says how its latest request has ended.
     pub fn conclude(&self, course: Course) {
         self.last_write.borrow_mut().course = course;
+        self.answered_sweeps.set(0);
         self.changed.notify();
     }
 
@@ -264,7 +286,8 @@ impl Participant {
     /// Whether that many write requests have run to their end. Having been answered is no proof:
     /// after a dismissal, a late copy of the first may be starting the transaction afresh.
     pub fn has_completed(&self, writes: u32) -> bool {
-        let is_midway = !matches!(self.last_write.borrow().course, Course::Done);
+        let course = &self.last_write.borrow().course;
+        let is_midway = !matches!(course, Course::Done | Course::Forgotten);
         writes <= self.writes.get().saturating_sub(is_midway.into())
     }
 

@@ -12,7 +12,7 @@ use base::{Phase, TxnId};
 use crate::deadlock::{Reporter, Victim, Wait, Waits, consult};
 use crate::leader::Leader;
 use crate::participant::Participant;
-use crate::protocol::Refusal;
+use crate::protocol::{Mode, Refusal};
 use crate::sweeper::SWEEP_EVERY;
 
 /// A wait that lasts this long may be a deadlock.
@@ -93,7 +93,15 @@ impl Leader {
         };
         let blockers = locks.blockers(waiter, &key, mode);
         let blockers = blockers.iter().map(|holder| holder.txn);
-        blockers.chain(self.keepers(waiter, &key, mode)).collect()
+        // To look for a spiller is to read the row, which may be wide and have many waiters.
+        let is_in_spans = |txn: &TxnId| self.spills.borrow().may_have(*txn, &key);
+        let spiller = behind.as_deref().map(|(txn, ..)| *txn).filter(is_in_spans);
+        let is_held_in_memory = || !locks.blockers(waiter, &key, Mode::NoKeyUpdate).is_empty();
+        if spiller.is_none() && !is_held_in_memory() {
+            return blockers.chain(self.keepers(waiter, &key, mode)).collect();
+        }
+        let blanketers = locks.blanketers(waiter, &key, mode, self);
+        blockers.chain(spiller).chain(blanketers).collect()
     }
 
     /// Every oracle node runs a detector. They choose the same victims, so any one will do.

@@ -157,6 +157,9 @@ impl Holders {
     /// Adds to what `participant` has, which is returned. Nobody else may be the row's writer.
     pub fn grant(&mut self, key: &Key, participant: &Rc<Participant>, want: Want) -> Held {
         let before = self.held_by(participant.txn);
+        if want.mode() == Mode::Update {
+            participant.owned_tables.borrow_mut().insert(key.table());
+        }
         match (want, &mut self.hold) {
             (Want::Pin(mode), _) => {
                 if before.pin.is_none() {

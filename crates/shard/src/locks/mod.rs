@@ -273,6 +273,15 @@ impl Locks {
         }
     }
 
+    /// Gives back the rows that a change had claimed and not written, when it failed or was cut short.
+    pub fn release_unwritten(&mut self, writer: &Rc<Participant>) {
+        let keys = writer.keys.take().into_iter();
+        let (written, unwritten): (Vec<_>, _) =
+            keys.partition(|key| self.write(writer.txn, key).is_some());
+        writer.keys.replace(written.into());
+        self.release_writes(writer, unwritten.into_iter());
+    }
+
     /// Releases all that a participant holds in memory.
     pub fn release_all(&mut self, participant: &Rc<Participant>) {
         self.withdraw(participant);

@@ -84,6 +84,11 @@ impl Spills {
         self.open.get(&txn).map_or(&[], Vec::as_slice)
     }
 
+    /// Whether `txn` is open, and the key lies among its rows.
+    pub fn may_have(&self, txn: TxnId, key: &Key) -> bool {
+        (self.spans_of(txn).iter()).any(|span| span.contains(key.as_bytes()))
+    }
+
     /// Oldest first.
     pub fn open(&self) -> impl Iterator<Item = TxnId> {
         self.open.keys().copied()

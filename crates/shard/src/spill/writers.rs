@@ -189,8 +189,8 @@ impl Leader {
     /// The transaction, other than `writer`, that has spilled this row and so still holds it.
     pub fn spiller(&self, key: &Key, writer: TxnId) -> Option<TxnId> {
         let spills = self.spills.borrow();
-        let mut others = spills.open.iter().filter(|(txn, _)| **txn != writer);
-        if !others.any(|(_, spans)| spans.iter().any(|span| span.contains(key.as_bytes())))
+        let mut others = spills.open().filter(|txn| *txn != writer);
+        if !others.any(|txn| spills.may_have(txn, key))
             || base::planted!("write-over-a-spilled-row")
         {
             return None;

@@ -55,11 +55,12 @@ pub async fn finish(leader: Rc<Leader>, Finish { txn, outcome }: Finish) {
 fn note_owned_rows(leader: &Leader, participant: &Participant, at: Timestamp) {
     let (locks, txn) = (leader.locks.borrow(), participant.txn);
     // The log, a spill and a blanket do not say how each written row was locked.
-    if txn.start() <= leader.lease.inherited
-        || leader.has_spilled(txn)
-        || locks.fingerprints.contains_key(&txn)
-    {
+    if txn.start() <= leader.lease.inherited {
         leader.owners.note_unknown(at);
+    } else if leader.has_spilled(txn) || locks.fingerprints.contains_key(&txn) {
+        for table in participant.owned_tables.borrow().iter() {
+            leader.owners.note_unknown_in(*table, at);
+        }
     }
     for key in participant.keys.borrow().iter() {
         let held = locks.held(txn, key);

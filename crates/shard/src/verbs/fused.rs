@@ -35,7 +35,7 @@ pub async fn fused(
         // An earlier copy has made the changes, perhaps at the leader that handed over to this one.
         Some(earlier) => {
             let (stay, writes) = (earlier.stay.get(), 1);
-            let written = earlier.last_write.borrow().written();
+            let written = earlier.last_write.borrow().written()?;
             (Progress { stay, writes }, written)
         }
         None => write_rows(&leader, write, IfLocked::Refuse).await?,

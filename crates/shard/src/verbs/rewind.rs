@@ -85,6 +85,8 @@ async fn retrace(
     participant: &Rc<Participant>,
     to: Savepoint,
 ) -> Result<(), Refusal> {
+    // A spill may come before the notes on those rows are reached, and needs a write for each.
+    leader.locks.borrow_mut().release_unwritten(participant);
     loop {
         leader.spill_fingerprints(participant).await?;
         leader.spill_if_large(participant).await?;

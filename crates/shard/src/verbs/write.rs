@@ -79,7 +79,7 @@ pub async fn write_rows(
     match outcome {
         Ok(()) => {
             participant.conclude(Course::Done);
-            Ok((progress, participant.last_write.borrow().written()))
+            Ok((progress, participant.last_write.borrow().written()?))
         }
         // A rewind has given up on this write, and the transaction may since have prepared.
         Err(refusal)
@@ -161,6 +161,7 @@ pub(super) async fn first_answer(
     copy: Progress,
 ) -> Result<Vec<Written>, Refusal> {
     participant.copies.update(|copies| copies + 1);
+    participant.answered_sweeps.set(0);
     participant.changed.notify();
     let copies = participant.copies.get();
     let answer = || {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures_lite::future::zip;
 use node::Settings;
-use shard::protocol::Refusal;
+use shard::protocol::{Mode, Refusal};
 use simhost::Fate;
 
 use crate::stage::*;
@@ -461,5 +461,100 @@ fn a_deadlock_through_either_of_two_blankets_is_broken_in_time() {
             write.await.unwrap();
             writer.run("ROLLBACK").await.unwrap();
         }
+    });
+}
+
+#[test]
+fn a_rollback_that_must_spill_first_minds_the_row_at_which_its_statement_failed() {
+    let mut settings = Settings::default();
+    settings.shard.max_unspilled_bytes = 120_000;
+    tell_with(settings, &[], async |bank| {
+        let table = "CREATE TABLE t (tenant bigint, id int, body text, PRIMARY KEY (tenant, id))";
+        let insert = |id, width| format!("INSERT INTO t VALUES (bob, {id}, repeat('a', {width}))");
+        let mut teller = bank.teller().await;
+        teller.run(table).await.unwrap();
+        teller.run(&insert(1, 0)).await.unwrap();
+        let mut writer = bank.holder(&insert(2, 100_000)).await;
+        let _crowd = bank.holder(&insert(3, 50_000)).await;
+        writer.run("SAVEPOINT s").await.unwrap();
+        assert_eq!(state(writer.run(&insert(1, 0)).await), "23505");
+        writer.run("ROLLBACK TO s; COMMIT").await.unwrap();
+        let ids = teller.run("SELECT id FROM t ORDER BY id").await.unwrap();
+        assert_eq!(ids.integers(), [[1], [2]]);
+    });
+}
+
+#[test]
+fn those_who_wait_for_a_spilled_row_do_not_have_it_read_for_each_report() {
+    tell_large(&[], async |bank| {
+        let mut writer = spilled_transfer(bank).await;
+        let mut waiter = bank.holder("SELECT").await;
+        let addition = bank.stalled(SECOND / 2, waiter.add(Bob, 1)).await;
+        let leader = bank.leader(Bob);
+        let before = leader.drive().store_reads();
+        bank.sim.sleep(SECOND).await;
+        let reads = leader.drive().store_reads() - before;
+        assert!(reads < 20, "{reads} reads");
+        writer.run("COMMIT").await.unwrap();
+        addition.await.unwrap();
+    });
+}
+
+#[test]
+fn a_spilled_marker_does_not_hide_that_a_row_was_replaced_before() {
+    tell_large(&[], async |bank| {
+        let declare = "DECLARE c CURSOR FOR SELECT id FROM accounts WHERE id = bob FOR UPDATE";
+        let mut cursor = bank.holder(declare).await;
+        bank.holder(REPLACE).await.run("COMMIT").await.unwrap();
+        let _next_replacer = bank.holder(REPLACE).await;
+        bank.sim.sleep(SECOND).await;
+        let rows = bank.promptly(cursor.run("FETCH c")).await.unwrap();
+        assert!(rows.rows.is_empty());
+    });
+}
+
+#[test]
+fn a_handover_leaves_out_large_answers_that_were_given_long_ago() {
+    let mut settings = Settings::default();
+    settings.shard.max_note_bytes = 300_000;
+    tell_with(settings, &[], async |bank| {
+        let table = "CREATE TABLE t (tenant bigint, id int, body text, PRIMARY KEY (tenant, id)); \
+                     INSERT INTO t VALUES (bob, 0, repeat('a', 200000))";
+        bank.teller().await.run(table).await.unwrap();
+        let share = "SELECT id FROM t WHERE tenant = bob AND id = 0 FOR SHARE";
+        let mut sharers = Vec::new();
+        for _ in 0..20 {
+            sharers.push(bank.holder(share).await);
+        }
+        bank.sim.sleep(2 * SECOND).await;
+        let sent_bytes = Rc::new(Cell::new(0));
+        let counter = sent_bytes.clone();
+        bank.cluster.network.intercept(move |frame| {
+            counter.update(|bytes| bytes + frame.bytes.len());
+            Fate::Deliver
+        });
+        bank.hand_over(bank.group(Bob)).await;
+        assert!(sent_bytes.get() < 1_000_000, "{sent_bytes:?}");
+        for (id, sharer) in (1..).zip(&mut sharers) {
+            let insert = format!("INSERT INTO t VALUES (bob, {id}, ''); COMMIT");
+            sharer.run(&insert).await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_write_whose_answer_was_left_out_is_not_made_again() {
+    let mut settings = Settings::default();
+    settings.shard.max_note_bytes = 1;
+    tell_with(settings, &[], async |bank| {
+        let locker = bank.begin().await;
+        let lock = || locker.lock(Bob, Mode::Update);
+        let (first, copy) = (lock(), lock());
+        locker.send(Bob, first).await.unwrap();
+        bank.sim.sleep(2 * SECOND).await;
+        bank.hand_over(bank.group(Bob)).await;
+        let answer = locker.send(Bob, copy).await;
+        assert!(matches!(answer, Err(Refusal::LocksLost)), "{answer:?}");
+        locker.prepare(Bob).await.unwrap();
     });
 }

@@ -1,6 +1,8 @@
 //! A cursor that locks rows, while its own transaction changes them.
 
-use crate::pair::tell;
+use node::Settings;
+
+use crate::pair::{tell, tell_with};
 
 const TABLE: &str = "CREATE TABLE t (id int PRIMARY KEY, n int)";
 const ROWS: &str = "INSERT INTO t SELECT g, 0 FROM generate_series(1, 4) g";
@@ -61,4 +63,32 @@ fn a_cursor_that_had_to_lock_ahead_never_gives_a_row_that_has_since_changed() {
         assert_eq!(pair.first("FETCH c").await, "3 0 2");
         assert_eq!(pair.first("FETCH c").await, "0A000");
     });
+}
+
+#[test]
+fn a_cursor_that_shares_keys_goes_on_past_a_large_update_of_other_columns() {
+    let schema = format!("{TABLE}; {ROWS}; CREATE INDEX ON t (n)");
+    let mut settings = Settings::default();
+    settings.shard.spill_bytes = 1;
+    tell_with(settings, &schema, async |pair| {
+        let declare = "BEGIN; DECLARE c CURSOR FOR SELECT * FROM t ORDER BY id FOR KEY SHARE";
+        pair.first(declare).await;
+        assert_eq!(pair.first("FETCH c").await, "1 0");
+        pair.second("UPDATE t SET n = 1").await;
+        assert_eq!(pair.first("FETCH ALL c").await, "2 0 3 0 4 0");
+    });
+}
+
+#[test]
+fn it_still_judges_a_row_that_a_large_transaction_had_to_itself() {
+    for max_note_bytes in [1 << 20, 1] {
+        let mut settings = Settings::default();
+        (settings.shard.spill_bytes, settings.shard.max_note_bytes) = (1, max_note_bytes);
+        tell_with(settings, &format!("{TABLE}; {ROWS}"), async |pair| {
+            let owning = "BEGIN; SELECT FROM t WHERE id = 2 FOR UPDATE; UPDATE t SET n = 1";
+            pair.first(owning).await;
+            let sharing = "SELECT n FROM t WHERE id = 2 FOR KEY SHARE";
+            assert_eq!(pair.waiting(sharing, "COMMIT").await, "1");
+        });
+    }
 }

@@ -99,6 +99,7 @@ impl Portals {
                     } => source,
                 }
             }
+            Some(Statement::CopyOut(_)) => return None,
             _ => statement,
         };
         statement.description.columns.as_deref()

@@ -42,6 +42,27 @@ fn an_error_undoes_its_pipeline_and_skips_to_the_sync() {
 }
 
 #[test]
+fn a_failed_parse_takes_back_an_index_that_came_before_it() {
+    let server = Server::shared();
+    let mut client = server.with_accounts("unindexed");
+    let create = "CREATE INDEX unindexed_balance ON unindexed (balance)";
+    client.statement(create).parse("", "SELECT missing");
+    assert_eq!(client.sync().outcomes(), "CREATE INDEX, ERROR 42703, idle");
+    assert_eq!(client.query(create), "CREATE INDEX, idle");
+}
+
+#[test]
+fn a_copy_is_described_as_having_no_rows() {
+    let server = Server::shared();
+    let mut client = server.connect();
+    client.parse("", "COPY (SELECT 1) TO STDOUT");
+    assert_eq!(
+        client.describe_statement("").sync().replies(),
+        "parsed, takes [], no rows, idle"
+    );
+}
+
+#[test]
 fn a_write_that_fails_returns_no_rows() {
     let server = Server::shared();
     let mut client = server.connect();

@@ -110,9 +110,11 @@ impl Planner {
             || conditions.iter().any(has_subquery);
         let (guard, mut filter) = (all_of(guards), all_of(conditions));
         let mut assignments = changing.assignments.clone();
-        let is_structural = |it: &Assignment| target.is_structural(it.column);
+        // A subquery with effects must not run unless there is a row to change.
+        let stays_here =
+            |it: &Assignment| target.is_structural(it.column) || self.must_run(&it.value);
         let needs_session = assignments.is_some() && !table.row_rules.are_pure();
-        if is_joined || needs_session || assignments.iter().flatten().any(is_structural) {
+        if is_joined || needs_session || assignments.iter().flatten().any(stays_here) {
             return Ok(None);
         }
         let mut hoisted = Vec::new();

@@ -91,9 +91,12 @@ fn each_planted_bug_fails_the_story_that_is_about_it() {
     // These need a whole node, and stories of whole clusters catch them.
     bugs.retain(|bug| {
         ![
+            "commit-below-a-later-version",
             "compute-on-the-serving-thread",
             "finish-unwanted-jobs",
+            "hear-of-no-generation",
             "salvage-and-await-the-lost",
+            "take-admission-on-trust",
             "testify-from-an-old-disk",
         ]
         .contains(bug)

@@ -5,7 +5,7 @@
 //! have changed, so one that locks all that it reads never has a conflict. But a lock is lost with its
 //! shard's leader, so the shards are also asked whether the transaction still holds its locks.
 //!
-//! To draw from a sequence is to read it. If another has drawn since, the transaction could not have
+//! A draw from a sequence may be noted too. If another has drawn since, the transaction could not have
 //! had its numbers by beginning now, and they would be below those of a commit that it follows.
 
 use std::mem;

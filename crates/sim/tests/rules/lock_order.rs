@@ -180,10 +180,41 @@ fn a_snapshot_still_moves_at_repeatable_read_if_nobody_else_has_drawn() {
     tell(async |bank| {
         let (mut first, mut second) = (bank.teller().await, with_events(bank, &[]).await);
         let post = "INSERT INTO events (writer) VALUES (2)";
-        second.run(&format!("BEGIN; {post}; {post}")).await.unwrap();
+        let posts = format!("BEGIN ISOLATION LEVEL REPEATABLE READ; {post}; {post}");
+        second.run(&posts).await.unwrap();
         first.run(PAY_BOB).await.unwrap();
         second.run(&format!("{PAY_BOB}; COMMIT")).await.unwrap();
     });
+}
+
+/// PostgreSQL refuses none of those that name no level, and all of the others.
+#[test]
+fn a_numbered_insert_is_no_cause_of_a_conflict_for_a_client_that_names_no_level() {
+    let name = "SET default_transaction_isolation = 'repeatable read'";
+    let unname = format!("{name}; RESET default_transaction_isolation");
+    let chain = "BEGIN ISOLATION LEVEL REPEATABLE READ; COMMIT AND CHAIN";
+    for (setting, begin, is_named) in [
+        ("SELECT", "BEGIN", false),
+        ("SELECT", "BEGIN; COMMIT AND CHAIN", false),
+        (&format!("{chain}; COMMIT"), "BEGIN", false),
+        (&unname, "BEGIN", false),
+        (name, "BEGIN", true),
+        ("SELECT", chain, true),
+    ] {
+        tell(async |bank| {
+            let (mut first, mut second) = (bank.teller().await, with_events(bank, &[]).await);
+            let post = "INSERT INTO events (writer) VALUES (2)";
+            for sql in [setting, begin, post] {
+                second.run(sql).await.unwrap();
+            }
+            first.run(&format!("{post}; {PAY_BOB}")).await.unwrap();
+            let outcome = second.run(&format!("{PAY_BOB}; COMMIT")).await;
+            match is_named {
+                true => assert_eq!(state(outcome), "40001", "{setting}; {begin}"),
+                false => _ = outcome.unwrap(),
+            }
+        });
+    }
 }
 
 #[test]

@@ -96,11 +96,13 @@ impl Session {
     /// Opens a block with the modes of the one that has just ended.
     pub fn chain(&mut self) -> Result<(), SqlError> {
         let variables = &self.caller.variables;
-        let modes = [
-            TransactionMode::Isolation(variables.isolation()),
-            TransactionMode::Access(variables.access()),
-        ];
+        let (level, access) = (variables.isolation(), variables.access());
+        let is_named = variables.named_isolation().is_some();
         self.open_implicit_block();
+        let mut modes = vec![TransactionMode::Access(access)];
+        if is_named || level != self.caller.variables.isolation() {
+            modes.push(TransactionMode::Isolation(level));
+        }
         self.begin(&modes)
     }
 

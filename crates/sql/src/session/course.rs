@@ -149,10 +149,10 @@ impl Course {
             return Err(Failure::needs_snapshot());
         }
         let (level, draws) = (
-            invocation.caller.variables.isolation(),
+            invocation.caller.variables.named_isolation(),
             &invocation.caller.draws,
         );
-        if level == IsolationLevel::RepeatableRead
+        if level == Some(IsolationLevel::RepeatableRead)
             && !draws.borrow().is_empty()
             && transaction.gathered().is_some_and(Blind::takes_a_turn)
         {

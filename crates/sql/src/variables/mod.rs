@@ -58,6 +58,8 @@ struct Values {
     timeouts: Timeouts,
     /// Those with which a block begins. `None` until any variable is set.
     modes: Option<(Access, IsolationLevel)>,
+    /// Whether the level among them was asked for.
+    is_isolation_named: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -115,6 +117,7 @@ impl Values {
             idle_session: timeout(&table::IDLE_SESSION_TIMEOUT),
             idle_in_transaction: timeout(&table::IDLE_IN_TRANSACTION_TIMEOUT),
         };
+        self.is_isolation_named |= name == DEFAULT_ISOLATION.name;
         self.modes = Some((
             rule::access(self.get(&DEFAULT_READ_ONLY)),
             rule::isolation(self.get(&DEFAULT_ISOLATION)),
@@ -164,6 +167,7 @@ pub struct Variables {
     /// The open block's. Meaningless while idle.
     access: Cell<Access>,
     isolation: Cell<IsolationLevel>,
+    is_isolation_named: Cell<bool>,
 }
 
 impl Variables {
@@ -176,6 +180,7 @@ impl Variables {
             current: values.into(),
             access: Access::ReadWrite.into(),
             isolation: IsolationLevel::RepeatableRead.into(),
+            is_isolation_named: Cell::default(),
         }
     }
 
@@ -283,6 +288,12 @@ impl Variables {
         self.isolation.get()
     }
 
+    /// The open block's level, if its client asked for one. A client that asked for none may have
+    /// been written for PostgreSQL's default, which is READ COMMITTED.
+    pub fn named_isolation(&self) -> Option<IsolationLevel> {
+        self.is_isolation_named.get().then(|| self.isolation())
+    }
+
     fn default_isolation(&self) -> IsolationLevel {
         (self.current.borrow().modes).map_or(IsolationLevel::RepeatableRead, |(_, level)| level)
     }
@@ -315,6 +326,7 @@ impl Variables {
             Some(variable) => self.initial.get(variable),
             None => (self.initial.texts.get(&*name.to_ascii_lowercase())).map_or("", |text| text),
         };
+        let is_reset = text.is_none();
         let (name, text) = accept(name, text.unwrap_or(initial))?;
         if name == READ_ONLY.name {
             return self.set_access(rule::access(&text), moment);
@@ -322,13 +334,21 @@ impl Variables {
         if name == ISOLATION.name {
             return self.set_isolation(rule::isolation(&text), moment);
         }
+        let set_in = |values: &mut Rc<Values>| {
+            let values = Rc::make_mut(values);
+            values.set(&name, &text)?;
+            if is_reset && name == DEFAULT_ISOLATION.name {
+                values.is_isolation_named = self.initial.is_isolation_named;
+            }
+            Ok(())
+        };
         if scope == SetScope::Session {
-            Rc::make_mut(&mut self.lasting.borrow_mut()).set(&name, &text)?;
+            set_in(&mut self.lasting.borrow_mut())?;
         } else if !self.lasting.borrow().texts.contains_key(&*name) && table::is_custom(&name) {
             // As in PostgreSQL, the variable outlives its value.
             Rc::make_mut(&mut self.lasting.borrow_mut()).set(&name, "")?;
         }
-        Rc::make_mut(&mut self.current.borrow_mut()).set(&name, &text)
+        set_in(&mut self.current.borrow_mut())
     }
 
     fn set_access(&self, access: Access, moment: Moment) -> Result<(), SqlError> {
@@ -347,6 +367,7 @@ impl Variables {
             return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
         }
         self.isolation.set(level);
+        self.is_isolation_named.set(true);
         Ok(())
     }
 
@@ -381,6 +402,7 @@ impl Variables {
     pub fn open_block(&mut self) {
         self.access.set(self.default_access());
         self.isolation.set(self.default_isolation());
+        (self.is_isolation_named).set(self.current.get_mut().is_isolation_named);
     }
 
     pub fn commit(&mut self) {

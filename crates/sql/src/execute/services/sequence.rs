@@ -181,8 +181,11 @@ impl Services<'_> {
                 _ => self.advance(sequence, wanted).await?,
             };
             (self.caller.draws.borrow_mut()).note(sequence, wanted, drawn);
-            // The numbers of a sequence that sessions cache are in no order anyway.
-            if let Some(reader) = self.reader.filter(|_| sequence.cache == 1) {
+            // The numbers of a sequence that sessions cache are in no order anyway. Nor does
+            // PostgreSQL keep them in the order of commits for a client that names no level.
+            let is_in_order =
+                sequence.cache == 1 && self.caller.variables.named_isolation().is_some();
+            if let Some(reader) = self.reader.filter(|_| is_in_order) {
                 reader.note_draw(counter(sequence), drawn);
             }
             run = Some(drawn);

@@ -21,10 +21,11 @@ the newer row as any lock does.
 - if the key feeds an outer join, or a changed column feeds a `LATERAL` item, since neither is worked out afresh;
 - if it is an `UPDATE` or a `DELETE` that the shards work out, or a `MERGE`;
 - or if it would otherwise show [half of a commit](bx-key-share-in-a-join.md). Only a later snapshot could help there, and a cursor may not take one.
+  That race is not rare where the same transactions keep changing both a locked row and a column that is only read.
   `FOR KEY SHARE` must also assume this of a commit that spans a change of leader, or of a [large one](bx-key-share-after-a-large-update.md) that deleted or locked `FOR UPDATE` in its table.
 
-**Test.** Of what is mended, `moved_rows::a_cursor_follows_a_row_to_its_new_key` and its neighbours. Of the rest, `./dev known-bugs a_locking_cursor`.
+**Test.** Of what is mended, `moved_rows::a_cursor_follows_a_row_to_its_new_key` and its neighbours. Of the rest, `./dev known-bugs a_locking_`.
 
 **Cost.** A marker holds a key and two hashes, where it was a tombstone. Those of earlier builds are read, and not followed. Rows that are held back reach the client later, and count against its coordinator's memory.
 
-**For users.** Run the transaction again on `40001`. Or keep primary keys unchanged, and let a locking cursor read only the tables that it locks.
+**For users.** Run the transaction again on `40001`. Or keep primary keys unchanged, let a locking cursor read no changing column of a table that it does not lock, and take a session's lock in a statement of its own.

@@ -30,6 +30,8 @@ pub struct Wait {
     pub holders: Vec<TxnId>,
     /// Whether those hold nothing yet, and are only ahead of it in a queue.
     pub is_deferring: bool,
+    /// Whether the waiter can give way without its client's knowing.
+    pub is_tentative: bool,
 }
 
 /// A waiter that must fail, if it still waits for this holder.
@@ -39,6 +41,8 @@ pub struct Victim {
     pub holder: TxnId,
     /// If so it does not fail, but goes ahead in its queue.
     pub is_deferring: bool,
+    /// If so it fails only if it is tentative still.
+    pub is_tentative: bool,
 }
 
 impl Wait {
@@ -50,18 +54,24 @@ impl Wait {
     }
 
     fn edges(&self, reporter: Reporter) -> impl Iterator<Item = Edge> {
-        let (waiter, is_deferring) = (self.waiter, self.is_deferring);
         (self.holders.iter()).map(move |&holder| Edge {
             reporter,
-            waiter,
+            waiter: self.waiter,
             holder,
-            is_deferring,
+            is_deferring: self.is_deferring,
+            is_tentative: self.is_tentative,
         })
     }
 
-    /// One that only defers counts as the youngest, since its cycle can be broken with no failure.
-    fn age(&self) -> (bool, TxnId, TxnId) {
-        (self.is_deferring, self.seniority, self.waiter)
+    /// One that only defers, or else is tentative, counts as the youngest, since its cycle can be
+    /// broken with no failure.
+    fn age(&self) -> (bool, bool, TxnId, TxnId) {
+        (
+            self.is_deferring,
+            self.is_tentative,
+            self.seniority,
+            self.waiter,
+        )
     }
 }
 
@@ -137,6 +147,7 @@ struct Edge {
     waiter: TxnId,
     holder: TxnId,
     is_deferring: bool,
+    is_tentative: bool,
 }
 
 /// A cycle that spans reporters.
@@ -210,6 +221,7 @@ impl Detector {
             waiter,
             holder,
             is_deferring,
+            is_tentative,
         } = cycle[0];
         let is_sure = cycle.iter().all(|edge| edge.reporter == reporter)
             || (self.suspicions.get(&waiter)).is_some_and(|it| it.awaited.is_empty())
@@ -220,6 +232,7 @@ impl Detector {
                 waiter,
                 holder,
                 is_deferring,
+                is_tentative,
             });
         }
         self.suspicions.entry(waiter).or_insert_with(|| {
@@ -278,6 +291,7 @@ mod tests {
             companions: Arc::default(),
             holders: vec![holder],
             is_deferring: false,
+            is_tentative: false,
         }];
         let report = |answers| Waits {
             reporter,
@@ -321,6 +335,7 @@ mod tests {
             companions: Arc::default(),
             holders: vec![holder],
             is_deferring: false,
+            is_tentative: false,
         });
         let report = Waits {
             reporter: Reporter::Shard(ShardId(0)),
@@ -335,6 +350,7 @@ mod tests {
                 waiter: rival,
                 holder: rerun,
                 is_deferring: false,
+                is_tentative: false,
             }]
         );
     }

@@ -74,6 +74,7 @@ impl Leader {
                 waiter: waiter.txn,
                 seniority: waiter.seniority.get(),
                 companions: waiter.companions.borrow().clone().unwrap_or_default(),
+                is_tentative: waiter.is_tentative.get(),
                 is_deferring: !ahead.is_empty(),
                 holders: [self.holders_against(waiter), ahead].concat(),
             }
@@ -136,6 +137,10 @@ impl Leader {
         let Some(waiter) = self.locks.borrow().participant(victim.waiter).cloned() else {
             return;
         };
+        if victim.is_tentative && !waiter.is_tentative.get() {
+            // It has given way already, at the word of another detector.
+            return;
+        }
         let holders = self.holders_against(&waiter);
         let mut locks = self.locks.borrow_mut();
         if victim.is_deferring {

@@ -31,6 +31,14 @@ fn the_fixed_seeds_pass_beside_migrations() {
 }
 
 #[test]
+fn the_fixed_seeds_pass_beside_locked_audits() {
+    assert_passes(&Search {
+        sideshow: Bill::named("locked-audits"),
+        ..Search::of(0..FIXED_SEEDS / 5)
+    });
+}
+
+#[test]
 fn the_faults_that_no_fixed_seed_draws_pass() {
     let repeats = [Fault::RepeatRequests, Fault::RepeatAcrossSplit];
     for fault in Fault::AMBUSHES.into_iter().chain(repeats) {

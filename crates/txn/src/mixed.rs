@@ -4,16 +4,22 @@
 //! else as of its snapshot. Its read is *torn* if one commit since then has changed rows of both kinds.
 //! So the shards are asked which commits changed the judged rows, and then, if there are any, whether
 //! one of those changed the rest. A commit that changed only one kind is seen whole, or not at all.
+//! Nor is the read torn if all the columns that it used of the rest are as they were, since it then
+//! shows just what it would have with a snapshot at the last of those commits.
 //!
 //! The snapshot also chooses which rows are locked. So a locking clause may show a commit's change to
 //! one row, and leave a *gap* where that commit inserted another, or made it match.
 
-use std::collections::BTreeSet;
+use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
+use std::ops::RangeInclusive;
 use std::rc::Rc;
 
-use base::{Key, SharedCell, Timestamp};
+use base::{Key, SharedCell, TableId, Timestamp};
 use bytes::Bytes;
+use futures_util::future::try_join;
+use value::{Padding, Selection, SqlError, row};
 
 use crate::notes::Notes;
 use crate::{Reader, TxnError};
@@ -22,6 +28,10 @@ use crate::{Reader, TxnError};
 const MAX_UNDATED: usize = 4096;
 /// With newer versions of more bytes than this, a gap is suspected without a look at them.
 const MAX_NEWER_BYTES: usize = 64 << 10;
+/// If the keys of the rows that were read and have changed take more than this, none is looked at.
+const MAX_CHANGED_BYTES: usize = 4 << 20;
+/// How many of those rows are compared at a time. Each may be very wide.
+const ROWS_COMPARED_AT_ONCE: usize = 8;
 
 pub struct MixedRead {
     /// Notes what it reads in `unchecked`.
@@ -50,6 +60,32 @@ struct State {
     /// The first of the newer versions that any lock has met, and the size of them all.
     newer: Vec<(Key, Bytes)>,
     newer_bytes: usize,
+    spans_searched: usize,
+    /// Any change counts, to a row of a store that is not here, such as an index.
+    uses: BTreeMap<TableId, Use>,
+    /// And to one of these tables, whose rows it has locked for KEY SHARE.
+    shared_tables: BTreeSet<TableId>,
+    /// Whether one commit has changed rows of both kinds.
+    is_suspect: bool,
+}
+
+/// What has been read of one table's rows.
+#[derive(Default)]
+struct Use {
+    padding: Padding,
+    columns: BTreeSet<usize>,
+}
+
+impl Use {
+    fn is_alike(&self, rows: [&Bytes; 2]) -> Result<bool, SqlError> {
+        let [old, new] = rows.map(|it| row::decode(&self.padding.fill(it)?));
+        let (old, new) = (old?, new?);
+        let is_alike = |&at: &usize| match (old.get(at), new.get(at)) {
+            (Some(old), Some(new)) => old.is_identical(new),
+            _ => false,
+        };
+        Ok(self.columns.iter().all(is_alike))
+    }
 }
 
 impl MixedRead {
@@ -74,9 +110,22 @@ impl MixedRead {
         &self.reader
     }
 
+    /// For each selection that is run over the rows of a table which that reads.
+    pub fn note_use(&self, table: TableId, selection: &Selection) {
+        let state = &mut *self.state.borrow_mut();
+        let used = state.uses.entry(table).or_default();
+        used.padding = selection.padding.clone();
+        selection.each_column(&mut |column| _ = used.columns.insert(column));
+    }
+
     /// For a search whose rows will all be locked.
     pub fn searcher(&self) -> &Reader {
         &self.searcher
+    }
+
+    /// For each scan that is made with that.
+    pub fn note_search(&self) {
+        self.state.borrow_mut().spans_searched += 1;
     }
 
     pub fn note_newer(&self, key: &Key, row: &Bytes) {
@@ -88,7 +137,8 @@ impl MixedRead {
     }
 
     /// Whether a commit that has given a locked row other values has also changed anything where
-    /// rows were looked for. In a span, that may be only the same row.
+    /// rows were looked for. If there were several searches, that may be only the same row, which
+    /// another of them could now want.
     pub async fn may_have_gaps(&self) -> Result<bool, TxnError> {
         let newer_bytes = self.state.borrow().newer_bytes;
         if newer_bytes == 0 || self.searched.borrow().is_empty() {
@@ -101,13 +151,25 @@ impl MixedRead {
             self.state.borrow().newer.clone(),
             self.searched.borrow().clone(),
         );
-        newer.iter().for_each(|(key, _)| searched.remove_key(key));
+        let locked = BTreeSet::from_iter(newer.iter().map(|(key, _)| key.clone()));
+        locked.iter().for_each(|key| searched.remove_key(key));
         if searched.is_empty() {
             return Ok(false);
         }
         let changed = self.differing(newer, self.reader.snapshot()).await?;
         let commits = self.reader.commits_to(changed, self.reader.now().await?);
-        self.has_changed(searched, &commits.await?).await
+        let commits = commits.await?;
+        if let (Some(&first), Some(&last)) = (commits.first(), commits.last())
+            && self.state.borrow().spans_searched == 1
+        {
+            let Some(changed) = self.changed_among(searched, first..=last).await? else {
+                return Ok(true);
+            };
+            searched = Notes::default();
+            let others = changed.iter().filter(|key| !locked.contains(*key));
+            others.for_each(|key| searched.add_key(key));
+        }
+        self.has_changed(searched, &commits).await
     }
 
     /// For rows of which a version newer than the snapshot may have been judged.
@@ -120,9 +182,17 @@ impl MixedRead {
         }
     }
 
+    /// For a row whose snapshot's version was shown under KEY SHARE.
+    pub fn note_shared(&self, key: &Key) {
+        self.state.borrow_mut().shared_tables.insert(key.table());
+        self.reader.note_keys([key]);
+    }
+
     /// For the version of a judged row that was shown under KEY SHARE.
     pub fn note_unguarded(&self, key: &Key, row: &Bytes) {
-        (self.state.borrow_mut().unguarded).push((key.clone(), row.clone()));
+        let state = &mut *self.state.borrow_mut();
+        state.shared_tables.insert(key.table());
+        state.unguarded.push((key.clone(), row.clone()));
     }
 
     /// May be asked again as the statement goes on.
@@ -153,8 +223,68 @@ impl MixedRead {
             (newly_seen, checked.unwrap_or_default())
         };
         let seen = self.state.borrow().seen.clone();
-        Ok(self.has_changed(checked, &newly_seen).await?
-            || self.has_changed(unchecked, &seen).await?)
+        let was_suspect = self.state.borrow().is_suspect;
+        let is_suspect = was_suspect
+            || self.has_changed(checked, &newly_seen).await?
+            || self.has_changed(unchecked, &seen).await?;
+        self.state.borrow_mut().is_suspect = is_suspect;
+        match seen.last() {
+            Some(&last) if is_suspect => self.is_stale_at(last).await,
+            _ => Ok(false),
+        }
+    }
+
+    /// Whether anything that was used as of the snapshot is otherwise at `timestamp`.
+    ///
+    /// Every commit counts here. One that was seen may have had its change to a row undone by another,
+    /// and then that other has been seen in part.
+    async fn is_stale_at(&self, timestamp: Timestamp) -> Result<bool, TxnError> {
+        let reads = self.state.borrow().checked.clone();
+        let since = Timestamp(self.reader.snapshot().0 + 1);
+        let is_comparable = |key: &Key| {
+            let (state, table) = (self.state.borrow(), key.table());
+            state.uses.contains_key(&table) && !state.shared_tables.contains(&table)
+        };
+        let keys = self.changed_among(reads, since..=timestamp).await?;
+        let Some(keys) = keys.filter(|keys| keys.iter().all(is_comparable)) else {
+            return Ok(true);
+        };
+        let [before, after] = [self.reader.snapshot(), timestamp].map(|it| self.reader.later(it));
+        for keys in keys.chunks(ROWS_COMPARED_AT_ONCE) {
+            let (old, new) = try_join(before.get(keys), after.get(keys)).await?;
+            let uses = &self.state.borrow().uses;
+            for (key, rows) in keys.iter().zip(old.iter().zip(&new)) {
+                let is_alike = match rows {
+                    (Some(old), Some(new)) => uses[&key.table()].is_alike([old, new]),
+                    (old, new) => Ok(old == new),
+                };
+                if !is_alike.unwrap_or(false) {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// Those of `reads` that have changed in the time `between`. `None` if they are too many.
+    async fn changed_among(
+        &self,
+        reads: Notes,
+        between: RangeInclusive<Timestamp>,
+    ) -> Result<Option<Vec<Key>>, TxnError> {
+        let Some(reads) = reads.into_reads(Timestamp(between.start().0 - 1)) else {
+            return Ok(Some(Vec::new()));
+        };
+        let (changed, bytes) = (SharedCell::new(Vec::new()), Cell::new(0));
+        let note = |key: Key| {
+            bytes.update(|it| it + size_of::<Key>() + key.as_bytes().len());
+            if bytes.get() <= MAX_CHANGED_BYTES {
+                changed.borrow_mut().push(key);
+            }
+        };
+        let (router, txn) = (&self.reader.shared.router, self.reader.txn);
+        router.commits(txn, &reads, *between.end(), note).await?;
+        Ok((bytes.get() <= MAX_CHANGED_BYTES).then(|| changed.take()))
     }
 
     async fn date(&self, now: Timestamp) -> Result<(), TxnError> {
@@ -199,7 +329,7 @@ impl MixedRead {
         };
         let (router, txn) = (&self.reader.shared.router, self.reader.txn);
         Ok(!router
-            .commits(txn, &reads, last)
+            .commits(txn, &reads, last, drop)
             .await?
             .is_disjoint(commits))
     }

@@ -91,7 +91,7 @@ impl Reader {
         Ok(self
             .shared
             .router
-            .commits(self.txn, &reads, through)
+            .commits(self.txn, &reads, through, drop)
             .await?)
     }
 

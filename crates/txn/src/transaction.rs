@@ -404,6 +404,7 @@ impl Transaction {
             footing,
             predecessor: self.predecessor.as_ref().map(|(txn, _)| *txn),
             seniority: self.seniority,
+            is_tentative: self.savepoints.is_tentative,
             on_conflict: self.on_conflict_with(&changes),
             lock_timeout: self.lock_timeout,
             savepoints: self.savepoints.in_force(),

@@ -28,6 +28,17 @@ pub enum Output {
 }
 
 impl Selection {
+    /// Calls `visit` with each column of a row that it reads, once for each mention.
+    pub fn each_column(&self, visit: &mut impl FnMut(usize)) {
+        let (exprs, aggregates) = match &self.output {
+            Output::Rows { columns, .. } => (columns, &[][..]),
+            Output::Groups { keys, aggregates } => (keys, &aggregates[..]),
+        };
+        let aggregated = (aggregates.iter()).flat_map(|it| it.arguments.iter().chain(&it.filter));
+        let all = exprs.iter().chain(aggregated).chain(&self.filter);
+        all.for_each(|expr| expr.each_column(visit));
+    }
+
     /// About how much memory it takes at a shard.
     pub fn size_bytes(&self) -> usize {
         let sum = |exprs: &[Expr]| exprs.iter().map(Expr::size_bytes).sum::<usize>();

@@ -1,4 +1,4 @@
-"""READ COMMITTED and changed keys: journal/bugs/bx-too-late-to-begin-again.md."""
+"""READ COMMITTED statements that cannot begin again: journal/bugs/bx-too-late-to-begin-again.md."""
 
 from rig import case, expect, waiting
 
@@ -17,3 +17,28 @@ def a_locking_cursor_at_read_committed_follows_rows_that_swap_their_keys_and_cha
     holder("COMMIT")
     rows = fetched.result()
     expect(rows == [(2,)], f"the cursor gave {rows}")
+
+
+def half_locked(db, *statements):
+    """The sum that the last of `statements` gives, which locks one side of a transfer and reads the other."""
+    holder, waiter = db.session(0), db.session(1)
+    holder("CREATE TABLE t (id int PRIMARY KEY, n int)", "INSERT INTO t VALUES (1, 100), (2, 100)")
+    holder(READ_COMMITTED, "UPDATE t SET n = 90 WHERE id = 1", "UPDATE t SET n = 110 WHERE id = 2")
+    answer = waiting(waiter, READ_COMMITTED, "SELECT 1", *statements)
+    holder("COMMIT")
+    expect(answer.result() == [(200,)], f"the sum was {answer.result()}")
+
+
+SUM = "SELECT a.n + b.n FROM t a, t b WHERE a.id = 1 AND b.id = 2"
+
+
+@case("promise", control=False)
+def a_locking_cursor_at_read_committed_shows_all_of_a_transfer(db):
+    """It cannot begin again, and gets 40001. PostgreSQL shows half of the transfer."""
+    half_locked(db, f"DECLARE c CURSOR FOR {SUM} FOR UPDATE OF a", "FETCH ALL FROM c")
+
+
+@case("promise", control=False)
+def a_locking_query_that_takes_a_sessions_lock_shows_all_of_a_transfer(db):
+    """Nor can this."""
+    half_locked(db, f"{SUM} AND pg_try_advisory_lock(b.id) FOR UPDATE OF a")

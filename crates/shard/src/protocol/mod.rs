@@ -396,8 +396,8 @@ pub struct Commits {
 }
 
 impl Verb for Commits {
-    /// Their timestamps, and the key of a span from which it has yet to look.
-    type Answer = (Vec<Timestamp>, Option<Vec<u8>>);
+    /// Their timestamps, the rows that they changed, and the key of a span from which it has yet to look.
+    type Answer = (Vec<Timestamp>, Vec<Key>, Option<Vec<u8>>);
     const METHOD: Method = Method::Commits;
     const PATIENCE: Duration = Scan::PATIENCE;
     const IS_CANCELLABLE: bool = true;

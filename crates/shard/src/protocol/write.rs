@@ -21,6 +21,8 @@ pub struct Write {
     pub predecessor: Option<TxnId>,
     /// The first of its runs, by whose age it is judged in a deadlock.
     pub seniority: TxnId,
+    /// Whether it loses any deadlock, however old it is. Its statement then begins again, unseen.
+    pub is_tentative: bool,
     pub on_conflict: OnConflict,
     /// How long it may wait for any one lock.
     pub lock_timeout: Option<Duration>,

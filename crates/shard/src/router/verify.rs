@@ -45,12 +45,14 @@ impl Router {
         }
     }
 
-    /// The commits that have changed any of `reads`, up to and including `through`.
+    /// The commits that have changed any of `reads`, up to and including `through`. `on_changed` is
+    /// told of each row that they changed, perhaps more than once.
     pub async fn commits(
         &self,
         txn: TxnId,
         reads: &Reads,
         through: Timestamp,
+        on_changed: impl Fn(Key),
     ) -> Result<BTreeSet<Timestamp>, Refusal> {
         let list = async |(route, rows)| {
             let verb = Commits {
@@ -61,8 +63,9 @@ impl Router {
             };
             let (mut request, mut commits) = (ToShard { route, verb }, BTreeSet::new());
             loop {
-                let (more, rest) = self.call(&request).await?;
+                let (more, changed, rest) = self.call(&request).await?;
                 commits.extend(more);
+                changed.into_iter().for_each(&on_changed);
                 match (rest, &mut request.verb.rows) {
                     (Some(rest), Rows::Span(_, span)) => span.start = rest,
                     _ => return Ok(commits),

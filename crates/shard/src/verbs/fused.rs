@@ -24,6 +24,7 @@ pub async fn fused(
         footing: Footing::Blind,
         predecessor: None,
         seniority: txn,
+        is_tentative: false,
         on_conflict: OnConflict::Fail,
         lock_timeout: None,
         savepoints: None,

@@ -57,6 +57,7 @@ pub async fn write_rows(
         return Ok((progress, first_answer(&participant, progress).await?));
     }
     participant.seniority.set(request.seniority);
+    participant.is_tentative.set(request.is_tentative);
     participant.companions.replace(request.companions);
     (participant.is_standing).set(request.footing == Footing::Standing);
     let writer = Writer {

@@ -8,6 +8,7 @@ mod costly;
 mod definitions;
 mod hot_rows;
 mod isolation;
+mod locked_audits;
 mod locks;
 mod migrations;
 mod payments;
@@ -48,6 +49,7 @@ pub const BILLS: &[Bill] = &[
     hot_rows::HOT_ROWS,
     payments::PAYMENTS,
     migrations::MIGRATIONS,
+    locked_audits::LOCKED_AUDITS,
 ];
 
 /// How a sideshow is named and made.

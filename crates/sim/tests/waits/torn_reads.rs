@@ -16,7 +16,7 @@ const HOLD: &str = "BEGIN; SELECT FROM t WHERE id = 1 FOR UPDATE";
 const TRANSFER: &str = "UPDATE t SET n = n - 10 WHERE id = 1; UPDATE t SET n = n + 10 WHERE id = 2";
 
 /// Each waits for account 1, and gives the sum of both.
-const AUDITS: [&str; 15] = [
+const AUDITS: [&str; 16] = [
     "SELECT sum(n) FROM (SELECT n FROM t ORDER BY id FOR SHARE) t",
     "SELECT a.n + b.n FROM t a, t b WHERE a.id = 1 AND b.id = 2 FOR KEY SHARE",
     "SELECT a.n + b.n FROM t a, t b WHERE a.id = 2 AND b.id = 1 FOR KEY SHARE",
@@ -36,6 +36,8 @@ const AUDITS: [&str; 15] = [
      ON CONFLICT (id) DO UPDATE SET total = t.n + excluded.n RETURNING total",
     "MERGE INTO t USING t b ON t.id = 1 AND b.id = 2 WHEN MATCHED THEN UPDATE SET total = t.n + b.n; \
      SELECT total FROM t WHERE id = 1",
+    "CREATE TABLE audit AS \
+     SELECT a.n + b.n AS total FROM t a, t b WHERE a.id = 1 AND b.id = 2 FOR UPDATE OF a; TABLE audit",
 ];
 
 #[test]
@@ -86,6 +88,31 @@ fn a_locking_query_leaves_out_no_account_that_the_transfer_opened_or_made_match(
     }
 }
 
+/// To begin again would give up its place in the queue, and draw a second number.
+#[test]
+fn it_does_not_begin_again_for_changes_to_its_own_rows() {
+    tell(SCHEMA, async |pair| {
+        pair.first("CREATE SEQUENCE s").await;
+        pair.first(HOLD).await;
+        pair.second("BEGIN; SELECT 1").await;
+        let audit = "SELECT n, nextval('s') FROM (SELECT n FROM t ORDER BY id FOR UPDATE) t";
+        let transfer = format!("{TRANSFER}; COMMIT");
+        assert_eq!(pair.waiting(audit, &transfer).await, "90 1 110 2");
+    });
+}
+
+#[test]
+fn but_it_does_for_a_row_that_goes_from_one_of_its_searches_to_another() {
+    tell(SCHEMA, async |pair| {
+        pair.first(HOLD).await;
+        pair.second("BEGIN; SELECT 1").await;
+        let audit = "SELECT sum((SELECT sum(n) FROM (SELECT n FROM t WHERE total = g FOR SHARE) t)) \
+                     FROM generate_series(0, 1) g";
+        let change = "UPDATE t SET total = 1 WHERE id = 1; COMMIT";
+        assert_eq!(pair.waiting(audit, change).await, "200");
+    });
+}
+
 /// It would otherwise begin again, and choose another row, as often as a rival got there first.
 #[test]
 fn a_subquery_that_only_chooses_the_rows_keeps_to_the_snapshot() {
@@ -133,6 +160,69 @@ fn a_hot_row_starves_none_of_them() {
     }
 }
 
+/// Each takes the advisory lock and then the row, so none may be told of a deadlock.
+#[test]
+fn one_that_begins_again_takes_its_advisory_lock_before_its_rows() {
+    tell(SCHEMA, async |pair| {
+        let (cluster, is_over) = (pair.cluster, Cell::new(false));
+        let writer = async || {
+            let mut client = cluster.connect(0).await.unwrap();
+            while !is_over.get() {
+                for step in [
+                    "BEGIN ISOLATION LEVEL READ COMMITTED",
+                    "SELECT pg_advisory_xact_lock(7), pg_sleep(0.02)",
+                    TRANSFER,
+                    "COMMIT",
+                ] {
+                    client.execute(step).await.unwrap();
+                }
+            }
+        };
+        let auditor = async {
+            pair.second("BEGIN; SELECT pg_sleep(0.2)").await;
+            let audit = "SELECT n + (SELECT n FROM t WHERE id = 2) FROM t \
+                         WHERE id = 1 AND (SELECT pg_advisory_xact_lock(7)) IS NOT NULL FOR UPDATE";
+            assert_eq!(pair.second(audit).await, "200");
+            is_over.set(true);
+            pair.second("ROLLBACK").await;
+        };
+        zip(auditor, zip(writer(), writer())).await;
+    });
+}
+
+/// All lock in the order of the keys. But a row that has come to match lies before those that a
+/// statement takes again, so that statement must give way, unseen, though it is the older.
+#[test]
+fn locks_that_are_taken_again_fail_nobody_with_a_deadlock() {
+    tell(SCHEMA, async |pair| {
+        let cluster = pair.cluster;
+        pair.first("INSERT INTO t SELECT g, 0, g % 2 FROM generate_series(3, 8) g")
+            .await;
+        let client = async |statements: &dyn Fn(usize) -> String| {
+            let mut client = cluster.connect(0).await.unwrap();
+            for round in 0..40 {
+                let begin = "BEGIN ISOLATION LEVEL READ COMMITTED; SELECT 1";
+                for step in [begin, &statements(round), "COMMIT"] {
+                    client.execute(step).await.unwrap();
+                }
+            }
+        };
+        let toggle = |stride: usize| {
+            move |round: usize| {
+                let ids = format!("{}, {}", 1 + round % 4, 5 + round * stride % 4);
+                format!(
+                    "SELECT FROM t WHERE id IN ({ids}) ORDER BY id FOR UPDATE; \
+                     UPDATE t SET total = 1 - total WHERE id IN ({ids})"
+                )
+            }
+        };
+        let audit = |_| "SELECT * FROM t WHERE total = 1 ORDER BY id FOR UPDATE".to_owned();
+        let (one, two, three) = (toggle(1), toggle(2), toggle(3));
+        let writers = zip(client(&one), zip(client(&two), client(&three)));
+        zip(writers, zip(client(&audit), client(&audit))).await;
+    });
+}
+
 #[test]
 fn nor_a_change_that_passes_it_over() {
     tell(SCHEMA, async |pair| {
@@ -167,6 +257,49 @@ fn a_cursor_goes_on_past_commits_that_it_sees_whole_or_not_at_all() {
         assert_eq!(pair.second("FETCH c").await, "90 0");
         assert_eq!(pair.second("FETCH c").await, "110 0");
     });
+}
+
+/// Such statements cannot begin again, and have no need to.
+#[test]
+fn a_change_to_a_column_that_was_not_read_tears_nothing() {
+    let cursor = |query| format!("DECLARE c CURSOR FOR {query}; FETCH ALL c");
+    for audit in [
+        cursor("SELECT a.n + b.total FROM t a, t b WHERE a.id = 1 AND b.id = 2 FOR UPDATE OF a"),
+        cursor("SELECT n + (SELECT sum(total) FROM t) FROM t WHERE id = 1 FOR UPDATE"),
+        cursor(
+            "SELECT a.n FROM t a JOIN t b ON b.total = a.total \
+             WHERE a.id = 1 AND b.name = 'b' FOR SHARE OF a",
+        ),
+        "SELECT a.n + b.total FROM t a, t b \
+         WHERE a.id = 1 AND b.id = 2 AND pg_try_advisory_lock(b.id) FOR UPDATE OF a"
+            .to_owned(),
+    ] {
+        tell(SCHEMA, async |pair| {
+            pair.first(HOLD).await;
+            pair.second("BEGIN; SELECT 1").await;
+            let transfer = format!("{TRANSFER}; COMMIT");
+            assert_eq!(pair.waiting(&audit, &transfer).await, "90", "{audit}");
+        });
+    }
+}
+
+/// Account 2 ends as it was, but the cursor would show the first transfer without the second's credit.
+#[test]
+fn a_change_that_another_commit_has_undone_still_does() {
+    let onward = "UPDATE t SET n = n - 10 WHERE id = 2; UPDATE other SET n = 10";
+    for commits in [[TRANSFER, onward], [onward, TRANSFER]] {
+        tell(SCHEMA, async |pair| {
+            pair.second(
+                "BEGIN; DECLARE c CURSOR FOR SELECT a.n + b.n + other.n FROM t a, t b, other \
+                 WHERE a.id = 1 AND b.id = 2 FOR UPDATE OF a",
+            )
+            .await;
+            for commit in commits {
+                pair.first(commit).await;
+            }
+            assert_eq!(pair.second("FETCH c").await, "40001");
+        });
+    }
 }
 
 #[test]

@@ -9,8 +9,9 @@
 use std::rc::Rc;
 use std::sync::Arc;
 
-use syntax::ast::Motion;
-use txn::Isolation;
+use syntax::ast::definition::Command;
+use syntax::ast::{Motion, Statement};
+use txn::{Isolation, TxnError};
 use value::{SqlError, Value, row};
 
 use super::{Cursor, Session};
@@ -93,7 +94,8 @@ impl Session {
     ) -> Result<T, Failure> {
         let mut sink = Holding { sink, held: None };
         let plan = self.admitted_plan(statement, parameters).await?;
-        if !plan.0.annex.follows_rows || self.isolation() != Isolation::ReadCommitted {
+        let may_follow_rows = plan.0.annex.follows_rows || fills_a_table(statement.0.statement());
+        if !may_follow_rows || self.isolation() != Isolation::ReadCommitted {
             return run(self, plan, &mut sink).await;
         }
 
@@ -107,7 +109,7 @@ impl Session {
         let attempt = Attempt::first(txn);
         sink.held = Some(self.hold_results(attempt));
         let mut outcome = run(self, plan, &mut sink).await;
-        // A lock that is taken again may no longer be wanted, so it may be the cause of a deadlock.
+        // A lock that is taken again may be unwanted or out of order, and so the cause of a deadlock.
         let mut has_retaken = false;
         for _ in 0..MAX_RESTARTS {
             let is_conflict = match outcome.as_ref().err().map(|it| it.cause) {
@@ -120,7 +122,11 @@ impl Session {
             let Some(Results { attempt, .. }) = sink.held.take_if(|_| may_restart) else {
                 break;
             };
-            if txn.roll_back_to(depth).await.is_err() {
+            if let Err(error) = txn.roll_back_to(depth).await {
+                // The client is told of a node that has failed, and not of a race that it would have won.
+                if matches!(error, TxnError::Interrupted(_)) {
+                    outcome = Err(error.into());
+                }
                 break;
             }
 
@@ -160,6 +166,12 @@ impl Session {
             max_bytes: memory.limit_bytes() / HOLDINGS_IN_MEMORY,
         }
     }
+}
+
+/// The query of such a statement is planned only once it runs.
+fn fills_a_table(statement: &Statement) -> bool {
+    matches!(statement, Statement::Definition(it)
+        if matches!(&it.command, Command::CreateTable(it) if it.source.is_some()))
 }
 
 impl<S: RowSink> Holding<'_, S> {

@@ -219,6 +219,13 @@ impl Expr {
         matches!(self, Self::Column(_)) || self.operands().iter().any(Self::reads_columns)
     }
 
+    pub(crate) fn each_column(&self, visit: &mut impl FnMut(usize)) {
+        match self {
+            Self::Column(column) => visit(*column),
+            _ => self.operands().iter().for_each(|it| it.each_column(visit)),
+        }
+    }
+
     /// Whether `test` holds for some operation in it.
     pub fn contains(&self, test: &impl Fn(Operation) -> bool) -> bool {
         let Self::Apply(operation, operands) = self else {

@@ -27,7 +27,7 @@ type Rest = Option<Vec<u8>>;
 pub async fn commits(
     leader: Rc<Leader>,
     request: Commits,
-) -> Result<(Vec<Timestamp>, Rest), Refusal> {
+) -> Result<(Vec<Timestamp>, Vec<Key>, Rest), Refusal> {
     let at = |snapshot| Caller {
         txn: request.txn,
         snapshot,
@@ -40,6 +40,7 @@ pub async fn commits(
             earlier: leader.sight(at(request.after)),
             later: leader.sight(at(request.through)),
             commits: BTreeSet::new(),
+            changed: BTreeSet::new(),
             rivals: Rivals::new(),
             too_many_at: None,
         };
@@ -56,7 +57,8 @@ pub async fn commits(
             is_later
         };
         if !(join_all(search.rivals.into_iter().map(is_later)).await).contains(&false) {
-            return Ok((Vec::from_iter(search.commits), rest));
+            let changed = Vec::from_iter(search.changed);
+            return Ok((Vec::from_iter(search.commits), changed, rest));
         }
     }
 }
@@ -67,6 +69,7 @@ struct Search {
     earlier: Sight,
     later: Sight,
     commits: BTreeSet<Timestamp>,
+    changed: BTreeSet<Key>,
     rivals: Rivals,
     too_many_at: Option<Key>,
 }
@@ -102,6 +105,13 @@ impl Search {
         Ok((search, leader.node.host.or_halt(rest).or(cut)))
     }
 
+    fn note(&mut self, key: &Key, commit: Timestamp) {
+        self.commits.insert(commit);
+        if !self.changed.contains(key) {
+            self.changed.insert(key.clone());
+        }
+    }
+
     fn pass_lock(&mut self, leader: &Leader, key: &Key) {
         let (locks, after) = (leader.locks.borrow(), self.earlier.snapshot);
         let mut through = self.reader.snapshot;
@@ -109,7 +119,7 @@ impl Search {
             .unstored(key, through)
             .filter(|it| it.committed > after)
         {
-            self.commits.insert(version.committed);
+            self.note(key, version.committed);
             through = Timestamp(version.committed.0 - 1);
         }
         let uncommitted = locks.get(key).and_then(|it| it.as_seen_by(self.reader));
@@ -123,8 +133,8 @@ impl Search {
             ..
         }) = uncommitted
         {
-            let added = committed.into_iter().map(|(at, _)| at);
-            (self.commits).extend(added.filter(|at| *at > self.earlier.snapshot));
+            let (added, after) = (committed.into_iter().map(|it| it.0), self.earlier.snapshot);
+            (added.filter(|at| *at > after)).for_each(|at| self.note(key, at));
             let rivals = prepared
                 .iter()
                 .map(|it| (it.writer, (it.home, key.clone())));
@@ -180,7 +190,7 @@ impl Search {
     ) -> Result<(), DiskError> {
         while !self.earlier.shows(stamp) && self.too_many_at.is_none() {
             if self.later.shows(stamp) {
-                self.commits.insert(self.earlier.commit_of(stamp));
+                self.note(key, self.earlier.commit_of(stamp));
             }
             self.pass_uncommitted(key, self.later.uncommitted(stamp, None));
             self.too_many_at = (self.commits.len() > MAX_COMMITS).then(|| key.clone());

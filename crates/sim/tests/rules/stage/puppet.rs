@@ -114,6 +114,7 @@ impl<'a> Puppet<'a> {
             footing: self.footing,
             predecessor: None,
             seniority: self.id,
+            is_tentative: false,
             on_conflict: OnConflict::Rerun,
             lock_timeout: None,
             savepoints: None,

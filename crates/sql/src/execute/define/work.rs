@@ -88,6 +88,7 @@ impl Executor {
             cx.store_rows(table, cx.evaluate(&values, &rows, &[]).await?)
                 .await?;
         }
+        cx.refuse_if_torn().await?;
         Ok(count)
     }
 }

@@ -30,8 +30,13 @@ impl Context<'_> {
         let is_done = match call.advice {
             Advice::LockForTransaction | Advice::TryForTransaction => {
                 let aim = Aim::Key;
-                let change = Change::Lock(Lock { mode, aim, if_held });
-                txn.write(vec![(key, change)]).await? != [Written::Skipped]
+                let lock = Lock { mode, aim, if_held };
+                let written = txn.write(vec![(key.clone(), Change::Lock(lock))]).await?;
+                let is_taken = written != [Written::Skipped];
+                if is_taken {
+                    self.note_advised(key, lock);
+                }
+                is_taken
             }
             Advice::Lock | Advice::Try => self.note(locks.lock(&txn, key, mode, if_held).await?),
             Advice::Unlock => self.note(locks.unlock(key, mode).await?),

@@ -89,6 +89,9 @@ impl Reading {
             return Ok(Feed::Keys(vec::IntoIter::default()));
         }
         self.parameters = cx.bind(&read.hoisted, &self.parameters).await?;
+        if read.access.storage == read.table.id {
+            cx.note_use(read.purpose, &read.table, &read.selection);
+        }
         let mut reach = read.access.reach(&self.parameters)?;
         if read.direction == Some(Direction::Descending) {
             reach.reverse();
@@ -160,7 +163,7 @@ fn scan(
     parameters: &Parameters,
     wanted: usize,
 ) -> Pages {
-    let reader = cx.reader(read.purpose);
+    let reader = cx.scanner(read.purpose);
     let scan = Scan {
         span: keys,
         slot,
@@ -207,6 +210,7 @@ impl Source for Fetching {
         let fetch = &self.fetch;
         if !std::mem::replace(&mut self.is_bound, true) {
             self.parameters = cx.bind(&fetch.hoisted, &self.parameters).await?;
+            cx.note_use(fetch.purpose, &fetch.table, &fetch.selection);
         }
         let key = |values: &Row| key::encode(fetch.table.id, &values[..fetch.table.key.len()]);
         let keys: Vec<_> = keys.iter().map(key).collect();

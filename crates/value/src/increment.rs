@@ -28,6 +28,15 @@ struct Term {
     amount: Value,
 }
 
+/// A row on which an addition to a numeric column comes to just its amount.
+struct Zeros;
+
+impl Columns for Zeros {
+    fn column(&self, _: usize) -> Result<Value, SqlError> {
+        Ok(Value::Numeric(0.into()))
+    }
+}
+
 /// The least and the most that each column of a row can come to.
 pub struct Bounds {
     low: Bytes,
@@ -78,7 +87,14 @@ impl Increment {
             if may_round && assignment.unfitted().evaluate(row, parameters).ok()? != new {
                 return None;
             }
-            let amount = Arithmetic::Subtract.apply(Type::BigInt, &new, &old).ok()?;
+            let amount = match new {
+                // A difference would have this version's scale, which an older one may lack.
+                Value::Numeric(_) if !may_round => {
+                    assignment.unfitted().evaluate(&Zeros, parameters)
+                }
+                _ => Arithmetic::Subtract.apply(Type::BigInt, &new, &old),
+            };
+            let amount = amount.ok()?;
             (!amount.is_null()).then_some(Term { column, amount })
         };
         let terms: Option<_> = mutation.assignments().iter().map(term).collect();

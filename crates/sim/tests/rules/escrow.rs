@@ -256,3 +256,22 @@ fn an_addition_passes_only_changes_to_reservable_columns() {
         });
     }
 }
+
+#[test]
+fn an_adder_is_not_shown_the_scale_of_an_addition_that_its_snapshot_lacks() {
+    tell(async |bank| {
+        let (mut adder, mut other) = (bank.teller().await, bank.teller().await);
+        let create = "CREATE TABLE pots (id int PRIMARY KEY, n numeric); \
+                      ALTER TABLE pots ALTER n SET (reservable = true); \
+                      INSERT INTO pots VALUES (1, 5)";
+        let shows = |text| format!("SELECT count(*) FROM pots WHERE n::text = '{text}'");
+        adder.run(create).await.unwrap();
+        adder.run("BEGIN; SELECT 1").await.unwrap();
+        other.run("UPDATE pots SET n = n + 0.001").await.unwrap();
+        let debit = "UPDATE pots SET n = n - 1.5 WHERE id = 1";
+        adder.run(debit).await.unwrap();
+        assert_eq!(adder.run(&shows("3.5")).await.unwrap().integers(), [[1]]);
+        adder.run("COMMIT").await.unwrap();
+        assert_eq!(adder.run(&shows("3.501")).await.unwrap().integers(), [[1]]);
+    });
+}

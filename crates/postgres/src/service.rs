@@ -1,6 +1,7 @@
 //! What a coordinator's connections share: the engine, and the list by which they are cancelled
 //! or dismissed.
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
 use std::future::poll_fn;
@@ -156,6 +157,7 @@ impl Service {
                 return Ok(Seat {
                     key,
                     cancellation,
+                    unreported: RefCell::default(),
                     seats,
                 });
             }
@@ -241,13 +243,15 @@ impl Seats {
 pub struct Seat {
     pub key: CancelKey,
     cancellation: Arc<Cancellation>,
+    /// A cancel or a timeout that stopped a statement whose answer was then taken back.
+    unreported: RefCell<Option<SqlError>>,
     seats: Arc<Seats>,
 }
 
 /// One waker is enough: only the connection's own task ever waits.
 #[derive(Default)]
 struct Cancellation {
-    is_requested: AtomicBool,
+    is_requested: Arc<AtomicBool>,
     login: Option<Login>,
     /// Its login has been revoked. All that it runs is cancelled, and it is then dismissed.
     is_expelled: AtomicBool,
@@ -260,10 +264,23 @@ impl Seat {
         self.cancellation
             .is_requested
             .store(false, Ordering::Relaxed);
+        self.unreported.take();
+    }
+
+    /// Is raised from when the client asks to cancel until a statement heeds that.
+    pub fn cancel_flag(&self) -> Arc<AtomicBool> {
+        self.cancellation.is_requested.clone()
+    }
+
+    /// Has the next statement of this batch stop with `error`, of which the client has not been told.
+    pub fn stop_again(&self, error: SqlError) {
+        self.unreported.replace(Some(error));
     }
 
     pub fn is_cancelled(&self) -> bool {
-        self.cancellation.is_requested.load(Ordering::SeqCst) || self.is_expelled()
+        self.cancellation.is_requested.load(Ordering::SeqCst)
+            || self.is_expelled()
+            || self.unreported.borrow().is_some()
     }
 
     fn is_expelled(&self) -> bool {
@@ -312,6 +329,9 @@ impl Seat {
             self.cancellation.waiter.register(context.waker());
             if self.is_expelled() {
                 return Poll::Ready(expulsion());
+            }
+            if let Some(error) = self.unreported.take() {
+                return Poll::Ready(error);
             }
             if self.cancellation.is_requested.swap(false, Ordering::SeqCst) {
                 let message = "canceling statement due to user request";

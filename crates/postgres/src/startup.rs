@@ -53,6 +53,7 @@ async fn converse(
     let mut session = Box::pin(log_in_promptly(service, caller, input, output)).await?;
     let seat = service.admit(&session)?;
     session.set_connection((seat.key.0 >> 32) as i32, service.settings.max_connections)?;
+    session.set_cancel_flag(seat.cancel_flag());
     let _counted = service.seats.quotas.count(session.login_role())?;
     output.replies.authentication_ok();
     output.replies.backend_key(seat.key.0);

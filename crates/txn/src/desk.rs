@@ -5,19 +5,18 @@
 
 use std::future::pending;
 use std::pin::pin;
-use std::time::Duration;
 
 use base::waiting::{Observer, observed_by};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::{Blind, BlindCommit, BlindError, Coordinator};
+use crate::{Blind, BlindCommit, BlindError, Coordinator, Patience};
 
 type Outcome = Result<BlindCommit, BlindError>;
 
 /// A transaction that has been handed in.
 struct Job {
     blind: Blind,
-    patience: Option<Duration>,
+    patience: Patience,
     observer: Option<Observer>,
     answer: oneshot::Sender<Outcome>,
 }
@@ -27,7 +26,7 @@ struct Job {
 pub struct Desk(mpsc::UnboundedSender<Job>);
 
 impl Desk {
-    pub(crate) async fn commit(&self, blind: Blind, patience: Option<Duration>) -> Outcome {
+    pub(crate) async fn commit(&self, blind: Blind, patience: Patience) -> Outcome {
         let (answer, outcome) = oneshot::channel();
         let _closed = self.0.send(Job {
             blind,

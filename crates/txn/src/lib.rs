@@ -41,7 +41,7 @@ mod snapshot;
 mod traffic;
 mod transaction;
 
-pub use blind::{Blind, BlindCommit, BlindError, Upserts};
+pub use blind::{Blind, BlindCommit, BlindError, Patience, Upserts};
 pub use coordinator::Coordinator;
 pub use desk::Desk;
 pub use error::{Interruption, TxnError};

@@ -42,7 +42,7 @@ impl Connection<'_> {
             }
             CursorStatement::Move(name, motion) => {
                 let cursor = self.cursor(name).await?;
-                let timeout = self.session.statement_timeout();
+                let timeout = self.time_left();
                 let stop = interruption(&self.service.host, &self.seat, timeout);
                 let work = self.session.skip(&cursor, *motion);
                 CommandTag::Move(interruptible(&self.service.host, work, stop, self.input).await?)
@@ -129,7 +129,7 @@ impl Connection<'_> {
 
     async fn open(&mut self, call: Call<'_>) -> Result<Rc<Cursor>, Error> {
         self.take_turn().await?;
-        let timeout = self.session.statement_timeout();
+        let timeout = self.time_left();
         let stop = interruption(&self.service.host, &self.seat, timeout);
         let work = (self.session).open(call.prepared, call.origin, call.parameters);
         interruptible(&self.service.host, work, stop, self.input).await
@@ -143,7 +143,7 @@ impl Connection<'_> {
     ) -> Result<(Rc<Cursor>, u64), Error> {
         self.start_queries_before(call.prepared.statement()).await?;
         self.take_turn().await?;
-        let timeout = self.session.statement_timeout();
+        let timeout = self.time_left();
         let stop = interruption(&self.service.host, &self.seat, timeout);
         let severity = self.session.least_severity();
         let mut answer = Answer::new(self.service, self.output, severity, rows);
@@ -158,7 +158,7 @@ impl Connection<'_> {
         motion: Motion,
         rows: &mut Rows<'_>,
     ) -> Result<u64, Error> {
-        let timeout = self.session.statement_timeout();
+        let timeout = self.time_left();
         let stop = interruption(&self.service.host, &self.seat, timeout);
         let mut answer = Answer::new(
             self.service,

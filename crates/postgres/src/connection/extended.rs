@@ -25,7 +25,7 @@ impl Connection<'_> {
     pub(super) async fn parse(&mut self, parse: &Parse<'_>) -> Result<(), Error> {
         let declared = parse.parameter_oids.iter().map(|&oid| declared_type(oid));
         let declared = declared.collect::<Result<Vec<_>, _>>()?;
-        let timeout = self.session.statement_timeout();
+        let timeout = self.time_left();
         let stop = interruption(&self.service.host, &self.seat, timeout);
         let work = self.session.prepare(parse.statement, parse.text, &declared);
         or(contained(&self.service.host, work), stop).await?;

@@ -10,9 +10,11 @@
 use std::time::Duration;
 
 use base::Instant;
-use sql::Cause;
+use sql::{Cause, Failure};
+use value::SqlState;
 
 use super::{Connection, Progress};
+use crate::error::Error;
 use crate::socket::Mark;
 
 /// About how long to wait for a shard or the oracle to come back. A conflict needs no wait.
@@ -25,7 +27,14 @@ pub struct Attempt {
     start: Option<Start>,
     /// Set on going back, for the next start to inherit.
     deadline: Option<Instant>,
+    /// The running step, and when it began, if it can time out.
+    step: Option<(Place, Instant)>,
+    /// The step that failed the last run, and how long it has taken in all.
+    failed_step: Option<(Place, Duration)>,
 }
+
+/// Where a step is in its batch: the bytes that follow, and its number in a simple query.
+pub type Place = (usize, Option<usize>);
 
 struct Start {
     session: sql::Checkpoint,
@@ -45,6 +54,21 @@ impl Connection<'_> {
                 deadline: attempt.deadline.take(),
             });
         }
+    }
+
+    pub(super) fn note_step(&mut self, attempt: &mut Attempt) {
+        let timeout = self.session.statement_timeout();
+        attempt.step = timeout.map(|_| (self.progress.place(), self.service.host.now()));
+        self.time_spent = match (attempt.step, attempt.failed_step) {
+            (Some((place, _)), Some((failed, spent))) if place == failed => spent,
+            _ => Duration::ZERO,
+        };
+    }
+
+    /// The running statement's timeout. To its client, all of its runs are one.
+    pub(super) fn time_left(&self) -> Option<Duration> {
+        let timeout = self.session.statement_timeout()?;
+        Some(timeout.saturating_sub(self.time_spent))
     }
 
     /// Goes back to the start of the transaction that has just failed, if that is safe and may help.
@@ -70,11 +94,20 @@ impl Connection<'_> {
             base::rare!("postgres: a transaction waited out an outage");
             host.sleep(host.jitter(OUTAGE_PAUSE)).await;
         }
+        attempt.failed_step =
+            (attempt.step).map(|(place, began)| (place, self.time_spent + (host.now() - began)));
         true
     }
 
     /// Takes back the session's provisional answers, so that their statements are run in earnest.
-    pub(super) fn retrace(&mut self, attempt: &mut Attempt) {
+    /// The `error` that showed them to be in doubt will come again, unless it was a cancel or a timeout.
+    pub(super) fn retrace(&mut self, attempt: &mut Attempt, error: Option<Error>) {
+        if let Some(Error::Statement(Failure { error, .. })) = error
+            && error.state == SqlState::QUERY_CANCELED
+            && !base::planted!("take-back-a-cancel")
+        {
+            self.seat.stop_again(error);
+        }
         let start = attempt.start.take();
         let start = start.expect("provisional answers never outlast their batch");
         attempt.deadline = start.deadline;

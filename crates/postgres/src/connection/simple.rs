@@ -14,7 +14,7 @@ use crate::wire::{Bare, Formats};
 #[derive(Clone)]
 pub struct Query {
     statements: Rc<[SimpleStatement]>,
-    next: usize,
+    pub next: usize,
 }
 
 impl Connection<'_> {
@@ -22,7 +22,7 @@ impl Connection<'_> {
         self.session.close_statement("");
         self.progress.portals.close("");
         let host = &self.service.host;
-        let stop = interruption(host, &self.seat, self.session.statement_timeout());
+        let stop = interruption(host, &self.seat, self.time_left());
         let statements = or(contained(host, self.session.parse(text)), stop).await?;
         if statements.is_empty() {
             self.commit_implicit_block().await?;

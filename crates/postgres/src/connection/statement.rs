@@ -69,7 +69,7 @@ impl Connection<'_> {
             let Service {
                 host, admission, ..
             } = self.service;
-            let stop = interruption(host, &self.seat, self.session.statement_timeout());
+            let stop = interruption(host, &self.seat, self.time_left());
             let turn = or(async { Ok(admission.turn(host).await?) }, stop).await?;
             self.turn.set(Some(turn));
             self.is_admitted = true;
@@ -136,7 +136,7 @@ impl Connection<'_> {
 
     async fn prepare_by_sql(&mut self, prepare: &Prepare) -> Result<CommandTag, Error> {
         let host = &self.service.host;
-        let stop = interruption(host, &self.seat, self.session.statement_timeout());
+        let stop = interruption(host, &self.seat, self.time_left());
         interruptible(host, self.session.prepare_by_sql(prepare), stop, self.input).await?;
         Ok(CommandTag::Plain("PREPARE"))
     }
@@ -147,7 +147,7 @@ impl Connection<'_> {
         rows: &mut Rows<'_>,
     ) -> Result<CommandTag, Error> {
         let host = &self.service.host;
-        let stop = interruption(host, &self.seat, self.session.statement_timeout());
+        let stop = interruption(host, &self.seat, self.time_left());
         let resolving = self.session.resolve(execute);
         let (statement, parameters) = interruptible(host, resolving, stop, self.input).await?;
         // A driver can give any statement a name, even an EXECUTE of that name.
@@ -168,7 +168,7 @@ impl Connection<'_> {
         call: Call<'_>,
         shape: &mut impl Shape,
     ) -> Result<CommandTag, Error> {
-        let (timeout, shield) = (self.session.statement_timeout(), self.session.shield());
+        let (timeout, shield) = (self.time_left(), self.session.shield());
         let stop = async {
             let stopped = interruption(&self.service.host, &self.seat, timeout).await;
             shield.strike().await;
@@ -199,7 +199,7 @@ impl Connection<'_> {
     ) -> Result<CommandTag, Error> {
         let dialect = Dialect::new(options, Direction::In)?;
         let host = &self.service.host;
-        let stop = interruption(host, &self.seat, self.session.statement_timeout());
+        let stop = interruption(host, &self.seat, self.time_left());
         self.session.open_implicit_block();
         let style = self.session.input_style();
         let work = async {

@@ -55,6 +55,10 @@ impl Batch {
         self.frames.is_empty()
     }
 
+    pub fn bytes_left(&self) -> usize {
+        self.frames.len()
+    }
+
     /// The tag of each message that is left.
     pub fn tags(&self) -> impl Iterator<Item = u8> {
         let mut frames = &self.frames[..];

@@ -12,7 +12,7 @@ use futures_lite::future::or;
 use rpc::{Label, Method};
 use simhost::Fate;
 
-use crate::stage::{Alice, Bob, Carol, MILLISECOND, SECOND, state, tell, tell_catching};
+use crate::stage::{Alice, Bob, Carol, MILLISECOND, SECOND, state, tap, tell, tell_catching};
 
 /// True, at the price of some tens of slices for each row.
 const COSTLY: &str = "length(repeat('x', 2000000 + balance::int)) > 0";
@@ -251,5 +251,73 @@ fn an_enums_labels_are_listed_once_however_often_a_statement_needs_them() {
             efforts.push(effort.spent());
         }
         assert!(efforts[1] < efforts[0] + 16 * SLICE, "{efforts:?}");
+    });
+}
+
+#[test]
+fn a_cancel_or_a_timeout_stops_a_transaction_that_arrived_whole() {
+    const TIMEOUT: Duration = Duration::from_millis(400);
+    tell_catching(&["take-back-a-cancel"], async |bank| {
+        let (cluster, mut teller) = (&bank.cluster, bank.teller().await);
+        let create = "CREATE TABLE tickets (id serial PRIMARY KEY)";
+        let insert = "INSERT INTO tickets DEFAULT VALUES";
+        for statement in [create, insert, insert] {
+            teller.run(statement).await.unwrap();
+        }
+
+        // It waits for its number, before it has sent any write.
+        tap(cluster, &cluster.coordinators[0], |_| Fate::Hold);
+        let cancel = teller.client.canceller();
+        let waiting = bank.stalled(10 * MILLISECOND, teller.run(insert)).await;
+        cancel(cluster.dial(0).unwrap()).await;
+        assert_eq!(state(bank.promptly(waiting).await), "57014");
+
+        let set = format!("SET statement_timeout = {}", TIMEOUT.as_millis());
+        teller.run(&set).await.unwrap();
+        let stopped = bank.within(TIMEOUT + TIMEOUT / 2, teller.run(insert)).await;
+        assert_eq!(state(stopped), "57014");
+
+        cluster.network.release();
+        teller.run("RESET statement_timeout").await.unwrap();
+        let count = teller.run("SELECT count(*) FROM tickets").await;
+        assert_eq!(count.unwrap().integers(), [[2]]);
+    });
+}
+
+#[test]
+fn a_whole_transaction_that_waits_for_a_row_heeds_a_cancel() {
+    const WRITE: &str = "UPDATE accounts SET balance = 7 WHERE id = bob";
+    tell(async |bank| {
+        let mut teller = bank.teller().await;
+        teller.run(WRITE).await.unwrap();
+        let debit = "UPDATE accounts SET balance = balance - 1 WHERE id = bob";
+        let mut holder = bank.holder(debit).await;
+        let cancel = teller.client.canceller();
+        let waiting = bank.stalled(100 * MILLISECOND, teller.run(WRITE)).await;
+        cancel(bank.cluster.dial(0).unwrap()).await;
+        assert_eq!(
+            state(bank.within(100 * MILLISECOND, waiting).await),
+            "57014"
+        );
+        holder.run("COMMIT").await.unwrap();
+        assert_eq!(bank.balances().await, [100, 6]);
+    });
+}
+
+#[test]
+fn a_statement_that_is_run_again_is_given_no_more_time() {
+    tell(async |bank| {
+        let debit = |name| format!("UPDATE accounts SET balance = balance - 1 WHERE id = {name}");
+        let mut first = bank.holder(&debit("alice")).await;
+        let _second = bank.holder(&debit("bob")).await;
+        let mut teller = bank.teller().await;
+        teller.run("SET statement_timeout = 1000").await.unwrap();
+        let waiting = teller.run("UPDATE accounts SET balance = 0 WHERE balance > 0");
+        let waiting = bank.stalled(800 * MILLISECOND, waiting).await;
+        first.run("COMMIT").await.unwrap();
+        assert_eq!(
+            state(bank.within(300 * MILLISECOND, waiting).await),
+            "57014"
+        );
     });
 }

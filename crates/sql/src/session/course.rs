@@ -9,13 +9,12 @@ use std::cell::Cell;
 use std::collections::VecDeque;
 use std::mem;
 use std::rc::Rc;
-use std::time::Duration;
 
 use base::Timestamp;
 use bytes::Bytes;
 use plan::Plan;
 use syntax::ast::IsolationLevel;
-use txn::{Blind, BlindError, CatalogEpoch, Transaction, TxnError, Upserts};
+use txn::{Blind, BlindError, CatalogEpoch, Patience, Transaction, TxnError, Upserts};
 
 use crate::{Caller, CommandTag, Engine, Failure, Invocation, Prepared, RowSink};
 
@@ -179,7 +178,7 @@ impl Course {
         &mut self,
         engine: &Engine,
         caller: &Caller,
-        patience: Option<Duration>,
+        patience: Patience,
         echoes: &mut Option<Vec<Bytes>>,
     ) -> Result<Option<Timestamp>, Failure> {
         let Self::Speculating(speculation) = mem::take(self) else {
@@ -187,6 +186,7 @@ impl Course {
         };
         caller.draft.take();
         let (answers, timeouts) = (&speculation.answers, speculation.timeouts);
+        let has_timeout = patience.at_most.is_some();
         let outcome = match speculation.transaction.into_gathered() {
             Some(blind) => engine.coordinator().commit_blind(blind, patience).await,
             // Only a commit would confirm the schema.
@@ -201,9 +201,7 @@ impl Course {
                 *echoes = Some(known);
                 return Err(TxnError::OutcomeUnknown.into());
             }
-            Err(BlindError::OutOfPatience)
-                if patience.is_none() && timeouts < MAX_BLIND_RETRIES =>
-            {
+            Err(BlindError::OutOfPatience) if !has_timeout && timeouts < MAX_BLIND_RETRIES => {
                 base::rare!("sql: a blind transaction is tried blind again");
                 Self::Reopened(timeouts + 1)
             }

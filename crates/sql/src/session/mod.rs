@@ -18,11 +18,12 @@ mod statements;
 
 use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use base::TxnId;
 use bytes::Bytes;
-use txn::{Isolation, Transaction};
+use txn::{Isolation, Patience, Transaction};
 use value::time::Style;
 use value::{SqlError, SqlState, Value};
 
@@ -77,6 +78,8 @@ pub struct Session {
     predecessor: Option<Transaction>,
     /// The first run of a transaction that is about to be run again, for whatever cause.
     first_run: Option<TxnId>,
+    /// Raised while its client wants the running statement cancelled.
+    is_cancelled: Arc<AtomicBool>,
     /// Keeps its database from being dropped.
     _occupant: Option<Rc<Occupant>>,
 }
@@ -144,6 +147,7 @@ impl Session {
             guess: Guess::Allowed,
             predecessor: None,
             first_run: None,
+            is_cancelled: Arc::default(),
             _occupant: occupant,
         })
     }
@@ -152,6 +156,11 @@ impl Session {
     pub fn set_connection(&mut self, id: i32, max_connections: usize) -> Result<(), SqlError> {
         self.caller.connection_id = id;
         self.caller.variables.state_max_connections(max_connections)
+    }
+
+    /// Gives it the flag by which a blind commit learns of a cancel, since that must not be dropped.
+    pub fn set_cancel_flag(&mut self, is_cancelled: Arc<AtomicBool>) {
+        self.is_cancelled = is_cancelled;
     }
 
     pub fn set_encrypted(&mut self) -> Result<(), SqlError> {
@@ -489,10 +498,13 @@ impl Session {
     }
 
     /// A blind commit that waits this long is run again, and only then does a timeout start.
-    fn blind_patience(&self) -> Option<Duration> {
+    fn blind_patience(&self) -> Patience {
         let timeouts = self.caller.variables.timeouts();
         let shortest = timeouts.statement.into_iter().chain(timeouts.lock).min();
-        shortest.map(|timeout| timeout / 4)
+        Patience {
+            at_most: shortest.map(|timeout| timeout / 4),
+            is_cancelled: self.is_cancelled.clone(),
+        }
     }
 
     fn roll_back(&mut self) {

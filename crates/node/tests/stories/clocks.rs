@@ -1,10 +1,11 @@
-//! Hours go by in which no timestamp is issued.
+//! Timestamps and the wall clock part: hours go by in which none is issued, or they leap ahead.
 
 use std::time::Duration;
 
 use simhost::Sim;
 
-use crate::cluster::{Cluster, ORACLES, everyone, integers, tell, tell_catching};
+use crate::cluster::{Cluster, DATA, ORACLES, everyone, integers, tell, tell_catching};
+use crate::last_copy::{COUNT, add_to_every_row, fill};
 
 const HOUR: Duration = Duration::from_secs(60 * 60);
 
@@ -62,4 +63,32 @@ fn timestamps_tell_the_time_when_a_primary_dies_that_has_long_been_idle() {
     let planted = lag();
     base::probe::plant(None);
     assert!(planted > 0);
+}
+
+#[test]
+fn the_leap_of_an_oracle_that_restarts_and_is_recovered_ages_no_snapshot() {
+    const RETENTION: Duration = Duration::from_secs(30);
+    tell_catching(&["miss-a-leap-before-the-start"], async |cluster| {
+        fill(cluster).await;
+        let mut connection = cluster.connect().await;
+        let [snapshot] = integers(&mut connection, "SELECT ledgerline.now()").await;
+        let taken = cluster.sim.now();
+        add_to_every_row(cluster).await;
+
+        cluster.crash(&everyone());
+        let mut config = cluster.config("oracle-3");
+        config.settings.history.retention = RETENTION;
+        drop(cluster.launch("oracle-3", config));
+        cluster.start(&DATA);
+        cluster.sim.sleep(RETENTION / 6).await;
+        cluster.admin().recover(|_| true).await.unwrap();
+        add_to_every_row(cluster).await;
+        let mut connection = cluster.connect().await;
+        let end = taken + RETENTION * 9 / 10;
+        cluster.sim.sleep(end - cluster.sim.now()).await;
+
+        let import = format!("BEGIN; SET TRANSACTION SNAPSHOT '{snapshot}'");
+        connection.query(&import).await.unwrap();
+        assert_eq!(integers(&mut connection, COUNT).await, [20, 20]);
+    });
 }

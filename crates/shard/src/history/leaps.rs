@@ -1,7 +1,8 @@
 //! Tells how far timestamps have leapt, so that a leap does not pass for time gone by.
 //!
 //! An oracle that takes over unbidden starts above all that its predecessor had reserved, or at its
-//! own wall clock. Every snapshot then looks seconds older than it is.
+//! own wall clock. Every snapshot then looks seconds older than it is. A reckoner that started after
+//! the leap can still tell it, by how far the timestamps are ahead of its own wall clock.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -21,12 +22,14 @@ pub struct Leaps {
 
 impl Leaps {
     /// Notes a fresh timestamp. A gain on the clock within `jitter` is put down to the network.
-    pub fn note(&mut self, timestamp: Timestamp, now: Instant, jitter: Duration) {
+    pub fn note(&mut self, timestamp: Timestamp, now: Instant, wall: Timestamp, jitter: Duration) {
         if timestamp <= self.latest.map_or(Timestamp::ZERO, |(latest, _)| latest) {
             return;
         }
-        let Some((before, heard_at)) = self.latest.replace((timestamp, now)) else {
-            return;
+        let (before, heard_at) = match self.latest.replace((timestamp, now)) {
+            Some(earlier) => earlier,
+            None if base::planted!("miss-a-leap-before-the-start") => return,
+            None => (wall.min(timestamp), now),
         };
         let gain = Duration::from_nanos(timestamp.0 - before.0).saturating_sub(now - heard_at);
         if gain > jitter && !base::planted!("take-a-leap-for-time-gone-by") {

@@ -95,7 +95,8 @@ pub fn serve_reckoner(host: &Host, server: &Server, settings: Settings) {
     });
     let (this, clock) = (reckoner.clone(), host.clone());
     server.on_request(move |news, responder| {
-        responder.reply(&this.borrow_mut().reckon(news, clock.now()));
+        let wall = Timestamp::ZERO + clock.wall_clock();
+        responder.reply(&this.borrow_mut().reckon(news, clock.now(), wall));
     });
     let clock = host.clone();
     host.spawn(async move {
@@ -133,7 +134,7 @@ impl Reckoner {
         }
     }
 
-    fn reckon(&mut self, news: Reckon, at: Instant) -> Reckoning {
+    fn reckon(&mut self, news: Reckon, at: Instant, wall: Timestamp) -> Reckoning {
         let Reckon {
             now,
             goal,
@@ -142,7 +143,7 @@ impl Reckoner {
             cleared,
         } = news;
         self.now = cmp::max_by_key(self.now, now, |stamp| stamp.timestamp);
-        (self.leaps).note(now.timestamp, at, self.settings.round() / 2);
+        (self.leaps).note(now.timestamp, at, wall, self.settings.round() / 2);
         self.goal = self.goal.max(goal);
         for (slots, below) in settled {
             self.mark.note(slots, below);

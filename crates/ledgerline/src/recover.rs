@@ -31,10 +31,13 @@ pub struct Args {
 pub fn run(Args { target, yes }: Args) -> anyhow::Result<()> {
     let confirm = move |plan: &RecoveryPlan| say(describe(plan)).is_ok() && (yes || ask());
     let done = target.ask(async move |admin| Ok(admin.recover(confirm).await?))?;
+    let groups = counted(done.groups.len(), "group");
+    if done.evicted.is_empty() {
+        return say(format!("recovered {groups}"));
+    }
     say(format!(
-        "recovered {}, each with too few copies\n\
-         hint: now start a node in place of each that was lost, under a new name and address",
-        counted(done.groups.len(), "group")
+        "recovered {groups}, each with too few copies\n\
+         hint: now start a node in place of each that was lost, under a new name and address"
     ))
 }
 

@@ -210,7 +210,10 @@ impl Survey {
             replicas: members.iter().map(|member| member.name.into()).collect(),
             leader: leader.map(|member| member.name.into()),
             term,
-            waiting: leader.is_none().then(|| explain(&members, map)),
+            waiting: match leader.and_then(|it| it.report) {
+                Some(report) => (report.leads_stranded_heir(id)).then(|| words::STRANDED.into()),
+                None => Some(explain(&members, map)),
+            },
         }
     }
 }

@@ -38,6 +38,10 @@ impl Report {
     pub fn replica(&self, group: GroupId) -> Option<&ReplicaStatus> {
         self.replicas.iter().find(|replica| replica.group == group)
     }
+
+    pub(crate) fn leads_stranded_heir(&self, group: GroupId) -> bool {
+        (self.shards.iter()).any(|it| it.is_stranded && group == it.shard.into())
+    }
 }
 
 #[derive(Clone)]
@@ -83,7 +87,11 @@ impl Reporter {
         let this = reporter.clone();
         server.on_request(move |Recover { boot, group, order }, responder| {
             let replicas = this.0.replicas.get().filter(|_| boot == this.0.boot);
-            responder.reply(&replicas.is_some_and(|it| it.salvage(group, order)));
+            let is_taken = replicas.is_some_and(|it| match this.report().leads_stranded_heir(group) {
+                true => it.log_order(group, order),
+                false => it.salvage(group, order),
+            });
+            responder.reply(&is_taken);
         });
         reporter
     }

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ShardInfo;
 
-/// All but the load is from the shard's committed log, so any replica's word is good, if perhaps old.
+/// All but the load and `is_stranded` is from the shard's committed log, so any replica's word is good, if perhaps old.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardReport {
     pub shard: ShardId,
@@ -16,6 +16,8 @@ pub struct ShardReport {
     pub last_heir: Option<ShardId>,
     /// The heirs whose rows it still keeps, and would send again.
     pub wards: Vec<ShardId>,
+    /// It leads an heir that has lost the rows of its split, and waits for an operator's order to go back to them.
+    pub is_stranded: bool,
     /// About how much its rows' newest versions take.
     pub bytes: u64,
     /// The latest of its commits and leases. No snapshot above this has been served.

@@ -255,6 +255,12 @@ impl Replicas {
         self.with_groups(|groups| groups.get_mut(&group).is_some_and(|it| it.salvage(order)))
     }
 
+    /// Proposes the commands of `order` to a group that keeps its members. Returns false unless this
+    /// replica leads it.
+    pub fn log_order(&self, group: GroupId, order: Salvage) -> bool {
+        self.with_groups(|groups| groups.get(&group).is_some_and(|it| it.log_order(order)))
+    }
+
     /// A process that is ending has no groups.
     fn with_groups<T: Default>(&self, act: impl FnOnce(&mut Groups) -> T) -> T {
         let groups = self.groups.upgrade();

@@ -47,6 +47,8 @@ pub struct Tenure {
     pub ceding: Ceding,
     /// An index of the log by which this shard held its slots, once its source has asked.
     pub inherited_by: Cell<Option<u64>>,
+    /// Its source has told it to serve, and it lacks what it was handed.
+    pub has_lost_rows: Cell<bool>,
     no_handover_until: Cell<Option<Instant>>,
 }
 
@@ -148,6 +150,8 @@ impl Seat {
             slots: holding.slots(),
             last_heir: holding.last_heir,
             wards: state.wards().map(|it| it.heir.route.shard).collect(),
+            is_stranded: self.tenure().is_some_and(|it| it.has_lost_rows.get())
+ && holding.slots().is_none() && state.salvages == 0,
             bytes: holding.sizes.total_bytes(),
             last_used: (state.last_commit.max(state.lease)).max(state.bounds.cutoff),
             requests_per_second: self.leader().and_then(|it| it.meter.per_second(now)),
@@ -208,6 +212,7 @@ impl StateMachine for Machine {
             has_served: Cell::default(),
             ceding: Ceding::default(),
             inherited_by: Cell::default(),
+            has_lost_rows: Cell::default(),
             no_handover_until: Cell::default(),
         });
         seat.tenure.replace(Some(tenure.clone()));

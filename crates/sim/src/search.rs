@@ -43,6 +43,7 @@ const STAGED_BUGS: &[&str] = &[
     "forget-the-age-of-spares",
     "forget-what-came-before-a-definition",
     "found-an-heir-afresh",
+    "go-back-to-a-split-unasked",
     "go-by-an-evicted-draft",
     "go-by-the-count-of-the-news",
     "hear-of-no-generation",

@@ -152,6 +152,28 @@ fn so_is_one_whose_last_copy_is_empty_even_by_a_source_that_missed_the_split_too
 }
 
 #[test]
+fn an_heir_whose_two_disks_are_wiped_goes_back_to_its_split_only_on_an_order() {
+    tell_catching(&["go-back-to-a-split-unasked"], async |cluster| {
+        start(cluster).await;
+        let heir = split_without_one(cluster, HEIRS).await;
+        let next = split_onto(cluster, heir, DATA).await;
+        cluster.admin().await_heir(next).await.unwrap();
+        cluster.wipe(&HEIRS[..2]);
+        cluster.start(&HEIRS);
+        cluster.settled().await;
+        let refused = cluster.admin().recover(|_| false).await;
+        assert_eq!(refused, Err(RecoverError::Declined));
+        assert!(cluster.admin().vouch_for_all().await.is_err());
+
+        let plan = recover(cluster).await;
+        assert_eq!((plan.groups.len(), plan.evicted.len()), (1, 0));
+        add_to_every_row(cluster).await;
+        assert_eq!(count(cluster).await, [20, 40]);
+        cluster.healthy().await;
+    });
+}
+
+#[test]
 fn a_node_that_missed_a_split_of_its_own_shard_is_enough_for_both_halves() {
     tell(async |cluster| {
         fill(cluster).await;

@@ -12,7 +12,7 @@ pub enum Prognosis {
     Unclear,
     /// A majority of whole logs is left, and a whole copy. Those that have restarted may need vouching for.
     Viable,
-    /// No majority is left, and this node has the best copy.
+    /// No majority is left, and this node has the best copy. Or it leads an heir that has lost its rows.
     LastCopy(NodeId),
     /// No running node has a whole copy.
     NoCopy,
@@ -76,11 +76,23 @@ impl Survey {
         let replicas: Vec<_> = up.iter().filter_map(replica).collect();
         let term = replicas.iter().map(|(_, it)| it.term).max();
         let leads = |it: &ReplicaStatus| it.role == Role::Leader && Some(it.term) == term;
+        let leader = replicas.iter().find(|(_, it)| leads(it)).map(|it| it.0);
+        let is_stranded = |it: &&NodeInfo| self.of(it).is_some_and(|it| it.leads_stranded_heir(group));
+        if let (Some(leader), Some(term)) = (leader.filter(is_stranded), term) {
+            // It has a majority, so no member need be given up.
+            return Finding {
+                group,
+                prognosis: Prognosis::LastCopy(leader.id),
+                down: Vec::new(),
+                doubted: Vec::new(),
+                term,
+            };
+        }
         // A spare oracle may hear of its seat only from the map's next leader, and has no copy till then.
         let is_unseated = |it: &Report| group.shard().is_none() && it.starting.is_none();
         let is_opening = |it: &Report| it.replica(group).is_none() && !is_unseated(it);
         let is_any_opening = up.iter().filter_map(|it| self.of(it)).any(is_opening);
-        let prognosis = if replicas.iter().any(|(_, it)| leads(it)) {
+        let prognosis = if leader.is_some() {
             Prognosis::Led
         } else if is_any_opening || replicas.iter().any(|(_, it)| it.leader.is_some()) {
             Prognosis::Unclear

@@ -6,6 +6,9 @@ use replica::Wait;
 use super::{Finding, Member, Prognosis};
 use crate::{ClusterMap, ShardInfo, Split, Stage};
 
+pub const STRANDED: &str = "the disks that had its rows are lost, and the copy that is left dates from \
+                            before a split gave it any.";
+
 impl Member<'_> {
     fn wait(&self) -> Option<&Wait> {
         self.replica?.waiting.as_ref()
@@ -53,6 +56,11 @@ pub fn advise(finding: &Finding<'_>, is_widespread: bool, map: &ClusterMap) -> S
         _ => format!(" If {gone} are gone for good"),
     };
     match (finding.prognosis, &finding.doubted[..]) {
+        (Prognosis::LastCopy(_), _) if finding.down.is_empty() => {
+            " Run `ledgerline recover` to go on from its rows as they were at that split. \
+             That loses its commits since, and asks first."
+                .into()
+        }
         (Prognosis::LastCopy(survivor), _) => format!(
             "{if_gone}, run `ledgerline recover` to go on from the one whole copy, on {}. \
              That may lose the latest commits, and asks first.",

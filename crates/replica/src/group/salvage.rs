@@ -79,6 +79,16 @@ impl Group {
         true
     }
 
+    pub fn log_order(&self, order: Salvage) -> bool {
+        let Some(office) = self.office.as_ref().filter(|it| it.is_serving) else {
+            return false;
+        };
+        for command in order.commands {
+            drop(office.leadership.propose(command));
+        }
+        true
+    }
+
     /// Leaps once the whole log is applied.
     pub(super) fn leap_if_due(&mut self, writes: &mut Writes) {
         let last = self.log().last();

@@ -158,7 +158,7 @@ impl Replicated {
                     self.spills.borrow_mut().forget(self.bounds.horizon);
                 }
                 Item::Part(id, part) => self.keep_part(id, part),
-                Item::Salvaged(times) => self.salvages = self.salvages.saturating_add(times),
+                Item::Salvaged(times) => self.salvages = times,
             }
         }
         Ok(())

@@ -3,6 +3,7 @@
 //! Two of the heir's copies are enough to end a split. Were both then lost, the third might have no
 //! rows to go on from. So the source's replicas keep the ceded rows, as they were at the cut, until the
 //! heir's leader finds them on all three of its disks. An heir that has lost them is sent them again.
+//! That takes it back to the split, so it must first have had an operator's order to go on.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -49,7 +50,8 @@ impl Custodian {
                 Ok(Strength::Full) => break,
                 Ok(Strength::Short) if base::planted!("let-go-of-ceded-rows-at-once") => break,
                 Ok(Strength::Unborn { salvages }) => {
-                    if !self.tell(self.custody.handed).await {
+                    let is_ordered = salvages > 0 || base::planted!("go-back-to-a-split-unasked");
+                    if !self.tell(self.custody.handed).await && is_ordered {
                         self.restore(salvages).await;
                     }
                 }
@@ -70,13 +72,12 @@ impl Custodian {
             "an heir has lost its rows, and is sent them as of the split"
         );
         let mut pages = Pages::kept_for(route, self.seat.shard.into(), &node.settings);
+        let salvages = salvages.saturating_add(self.seat.state.borrow().salvages);
         let mut from = self.tenure.begin_attempt();
         while !pages.is_over() {
             let mut items;
             (items, pages) = read_page(node, pages).await;
-            if pages.is_over() {
-                Item::Salvaged(salvages.max(1)).append_to(&mut items);
-            }
+            Item::Salvaged(salvages).append_to(&mut items);
             let items = items.into();
             if !self.deliver(Parcel { from, items }).await {
                 return;

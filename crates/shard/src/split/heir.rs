@@ -79,6 +79,7 @@ pub async fn inherit(seat: Rc<Seat>, tenure: Rc<Tenure>, news: Inherit) -> Resul
         tenure.log(&Command::Split(step)).await?;
         tenure.allow_handover();
         tenure.leadership.set_copying(false);
+        tenure.has_lost_rows.set(slots().is_none());
         // The locks are good only for the first leader of all. Another copy may have started it.
         if let (Some(slots), false) = (slots(), tenure.has_served.get()) {
             seat.serve(&tenure, slots, news.bequest);

@@ -67,7 +67,8 @@ pub enum Item<'a> {
     /// Replaces that of any earlier cut, and its parts.
     Estate(Estate),
     Part(PartId, #[serde(serialize_with = "whole")] &'a [u8]),
-    /// Follows an estate that is sent again: the heir has since gone on from a last copy so often.
+    /// Ends each parcel that is sent again, and overrules the estate: the heir's slots may have gone on
+    /// from a last copy so often.
     Salvaged(u32),
 }
 

@@ -87,10 +87,11 @@ impl Reporter {
         let this = reporter.clone();
         server.on_request(move |Recover { boot, group, order }, responder| {
             let replicas = this.0.replicas.get().filter(|_| boot == this.0.boot);
-            let is_taken = replicas.is_some_and(|it| match this.report().leads_stranded_heir(group) {
-                true => it.log_order(group, order),
-                false => it.salvage(group, order),
-            });
+            let is_taken =
+                replicas.is_some_and(|it| match this.report().leads_stranded_heir(group) {
+                    true => it.log_order(group, order),
+                    false => it.salvage(group, order),
+                });
             responder.reply(&is_taken);
         });
         reporter

@@ -53,8 +53,8 @@ pub trait StateMachine {
     /// again, over a store that may already show them. So what this writes must bear repeating.
     fn apply(&mut self, command: &[u8], batch: &mut Batch);
 
-    /// Saves and snapshots are put off until this holds, which it must again soon.
-    fn is_ready_to_save(&self) -> bool {
+    /// Saves are put off until this holds, which it must again soon, unless a follower needs a snapshot.
+    fn is_cheap_to_save(&self) -> bool {
         true
     }
 

@@ -37,6 +37,7 @@ const KEPT_ITEM: u8 = b'i';
 const LAST_COMMIT: u8 = b'c';
 const LEASE: u8 = b'l';
 const PART: u8 = b'p';
+const PIECE: u8 = b'w';
 const PURGE: u8 = b'g';
 const SALVAGES: u8 = b'v';
 pub const SPILL: u8 = b'x';
@@ -145,8 +146,10 @@ pub struct Replicated {
     /// The latest bequest, and the term that it ended once it is whole. It is never saved: without
     /// it transactions lose their locks, and no more.
     bequest: (Vec<u8>, Option<Term>),
-    /// What has come of a very wide command. Nothing is saved while there is any.
-    pieces: Vec<u8>,
+    /// What has come of a very wide command. Saves are put off while there is any.
+    pieces: Vec<Vec<u8>>,
+    /// How many pieces the store has.
+    saved_pieces: u32,
     /// The leader reads this too.
     pub spills: Rc<RefCell<Spills>>,
 }
@@ -195,6 +198,7 @@ impl Replicated {
             stale: Vec::new(),
             bequest: Default::default(),
             pieces: Vec::new(),
+            saved_pieces: 0,
             spills: Rc::default(),
         }
     }
@@ -227,6 +231,10 @@ impl Replicated {
         }
         for (heir, custody) in self.records(store, CUSTODY)? {
             self.custody.insert(heir?, codec::decode(&custody)?);
+        }
+        for (_, piece) in self.records::<[u8; 4]>(store, PIECE)? {
+            self.pieces.push(piece.into_vec());
+            self.saved_pieces += 1;
         }
         Ok(())
     }
@@ -273,6 +281,18 @@ impl Replicated {
             batch.put(group, Space::State, &[&[PART], &id], &[&part.bytes]);
             part.is_saved = true;
         }
+        self.save_pieces(batch);
+    }
+
+    fn save_pieces(&mut self, batch: &mut Batch) {
+        for number in 0..std::mem::take(&mut self.saved_pieces) {
+            batch.delete(self.group, Space::State, &[&[PIECE], &number.to_be_bytes()]);
+        }
+        for piece in (self.pieces.iter()).filter(|_| !base::planted!("save-among-pieces")) {
+            let number = self.saved_pieces.to_be_bytes();
+            batch.put(self.group, Space::State, &[&[PIECE], &number], &[piece]);
+            self.saved_pieces += 1;
+        }
     }
 
     pub fn apply(&mut self, mut command: &[u8], batch: &mut Batch) -> Result<(), Misfit> {
@@ -297,7 +317,7 @@ impl Replicated {
                 // A replica that started in the middle of a bequest has only its end.
                 self.bequest.1 = (self.bequest.0.len() == bequest_bytes).then_some(term);
             }
-            Command::Piece => self.pieces.extend_from_slice(command),
+            Command::Piece => self.pieces.push(command.to_vec()),
             Command::JoinPieces { bytes } => self.join_pieces(bytes, batch)?,
             Command::ForgetPieces => self.pieces = Vec::new(),
             Command::Salvage if base::planted!("salvage-without-counting") => {}
@@ -342,7 +362,7 @@ impl Replicated {
     }
 
     fn join_pieces(&mut self, bytes: usize, batch: &mut Batch) -> Result<(), Misfit> {
-        let whole = Some(std::mem::take(&mut self.pieces)).filter(|it| it.len() == bytes);
+        let whole = Some(std::mem::take(&mut self.pieces).concat()).filter(|it| it.len() == bytes);
         self.apply(&whole.ok_or(Misfit::Diverged(self.group))?, batch)
     }
 

@@ -151,7 +151,8 @@ impl Seat {
             last_heir: holding.last_heir,
             wards: state.wards().map(|it| it.heir.route.shard).collect(),
             is_stranded: self.tenure().is_some_and(|it| it.has_lost_rows.get())
- && holding.slots().is_none() && state.salvages == 0,
+                && holding.slots().is_none()
+                && state.salvages == 0,
             bytes: holding.sizes.total_bytes(),
             last_used: (state.last_commit.max(state.lease)).max(state.bounds.cutoff),
             requests_per_second: self.leader().and_then(|it| it.meter.per_second(now)),
@@ -193,7 +194,7 @@ impl StateMachine for Machine {
         }
     }
 
-    fn is_ready_to_save(&self) -> bool {
+    fn is_cheap_to_save(&self) -> bool {
         !self.0.state.borrow().has_pieces() || base::planted!("save-among-pieces")
     }
 

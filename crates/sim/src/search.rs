@@ -89,6 +89,7 @@ const STAGED_BUGS: &[&str] = &[
     "salvage-without-a-leap",
     "salvage-without-counting",
     "save-among-pieces",
+    "ship-nothing-among-pieces",
     "scan-a-checked-span-again",
     "seat-a-spare-unasked",
     "send-large-scans-at-once",

@@ -218,3 +218,23 @@ impl Seek for FileWriter {
         self.real.seek(position)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// This is how the engine closes a file whose last batch has found room for only its start.
+    #[test]
+    fn a_write_that_is_taken_back_is_not_counted_as_synced() {
+        let (folder, files) = (tempfile::tempdir().unwrap(), Files::new(Synced::default()));
+        let file = Arc::new(files.create(folder.path().join("1.raftlog")).unwrap());
+        let mut writer = files.new_writer(file.clone()).unwrap();
+        writer.write_all(&[1; 100]).unwrap();
+        writer.write_all(&[2; 50]).unwrap();
+        writer.seek(SeekFrom::Start(100)).unwrap();
+        writer.truncate(100).unwrap();
+        file.sync().unwrap();
+        let is_synced = |offset| files.synced().covers(Series::Append, (1, offset));
+        assert_eq!([99, 100].map(is_synced), [true, false]);
+    }
+}

@@ -77,7 +77,8 @@ impl Survey {
         let term = replicas.iter().map(|(_, it)| it.term).max();
         let leads = |it: &ReplicaStatus| it.role == Role::Leader && Some(it.term) == term;
         let leader = replicas.iter().find(|(_, it)| leads(it)).map(|it| it.0);
-        let is_stranded = |it: &&NodeInfo| self.of(it).is_some_and(|it| it.leads_stranded_heir(group));
+        let is_stranded =
+            |it: &&NodeInfo| self.of(it).is_some_and(|it| it.leads_stranded_heir(group));
         if let (Some(leader), Some(term)) = (leader.filter(is_stranded), term) {
             // It has a majority, so no member need be given up.
             return Finding {

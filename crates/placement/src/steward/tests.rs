@@ -67,7 +67,7 @@ impl Watch {
                     slots: Some(shard.slots),
                     last_heir: None,
                     wards: Vec::new(),
- is_stranded: false,
+                    is_stranded: false,
                     bytes: 0,
                     requests_per_second: Some(self.requests_per_second),
                 });

@@ -151,7 +151,7 @@ impl Group {
     pub fn save(&mut self, writes: &mut Writes) {
         if let Contents::Whole { applied, saved } = self.contents
             && applied != saved
-            && self.machine.is_ready_to_save()
+            && (self.machine.is_cheap_to_save() || self.is_snapshot_awaited())
         {
             self.machine.save(&mut writes.store);
             let configuration = self.log().configuration_at(applied.index).clone();

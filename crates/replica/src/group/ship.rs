@@ -49,12 +49,28 @@ impl Group {
 
     /// The store must have been given a save, and nothing since.
     pub fn open_shipments(&mut self) {
-        if !self.machine.is_ready_to_save() {
+        if self.contents.saved() != self.contents.applied() {
             return;
         }
         for peer in self.followers() {
             self.open_shipment(peer);
         }
+    }
+
+    /// It cannot wait for later commands, since they may need that follower to commit.
+    pub(super) fn is_snapshot_awaited(&self) -> bool {
+        let mut followers = self.followers().into_iter();
+        followers.any(|peer| self.awaits_snapshot(peer))
+            && !base::planted!("ship-nothing-among-pieces")
+    }
+
+    fn awaits_snapshot(&self, peer: NodeId) -> bool {
+        let follower = self.office.as_ref().and_then(|it| it.followers.get(&peer));
+        follower.is_some_and(|it| {
+            let needs_cut_entries = self.progress(peer).next_idx <= self.log().base().index;
+            let is_needed = needs_cut_entries || it.condition == Some(Condition::NeedsSnapshot);
+            is_needed && it.is_prompt() && it.shipment.is_none()
+        })
     }
 
     fn followers(&self) -> Vec<NodeId> {
@@ -66,8 +82,10 @@ impl Group {
     }
 
     fn open_shipment(&mut self, peer: NodeId) {
+        if !self.awaits_snapshot(peer) {
+            return;
+        }
         let log_base = self.log().base();
-        let needs_cut_entries = self.progress(peer).next_idx <= log_base.index;
         let (Some(office), Some(position), Some(ticket)) = (
             &mut self.office,
             (self.contents.saved()).filter(|it| it.index >= self.shown_at_start),
@@ -76,10 +94,6 @@ impl Group {
             return;
         };
         let follower = office.followers.get_mut(&peer).expect("it is a follower");
-        let is_needed = needs_cut_entries || follower.condition == Some(Condition::NeedsSnapshot);
-        if !is_needed || !follower.is_prompt() || follower.shipment.is_some() {
-            return;
-        }
         let to = &self.peers[&peer];
         tracing::info!(group = %self.id, to = %peer, position.index, "sending a snapshot");
         let end = Rc::default();

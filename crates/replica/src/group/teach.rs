@@ -51,6 +51,13 @@ impl Lessons {
 }
 
 impl Queue {
+    fn add(&mut self, lesson: Lesson) {
+        self.waiting.retain(|it| it.after < lesson.after);
+        if self.waiting.len() < MAX_WAITING_LESSONS {
+            self.waiting.push_back(lesson);
+        }
+    }
+
     /// The next to send, and how much of it the allowance does not cover. So a lesson that is
     /// replaced or lost has spent none.
     fn next(&mut self) -> Option<(Envelope, usize)> {
@@ -96,14 +103,11 @@ impl Group {
             return;
         };
         let mut queue = follower.lessons.0.borrow_mut();
-        queue.waiting.retain(|lesson| lesson.after < after);
-        if queue.waiting.len() < MAX_WAITING_LESSONS {
-            queue.waiting.push_back(Lesson {
-                after,
-                bytes,
-                envelope,
-            });
-        }
+        queue.add(Lesson {
+            after,
+            bytes,
+            envelope,
+        });
         if !mem::replace(&mut queue.has_task, true) {
             let link = self.context.links.bulk_to(&self.peers[&learner].address);
             let task = teach(
@@ -123,5 +127,35 @@ async fn teach(context: Rc<Context>, link: Link, queue: Weak<RefCell<Queue>>) {
             context.throttle.admit(owed_bytes).await;
         }
         link.send(&envelope);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use base::{BootId, GroupId};
+
+    use super::*;
+    use crate::message::Nonce;
+
+    #[test]
+    fn a_lesson_that_is_replaced_while_it_waits_spends_none_of_the_allowance() {
+        let lesson = |after| {
+            let (group, from) = (GroupId(16), NodeId(1));
+            let body = Body::Question(BootId(1), Nonce(1), None);
+            let (bytes, envelope) = (100, Envelope { group, from, body });
+            Lesson {
+                after,
+                bytes,
+                envelope,
+            }
+        };
+        let mut lessons = Lessons::default();
+        lessons.allow(150);
+        let mut queue = lessons.0.borrow_mut();
+        for after in [7, 8, 7, 8] {
+            queue.add(lesson(after));
+        }
+        let owed = std::iter::from_fn(|| Some(queue.next()?.1));
+        assert_eq!(Vec::from_iter(owed), [0, 50]);
     }
 }

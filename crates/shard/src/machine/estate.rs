@@ -47,6 +47,7 @@ impl Replicated {
             custody: _,
             bequest: _,
             pieces: _,
+            saved_pieces: _,
             // Their records are among the stored keys.
             spills: _,
             last_purged: _,

@@ -1,8 +1,8 @@
 //! Sends a very wide command through the log in pieces, so that other commands go between them.
 //!
 //! The pieces change nothing. Replicas only gather them in memory, and the command takes effect where
-//! a short last entry joins them, just as if it had been logged there whole. A replica is not saved
-//! while it holds pieces, so neither a restart nor a snapshot ever begins among them.
+//! a short last entry joins them, just as if it had been logged there whole. A replica puts off
+//! its saves while it holds pieces. Only for a snapshot, which cannot wait, are they saved with the rest.
 //!
 //! A wide command has its node's [lane](super::lane) to itself, so the pieces of two never mingle.
 

@@ -235,6 +235,30 @@ fn a_replica_that_restarts_among_the_pieces_of_a_row_still_gets_all_of_it() {
 }
 
 #[test]
+fn a_leader_among_the_pieces_of_a_row_sends_a_snapshot_to_the_one_follower_that_it_has_left() {
+    let mut settings = Settings::default();
+    settings.replica.flush_every_bytes = 1;
+    settings.replica.log_tail_bytes = 100;
+    let bugs = ["ship-nothing-among-pieces", "save-among-pieces"];
+    tell_small_with(settings, &bugs, async |bank, teller| {
+        let (mut writer, leader) = (bank.teller().await, bank.leader(Bob));
+        let mut followers = bank.cluster.holders(bank.group(Bob));
+        followers.retain(|it| it.name() != leader.name());
+        followers[0].pause();
+        bank.sim.sleep(3 * SECOND).await;
+        let widening = halfway(bank, &mut writer).await;
+        followers[1].crash();
+        followers[0].resume();
+        let _either_way = bank.within(20 * SECOND, widening).await;
+        let again = WIDEN.replace("'b'", "'c'");
+        bank.within(20 * SECOND, teller.run(&again)).await.unwrap();
+        followers[1].start();
+        bank.within(20 * SECOND, bank.cluster.caught_up()).await;
+        assert_eq!(count(teller, "wide WHERE left(body, 1) = 'c'").await, 1);
+    });
+}
+
+#[test]
 fn the_pieces_of_a_row_whose_leader_died_are_no_part_of_the_next() {
     tell_small(&["keep-an-earlier-leaders-pieces"], async |bank, teller| {
         let mut writer = bank.teller().await;

@@ -75,6 +75,7 @@ const STAGED_BUGS: &[&str] = &[
     "prepare-large-transactions-at-once",
     "purge-on-the-serving-thread",
     "purge-while-a-shard-is-down",
+    "queue-behind-the-next-keeper",
     "refresh-with-lost-locks",
     "release-once-finish-is-logged",
     "relinquish-to-an-untold-heir",

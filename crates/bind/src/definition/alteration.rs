@@ -53,6 +53,8 @@ pub enum Claim {
     Object(Oid),
     /// A name that is being taken, within a schema or a database, or else within the cluster.
     Name(Option<Oid>, String),
+    /// The gates that were put up at this time. Their keeper holds it for as long as it keeps them.
+    Gates(base::Timestamp),
 }
 
 /// Weakest first. They conflict as PostgreSQL's four row locks do.
@@ -151,7 +153,7 @@ impl Editor<'_> {
                                 Some(Object::Role(_) | Object::Setting(_))
                             )
                         }
-                        Claim::Name(..) => true,
+                        Claim::Name(..) | Claim::Gates(_) => true,
                     };
                     urgent.extend(claims.keys().filter(is_of_roles).cloned());
                 }
@@ -171,7 +173,7 @@ impl Editor<'_> {
                         (object.and_then(|it| it.owner())).is_some_and(|it| rights.acts_as(it))
                     }
                 },
-                Claim::Name(..) => false,
+                Claim::Name(..) | Claim::Gates(_) => false,
             };
             urgent.extend(claims.keys().filter(is_in_charge).cloned());
         }

@@ -118,6 +118,36 @@ fn a_wait_for_writers_can_time_out_or_be_a_deadlock() {
 }
 
 #[test]
+fn a_writer_whose_row_came_after_a_gate_had_closed_does_not_queue_behind_the_next_keeper() {
+    let slow = "BEGIN ISOLATION LEVEL READ COMMITTED; \
+                INSERT INTO accounts SELECT 1001, 0 FROM pg_sleep(1)";
+    for next in [DEBIT, "INSERT INTO other VALUES (1)"] {
+        for ending in ["ROLLBACK", "ROLLBACK TO s"] {
+            tell_catching(&["queue-behind-the-next-keeper"], async |bank| {
+                let mut first = bank.holder("CREATE TABLE other (id int); COMMIT").await;
+                let (mut second, mut writer) = (bank.holder("SELECT 1").await, bank.teller().await);
+                let late = bank.stalled(SECOND / 2, writer.run(slow)).await;
+                first
+                    .run("BEGIN; SAVEPOINT s; LOCK accounts")
+                    .await
+                    .unwrap();
+                late.await.unwrap();
+
+                let queued = bank.stalled(SECOND, second.run("LOCK accounts")).await;
+                let going_on = bank.stalled(SECOND, writer.run(next)).await;
+                first.run(ending).await.unwrap();
+                going_on.await.unwrap();
+                let queued = bank.stalled(SECOND, queued).await;
+                writer.run("COMMIT").await.unwrap();
+                queued.await.unwrap();
+                let late_rows = "SELECT count(*) FROM accounts WHERE id = 1001";
+                assert_eq!(count(&mut second, late_rows).await, 1);
+            });
+        }
+    }
+}
+
+#[test]
 fn the_gate_of_a_dead_coordinator_is_taken_away_by_the_next_writer() {
     tell(async |bank| {
         let (mut owner, mut writer) = (bank.teller().await, bank.holder("SELECT 1").await);

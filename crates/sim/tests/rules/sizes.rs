@@ -244,12 +244,19 @@ fn a_leader_among_the_pieces_of_a_row_sends_a_snapshot_to_the_one_follower_that_
         let (mut writer, leader) = (bank.teller().await, bank.leader(Bob));
         let mut followers = bank.cluster.holders(bank.group(Bob));
         followers.retain(|it| it.name() != leader.name());
-        followers[0].pause();
+        bank.cluster
+            .network
+            .isolate(&followers[0], [&*leader, &*followers[1]]);
         bank.sim.sleep(3 * SECOND).await;
-        let widening = halfway(bank, &mut writer).await;
+        writer.run(FILL).await.unwrap();
+        bank.sim.sleep(3 * SECOND).await;
+        bank.slow_down_disks(20 * MILLISECOND);
+        writer.run("BEGIN").await.unwrap();
+        let widening = bank.stalled(250 * MILLISECOND, writer.run(WIDEN)).await;
         followers[1].crash();
-        followers[0].resume();
+        bank.cluster.network.heal();
         let _either_way = bank.within(20 * SECOND, widening).await;
+        writer.run("COMMIT").await.unwrap();
         let again = WIDEN.replace("'b'", "'c'");
         bank.within(20 * SECOND, teller.run(&again)).await.unwrap();
         followers[1].start();

@@ -92,6 +92,29 @@ impl Draft {
         holds
     }
 
+    /// Takes out of `awaited` the tables that it has written, and returns the gates that have since closed.
+    fn take_gates_behind(
+        &self,
+        awaited: &mut BTreeMap<Oid, Hold>,
+        catalog: &Catalog,
+        txn: &Transaction,
+    ) -> Vec<(Oid, Gate)> {
+        let mut behind = Vec::new();
+        if txn.has_changed_catalog() || base::planted!("queue-behind-the-next-keeper") {
+            return behind;
+        }
+        for (table, _) in &self.admitted {
+            let gates = [*table, table.of_readers_gate()].into_iter();
+            let gates = gates.filter_map(|oid| Some((oid, catalog.gate(oid)?)));
+            let gates =
+                Vec::from_iter(gates.filter(|(_, it)| it.is_closed && it.keeper != txn.id()));
+            if !gates.is_empty() && awaited.remove(table).is_some() {
+                behind.extend(gates);
+            }
+        }
+        behind
+    }
+
     /// Has the commit check that a statement which writes is still allowed.
     pub fn rely_on(&mut self, permit: &Rc<Permit>) {
         if !self.permits.iter().any(|it| it.is_like(permit)) {
@@ -215,11 +238,14 @@ impl Catalogs {
         let basis = Basis { catalog, path };
         draft.borrow().check_snapshot_suits(plan, &basis, txn)?;
         draft.borrow().check_own_writes(plan, txn)?;
-        let awaited = draft.borrow().awaited(plan, txn);
+        let mut awaited = draft.borrow().awaited(plan, txn);
         if !awaited.is_empty() {
             base::rare!("sql: a writer waits for a table's definition");
+            let known = &plan.annex.catalog;
+            let behind = draft.borrow().take_gates_behind(&mut awaited, known, txn);
             let mut author = Author::new(self, database, draft, txn);
-            let latest = author.pass_gates(&plan.annex.catalog, &awaited).await?;
+            author.outwait_keepers(known, &behind).await?;
+            let latest = author.pass_gates(known, &awaited).await?;
             if let Err(failure) = basis.check_plan(plan, &latest) {
                 if !draft.borrow().may_move_snapshot(txn) {
                     return Err(failure);

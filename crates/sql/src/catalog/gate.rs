@@ -5,14 +5,19 @@
 //! dealt with as for any other. The keeper waits for the old writers, closes the gate, and deletes it
 //! in its own transaction: so if it commits, the gate has been closed from then until that moment.
 //!
+//! A writer that already holds a row may find a gate closed behind it, if either was slow. It waits for
+//! a lock that stands for that gate alone, since the next to lock the definition would wait for its row.
+//!
 //! A sequence that is being restarted has one too, which is closed from the start. So is a *readers'
 //! gate*, which stands in for PostgreSQL's ACCESS EXCLUSIVE lock on a table or a view. It holds back
 //! only those readers that also write, since what they write may rest on what they have read.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use base::{Key, TableId};
+use bind::definition::{Claim, Hold};
 use schema::{Catalog, Gate, Oid};
 use txn::{Change, IfHeld, Written};
 
@@ -136,6 +141,8 @@ impl Author<'_> {
             catalogs.commit_apart(put(writers, open)?, writers).await?;
             self.txn.outwait_holders(&storage, if_held).await?;
         }
+        let kept = BTreeMap::from([(Claim::Gates(open.since), Hold::Replace)]);
+        self.hold(committed, &kept, |_| IfHeld::Wait).await?;
         catalogs
             .commit_apart(put(&entries, closed)?, &entries)
             .await?;
@@ -151,6 +158,24 @@ impl Author<'_> {
         let mut draft = self.draft.borrow_mut();
         draft.own_mut().leftovers.extend(leftovers);
         draft.own_mut().entries.extend(entries);
+        Ok(())
+    }
+}
+
+impl Author<'_> {
+    /// Waits until these closed gates have no keepers, and takes away any that are left.
+    pub(super) async fn outwait_keepers(
+        &mut self,
+        known: &Catalog,
+        gates: &[(Oid, Gate)],
+    ) -> Result<(), Failure> {
+        let claims = (gates.iter()).map(|(_, gate)| (Claim::Gates(gate.since), Hold::Rely));
+        self.hold(known, &claims.collect(), |_| IfHeld::Wait)
+            .await?;
+        for &(oid, gate) in gates {
+            let entry = Entry::gate(self.database, oid);
+            self.catalogs.remove_gate(entry, gate).await?;
+        }
         Ok(())
     }
 }

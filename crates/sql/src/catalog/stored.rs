@@ -101,7 +101,7 @@ impl Entry {
     }
 }
 
-/// What is locked for a claim. A name's key has no row.
+/// What is locked for a claim. Only an object's key has a row.
 pub fn key_of(catalog: &Catalog, claim: &Claim) -> Key {
     let database = catalog.database();
     match claim {
@@ -116,6 +116,10 @@ pub fn key_of(catalog: &Catalog, claim: &Claim) -> Key {
                 name.as_str().into(),
                 within.map(integer).into(),
             ];
+            key::encode(TableId::DEFINITIONS, &values)
+        }
+        Claim::Gates(since) => {
+            let values = [integer(database), Value::Null, since.0.cast_signed().into()];
             key::encode(TableId::DEFINITIONS, &values)
         }
     }

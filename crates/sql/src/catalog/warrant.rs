@@ -74,7 +74,7 @@ impl Draft {
         let roles = roles.flat_map(|it| seen.memberships(it));
         let schemas = alteration.claims.keys().filter_map(|claim| match claim {
             Claim::Object(oid) => seen.object(*oid)?.schema(),
-            Claim::Name(..) => None,
+            Claim::Name(..) | Claim::Gates(_) => None,
         });
         let places = BTreeSet::from_iter(schemas.chain([seen.database()]));
         let own = self.own_mut();

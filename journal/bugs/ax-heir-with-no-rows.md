@@ -15,13 +15,16 @@ If the heir's leader has no slots, and its log lacks what was handed over, the s
 the split, like any shard whose last copy was behind: its sequences leap, and it gives way to any heir of its own. `recover` waits for as long as the copy takes. It takes even an empty
 replica for the last copy of such an heir, since a node may die before it has logged anything.
 
+At first the source did that unasked. So an heir whose two disks had been wiped, and whose nodes had come back, lost all its commits since the split in silence, and took up slots that it had
+since ceded. Now its leader reports that it is *stranded*, `status` names `recover`, and the rows are sent only once that command's order is in the heir's log. No node is evicted for it.
+
 The split itself waits for nothing. To wait for all three copies would have let one dead node hold up every split onto it.
 
 Two neighbours are mended with it. An heir whose last copy had missed only the word to serve took up all its slots, even those that it had since ceded. And it was never
 told again if its source had split once more.
 
-**Test.** `last_of_a_split::an_heir_whose_last_copy_missed_all_its_rows_is_sent_them_again` and the seven stories after it, in `node`. The planted bug is `let-go-of-ceded-rows-at-once`.
+**Test.** `last_of_a_split::an_heir_whose_last_copy_missed_all_its_rows_is_sent_them_again` and the stories after it, in `node`. The planted bugs are `let-go-of-ceded-rows-at-once` and `go-back-to-a-split-unasked`.
 
 **Cost.** Ceded rows keep their space at the source for about a second longer, or until a copy of the heir that is down has come back or been replaced. Meanwhile the source's scans
 step over them, and its snapshots carry them. A shard's log has two new commands and its state two new kinds of key; folders of format 2 are read as before. There is a new request between
-nodes, and a shard's report has one more field, so the protocol is now version 3.
+nodes, and a shard's report has two more fields, so the protocol is now version 3.

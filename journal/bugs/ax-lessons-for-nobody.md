@@ -9,4 +9,5 @@ and held up the node's other copies. An append that was replaced while it waited
 
 **Fix.** The queue ends with the leader's record of that learner, and the allowance is spent as an append leaves it (`replica/src/group/teach.rs`).
 
-**Test.** `moves::the_lessons_of_a_move_that_is_called_off_take_no_further_turns_at_the_throttle`, in `replica`.
+**Test.** `moves::the_lessons_of_a_move_that_is_called_off_take_no_further_turns_at_the_throttle` and
+`a_lesson_that_is_replaced_while_it_waits_spends_none_of_the_allowance`, in `replica`.

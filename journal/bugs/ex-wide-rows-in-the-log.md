@@ -13,7 +13,7 @@ makes takes fresh memory, whose page faults were most of that thread's time.
 **What was done.** The first three are mended.
 
 - A command of over 6 MiB goes through the log in pieces of 1 MiB, one at a time, and a short last entry applies it
-  (`shard/src/spill/pieces.rs`). A replica is not saved while it holds pieces, so snapshots and splits know nothing of them.
+  (`shard/src/spill/pieces.rs`). A replica is not saved while it holds pieces, [except for a snapshot](ax-no-snapshot-among-pieces.md).
 - A large command waits until the store has room to spare, and the wide rows of other leaders do not count towards a pause
   (`disk/src/store/backlog.rs`).
 - Writers of a row that is known to be wide take turns at the thread, and its command is encoded on another.

@@ -44,7 +44,7 @@ impl Survey {
         status
     }
 
-    /// Tells each group that has no leader what to do if the nodes that it waits for are gone.
+    /// Tells each group that does not serve what to do if the nodes that it waits for are gone.
     fn add_advice(&self, map: &ClusterMap, status: &mut ClusterStatus) {
         let own = [
             (GroupId::MAP, &mut status.map),

@@ -83,7 +83,7 @@ pub struct GroupStatus {
     pub leader: Option<String>,
     /// The highest term that any replica reports.
     pub term: Option<Term>,
-    /// Why it has no leader, and what an operator can do, in plain words.
+    /// Why it has no leader, or no rows, and what an operator can do, in plain words.
     pub waiting: Option<String>,
 }
 

@@ -96,6 +96,7 @@ fn each_planted_bug_fails_the_story_that_is_about_it() {
             "finish-unwanted-jobs",
             "hear-of-no-generation",
             "salvage-and-await-the-lost",
+            "ship-nothing-among-pieces",
             "take-admission-on-trust",
             "testify-from-an-old-disk",
         ]

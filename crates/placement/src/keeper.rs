@@ -6,6 +6,7 @@ mod door;
 mod herald;
 mod leader;
 mod machine;
+mod overtake;
 mod roll;
 mod rounds;
 
@@ -111,6 +112,9 @@ impl Keeper {
         self.0.host.spawn(self.0.clone().fill_vacancies());
         self.0.host.spawn(self.0.clone().herald());
         self.0.host.spawn(self.0.clone().seek_strays());
+        self.0
+            .host
+            .spawn(self.0.clone().overtake_lost_generations());
     }
 
     /// Waits for this replica to apply a version of which `holds` is true.

@@ -160,7 +160,8 @@ impl Admin {
                 }
                 None if finding.group == GroupId::MAP && survey.best_informed().is_none() => {
                     let lost = finding.down.iter().map(|it| it.id);
-                    scene.map.salvage_commands(lost, scene.latest_generation())
+                    let heard = scene.latest_generation();
+                    (scene.map).salvage_commands(lost, heard, self.host.wall_clock())
                 }
                 None if scene.has_heard_every_shard() && is_all_told => {
                     oracle::salvage_commands(scene.last_used(|_| true))

@@ -5,7 +5,7 @@ use rpc::{Label, Method};
 use simhost::{Fate, Stream};
 use workload::connection::Connection;
 
-use crate::cluster::{A_WHILE, Cluster, DATA, ORACLES, integers, tell_catching};
+use crate::cluster::{A_WHILE, Cluster, DATA, ORACLES, everyone, integers, tell_catching};
 use crate::last_copy::{COUNT, add_to_every_row, count, fill};
 use crate::last_map::{cut_off_two_oracles, isolate_two_oracles, recover_through_the_last_oracle};
 use crate::last_of_a_split::lose_every;
@@ -48,7 +48,7 @@ async fn let_back(cluster: &Cluster<'_>, nodes: &[&str]) {
 
 #[test]
 fn a_statement_whose_snapshot_came_from_the_evicted_is_run_again_with_a_true_one() {
-    tell_catching(BUGS, async |cluster| {
+    tell_catching(&[BUGS[0], BUGS[1], "overtake-unasked"], async |cluster| {
         let mut astray = lead_astray(cluster).await;
         let (read, ()) = join(integers(&mut astray, COUNT), let_back(cluster, &DATA)).await;
         assert_eq!(read, [20, 40]);
@@ -148,5 +148,93 @@ fn a_map_that_missed_two_evictions_of_which_nodes_have_heard_is_restored_above_t
         cluster.settled().await;
         admin.recover(|_| true).await.unwrap();
         assert_eq!(count(cluster).await, [20, 20]);
+    });
+}
+
+#[test]
+fn nodes_that_return_with_word_of_a_generation_whose_map_was_given_up_stop_no_timestamps() {
+    tell_catching(&["await-a-lost-generation"], async |cluster| {
+        fill(cluster).await;
+        let mut returning = cluster.connect_through("coordinator-2").await;
+        cluster.crash(&["oracle-3", "data-1", "data-3"]);
+        cluster.sim.sleep(A_WHILE / 5).await;
+        // Two evictions are logged, and no other node takes in the map that has them.
+        cluster.sim.network().intercept(|frame| {
+            let lost = [Method::Heartbeat, Method::MapNews, Method::Recover];
+            let is_lost = |it| matches!(it, Label::Request(method, _) if lost.contains(&method));
+            match frame.to != "coordinator-2" && rpc::labels(frame.bytes).any(is_lost) {
+                true => Fate::Lose,
+                false => Fate::Deliver,
+            }
+        });
+        let admin = cluster.admin();
+        let _either_way = (cluster.sim.host().timeout(A_WHILE, admin.recover(|_| true))).await;
+        let away = ["oracle-1", "oracle-2", "coordinator-2"].map(|it| cluster.machine(it));
+        away.iter().for_each(|it| it.pause());
+        cluster.crash(&["data-2", "coordinator-1"]);
+        cluster.sim.network().release();
+        cluster.start(&["oracle-3", "data-1", "data-2", "data-3"]);
+        cluster.sim.sleep(A_WHILE).await;
+        recover_through_the_last_oracle(cluster).await;
+        add_to_every_row(cluster).await;
+
+        away.iter().for_each(|it| it.resume());
+        cluster.sim.sleep(A_WHILE).await;
+        add_to_every_row(cluster).await;
+        assert_eq!(integers(&mut returning, COUNT).await, [20, 60]);
+    });
+}
+
+/// Cuts the cluster in two, runs `recover` on each side in turn, and heals it. The first node of a
+/// side is an oracle.
+async fn recover_on_both_sides(cluster: &Cluster<'_>, sides: [&[&str]; 2]) {
+    fill(cluster).await;
+    let mut sessions = Vec::new();
+    for coordinator in ["coordinator-2", "coordinator-3"] {
+        sessions.push(cluster.connect_through(coordinator).await);
+    }
+    let machines = |side: usize| {
+        let own = [
+            ["operator-1", "coordinator-2"],
+            ["operator-2", "coordinator-3"],
+        ][side];
+        Vec::from_iter((own.iter().chain(sides[side])).map(|it| cluster.machine(it)))
+    };
+    let mut neither = everyone();
+    neither.retain(|it| !sides.concat().contains(it));
+    cluster.crash(&neither);
+    for machine in machines(0) {
+        cluster.sim.network().isolate(&machine, &machines(1));
+    }
+    cluster.sim.sleep(A_WHILE / 2).await;
+    for side in [machines(0), machines(1)] {
+        let admin = node::Admin::new(&side[0].host(), &[side[2].address()]);
+        let recovery = side[0].run(async move { admin.recover(|_| true).await });
+        recovery.await.unwrap();
+    }
+    cluster.sim.network().heal();
+    cluster.sim.sleep(A_WHILE).await;
+    for session in &mut sessions {
+        session.query("UPDATE t SET n = n + 1").await.unwrap();
+    }
+    for session in &mut sessions {
+        assert_eq!(integers(session, COUNT).await, [20, 60]);
+    }
+    assert_eq!(count(cluster).await, [20, 60]);
+}
+
+#[test]
+fn of_two_sides_that_each_restored_the_map_one_serves_all_once_the_cut_heals() {
+    tell_catching(&["restore-to-a-rivals-version"], async |cluster| {
+        let sides = [&["oracle-1", "data-1"][..], &["oracle-3", "data-3"]];
+        recover_on_both_sides(cluster, sides).await;
+    });
+}
+
+#[test]
+fn so_does_one_that_restored_the_map_while_the_other_gave_up_its_data_nodes() {
+    tell_catching(&["await-a-lost-generation"], async |cluster| {
+        let first = ["oracle-1", "oracle-2", "data-1"];
+        recover_on_both_sides(cluster, [&first, &["oracle-3", "data-2", "data-3"]]).await;
     });
 }

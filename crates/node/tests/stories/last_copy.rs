@@ -291,3 +291,33 @@ fn a_node_that_is_only_just_starting_is_vouched_for_too() {
         assert_eq!(vouched.unwrap().len(), 4);
     });
 }
+
+#[test]
+fn a_last_copy_whose_store_is_ahead_of_its_log_goes_on_and_can_be_copied() {
+    tell(async |cluster| {
+        fill(cluster).await;
+        let (last, mut writer) = (cluster.machine("data-2"), cluster.connect().await);
+        let old = last.drive().copy();
+        let writing = async {
+            loop {
+                writer.query("UPDATE t SET n = n + 1").await.unwrap();
+            }
+        };
+        let span = A_WHILE / 10 + A_WHILE / 20_000 * (cluster.sim.host().random() as u8).into();
+        let _cut_short: Result<(), _> = cluster.sim.host().timeout(span, writing).await;
+        last.disk().store.flush().await.unwrap();
+        cluster.crash(&[&DATA[..], &["coordinator-1"]].concat());
+        let new = last.drive().copy();
+        last.drive().restore(&old);
+        last.drive().restore_store(&new);
+        cluster.start(&["data-2"]);
+        recover(cluster).await;
+        let [rows, sum] = count(cluster).await;
+        assert!(rows == 20 && sum >= 20, "{rows} {sum}");
+        add_to_every_row(cluster).await;
+        replace(cluster, &["data-4", "data-5"]).await;
+        cluster.crash(&["data-2"]);
+        add_to_every_row(cluster).await;
+        assert_eq!(count(cluster).await, [20, sum + 40]);
+    });
+}

@@ -105,7 +105,7 @@ impl State {
 
 impl Leader<'_> {
     /// If this leader is deposed first, its successor will come to the same, or to something better.
-    async fn propose_all(&self, changes: &[Change]) {
+    pub(super) async fn propose_all(&self, changes: &[Change]) {
         let proposals = changes.iter().map(|change| {
             tracing::info!(?change, "changing the map");
             self.leadership.propose(codec::encode(change))

@@ -3,7 +3,7 @@
 //! A change may be applied long after it was thought of, by a leader that knew less. So each says
 //! what it took for granted, and does nothing if that no longer holds.
 
-use base::{KeyId, NodeId, ShardId, SlotRange};
+use base::{Generation, KeyId, NodeId, ShardId, SlotRange};
 use serde::{Deserialize, Serialize};
 
 use super::{ClusterMap, NodeInfo, Profile, Role, ShardInfo, Split, Stage, Standing};
@@ -63,6 +63,10 @@ pub(crate) enum Change {
     Identify(NodeId, KeyId),
     /// Gives up a data node or an oracle while the map has a leader, and so begins a generation.
     Evict(NodeId),
+    /// Goes on to this generation, since nodes have heard of one whose map is lost.
+    Overtake(Generation),
+    /// Has a map that was just restored skip on to this version.
+    SkipTo(u64),
 }
 
 impl ClusterMap {
@@ -97,6 +101,8 @@ impl ClusterMap {
                 let evicted = self.stand(node, Standing::Active, Standing::Evicted);
                 evicted.map(|()| self.begin_generation())
             }
+            Change::Overtake(generation) => self.overtake(generation),
+            Change::SkipTo(version) => self.skip_to(version),
         };
         if made.is_some() {
             self.version += 1;

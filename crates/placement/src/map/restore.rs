@@ -4,6 +4,7 @@
 //! skipped versions are remembered: a node that holds one knows that this map is not its successor.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use base::{Generation, NodeId, codec};
 use serde::{Deserialize, Serialize};
@@ -39,10 +40,14 @@ impl Lineage {
 impl ClusterMap {
     /// What the last copy of the map must apply, given that this is the newest version to be found.
     /// Nodes may have `heard` of a generation whose map is lost, and would heed no oracle of an earlier one.
+    ///
+    /// The version skips to the `wall_clock` in microseconds. So if another oracle has restored the map
+    /// unseen, the two share no version, and every node comes to prefer the same one.
     pub fn salvage_commands(
         &self,
         lost: impl Iterator<Item = NodeId>,
         heard: Generation,
+        wall_clock: Duration,
     ) -> Vec<Vec<u8>> {
         let mut found = self.clone();
         if !base::planted!("restore-below-a-generation") {
@@ -50,8 +55,11 @@ impl ClusterMap {
         }
         let (from, to) = (Standing::Active, Standing::Evicted);
         let evictions = lost.map(|node| Change::Stand { node, from, to });
+        let skip = (!base::planted!("restore-to-a-rivals-version"))
+            .then(|| Change::SkipTo(wall_clock.as_micros() as u64));
         let changes = [Change::Restore(found.into())].into_iter();
         changes
+            .chain(skip)
             .chain(evictions)
             .map(|it| codec::encode(&it))
             .collect()
@@ -73,6 +81,17 @@ impl ClusterMap {
             (self.shards.iter_mut()).for_each(|shard| shard.roster += VERSIONS_LEAPT);
             self.revise_council();
         })
+    }
+
+    pub(super) fn skip_to(&mut self, version: u64) -> Option<()> {
+        let skipped = self.skipped.last_mut().filter(|_| version > self.version)?;
+        (skipped.end, self.version) = (version, version);
+        self.revise_council();
+        Some(())
+    }
+
+    pub(super) fn overtake(&mut self, generation: Generation) -> Option<()> {
+        (generation > self.generation()).then(|| self.count_generations_to(generation.0.into()))
     }
 
     fn count_generations_to(&mut self, count: usize) {

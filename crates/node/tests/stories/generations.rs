@@ -1,7 +1,9 @@
 //! Nodes that were given up still run, and go on serving a coordinator that the others may not reach.
 
+use base::Generation;
 use futures_util::future::join;
-use rpc::{Label, Method};
+use placement::messages::AskReport;
+use rpc::{Label, Links, Method};
 use simhost::{Fate, Stream};
 use workload::connection::Connection;
 
@@ -148,6 +150,26 @@ fn a_map_that_missed_two_evictions_of_which_nodes_have_heard_is_restored_above_t
         cluster.settled().await;
         admin.recover(|_| true).await.unwrap();
         assert_eq!(count(cluster).await, [20, 20]);
+    });
+}
+
+#[test]
+fn a_node_with_word_of_a_generation_that_no_map_has_stops_no_timestamps() {
+    tell_catching(&["await-a-lost-generation"], async |cluster| {
+        fill(cluster).await;
+        let mut session = cluster.connect_through("coordinator-2").await;
+        let node = cluster.launch("coordinator-3", cluster.config("coordinator-3"));
+        let map = node.await.unwrap().map().unwrap();
+        for generation in [100, 200, u8::MAX] {
+            let links = Links::new(&cluster.sim.host());
+            links.set_cluster(map.cluster());
+            links.generation().note(Generation(generation));
+            let link = links.to(&cluster.machine("data-1").address());
+            link.call(&AskReport, A_WHILE).await.unwrap();
+            cluster.sim.sleep(A_WHILE / 5).await;
+            session.query("UPDATE t SET n = n + 1").await.unwrap();
+        }
+        assert_eq!(count(cluster).await, [20, 80]);
     });
 }
 

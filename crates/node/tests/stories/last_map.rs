@@ -1,5 +1,7 @@
 //! The oracles that are left know less of the map than the cluster has acted on.
 
+use std::panic::UnwindSafe;
+
 use base::ShardId;
 use node::{RecoverError, Refusal, SplitOrder, Spread, StartError};
 use rpc::Method;
@@ -234,9 +236,17 @@ fn a_coordinator_that_starts_while_the_evicted_still_run_waits_for_the_last_orac
     });
 }
 
+/// Generations would hide the want of the guard that `bug` removes, so it must also hold without them.
+fn tell_of_a_second_guard(bug: &'static str, story: impl AsyncFn(&Cluster) + Copy + UnwindSafe) {
+    tell_catching(&[bug], story);
+    base::probe::plant(Some("hear-of-no-generation"));
+    tell(story);
+    base::probe::plant(None);
+}
+
 #[test]
 fn a_coordinator_that_only_the_evicted_know_learns_of_the_recovery_from_a_data_node() {
-    tell_catching(&["take-admission-on-trust"], async |cluster| {
+    tell_of_a_second_guard("take-admission-on-trust", async |cluster| {
         fill(cluster).await;
         cluster.crash(&["coordinator-2"]);
         cut_off_two_oracles(cluster).await;
@@ -259,7 +269,7 @@ fn a_coordinator_that_only_the_evicted_know_learns_of_the_recovery_from_a_data_n
 
 #[test]
 fn a_timestamp_from_evicted_oracles_commits_nothing_below_a_later_version() {
-    tell_catching(&["commit-below-a-later-version"], async |cluster| {
+    tell_of_a_second_guard("commit-below-a-later-version", async |cluster| {
         fill(cluster).await;
         let mut astray = cluster.connect_through("coordinator-2").await;
         let add = "UPDATE t SET n = n + 1 WHERE id = 1";
@@ -279,7 +289,7 @@ fn a_timestamp_from_evicted_oracles_commits_nothing_below_a_later_version() {
 
 #[test]
 fn nor_does_it_commit_below_a_snapshot_that_has_read_the_row() {
-    tell_catching(&["commit-below-a-later-version"], async |cluster| {
+    tell_of_a_second_guard("commit-below-a-later-version", async |cluster| {
         fill(cluster).await;
         let mut astray = cluster.connect_through("coordinator-2").await;
         let add = "UPDATE t SET n = n + 1 WHERE id = 1";

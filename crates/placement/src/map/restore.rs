@@ -56,7 +56,7 @@ impl ClusterMap {
         let (from, to) = (Standing::Active, Standing::Evicted);
         let evictions = lost.map(|node| Change::Stand { node, from, to });
         let skip = (!base::planted!("restore-to-a-rivals-version"))
-            .then(|| Change::SkipTo(wall_clock.as_micros() as u64));
+            .then_some(Change::SkipTo(wall_clock.as_micros() as u64));
         let changes = [Change::Restore(found.into())].into_iter();
         changes
             .chain(skip)

@@ -29,7 +29,8 @@ pub struct Handover {
 }
 
 struct Attempt {
-    successor: NodeId,
+    /// `None` once it has restarted.
+    successor: Option<NodeId>,
     committed: u64,
     /// Ticks since `committed` rose.
     ticks: u32,
@@ -39,6 +40,14 @@ struct Attempt {
 impl Handover {
     pub fn is_under_way(&self) -> bool {
         self.attempt.is_some()
+    }
+
+    /// A successor that has restarted may have forgotten the last proposals, which a state machine
+    /// need not save. So it is not asked to stand, and the attempt comes to nothing.
+    pub fn forget(&mut self, peer: NodeId) {
+        if let Some(attempt) = &mut self.attempt {
+            attempt.successor.take_if(|it| *it == peer);
+        }
     }
 }
 
@@ -81,7 +90,9 @@ impl Group {
         let Some(attempt) = &mut office.handover.attempt else {
             return;
         };
-        let successor = attempt.successor;
+        let Some(successor) = attempt.successor else {
+            return;
+        };
         let progress = self.raft.prs().get(successor.0.into());
         let has_whole_log = progress.is_some_and(|p| p.matched == self.raft.raft_log.last_index());
         let is_all_applied = office.proposals.is_empty() && !office.leadership.has_drafts();
@@ -126,7 +137,7 @@ impl Group {
     fn begin_handover(&mut self, successor: NodeId) {
         let office = self.office.as_mut().expect("only a leader has a successor");
         office.handover.attempt = Some(Attempt {
-            successor,
+            successor: Some(successor),
             committed: self.raft.raft_log.committed,
             ticks: 0,
             is_offered: false,

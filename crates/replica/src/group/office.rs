@@ -215,6 +215,7 @@ impl Group {
                 silent_ticks: follower.silent_ticks,
                 ..Follower::default()
             };
+            office.handover.forget(peer);
             let next = self.raft.raft_log.last_index() + 1;
             *self.progress_mut(peer) = Progress::new(next, MAX_APPENDS_IN_FLIGHT);
         }

@@ -244,6 +244,19 @@ fn nor_a_change_that_passes_it_over() {
     });
 }
 
+/// The answer is PostgreSQL's, and shows that the statement has not begun again.
+#[test]
+fn a_row_that_is_passed_over_tears_nothing() {
+    tell(SCHEMA, async |pair| {
+        pair.first("BEGIN; UPDATE t SET n = 90 WHERE id = 1; UPDATE other SET n = 10")
+            .await;
+        pair.second("BEGIN; SELECT 1").await;
+        let sql = "UPDATE t SET total = (SELECT n FROM other) \
+                   WHERE id IN (1, 2) AND n >= 100 RETURNING id, total";
+        assert_eq!(pair.waiting(sql, "COMMIT").await, "2 0");
+    });
+}
+
 const JOIN: &str = "BEGIN; DECLARE c CURSOR FOR \
                     SELECT t.n, other.n FROM t, other ORDER BY t.id FOR UPDATE OF t";
 

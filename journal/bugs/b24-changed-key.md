@@ -12,7 +12,7 @@ which the client had seen nothing was run again, and only within ten seconds.
 conflict it goes back to that, and begins again at a later snapshot (`sql/src/session/restart.rs`). Its
 rows are held back meanwhile. The first `Execute` of a portal with a row limit does the same.
 The simulator no longer excuses a `40001` at READ COMMITTED for a changed key, unless the shards have been given too little memory to undo a statement.
-If a node fails while the statement is being taken back, its client is told of that, and no longer of the conflict.
+If a node fails while the statement is being taken back, or its transaction has grown too old, its client is told of that, and no longer of the conflict.
 
 **Test.** `moved_rows::a_statement_that_may_still_want_a_moved_row_acts_as_if_it_had_come_after_the_move`;
 `moved_rows::what_it_had_done_by_then_is_neither_done_nor_shown_twice`;

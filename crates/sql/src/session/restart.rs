@@ -123,8 +123,8 @@ impl Session {
                 break;
             };
             if let Err(error) = txn.roll_back_to(depth).await {
-                // The client is told of a node that has failed, and not of a race that it would have won.
-                if matches!(error, TxnError::Interrupted(_)) {
+                // Unless it had only changed too much to be taken back, the race is not why it fails.
+                if !matches!(error, TxnError::Sql(_)) {
                     outcome = Err(error.into());
                 }
                 break;

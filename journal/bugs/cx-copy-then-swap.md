@@ -9,9 +9,13 @@ Converting a column `USING` its copy destroyed those rows' values.
 
 **Cause.** Only dropping, truncating or renaming the table, or dropping a column, was checked for rows that the snapshot lacks.
 
-**Fix.** These four are checked too (`bind/src/definition/alteration.rs`).
+**Fix.** These four are checked too (`bind/src/definition/alteration.rs`). A view counts for all that it reads through other views.
 
-**Test.** `migrations::a_migration_puts_no_copy_that_has_missed_a_row_in_the_place_of_a_column_a_view_or_a_schema`.
+At first any renaming of a column was checked. That refused an ordinary migration, which corrected some rows and renamed a column beside
+live writers. A name loses nothing until another column takes it, so that is when the check is made (`sql/src/catalog/author.rs`).
+
+**Test.** `migrations::a_migration_puts_no_copy_that_has_missed_a_row_in_the_place_of_a_column_a_view_or_a_schema`, and
+`a_migration_that_swaps_nothing_renames_a_column_or_replaces_a_view_beside_writers`.
 
 **Cost.** As for the others: such a statement scans the table if its transaction has used it, and gets `40001` beside live writers,
 unless the migration takes its lock first or runs at READ COMMITTED.

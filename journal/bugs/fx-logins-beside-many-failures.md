@@ -14,6 +14,7 @@ above the bound, some refusal must be later than that, or some attempt go unjudg
 - A proof by SCRAM is mixed with the client's own nonce. Two proofs of one wrong password have nothing in common that the server can see.
 - Nor can it recognise a role's former password, since the client works out its proof with the new salt.
 - To exempt an address that has logged in would exempt the very hosts that an intruder is likeliest to share.
+- To give `28P01` to an attempt that goes unjudged would keep the promise's words, by telling a client that its right password is wrong.
 - A wait before the exchange would hold up the right password too.
 
 Without the bound one address gets some 2,000 guesses a second, which is worse.

@@ -12,8 +12,8 @@ them. Each wait had five seconds of its own.
 **Fix.** The loss of an option or an ownership is a revocation, and so is any `DROP OWNED`. A statement has one deadline, and tells each
 lock how much of it is left (`sql/src/catalog/author.rs`). Past it, a shard evicts at once.
 
-A revocation of several objects can still lose a deadlock, and one by a mere grantee or a group's admin still evicts nobody. Take
-`LOGIN` from a hostile role first: that needs one lock, and ends its sessions.
+That left [a deadlock, or an owner's own revocation](fx-revocation-fended-off.md), and the revocations of
+[a mere grantor or a group's admin](fx-grantors-revocation-put-off.md).
 
 **Test.** `privileges::nor_one_that_takes_only_an_option_or_an_ownership_or_what_is_owned` and
 `a_revocation_waits_five_seconds_in_all_however_many_hold_it_up`, in the simulator.

@@ -8,6 +8,7 @@ Status: mended
 
 **Fix.** Only a refusal queues. A guesser who hangs up after a second does learn its verdict sooner, but gets no more of them: its
 attempt keeps its turn, and one that finds the queue full is not judged. The wait only keeps a pool that retries from filling the queue.
+Measured: 250 connections that hung up after 1.1 s made 211 attempts a second, and 25.0 a second were judged, after a burst of some 450.
 [What is left](fx-logins-beside-many-failures.md) cannot be mended.
 
 **Test.** `authentication::tests::a_right_password_does_not_queue_behind_wrong_ones`, in `postgres`.

@@ -21,7 +21,7 @@ use crate::leader::Leader;
 use crate::locks::{Adder, Fingerprints, HandedFingerprints, Locks, Pins, Want};
 use crate::machine::Command;
 use crate::participant::{LastWrite, Participant, Stage};
-use crate::protocol::{Mode, Stay};
+use crate::protocol::{Mode, Principals, Stay};
 use crate::verbs;
 use crate::versions::RowWrite;
 
@@ -42,7 +42,7 @@ struct Bequeathed {
     txn: TxnId,
     stay: Stay,
     stage: Stage,
-    is_standing: bool,
+    party: Party,
     seniority: TxnId,
     writes: u32,
     last_write: LastWrite,
@@ -52,6 +52,14 @@ struct Bequeathed {
     fingerprints: HandedFingerprints,
     journal: Journal,
     additions: Vec<(Key, Increment, Adder)>,
+}
+
+/// Whose the locks are. The first two variants read as the flag that an earlier version logged here.
+#[derive(Clone, Serialize, Deserialize)]
+enum Party {
+    Unnamed,
+    Standing,
+    Named(Principals),
 }
 
 impl Leader {
@@ -151,7 +159,11 @@ impl Leader {
         let mut locks = self.locks.borrow_mut();
         let participant = locks.enlist(bequeathed.txn);
         participant.stay.set(bequeathed.stay);
-        participant.is_standing.set(bequeathed.is_standing);
+        match bequeathed.party {
+            Party::Unnamed => {}
+            Party::Standing => participant.is_standing.set(true),
+            Party::Named(principals) => participant.principals.set(principals),
+        }
         participant.seniority.set(bequeathed.seniority);
         participant.journal.replace(bequeathed.journal);
         participant.enter(bequeathed.stage);
@@ -217,7 +229,11 @@ fn describe(participant: &Participant, locks: &Locks) -> Option<Bequeathed> {
     Some(Bequeathed {
         txn,
         stay: participant.stay.get(),
-        is_standing: participant.is_standing.get(),
+        party: match participant.principals.get() {
+            _ if participant.is_standing.get() => Party::Standing,
+            principals if principals == Principals::default() => Party::Unnamed,
+            principals => Party::Named(principals),
+        },
         seniority: participant.seniority.get(),
         writes: participant.writes.get(),
         last_write: participant.last_write.borrow().interrupted(),

@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use crate::footprint::Footprint;
 use crate::journal::Journal;
 use crate::locks::{Adder, PinnedKeys, Place, Vigil};
-use crate::protocol::{Caller, Edit, Effect, Mode, Progress, Refusal, Stay, Written};
+use crate::protocol::{Caller, Edit, Effect, Mode, Principals, Progress, Refusal, Stay, Written};
 
 pub struct Participant {
     pub txn: TxnId,
@@ -64,6 +64,9 @@ pub struct Participant {
     pub minds_crowds: Cell<bool>,
     /// How long its wait may last, if it is then ended by evicting whoever holds the row.
     pub evicts_after: Cell<Option<Duration>>,
+    /// The principals whom it may evict, unless it may evict anyone.
+    pub evictable: RefCell<Option<Arc<[u32]>>>,
+    pub principals: Cell<Principals>,
     pub vigil: Cell<Vigil>,
     pub changed: Signal,
 }
@@ -185,6 +188,8 @@ impl Participant {
             waiting_sweeps: Cell::default(),
             minds_crowds: Cell::default(),
             evicts_after: Cell::default(),
+            evictable: RefCell::default(),
+            principals: Cell::default(),
             vigil: Cell::default(),
             changed: Signal::default(),
         }
@@ -206,6 +211,12 @@ impl Participant {
 
     pub fn is_earlier_run_of(&self, rerun: &Self) -> bool {
         self.txn < rerun.txn && self.seniority == rerun.seniority && !self.is_standing.get()
+    }
+
+    pub fn may_evict(&self, holder: &Self) -> bool {
+        let Principals(principals) = holder.principals.get();
+        let is_listed = |listed: &Arc<[u32]>| principals.iter().any(|it| listed.contains(it));
+        holder.is_running() && self.evictable.borrow().as_ref().is_none_or(is_listed)
     }
 
     pub fn is_waiting(&self) -> bool {

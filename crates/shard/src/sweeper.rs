@@ -110,8 +110,9 @@ impl Leader {
             return;
         }
         let mut locks = self.locks.borrow_mut();
+        let may_evict = |holder: &&Rc<Participant>| waiter.may_evict(holder);
         while let Some(holder) = (locks.awaited_by(waiter).into_iter())
-            .find_map(|txn| locks.participant(txn).filter(|it| it.is_running()).cloned())
+            .find_map(|txn| locks.participant(txn).filter(may_evict).cloned())
         {
             base::rare!("shard: a holder is evicted");
             locks.dismiss(&holder, Refusal::LocksLost);

@@ -150,7 +150,14 @@ impl Leader {
             }
         } else if holders.contains(&victim.holder) {
             base::rare!("shard: a deadlock is broken");
-            locks.turn_away(&waiter, Refusal::Deadlock);
+            // One that would evict does so now, or the holder could fend it off by closing a cycle.
+            let evicts = waiter.evicts_after.get().is_some();
+            match locks.participant(victim.holder).cloned() {
+                Some(holder) if evicts && waiter.may_evict(&holder) => {
+                    locks.dismiss(&holder, Refusal::LocksLost);
+                }
+                _ => locks.turn_away(&waiter, Refusal::Deadlock),
+            }
         }
     }
 }

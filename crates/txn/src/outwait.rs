@@ -21,7 +21,7 @@ const COMMIT_PATIENCE: Duration = Duration::from_secs(1);
 impl Transaction {
     /// Returns once no other that has already begun is found to hold any, twice running: the pause
     /// between lets a first write that is on its way arrive. With [`IfHeld::Evict`] it also returns
-    /// after a while if some are, and the caller must see to it that those cannot commit.
+    /// if some are, after a while or at a deadlock, and the caller must see to it that those cannot commit.
     pub async fn outwait_holders(
         &self,
         tables: &[TableId],
@@ -59,7 +59,7 @@ impl Transaction {
                 return Err(TxnError::LockTimeout(key));
             } else if pause == LONGEST_PAUSE && self.closes_deadlock(holders).await {
                 base::rare!("txn: a wait for a table's writers is a deadlock");
-                return Err(TxnError::Deadlock);
+                return (if_held.evicts_after().map(drop)).ok_or(TxnError::Deadlock);
             }
             if pause == LONGEST_PAUSE {
                 base::waiting::announce();

@@ -13,8 +13,8 @@ use bytes::Bytes;
 use futures_util::future::try_join_all;
 use oracle::{CatalogEpoch, Stamp};
 use shard::protocol::{
-    Aim, Attest, Caller, Change, Footing, KeepAlive, OnConflict, Outcome, Reach, Refusal, Route,
-    ToShard, Write, Written, Wrote,
+    Aim, Attest, Caller, Change, Footing, KeepAlive, OnConflict, Outcome, Principals, Reach,
+    Refusal, Route, ToShard, Write, Written, Wrote,
 };
 
 use smallvec::SmallVec;
@@ -50,6 +50,8 @@ pub struct Transaction {
     pub(crate) seniority: TxnId,
     pub(crate) on_conflict: OnConflict,
     pub(crate) lock_timeout: Option<Duration>,
+    principals: Principals,
+    evictable: Option<Arc<[u32]>>,
     pub(crate) savepoints: Savepoints,
     pub(crate) company: Company,
     /// Whether it has locked anything that it has not changed.
@@ -87,6 +89,8 @@ impl Transaction {
             seniority: id,
             on_conflict: OnConflict::Rerun,
             lock_timeout: None,
+            principals: Principals::default(),
+            evictable: None,
             savepoints: Savepoints::default(),
             company: Company::Alone,
             has_pins: false,
@@ -145,6 +149,16 @@ impl Transaction {
 
     pub fn set_lock_timeout(&mut self, timeout: Option<Duration>) {
         self.lock_timeout = timeout;
+    }
+
+    /// Says on whose behalf it takes its locks, for those who may evict only some principals.
+    pub fn act_for(&mut self, principals: [u32; 2]) {
+        self.principals = Principals(principals);
+    }
+
+    /// Has its locks that evict spare all but these principals' transactions. `None` spares none.
+    pub fn set_evictable(&mut self, principals: Option<Arc<[u32]>>) {
+        self.evictable = principals;
     }
 
     /// Makes its commit start a new [`CatalogEpoch`].
@@ -409,6 +423,8 @@ impl Transaction {
             lock_timeout: self.lock_timeout,
             savepoints: self.savepoints.in_force(),
             companions: self.company.companions(),
+            principals: self.principals,
+            evictable: self.evictable.clone(),
             changes,
         };
         ToShard { route, verb }

@@ -1,6 +1,8 @@
 //! How a change to one object bears on who may do what, worked out from the difference.
 
-use schema::{Acl, Catalog, Cluster, Object, Oid, Role};
+use std::collections::BTreeMap;
+
+use schema::{Acl, Catalog, Cluster, Grant, Object, Oid, Role};
 
 /// A change of roles, ownership or privileges.
 #[derive(Clone)]
@@ -143,7 +145,7 @@ fn protection(cluster: &Cluster, object: &Object) -> Option<String> {
 fn is_narrowed(before: &Catalog, old: &Object, new: &Object) -> bool {
     let now = lists(new);
     let can_lose = |role| !before.rights(role).is_superuser();
-    let loses = |number: i16, grant: &schema::Grant| {
+    let loses = |number: i16, grant: &Grant| {
         let acl = now.iter().find(|it| it.0 == number);
         let kept = acl.map(|it| it.1.held_by(|it| it == grant.grantee));
         let (privileges, options) = kept.unwrap_or_default();
@@ -154,4 +156,59 @@ fn is_narrowed(before: &Catalog, old: &Object, new: &Object) -> bool {
     let lends_rights = matches!(old, Object::View(_) | Object::Database(_));
     (old.owner() != new.owner() && (lends_rights || old.owner().is_some_and(can_lose)))
         || (lists(old).iter()).any(|(number, acl)| acl.grants().iter().any(|it| loses(*number, it)))
+}
+
+/// The roles that lose a right by the change to `oid`, or may `SET ROLE` to one that does. Whoever
+/// could take it back at will loses nothing, and nor does one that has it from the object's owner too.
+pub(super) fn losers(before: &Catalog, after: &Catalog, oid: Oid) -> Vec<Oid> {
+    let is_revocation =
+        AccessChange::between(before, after, oid).is_some_and(|it| it.is_revocation);
+    let (true, Some(old), Some(new)) = (is_revocation, before.object(oid), after.object(oid))
+    else {
+        return Vec::new();
+    };
+    let (cluster, left) = (before.cluster(), lists(&new));
+    let taken = grants_taken(&lists(&old), &left);
+    let loses = |role: &Oid| {
+        let groups = before.memberships(*role);
+        let can_be = |is_it: fn(&Role) -> bool| {
+            (groups.iter()).any(|it| cluster.role(*it).is_some_and(|it| is_it(it)))
+        };
+        let Some(owner) = old.owner() else {
+            return groups.contains(&oid) && !can_be(|it| it.is_superuser || it.creates_roles);
+        };
+        let is_its_own = |grantee| grantee == Role::PUBLIC || groups.contains(&grantee);
+        let is_lost = |(number, grant): &(i16, Grant)| {
+            let lists = left.iter().filter(|it| [0, *number].contains(&it.0));
+            let grants = lists.flat_map(|it| it.1.grants());
+            let kept = grants.filter(|it| it.grantor == owner && is_its_own(it.grantee));
+            let lost = kept.fold(*grant, without);
+            !(lost.privileges | lost.options).is_empty()
+        };
+        !groups.contains(&owner)
+            && !can_be(|it| it.is_superuser)
+            && (taken.iter().filter(|it| is_its_own(it.1.grantee))).any(is_lost)
+    };
+    cluster.roles().map(|it| it.oid).filter(loses).collect()
+}
+
+/// What each grant has lost, with the number of its list.
+fn grants_taken(old: &[(i16, Acl)], new: &[(i16, Acl)]) -> Vec<(i16, Grant)> {
+    let by_parties = |lists: &[(i16, Acl)]| {
+        let grants =
+            (lists.iter()).flat_map(|(at, acl)| acl.grants().iter().map(move |it| (at, it)));
+        BTreeMap::from_iter(grants.map(|(at, it)| ((*at, it.grantee, it.grantor), *it)))
+    };
+    let new = by_parties(new);
+    let changed = (by_parties(old).into_iter()).filter(|(key, had)| new.get(key) != Some(had));
+    let taken = changed.map(|(key, had)| (key.0, new.get(&key).into_iter().fold(had, without)));
+    taken.collect()
+}
+
+fn without(grant: Grant, kept: &Grant) -> Grant {
+    Grant {
+        privileges: grant.privileges - kept.privileges,
+        options: grant.options - kept.options,
+        ..grant
+    }
 }

@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use base::TableId;
-use schema::{Catalog, Column, IndexState, Object, Oid, Persistence, Relation, Table, Version};
+use schema::{Catalog, IndexState, Object, Oid, Persistence, Relation, Table, Version};
 
 use super::AccessChange;
+use super::access_change::losers;
 use super::dependency::{depended_on, dependencies};
 use super::editor::Editor;
 use super::expression::columns_read;
@@ -32,8 +33,8 @@ pub struct Alteration {
     pub numbered: Vec<TableId>,
     /// In the order in which to do it.
     pub work: Vec<Work>,
-    /// The tables whose stored values are lost to their users: they or their columns are dropped,
-    /// emptied or renamed, their schema is renamed, or a view no longer reads them.
+    /// The tables whose stored values are lost to their users: they are dropped, emptied or renamed,
+    /// their schema is renamed, a column's values are gone, or a view no longer reads them.
     pub retired: Vec<Oid>,
     /// Storage that nothing will refer to.
     pub discarded: Vec<TableId>,
@@ -46,6 +47,17 @@ pub struct Alteration {
     pub revokes: bool,
     pub notices: Vec<String>,
     pub warnings: Vec<value::SqlError>,
+}
+
+impl Alteration {
+    /// The roles that lose a right by its change to what `claim` guards. A revocation may evict those
+    /// even where its author is not in charge, as a mere grantor or a group's admin is not.
+    pub fn losers(&self, before: &Catalog, claim: &Claim) -> Vec<Oid> {
+        match claim {
+            Claim::Object(oid) if self.revokes => losers(before, &self.catalog, *oid),
+            _ => Vec::new(),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -135,7 +147,7 @@ impl Editor<'_> {
         }
     }
 
-    /// Only whoever is in charge of an object may evict those who have locked it.
+    /// Only whoever is in charge of an object may evict all who have locked it.
     fn urgent(&self, changed: &BTreeSet<Oid>, claims: &BTreeMap<Claim, Hold>) -> BTreeSet<Claim> {
         let (before, after, rights) = (self.before(), self.catalog(), self.rights());
         let mut urgent = BTreeSet::new();
@@ -226,10 +238,10 @@ impl Editor<'_> {
                             .map(|it| it.oid),
                     );
                 }
-                (Some(Object::View(old)), Some(Object::View(new))) => {
-                    let is_kept = |oid: &Oid| new.sources.iter().any(|it| it.relation == *oid);
-                    let sources = old.sources.iter().map(|it| it.relation);
-                    retired.extend(sources.filter(|it| !is_kept(it)));
+                (Some(Object::View(old)), Some(Object::View(new)))
+                    if old.sources != new.sources =>
+                {
+                    retired.extend(&beneath(before, oid) - &beneath(after, oid));
                 }
                 _ => {}
             }
@@ -242,15 +254,13 @@ impl Editor<'_> {
             return true;
         };
         let conversion = self.conversions.get(&old.oid);
-        let is_lost = |(at, column): (usize, &Column)| {
+        let is_lost = |at: usize| {
             let value = conversion.and_then(|it| it.values.get(&at));
-            !new.columns[at].is_visible()
-                || new.columns[at].name != column.name
-                || value.is_some_and(|it| !columns_read(it).contains(&at))
+            !new.columns[at].is_visible() || value.is_some_and(|it| !columns_read(it).contains(&at))
         };
         (new.id != old.id && !conversion.is_some_and(|it| it.must_rewrite))
             || (new.schema, &new.name) != (old.schema, &old.name)
-            || old.visible_columns().any(is_lost)
+            || old.visible_columns().any(|(at, _)| is_lost(at))
     }
 
     /// Those for whose readers PostgreSQL would wait. Each such table is also fenced or locked.
@@ -285,9 +295,10 @@ impl Editor<'_> {
         for &oid in changed {
             let roles = [before, self.catalog()].map(|it| it.cluster().role(oid));
             if let [Some(old), Some(new)] = roles
-                && old.member_of != new.member_of
+                && (new.member_of.iter())
+                    .any(|it| old.member_of.iter().all(|had| had.group != it.group))
             {
-                // Two changes that are each harmless could close a circle between them.
+                // Two new memberships that are each harmless could close a circle between them.
                 claim(
                     Claim::Name(None, "memberships of roles".to_owned()),
                     Hold::Replace,
@@ -333,6 +344,16 @@ impl Editor<'_> {
             _ => depended_on(after, new),
         }
     }
+}
+
+/// The relations that a view reads, itself or through others.
+fn beneath(catalog: &Catalog, view: Oid) -> BTreeSet<Oid> {
+    let (mut found, mut ahead) = (BTreeSet::new(), vec![view]);
+    while let Some(oid) = ahead.pop() {
+        let sources = catalog.view(oid).into_iter().flat_map(|it| &it.sources);
+        ahead.extend(sources.map(|it| it.relation).filter(|it| found.insert(*it)));
+    }
+    found
 }
 
 fn names_of(catalog: &Catalog, object: &Object) -> Vec<Claim> {

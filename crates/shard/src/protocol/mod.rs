@@ -18,8 +18,8 @@ use value::{Increment, Selected, SqlError, SqlState};
 pub use self::packed::PackedSelection;
 pub use self::sequence::{Advance, Advanced, Motion};
 pub use self::write::{
-    ALWAYS_UNDOABLE, Aim, Attest, Change, Footing, IfHeld, Lock, Mode, OnConflict, Rewind,
-    Savepoint, Savepoints, Write, Written, Wrote, move_marker, replacement_marker,
+    ALWAYS_UNDOABLE, Aim, Attest, Change, Footing, IfHeld, Lock, Mode, OnConflict, Principals,
+    Rewind, Savepoint, Savepoints, Write, Written, Wrote, move_marker, replacement_marker,
 };
 
 /// How often a coordinator says which of its transactions are still running.

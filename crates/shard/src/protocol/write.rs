@@ -31,8 +31,15 @@ pub struct Write {
     /// What else holds locks for its session. Their pins do not keep it out, and whoever waits for
     /// them waits for it.
     pub companions: Option<Arc<[TxnId]>>,
+    pub principals: Principals,
+    /// If it may [evict](IfHeld::Evict) only the transactions of some principals, those.
+    pub evictable: Option<Arc<[u32]>>,
     pub changes: Vec<(Key, Change)>,
 }
+
+/// On whose behalf a transaction takes its locks, by numbers that a shard only compares. Zero is nobody.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Principals(pub [u32; 2]);
 
 /// A transaction numbers its savepoints in the order in which it sets them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use base::Timestamp;
 
 use crate::leader::Leader;
 use crate::protocol::{
-    Caller, Footing, Fused, OnConflict, Prepare, Progress, Refusal, Write, Written,
+    Caller, Footing, Fused, OnConflict, Prepare, Principals, Progress, Refusal, Write, Written,
 };
 use crate::verbs::prepare;
 use crate::verbs::write::{IfLocked, write_rows};
@@ -29,6 +29,8 @@ pub async fn fused(
         lock_timeout: None,
         savepoints: None,
         companions: None,
+        principals: Principals::default(),
+        evictable: None,
         changes,
     };
     let earlier = leader.locks.borrow().participant(txn).cloned();

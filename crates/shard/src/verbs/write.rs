@@ -59,6 +59,8 @@ pub async fn write_rows(
     participant.seniority.set(request.seniority);
     participant.is_tentative.set(request.is_tentative);
     participant.companions.replace(request.companions);
+    participant.principals.set(request.principals);
+    participant.evictable.replace(request.evictable);
     (participant.is_standing).set(request.footing == Footing::Standing);
     let writer = Writer {
         leader,

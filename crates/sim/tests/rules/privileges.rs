@@ -484,6 +484,134 @@ fn a_grant_evicts_nobody_and_nor_does_a_revocation_by_a_mere_grantee() {
     });
 }
 
+/// Returns a session of `lead`, who has passed on to `staff` the rights of a mere grantor and an admin.
+async fn lead(bank: &Bank<'_>) -> Teller {
+    let setup = "CREATE ROLE lead; CREATE ROLE team; CREATE ROLE club; \
+        GRANT team TO lead WITH ADMIN OPTION; GRANT club TO clerk WITH ADMIN OPTION; \
+        CREATE ROLE mask ROLE clerk; CREATE ROLE bystander; \
+        CREATE VIEW shown AS TABLE accounts; GRANT ALL ON accounts TO mask, bystander; \
+        CREATE TABLE t (n int); GRANT UPDATE ON t TO mask, bystander; \
+        GRANT ALL ON accounts, shown, t TO lead WITH GRANT OPTION; \
+        SET ROLE lead; GRANT team TO clerk, staff; GRANT SELECT ON shown, t TO staff";
+    let mut lead = bank.teller().await;
+    lead.run(setup).await.unwrap();
+    lead
+}
+
+#[test]
+fn but_a_grantor_or_an_admin_evicts_whoever_is_losing_the_right() {
+    let masked = "SET SESSION AUTHORIZATION clerk; SET ROLE mask; LOCK t";
+    for (hold, revocation) in [
+        ("LOCK t", "REVOKE SELECT ON t FROM staff"),
+        (masked, "REVOKE SELECT ON t FROM staff"),
+        (
+            "LOCK shown IN ACCESS SHARE MODE",
+            "REVOKE ALL ON shown FROM staff",
+        ),
+        ("ALTER ROLE clerk PASSWORD 'mine'", "REVOKE team FROM clerk"),
+        ("GRANT club TO staff", "REVOKE team FROM staff"),
+    ] {
+        for handed_over in [None, Some(Alice), Some(Bob)] {
+            tell(async |bank| {
+                let (mut clerk, mut lead) = (clerk(bank).await, lead(bank).await);
+                clerk.run(&format!("BEGIN; {hold}")).await.unwrap();
+                if let Some(account) = handed_over {
+                    bank.hand_over(bank.group(account)).await;
+                }
+                bank.within(6 * SECOND, lead.run(revocation)).await.unwrap();
+                assert!(clerk.run("COMMIT").await.is_err(), "{hold}");
+            });
+        }
+    }
+}
+
+#[test]
+fn and_nobody_who_loses_nothing() {
+    for (grant, revocation) in [
+        ("SELECT 1", "REVOKE SELECT ON t FROM staff"),
+        (
+            "GRANT UPDATE ON t TO PUBLIC",
+            "REVOKE UPDATE ON t FROM PUBLIC",
+        ),
+    ] {
+        tell(async |bank| {
+            let (_clerk, mut lead) = (clerk(bank).await, lead(bank).await);
+            lead.run(grant).await.unwrap();
+            let mut holder = bank.holder("SET ROLE bystander; LOCK t").await;
+            let revoked = bank.stalled(8 * SECOND, lead.run(revocation)).await;
+            holder.run("COMMIT").await.unwrap();
+            revoked.await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn the_revocation_of_a_membership_does_not_wait_for_the_grant_of_another() {
+    tell(async |bank| {
+        let (_clerk, mut lead) = (clerk(bank).await, lead(bank).await);
+        let mut holder = bank.holder("GRANT club TO bystander").await;
+        let revocation = lead.run("REVOKE team FROM clerk");
+        bank.within(SECOND, revocation).await.unwrap();
+        holder.run("COMMIT").await.unwrap();
+    });
+}
+
+#[test]
+fn a_role_cannot_fend_off_its_revocation_by_closing_a_deadlock() {
+    let own = "CREATE TABLE a (); CREATE TABLE b (); \
+        ALTER TABLE a OWNER TO clerk; ALTER TABLE b OWNER TO clerk";
+    let both = "REVOKE ALL ON accounts, t FROM staff";
+    for (role, hold, revocation, close) in [
+        (
+            "ledgerline",
+            "LOCK b",
+            "REASSIGN OWNED BY clerk TO lead",
+            "LOCK a",
+        ),
+        (
+            "ledgerline",
+            "INSERT INTO b DEFAULT VALUES",
+            "DROP OWNED BY clerk",
+            "LOCK a",
+        ),
+        ("lead", "LOCK t", both, "LOCK accounts"),
+    ] {
+        tell(async |bank| {
+            let (mut clerk, mut lead) = (clerk(bank).await, lead(bank).await);
+            let setup =
+                format!("GRANT ALL ON accounts TO staff; RESET ROLE; {own}; SET ROLE {role}");
+            lead.run(&setup).await.unwrap();
+            clerk.run(&format!("BEGIN; {hold}")).await.unwrap();
+            // Once its client has been answered, it cannot be run again.
+            lead.run("BEGIN; SELECT 1").await.unwrap();
+            let revocation = format!("{revocation}; COMMIT");
+            let revoked = bank.stalled(SECOND, lead.run(&revocation)).await;
+            let close = format!("{close}; COMMIT");
+            let (revoked, closed) = zip(revoked, clerk.run(&close)).await;
+            revoked.unwrap();
+            assert!(closed.is_err());
+        });
+    }
+}
+
+#[test]
+fn nor_as_an_owner_by_evicting_it_with_a_revocation_of_its_own() {
+    tell(async |bank| {
+        let (mut clerk, mut admin) = (clerk(bank).await, bank.teller().await);
+        let setup = "CREATE TABLE z (); ALTER TABLE z OWNER TO staff; \
+            CREATE TABLE a (); CREATE TABLE b (); GRANT SELECT ON z, a TO PUBLIC; \
+            ALTER TABLE a OWNER TO clerk; ALTER TABLE b OWNER TO clerk";
+        admin.run(setup).await.unwrap();
+        let _holders = [bank.holder("LOCK z").await, bank.holder("LOCK b").await];
+        // Its patience is spent on `z`, and runs out while the other has `a` and waits for `b`.
+        let own = clerk.run("BEGIN; REVOKE SELECT ON z, a FROM PUBLIC");
+        let own = bank.stalled(SECOND, own).await;
+        let revocation = admin.run("REASSIGN OWNED BY clerk TO ledgerline");
+        let (_, revoked) = zip(own, bank.within(6 * SECOND, revocation)).await;
+        revoked.unwrap();
+    });
+}
+
 #[test]
 fn a_definition_does_not_carry_an_earlier_write_past_a_revocation() {
     for revocation in &REVOCATIONS[1..4] {

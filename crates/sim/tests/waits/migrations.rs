@@ -138,23 +138,48 @@ fn a_parents_key_is_not_converted_under_a_deferred_check() {
     }
 }
 
+const VIEWS: &str =
+    "CREATE VIEW front AS SELECT 1 AS n FROM blue.u; CREATE VIEW facade AS TABLE front";
+
+#[test]
+fn a_migration_that_swaps_nothing_renames_a_column_or_replaces_a_view_beside_writers() {
+    for change in [
+        "ALTER TABLE blue.u RENAME n TO amount",
+        "CREATE VIEW back AS TABLE blue.u; CREATE OR REPLACE VIEW front AS SELECT 1 AS n FROM back",
+    ] {
+        tell(SCHEMA, async |pair| {
+            pair.first(VIEWS).await;
+            pair.second(SNAPSHOT).await;
+            pair.first("INSERT INTO blue.u VALUES (3)").await;
+            let migration = format!("UPDATE blue.u SET n = 0 WHERE n IS NULL; {change}; COMMIT");
+            assert_eq!(pair.second(&migration).await, "COMMIT", "{change}");
+        });
+    }
+}
+
 #[test]
 fn a_migration_puts_no_copy_that_has_missed_a_row_in_the_place_of_a_column_a_view_or_a_schema() {
     let column = "ALTER TABLE blue.u ADD m int; UPDATE blue.u SET m = n";
     let table = "LOCK blue.u; INSERT INTO green.u TABLE blue.u";
     for (copy, swap) in [
-        (column, "ALTER TABLE blue.u RENAME n TO old"),
+        (
+            column,
+            "ALTER TABLE blue.u RENAME n TO old; ALTER TABLE blue.u RENAME m TO n",
+        ),
         (column, "ALTER TABLE blue.u ALTER n TYPE text USING m"),
         (table, "ALTER SCHEMA blue RENAME TO old"),
         (
             table,
             "CREATE OR REPLACE VIEW front AS SELECT 1 AS n FROM green.u",
         ),
+        (
+            table,
+            "CREATE OR REPLACE VIEW facade AS SELECT 1 AS n FROM green.u",
+        ),
     ] {
         for (rival, is_refused) in [("blue.u", true), ("log", false)] {
             tell(SCHEMA, async |pair| {
-                pair.first("CREATE VIEW front AS SELECT 1 AS n FROM blue.u")
-                    .await;
+                pair.first(VIEWS).await;
                 pair.second(SNAPSHOT).await;
                 pair.first(&format!("INSERT INTO {rival} VALUES (3)")).await;
                 assert!(pair.second(copy).await.ends_with(" 0"));

@@ -203,7 +203,7 @@ impl Author<'_> {
         let (catalogs, database) = (self.catalogs, self.database);
         let claims = holds.iter().map(|(oid, hold)| (Claim::Object(*oid), *hold));
         let claims: BTreeMap<_, _> = claims.collect();
-        self.hold(known, &claims, |_| IfHeld::Wait).await?;
+        self.hold(known, &claims, |_| (IfHeld::Wait, None)).await?;
         let (latest, _) = catalogs.latest(database).await?;
         let writers = holds.iter().filter(|(_, hold)| **hold >= Hold::Write);
         let readers = holds.keys().map(|oid| oid.of_readers_gate());

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use base::{Instant, Key};
@@ -92,7 +93,10 @@ impl<'a> Author<'a> {
     /// Afterwards, a fresh timestamp shows every row that the alteration's work must see.
     pub async fn settle(&mut self, request: &Request<'_>) -> Result<Settled, Failure> {
         let (catalogs, salt) = (self.catalogs, self.catalogs.salt());
-        let deadline = catalogs.now() + REVOCATION_PATIENCE;
+        // A rerun has only what is left, or whoever could fail each run could put it off for ever.
+        let [first, this] = [self.txn.first_run(), self.txn.id()].map(|it| it.start().0);
+        let spent = Duration::from_nanos(this.saturating_sub(first));
+        let deadline = catalogs.now() + REVOCATION_PATIENCE.saturating_sub(spent);
         for _ in 0..MAX_ROUNDS {
             let (committed, _) = self.catalogs.latest(self.database).await?;
             let draft = self.draft.borrow().clone();
@@ -117,9 +121,17 @@ impl<'a> Author<'a> {
                 self.draft.borrow_mut().own_mut().has_revoked = true;
             }
             self.claim_what_it_relies_on(&committed, &mut alteration);
-            let if_held = |claim: &Claim| match alteration.urgent.contains(claim) {
-                true => catalogs.evicting_at(deadline),
-                false => request.if_held,
+            let if_held = |claim: &Claim| {
+                if alteration.urgent.contains(claim) {
+                    return (catalogs.evicting_at(deadline), None);
+                }
+                match &alteration.losers(&names.catalog, claim)[..] {
+                    [] => (request.if_held, None),
+                    losers => {
+                        let losers = losers.iter().map(|role| role.0).collect();
+                        (catalogs.evicting_at(deadline), Some(losers))
+                    }
+                }
             };
             if (self.hold(&names.catalog, &alteration.claims, if_held)).await? {
                 continue;
@@ -131,7 +143,9 @@ impl<'a> Author<'a> {
                 self.draft.borrow().check_admitted(&committed)?;
             }
             (self.hold_others_back(&committed, &alteration, request.if_held, deadline)).await?;
-            let newer_rows = self.catch_up(&committed, &alteration).await?;
+            let newer_rows = self
+                .catch_up(&committed, &names.catalog, &alteration)
+                .await?;
             // What it makes is its own already, for its work may draw from a new sequence.
             let (before, changed) = (names.catalog, alteration.changed.iter());
             for oid in changed.filter(|it| before.object(**it).is_none()) {
@@ -190,11 +204,12 @@ impl<'a> Author<'a> {
 
     /// Takes those of `claims` that it lacks, in order, and says whether there were any. It is sure
     /// to have them only once it has seen, in a later catalog, that they are the right ones.
+    /// `if_held` also gives the roles that a claim may evict, if it may not evict just anyone.
     pub(super) async fn hold(
         &mut self,
         catalog: &Catalog,
         claims: &BTreeMap<Claim, Hold>,
-        if_held: impl Fn(&Claim) -> IfHeld,
+        if_held: impl Fn(&Claim) -> (IfHeld, Option<Arc<[u32]>>),
     ) -> Result<bool, Failure> {
         let lacking = claims
             .iter()
@@ -209,16 +224,18 @@ impl<'a> Author<'a> {
                 Hold::Amend | Hold::ShutOut => Mode::NoKeyUpdate,
                 Hold::Replace => Mode::Update,
             };
-            let (aim, if_held) = (Aim::Key, if_held(claim));
+            let (aim, (if_held, _)) = (Aim::Key, if_held(claim));
             (
                 stored::key_of(catalog, claim),
                 Change::Lock(Lock { mode, aim, if_held }),
             )
         };
         // Each wait before an eviction must know how much patience the earlier ones have left.
-        let evicts = (lacking.iter()).any(|(claim, _)| if_held(claim).evicts_after().is_some());
+        let evicts = (lacking.iter()).any(|(claim, _)| if_held(claim).0.evicts_after().is_some());
         for batch in lacking.chunks(if evicts { 1 } else { MAX_BATCH }) {
+            self.txn.set_evictable(if_held(&batch[0].0).1);
             self.txn.write(batch.iter().map(lock).collect()).await?;
+            self.txn.set_evictable(None);
             self.draft
                 .borrow_mut()
                 .own_mut()
@@ -234,6 +251,7 @@ impl<'a> Author<'a> {
     async fn catch_up(
         &mut self,
         committed: &Catalog,
+        before: &Catalog,
         alteration: &Alteration,
     ) -> Result<Vec<Oid>, Failure> {
         if self.draft.borrow().may_move_snapshot(self.txn) {
@@ -255,7 +273,7 @@ impl<'a> Author<'a> {
         if let Some(rewritten) = tables.find(is_elsewhere) {
             return Err(Failure::concurrent_definition(Some(rewritten)));
         }
-        self.check_nothing_unseen_is_lost(committed, alteration)
+        self.check_nothing_unseen_is_lost(committed, before, alteration)
             .await?;
         let mut newer_rows = Vec::new();
         for work in &alteration.work {
@@ -275,9 +293,16 @@ impl<'a> Author<'a> {
     async fn check_nothing_unseen_is_lost(
         &self,
         committed: &Catalog,
+        before: &Catalog,
         alteration: &Alteration,
     ) -> Result<(), Failure> {
-        for old in (alteration.retired.iter()).filter_map(|oid| committed.table(*oid)) {
+        let is_swapped = |oid: &&Oid| {
+            let versions = [committed, before, &alteration.catalog].map(|it| it.table(**oid));
+            matches!(versions, [Some(first), Some(old), Some(new)] if swaps_a_column(first, old, new))
+        };
+        let swapped = alteration.changed.iter().filter(is_swapped);
+        let retired = alteration.retired.iter().chain(swapped);
+        for old in retired.filter_map(|oid| committed.table(*oid)) {
             let is_used = self.draft.borrow().uses.contains_key(&old.oid);
             if is_used && self.txn.has_missed_changes_to(old.id).await? {
                 return Err(Failure::unseen_rows(Some(old)));
@@ -348,6 +373,16 @@ impl<'a> Author<'a> {
         }
         Ok(())
     }
+}
+
+/// Whether a column takes, between `old` and `new`, the name that another had in `first`.
+fn swaps_a_column(first: &Table, old: &Table, new: &Table) -> bool {
+    let mut named = (new.visible_columns())
+        .filter(|(at, column)| old.columns.get(*at).is_none_or(|it| it.name != column.name));
+    named.any(|(at, column)| {
+        let mut others = first.visible_columns().filter(|(other, _)| *other != at);
+        others.any(|(other, it)| it.name == column.name && new.columns[other].is_visible())
+    })
 }
 
 impl Catalogs {

@@ -142,7 +142,8 @@ impl Author<'_> {
             self.txn.outwait_holders(&storage, if_held).await?;
         }
         let kept = BTreeMap::from([(Claim::Gates(open.since), Hold::Replace)]);
-        self.hold(committed, &kept, |_| IfHeld::Wait).await?;
+        self.hold(committed, &kept, |_| (IfHeld::Wait, None))
+            .await?;
         catalogs
             .commit_apart(put(&entries, closed)?, &entries)
             .await?;
@@ -170,7 +171,7 @@ impl Author<'_> {
         gates: &[(Oid, Gate)],
     ) -> Result<(), Failure> {
         let claims = (gates.iter()).map(|(_, gate)| (Claim::Gates(gate.since), Hold::Rely));
-        self.hold(known, &claims.collect(), |_| IfHeld::Wait)
+        self.hold(known, &claims.collect(), |_| (IfHeld::Wait, None))
             .await?;
         for &(oid, gate) in gates {
             let entry = Entry::gate(self.database, oid);

@@ -32,6 +32,8 @@ impl Session {
         self.caller.is_in_block = self.state.block == Block::Explicit;
         let transaction = self.transaction.as_mut().expect("it has begun");
         transaction.set_lock_timeout(self.caller.variables.timeouts().lock);
+        let actor = self.caller.variables.actor();
+        transaction.act_for([actor.session.0, actor.current.0]);
         self.guess.check_snapshot(transaction)
     }
 

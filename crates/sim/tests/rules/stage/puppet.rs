@@ -7,8 +7,8 @@ use std::rc::Rc;
 use base::{KeySpan, Timestamp, TxnId};
 use shard::protocol::{
     Aim, Ask, Caller, Change, Decide, Finish, Footing, Found, Fused, KEEP_ALIVE_EVERY, KeepAlive,
-    Mode, OnConflict, Outcome, PackedSelection, Prepare, Progress, Read, Refusal, Route, Scan,
-    ToShard, Write,
+    Mode, OnConflict, Outcome, PackedSelection, Prepare, Principals, Progress, Read, Refusal,
+    Route, Scan, ToShard, Write,
 };
 use sim::Member;
 use value::{
@@ -119,6 +119,8 @@ impl<'a> Puppet<'a> {
             lock_timeout: None,
             savepoints: None,
             companions: None,
+            principals: Principals::default(),
+            evictable: None,
             changes: changes.collect(),
         }
     }

@@ -277,7 +277,8 @@ impl Editor<'_> {
         Ok(())
     }
 
-    /// Options that hold each other up could never be revoked.
+    /// Options that hold each other up could never be revoked. Nor could one on a column that rests on
+    /// its table's, since a revocation cascades only within one list.
     fn check_not_circular(&self, acl: &Acl, grant: schema::Grant, owner: Oid) -> Bound<()> {
         if grant.grantee == Role::PUBLIC {
             return refuse(
@@ -290,8 +291,7 @@ impl Editor<'_> {
             self.revoke(&mut without, *held, owner, Behavior::Cascade)?;
         }
         let by_other_means = self.options_in(&without, grant.grantor, owner);
-        let was_listed = self.options_in(acl, grant.grantor, owner);
-        if !by_other_means.contains(grant.options & was_listed) {
+        if !by_other_means.contains(grant.options) {
             let message = "grant options cannot be granted back to your own grantor";
             return refuse(SqlState::INVALID_GRANT_OPERATION, message);
         }

@@ -93,10 +93,7 @@ impl<'a> Author<'a> {
     /// Afterwards, a fresh timestamp shows every row that the alteration's work must see.
     pub async fn settle(&mut self, request: &Request<'_>) -> Result<Settled, Failure> {
         let (catalogs, salt) = (self.catalogs, self.catalogs.salt());
-        // A rerun has only what is left, or whoever could fail each run could put it off for ever.
-        let [first, this] = [self.txn.first_run(), self.txn.id()].map(|it| it.start().0);
-        let spent = Duration::from_nanos(this.saturating_sub(first));
-        let deadline = catalogs.now() + REVOCATION_PATIENCE.saturating_sub(spent);
+        let deadline = self.end_of_patience();
         for _ in 0..MAX_ROUNDS {
             let (committed, _) = self.catalogs.latest(self.database).await?;
             let draft = self.draft.borrow().clone();
@@ -121,17 +118,9 @@ impl<'a> Author<'a> {
                 self.draft.borrow_mut().own_mut().has_revoked = true;
             }
             self.claim_what_it_relies_on(&committed, &mut alteration);
-            let if_held = |claim: &Claim| {
-                if alteration.urgent.contains(claim) {
-                    return (catalogs.evicting_at(deadline), None);
-                }
-                match &alteration.losers(&names.catalog, claim)[..] {
-                    [] => (request.if_held, None),
-                    losers => {
-                        let losers = losers.iter().map(|role| role.0).collect();
-                        (catalogs.evicting_at(deadline), Some(losers))
-                    }
-                }
+            let if_held = |claim: &Claim| match evictable(&names.catalog, &alteration, claim) {
+                Some(roles) if roles.is_empty() => (request.if_held, None),
+                roles => (catalogs.evicting_at(deadline), roles),
             };
             if (self.hold(&names.catalog, &alteration.claims, if_held)).await? {
                 continue;
@@ -161,6 +150,14 @@ impl<'a> Author<'a> {
             });
         }
         Err(Failure::concurrent_definition(None))
+    }
+
+    /// When a revocation that begins now starts to evict. A rerun has only what patience is left, or
+    /// whoever could fail each run could put it off for ever.
+    fn end_of_patience(&self) -> Instant {
+        let [first, this] = [self.txn.first_run(), self.txn.id()].map(|it| it.start().0);
+        let spent = Duration::from_nanos(this.saturating_sub(first));
+        self.catalogs.now() + REVOCATION_PATIENCE.saturating_sub(spent)
     }
 
     /// Returns once nobody whom `alteration` would fail can commit.
@@ -373,6 +370,12 @@ impl<'a> Author<'a> {
         }
         Ok(())
     }
+}
+
+/// The roles from which `alteration` may take `claim`, unless it may take it from anyone.
+fn evictable(before: &Catalog, alteration: &Alteration, claim: &Claim) -> Option<Arc<[u32]>> {
+    let losers = || alteration.losers(before, claim).into_iter();
+    (!alteration.urgent.contains(claim)).then(|| losers().map(|role| role.0).collect())
 }
 
 /// Whether a column takes, between `old` and `new`, the name that another had in `first`.

@@ -6,6 +6,7 @@ use std::process::{Command, Stdio};
 use local::Signal;
 
 use crate::commands::printed;
+use crate::contained::start_small;
 use crate::fixture::{BINARY, TestCluster, eventually};
 
 fn attack(cluster: &TestCluster, options: &str) -> Command {
@@ -18,12 +19,39 @@ fn attack(cluster: &TestCluster, options: &str) -> Command {
     command
 }
 
+/// These have a test of their own, so that adding them has changed no other's draws.
+const MEMORY_SCRIPTS: [&str; 9] = [
+    "memory: arrays of documents",
+    "memory: copies of a constant",
+    "memory: batches of wide rows",
+    "memory: readers of a wide row",
+    "memory: huge texts of rows",
+    "memory: uncounted lists",
+    "memory: large plans of short statements",
+    "memory: large views",
+    "memory: long grants",
+];
+
 /// Waits and elections depend on the machine, so they are not judged here.
 #[tokio::test]
 async fn a_short_attack_meets_no_internal_error_and_stops_no_node() {
     let cluster = TestCluster::start().await;
     let options = "--seed 1 --statements 10000 --connections 3 --beside-faults";
-    let printed = printed(attack(&cluster, options).output().unwrap());
+    let mut command = attack(&cluster, options);
+    command.args(["--skip", &MEMORY_SCRIPTS.join(",")]);
+    assert_withstands(&cluster, command);
+}
+
+/// One connection and small nodes keep the test itself from needing much memory.
+#[tokio::test]
+async fn asking_for_uncounted_memory_meets_no_internal_error_and_stops_no_node() {
+    let (cluster, _client) = start_small().await;
+    let options = "--seed 1 --scripts memory: --statements 100 --connections 1 --timeout-ms 200 --beside-faults";
+    assert_withstands(&cluster, attack(&cluster, options));
+}
+
+fn assert_withstands(cluster: &TestCluster, mut attack: Command) {
+    let printed = printed(attack.output().unwrap());
     assert!(printed.contains("Outcomes: succeeded"), "{printed}");
     for node in cluster.nodes() {
         assert!(cluster.pid(&node.name).is_some(), "{} stopped", node.name);

@@ -34,7 +34,7 @@ Hundreds of sessions at once on narrower rows have the same effect, and so have 
 `ledgerline drill hostile` has since been run only at load averages of 60 to 100, where it stopped no node and took none past 400 MiB, but
 counted 2 long waits in 26,217 statements, and 24 in 27,701. It has not been tried on a quiet machine.
 
-**Test.** `./dev known-bugs writers_of_wide_rows`, which now passes on some runs. For what is mended,
+**Test.** `./dev known-bugs writers_of_wide_rows`, which now passes on some runs, and `a_crowd_of_large_commits`. For what is mended,
 `sizes::a_transfer_goes_between_the_pieces_of_a_very_wide_row` and the four stories after it, and
 `backlog::tests::large_writers_wait_for_a_flush_before_their_rows_can_make_all_pause`.
 

@@ -1,6 +1,7 @@
 """Wide rows in the log (promise 11)."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from rig import beside, case, expect
 
@@ -18,4 +19,21 @@ def writers_of_wide_rows_hold_up_nobody(db):
         began = time.monotonic()
         bystander("UPDATE small SET n = n + 1")
         waits.append(time.monotonic() - began)
+    expect(max(waits) < 0.25, f"a writer of other rows waited {max(waits):.2f} s")
+
+
+@case("promise", control=False)
+def a_crowd_of_large_commits_holds_up_nobody(db):
+    """Hundreds of sessions at rows of under a megabyte, which are copied likewise. journal/bugs/ex-wide-rows-in-the-log.md."""
+    bystander, waits = db.session(1), []
+    bystander("CREATE TABLE wide (id int PRIMARY KEY, n int, body text)", "CREATE TABLE small (id int PRIMARY KEY, n int)")
+    bystander("INSERT INTO small SELECT g, 0 FROM generate_series(1, 12) g")
+    bystander("INSERT INTO wide SELECT g, 0, repeat('x', 450000) FROM generate_series(0, 299) g")
+    sessions = [db.session() for _ in range(300)]
+    with ThreadPoolExecutor(len(sessions)) as crowd:
+        writers = [crowd.submit(it.error, *[f"UPDATE wide SET n = n + 1 WHERE id = {key}"] * 2) for key, it in enumerate(sessions)]
+        while not all(writer.done() for writer in writers):
+            began = time.monotonic()
+            bystander("UPDATE small SET n = n + 1")
+            waits.append(time.monotonic() - began)
     expect(max(waits) < 0.25, f"a writer of other rows waited {max(waits):.2f} s")

@@ -47,6 +47,7 @@ pub struct Caller {
     pub last_commit: Option<Timestamp>,
     pub(crate) variables: Variables,
     pub(crate) locks: txn::SessionLocks,
+    pub(crate) locks_charge: RefCell<crate::Charge>,
     pub(crate) shield: crate::Shield,
     /// Whether the open block has taken or released one of those, set a sequence or moved a held
     /// cursor, which no rollback undoes.

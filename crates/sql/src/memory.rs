@@ -33,6 +33,8 @@ struct Pool {
     held_bytes: AtomicUsize,
     limit_bytes: usize,
     plans: OnceLock<Memory>,
+    locks: OnceLock<Memory>,
+    holdings: OnceLock<Memory>,
 }
 
 impl Memory {
@@ -44,6 +46,8 @@ impl Memory {
             held_bytes: AtomicUsize::new(0),
             limit_bytes,
             plans: OnceLock::new(),
+            locks: OnceLock::new(),
+            holdings: OnceLock::new(),
         }))
     }
 
@@ -51,6 +55,16 @@ impl Memory {
     /// They outlive their clients, and so must not use up what running statements need.
     pub(crate) fn room_for_plans(&self) -> &Self {
         (self.0.plans).get_or_init(|| Self::new(self.0.limit_bytes / 8))
+    }
+
+    /// Another, for sessions' advisory locks. It also bounds what those cost the shards.
+    pub(crate) fn room_for_locks(&self) -> &Self {
+        (self.0.locks).get_or_init(|| Self::new(self.0.limit_bytes / 8))
+    }
+
+    /// The part of this pool that may go to rows which could as well be sent as held back.
+    pub(crate) fn share_for_holdings(&self) -> &Self {
+        (self.0.holdings).get_or_init(|| Self::new(self.0.limit_bytes / 4))
     }
 
     pub fn limit_bytes(&self) -> usize {

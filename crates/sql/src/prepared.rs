@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use base::{HashMap, SharedCell};
+use schema::Oid;
 use txn::CatalogEpoch;
 use value::{SqlError, Type, Value};
 
@@ -33,7 +34,7 @@ pub struct Prepared {
     statement: Statement,
     pub(crate) declared: Vec<Option<Type>>,
     pub(crate) inference: Inference,
-    pub(crate) plans: SharedCell<Plans>,
+    pub(crate) plans: Rc<SharedCell<Plans>>,
     pub(crate) track_record: Rc<TrackRecord>,
     /// For all the statements of its text.
     charge: Rc<Charge>,
@@ -68,6 +69,18 @@ impl Prepared {
 pub struct Plans(ByEpoch<VecDeque<(Outlook, Rc<Plan>, Charge)>>);
 
 impl Plans {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Keeps only the plans for some databases, in some epochs.
+    pub fn retain(&mut self, is_kept: impl Fn(Oid, CatalogEpoch) -> bool) {
+        self.0.retain(|epoch, plans| {
+            plans.retain(|(outlook, ..)| is_kept(outlook.database, epoch));
+            !plans.is_empty()
+        });
+    }
+
     pub fn get(&self, epoch: CatalogEpoch, outlook: &Outlook) -> Option<&Rc<Plan>> {
         let found = self.0.get(epoch)?.iter().find(|it| it.0 == *outlook);
         found.map(|(_, plan, _)| plan)
@@ -214,7 +227,7 @@ pub fn script(
             statement,
             declared: declared.to_vec(),
             inference,
-            plans: SharedCell::default(),
+            plans: Rc::default(),
             track_record: Rc::default(),
             charge: charge.clone(),
         })

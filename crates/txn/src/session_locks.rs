@@ -26,6 +26,8 @@ use crate::{Interruption, Transaction, TxnError};
 const MAX_LOCKS: usize = 4096;
 /// How often a session that holds any asks whether it still does.
 const CHECK_EVERY: Duration = Duration::from_millis(500);
+/// It asks about this many at a time, in rotation. A leader that dies takes all of its locks with it.
+const MAX_WATCHED: usize = 64;
 
 #[derive(Clone, Default)]
 pub struct SessionLocks(Rc<State>);
@@ -55,6 +57,10 @@ impl SessionLocks {
         self.0.changed.wait_until(|| self.is_lost()).await;
     }
 
+    pub fn count(&self) -> usize {
+        self.0.held.borrow().len()
+    }
+
     fn is_empty(&self) -> bool {
         self.0.held.borrow().is_empty()
     }
@@ -76,7 +82,7 @@ impl SessionLocks {
             standing.count += 1;
             return Ok(true);
         }
-        if self.0.held.borrow().len() >= MAX_LOCKS {
+        if self.count() >= MAX_LOCKS {
             let message = format!("a session cannot hold more than {MAX_LOCKS} advisory locks");
             return Err(SqlError::new(SqlState::OUT_OF_MEMORY, message).into());
         }
@@ -129,6 +135,11 @@ impl SessionLocks {
 
     /// Fails unless every lock has been held without a break until after this call.
     async fn check(&self, shared: &Shared) -> Result<(), TxnError> {
+        self.check_some(shared, 0, 1).await
+    }
+
+    /// The same for every `step`th lock, from the `first`.
+    async fn check_some(&self, shared: &Shared, first: usize, step: usize) -> Result<(), TxnError> {
         let ask = |((key, _), Standing { holder, .. }): (&(Key, Mode), &Standing)| {
             let (slot, txn) = (key.slot(), holder.id);
             let progress = holder.progress.get(shared.router.route(slot).slots);
@@ -141,7 +152,15 @@ impl SessionLocks {
                 }
             }
         };
-        let questions: Vec<_> = self.0.held.borrow().iter().map(ask).collect();
+        let questions = Vec::from_iter(
+            self.0
+                .held
+                .borrow()
+                .iter()
+                .skip(first)
+                .step_by(step)
+                .map(ask),
+        );
         try_join_all(questions).await.map(drop)
     }
 
@@ -154,7 +173,7 @@ impl SessionLocks {
 }
 
 async fn watch(shared: Rc<Shared>, state: Weak<State>) {
-    loop {
+    for round in 0.. {
         shared.host.sleep(CHECK_EVERY).await;
         let Some(locks) = state.upgrade().map(SessionLocks) else {
             return;
@@ -162,7 +181,8 @@ async fn watch(shared: Rc<Shared>, state: Weak<State>) {
         if locks.is_empty() || locks.is_lost() {
             return locks.0.is_watched.set(false);
         }
-        let _noted = locks.check(&shared).await;
+        let step = locks.count().div_ceil(MAX_WATCHED);
+        let _noted = locks.check_some(&shared, round % step, step).await;
     }
 }
 

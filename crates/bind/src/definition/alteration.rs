@@ -45,6 +45,8 @@ pub struct Alteration {
     pub access_changes: Vec<AccessChange>,
     /// Whether its client will take a right to be gone. Another may have revoked that a moment ago.
     pub revokes: bool,
+    /// Whether it only takes things away. That may lengthen a definition a little, but not again and again.
+    pub only_removes: bool,
     pub notices: Vec<String>,
     pub warnings: Vec<value::SqlError>,
 }
@@ -129,6 +131,7 @@ impl Editor<'_> {
         Alteration {
             urgent: self.urgent(&changed, &claims),
             revokes: access_changes.iter().any(|it| it.is_revocation),
+            only_removes: false,
             access_changes,
             numbered: numbered_by(before, &kept),
             restarted,

@@ -101,7 +101,18 @@ pub fn define(step: Step<'_>, circumstances: Circumstances<'_>) -> Bound<Alterat
     editor.apply_default_acls();
     let mut alteration = editor.finish();
     alteration.revokes |= matches!(step, Step::Run(command) if is_meant_to_revoke(command));
+    alteration.only_removes = matches!(step, Step::Run(command) if only_removes(command));
     Ok(alteration)
+}
+
+fn only_removes(command: &Command) -> bool {
+    match command {
+        Command::Grant(it) => !it.verb.is_grant(),
+        // Whatever it gives takes the place of something, and has a small bound.
+        Command::AlterRole(..) => true,
+        Command::Drop(_) | Command::Truncate(_) => true,
+        _ => is_meant_to_revoke(command),
+    }
 }
 
 /// A change of owner is left out, since a dump has one for each object, and most change nothing.

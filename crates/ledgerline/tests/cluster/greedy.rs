@@ -1,5 +1,6 @@
 //! Statements that would take far more memory than a node has, in ways that their text does not show.
 
+use std::fs;
 use std::io::Write;
 
 use futures_util::future::join_all;
@@ -130,4 +131,25 @@ async fn a_client_that_dies_behind_a_long_pipeline_loses_its_locks() {
     drop(socket);
     let update = format!("SET lock_timeout = '60s'; {update}");
     rival.batch_execute(&update).await.unwrap();
+}
+
+#[tokio::test]
+async fn the_advisory_locks_of_sessions_take_little_at_the_data_nodes() {
+    let (cluster, _client) = start_small().await;
+    let resident_mib = || {
+        let of = |node| {
+            let status = fs::read_to_string(format!("/proc/{}/status", cluster.pid(node)?)).ok()?;
+            let line = status.lines().find(|it| it.starts_with("RssAnon:"))?;
+            line.split_whitespace().nth(1)?.parse::<usize>().ok()
+        };
+        let each = ["data-1", "data-2", "data-3"].map(|node| of(node).unwrap());
+        each.iter().sum::<usize>() >> 10
+    };
+    let sessions = join_all((0..2).map(|_| cluster.connect(0))).await;
+    let before_mib = resident_mib();
+    let lock = "SELECT count(pg_advisory_lock_shared(g)) FROM generate_series(1, 4096) g";
+    // On a busy machine an election may end a session, which only leaves less to hold.
+    let _any_may_fail = join_all(sessions.iter().map(|it| it.batch_execute(lock))).await;
+    let growth_mib = resident_mib().saturating_sub(before_mib);
+    assert!(growth_mib < 100, "they took {growth_mib} MiB");
 }

@@ -81,6 +81,10 @@ pub async fn write_rows(
     };
     match outcome {
         Ok(()) => {
+            if participant.is_standing.get() {
+                // It will never wait again, and each of a session's locks names all the earlier ones.
+                participant.companions.take();
+            }
             participant.conclude(Course::Done);
             Ok((progress, participant.last_write.borrow().written()?))
         }

@@ -160,3 +160,37 @@ fn a_session_does_not_wait_behind_its_own_transactions_blanket() {
         bank.promptly(again).await.unwrap();
     });
 }
+
+fn lock_shared(count: usize) -> String {
+    format!("SELECT count(pg_advisory_lock_shared(key)) FROM generate_series(1, {count}) key")
+}
+
+#[test]
+fn a_session_with_many_locks_asks_about_few_and_still_notices_their_loss() {
+    tell(async |bank| {
+        let mut locker = bank.holder(&format!("{}; COMMIT", lock_shared(500))).await;
+        let questions = count_sent(&bank.cluster, &bank.cluster.coordinators[1], Method::Attest);
+        bank.sim.sleep(SECOND).await;
+        assert!((1..250).contains(&questions.get()));
+        bank.kill_leader(Bob).await;
+        let last_words = bank.within(2 * SECOND, locker.client.last_words());
+        assert_eq!(last_words.await, "08006");
+    });
+}
+
+#[test]
+fn the_locks_of_all_sessions_have_a_bound_that_leaves_room_for_those_with_few() {
+    let mut settings = Settings::default();
+    settings.sql.max_all_held_bytes = 8 << 20;
+    tell_with(settings, &[], async |bank| {
+        let (mut greedy, mut other) = (bank.teller().await, bank.teller().await);
+        for release in ["SELECT pg_advisory_unlock_all()", "DISCARD ALL"] {
+            greedy.run(&lock_shared(500)).await.unwrap();
+            assert_eq!(state(other.run(&lock_shared(500)).await), "53200");
+            bank.teller().await.run(&lock_shared(20)).await.unwrap();
+            greedy.run(release).await.unwrap();
+            other.run(&lock_shared(500)).await.unwrap();
+            other.run(release).await.unwrap();
+        }
+    });
+}

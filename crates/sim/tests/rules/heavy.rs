@@ -7,11 +7,13 @@ use std::time::Duration;
 
 use base::effort::{Effort, SLICE, memory};
 use futures_lite::future::or;
-use futures_util::future::join;
+use futures_util::future::{join, join_all};
 use rpc::{Label, Method};
 use simhost::Fate;
 
-use crate::stage::{Alice, Bank, Bob, Carol, MILLISECOND, SECOND, state, tell, tell_with};
+use crate::stage::{
+    Alice, Bank, Bob, Carol, MILLISECOND, SECOND, count_sent, state, tell, tell_with,
+};
 
 fn list(text: &str, count: usize) -> String {
     vec![text; count].join(", ")
@@ -337,4 +339,98 @@ fn the_definitions_that_savepoints_keep_are_counted() {
     let create = format!("BEGIN; CREATE TABLE t (id int, body text DEFAULT '{long}')");
     let alter = |it| format!("SAVEPOINT s; ALTER TABLE t ALTER id SET DEFAULT {it}");
     tell_of_hoarding(&create, alter);
+}
+
+#[test]
+fn a_role_that_fills_the_catalog_puts_off_no_revocation() {
+    let mut settings = node::Settings::default();
+    settings.sql.max_catalog_bytes = 64 << 10;
+    tell_with(settings, &[], async |bank| {
+        let mut teller = bank.teller().await;
+        let setup = "CREATE ROLE clerk; CREATE TYPE mood AS ENUM ('calm'); CREATE TABLE t (id int)";
+        teller.run(setup).await.unwrap();
+        let mut length = 0;
+        for step in (0..16).rev().map(|bit| 1 << bit) {
+            let fill = format!("COMMENT ON TABLE t IS '{}'", "x".repeat(length + step));
+            length += teller.run(&fill).await.map_or(0, |_| step);
+        }
+        assert_eq!(state(teller.run("CREATE ROLE other").await), "54000");
+        for statement in [
+            "REVOKE CONNECT ON DATABASE ledgerline FROM PUBLIC",
+            "REVOKE USAGE ON TYPE mood FROM PUBLIC",
+            "ALTER DEFAULT PRIVILEGES REVOKE USAGE ON TYPES FROM PUBLIC",
+            "ALTER ROLE clerk PASSWORD 'another' VALID UNTIL '2000-01-01'",
+            "TRUNCATE accounts",
+            "DROP TABLE t",
+            "CREATE ROLE other",
+        ] {
+            teller.run(statement).await.expect(statement);
+        }
+    });
+}
+
+#[test]
+fn idle_databases_are_forgotten_only_while_their_definitions_together_pass_the_bound() {
+    let mut settings = node::Settings::default();
+    settings.sql.max_catalog_bytes = 1 << 20;
+    tell_with(settings, &[], async |bank| {
+        let mut teller = bank.teller().await;
+        teller.run("CREATE DATABASE shop").await.unwrap();
+        let mut shop = bank.cluster.connect_to(0, "shop").await.unwrap();
+        let create = |name, length| {
+            let long = "x".repeat(length);
+            format!("CREATE TABLE {name} (id int, body text DEFAULT '{long}')")
+        };
+        shop.execute(&create("a", 700_000)).await.unwrap();
+        for (name, length, is_forgotten) in [("b", 1, false), ("c", 500_000, true)] {
+            teller.run(&create(name, length)).await.unwrap();
+            shop.execute("SELECT 1").await.unwrap();
+            teller.run("SELECT 1").await.unwrap();
+            bank.sim.sleep(15 * SECOND).await;
+            let loads = count_sent(&bank.cluster, &bank.cluster.coordinators[0], Method::Read);
+            shop.execute("SELECT 1").await.unwrap();
+            assert_eq!(loads.get() > 0, is_forgotten);
+        }
+    });
+}
+
+#[test]
+fn a_cached_plan_does_not_keep_an_old_catalog_for_ever() {
+    tell(async |bank| {
+        let (mut old, mut teller) = (bank.teller().await, bank.teller().await);
+        old.run("BEGIN; SELECT 1 + 1").await.unwrap();
+        for (changes, is_forgotten) in [(1, false), (10, true)] {
+            for number in 0..changes {
+                let comment = format!("COMMENT ON TABLE accounts IS '{changes}, {number}'");
+                teller.run(&comment).await.unwrap();
+                teller.run("SELECT 1").await.unwrap();
+            }
+            bank.sim.sleep(6 * SECOND).await;
+            let loads = count_sent(&bank.cluster, &bank.cluster.coordinators[0], Method::Read);
+            old.run("SELECT 1 + 1").await.unwrap();
+            assert_eq!(loads.get() > 0, is_forgotten);
+        }
+    });
+}
+
+#[test]
+fn rows_that_are_held_back_in_case_of_a_restart_leave_memory_for_a_sort() {
+    let mut settings = node::Settings::default();
+    (settings.sql.max_all_held_bytes, settings.sql.max_batch_rows) = (16 << 20, 16);
+    tell_with(settings, &[], async |bank| {
+        let setup = "CREATE TABLE t (id int PRIMARY KEY, n int); \
+                     INSERT INTO t SELECT g, 4000 FROM generate_series(1, 200) g";
+        bank.teller().await.run(setup).await.unwrap();
+        let _holder = bank.holder("UPDATE t SET n = 0 WHERE id = 200").await;
+        let mut readers = Vec::new();
+        for _ in 0..24 {
+            readers.push(bank.holder("SELECT 1").await);
+        }
+        let lock = "SELECT repeat('x', n) FROM t ORDER BY id FOR SHARE";
+        let reading = join_all(readers.iter_mut().map(|it| it.run(lock)));
+        let _waiting = bank.stalled(SECOND, reading).await;
+        let sort = "SELECT count(*) FROM (SELECT repeat('x', n) || id FROM t, generate_series(1, 6) \
+                    ORDER BY 1 OFFSET 1) s";
+        bank.holder(sort).await;
+    });
 }

@@ -354,7 +354,7 @@ impl<'a> Author<'a> {
             draft.admitted.retain(|(table, _)| *table != oid);
             draft.own_mut().objects.insert(oid, new);
         }
-        if growth_bytes > 0 {
+        if growth_bytes > 0 && !alteration.only_removes {
             (draft.own_mut().gain).check(committed, self.catalogs.max_weight_bytes)?;
         }
         self.write(changes).await?;

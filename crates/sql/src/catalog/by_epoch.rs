@@ -25,6 +25,14 @@ impl<T> ByEpoch<T> {
             .map(|entry| &entry.1)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    pub fn retain(&mut self, mut is_kept: impl FnMut(CatalogEpoch, &mut T) -> bool) {
+        (self.entries).retain_mut(|(epoch, entry)| is_kept(*epoch, entry));
+    }
+
     /// The entry for `epoch`. Making it may evict the oldest of the others.
     pub fn get_or_insert_with(&mut self, epoch: CatalogEpoch, make: impl FnOnce() -> T) -> &mut T {
         let place = self.entries.iter().position(|entry| entry.0 == epoch);

@@ -1,7 +1,7 @@
 //! Bounds the memory that a database's definitions take.
 //!
-//! Every coordinator holds all of them for good, and must load them to drop any. So a definition that
-//! would take them past the bound is refused. One that drops or shrinks something never is.
+//! Every coordinator that serves the database holds all of them, and must load them to drop any. So a definition that
+//! would take them past the bound is refused. One that drops, shrinks or revokes something never is.
 
 use base::effort::memory;
 use imbl::OrdMap;

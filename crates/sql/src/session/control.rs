@@ -217,7 +217,7 @@ impl Session {
     async fn discard_all(&mut self) -> Result<&'static str, Failure> {
         self.refuse_if_failed()?;
         self.refuse_inside_block("DISCARD ALL")?;
-        self.caller.locks.unlock_all().await?;
+        self.caller.unlock_all().await?;
         self.state.statements.close_named();
         self.caller.variables.reset_all();
         self.caller.variables.commit();

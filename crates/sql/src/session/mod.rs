@@ -114,6 +114,7 @@ impl Session {
             connection_id: 0,
             last_commit: None,
             locks: Default::default(),
+            locks_charge: engine.memory().room_for_locks().charge().into(),
             shield: Default::default(),
             has_lasting_effect: Default::default(),
             attempt: Default::default(),

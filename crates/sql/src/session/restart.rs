@@ -24,7 +24,7 @@ use crate::{
 /// Past this the client gets the conflict.
 const MAX_RESTARTS: usize = 256;
 /// A statement sends its rows on, and so cannot begin again, once they take this fraction of the
-/// memory for its coordinator's clients, or once that has run short.
+/// memory for its coordinator's clients, or once that, or all holdings' share of it, has run short.
 const HOLDINGS_IN_MEMORY: usize = 16;
 
 /// Holds back the start of a statement's results.
@@ -40,6 +40,7 @@ struct Results {
     columns: Option<Vec<ResultColumn>>,
     batches: Vec<Vec<Vec<Value>>>,
     charge: Charge,
+    share: Charge,
     max_bytes: usize,
 }
 
@@ -163,6 +164,7 @@ impl Session {
             columns: None,
             batches: Vec::new(),
             charge: memory.charge(),
+            share: memory.share_for_holdings().charge(),
             max_bytes: memory.limit_bytes() / HOLDINGS_IN_MEMORY,
         }
     }
@@ -212,7 +214,8 @@ impl<S: RowSink> RowSink for Holding<'_, S> {
         };
         let bytes = held.charge.bytes() + rows.iter().map(|it| row::held_bytes(it)).sum::<usize>();
         held.batches.push(rows);
-        match bytes <= held.max_bytes && held.charge.try_set(bytes).is_ok() {
+        let grow = |charge: &mut Charge| charge.try_set(bytes).is_ok();
+        match bytes <= held.max_bytes && grow(&mut held.share) && grow(&mut held.charge) {
             true => Ok(()),
             false => self.release().await,
         }

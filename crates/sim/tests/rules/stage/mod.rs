@@ -16,7 +16,7 @@ pub use self::bank::Account::{Alice, Bob, Carol};
 pub use self::bank::{Account, Bank, LEASE, route_to};
 pub use self::puppet::Puppet;
 pub use self::teller::{Teller, state};
-pub use self::wiretap::{Passage, divert, tap};
+pub use self::wiretap::{Passage, count_sent, divert, tap};
 
 pub const MILLISECOND: Duration = Duration::from_millis(1);
 pub const SECOND: Duration = Duration::from_secs(1);

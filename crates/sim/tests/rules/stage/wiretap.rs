@@ -1,5 +1,8 @@
 //! Watches what one node asks of the others, and decides what gets through.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use base::HashMap;
 use rpc::{Label, Method};
 use sim::{Cluster, Member};
@@ -47,4 +50,16 @@ pub fn divert(cluster: &Cluster, node: &Member, passage: Passage, fate: Fate) {
             Fate::Deliver
         }
     });
+}
+
+/// Counts the requests of one kind that `node` sends from now on.
+pub fn count_sent(cluster: &Cluster, node: &Member, method: Method) -> Rc<Cell<usize>> {
+    let count = Rc::new(Cell::new(0));
+    let counter = count.clone();
+    tap(cluster, node, move |passages| {
+        let sent = passages.iter().filter(|it| **it == Passage::Sent(method));
+        counter.set(counter.get() + sent.count());
+        Fate::Deliver
+    });
+    count
 }

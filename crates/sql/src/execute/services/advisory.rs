@@ -4,8 +4,22 @@ use base::TableId;
 use txn::{Aim, Change, IfHeld, Lock, Mode, Written};
 use value::{Advice, Advisory, Sharing, Value, key};
 
-use crate::Failure;
 use crate::execute::Context;
+use crate::{Caller, Failure};
+
+/// About what one lock of a session takes at its coordinator.
+const LOCK_BYTES: usize = 2 << 10;
+
+impl Caller {
+    pub(crate) async fn unlock_all(&self) -> Result<(), Failure> {
+        self.locks_charge.borrow_mut().set(0);
+        Ok(self.locks.unlock_all().await?)
+    }
+
+    fn count_locks(&self) {
+        (self.locks_charge.borrow_mut()).set(self.locks.count() * LOCK_BYTES);
+    }
+}
 
 impl Context<'_> {
     pub(super) async fn advise(&self, call: Advisory, name: &[Value]) -> Result<Value, Failure> {
@@ -38,9 +52,14 @@ impl Context<'_> {
                 }
                 is_taken
             }
-            Advice::Lock | Advice::Try => self.note(locks.lock(&txn, key, mode, if_held).await?),
+            Advice::Lock | Advice::Try => {
+                let room = self.executor.memory.room_for_locks();
+                room.check(LOCK_BYTES, (locks.count() + 1) * LOCK_BYTES)?;
+                self.note(locks.lock(&txn, key, mode, if_held).await?)
+            }
             Advice::Unlock => self.note(locks.unlock(key, mode).await?),
         };
+        self.caller.count_locks();
         if call.advice == Advice::Unlock && !is_done {
             let message = format!("you don't own a lock of type {kind}");
             self.run.notices.borrow_mut().push(message);
@@ -52,7 +71,7 @@ impl Context<'_> {
     }
 
     pub(super) async fn unlock_all(&self) -> Result<Value, Failure> {
-        self.caller.locks.unlock_all().await?;
+        self.caller.unlock_all().await?;
         self.note(true);
         Ok(void())
     }

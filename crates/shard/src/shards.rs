@@ -58,6 +58,8 @@ pub struct DataNode {
     pub page_turns: PageTurns,
     /// The places for wide pages that are being read, or are not yet on their way.
     pub wide_pages: Semaphore,
+    /// Those for wide pages that may take seconds, so that no others wait for them.
+    pub costly_wide_pages: Semaphore,
 }
 
 #[derive(Clone)]
@@ -91,6 +93,7 @@ impl Shards {
             wide_rows: WideRows::default(),
             page_turns: PageTurns::default(),
             wide_pages: Semaphore::new(MAX_WIDE_PAGES),
+            costly_wide_pages: Semaphore::new(MAX_WIDE_PAGES),
         };
         let shards = Self {
             node: node.into(),

@@ -15,6 +15,7 @@ use base::host::Pool;
 use base::{Direction, GroupId, Host, Key, SlotRange, Timestamp};
 use bytes::Bytes;
 use storage::{DiskError, Space, Stretch, View};
+use tokio::sync::Semaphore;
 use value::{Selector, SqlError};
 
 use crate::Settings;
@@ -38,7 +39,8 @@ const BRIEF_EFFORT_FOR_A_ROW: u64 = 1024;
 const COSTLY_ROW_BYTES: usize = 64 << 10;
 /// A page is wide if it passes a row of this size, or comes to more than that.
 const WIDE_BYTES: usize = 2 << 20;
-/// Threads read wide pages far faster than the node sends them, so a node has only so many at once.
+/// Threads read wide pages far faster than the node sends them, so a node has only so many at once,
+/// and as many that are costly.
 pub const MAX_WIDE_PAGES: usize = 4;
 
 pub async fn scan(leader: Rc<Leader>, mut request: Scan) -> Result<Page, Refusal> {
@@ -96,11 +98,30 @@ async fn read_in_turn(node: &DataNode, capture: Arc<Capture>) -> Result<Reading,
     if let Some(reading) = read_narrow_page(host, capture.clone()).await? {
         return Ok(reading);
     }
-    let _place = node.wide_pages.acquire().await;
-    let read = move || capture.read(usize::MAX).expect("it may be of any width");
-    let reading = Box::pin(host.compute(PAGE_EFFORT + BUDGET, read)).await?;
-    Box::pin(host.give_way()).await;
-    Ok(reading)
+    let read_in = async |places: &Semaphore, pool, budget| {
+        let (_place, capture) = (places.acquire().await, capture.clone());
+        let read = move || capture.read(usize::MAX).expect("it may be of any width");
+        let reading = host.compute_in(pool, budget, read).await?;
+        host.give_way().await;
+        Ok(reading)
+    };
+    match Box::pin(read_in(
+        &node.wide_pages,
+        Pool::Moderate,
+        effort::MODERATE_BUDGET,
+    ))
+    .await
+    {
+        Err(Fault::TooCostly) => {
+            Box::pin(read_in(
+                &node.costly_wide_pages,
+                Pool::Costly,
+                PAGE_EFFORT + BUDGET,
+            ))
+            .await
+        }
+        reading => reading,
+    }
 }
 
 /// A page that proves costly is begun again in another pool, where it delays no audit.

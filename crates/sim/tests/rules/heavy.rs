@@ -9,7 +9,7 @@ use base::effort::{Effort, SLICE, memory};
 use futures_lite::future::or;
 use futures_util::future::{join, join_all};
 use rpc::{Label, Method};
-use simhost::Fate;
+use simhost::{Computing, Fate};
 
 use crate::stage::{
     Alice, Bank, Bob, Carol, MILLISECOND, SECOND, count_sent, state, tell, tell_with,
@@ -405,7 +405,6 @@ fn a_cached_plan_does_not_keep_an_old_catalog_for_ever() {
                 teller.run(&comment).await.unwrap();
                 teller.run("SELECT 1").await.unwrap();
             }
-            bank.sim.sleep(6 * SECOND).await;
             let loads = count_sent(&bank.cluster, &bank.cluster.coordinators[0], Method::Read);
             old.run("SELECT 1 + 1").await.unwrap();
             assert_eq!(loads.get() > 0, is_forgotten);
@@ -432,5 +431,28 @@ fn rows_that_are_held_back_in_case_of_a_restart_leave_memory_for_a_sort() {
         let sort = "SELECT count(*) FROM (SELECT repeat('x', n) || id FROM t, generate_series(1, 6) \
                     ORDER BY 1 OFFSET 1) s";
         bank.holder(sort).await;
+    });
+}
+
+#[test]
+fn a_wide_row_is_read_while_costly_scans_of_another_go_on() {
+    tell(async |bank| {
+        let mut teller = bank.teller().await;
+        let setup = "CREATE TABLE a (id int PRIMARY KEY, body text); \
+                     CREATE TABLE b (id int PRIMARY KEY, body text); \
+                     INSERT INTO a VALUES (1, repeat('x', 3000000)); INSERT INTO b TABLE a";
+        teller.run(setup).await.unwrap();
+        bank.settled().await;
+        let mut scanners = join_all((0..4).map(|_| bank.teller())).await;
+        bank.sim.set_computing(Computing {
+            unit_of_effort: Duration::from_nanos(10),
+            ..Computing::default()
+        });
+        let costly = vec!["octet_length(repeat(body, 5))"; 40].join(" + ");
+        let scan = format!("SELECT count(*) FROM a WHERE {costly} > 0");
+        let scans = join_all(scanners.iter_mut().map(|it| it.run(&scan)));
+        let _scanning = bank.stalled(2 * SECOND, scans).await;
+        let read = teller.run("SELECT octet_length(body) FROM b");
+        bank.within(SECOND, read).await.unwrap();
     });
 }

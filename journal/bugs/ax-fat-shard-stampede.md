@@ -10,6 +10,9 @@ whatever its size. That node then had to shed many thin shards, and the old hold
 **Fix.** A shard is fat if it has more data than the median density accounts for, by more than the tolerance. It gets a new holder only for the sake of the data, and only whole. If a part
 of it is wanted, it is first split in place and measured. Its lead still passes freely among its holders (`placement/src/balancer/level.rs`).
 
-**Test.** `noise_sends_no_fat_shard_to_a_node_that_must_then_shed_many_thin_ones` holds five of the cases that failed. The random test is as it was, and passed 200,000 cases.
+Far more rarely a crumb was cut from a shard whose hot row went unnoticed, since hotter rows had raised the mean, and the row went with the crumb. A shard's work is now judged against the median too.
+
+**Test.** `noise_sends_no_fat_shard_to_a_node_that_must_then_shed_many_thin_ones` holds five of the cases that failed, and `noise_cuts_no_crumb_from_a_shard_whose_hot_row_hotter_ones_hide` one more.
+The random test is as it was, and passed over 100,000 cases.
 
 **Cost.** Parting a fat shard takes one more wave.

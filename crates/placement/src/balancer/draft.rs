@@ -119,6 +119,8 @@ pub(super) struct Draft<'a> {
     pub pieces: Vec<Piece<'a>>,
     /// How many nodes there are to share among.
     pub active: usize,
+    /// The work of all slots, were they all like the usual shard's.
+    pub usual_work: f64,
 }
 
 impl<'a> Draft<'a> {
@@ -135,13 +137,15 @@ impl<'a> Draft<'a> {
             active: nodes.iter().filter(|node| node.is_active()).count().max(1),
             nodes,
             pieces: Vec::new(),
+            usual_work: 0.0,
         };
         let usage = load.usage.as_deref().unwrap_or_default();
         let weigh = scale(usage, draft.active);
         let weights = Vec::from_iter(map.shards().iter().enumerate().map(|(place, shard)| {
             weigh(usage.get(place).copied().unwrap_or_default(), shard.slots)
         }));
-        let density = usual_density(map.shards(), &weights);
+        let density = usual_density(map.shards(), &weights, Measure::Data);
+        draft.usual_work = usual_density(map.shards(), &weights, Measure::Work);
         for (shard, weight) in map.shards().iter().zip(weights) {
             draft.add(Piece {
                 shard,
@@ -282,11 +286,10 @@ pub(crate) fn width(slots: SlotRange) -> f64 {
     (f64::from(slots.last.0 - slots.first.0) + 1.0) / (f64::from(u32::MAX) + 1.0)
 }
 
-/// The median of the shards' data for their width. A few lumps would raise the mean.
-fn usual_density(shards: &[ShardInfo], weights: &[Weight]) -> f64 {
+/// The median of the shards' weights for their width. A few lumps would raise the mean.
+fn usual_density(shards: &[ShardInfo], weights: &[Weight], measure: Measure) -> f64 {
     let shards = shards.iter().zip(weights);
-    let mut all =
-        Vec::from_iter(shards.map(|(it, weight)| weight.of(Measure::Data) / width(it.slots)));
+    let mut all = Vec::from_iter(shards.map(|(it, weight)| weight.of(measure) / width(it.slots)));
     all.sort_by(f64::total_cmp);
     (all.get(all.len().saturating_sub(1) / 2).copied()).unwrap_or_default()
 }

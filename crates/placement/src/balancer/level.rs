@@ -227,8 +227,13 @@ impl Search<'_, '_> {
 
     fn is_lopsided(&self, piece: &Piece) -> bool {
         let bearers = self.measure.bearers(&piece.seats).len() as f64;
-        let usual = piece.width() * self.draft.active as f64 / bearers;
-        piece.weight.of(self.measure) > usual * LOPSIDED
+        let mean = self.draft.active as f64 / bearers;
+        // Hot rows raise the mean, and so would hide each other.
+        let usual = match self.measure {
+            Measure::Work => mean.min(self.draft.usual_work),
+            Measure::Data => mean,
+        };
+        piece.weight.of(self.measure) > piece.width() * usual * LOPSIDED
     }
 }
 

@@ -268,6 +268,17 @@ fn assert_copies_are_safe(world: &World) {
     }
 }
 
+#[test]
+fn noise_cuts_no_crumb_from_a_shard_whose_hot_row_hotter_ones_hide() {
+    let places = [(1, 0), (2, 0), (0, 0), (0, 0), (0, 0), (3, 0)];
+    let hot = vec![
+        (Slot(1729917383), 0.24639688029936538),
+        (Slot(3309797088), 0.09255749180391598),
+        (Slot(238609294), 0.08728290763280769),
+    ];
+    end_apart_and_still(&places, 9, vec![], hot, vec![(Slot(0), 0.2603106622733191)]);
+}
+
 fn end_apart_and_still(
     places: &[(u32, u32)],
     shards: usize,

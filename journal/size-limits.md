@@ -42,7 +42,7 @@ answers none of it, and is asked again. The rule is gone, and its story stays.
 rows no longer fitted. The sideshow `sizes` catches each of three planted bugs within the first eight seeds.
 It also found that a split failed a transaction that was too large for a bequest. The cut is now put off.
 
-**Not solved: one very wide row.** A change carries the version that it replaces, so updating a row of 16 MB logs one entry of
+**Not solved then: one very wide row.** (It now goes through the log [in pieces](bugs/ex-wide-rows-in-the-log.md).) A change carries the version that it replaces, so updating a row of 16 MB logs one entry of
 32 MB. A bystander that wrote at every shard waited as below. In one run the last case also made a node judge itself slow, and hand over its lead.
 
 | | longest wait |

@@ -51,4 +51,4 @@ A write's parameters are still encoded on the serving thread, for each piece.
 **The verdict is still not clean.** With `--seed 1 --connections 24` and no script left out, 287,253 statements in 117 s brought no death,
 internal error or unplanned election, but 12 waits of over 250 ms, the longest 586. Eleven came within four seconds in which two scripts were
 updating rows that they had padded to 16 MB. The longest has no known cause. `--scripts 'huge rows' --connections 4` brought 3 long waits
-in 130 statements, where it had brought 18 in 124. Such rows must still be staged through the log in pieces.
+in 130 statements, where it had brought 18 in 124. Such rows have since been [staged through the log in pieces](bugs/ex-wide-rows-in-the-log.md), which has later results.

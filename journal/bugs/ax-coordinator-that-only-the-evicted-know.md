@@ -22,7 +22,7 @@ To refuse old timestamps at the shards would have refused honest reads of histor
 A coordinator that reaches nothing but evicted nodes cannot be told, since they look like a whole cluster to it. Until it reaches any other node it reads no
 row that they do not hold, but answers from its cached catalog. That is why `recover` still asks that the lost be switched off.
 
-**Test.** `crates/node/tests/stories/generations.rs`, its first three stories, with the planted bugs `hear-of-no-generation` and `outlive-a-generation`; and `a_map_that_missed_two_evictions`, with `restore-below-a-generation`.
+**Test.** `crates/node/tests/stories/generations.rs`, its first three stories, with the planted bugs `hear-of-no-generation` and `outlive-a-generation`; and `a_map_that_missed_two_evictions_of_which_nodes_have_heard_is_restored_above_them`, with `restore-below-a-generation`.
 
 **Cost.** A transaction that is open across a `recover` fails with `40001` at its next read or write, whichever shard that is at. The generation takes a byte of a
 frame's header that was zero or one. It stops rising at 254, and only the earlier guards remain from then on. The map's log has one more command, and a node's report one more field.

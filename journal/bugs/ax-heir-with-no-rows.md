@@ -17,6 +17,7 @@ replica for the last copy of such an heir, since a node may die before it has lo
 
 At first the source did that unasked. So an heir whose two disks had been wiped, and whose nodes had come back, lost all its commits since the split in silence, and took up slots that it had
 since ceded. Now its leader reports that it is *stranded*, `status` names `recover`, and the rows are sent only once that command's order is in the heir's log. No node is evicted for it.
+Since such an heir has a leader, the first line of `status` went on calling the cluster healthy. It now says `unavailable`, as a test in `ledgerline/src/status.rs` shows.
 
 The split itself waits for nothing. To wait for all three copies would have let one dead node hold up every split onto it.
 

@@ -51,9 +51,11 @@ fn verdict(status: &ClusterStatus) -> String {
     let count = |is_so: fn(&&ShardStatus) -> bool| shards.iter().filter(is_so).count();
     let up = nodes.iter().filter(|it| it.state == NodeState::Up).count();
     let led = count(|shard| shard.group.leader.is_some());
+    // An heir that has lost its rows has a leader, and serves nothing.
+    let is_any_waiting = count(|shard| shard.group.waiting.is_some()) > 0;
     let health = if !status.established {
         "being founded"
-    } else if led < shards.len() || status.oracle.leader.is_none() {
+    } else if led < shards.len() || is_any_waiting || status.oracle.leader.is_none() {
         "unavailable"
     } else if nodes.iter().any(|it| !is_well(it) && !is_emptied(it)) {
         "serving, with less to spare"
@@ -282,5 +284,39 @@ fn more(count: usize) -> String {
     match count.saturating_sub(MAX_REMARKS) {
         0 => String::new(),
         rest => format!("\n... and {rest} more"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use base::{ClusterId, ShardId, SlotRange};
+
+    use super::*;
+
+    #[test]
+    fn a_cluster_is_unavailable_while_a_shard_that_has_a_leader_waits_for_its_rows() {
+        let led = GroupStatus {
+            leader: Some("a-node".into()),
+            ..GroupStatus::default()
+        };
+        let mut status = ClusterStatus {
+            cluster: Some(ClusterId(1)),
+            established: true,
+            nodes: Vec::new(),
+            oracle: led.clone(),
+            map: led.clone(),
+            shards: vec![ShardStatus {
+                id: ShardId(0),
+                slots: SlotRange::ALL,
+                group: led,
+                bytes: 0,
+                requests_per_second: 0,
+                moving: None,
+                splitting: None,
+            }],
+        };
+        assert!(verdict(&status).contains("is healthy"));
+        status.shards[0].group.waiting = Some("its rows are lost".into());
+        assert!(verdict(&status).contains("is unavailable"));
     }
 }

@@ -7,6 +7,7 @@
 //! The note is taken anew after each commit, so what has committed is never run again. COPY FROM
 //! sends a reply before it reads any data, so neither is a COPY whose data is gone.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use base::Instant;
@@ -29,8 +30,8 @@ pub struct Attempt {
     deadline: Option<Instant>,
     /// The running step, and when it began, if it can time out.
     step: Option<(Place, Instant)>,
-    /// The step that failed the last run, and how long it has taken in all.
-    failed_step: Option<(Place, Duration)>,
+    /// The steps that have failed a run, and how long each has taken over those.
+    failed_steps: BTreeMap<Place, Duration>,
 }
 
 /// Where a step is in its batch: the bytes that follow, and its number in a simple query.
@@ -59,10 +60,8 @@ impl Connection<'_> {
     pub(super) fn note_step(&mut self, attempt: &mut Attempt) {
         let timeout = self.session.statement_timeout();
         attempt.step = timeout.map(|_| (self.progress.place(), self.service.host.now()));
-        self.time_spent = match (attempt.step, attempt.failed_step) {
-            (Some((place, _)), Some((failed, spent))) if place == failed => spent,
-            _ => Duration::ZERO,
-        };
+        let spent = (attempt.step).and_then(|(place, _)| attempt.failed_steps.get(&place));
+        self.time_spent = spent.copied().unwrap_or_default();
     }
 
     /// The running statement's timeout. To its client, all of its runs are one.
@@ -94,8 +93,12 @@ impl Connection<'_> {
             base::rare!("postgres: a transaction waited out an outage");
             host.sleep(host.jitter(OUTAGE_PAUSE)).await;
         }
-        attempt.failed_step =
-            (attempt.step).map(|(place, began)| (place, self.time_spent + (host.now() - began)));
+        if let Some((place, began)) = attempt.step {
+            if base::planted!("time-only-the-last-failure") {
+                attempt.failed_steps.clear();
+            }
+            (attempt.failed_steps).insert(place, self.time_spent + (host.now() - began));
+        }
         true
     }
 

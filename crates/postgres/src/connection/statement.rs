@@ -7,7 +7,7 @@ use std::time::Duration;
 use base::Host;
 use futures_lite::future::or;
 use sql::ast::{CopyOption, Discard, Execute, Prepare, Sequel, SessionStatement, Statement};
-use sql::{Block, CommandTag, Failure, Origin, Prepared, Severity};
+use sql::{Block, CommandTag, Failure, Origin, Prepared, Session, Severity};
 use value::{SqlError, SqlState, Value};
 
 use super::Connection;
@@ -96,7 +96,7 @@ impl Connection<'_> {
         .await
     }
 
-    /// Nothing interrupts this but in deferred checks, since it may be a COMMIT.
+    /// Only deferred checks and a wait for a snapshot are interrupted, since this may be a COMMIT.
     async fn control(
         &mut self,
         statement: &SessionStatement,
@@ -105,6 +105,7 @@ impl Connection<'_> {
         if matches!(statement, SessionStatement::Commit(_)) && self.session.has_deferred_checks() {
             Box::pin(self.check_deferred()).await?;
         }
+        let (host, timeout) = (&self.service.host, self.time_left());
         let mut answer = Answer::new(
             self.service,
             self.output,
@@ -114,7 +115,11 @@ impl Connection<'_> {
         let work = self.session.control(statement, &mut answer);
         let completion = match statement {
             SessionStatement::Commit(_) => work.await?,
-            _ => shielded(&self.service.host, work, || true).await?,
+            _ if Session::takes_a_snapshot(statement) && !base::planted!("set-past-a-cancel") => {
+                let stop = interruption(host, &self.seat, timeout);
+                Box::pin(interruptible(host, work, stop, self.input)).await?
+            }
+            _ => shielded(host, work, || true).await?,
         };
         if let Some(warning) = completion.warning {
             answer.tell(Severity::Warning, &warning);

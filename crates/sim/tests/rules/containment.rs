@@ -321,3 +321,52 @@ fn a_statement_that_is_run_again_is_given_no_more_time() {
         );
     });
 }
+
+#[test]
+fn a_statement_is_given_no_more_time_when_another_fails_a_run_in_between() {
+    tell_catching(&["time-only-the-last-failure"], async |bank| {
+        let mut teller = bank.teller().await;
+        let create = "CREATE TABLE pots (id int PRIMARY KEY, n int); \
+                      INSERT INTO pots VALUES (1, 1), (2, 1), (3, 1)";
+        teller.run(create).await.unwrap();
+        let write = |id| format!("UPDATE pots SET n = 3 WHERE id = {id}");
+        let mut first = bank.holder(&write(1)).await;
+        let mut second = bank.holder(&write(2)).await;
+        let _third = bank.holder(&write(3)).await;
+        teller.run("SET statement_timeout = 2000").await.unwrap();
+
+        // The first statement waits for pot 1, the second for pot 2, and then the first for pot 3.
+        let both = "UPDATE pots SET n = 0 WHERE id = (SELECT n FROM pots WHERE id = 2) AND n > 0; \
+                    UPDATE pots SET n = 0 WHERE id = 2 AND n > 0";
+        let waiting = bank.stalled(1500 * MILLISECOND, teller.run(both)).await;
+        first.run("COMMIT").await.unwrap();
+        let waiting = bank.stalled(200 * MILLISECOND, waiting).await;
+        second.run("COMMIT").await.unwrap();
+        assert_eq!(state(bank.within(SECOND, waiting).await), "57014");
+    });
+}
+
+#[test]
+fn a_set_that_waits_for_the_oracle_heeds_a_cancel_and_a_timeout() {
+    const TIMEOUT: Duration = Duration::from_millis(400);
+    tell_catching(&["set-past-a-cancel"], async |bank| {
+        let (cluster, mut teller) = (&bank.cluster, bank.teller().await);
+        let import = format!("SET TRANSACTION SNAPSHOT '{}'", bank.now().await);
+        let set = format!("SET statement_timeout = {}", TIMEOUT.as_millis());
+        teller.run(&set).await.unwrap();
+        tap(cluster, &cluster.coordinators[0], |_| Fate::Hold);
+        for statement in [&*import, "SET ROLE ledgerline"] {
+            teller.run("BEGIN").await.unwrap();
+            let cancel = teller.client.canceller();
+            let waiting = bank.stalled(10 * MILLISECOND, teller.run(statement)).await;
+            cancel(cluster.dial(0).unwrap()).await;
+            assert_eq!(state(bank.promptly(waiting).await), "57014");
+
+            teller.run("ROLLBACK; BEGIN").await.unwrap();
+            let stopped = bank.within(TIMEOUT * 3 / 2, teller.run(statement)).await;
+            assert_eq!(state(stopped), "57014");
+            teller.run("ROLLBACK").await.unwrap();
+        }
+        cluster.network.release();
+    });
+}

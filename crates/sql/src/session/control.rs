@@ -86,6 +86,12 @@ impl Session {
         })
     }
 
+    /// Whether it waits for the oracle before it changes anything, and so may be dropped.
+    pub fn takes_a_snapshot(statement: &SessionStatement) -> bool {
+        matches!(statement, SessionStatement::SetTransactionSnapshot(_))
+            || IdentityChange::of(statement).is_some_and(|change| change.names_a_role())
+    }
+
     fn check_chain(&self, command: &str) -> Result<(), SqlError> {
         match self.state.block {
             Block::Failed => Ok(()),

@@ -107,6 +107,10 @@ impl<'a> IdentityChange<'a> {
             tag,
         })
     }
+
+    pub fn names_a_role(&self) -> bool {
+        self.name.is_some()
+    }
 }
 
 impl Session {

@@ -8,8 +8,9 @@ gave the new value twice, and with `DELETE` no row. An upsert from a locking que
 **Cause.** A statement sent its changes at once if its transaction had not written the table before, since its reads then show none of them. But
 a lock answers with the newest version of the row, whoever wrote it.
 
-**Fix.** A statement with a locking clause on a table that it writes always holds those changes back until it has read everything.
+**Fix.** A statement with a locking clause on a table that it writes holds those changes back until it has read everything.
 
 **Test.** `tests/sql/postgres/locks_beside_writes.slt`.
 
 **Cost.** Those changes count towards the statement's memory, as they did already in a transaction that had written the table. It takes no more round trips.
+[Most large updates still stream](dx-large-write-beside-a-lock.md).

@@ -456,3 +456,29 @@ fn a_wide_row_is_read_while_costly_scans_of_another_go_on() {
         bank.within(SECOND, read).await.unwrap();
     });
 }
+
+#[test]
+fn a_large_update_of_rows_that_a_subquery_locks_streams_and_is_not_shown_its_own_changes() {
+    let mut settings = node::Settings::default();
+    settings.sql.max_held_bytes = 16 << 20;
+    tell_with(settings, &["never-lock-ahead"], async |bank| {
+        let mut teller = bank.teller().await;
+        let fill = "body = repeat('x', 14000) || jobs.id";
+        for statement in [
+            "CREATE TABLE jobs (id int PRIMARY KEY, n int, body text)",
+            "INSERT INTO jobs SELECT g, 0, '' FROM generate_series(1, 1500) g",
+            &format!(
+                "WITH old AS (SELECT id, n FROM jobs ORDER BY id FOR UPDATE) \
+                 UPDATE jobs SET n = old.n + 1, {fill} FROM old WHERE jobs.id = old.id % 1500 + 1"
+            ),
+            "UPDATE jobs SET body = ''",
+            &format!(
+                "UPDATE jobs SET n = n + 1, {fill} WHERE id IN (SELECT id FROM jobs FOR UPDATE)"
+            ),
+        ] {
+            teller.run(statement).await.expect(statement);
+        }
+        let count = "SELECT count(*) FROM jobs WHERE n = 2 AND length(body) > 14000";
+        assert_eq!(teller.run(count).await.unwrap().integers(), [[1500]]);
+    });
+}

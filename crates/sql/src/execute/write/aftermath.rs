@@ -43,13 +43,22 @@ impl Context<'_> {
             return Ok(());
         }
         Box::pin(async {
-            let held_back = mem::take(&mut self.run.aftermath.borrow_mut().held_back);
-            for (table, batch) in held_back {
-                self.send(&table, batch).await?;
-            }
+            self.send_held_back().await?;
             self.keep_references().await
         })
         .await
+    }
+
+    pub(super) async fn send_held_back(&self) -> Result<(), Failure> {
+        let held_back = mem::take(&mut self.run.aftermath.borrow_mut().held_back);
+        for (table, batch) in held_back {
+            self.send(&table, batch).await?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn retains_much(&self) -> bool {
+        self.run.aftermath.borrow().bytes > self.executor.settings.max_held_bytes / 16
     }
 
     /// Counts memory that is kept until the statement ends.

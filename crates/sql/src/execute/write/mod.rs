@@ -2,7 +2,7 @@
 //!
 //! A statement must not see its own writes. Its reads show none in a table that its transaction had
 //! not written before, unless they lock. That covers most. Otherwise, if it reads what it writes, its
-//! changes are *held back* until it has read everything.
+//! changes are *held back* until it has read everything, or in a large write until it has locked everything.
 
 mod aftermath;
 mod change;
@@ -52,6 +52,7 @@ impl Context<'_> {
             to_return: Vec::new(),
             pace: Pace::default(),
             count: 0,
+            has_locked_ahead: false,
         };
         match &write.method {
             Method::Insert(insert) => writer.insert(insert).await?,
@@ -145,6 +146,8 @@ struct Writer<'a, 'c, S> {
     to_return: Vec<Row>,
     pace: Pace,
     count: u64,
+    /// No locking clause on its table has any more rows to give.
+    has_locked_ahead: bool,
 }
 
 impl<'a, S: RowSink> Writer<'a, '_, S> {
@@ -161,7 +164,17 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
 
     fn holds_back(&self) -> bool {
         let overlap = self.write.overlap;
-        overlap.is_locked || (overlap.is_read && self.sees_own_writes())
+        (overlap.is_locked && !self.has_locked_ahead) || (overlap.is_read && self.sees_own_writes())
+    }
+
+    /// Whether a large UPDATE or DELETE holds back only for the sake of locks that it can take now.
+    fn should_lock_ahead(&self) -> bool {
+        self.holds_back()
+            && self.write.overlap.can_lock_ahead
+            && matches!(self.write.method, Method::Rewrite(_))
+            && self.cx.retains_much()
+            && !self.sees_own_writes()
+            && !base::planted!("never-lock-ahead")
     }
 
     /// The next rows of a stream that locks them, or for which they will be locked.
@@ -191,6 +204,10 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
 
     /// Sends what has gathered, but for arrivals that must wait for the end of the write.
     async fn flush(&mut self) -> Result<(), Failure> {
+        if self.should_lock_ahead() && Box::pin(self.cx.lock_ahead()).await? {
+            self.has_locked_ahead = true;
+            Box::pin(self.cx.send_held_back()).await?;
+        }
         let arrivals = mem::take(&mut self.effects.arrivals);
         if arrivals.inserts() || !arrivals.is_empty() && self.sees_own_writes() {
             self.cx.retain(arrivals.size_bytes())?;

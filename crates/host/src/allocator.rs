@@ -4,6 +4,7 @@ use std::alloc::{GlobalAlloc, Layout};
 use std::ffi::{CString, c_uint};
 use std::fs::File;
 use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 use std::{io, ptr, thread};
 
@@ -16,6 +17,8 @@ const KEEP_LARGE_FOR: Duration = Duration::from_secs(2);
 
 /// Purges every arena: jemalloc calls that number `MALLCTL_ARENAS_ALL`.
 const PURGE_ALL: &str = "arena.4096.purge";
+/// Unless memory is tight, a process grows by this fraction of it between two purges.
+const PURGES_IN_MEMORY: usize = 16;
 
 /// An allocator that tells [`memory`] what each thread takes and frees.
 pub struct Counted<A>(pub A);
@@ -50,17 +53,24 @@ unsafe impl<A: GlobalAlloc> GlobalAlloc for Counted<A> {
 
 /// Has statements fail that would take the process far past `memory_bytes`. The global allocator
 /// must be [`Counted`].
-pub fn limit_to(memory_bytes: usize) -> io::Result<()> {
+///
+/// Each thread also keeps what it has freed for some seconds, and nothing counts that. It is given
+/// back whenever the process holds more than `ample_bytes`, and has grown since that was last done.
+pub fn limit_to(memory_bytes: usize, ample_bytes: usize) -> io::Result<()> {
     let statm = File::open("/proc/self/statm")?;
+    let least_since_purge = AtomicUsize::new(0);
     let gauge = move |tight_bytes| {
         let held_bytes = || anonymous_bytes(&statm).unwrap_or(0);
-        match held_bytes() {
-            bytes if bytes < tight_bytes => bytes,
-            _ => {
-                let _nothing_depends_on_it = control::<(), ()>(PURGE_ALL, None, None);
-                held_bytes()
-            }
+        let bytes = held_bytes();
+        let least_bytes = least_since_purge.fetch_min(bytes, Ordering::Relaxed);
+        let slack_bytes = ample_bytes.max(least_bytes + memory_bytes / PURGES_IN_MEMORY);
+        if bytes < slack_bytes.min(tight_bytes) {
+            return bytes;
         }
+        let _nothing_depends_on_it = control::<(), ()>(PURGE_ALL, None, None);
+        let bytes = held_bytes();
+        least_since_purge.store(bytes, Ordering::Relaxed);
+        bytes
     };
     memory::limit_to(memory_bytes, Box::new(gauge));
     Ok(())

@@ -235,7 +235,8 @@ async fn replies_that_nobody_reads_stay_within_memory() {
         hogs.push(hog);
     }
     assert_serves_a_bystander(&cluster).await;
-    assert_kept_within_memory(&cluster);
+    // They hold half of it at most. Any more would be what their threads have freed.
+    assert_took_at_most(&cluster, COORDINATOR, MEMORY_MIB / 4 * 3);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]

@@ -30,6 +30,7 @@ const STAGED_BUGS: &[&str] = &[
     "await-a-lost-generation",
     "authorize-no-blind-write",
     "await-an-heir-that-is-being-founded",
+    "blame-a-late-redial",
     "come-back-while-folding",
     "commit-after-a-revocation",
     "commit-below-a-later-version",

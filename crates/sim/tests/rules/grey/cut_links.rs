@@ -198,3 +198,38 @@ fn no_lead_moves_when_the_oracles_are_down_for_everyone() {
         assert_eq!(shards_terms(), before);
     });
 }
+
+impl Scene<'_> {
+    /// Stops every oracle for a while, and starts them again out of `victim`'s reach.
+    async fn restart_oracles_away_from(&self, victim: &Member) {
+        self.cluster.oracles.iter().for_each(|it| it.crash());
+        self.sim.sleep(10 * SECOND).await;
+        self.cut_from_oracles(victim);
+        self.cluster.oracles.iter().for_each(|it| it.revive());
+    }
+}
+
+/// The victim's first attempts to connect are lost, so its next come a second after the others'.
+#[test]
+fn no_lead_moves_off_the_last_node_to_find_that_the_oracles_are_back() {
+    prove(&["blame-a-late-redial"], |bug| {
+        tell(0, &layout(4, 4), bug, async |scene| {
+            let shards_terms = || scene.terms().split_off(2);
+            let before = shards_terms();
+            scene.restart_oracles_away_from(&scene.a_leader()).await;
+            scene.sim.sleep(9 * SECOND / 10).await;
+            scene.cluster.network.heal();
+            scene.sim.sleep(10 * SECOND).await;
+            assert_eq!(shards_terms(), before);
+        });
+    });
+}
+
+#[test]
+fn a_node_that_stays_cut_off_when_the_oracles_are_back_gives_up_its_leads() {
+    tell(0, &layout(4, 4), None, async |scene| {
+        let victim = scene.a_leader();
+        scene.restart_oracles_away_from(&victim).await;
+        scene.assert_leads_nothing_within(MAX_GAP, &victim).await;
+    });
+}

@@ -107,6 +107,23 @@ fn a_folder_of_the_first_format_is_refused_untouched_and_nobody_is_told_to_empty
 }
 
 #[test]
+fn a_folder_of_the_second_format_is_taken_up_and_marked_so_that_its_own_version_refuses_it() {
+    let folder = TempDir::new().unwrap();
+    let (mark, second) = (
+        folder.path().join("FORMAT"),
+        "ledgerline folder, format 2\n",
+    );
+    let in_use = Folder::claim(folder.path()).unwrap();
+    fs::write(&mark, second).unwrap();
+    let refusal = Folder::claim(folder.path());
+    assert!(matches!(refusal, Err(FolderError::InUse { .. })));
+    assert_eq!(fs::read_to_string(&mark).unwrap(), second);
+    drop(in_use);
+    Folder::claim(folder.path()).unwrap();
+    assert_eq!(fs::read(mark).unwrap(), b"ledgerline folder, format 3\n");
+}
+
+#[test]
 fn a_crash_keeps_what_was_flushed_in_every_space() {
     let (folder, remains) = (TempDir::new().unwrap(), TempDir::new().unwrap());
     let disk = open(folder.path()).unwrap();

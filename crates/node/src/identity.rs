@@ -11,7 +11,8 @@ use storage::{Batch, DiskError, Durability, Log, LogChange, Space, Store};
 use crate::StartError;
 use crate::charter::Charter;
 
-/// The version of everything on the disk. It comes first in the record, in every version.
+/// The version of the encodings on the disk, which new kinds of command or key leave as it is. It comes
+/// first in the record, in every version.
 const FORMAT: u32 = 2;
 const OWNER_KEY: &[u8] = b"owner";
 

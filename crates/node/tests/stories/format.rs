@@ -10,6 +10,8 @@
 //! ```sh
 //! REPIN=1 cargo test -p node --test stories format::this_build
 //! ```
+//!
+//! A new kind of command or key passes them. It needs only a new mark in `disk/src/folder.rs`, to keep earlier versions away.
 
 use std::fmt::Write;
 use std::fs;

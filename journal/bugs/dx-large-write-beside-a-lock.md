@@ -17,3 +17,5 @@ A whole fix would have a lock answer with the version from before its own statem
 **Test.** `heavy::a_large_update_of_rows_that_a_subquery_locks_streams_and_is_not_shown_its_own_changes`, with the planted bug `never-lock-ahead`. What is open: `tests/known-bugs/cases/locking_writes.py`.
 
 **Cost.** Such a large write reads its locking queries, and any other `WITH` query with effects, to their ends, even if it would have stopped short of them.
+So past about 28 MiB of changes it may wait for rows beyond a `LIMIT` on that query, or draw numbers that PostgreSQL would not. That is open too, and came with the fix in part.
+To pass over the queries that lock nothing would mend the second half, and has not been tried.

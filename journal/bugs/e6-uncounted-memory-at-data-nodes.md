@@ -1,6 +1,6 @@
 # E6. Costly scans, waiting writers and transactions' last replies ran data nodes out of memory
 
-Status: mended
+Status: open
 
 **How it showed.** Forty scans that each computed 160 MiB for a row, 44 writers that waited with 60 MB of parameters, or 170
 transactions that had locked one row of 15 MB, each took a node past twice its `--memory`.
@@ -14,6 +14,11 @@ keeps a write's changes or its answer. Work is stopped only where a cancel could
 is never refused.
 
 **Test.** `greedy::a_data_node_keeps_only_so_many_answers_with_a_wide_row`.
+
+**What is open.** The 44 waiting writers still took a data node with 1 GiB past 2 GiB, in both runs on `f469ea56` or just after, and one of three on `11a2e39`. The likely
+cause is that a shard asks only once a request of 60 MB has arrived whole. That has not been shown, and no further fix has been tried. The case is `./dev known-bugs waiting_writers`.
+
+**For users.** Where dozens of clients may queue for one row with tens of megabytes each, leave a data node room for three times its `--memory`, or lock the row first.
 
 **Cost.** A thread-local addition for each allocation, and one system call for each 4 MiB allocated. While a node is past 5/4 of
 its memory, a large statement that did not cause that can fail too.

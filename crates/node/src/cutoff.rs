@@ -11,7 +11,7 @@ use rpc::Link;
 
 const PAUSE: Duration = Duration::from_millis(200);
 /// How long a node's own links may take to find oracles that have come back. A relay's may be quicker.
-const REDIAL_TIME: Duration = Duration::from_millis(1500);
+const REDIAL_TIME: Duration = Duration::from_millis(1100);
 
 /// Tells `replicas` for as long as no oracle answers directly, though one answers a relay. If the
 /// oracles are down for everyone, no other node would lead any better.

@@ -31,9 +31,9 @@ impl PartialEq for Complaint {
 }
 
 impl Answer {
-    /// An error here is one of the connection.
-    pub async fn of(client: &Client, question: &Question) -> Result<Self, Error> {
-        let statement = match client.prepare(&question.text).await {
+    /// `text` is how the question is put to this database. An error here is one of the connection.
+    pub async fn of(client: &Client, text: &str, question: &Question) -> Result<Self, Error> {
+        let statement = match client.prepare(text).await {
             Ok(statement) => statement,
             Err(error) => return Complaint::of(error).map(Self::Refused),
         };
@@ -41,7 +41,7 @@ impl Answer {
         if question.risk == Risk::Slip {
             return Ok(Self::Described(columns));
         }
-        let messages = match client.simple_query(&question.text).await {
+        let messages = match client.simple_query(text).await {
             Ok(messages) => messages,
             Err(error) => return Ok(Self::Failed(columns, Complaint::of(error)?)),
         };

@@ -10,6 +10,7 @@ use tokio_postgres::{Client, Config};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 use crate::answer::Answer;
+use crate::generate::for_postgres;
 use crate::{Question, Risk, Round};
 
 pub struct Pair {
@@ -56,9 +57,10 @@ impl Pair {
     pub async fn run(&self, round: &Round, statements: &[String]) -> anyhow::Result<()> {
         for statement in statements {
             let place = |name| format!("{name}, in round {}, at: {statement:.300}", round.seed);
+            let reworded = for_postgres(statement);
             let (ours, theirs) = tokio::join!(
                 self.ledgerline.batch_execute(statement),
-                self.postgres.batch_execute(statement)
+                self.postgres.batch_execute(&reworded)
             );
             theirs.with_context(|| place("PostgreSQL"))?;
             ours.with_context(|| place("Ledgerline"))?;
@@ -74,9 +76,10 @@ impl Pair {
         };
         for question in &round.questions {
             let place = || format!("in round {}, at: {}", round.seed, question.text);
+            let reworded = for_postgres(&question.text);
             let (ours, theirs) = tokio::try_join!(
-                Answer::of(&self.ledgerline, question),
-                Answer::of(&self.postgres, question)
+                Answer::of(&self.ledgerline, &question.text, question),
+                Answer::of(&self.postgres, &reworded, question)
             )
             .with_context(place)?;
             if ours.complaint().or(theirs.complaint()).is_some() {

@@ -18,6 +18,7 @@ use std::fmt;
 
 use fastrand::Rng;
 use kind::Kind;
+pub use window::for_postgres;
 
 const QUESTIONS: usize = 250;
 /// Roughly how many rows a query may go through.

@@ -26,6 +26,24 @@ const EXCLUSIONS: [&str; 8] = [
     " EXCLUDE TIES",
 ];
 
+/// The same statement, in words for which PostgreSQL 15 gives the right answer.
+///
+/// In a frame that leaves out the current row, EXCLUDE TIES means EXCLUDE GROUP. But `first_value`,
+/// `last_value` and `nth_value` look for that row there all the same, and give a null for it.
+pub fn for_postgres(statement: &str) -> String {
+    let parts = statement.split("ROWS BETWEEN ").map(|part| {
+        let words: Vec<_> = part.split([' ', ')']).take(7).collect();
+        let is_beside = match words[..] {
+            [start, from, "AND", end, to, "EXCLUDE", "TIES"] => {
+                (from == "FOLLOWING" && start != "0") || (to == "PRECEDING" && end != "0")
+            }
+            _ => false,
+        };
+        part.replacen("EXCLUDE TIES", "EXCLUDE GROUP", usize::from(is_beside))
+    });
+    parts.collect::<Vec<_>>().join("ROWS BETWEEN ")
+}
+
 impl Generator {
     /// Calls that give some of `kinds`, and the WINDOW clause that they need.
     pub(super) fn windows(
@@ -158,5 +176,30 @@ impl Generator {
                 None => EDGES[edge].to_owned(),
             });
         format!("{unit} BETWEEN {start} AND {end}{}", self.pick(&EXCLUSIONS))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::for_postgres;
+
+    #[test]
+    fn only_a_frame_without_its_own_row_is_reworded() {
+        for (frame, exclusion) in [
+            ("2 FOLLOWING AND UNBOUNDED FOLLOWING", "GROUP"),
+            ("UNBOUNDED PRECEDING AND 1 PRECEDING", "GROUP"),
+            ("0 FOLLOWING AND 5 FOLLOWING", "TIES"),
+            ("2 PRECEDING AND 0 PRECEDING", "TIES"),
+            ("CURRENT ROW AND 1 FOLLOWING", "TIES"),
+        ] {
+            let calls = |exclusion| {
+                format!(
+                    "f() OVER (o ROWS BETWEEN 1 FOLLOWING AND 2 FOLLOWING), \
+                     f() OVER (o ROWS BETWEEN {frame} EXCLUDE {exclusion}), \
+                     f() OVER (o RANGE BETWEEN CURRENT ROW AND CURRENT ROW EXCLUDE TIES)"
+                )
+            };
+            assert_eq!(for_postgres(&calls("TIES")), calls(exclusion));
+        }
     }
 }

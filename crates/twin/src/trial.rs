@@ -13,6 +13,10 @@ use crate::answer::Answer;
 use crate::generate::for_postgres;
 use crate::{Question, Risk, Round};
 
+/// To look rows up in an index, PostgreSQL 15 can move a condition of WHERE below an outer join,
+/// and then gives rows that fail it.
+const PLAIN_PLANS: &str = "SET enable_indexscan = off; SET enable_bitmapscan = off";
+
 pub struct Pair {
     pub ledgerline: Client,
     pub postgres: Client,
@@ -41,10 +45,12 @@ pub struct Difference {
 
 impl Pair {
     pub async fn connect(ledgerline: &str, postgres: &str) -> anyhow::Result<Self> {
-        Ok(Self {
+        let pair = Self {
             ledgerline: connect(ledgerline).await?,
             postgres: connect(postgres).await?,
-        })
+        };
+        pair.postgres.batch_execute(PLAIN_PLANS).await?;
+        Ok(pair)
     }
 
     pub async fn play(&self, round: &Round) -> anyhow::Result<Tally> {

@@ -67,7 +67,8 @@ does. Of 4,000 pictures of times, written and read back, 12 gave another time. O
 
 A view is kept as text. We could have stored its zone and its moment beside it, but a dump would have lost them. So the
 literal is replaced in the text by what it meant. The tree has no positions for literals, so they are matched by their
-text, and one text that is read as two different values is refused.
+text. One text that is read as several values needs a spelling that serves them all, such as `2024-01-01 00:00:00+09` for a date
+and an instant, and is refused if there is none.
 
 Plans are shared between sessions by text, so a prepared statement cannot keep a value in its plan. Its description
 remembers the zone and the time, and it is planned apart only if it says `'now'` or the zone has since changed.

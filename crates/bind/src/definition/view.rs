@@ -28,7 +28,7 @@ impl Editor<'_> {
             name: name.clone(),
             owner: self.user(),
             acl: None,
-            query: query.wording.settle_literals(&text)?,
+            query: query.wording.settle_literals(&text, &self.names.zone)?,
             columns: columns(&query.columns, &create.columns)?,
             sources: query.sources,
             base: query.base,

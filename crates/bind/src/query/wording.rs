@@ -10,7 +10,8 @@ use schema::{ViewLiteral, ViewSource, ViewType};
 use syntax::Mention;
 use syntax::ast::{ColumnName, Location, QualifiedName, TypeName};
 use value::identifier::quote;
-use value::{Modifier, SqlError, Type, Value};
+use value::time::{Style, Zone};
+use value::{Modifier, SqlError, Type, Value, wire};
 
 use super::Views;
 use super::view::is_spelled;
@@ -41,9 +42,8 @@ enum Star {
 #[derive(Default)]
 struct Uses {
     spellings: BTreeSet<String>,
-    /// The types that need the catalog, each with what the text then means.
-    named: Vec<(Type, Value)>,
-    is_also_plain: bool,
+    /// The types that it is read as, each with what it then means.
+    readings: Vec<(Type, Value)>,
 }
 
 impl Scope<'_> {
@@ -102,10 +102,8 @@ impl Scope<'_> {
             TimeLiterals::Absolute => text.to_owned(),
             _ => value.to_string(),
         });
-        if !ty.needs_catalog() {
-            uses.is_also_plain = true;
-        } else if uses.named.iter().all(|(known, _)| *known != ty) {
-            uses.named.push((ty, value.clone()));
+        if uses.readings.iter().all(|(known, _)| *known != ty) {
+            uses.readings.push((ty, value.clone()));
         }
     }
 
@@ -145,26 +143,63 @@ fn spelling(column: &ColumnName) -> String {
     Vec::from_iter(qualifiers.chain([&column.name]).map(|it| quote(it))).join(".")
 }
 
+impl Uses {
+    /// One that serves them all. A date or a local time can be read off an instant that is written
+    /// as the clocks of `zone` show it.
+    fn lasting_spelling(&self, text: &str, zone: &Zone) -> Option<String> {
+        if self.spellings.len() == 1 {
+            return self.spellings.first().cloned();
+        }
+        let is_instant = |(ty, _): &&(Type, Value)| ty.scalar() == Type::TimestampTz;
+        let (ty, instant) = self.readings.iter().find(is_instant)?;
+        let mut local = Vec::new();
+        let style = style_in(zone.clone());
+        wire::write(instant, *ty, wire::Format::Text, &style, &mut local);
+        [text.to_owned(), String::from_utf8(local).ok()?]
+            .into_iter()
+            .find(|it| self.are_served_by(it))
+    }
+
+    /// A text that leaves its zone open means two things in any two zones of different offsets.
+    fn are_served_by(&self, spelling: &str) -> bool {
+        let is_served = |(ty, value): &(Type, Value), zone: &str| {
+            let read = Zone::named(zone).and_then(|zone| {
+                wire::read(
+                    *ty,
+                    wire::Format::Text,
+                    spelling.as_bytes(),
+                    &style_in(zone),
+                )
+            });
+            TimeLiterals::of(*ty, spelling) != TimeLiterals::Relative
+                && read.is_ok_and(|it| it == *value)
+        };
+        (self.readings.iter()).all(|it| is_served(it, "UTC") && is_served(it, "UTC+3"))
+    }
+}
+
+fn style_in(zone: Zone) -> Style {
+    Style {
+        zone,
+        ..Style::default()
+    }
+}
+
 impl Wording {
-    /// `query`, with literals that mean the same at any time and in any zone.
-    pub fn settle_literals(&self, query: &str) -> Bound<String> {
+    /// `query`, with literals that mean at any time and in any zone what they now mean in `zone`.
+    pub fn settle_literals(&self, query: &str, zone: &Zone) -> Bound<String> {
         let mut settled = query.to_owned();
         for (span, text) in syntax::quoted_literals(query)?.into_iter().rev() {
-            let mut spellings = self
-                .literals
-                .get(&text)
-                .into_iter()
-                .flat_map(|it| &it.spellings);
-            match (spellings.next(), spellings.next()) {
-                (Some(only), None) if *only != text => {
-                    settled.replace_range(span, &format!("'{only}'"))
-                }
-                (_, None) => {}
-                (_, Some(_)) => {
-                    let feature = format!("a view that reads '{text}' as two different values");
-                    let hint = "Spell one of them otherwise: a blank at its end will do.";
-                    return Err(SqlError::unsupported(feature).with_hint(hint));
-                }
+            let Some(uses) = self.literals.get(&text) else {
+                continue;
+            };
+            let Some(spelling) = uses.lasting_spelling(&text, zone) else {
+                let feature = format!("a view that reads '{text}' as two different values");
+                let hint = "Spell one of them otherwise: a blank at its end will do.";
+                return Err(SqlError::unsupported(feature).with_hint(hint));
+            };
+            if spelling != text {
+                settled.replace_range(span, &format!("'{spelling}'"));
             }
         }
         Ok(settled)
@@ -237,11 +272,12 @@ impl Wording {
     pub fn named_literals(&self) -> Vec<ViewLiteral> {
         let mut literals = Vec::new();
         for (text, uses) in &self.literals {
-            literals.extend(uses.named.iter().map(|(ty, value)| ViewLiteral {
+            let named = uses.readings.iter().filter(|(ty, _)| ty.needs_catalog());
+            literals.extend(named.map(|(ty, value)| ViewLiteral {
                 text: text.clone(),
                 ty: *ty,
                 value: value.clone(),
-                is_sole: uses.named.len() == 1 && !uses.is_also_plain,
+                is_sole: uses.readings.len() == 1,
             }));
         }
         literals

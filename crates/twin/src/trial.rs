@@ -92,6 +92,10 @@ impl Pair {
                 self.run(round, &round.recovery).await?;
             }
             tally.judge(round.seed, question, &ours, &theirs);
+            // Only Ledgerline has written, so the tables may no longer be the same.
+            if is_beyond_postgres(&theirs) && question.text.contains(" RETURNING ") {
+                break;
+            }
         }
         Ok(tally)
     }

@@ -123,7 +123,11 @@ impl Generator {
                 true => key.text.clone() + direction,
                 false => key.text.clone() + self.direction(),
             });
-        let keys = keys.collect::<Vec<_>>().join(", ");
+        let mut keys = keys.collect::<Vec<_>>().join(", ");
+        // A full join can give both a row of nulls and no row, which no column tells apart.
+        if outputs == whole && from.text.contains("FULL") {
+            keys += &format!(", to_jsonb({alias}) IS NULL");
+        }
         let distinct = match &leading[..] {
             [first, ..] if self.chance(20) => format!(" DISTINCT ON ({})", first.text),
             _ => String::new(),

@@ -36,7 +36,9 @@ impl Scope<'_> {
             (Expression::Row(left), Expression::Subquery(right))
                 if right.usage == SubqueryUse::Scalar =>
             {
-                (self.row_values(left)?, self.row_subquery(&right.query)?)
+                // As with IN, PostgreSQL finds the mistakes in the subquery first.
+                let right = self.row_subquery(&right.query)?;
+                (self.row_values(left)?, right)
             }
             _ => {
                 let operands = vec![self.bind(left)?, self.bind(right)?];

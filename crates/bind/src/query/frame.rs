@@ -27,10 +27,12 @@ impl Scope<'_> {
         if frame.unit == FrameUnit::Groups && order.is_empty() {
             return Err(windowing_error("GROUPS mode requires an ORDER BY clause"));
         }
+        // Each offset must suit the key as it was written, before the other has converted it.
+        let key_type = order.first().map(|key| key.ty);
         Ok(Frame {
             unit: frame.unit,
-            start: self.edge(frame.unit, &frame.start, order)?,
-            end: self.edge(frame.unit, &frame.end, order)?,
+            start: self.edge(frame.unit, &frame.start, order, key_type)?,
+            end: self.edge(frame.unit, &frame.end, order, key_type)?,
             exclusion: frame.exclusion,
         })
     }
@@ -40,13 +42,14 @@ impl Scope<'_> {
         unit: FrameUnit,
         edge: &ast::FrameEdge,
         order: &mut [Ordering],
+        key_type: Option<Type>,
     ) -> Bound<FrameEdge> {
-        let mut offset = |amount, lower_if| match (unit, &mut *order) {
-            (FrameUnit::Range, [key]) => {
+        let mut offset = |amount, lower_if| match (unit, &mut *order, key_type) {
+            (FrameUnit::Range, [key], Some(key_type)) => {
                 let operator = if key.direction == lower_if { "-" } else { "+" };
-                self.range(key, operator, amount)
+                self.range(key, key_type, operator, amount)
             }
-            (FrameUnit::Range, _) => Err(windowing_error(
+            (FrameUnit::Range, ..) => Err(windowing_error(
                 "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column",
             )),
             _ => Ok(FrameOffset {
@@ -69,6 +72,7 @@ impl Scope<'_> {
     fn range(
         &mut self,
         key: &mut Ordering,
+        key_type: Type,
         operator: &str,
         amount: &Expression,
     ) -> Bound<FrameOffset> {
@@ -76,7 +80,7 @@ impl Scope<'_> {
             .within(Clause::Plain("RANGE"), |it| it.bind(amount))?
             .ty;
         // Integers are measured as numerics, so that an edge can lie beyond their range.
-        let (measure, amount_type) = match (key.ty, written) {
+        let (measure, amount_type) = match (key_type, written) {
             (own, None) if own.is_integer() => (Type::Numeric, own),
             (own, Some(written)) if own.is_integer() && written.is_integer() => {
                 (Type::Numeric, written)
@@ -84,13 +88,13 @@ impl Scope<'_> {
             (Type::Numeric, _) => (Type::Numeric, Type::Numeric),
             (Type::Real | Type::Double, _) => (Type::Double, Type::Double),
             (Type::Date | Type::Timestamp, _) => (Type::Timestamp, Type::Interval),
-            (Type::TimestampTz | Type::Interval, _) => (key.ty, Type::Interval),
-            _ => return Err(unmeasurable(key.ty)),
+            (Type::TimestampTz | Type::Interval, _) => (key_type, Type::Interval),
+            _ => return Err(unmeasurable(key_type)),
         };
         let is_implicit =
             |from| signature::coercion(from, amount_type) == Some(signature::Coercion::Implicit);
         if !written.is_none_or(is_implicit) {
-            return Err(unmeasurable(key.ty));
+            return Err(unmeasurable(key_type));
         }
         let amount = self.invariant("RANGE", amount, amount_type)?;
         let value = std::mem::replace(&mut key.value, Expr::Column(0));

@@ -1,7 +1,7 @@
 //! VALUES, UNION, INTERSECT and EXCEPT: rows from several places, which must agree on their types.
 
 use syntax::ast::{self, Distinct, Expression};
-use value::{Duplicates, SqlError, Type, signature};
+use value::{Duplicates, SqlError, SqlState, Type, signature};
 
 use super::order::check_ordered;
 use super::output::check_width;
@@ -32,7 +32,8 @@ impl Scope<'_> {
         }
         let (mut rows, mut columns) = (vec![Vec::new(); rows.len()], Vec::new());
         for (number, values) in (1..).zip(by_column) {
-            let column = common_column("VALUES", &format!("column{number}"), &values)?;
+            let column = common_column("VALUES", &format!("column{number}"), &values)
+                .map_err(|error| self.earlier_mistake(&values, &error).unwrap_or(error))?;
             for (row, value) in rows.iter_mut().zip(values) {
                 row.push(self.convert(value, column.ty)?);
             }
@@ -43,6 +44,16 @@ impl Scope<'_> {
         }
         let relation = Relation::Values(rows);
         self.order_and_limit(Query { relation, columns }, query)
+    }
+
+    /// PostgreSQL converts a column's values in turn, so a malformed literal comes before a later
+    /// value that cannot be converted.
+    fn earlier_mistake(&mut self, values: &[Typed], error: &SqlError) -> Option<SqlError> {
+        let ty = values.iter().find_map(|it| it.ty)?;
+        let fits = |it: &&Typed| it.ty.is_none_or(|it| it == ty);
+        let mut earlier = values.iter().take_while(fits);
+        (error.state == SqlState::CANNOT_COERCE)
+            .then(|| earlier.find_map(|it| self.convert(it.clone(), ty).err()))?
     }
 
     pub(super) fn set_operation(

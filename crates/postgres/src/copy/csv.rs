@@ -27,8 +27,13 @@ impl NullRule {
     };
 }
 
-/// Finds the newline that ends a row. `quoting` carries over from the bytes before these.
-pub fn find_line_end(bytes: &[u8], dialect: &Dialect, quoting: &mut Quoting) -> Option<usize> {
+/// Finds the one of `ends` that ends a row. `quoting` carries over from the bytes before these.
+pub fn find_line_end(
+    bytes: &[u8],
+    ends: [u8; 2],
+    dialect: &Dialect,
+    quoting: &mut Quoting,
+) -> Option<usize> {
     bytes.iter().position(|&byte| {
         *quoting = match *quoting {
             Quoting::Outside if byte == dialect.quote => Quoting::Inside,
@@ -37,7 +42,7 @@ pub fn find_line_end(bytes: &[u8], dialect: &Dialect, quoting: &mut Quoting) -> 
             Quoting::Inside | Quoting::AfterEscape => Quoting::Inside,
             Quoting::Outside => Quoting::Outside,
         };
-        *quoting == Quoting::Outside && byte == b'\n'
+        *quoting == Quoting::Outside && ends.contains(&byte)
     })
 }
 

@@ -20,6 +20,14 @@ enum Stage {
     Ended,
 }
 
+/// How lines end. As in PostgreSQL, the first line decides.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Ending {
+    /// With or without a carriage return before it.
+    Newline,
+    CarriageReturn,
+}
+
 pub struct Decoder {
     dialect: Dialect,
     style: Style,
@@ -31,6 +39,7 @@ pub struct Decoder {
     pending: BytesMut,
     /// No more will be pushed.
     is_complete: bool,
+    ending: Option<Ending>,
     search: LineSearch,
     record: Record,
     lines_read: u64,
@@ -78,6 +87,7 @@ impl Decoder {
             },
             pending: BytesMut::new(),
             is_complete: false,
+            ending: None,
             search: LineSearch::default(),
             record: Record::default(),
             lines_read: 0,
@@ -133,13 +143,17 @@ impl Decoder {
 
     fn read_lines(&mut self) -> Result<bool, SqlError> {
         while self.stage != Stage::Ended {
-            let Some(length) = self.find_line_end() else {
+            let Some(length) = self.find_line_end()? else {
                 return Ok(false);
             };
             let line = &self.pending[..length];
+            // In CSV the end marker is such only with the end of its line, and is otherwise data.
+            let may_be_marker = self.dialect.layout != Layout::Csv || length < self.pending.len();
             self.record.clear();
             match self.dialect.layout {
-                _ if matches!(line, b"\\." | b"\\.\r") => self.stage = Stage::Ended,
+                _ if may_be_marker && matches!(line, b"\\." | b"\\.\r") => {
+                    self.stage = Stage::Ended
+                }
                 _ if self.stage == Stage::Header && self.dialect.header == Header::Present => {}
                 // For any other table an empty line has one field.
                 _ if self.columns.is_empty() && matches!(line, b"" | b"\r") => {}
@@ -158,17 +172,35 @@ impl Decoder {
         Ok(false)
     }
 
-    fn find_line_end(&mut self) -> Option<usize> {
+    fn find_line_end(&mut self) -> Result<Option<usize>, SqlError> {
         let search = &mut self.search;
         let unsearched = &self.pending[search.searched..];
+        let ends = match self.ending {
+            Some(Ending::Newline) => *b"\n\n",
+            Some(Ending::CarriageReturn) | None => *b"\r\n",
+        };
         let found = match self.dialect.layout {
-            Layout::Csv => csv::find_line_end(unsearched, &self.dialect, &mut search.quoting),
-            _ => text::find_line_end(unsearched, &mut search.is_escaped),
+            Layout::Csv => csv::find_line_end(unsearched, ends, &self.dialect, &mut search.quoting),
+            _ => text::find_line_end(unsearched, ends, &mut search.is_escaped),
         };
         search.searched += found.unwrap_or(unsearched.len());
-        // The last line needs no newline.
-        let is_whole = found.is_some() || (self.is_complete && !self.pending.is_empty());
-        is_whole.then(|| std::mem::take(search).searched)
+        match (self.ending, &self.pending[search.searched..]) {
+            // The last line needs no end.
+            (_, []) if self.is_complete && !self.pending.is_empty() => {}
+            (_, []) => return Ok(None),
+            (None, b"\r") if !self.is_complete => return Ok(None),
+            (None, [b'\r', b'\n', ..]) => {
+                search.searched += 1;
+                self.ending = Some(Ending::Newline);
+            }
+            (_, [b'\r', ..]) => self.ending = Some(Ending::CarriageReturn),
+            (Some(Ending::CarriageReturn), _) => {
+                return Err(bad_format("newline found in data")
+                    .with_hint("The first line ended with a carriage return alone, so all must."));
+            }
+            _ => self.ending = Some(Ending::Newline),
+        }
+        Ok(Some(std::mem::take(search).searched))
     }
 
     fn accept_header(&mut self) -> Result<(), SqlError> {

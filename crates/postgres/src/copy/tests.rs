@@ -138,6 +138,27 @@ fn an_error_says_which_line_and_column() {
 }
 
 #[test]
+fn lines_may_end_with_a_carriage_return_alone_if_the_first_does() {
+    let header = [("format", "csv"), ("header", "true")];
+    let rows = [row(1, Some("a\r\nb")), row(2, None)];
+    for end in ["\r", "\r\n", "\n"] {
+        let data = ["id,note", "1,\"a\r\nb\"", "2,", ""].join(end);
+        assert_eq!(decode(&header, data).unwrap(), rows);
+        let data = ["id\tnote", "1\ta\\r\\nb", "2\t\\N"].join(end);
+        assert_eq!(decode(&header[1..], data).unwrap(), rows);
+    }
+    let error = decode(&header, "id,note\r1,a\n2,b\n").unwrap_err();
+    assert_eq!(error.state, SqlState::BAD_COPY_FILE_FORMAT);
+}
+
+#[test]
+fn in_csv_an_end_marker_with_no_end_of_line_is_data() {
+    assert_eq!(decode(CSV, "1,a\n\\.\n").unwrap(), [row(1, Some("a"))]);
+    let error = decode(CSV, "1,a\n\\.").unwrap_err();
+    assert_eq!(error.message, "missing data for column \"note\"");
+}
+
+#[test]
 fn malformed_rows_are_refused() {
     let binary = encode(BINARY, &[row(1, Some("a"))]);
     let cases: [(Options, &[u8]); 6] = [

@@ -14,12 +14,12 @@ const ESCAPES: [(u8, u8); 6] = [
     (b'\r', b'r'),
 ];
 
-/// Finds the newline that ends a row. `is_escaped` carries over from the bytes before these.
-pub fn find_line_end(bytes: &[u8], is_escaped: &mut bool) -> Option<usize> {
+/// Finds the one of `ends` that ends a row. `is_escaped` carries over from the bytes before these.
+pub fn find_line_end(bytes: &[u8], ends: [u8; 2], is_escaped: &mut bool) -> Option<usize> {
     bytes.iter().position(|&byte| {
         let was_escaped = *is_escaped;
         *is_escaped = !was_escaped && byte == b'\\';
-        !was_escaped && byte == b'\n'
+        !was_escaped && ends.contains(&byte)
     })
 }
 

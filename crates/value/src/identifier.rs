@@ -4,15 +4,16 @@ use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
-/// The keywords that cannot name anything unless they are quoted.
+/// The keywords that cannot name anything unless they are quoted. PostgreSQL reserves `system_user`
+/// only from 16 on, but the texts that Ledgerline writes are read by a later grammar than that.
 pub const RESERVED: &str = "
     all analyse analyze and any array as asc asymmetric both case cast check collate column
     constraint create current_catalog current_date current_role current_time current_timestamp
     current_user default deferrable desc distinct do else end except false fetch for foreign from
     grant group having in initially intersect into lateral leading limit localtime localtimestamp
     not null offset on only or order placing primary references returning select session_user
-    some symmetric table then to trailing true union unique user using variadic when where window
-    with";
+    some symmetric system_user table then to trailing true union unique user using variadic when
+    where window with";
 
 /// The keywords that can name only a function or a type.
 pub const FOR_FUNCTIONS: &str = "

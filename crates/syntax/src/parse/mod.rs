@@ -14,6 +14,7 @@ mod copies;
 mod copy;
 mod cursor;
 mod definition;
+mod dialect;
 mod explain;
 mod expression;
 mod from;
@@ -54,6 +55,7 @@ type Parsed<T> = Result<T, SqlError>;
 /// Every statement in `text`, or the first reason why one cannot be run.
 pub fn parse(text: &str) -> Parsed<Vec<Statement>> {
     check_cost(text)?;
+    let text = &*dialect::respelled(text);
     let tree = run_grammar(text).map_err(|error| hide_password(error, text))?;
     let statements = tree.protobuf.stmts.into_iter();
     let convert = |raw| {

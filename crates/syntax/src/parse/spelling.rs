@@ -221,7 +221,11 @@ pub fn after_as(statement: &str) -> Parsed<&str> {
     text.ok_or_else(|| syntax_error("incomplete statement"))
 }
 
-fn tokens(text: &str) -> Parsed<Vec<ScanToken>> {
+pub(super) fn last_token_but_one(statement: &str) -> Parsed<Option<Token>> {
+    Ok(tokens(statement)?.iter().nth_back(1).map(ScanToken::token))
+}
+
+pub(super) fn tokens(text: &str) -> Parsed<Vec<ScanToken>> {
     let mut tokens =
         super::elsewhere_if_long(text, |it| pg_query::scan_tokens(it).map_err(grammar_error))?;
     tokens.retain(|it| !matches!(it.token(), Token::SqlComment | Token::CComment));

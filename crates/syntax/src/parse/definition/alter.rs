@@ -12,7 +12,7 @@ use crate::ast::definition::{
     Action, Alter, ColumnAction, ColumnSource, Command, Kind, LabelPlace,
 };
 use crate::parse::expression::{expression, type_name};
-use crate::parse::{Parsed, node, refuse};
+use crate::parse::{Parsed, node, refuse, spelling};
 
 pub fn relation(statement: pg::AlterTableStmt) -> Parsed<Command> {
     let kind = kind("ALTER", statement.objtype())?;
@@ -148,21 +148,21 @@ fn defer(statement: pg::AtAlterConstraint) -> Parsed<Action> {
     Ok(Action::DeferConstraint(conname, deferral))
 }
 
-pub fn enumeration(statement: pg::AlterEnumStmt) -> Parsed<Command> {
+pub fn enumeration(statement: pg::AlterEnumStmt, text: &str) -> Parsed<Command> {
     let pg::AlterEnumStmt {
         type_name,
         old_val,
         new_val,
         new_val_neighbor,
-        new_val_is_after,
+        new_val_is_after: _,
         skip_if_new_val_exists,
     } = statement;
-    // Only ADD VALUE .. BEFORE and RENAME VALUE leave `new_val_is_after` false.
-    let place = match (node::non_empty(new_val_neighbor), new_val_is_after) {
-        (Some(neighbor), true) => Some(LabelPlace::After(neighbor)),
-        (Some(neighbor), false) => Some(LabelPlace::Before(neighbor)),
-        (None, true) => Some(LabelPlace::Last),
-        (None, false) => None,
+    // The grammar's tree does not tell a label that is empty from one that was not written.
+    let place = match spelling::last_token_but_one(text)? {
+        Some(pg::Token::To) => None,
+        Some(pg::Token::After) => Some(LabelPlace::After(new_val_neighbor)),
+        Some(pg::Token::Before) => Some(LabelPlace::Before(new_val_neighbor)),
+        _ => Some(LabelPlace::Last),
     };
     let action = match place {
         None => Action::RenameLabel(old_val, new_val),

@@ -39,7 +39,7 @@ pub fn definition(node: NodeEnum, text: &str) -> Parsed<Definition> {
         NodeEnum::AlterSeqStmt(it) => sequence::alter(it)?,
         NodeEnum::ViewStmt(it) => object::create_view(*it, text)?,
         NodeEnum::CreateEnumStmt(it) => object::create_enum(it)?,
-        NodeEnum::AlterEnumStmt(it) => alter::enumeration(it)?,
+        NodeEnum::AlterEnumStmt(it) => alter::enumeration(it, text)?,
         NodeEnum::AlterTableStmt(it) => alter::relation(it)?,
         NodeEnum::RenameStmt(it) => alter::rename(*it)?,
         NodeEnum::AlterObjectSchemaStmt(it) => alter::set_schema(*it)?,

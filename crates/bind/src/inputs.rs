@@ -79,6 +79,10 @@ impl Inputs {
         self.count() - 1
     }
 
+    pub fn is_slot(&self, index: usize) -> bool {
+        index >= self.parameters.len()
+    }
+
     /// How many parameters there are, slots included.
     pub fn count(&self) -> usize {
         self.parameters.len() + self.slots

@@ -7,6 +7,7 @@ use super::groups::{Groups, Sets, check_count, product};
 use super::order::{check_ordered, output_named};
 use super::output::check_width;
 use super::rewrite::{contains, place};
+use super::sets::holds_set;
 use super::{Deferred, Outputs};
 use crate::Bound;
 use crate::algebra::Relation;
@@ -245,7 +246,8 @@ impl Scope<'_> {
     }
 
     fn regroup(&self, expr: &mut Expr, layout: &Layout<'_>) -> Bound<()> {
-        if let Some(key) = layout.keys.iter().position(|key| key == expr) {
+        let key = layout.keys.iter().position(|key| key == expr);
+        if let Some(key) = key.filter(|_| !self.is_constant(expr)) {
             *expr = Expr::Column(key);
         } else if let Some(index) = Deferred::index(expr) {
             if let Some(column) = &layout.calls[index] {
@@ -259,6 +261,16 @@ impl Scope<'_> {
             return Err(self.ungrouped(expr));
         }
         Ok(())
+    }
+
+    /// A grouping set may put a null in place of a key that is a constant. That is no reason to do
+    /// the same wherever else the query has an equal constant.
+    fn is_constant(&self, expr: &Expr) -> bool {
+        let varies = |part: &Expr| match part {
+            Expr::Parameter(index) => self.inputs.is_slot(*index),
+            _ => matches!(part, Expr::Column(_)),
+        };
+        expr.is_pure() && !holds_set(expr) && !contains(expr, &varies)
     }
 
     fn ungrouped(&self, column: &Expr) -> SqlError {

@@ -1,7 +1,9 @@
 //! Calls of functions and aggregates.
 
 use value::signature::{self, Parameter};
-use value::{Aggregate, Duplicates, Expr, Function, Operation, Service, SqlError, SqlState, Type};
+use value::{
+    Aggregate, Duplicates, Expr, Function, Operation, Service, SqlError, SqlState, Type, Value,
+};
 
 use crate::Bound;
 use crate::coerce::types_of;
@@ -173,7 +175,13 @@ impl Scope<'_> {
         for (by, key) in call.order.iter().zip(keys) {
             let (key, ty) = self.settle(key)?;
             check_ordered(ty)?;
-            aggregate.order.push(by.key(aggregate.arguments.len()));
+            // A key that repeats an argument must have that value, and not be drawn again.
+            let repeated = arguments.iter().rposition(|it| it.expr == key);
+            let (column, key) = match repeated.filter(|_| self.has_effects(&key)) {
+                Some(column) => (column, Expr::Constant(Value::Null)),
+                None => (aggregate.arguments.len(), key),
+            };
+            aggregate.order.push(by.key(column));
             aggregate.arguments.push(key);
         }
         Ok((aggregate, ty))

@@ -80,10 +80,21 @@ fn first_statement(text: &str) -> Option<Lifted<'_>> {
     let mut lifted = Lifted::default();
     lifted.shape.reserve(text.len().min(256));
     let (mut stage, mut expects_value, mut rest) = (Stage::Start, false, text);
+    let (mut tail_has_call, mut tail_repeats_literal) = (false, false);
     while !rest.is_empty() && !rest.starts_with(';') {
         let (kind, length) = first_token(rest.as_bytes())?;
         let token;
         (token, rest) = rest.split_at(length);
+        if stage == Stage::Tail && !lifted.literals.is_empty() {
+            // Lifting may have begun in a subquery, and so have reached a select list. An output
+            // that is volatile or a set would then pass for another than the key that repeats it.
+            tail_has_call |= token == "(";
+            tail_repeats_literal |=
+                literal(kind, token).is_some_and(|(value, _)| lifted.literals.contains(&value));
+            if tail_has_call && tail_repeats_literal {
+                return None;
+            }
+        }
         let may_lift =
             stage == Stage::Lifting && expects_value && lifted.literals.len() < MAX_LITERALS;
         match may_lift.then(|| literal(kind, token)).flatten() {

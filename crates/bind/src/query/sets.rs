@@ -5,6 +5,7 @@
 use value::signature::Signature;
 use value::{Expr, Operation, Service, SqlError, SqlState};
 
+use super::inline::is_volatile;
 use super::output::check_width;
 use super::rewrite::{contains, place, replace};
 use crate::algebra::{ProjectSet, Relation, SetCall};
@@ -73,7 +74,16 @@ pub fn expand_sets(mut input: Relation, exprs: &mut [Expr]) -> Bound<Relation> {
         for expr in exprs.iter_mut() {
             replace(expr, &mut |part| {
                 let is_innermost = returns_set(part) && !part.operands().iter().any(holds_set);
-                is_innermost.then(|| Expr::Column(first + place(&mut calls, part.clone())))
+                let call = is_innermost.then(|| part.clone())?;
+                // Two calls that draw their arguments are not one, though they are written alike.
+                let position = match is_volatile(&call) {
+                    true => {
+                        calls.push(call);
+                        calls.len() - 1
+                    }
+                    false => place(&mut calls, call),
+                };
+                Some(Expr::Column(first + position))
             });
         }
         let calls = calls.into_iter().map(|call| SetCall { call, width: 1 });

@@ -10,7 +10,7 @@ use super::output::check_width;
 use super::rewrite::{columns_of, place, replace};
 use super::sets::{holds_set, misplaced_set};
 use crate::Bound;
-use crate::algebra::{Frame, Relation, Window, WindowCall, WindowFunction};
+use crate::algebra::{Frame, FrameEdge, Relation, Window, WindowCall, WindowFunction};
 use crate::scope::{Clause, Scope, Typed};
 
 const FUNCTIONS: [&str; 11] = [
@@ -233,6 +233,7 @@ impl Scope<'_> {
                 _ => None,
             })
             .collect();
+        input = self.draw_keys(input, waiting.iter_mut().map(|it| &mut *it.1), readers);
         while let Some((_, first)) = waiting.first().cloned() {
             self.budget.spend(1)?;
             let mut row = columns_of(&input);
@@ -261,6 +262,38 @@ impl Scope<'_> {
             replace(reader, &mut |part| columns[Deferred::index(part)?].clone());
         }
         Ok(input)
+    }
+
+    /// Adds a column for each key of `windows` that has effects. As in PostgreSQL, it has one value
+    /// in all of them, at the edges of their frames, and in the first output that repeats it.
+    fn draw_keys<'w>(
+        &self,
+        input: Relation,
+        windows: impl Iterator<Item = &'w mut Windowed>,
+        outputs: &mut [Expr],
+    ) -> Relation {
+        let mut row = columns_of(&input);
+        for window in windows {
+            let order = window.order.iter_mut().map(|by| &mut by.value);
+            for key in (window.partition.iter_mut().chain(order)).filter(|it| self.has_effects(it))
+            {
+                let column = Expr::Column(place(&mut row, key.clone()));
+                for edge in [&mut window.call.frame.start, &mut window.call.frame.end] {
+                    if let FrameEdge::Preceding(it) | FrameEdge::Following(it) = edge
+                        && let Some(moved) = &mut it.key_at_edge
+                    {
+                        replace(moved, &mut |part| (part == key).then(|| column.clone()));
+                    }
+                }
+                *key = column;
+            }
+        }
+        for (column, key) in row.iter().enumerate().skip(input.width()) {
+            if let Some(output) = outputs.iter_mut().find(|it| *it == key) {
+                *output = Expr::Column(column);
+            }
+        }
+        input.project(row)
     }
 }
 

@@ -1,7 +1,7 @@
 //! The operators that leave little to choose: rows that are at hand, computed columns, order, limit.
 
 use bind::algebra::SetCall;
-use value::{Arithmetic, Expr, Operation, Type, Value};
+use value::{Arithmetic, Expr, Operation, Service, Type, Value};
 
 use super::estimate::SYSTEM_ROWS;
 use super::{Built, Demand, Estimate, Need};
@@ -72,8 +72,25 @@ impl Planner {
         self.meet(built, demand)
     }
 
-    /// Columns are computed as late as can be: above a sort, and only for the rows that pass.
-    pub(super) fn compute(&mut self, input: &Tree, added: &[(Id, Expr)], demand: Demand) -> Built {
+    /// Columns are computed as late as can be: above a sort, and only for the rows that pass. But
+    /// what minds the order of its rows gets them in that of its own query, whatever its reader's.
+    pub(super) fn compute(
+        &mut self,
+        input: &Tree,
+        added: &[(Id, Expr)],
+        mut demand: Demand,
+    ) -> Built {
+        let is_in_order =
+            matches!(input, Tree::Sort { order, .. } if order.starts_with(&demand.order));
+        if !demand.order.is_empty() && !is_in_order && added.iter().any(|it| minds_order(&it.1)) {
+            let conditions = std::mem::take(&mut demand.conditions);
+            let unordered = Demand {
+                conditions,
+                ..Demand::of_columns(demand.columns_read())
+            };
+            let built = self.compute(input, added, unordered);
+            return self.meet(built, demand);
+        }
         let definition = |id| Some(&added.iter().find(|(it, _)| *it == id)?.1);
         let is_cheap = |it: &Expr| {
             !self.is_volatile(it) && !it.contains(&|it| matches!(it, Operation::Subquery(_)))
@@ -158,6 +175,17 @@ impl Planner {
         let built = self.built(operator, input.layout, input.estimate.limited(&need));
         self.meet(built, demand)
     }
+}
+
+/// Whether the order of its calls shows, in the numbers that it draws or the locks that it takes.
+fn minds_order(expr: &Expr) -> bool {
+    use Service::{Advisory, NextValue, SetValue, SetVariable};
+    expr.contains(&|it| {
+        matches!(
+            it,
+            Operation::Service(NextValue | SetValue | SetVariable | Advisory(_))
+        )
+    })
 }
 
 fn rows_wanted(offset: Option<Expr>, count: Expr) -> Expr {

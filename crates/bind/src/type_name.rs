@@ -37,7 +37,9 @@ pub fn named_type(names: &Namespace, written: &TypeName) -> Bound<(Type, Option<
         .or_else(|| made(name))
         .or_else(|| made(name.strip_prefix('_')?)?.array());
     let ty = ty.ok_or_else(|| match schema {
-        _ if is_built_in && signature::is_missing_type(name) => {
+        _ if (is_built_in && signature::is_missing_type(name))
+            || schema.as_deref() == Some("information_schema") =>
+        {
             SqlError::unsupported(format!("the type {name}"))
         }
         _ if names.relation(schema.as_deref(), name).is_some() => {

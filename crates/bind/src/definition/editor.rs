@@ -124,6 +124,7 @@ impl<'a> Editor<'a> {
     pub fn schema_named(&self, name: &str) -> Bound<Oid> {
         match self.catalog().schema_named(name) {
             Some(schema) => Ok(schema.oid),
+            None if name == "pg_temp" => Err(SqlError::unsupported("the temporary schema")),
             None if SYSTEM_SCHEMAS.contains(&name) => {
                 let message = format!("permission denied: \"{name}\" is a system schema");
                 refuse(SqlState::INSUFFICIENT_PRIVILEGE, message)

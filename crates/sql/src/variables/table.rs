@@ -208,7 +208,16 @@ const TUNING: &[&str] = &[
     "_abbreviations",
     "backslash_quote",
     "client_connection_check_interval",
+    "archive_",
+    "_standby",
+    "unix_socket_",
 ];
+
+/// The whole names of some more.
+const OTHERS: &str = "
+    allow_system_table_mods cluster_name commit_delay compute_query_id data_checksums fsync
+    full_page_writes huge_pages listen_addresses lo_compat_privileges port
+    recursive_worktable_factor seed stats_fetch_consistency superuser_reserved_connections";
 
 pub fn all() -> impl Iterator<Item = &'static Variable> {
     REPORTED.iter().chain(UNREPORTED).chain(MOOT).chain(ADVICE)
@@ -230,7 +239,9 @@ pub fn is_custom(name: &str) -> bool {
 }
 
 pub fn unrecognized(name: &str) -> SqlError {
-    let error = if !name.contains('.') && TUNING.iter().any(|part| name.contains(part)) {
+    let is_missing = TUNING.iter().any(|part| name.contains(part))
+        || OTHERS.split_whitespace().any(|other| other == name);
+    let error = if is_missing && !name.contains('.') {
         SqlError::unsupported(format_args!("configuration parameter \"{name}\""))
     } else {
         let message = format!("unrecognized configuration parameter \"{name}\"");

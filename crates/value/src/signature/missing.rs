@@ -29,11 +29,11 @@ const OPERATORS: &str = "@@ @? <-> -|- &< &> ~<~ ~<=~ ~>=~ ~>~ *= *<> *< *<= *> 
 const INET_OPERATORS: &str = "+ - & | ~";
 
 const TYPES: &str = "
-    aclitem bit box cid cidr circle datemultirange daterange int4multirange int4range
+    aclitem bit box cid cidr circle cstring datemultirange daterange int4multirange int4range
     int8multirange int8range jsonpath line lseg macaddr macaddr8 money nummultirange numrange path
     pg_lsn pg_snapshot point polygon refcursor regcollation regconfig regdictionary regoper
     regoperator tid timetz tsmultirange tsquery tsrange tstzmultirange tstzrange
-    tsvector txid_snapshot varbit xid xid8 xml";
+    tsvector txid_snapshot unknown varbit xid xid8 xml";
 
 fn is_among(list: &str, name: &str) -> bool {
     list.split_whitespace().any(|listed| listed == name)
@@ -43,6 +43,17 @@ pub(super) fn is_function(name: &str) -> bool {
     (["pg_", "lo_"].iter()).any(|it| name.starts_with(it))
         || name.contains("_to_xml")
         || is_among(FUNCTIONS, name)
+}
+
+/// Whether it is one that we have only for other arguments.
+pub(super) fn is_overload(name: &str, arguments: &[Option<Type>]) -> bool {
+    matches!(
+        (name, arguments),
+        (
+            "timezone" | "timestamp" | "timestamptz",
+            [_, Some(Type::Time)]
+        )
+    )
 }
 
 pub(super) fn is_operator(name: &str, operands: &[Option<Type>]) -> bool {

@@ -105,7 +105,9 @@ fn candidates(name: &str, arguments: &[Option<Type>]) -> Vec<Candidate> {
 }
 
 fn choose_function(name: &str, arguments: &[Option<Type>]) -> Result<Candidate, SqlError> {
-    if Function::named(name).is_empty() && missing::is_function(name) {
+    if (Function::named(name).is_empty() && missing::is_function(name))
+        || missing::is_overload(name, arguments)
+    {
         return Err(SqlError::unsupported(format!(
             "function {name}({})",
             list(arguments)

@@ -75,6 +75,11 @@ impl IndexKey {
             _ => None,
         }
     }
+
+    /// Whether it is a column with no cast. One that changes no value shows only in the key's type.
+    pub fn is_column_of(&self, table: &crate::Table) -> bool {
+        (self.column()).is_some_and(|position| table.columns[position].ty == self.ty)
+    }
 }
 
 impl Index {

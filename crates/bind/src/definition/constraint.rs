@@ -153,7 +153,7 @@ impl Editor<'_> {
             return refuse(SqlState::UNDEFINED_OBJECT, message);
         };
         let is_plain = |key: &schema::IndexKey| {
-            key.column().is_some()
+            key.is_column_of(&table)
                 && (key.direction, key.nulls) == (Direction::Ascending, Nulls::Last)
                 && key.operator_class.is_none()
         };

@@ -97,6 +97,7 @@ fn referenced<'a>(parent: &'a Table, names: &[String]) -> Bound<(Vec<usize>, &'a
     };
     let keeps = |index: &&Index| {
         (index.is_unique() && index.is_complete() && index.predicate.is_none())
+            && index.keys.iter().all(|key| key.is_column_of(parent))
             && index.columns().map(sorted) == Some(sorted(columns.clone()))
     };
     match parent.all_indexes().find(keeps) {

@@ -56,7 +56,8 @@ impl Printer<'_> {
 
     pub fn index_key(&self, expression: &Expr, ty: Type) -> String {
         let printed = self.print(expression, Some(ty));
-        let is_bare = matches!(expression, Expr::Column(_)) || printed.1 == Shape::Call;
+        let is_column = matches!((expression, printed.1), (Expr::Column(_), Shape::Closed));
+        let is_bare = is_column || printed.1 == Shape::Call;
         let text = self.within(printed, Shape::Closed, Side::First);
         if is_bare { text } else { format!("({text})") }
     }

@@ -48,6 +48,8 @@ fn is_unchanged(from: Type, to: Type) -> bool {
     match (from, to) {
         (SmallInt, Integer | BigInt) | (Integer | Oid, BigInt) => true,
         (Text | Varchar | Name | Char, Text | Varchar) => true,
+        // An array keeps its type, by which a later cast would take these for bytes.
+        (Array(_), Array(_)) if from.scalar() == Char => from == to,
         (Array(_), Array(_)) => is_unchanged(from.scalar(), to.scalar()),
         _ => from == to,
     }

@@ -48,7 +48,9 @@ pub fn parse(ty: Type, text: &str) -> Result<Value, SqlError> {
 /// Appends `value` without its length. A null has no bytes: the caller's framing marks it.
 /// It may [pause](effort::pause).
 pub fn write(value: &Value, ty: Type, format: Format, style: &Style, out: &mut Vec<u8>) {
-    if let Value::Text(text) = value {
+    if let Value::Text(text) = value
+        && (ty, format) != (Type::Char, Format::Binary)
+    {
         effort::progress(text.len());
         return out.extend_from_slice(text.as_bytes());
     }

@@ -139,3 +139,20 @@ fn bad_bytes_from_a_client_are_named() {
     assert_eq!(integer(&[0; 3]), SqlState::PROTOCOL_VIOLATION);
     assert_eq!(integer(&[0; 5]), SqlState::INVALID_BINARY_REPRESENTATION);
 }
+
+#[test]
+fn the_empty_char_is_one_byte_in_binary_and_none_in_text() {
+    let written = |format| {
+        let mut bytes = Vec::new();
+        wire::write(
+            &"".into(),
+            Type::Char,
+            format,
+            &Style::default(),
+            &mut bytes,
+        );
+        bytes
+    };
+    assert_eq!(written(Format::Binary), [0]);
+    assert_eq!(written(Format::Text), b"");
+}

@@ -15,7 +15,7 @@ use tokio::runtime::Runtime;
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
-use super::caller;
+use super::caller::{Callers, Processes};
 
 const BUFFER_BYTES: usize = 64 << 10;
 /// How many reads a slow link may have in flight.
@@ -47,21 +47,18 @@ pub struct Network {
     shared: Arc<Shared>,
 }
 
-/// The name and the pid of each node that is running.
-type Processes = Vec<(String, u32)>;
-
 struct Shared {
     cut: watch::Sender<Cut>,
-    processes: Box<dyn Fn() -> Processes + Send + Sync>,
+    callers: Callers,
 }
 
 impl Network {
-    pub fn new(processes: impl Fn() -> Processes + Send + Sync + 'static) -> std::io::Result<Self> {
+    pub fn new(processes: impl Fn() -> Processes + Send + 'static) -> std::io::Result<Self> {
         Ok(Self {
             runtime: crate::threads::runtime()?,
             shared: Arc::new(Shared {
                 cut: watch::Sender::default(),
-                processes: Box::new(processes),
+                callers: Callers::among(processes),
             }),
         })
     }
@@ -110,8 +107,8 @@ impl Shared {
         let mut back = TcpStream::connect(back).await?;
         front.set_nodelay(true)?;
         back.set_nodelay(true)?;
-        let (shared, ends) = (self.clone(), (front.peer_addr()?, front.local_addr()?));
-        let caller = tokio::task::spawn_blocking(move || shared.caller(ends)).await??;
+        let (from, to) = (front.peer_addr()?, front.local_addr()?);
+        let caller = self.callers.name(from, to).await?;
         let (caller, callee) = (caller.as_deref(), Some(&*callee));
 
         let (from_caller, to_caller) = front.split();
@@ -121,15 +118,6 @@ impl Shared {
             self.pump(from_callee, to_caller, |cut| cut.stops(callee, caller)),
         );
         Ok(())
-    }
-
-    /// `None` if it is no node: an operator's command, for instance.
-    fn caller(&self, (from, to): (SocketAddr, SocketAddr)) -> std::io::Result<Option<String>> {
-        let socket = caller::Socket::find(from, to)?;
-        let holder = (self.processes)()
-            .into_iter()
-            .find(|(_, pid)| socket.is_held_by(*pid));
-        Ok(holder.map(|(name, _)| name))
     }
 
     async fn pump(

@@ -8,7 +8,7 @@
 //! attempt that finds the queue full is not judged. That alone bounds the guesses, so a right password
 //! need not wait for its turn. A wrong one does, which keeps a pool that retries from filling the queue.
 
-use std::hash::{BuildHasher, Hash, RandomState};
+use std::hash::{BuildHasher, RandomState};
 use std::net::IpAddr;
 use std::time::Duration;
 
@@ -54,8 +54,8 @@ impl Default for Throttle {
 impl Throttle {
     /// How long the verdict on any attempt must wait.
     pub fn delay(&mut self, source: IpAddr, role: &str, now: Duration) -> Duration {
-        let of_role = self.failures((source, role), now).count;
-        let of_address = self.failures(source, now).count;
+        let of_role = self.failures(source, Some(role), now).count;
+        let of_address = self.failures(source, None, now).count;
         let excess = (of_role.checked_sub(FREE_FAILURES_OF_A_ROLE))
             .max(of_address.checked_sub(FREE_FAILURES_OF_AN_ADDRESS));
         let doubled = |times| FIRST_DELAY.saturating_mul(2_u32.saturating_pow(times));
@@ -73,25 +73,27 @@ impl Throttle {
     }
 
     fn queue(&mut self, source: IpAddr, role: &str, now: Duration) -> Duration {
-        let of_role = self.failures((source, role), now).queue_at(now);
-        let longest = of_role.max(self.failures(source, now).queue_at(now));
+        let of_role = self.failures(source, Some(role), now).queue_at(now);
+        let longest = of_role.max(self.failures(source, None, now).queue_at(now));
         longest.saturating_sub(FREE_QUEUE)
     }
 
     pub fn note_failure(&mut self, source: IpAddr, role: &str, now: Duration) {
-        self.failures((source, role), now)
+        self.failures(source, Some(role), now)
             .add(now, FREE_FAILURES_OF_A_ROLE, TURN_OF_A_ROLE);
-        self.failures(source, now)
+        self.failures(source, None, now)
             .add(now, FREE_FAILURES_OF_AN_ADDRESS, TURN_OF_AN_ADDRESS);
     }
 
     /// The address's own count stands, or one known password would buy guesses at the others.
     pub fn note_success(&mut self, source: IpAddr, role: &str, now: Duration) {
-        self.failures((source, role), now).count = 0;
+        self.failures(source, Some(role), now).count = 0;
     }
 
-    fn failures(&mut self, key: impl Hash, now: Duration) -> &mut Failures {
-        let failures = &mut self.buckets[self.hasher.hash_one(key) as usize % BUCKETS];
+    /// An address never shares a bucket with a role, whose success would clear its count.
+    fn failures(&mut self, source: IpAddr, role: Option<&str>, now: Duration) -> &mut Failures {
+        let pair = self.hasher.hash_one((source, role)) as usize % (BUCKETS / 2);
+        let failures = &mut self.buckets[2 * pair + usize::from(role.is_some())];
         if now.abs_diff(failures.latest) > MEMORY {
             failures.count = 0;
         }
@@ -172,6 +174,14 @@ mod tests {
         assert_eq!(longest_wait_beside(25, "teller"), MAX_DELAY);
         assert_eq!(longest_wait_beside(200, "auditor"), MAX_DELAY);
         assert_eq!(longest_wait_beside(240, "teller"), MAX_DELAY);
+    }
+
+    #[test]
+    fn no_roles_success_clears_the_count_of_its_address() {
+        let mut throttle = Throttle::default();
+        (0..40).for_each(|_| throttle.note_failure(GUESSER, "teller", NOW));
+        (0..20 * BUCKETS).for_each(|role| throttle.note_success(GUESSER, &role.to_string(), NOW));
+        assert_eq!(throttle.delay(GUESSER, "teller", NOW), MAX_DELAY);
     }
 
     #[test]

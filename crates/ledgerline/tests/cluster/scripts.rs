@@ -1,5 +1,6 @@
 //! Runs the scripts in `tests/sql`, whose README explains them.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 
@@ -10,11 +11,13 @@ use tokio_postgres::{Client, SimpleQueryMessage};
 /// A script's connections go to each of `ports` in turn, and put `preamble` before each query.
 pub async fn run_scripts(folder: &str, ports: &[u16], preamble: &'static str) {
     let scripts = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/sql");
-    for script in fs::read_dir(scripts.join(folder)).unwrap() {
+    let scripts = fs::read_dir(scripts.join(folder)).unwrap();
+    // They share a database, and each file system lists them in an order of its own.
+    for script in BTreeSet::from_iter(scripts.map(|it| it.unwrap().path())) {
         let mut ports = ports.iter().copied().cycle();
         let mut runner = Runner::new(move || Connection::open(ports.next().unwrap(), preamble));
         runner.with_column_validator(strict_column_validator);
-        if let Err(error) = runner.run_file_async(script.unwrap().path()).await {
+        if let Err(error) = runner.run_file_async(script).await {
             panic!("{}", error.display(false));
         }
     }

@@ -223,7 +223,7 @@ fn a_portal_shows_no_write_that_came_after_its_bind() {
     client.run("ROLLBACK");
     // In a pipeline that arrives whole, and could otherwise commit without a snapshot.
     client.bind("early", "all", &[]);
-    client.statement("INSERT INTO bound VALUES (4, 7)");
+    client.statement("INSERT INTO bound_portals VALUES (4, 7)");
     assert_eq!(
         client.execute("early", 0).sync().outcomes(),
         "INSERT 0 1, (100), (100), (100), SELECT 3, idle"

@@ -1,21 +1,17 @@
-# Dx. A very large write with a locking clause on its own table gets `53200`
+# Dx. A very large write with a locking clause on its own table got `53200`
 
-Status: open
+Status: mended
 
-**How it showed.** `UPDATE t SET body = ... WHERE id IN (SELECT id FROM t FOR UPDATE)` failed with `53200`, and left no trace, once its changes passed 456 MiB. It used to stream.
+**How it showed.** `UPDATE t SET body = ... FROM (SELECT id FROM t FOR UPDATE) old ...` failed with `53200`, and left no trace, once its changes passed 456 MiB. It used to stream.
+A first fix had a large write read its `WITH` queries to their ends, and then stream. That helped only some forms. And past 28 MiB it drew more numbers than PostgreSQL does, and waited for rows beyond a `LIMIT`.
 
-**Cause.** Such a statement holds its changes back, [so that its locks do not show them](dx-lock-sees-its-own-statement.md).
+**Cause.** Such a statement held all of its changes back, [so that its locks would not show them](dx-lock-sees-its-own-statement.md).
 
-**Fix, in part.** An `UPDATE` or a `DELETE` that holds a sixteenth of its memory takes the rest of its locks at once, and then streams (`sql/src/execute/write/mod.rs`). That needs each locking clause
-to be in `WITH` or in an uncorrelated subquery expression, whose rows are kept anyway, and no `WITH` that writes.
+**Fix.** Nothing is read ahead any more. A statement that holds a sixteenth of its memory sends its changes, and from then on notes the keys of the rows that it overwrites (`sql/src/execute/write/aftermath.rs`).
+If it comes to lock one of those, it takes the last committed version in place of the shard's answer (`txn/src/reader.rs`). That is the row from before the statement, since this is done only
+if its transaction had not written the table before. It holds for every kind of write, wherever the locking clause is.
 
-**What is open.** A locking clause in `FROM` or in a correlated subquery, or one beside an `INSERT`, a `MERGE` or a `WITH` that writes. Nothing keeps the rows of the first two, so they cannot be read ahead.
-A whole fix would have a lock answer with the version from before its own statement, which the shards cannot tell. That was not tried.
+**Test.** `heavy::a_large_write_streams_wherever_its_locking_clause_is`, with the planted bugs `hold-back-to-the-end` and `lock-own-changes`; `heavy::a_large_write_reads_its_with_queries_no_further_than_it_needs`.
 
-**For users.** Put the locking query in `WITH`, or lock in one statement and write in the next, or write in parts.
-
-**Test.** `heavy::a_large_update_of_rows_that_a_subquery_locks_streams_and_is_not_shown_its_own_changes`, with the planted bug `never-lock-ahead`. What is open: `tests/known-bugs/cases/locking_writes.py`.
-
-**Cost.** Such a large write reads its locking queries, and any other `WITH` query with effects, to their ends, even if it would have stopped short of them.
-So past about 28 MiB of changes it may wait for rows beyond a `LIMIT` on that query, or draw numbers that PostgreSQL would not. That is open too, and came with the fix in part.
-To pass over the queries that lock nothing would mend the second half, and has not been tried.
+**Cost.** The keys count towards the statement's memory, as those of any `UPDATE` with a join do. To lock rows that it has overwritten takes two more round trips.
+If another transaction has moved or replaced such a row since the snapshot, the statement begins again.

@@ -13,4 +13,4 @@ a lock answers with the newest version of the row, whoever wrote it.
 **Test.** `tests/sql/postgres/locks_beside_writes.slt`.
 
 **Cost.** Those changes count towards the statement's memory, as they did already in a transaction that had written the table. It takes no more round trips.
-[Most large updates still stream](dx-large-write-beside-a-lock.md).
+[A large write still streams](dx-large-write-beside-a-lock.md).

@@ -5,8 +5,10 @@ use std::rc::Rc;
 
 use base::{Key, ShardId, Slot, SlotRange, TableId, Timestamp, TxnId};
 use bytes::Bytes;
-use futures_util::future::try_join_all;
-use shard::protocol::{Caller, Found, Read, Reads, Refusal, Route, ToShard};
+use futures_util::future::{try_join, try_join_all};
+use shard::protocol::{
+    Caller, Found, Read, Reads, Refusal, Route, ToShard, Written, move_marker, replacement_marker,
+};
 use smallvec::SmallVec;
 
 use crate::coordinator::Shared;
@@ -93,6 +95,29 @@ impl Reader {
             .router
             .commits(self.txn, &reads, through, drop)
             .await?)
+    }
+
+    /// What a lock on each of `keys` would answer, had its transaction not written there. Since it
+    /// has, nobody else can, and the last committed version is the one that it overwrote.
+    pub async fn before_own_writes(&self, keys: &[Key]) -> Result<Vec<Written>, TxnError> {
+        let now = self.now().await?;
+        let [early, late] = [self.snapshot(), now].map(|it| self.later(it));
+        let (seen, last) = try_join(early.get(keys), late.get(keys)).await?;
+        let mut answers = Vec::with_capacity(keys.len());
+        for (key, rows) in keys.iter().zip(seen.into_iter().zip(last)) {
+            answers.push(match rows {
+                (None, _) => Written::Unmatched,
+                (seen, last) if seen == last => Written::Locked(last),
+                (_, last) => {
+                    let markers = vec![move_marker(key), replacement_marker(key)];
+                    if !self.commits_to(markers, now).await?.is_empty() {
+                        return Err(TxnError::Conflict(key.clone()));
+                    }
+                    last.map_or(Written::Unmatched, Written::LockedNewer)
+                }
+            });
+        }
+        Ok(answers)
     }
 
     /// The row at each key, if there is one.

@@ -1,7 +1,7 @@
 //! Whether the parts of one statement could meet in a table that it writes.
 
 use base::HashMap;
-use bind::algebra::{CommonTable, CommonTableBody, Nested, Relation};
+use bind::algebra::{CommonTableBody, Nested, Relation};
 use bind::{Work, WriteKind};
 use schema::Oid;
 
@@ -12,8 +12,6 @@ pub struct Overlap {
     pub is_read: bool,
     /// By a locking clause, which is such a read, and would be given the newest version of each row.
     pub is_locked: bool,
-    /// Whether all such clauses are in common tables that run once, and no common table writes.
-    pub can_lock_ahead: bool,
     /// By another write, which must not change the same rows.
     pub is_written: bool,
 }
@@ -28,7 +26,6 @@ struct Count {
     /// How many of those choose the rows of an UPDATE or a DELETE.
     choices: usize,
     is_locked: bool,
-    cannot_lock_ahead: bool,
     writes: usize,
 }
 
@@ -36,23 +33,18 @@ impl Uses {
     pub fn of(work: &mut Work, nested: &mut Nested) -> Self {
         let mut uses = Self::default();
         match work {
-            Work::Select(query) | Work::Declare(query, _) => uses.add_query(query, false),
+            Work::Select(query) | Work::Declare(query, _) => uses.add_query(query),
             Work::Write(write) => uses.add_write(write),
             Work::Load(_) | Work::Utility => {}
         }
-        let is_query = |it: &CommonTable| matches!(it.body, CommonTableBody::Query(_));
-        let are_queries = nested.common_tables.iter().all(is_query);
         for table in &mut nested.common_tables {
-            let can_run_ahead = are_queries && table.slots.is_empty();
             match &mut table.body {
-                CommonTableBody::Query(query) => uses.add_query(query, can_run_ahead),
+                CommonTableBody::Query(query) => uses.add_query(query),
                 CommonTableBody::Write(write) => uses.add_write(write),
             }
         }
         for subquery in &mut nested.subqueries {
-            // The planner makes a common table of such a one.
-            let runs_once = subquery.has_effects && subquery.slots.is_empty();
-            uses.add_query(&mut subquery.relation, are_queries && runs_once);
+            uses.add_query(&mut subquery.relation);
         }
         uses
     }
@@ -63,7 +55,6 @@ impl Uses {
             .map_or_else(Overlap::default, |count| Overlap {
                 is_read: count.scans > count.choices,
                 is_locked: count.is_locked,
-                can_lock_ahead: !count.cannot_lock_ahead,
                 is_written: count.writes > 1,
             })
     }
@@ -75,19 +66,17 @@ impl Uses {
             write.kind,
             WriteKind::Update(..) | WriteKind::Delete(_)
         ));
-        self.add_query(write.source_mut(), false);
+        self.add_query(write.source_mut());
     }
 
-    fn add_query(&mut self, query: &mut Relation, can_run_ahead: bool) {
+    fn add_query(&mut self, query: &mut Relation) {
         let mut unseen = vec![query];
         while let Some(relation) = unseen.pop() {
             match relation {
                 Relation::Scan(table) => self.0.entry(table.oid).or_default().scans += 1,
                 Relation::Lock(lock) => {
                     for target in &lock.targets {
-                        let count = self.0.entry(target.table.oid).or_default();
-                        count.is_locked = true;
-                        count.cannot_lock_ahead |= !can_run_ahead;
+                        self.0.entry(target.table.oid).or_default().is_locked = true;
                     }
                 }
                 _ => {}

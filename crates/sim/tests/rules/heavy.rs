@@ -461,7 +461,7 @@ fn a_wide_row_is_read_while_costly_scans_of_another_go_on() {
 fn a_large_update_of_rows_that_a_subquery_locks_streams_and_is_not_shown_its_own_changes() {
     let mut settings = node::Settings::default();
     settings.sql.max_held_bytes = 16 << 20;
-    tell_with(settings, &["never-lock-ahead"], async |bank| {
+    tell_with(settings, &["hold-back-to-the-end"], async |bank| {
         let mut teller = bank.teller().await;
         let fill = "body = repeat('x', 14000) || jobs.id";
         for statement in [
@@ -480,5 +480,76 @@ fn a_large_update_of_rows_that_a_subquery_locks_streams_and_is_not_shown_its_own
         }
         let count = "SELECT count(*) FROM jobs WHERE n = 2 AND length(body) > 14000";
         assert_eq!(teller.run(count).await.unwrap().integers(), [[1500]]);
+    });
+}
+
+/// Each statement locks rows that it has already changed, and must give what it does when it is
+/// small, and so holds all of its changes back.
+#[test]
+fn a_large_write_streams_wherever_its_locking_clause_is() {
+    let mut settings = node::Settings::default();
+    settings.sql.max_held_bytes = 4 << 20;
+    settings.sql.max_batch_rows = 16;
+    let planted = ["hold-back-to-the-end", "lock-own-changes"];
+    tell_with(settings, &planted, async |bank| {
+        let mut teller = bank.teller().await;
+        let schema = "CREATE TABLE jobs (id int PRIMARY KEY, n int, body text); \
+                      INSERT INTO jobs SELECT g, g, '' FROM generate_series(1, 400) g";
+        teller.run(schema).await.unwrap();
+        let old = "(SELECT id % 400 + 1 AS id, n FROM jobs ORDER BY jobs.id FOR UPDATE) old";
+        let writes = [
+            format!("UPDATE jobs SET n = old.n, body = BODY FROM {old} WHERE jobs.id = old.id"),
+            "UPDATE jobs SET body = BODY, \
+             n = (SELECT n FROM jobs j WHERE j.id = 401 - jobs.id FOR KEY SHARE)"
+                .to_owned(),
+            format!(
+                "INSERT INTO jobs SELECT id, n, BODY FROM {old} \
+                 ON CONFLICT (id) DO UPDATE SET n = excluded.n, body = excluded.body"
+            ),
+            "INSERT INTO jobs SELECT id + 400, \
+             (SELECT n + 1 FROM jobs j WHERE j.id = jobs.id + 300 FOR SHARE), BODY FROM jobs"
+                .to_owned(),
+            format!(
+                "MERGE INTO jobs USING {old} ON jobs.id = old.id WHEN MATCHED AND old.n % 9 = 0 \
+                 THEN DELETE WHEN MATCHED THEN UPDATE SET n = old.n, body = BODY"
+            ),
+            "WITH new AS (UPDATE jobs SET n = -n, body = BODY RETURNING id) \
+             INSERT INTO jobs SELECT -id, (SELECT n FROM jobs WHERE id = new.id FOR UPDATE) FROM new"
+                .to_owned(),
+        ];
+        let levels = ["READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"];
+        for (write, level) in writes.iter().zip(levels.iter().cycle()) {
+            let mut outcomes = Vec::new();
+            for body in ["''", "repeat('x', 14000)"] {
+                let write = write.replace("BODY", body);
+                let begin = format!("BEGIN ISOLATION LEVEL {level}");
+                teller.run(&begin).await.unwrap();
+                teller.run(&write).await.expect(&write);
+                let rows = teller.run("SELECT id, coalesce(n, 0) FROM jobs ORDER BY id");
+                outcomes.push(rows.await.unwrap().integers());
+                teller.run("ROLLBACK").await.unwrap();
+            }
+            assert_eq!(outcomes[0], outcomes[1], "{write}");
+        }
+    });
+}
+
+#[test]
+fn a_large_write_reads_its_with_queries_no_further_than_it_needs() {
+    let mut settings = node::Settings::default();
+    settings.sql.max_held_bytes = 4 << 20;
+    tell_with(settings, &[], async |bank| {
+        let (mut teller, mut bystander) = (bank.teller().await, bank.teller().await);
+        let schema = "CREATE TABLE jobs (id int PRIMARY KEY, n int, body text); CREATE SEQUENCE s; \
+                      INSERT INTO jobs SELECT g, g, '' FROM generate_series(1, 100) g";
+        teller.run(schema).await.unwrap();
+        let hold = "BEGIN; SELECT FROM jobs WHERE id = 100 FOR UPDATE";
+        bystander.run(hold).await.unwrap();
+        let update = "SET lock_timeout = '1s'; \
+                      WITH drawn AS (SELECT nextval('s') FROM generate_series(1, 50)), \
+                      locked AS (SELECT id FROM jobs ORDER BY id FOR UPDATE) \
+                      UPDATE jobs SET n = (TABLE drawn LIMIT 1), body = repeat('x', 28000) \
+                      WHERE id IN (TABLE locked LIMIT 90); SELECT currval('s')";
+        assert_eq!(teller.run(update).await.unwrap().integers(), [[1]]);
     });
 }

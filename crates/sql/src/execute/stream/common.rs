@@ -97,28 +97,6 @@ impl Context<'_> {
         Ok(LateRows(vec![picks.outputs.iter().map(field).collect()]))
     }
 
-    /// Reads to their ends the common tables that run once and may lock. It gives up, and says so, at
-    /// one that has not been started or is being read.
-    pub(in crate::execute) async fn lock_ahead(&self) -> Result<bool, Failure> {
-        for (index, table) in self.run.annex.common_tables.iter().enumerate() {
-            let may_lock = matches!(&table.body, CommonBody::Query(node) if node.has_effects);
-            if !may_lock || !table.slots.is_empty() {
-                continue;
-            }
-            let spool = self.run.kept.spool(index, &[]);
-            let Some(mut spool) = spool.try_lock().ok().filter(|it| it.has_started) else {
-                return Ok(false);
-            };
-            while let Some(rest) = &mut spool.rest {
-                match rest.take(self, self.step_rows()).await? {
-                    Some(rows) => spool.add(self, rows)?,
-                    None => spool.rest = None,
-                }
-            }
-        }
-        Ok(true)
-    }
-
     /// Runs the writes of WITH that nothing has read, the last first, as PostgreSQL does.
     pub(in crate::execute) async fn finish_common_writes(&self) -> Result<(), Failure> {
         for (index, table) in self.run.annex.common_tables.iter().enumerate().rev() {

@@ -237,9 +237,21 @@ async fn lock_found(
         false => txn.write_found(reader, changes).await,
     };
     let mut written = written.map_err(|error| cx.failure_in(table, error))?;
+    let is_overwritten = |(key, it): &(&Key, &mut Written)| {
+        **it != Written::Skipped && cx.has_overwritten(key) && !base::planted!("lock-own-changes")
+    };
+    let (own_keys, own_answers): (Vec<_>, Vec<_>) = (keys.iter().zip(&mut written))
+        .filter(is_overwritten)
+        .map(|(key, answer)| (key.clone(), answer))
+        .unzip();
+    if !own_keys.is_empty() {
+        let earlier = Box::pin(reader.before_own_writes(&own_keys)).await;
+        let earlier = earlier.map_err(|error| cx.failure_in(table, error))?;
+        (own_answers.into_iter().zip(earlier)).for_each(|(answer, earlier)| *answer = earlier);
+    }
     if let Some(watch) = &cx.run.kept.watch {
         for (key, written) in keys.iter().zip(&mut written) {
-            match watch.has_seen(key) {
+            match watch.has_seen(key) && !cx.has_overwritten(key) {
                 true => *written = Written::Skipped,
                 false => watch.note_lock(key),
             }

@@ -3,10 +3,10 @@
 use std::mem;
 use std::rc::Rc;
 
-use base::{HashMap, HashSet, Key};
-use plan::{Batch, Departure, Link};
+use base::{HashMap, HashSet, Key, TableId};
+use plan::{Batch, Changes, Departure, Link};
 use schema::Table;
-use txn::Change;
+use txn::{Change, Written};
 use value::SqlError;
 
 use crate::Failure;
@@ -20,6 +20,8 @@ pub struct Aftermath {
     held_back: Vec<(Rc<Table>, Batch)>,
     /// What the last of those does to each key. It is kept only if the statement has an upsert.
     held_changes: HashMap<Key, HeldChange>,
+    /// For each table that it locks and no longer holds back from, the rows that it has changed.
+    overwritten: HashMap<TableId, HashSet<Key>>,
     pub(super) departures: Vec<Departure>,
     /// Those whose parents may be missing.
     pub(super) doubtful: Vec<Link>,
@@ -49,12 +51,65 @@ impl Context<'_> {
         .await
     }
 
-    pub(super) async fn send_held_back(&self) -> Result<(), Failure> {
+    async fn send_held_back(&self) -> Result<(), Failure> {
         let held_back = mem::take(&mut self.run.aftermath.borrow_mut().held_back);
         for (table, batch) in held_back {
             self.send(&table, batch).await?;
         }
         Ok(())
+    }
+
+    /// Sends the changes to `table` that are held back. Later ones can go at once.
+    pub(super) async fn stop_holding_back(&self, table: &Table) -> Result<(), Failure> {
+        let due = {
+            let aftermath = &mut *self.run.aftermath.borrow_mut();
+            aftermath.overwritten.entry(table.id).or_default();
+            let due = (aftermath.held_back).extract_if(.., |(of, _)| of.id == table.id);
+            let due = Vec::from_iter(due);
+            for (key, _) in due.iter().flat_map(|(_, batch)| batch.changes()) {
+                aftermath.held_changes.remove(key);
+            }
+            due
+        };
+        for (table, batch) in due {
+            self.send(&table, batch).await?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn notes_overwritten(&self, table: &Table) -> bool {
+        (self.run.aftermath.borrow().overwritten).contains_key(&table.id)
+    }
+
+    /// The keys of `changes`, or none if it does not matter which rows they overwrite.
+    pub(super) fn keys_to_note(&self, table: &Table, changes: &Changes) -> Vec<Key> {
+        match self.notes_overwritten(table) {
+            true => changes.iter().map(|(key, _)| key.clone()).collect(),
+            false => Vec::new(),
+        }
+    }
+
+    pub(super) fn note_overwritten(
+        &self,
+        keys: Vec<Key>,
+        written: &[Written],
+    ) -> Result<(), SqlError> {
+        let changed = (keys.into_iter().zip(written)).filter(|(_, it)| it.has_changed_row());
+        for (key, _) in changed {
+            let (table, bytes) = (key.table(), size_of::<Key>() + key.as_bytes().len());
+            let is_new = (self.run.aftermath.borrow_mut().overwritten.get_mut(&table))
+                .is_some_and(|rows| rows.insert(key));
+            if is_new {
+                self.retain(bytes)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a lock on `key` would be shown a change that this statement has made.
+    pub(in crate::execute) fn has_overwritten(&self, key: &Key) -> bool {
+        let overwritten = &self.run.aftermath.borrow().overwritten;
+        (overwritten.get(&key.table())).is_some_and(|rows| rows.contains(key))
     }
 
     pub(super) fn retains_much(&self) -> bool {

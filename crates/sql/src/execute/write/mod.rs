@@ -2,7 +2,8 @@
 //!
 //! A statement must not see its own writes. Its reads show none in a table that its transaction had
 //! not written before, unless they lock. That covers most. Otherwise, if it reads what it writes, its
-//! changes are *held back* until it has read everything, or in a large write until it has locked everything.
+//! changes are *held back* until it has read everything. A large write that would hold back only for
+//! the sake of its locks sends its changes after all, and notes which rows it has *overwritten*.
 
 mod aftermath;
 mod change;
@@ -52,7 +53,6 @@ impl Context<'_> {
             to_return: Vec::new(),
             pace: Pace::default(),
             count: 0,
-            has_locked_ahead: false,
         };
         match &write.method {
             Method::Insert(insert) => writer.insert(insert).await?,
@@ -105,8 +105,10 @@ impl Context<'_> {
     ) -> Result<Vec<Written>, Failure> {
         let watched = self.caller.watches.borrow().keys_among(&changes);
         let judging = self.judging(&changes);
+        let noted = self.keys_to_note(table, &changes);
         let written = self.txn().await.write(changes).await;
         let written = written.map_err(|error| self.failure_in(table, error))?;
+        self.note_overwritten(noted, &written)?;
         (self.caller.watches.borrow()).note_changes(self, watched, &written)?;
         if !judging.is_empty() {
             Box::pin(self.note_judged(judging, Order::AtOnce, &written)).await?;
@@ -146,8 +148,6 @@ struct Writer<'a, 'c, S> {
     to_return: Vec<Row>,
     pace: Pace,
     count: u64,
-    /// No locking clause on its table has any more rows to give.
-    has_locked_ahead: bool,
 }
 
 impl<'a, S: RowSink> Writer<'a, '_, S> {
@@ -164,17 +164,16 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
 
     fn holds_back(&self) -> bool {
         let overlap = self.write.overlap;
-        (overlap.is_locked && !self.has_locked_ahead) || (overlap.is_read && self.sees_own_writes())
+        (overlap.is_locked && !self.cx.notes_overwritten(self.table()))
+            || (overlap.is_read && self.sees_own_writes())
     }
 
-    /// Whether a large UPDATE or DELETE holds back only for the sake of locks that it can take now.
-    fn should_lock_ahead(&self) -> bool {
+    /// Whether it holds back only for the sake of locks, and its statement has kept too much.
+    fn should_stop_holding_back(&self) -> bool {
         self.holds_back()
-            && self.write.overlap.can_lock_ahead
-            && matches!(self.write.method, Method::Rewrite(_))
             && self.cx.retains_much()
             && !self.sees_own_writes()
-            && !base::planted!("never-lock-ahead")
+            && !base::planted!("hold-back-to-the-end")
     }
 
     /// The next rows of a stream that locks them, or for which they will be locked.
@@ -204,10 +203,6 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
 
     /// Sends what has gathered, but for arrivals that must wait for the end of the write.
     async fn flush(&mut self) -> Result<(), Failure> {
-        if self.should_lock_ahead() && Box::pin(self.cx.lock_ahead()).await? {
-            self.has_locked_ahead = true;
-            Box::pin(self.cx.send_held_back()).await?;
-        }
         let arrivals = mem::take(&mut self.effects.arrivals);
         if arrivals.inserts() || !arrivals.is_empty() && self.sees_own_writes() {
             self.cx.retain(arrivals.size_bytes())?;
@@ -232,6 +227,9 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
 
     async fn send_effects(&mut self) -> Result<(), Failure> {
         let (cx, batch) = (self.cx, mem::take(&mut self.effects.batch));
+        if self.should_stop_holding_back() {
+            Box::pin(cx.stop_holding_back(self.table())).await?;
+        }
         if self.holds_back() {
             cx.hold_back(self.table(), batch)?;
         } else {

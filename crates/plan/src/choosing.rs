@@ -2,10 +2,11 @@
 //!
 //! So it is with `WHERE id IN (SELECT ...)`. Nothing that such a statement shows, stores or judges again
 //! then comes of two versions of the data, and at READ COMMITTED it need not begin again for that.
+//! But the choice itself may come of two versions, if the query that makes it has a locking clause.
 
 use value::Expr;
 
-use crate::{Annex, CommonBody, Method, Operator, Root, Write};
+use crate::{Annex, Method, Operator, Root, Write};
 
 pub fn reads_only_to_choose(root: &Root, annex: &Annex) -> bool {
     let reads = |exprs: Vec<&Expr>| !annex.subqueries_in(exprs).is_empty();
@@ -18,8 +19,7 @@ pub fn reads_only_to_choose(root: &Root, annex: &Annex) -> bool {
         }) if !reads(returning.iter().flat_map(|it| it.iter()).collect()) => &rewrite.rows,
         _ => return false,
     };
-    let mut bodies = annex.common_tables.iter().map(|table| &table.body);
-    if bodies.any(|body| matches!(body, CommonBody::Write(_))) {
+    if annex.has_writes() {
         return false;
     }
     while !reads(node.operator.exprs()) {
@@ -31,4 +31,9 @@ pub fn reads_only_to_choose(root: &Root, annex: &Annex) -> bool {
         }
     }
     matches!(&node.operator, Operator::Read(read) if read.lock.is_some())
+}
+
+/// Whether it has another locking clause than that of the rows which it gives or changes.
+pub fn locks_to_choose(root: &Root, locking_clauses: usize) -> bool {
+    locking_clauses > usize::from(!matches!(root, Root::Write(_)))
 }

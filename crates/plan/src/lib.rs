@@ -69,6 +69,7 @@ pub enum Root {
 
 pub fn plan(mut statement: BoundStatement, catalog: &Rc<Catalog>) -> Planned<Plan> {
     let uses = Uses::of(&mut statement.work, &mut statement.nested);
+    let locking_clauses = uses.locking_clauses;
     let slots = statement.description.parameters.len()..statement.slots;
     let picks = match &statement.work {
         Work::Select(query) => Picks::of(query, &statement.nested),
@@ -85,6 +86,7 @@ pub fn plan(mut statement: BoundStatement, catalog: &Rc<Catalog>) -> Planned<Pla
     let mut annex = planner.finish()?;
     annex.goes_row_by_row = interplay::must_go_row_by_row(&root, &annex);
     annex.reads_only_to_choose = choosing::reads_only_to_choose(&root, &annex);
+    annex.locks_to_choose = choosing::locks_to_choose(&root, locking_clauses);
     let written = written_by(&root, &annex);
     let named = statement.permit.needs().objects();
     let used = BTreeSet::from_iter(named.chain(written.iter().map(|table| table.oid)));

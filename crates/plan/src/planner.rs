@@ -38,6 +38,8 @@ pub struct Annex {
     pub keeps_old_rows: bool,
     /// Whether what it reads without a lock only chooses the rows that it locks.
     pub reads_only_to_choose: bool,
+    /// Whether a locking clause may have a part in that choice.
+    pub locks_to_choose: bool,
     /// Whether each row must pass all the steps that have effects before the next one starts.
     pub goes_row_by_row: bool,
 }
@@ -321,8 +323,14 @@ impl Annex {
             upserts: false,
             keeps_old_rows: false,
             reads_only_to_choose: false,
+            locks_to_choose: false,
             goes_row_by_row: false,
         }
+    }
+
+    /// Whether any of its common tables is a write.
+    pub fn has_writes(&self) -> bool {
+        (self.common_tables.iter()).any(|it| matches!(it.body, CommonBody::Write(_)))
     }
 
     /// Those that these expressions call, of the subqueries planned so far.

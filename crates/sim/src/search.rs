@@ -34,6 +34,7 @@ const STAGED_BUGS: &[&str] = &[
     "come-back-while-folding",
     "commit-after-a-revocation",
     "commit-below-a-later-version",
+    "count-undone-writes",
     "delete-a-grave-at-the-horizon",
     "discard-on-stale-word",
     "draw-within-an-earlier-lease",

@@ -51,6 +51,7 @@ struct State {
     checked: Notes,
     /// Judged rows whose commits have yet to be asked for.
     undated: Vec<Key>,
+    undated_bytes: usize,
     /// The commits since the snapshot that have changed judged rows.
     seen: BTreeSet<Timestamp>,
     /// Those of them that have been found since the last check.
@@ -103,6 +104,21 @@ impl MixedRead {
             searched,
             state: SharedCell::default(),
         }
+    }
+
+    /// About how much memory its notes take, but for the rows that are unguarded.
+    pub fn size_bytes(&self) -> usize {
+        let state = self.state.borrow();
+        let notes = [
+            &state.checked,
+            &self.unchecked.borrow(),
+            &self.searched.borrow(),
+        ];
+        notes.into_iter().map(Notes::size_bytes).sum::<usize>()
+            + state.undated_bytes
+            + (state.seen.len() + state.newly_seen.len()) * 2 * size_of::<Timestamp>()
+            + size_of_val(&state.newer[..])
+            + state.newer_bytes.min(MAX_NEWER_BYTES)
     }
 
     /// For rows that will not be judged.
@@ -174,6 +190,8 @@ impl MixedRead {
 
     /// For rows of which a version newer than the snapshot may have been judged.
     pub async fn note_judged(&self, keys: Vec<Key>) -> Result<(), TxnError> {
+        let size = |key: &Key| size_of::<Key>() + key.as_bytes().len();
+        self.state.borrow_mut().undated_bytes += keys.iter().map(size).sum::<usize>();
         self.state.borrow_mut().undated.extend(keys);
         let is_full = self.state.borrow().undated.len() > MAX_UNDATED;
         match is_full {
@@ -289,6 +307,7 @@ impl MixedRead {
 
     async fn date(&self, now: Timestamp) -> Result<(), TxnError> {
         let keys = mem::take(&mut self.state.borrow_mut().undated);
+        self.state.borrow_mut().undated_bytes = 0;
         let commits = self.reader.commits_to(keys, now).await?;
         let state = &mut *self.state.borrow_mut();
         let is_new = |commit: &Timestamp| state.seen.insert(*commit);

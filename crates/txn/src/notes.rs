@@ -71,6 +71,12 @@ impl Notes {
         (self.tables.values()).all(|it| !it.is_whole && it.keys.is_empty() && it.spans.is_empty())
     }
 
+    /// About how much memory they take, in trees whose nodes are half empty.
+    pub fn size_bytes(&self) -> usize {
+        let keys: usize = self.tables.values().map(|it| it.keys.len()).sum();
+        self.bytes + keys * 2 * size_of::<Key>()
+    }
+
     pub fn covers(&self, key: &Key) -> bool {
         let has_it = |(slots, span): &(SlotRange, KeySpan)| {
             slots.contains(key.slot()) && span.contains(key.as_bytes())

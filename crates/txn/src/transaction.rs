@@ -203,6 +203,19 @@ impl Transaction {
         self.reader().own_writes_to(table)
     }
 
+    /// How many tables and indexes it has written or locked in.
+    pub fn tables_written(&self) -> usize {
+        self.written_tables.len()
+    }
+
+    /// Has its reads ignore its writes again, in all but the first `count` of those. Every change
+    /// that it made in the others must have been rolled back.
+    pub fn forget_tables_after(&mut self, count: usize) {
+        if !base::planted!("count-undone-writes") {
+            self.written_tables.truncate(count);
+        }
+    }
+
     pub fn scan(&self, scan: Scan) -> Pages {
         self.reader().scan(scan)
     }

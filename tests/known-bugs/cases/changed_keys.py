@@ -39,6 +39,7 @@ def a_locking_cursor_at_read_committed_shows_all_of_a_transfer(db):
 
 
 @case("promise", control=False)
-def a_locking_query_that_takes_a_sessions_lock_shows_all_of_a_transfer(db):
+def a_locking_query_that_sets_a_sequence_shows_all_of_a_transfer(db):
     """Nor can this."""
-    half_locked(db, f"{SUM} AND pg_try_advisory_lock(b.id) FOR UPDATE OF a")
+    db.session()("CREATE SEQUENCE s")
+    half_locked(db, f"{SUM} AND setval('s', b.id) > 0 FOR UPDATE OF a")

@@ -18,7 +18,10 @@ pub struct Overlap {
 
 /// How often one statement reads and writes each table.
 #[derive(Default)]
-pub struct Uses(HashMap<Oid, Count>);
+pub struct Uses {
+    tables: HashMap<Oid, Count>,
+    pub locking_clauses: usize,
+}
 
 #[derive(Default)]
 struct Count {
@@ -50,7 +53,7 @@ impl Uses {
     }
 
     pub(super) fn overlap(&self, table: Oid) -> Overlap {
-        self.0
+        self.tables
             .get(&table)
             .map_or_else(Overlap::default, |count| Overlap {
                 is_read: count.scans > count.choices,
@@ -60,7 +63,7 @@ impl Uses {
     }
 
     fn add_write(&mut self, write: &mut bind::Write) {
-        let count = self.0.entry(write.table.oid).or_default();
+        let count = self.tables.entry(write.table.oid).or_default();
         count.writes += 1;
         count.choices += usize::from(matches!(
             write.kind,
@@ -73,10 +76,11 @@ impl Uses {
         let mut unseen = vec![query];
         while let Some(relation) = unseen.pop() {
             match relation {
-                Relation::Scan(table) => self.0.entry(table.oid).or_default().scans += 1,
+                Relation::Scan(table) => self.tables.entry(table.oid).or_default().scans += 1,
                 Relation::Lock(lock) => {
+                    self.locking_clauses += 1;
                     for target in &lock.targets {
-                        self.0.entry(target.table.oid).or_default().is_locked = true;
+                        self.tables.entry(target.table.oid).or_default().is_locked = true;
                     }
                 }
                 _ => {}

@@ -553,3 +553,30 @@ fn a_large_write_reads_its_with_queries_no_further_than_it_needs() {
         assert_eq!(teller.run(update).await.unwrap().integers(), [[1]]);
     });
 }
+
+#[test]
+fn a_large_write_that_begins_again_still_streams() {
+    let mut settings = node::Settings::default();
+    settings.sql.max_held_bytes = 4 << 20;
+    settings.sql.max_batch_rows = 16;
+    tell_with(settings, &["count-undone-writes"], async |bank| {
+        let (mut teller, mut mover) = (bank.teller().await, bank.teller().await);
+        let schema = "CREATE TABLE jobs (id int PRIMARY KEY, n int, body text); \
+                      INSERT INTO jobs SELECT g, g, '' FROM generate_series(1, 400) g";
+        teller.run(schema).await.unwrap();
+        let begin = "BEGIN ISOLATION LEVEL READ COMMITTED; SELECT 1";
+        teller.run(begin).await.unwrap();
+        let update = "UPDATE jobs SET body = repeat('x', 14000) \
+                      FROM (SELECT id FROM jobs FOR UPDATE) old \
+                      WHERE old.id = jobs.id";
+        let moving = "BEGIN; UPDATE jobs SET id = 0 WHERE id = 200; SELECT pg_sleep(5); COMMIT";
+        let (moved, updated) = join(mover.run(moving), async {
+            teller.run("SELECT pg_sleep(1)").await.unwrap();
+            teller.run(update).await
+        })
+        .await;
+        moved.and(updated).unwrap();
+        let count = "SELECT count(*) FROM jobs WHERE body <> ''";
+        assert_eq!(teller.run(count).await.unwrap().integers(), [[400]]);
+    });
+}

@@ -68,6 +68,124 @@ fn nor_does_a_change_that_a_shard_works_out() {
     });
 }
 
+/// An error of its own is still given, once it has seen the whole of the transfer.
+#[test]
+fn nor_does_any_fail_for_half_of_one() {
+    let join = "FROM t a, t b WHERE a.id = 1 AND b.id = 2 FOR UPDATE OF a";
+    let update = "UPDATE t SET total = n + (SELECT n FROM other)";
+    for (audit, answer) in [
+        (format!("SELECT 10 / (a.n + b.n - 190) {join}"), "1"),
+        (format!("SELECT 10 / (a.n + b.n - 200) {join}"), "22012"),
+        (
+            format!("CREATE TABLE audit AS SELECT 10 / (a.n + b.n - 190) {join}"),
+            "SELECT 1",
+        ),
+        (format!("{update} + 100 WHERE id = 1"), "UPDATE 1"),
+        (format!("{update} + 90 WHERE id = 1"), "23514"),
+        (
+            format!("WITH u AS ({update} + 100 WHERE id = 1) SELECT 7"),
+            "7",
+        ),
+        (
+            "UPDATE t SET total = t.n + b.n FROM t b WHERE t.id = 1 AND b.id = 2".into(),
+            "UPDATE 1",
+        ),
+    ] {
+        tell(SCHEMA, async |pair| {
+            pair.first("ALTER TABLE t ADD CHECK (total <> 190)").await;
+            pair.first(HOLD).await;
+            pair.second("BEGIN; SELECT 1").await;
+            let transfer = format!("{TRANSFER}; UPDATE other SET n = 10; COMMIT");
+            assert_eq!(pair.waiting(&audit, &transfer).await, answer, "{audit}");
+        });
+    }
+}
+
+/// Half of the transfer would choose row 1, and all of it or none row 2.
+#[test]
+fn nor_choose_its_rows_by_half_of_one() {
+    let chosen = "id IN (SELECT (a.n + b.n - 180) / 10 FROM t a, t b \
+                  WHERE a.id = 1 AND b.id = 2 FOR UPDATE OF a)";
+    for sql in [
+        format!("DELETE FROM other WHERE {chosen} RETURNING id"),
+        format!("SELECT id FROM other WHERE {chosen} FOR UPDATE"),
+    ] {
+        tell(SCHEMA, async |pair| {
+            pair.first("INSERT INTO other VALUES (2, 0)").await;
+            pair.first(HOLD).await;
+            pair.second("BEGIN; SELECT 1").await;
+            let transfer = format!("{TRANSFER}; COMMIT");
+            assert_eq!(pair.waiting(&sql, &transfer).await, "2", "{sql}");
+        });
+    }
+}
+
+#[test]
+fn one_that_finds_an_account_closed_sees_where_its_money_went() {
+    let upsert = "INSERT INTO t SELECT 1, n, 0, 'a' FROM other ON CONFLICT";
+    for audit in [
+        "WITH closed AS (DELETE FROM t WHERE id = 1 RETURNING n) \
+         SELECT coalesce(sum(n), 0) + (SELECT n FROM other) FROM closed"
+            .to_owned(),
+        format!("{upsert} (id) DO UPDATE SET n = t.n + excluded.n RETURNING n"),
+        format!("{upsert} (name) DO UPDATE SET n = t.n + excluded.n RETURNING n"),
+    ] {
+        tell(SCHEMA, async |pair| {
+            pair.first("BEGIN; DELETE FROM t WHERE id = 1; UPDATE other SET n = 100")
+                .await;
+            pair.second("BEGIN; SELECT 1").await;
+            assert_eq!(pair.waiting(&audit, "COMMIT").await, "100", "{audit}");
+        });
+    }
+}
+
+#[test]
+fn one_that_begins_again_has_the_currval_that_it_began_with() {
+    tell(SCHEMA, async |pair| {
+        pair.first("CREATE SEQUENCE s").await;
+        pair.first(HOLD).await;
+        pair.second("BEGIN; SELECT nextval('s')").await;
+        let audit = "SELECT currval('s'), nextval('s') > 0, a.n + b.n FROM t a, t b \
+                     WHERE a.id = 1 AND b.id = 2 FOR UPDATE OF a";
+        let transfer = format!("{TRANSFER}; COMMIT");
+        assert_eq!(pair.waiting(audit, &transfer).await, "1 t 200");
+    });
+}
+
+#[test]
+fn and_gives_back_the_locks_that_it_took_for_its_session() {
+    for function in ["pg_advisory_lock", "pg_try_advisory_lock"] {
+        tell(SCHEMA, async |pair| {
+            pair.first(HOLD).await;
+            pair.second("BEGIN; SELECT pg_advisory_lock(2)").await;
+            let audit = format!(
+                "SELECT a.n + b.n FROM t a, t b WHERE a.id = 1 AND b.id = 2 \
+                 AND {function}(b.id)::text || {function}(b.n)::text IS NOT NULL FOR UPDATE OF a"
+            );
+            let transfer = format!("{TRANSFER}; COMMIT");
+            assert_eq!(pair.waiting(&audit, &transfer).await, "200");
+            let unlock =
+                "SELECT pg_advisory_unlock(key) FROM unnest('{2,2,2,100,110,110}'::int[]) key";
+            assert_eq!(pair.second(unlock).await, "t t f f t f");
+            assert_eq!(pair.first("SELECT pg_try_advisory_lock(100)").await, "t");
+        });
+    }
+}
+
+#[test]
+fn the_notes_of_what_it_has_read_count_as_its_memory() {
+    let mut settings = Settings::default();
+    settings.sql.max_held_bytes = 256 << 10;
+    settings.sql.max_batch_rows = 64;
+    tell_with(settings, SCHEMA, async |pair| {
+        let sum =
+            "SELECT count((SELECT n FROM other WHERE id = g)) FROM generate_series(1, 9000) g";
+        let query = format!("SELECT ({sum}) FROM t WHERE id = 1");
+        assert_eq!(pair.second(&query).await, "1");
+        assert_eq!(pair.second(&format!("{query} FOR UPDATE")).await, "53200");
+    });
+}
+
 #[test]
 fn a_locking_query_leaves_out_no_account_that_the_transfer_opened_or_made_match() {
     let opening = "UPDATE t SET n = 90 WHERE id = 1; INSERT INTO t VALUES (3, 10, 0); COMMIT";

@@ -49,6 +49,8 @@ pub struct Run {
     pub reader: Reader,
     /// Present if it may use both versions of its snapshot and newer ones.
     pub(super) mixed: Option<Box<MixedRead>>,
+    /// For the notes of that.
+    pub(super) notes_share: RefCell<Share>,
     /// The role whose rights its expressions have in place of the session's: that of a table's
     /// owner, in a foreign key's action.
     pub(super) definer: Option<Oid>,
@@ -65,6 +67,7 @@ impl Run {
             && txn.isolation() == Isolation::ReadCommitted;
         Self {
             mixed: is_mixed.then(|| MixedRead::new(&txn.reader()).into()),
+            notes_share: RefCell::default(),
             catalog: annex.catalog.clone(),
             reader: txn.reader(),
             annex: annex.clone(),
@@ -105,7 +108,8 @@ impl<'a> Context<'a> {
     /// Does what is left once the statement's own rows have all been given.
     pub async fn finish(&self) -> Result<(), Failure> {
         if !self.run.annex.common_tables.is_empty() {
-            Box::pin(self.finish_common_writes()).await?;
+            let written = Box::pin(self.finish_common_writes()).await;
+            self.blame_a_tear(written).await?;
         }
         self.refuse_if_torn().await?;
         self.settle().await

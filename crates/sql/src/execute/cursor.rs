@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 
 use base::Key;
-use plan::{CommonBody, Node, Plan};
+use plan::{Node, Plan};
 use schema::Table;
 use txn::{OwnWrites, Transaction};
 use value::{SqlError, row};
@@ -92,8 +92,7 @@ impl Executor {
             permit: plan.permit.clone(),
             rows,
         };
-        let mut bodies = plan.annex.common_tables.iter().map(|table| &table.body);
-        if bodies.any(|body| matches!(body, CommonBody::Write(_))) {
+        if plan.annex.has_writes() {
             self.read_to_end(&mut reading, caller, txn).await?;
         }
         Ok(reading)
@@ -111,7 +110,7 @@ impl Executor {
         let cx = Context::new(self, caller, run, txn);
         let mut sent = 0;
         while sent < wanted
-            && let Some(taken) = rows.take(&cx, wanted - sent).await?
+            && let Some(taken) = cx.blame_a_tear(rows.take(&cx, wanted - sent).await).await?
         {
             sent += taken.len() as u64;
             // One that may begin again first takes all of its locks, so as to know which they are.
@@ -164,7 +163,7 @@ impl Executor {
         txn: &mut Transaction,
     ) -> Result<(), Failure> {
         let cx = Context::new(self, caller, run, txn);
-        while let Some(more) = rows.stream.next(&cx).await? {
+        while let Some(more) = cx.blame_a_tear(rows.stream.next(&cx).await).await? {
             rows.ahead_bytes += size_bytes(&more);
             rows.ahead.extend(more);
             cx.hold(&mut rows.share, rows.ahead_bytes)?;

@@ -5,6 +5,7 @@
 //! twice takes the locks of its last attempt before it takes its next snapshot.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::mem;
 use std::rc::Rc;
 
@@ -12,10 +13,10 @@ use base::Key;
 use plan::Purpose;
 use schema::Table;
 use txn::{Aim, Change, IfHeld, Lock, Mode, Reader, Transaction, TxnError, Written};
-use value::{Action, Selection};
+use value::{Action, Selection, SqlError};
 
 use super::Context;
-use crate::{Charge, Failure};
+use crate::{Caller, Cause, Charge, Failure};
 
 /// A gap is only ever suspected, so it fails no statement. After this, rows that its snapshot does not
 /// choose are left out, as in PostgreSQL.
@@ -25,12 +26,19 @@ const MAX_RESTARTS_FOR_GAPS: usize = 8;
 const MAX_CHANGES_FOR_GAPS: usize = 50_000;
 
 /// One run of a statement that can begin again.
+#[derive(Default)]
 pub struct Attempt {
     restarts: usize,
     is_first_to_lock: bool,
     changes: Cell<usize>,
     /// Absent if its locks are not noted.
     taken: Option<RefCell<Taken>>,
+    /// How often it has taken each lock for its session.
+    session_locks: RefCell<BTreeMap<(Key, Mode), usize>>,
+    /// Whether it may wait for one of those. Its other locks then cannot be taken ahead in their order.
+    waits_for_session_lock: Cell<bool>,
+    /// Whether it has done what cannot be taken back.
+    is_final: Cell<bool>,
 }
 
 struct Taken {
@@ -45,13 +53,19 @@ pub(super) enum Order {
     AtOnce,
 }
 
+impl Caller {
+    /// Neither the statement nor its transaction may be run again unseen.
+    pub(crate) fn note_lasting_effect(&self) {
+        self.has_lasting_effect.set(true);
+        (self.attempt.upgrade()).inspect(|it| it.is_final.set(true));
+    }
+}
+
 impl Attempt {
     pub fn first(txn: &Transaction) -> Self {
         Self {
-            restarts: 0,
             is_first_to_lock: txn.has_locked_nothing(),
-            changes: Cell::default(),
-            taken: None,
+            ..Self::default()
         }
     }
 
@@ -61,13 +75,28 @@ impl Attempt {
         Self {
             restarts: self.restarts + 1,
             is_first_to_lock: self.is_first_to_lock,
-            changes: Cell::default(),
             taken: Some(Taken { rounds, charge }.into()),
+            ..Self::default()
         }
     }
 
     pub fn has_noted_locks(&self) -> bool {
-        (self.taken.iter()).any(|it| !it.borrow().rounds.is_empty())
+        !self.waits_for_session_lock.get()
+            && (self.taken.iter()).any(|it| !it.borrow().rounds.is_empty())
+    }
+
+    pub fn is_final(&self) -> bool {
+        self.is_final.get()
+    }
+
+    pub async fn release_session_locks(&self, caller: &Caller) -> Result<(), TxnError> {
+        for ((key, mode), count) in self.session_locks.take() {
+            for _ in 0..count {
+                caller.locks.unlock(key.clone(), mode).await?;
+            }
+        }
+        caller.count_locks();
+        Ok(())
     }
 
     pub async fn retake_locks(&self, txn: &mut Transaction) -> Result<(), TxnError> {
@@ -107,7 +136,12 @@ pub(super) type Judging = Vec<Option<(Key, Lock)>>;
 impl Context<'_> {
     /// Present if the statement could begin again.
     pub(super) fn attempt(&self) -> Option<Rc<Attempt>> {
-        (self.caller.attempt.upgrade()).filter(|_| !self.caller.has_lasting_effect.get())
+        (self.caller.attempt.upgrade()).filter(|it| !it.is_final())
+    }
+
+    /// Whether it would begin again for what may be no torn read, or for a row that it cannot keep still.
+    fn minds_gaps(&self) -> bool {
+        self.attempt().is_some_and(|it| it.minds_gaps())
     }
 
     /// What the scan of one span is to read with.
@@ -119,8 +153,10 @@ impl Context<'_> {
     }
 
     fn reader(&self, purpose: Purpose) -> &Reader {
+        let annex = &self.run.annex;
+        let may_tear = || !annex.reads_only_to_choose || annex.locks_to_choose && self.minds_gaps();
         match (&self.run.mixed, purpose) {
-            (Some(mixed), Purpose::Read) if !self.run.annex.reads_only_to_choose => mixed.reader(),
+            (Some(mixed), Purpose::Read) if may_tear() => mixed.reader(),
             (Some(mixed), Purpose::LockAll) if self.attempt().is_some() => mixed.searcher(),
             _ => &self.run.reader,
         }
@@ -134,10 +170,18 @@ impl Context<'_> {
     }
 
     /// For rows that are read by key, and so not with that.
-    pub(super) fn note_read<'k>(&self, purpose: Purpose, keys: impl IntoIterator<Item = &'k Key>) {
+    pub(super) fn note_read(&self, purpose: Purpose, keys: &[Key]) -> Result<(), SqlError> {
         if self.run.mixed.is_some() {
             self.reader(purpose).note_keys(keys);
         }
+        self.count_notes()
+    }
+
+    /// Counts the memory of what has been noted.
+    pub(super) fn count_notes(&self) -> Result<(), SqlError> {
+        (self.run.mixed.as_ref()).map_or(Ok(()), |mixed| {
+            self.hold(&mut self.run.notes_share.borrow_mut(), mixed.size_bytes())
+        })
     }
 
     fn keeps_account(&self) -> bool {
@@ -178,6 +222,45 @@ impl Context<'_> {
         }
     }
 
+    /// For an advisory lock that it has just taken for its session.
+    pub(super) fn note_session_lock(&self, key: Key, mode: Mode, if_held: IfHeld) {
+        self.caller.has_lasting_effect.set(true);
+        let Some(attempt) = self.attempt() else {
+            return;
+        };
+        *(attempt.session_locks.borrow_mut().entry((key, mode))).or_default() += 1;
+        if if_held.waits() {
+            attempt.waits_for_session_lock.set(true);
+            // It would lose the same race for as long as others queue for that lock.
+            (attempt.is_final).set(attempt.restarts >= MAX_RESTARTS_FOR_GAPS);
+        }
+    }
+
+    /// For the keys at which an upsert has found no row to update. One may have gone since the snapshot.
+    pub(super) async fn note_vacant(&self, keys: Vec<Key>) -> Result<(), Failure> {
+        if let Some(mixed) = self.run.mixed.as_ref().filter(|_| self.minds_gaps()) {
+            Box::pin(mixed.note_judged(keys)).await?;
+        }
+        Ok(self.count_notes()?)
+    }
+
+    /// For a round of changes that has failed, perhaps for the newest version of any of its rows.
+    pub(super) async fn note_failed(&self, judging: Judging, failure: &Failure) {
+        let attempt = self.attempt().filter(|_| self.may_blame_a_tear(failure));
+        let Some((mixed, attempt)) = self.run.mixed.as_ref().zip(attempt) else {
+            return;
+        };
+        let judged = || judging.iter().flatten();
+        attempt.changes.update(|count| count + judging.len());
+        attempt.note(
+            Order::AtOnce,
+            judged().map(|(key, lock)| (key.clone(), again(*lock))),
+        );
+        let _fails_anyway = mixed
+            .note_judged(judged().map(|it| it.0.clone()).collect())
+            .await;
+    }
+
     pub(super) async fn note_judged(
         &self,
         judging: Judging,
@@ -199,6 +282,7 @@ impl Context<'_> {
             return Ok(());
         };
         let mut judged = Vec::new();
+        let minds_passed_rows = self.run.annex.has_writes() && self.minds_gaps();
         for ((key, lock), answer) in answered() {
             if let Written::LockedNewer(row) = answer {
                 mixed.note_newer(key, row);
@@ -207,8 +291,8 @@ impl Context<'_> {
                 (Written::Locked(_), Mode::KeyShare) => mixed.note_shared(key),
                 (Written::Locked(_), _) if lock.aim == Aim::Row => {}
                 (Written::Skipped | Written::Inserted, _) => {}
-                // Nothing comes of a row that a change passes over, and no lock would keep it still.
-                (Written::Unmatched, _) if lock.aim == Aim::NewestRow => {}
+                // Nothing comes of a row that a change passes over, unless that change is in WITH.
+                (Written::Unmatched, _) if lock.aim == Aim::NewestRow && !minds_passed_rows => {}
                 (Written::LockedNewer(row), Mode::KeyShare) => {
                     self.retain(key.as_bytes().len() + row.len())?;
                     mixed.note_unguarded(key, row);
@@ -217,21 +301,39 @@ impl Context<'_> {
                 _ => judged.push(key.clone()),
             }
         }
-        Ok(Box::pin(mixed.note_judged(judged)).await?)
+        Box::pin(mixed.note_judged(judged)).await?;
+        Ok(self.count_notes()?)
     }
 
     pub(super) async fn refuse_if_torn(&self) -> Result<(), Failure> {
         let Some(mixed) = &self.run.mixed else {
             return Ok(());
         };
-        let minds_gaps = self.attempt().is_some_and(|it| it.minds_gaps());
+        let minds_gaps = self.minds_gaps();
         let is_torn = async {
             Ok::<_, TxnError>(minds_gaps && mixed.may_have_gaps().await? || mixed.is_torn().await?)
         };
         match Box::pin(is_torn).await? && !base::planted!("show-part-of-a-commit") {
             true => Err(Failure::torn_read()),
-            false => Ok(()),
+            false => Ok(self.count_notes()?),
         }
+    }
+
+    /// Puts a conflict in place of an error that may have come of values which never stood together.
+    pub(super) async fn blame_a_tear<T>(&self, outcome: Result<T, Failure>) -> Result<T, Failure> {
+        if (outcome.as_ref()).is_err_and(|it| self.may_blame_a_tear(it))
+            && let Err(torn) = Box::pin(self.refuse_if_torn()).await
+            && torn.cause == Cause::Conflict
+        {
+            return Err(torn);
+        }
+        outcome
+    }
+
+    /// The classes are those of cardinality, data, constraints and views' check options.
+    fn may_blame_a_tear(&self, failure: &Failure) -> bool {
+        let class = &failure.error.state.code()[..2];
+        matches!(class, "21" | "22" | "23" | "44") && self.minds_gaps()
     }
 }
 

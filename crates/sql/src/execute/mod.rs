@@ -142,8 +142,15 @@ impl Context<'_> {
         root: &Root,
         sink: &mut impl RowSink,
     ) -> Result<CommandTag, Failure> {
+        let tag = self.blame_a_tear(self.give_rows(root, sink).await).await?;
+        self.finish().await?;
+        self.run.send_notices(sink);
+        Ok(tag)
+    }
+
+    async fn give_rows(&self, root: &Root, sink: &mut impl RowSink) -> Result<CommandTag, Failure> {
         let parameters = &self.run.parameters;
-        let tag = match root {
+        Ok(match root {
             Root::Write(write) => self.write(write, parameters, sink).await?,
             Root::Query(query) => {
                 let (mut stream, mut count) = (Stream::open(query, parameters), 0);
@@ -154,9 +161,6 @@ impl Context<'_> {
                 CommandTag::Select(count)
             }
             _ => return Err(SqlError::internal("that is neither a query nor a write").into()),
-        };
-        self.finish().await?;
-        self.run.send_notices(sink);
-        Ok(tag)
+        })
     }
 }

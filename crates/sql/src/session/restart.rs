@@ -44,6 +44,12 @@ struct Results {
     max_bytes: usize,
 }
 
+impl Results {
+    fn can_be_undone(&mut self) -> bool {
+        !self.attempt.is_final()
+    }
+}
+
 impl Session {
     pub(super) async fn execute_with_restarts<S: RowSink>(
         &mut self,
@@ -105,8 +111,8 @@ impl Session {
         let txn = txn.expect("it has a snapshot");
         let (variables, deferred) = (caller.variables.clone(), caller.deferred.borrow().clone());
         let (draft, depth) = (caller.draft.borrow().clone(), txn.savepoints());
+        let (sequences, tables) = (caller.sequences.borrow().clone(), txn.tables_written());
         txn.set_savepoint();
-        let had_lasting_effect = caller.has_lasting_effect.take();
         let attempt = Attempt::first(txn);
         sink.held = Some(self.hold_results(attempt));
         let mut outcome = run(self, plan, &mut sink).await;
@@ -119,8 +125,7 @@ impl Session {
                 _ => break,
             };
             let txn = self.transaction.as_mut().expect("it has a snapshot");
-            let may_restart = !self.caller.has_lasting_effect.get();
-            let Some(Results { attempt, .. }) = sink.held.take_if(|_| may_restart) else {
+            let Some(Results { attempt, .. }) = sink.held.take_if(Results::can_be_undone) else {
                 break;
             };
             if let Err(error) = txn.roll_back_to(depth).await {
@@ -133,6 +138,7 @@ impl Session {
 
             base::rare!("sql: a statement is run again at a later snapshot");
             self.caller.variables = variables.clone();
+            self.caller.sequences.replace(sequences.clone());
             self.caller.deferred = deferred.clone().into();
             self.caller.draft.get_mut().go_back_to(&draft);
             self.caller.watches.get_mut().go_back_to(number);
@@ -140,17 +146,18 @@ impl Session {
             sink.held = Some(self.hold_results(attempt.next(charge)));
             has_retaken = is_conflict && attempt.has_noted_locks();
             let again = async {
+                let txn = self.transaction.as_mut().expect("it has a snapshot");
+                attempt.release_session_locks(&self.caller).await?;
                 if has_retaken {
-                    let txn = self.transaction.as_mut().expect("it has a snapshot");
                     attempt.retake_locks(txn).await?;
                 }
+                txn.forget_tables_after(tables);
                 self.take_snapshot().await?;
                 let plan = self.admitted_plan(statement, parameters).await?;
                 run(self, plan, &mut sink).await
             };
             outcome = Box::pin(again).await;
         }
-        (self.caller.has_lasting_effect).update(|has| has || had_lasting_effect);
         let txn = self.transaction.as_mut().expect("it has a snapshot");
         txn.release_savepoint(depth);
         sink.conclude(outcome).await

@@ -16,7 +16,7 @@ impl Caller {
         Ok(self.locks.unlock_all().await?)
     }
 
-    fn count_locks(&self) {
+    pub(in crate::execute) fn count_locks(&self) {
         (self.locks_charge.borrow_mut()).set(self.locks.count() * LOCK_BYTES);
     }
 }
@@ -55,9 +55,19 @@ impl Context<'_> {
             Advice::Lock | Advice::Try => {
                 let room = self.executor.memory.room_for_locks();
                 room.check(LOCK_BYTES, (locks.count() + 1) * LOCK_BYTES)?;
-                self.note(locks.lock(&txn, key, mode, if_held).await?)
+                let is_taken = locks.lock(&txn, key.clone(), mode, if_held).await?;
+                if is_taken {
+                    self.note_session_lock(key, mode, if_held);
+                }
+                is_taken
             }
-            Advice::Unlock => self.note(locks.unlock(key, mode).await?),
+            Advice::Unlock => {
+                let was_held = locks.unlock(key, mode).await?;
+                if was_held {
+                    self.caller.note_lasting_effect();
+                }
+                was_held
+            }
         };
         self.caller.count_locks();
         if call.advice == Advice::Unlock && !is_done {
@@ -72,13 +82,8 @@ impl Context<'_> {
 
     pub(super) async fn unlock_all(&self) -> Result<Value, Failure> {
         self.caller.unlock_all().await?;
-        self.note(true);
+        self.caller.note_lasting_effect();
         Ok(void())
-    }
-
-    fn note(&self, has_lasting_effect: bool) -> bool {
-        (self.caller.has_lasting_effect).update(|earlier| earlier || has_lasting_effect);
-        has_lasting_effect
     }
 }
 

@@ -215,7 +215,7 @@ impl Services<'_> {
             );
             return Err(SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, message).into());
         }
-        self.caller.has_lasting_effect.set(true);
+        self.caller.note_lasting_effect();
         (self
             .executor
             .coordinator

@@ -127,7 +127,7 @@ impl Reading {
                     Some(lock) => Box::pin(lock_rows(cx, read, parameters, some, lock)).await?,
                 };
                 if read.lock.is_none() || rows.contains(&None) {
-                    cx.note_read(read.purpose, some);
+                    cx.note_read(read.purpose, some)?;
                 }
                 self.pace.note(rows.len(), stored_bytes(&rows));
                 keys.nth(some.len() - 1);
@@ -146,7 +146,9 @@ impl Reading {
                 let Some(pages) = under_way.front_mut() else {
                     return Ok(None);
                 };
-                match pages.next().await? {
+                let page = pages.next().await?;
+                cx.count_notes()?;
+                match page {
                     Some(page) => return Ok(Some(page)),
                     None => under_way.pop_front(),
                 };
@@ -218,7 +220,7 @@ impl Source for Fetching {
             Rc::as_ptr(fetch).addr(),
             keys.iter().map(|key| Some(key.slot())),
         );
-        cx.note_read(fetch.purpose, &keys);
+        cx.note_read(fetch.purpose, &keys)?;
         let rows = cx.get(&keys).await?;
         self.pace.note(rows.len(), stored_bytes(&rows));
         let selected = select(cx, &fetch.selection, &rows, &self.parameters).await?;

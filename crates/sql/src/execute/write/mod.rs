@@ -107,7 +107,13 @@ impl Context<'_> {
         let judging = self.judging(&changes);
         let noted = self.keys_to_note(table, &changes);
         let written = self.txn().await.write(changes).await;
-        let written = written.map_err(|error| self.failure_in(table, error))?;
+        let written = match written.map_err(|error| self.failure_in(table, error)) {
+            Ok(written) => written,
+            Err(failure) => {
+                Box::pin(self.note_failed(judging, &failure)).await;
+                return Err(failure);
+            }
+        };
         self.note_overwritten(noted, &written)?;
         (self.caller.watches.borrow()).note_changes(self, watched, &written)?;
         if !judging.is_empty() {

@@ -183,6 +183,11 @@ impl<S: RowSink> Writer<'_, '_, S> {
             }
         }
         let answers = self.cx.send(self.table(), batch).await?;
+        if upsert.resolution.is_some() && self.cx.run.mixed.is_some() {
+            let won = (claimants.iter().zip(&answers)).filter(|it| *it.1 == Written::Inserted);
+            let keys = won.map(|((_, key), _)| key.clone()).collect();
+            self.cx.note_vacant(keys).await?;
+        }
         for ((proposal, key), answer) in claimants.into_iter().zip(answers) {
             match answer {
                 Written::Existing(found) => proposal.obstacle = Some(obstacle(key, Some(found))),

@@ -15,6 +15,8 @@ has not given up, and none of them, nor any data node that answers, may have a l
 A restored map's version skips to the operator's clock, in microseconds. Of two rivals the later is then the higher, and every node goes over to it. The clock only chooses between them.
 What the other side committed meanwhile is lost, as are the commits of any copy that `recover` gives up.
 
-**Test.** The last four stories of `crates/node/tests/stories/generations.rs`, with the planted bugs `await-a-lost-generation` and `restore-to-a-rivals-version`; and the first, with `overtake-unasked`.
+A restored map now also [leaps some generations](ax-stale-read-from-a-lost-generation.md), so that there is seldom one to overtake.
+
+**Test.** The last five stories of `crates/node/tests/stories/generations.rs`, with the planted bugs `await-a-lost-generation`, `restore-below-a-generation` and `restore-to-a-rivals-version`; and the first, with `overtake-unasked`.
 
 **Cost.** Transactions that are open when such a node returns fail with `40001`, and there are no timestamps for about a second. The map's log has two more commands.

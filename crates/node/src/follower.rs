@@ -8,8 +8,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use base::{Host, NodeId, ShardId};
+use placement::messages::Commits;
 use placement::{ClusterMap, ShardInfo, Stage};
-use replica::Replicas;
+use replica::{GroupSpec, Replicas};
 use shard::Shards;
 use storage::Log;
 
@@ -52,6 +53,7 @@ pub(crate) struct Follower {
     id: NodeId,
     replicas: Replicas,
     shards: Shards,
+    committed: Commits,
 }
 
 impl Follower {
@@ -67,6 +69,7 @@ impl Follower {
             id: placement.membership().node,
             replicas: replicas.clone(),
             shards,
+            committed: placement.committed(),
         };
         this.follow(&saved.get());
         let own_host = host.clone();
@@ -90,12 +93,19 @@ impl Follower {
         self.discard_the_unwanted(map);
         for shard in map.shards().iter().filter(|it| it.is_held_by(self.id)) {
             let is_first = map.has_laid_out(shard.id) || base::planted!("found-an-heir-afresh");
-            (self.shards).open(map.shard_group(shard), is_first.then_some(shard.slots));
+            (self.shards).open(self.spec(map, shard), is_first.then_some(shard.slots));
             self.replicas.aim(shard.id.into(), map.roster(shard));
         }
         let heirs = map.splits().iter().map(|split| &split.heir);
         for heir in heirs.filter(|heir| heir.is_held_by(self.id)) {
-            self.shards.open(map.shard_group(heir), None);
+            self.shards.open(self.spec(map, heir), None);
+        }
+    }
+
+    fn spec(&self, map: &ClusterMap, shard: &ShardInfo) -> GroupSpec {
+        GroupSpec {
+            committed: self.committed.get(&shard.id).copied(),
+            ..map.shard_group(shard)
         }
     }
 

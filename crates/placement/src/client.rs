@@ -8,7 +8,7 @@ use futures_util::future::select_ok;
 use rpc::{CallError, Links, Server};
 
 use crate::edition::{Edition, Update};
-use crate::messages::{AskMap, Heartbeat, JOIN_PATIENCE, Join, News, PATIENCE, Setback};
+use crate::messages::{AskMap, Commits, Heartbeat, JOIN_PATIENCE, Join, News, PATIENCE, Setback};
 use crate::{
     ClusterMap, ClusterStatus, Membership, NodeInfo, Refusal, Reporter, Role, Survey, Unavailable,
 };
@@ -29,6 +29,8 @@ struct State {
     links: Links,
     edition: SharedCell<Edition>,
     changed: Signal,
+    /// See [`Client::committed`].
+    committed: SharedCell<Commits>,
 }
 
 impl Client {
@@ -42,13 +44,13 @@ impl Client {
         membership: Option<Membership>,
     ) -> Result<Self, Refusal> {
         let (mut oracles, mut pause) = (seeds.to_vec(), EAGER_PAUSE);
-        let (id, map) = loop {
+        let (id, map, committed) = loop {
             let report = reporter.report();
             let join = Join { report, membership };
             match apply(links, &mut oracles, &mut pause, &join).await {
-                Ok((id, map)) => match superseding(links, reporter, &map).await {
+                Ok((id, map, committed)) => match superseding(links, reporter, &map).await {
                     Some(restored) => oracles = restored.oracles(),
-                    None => break (id, map),
+                    None => break (id, map, committed),
                 },
                 Err(Some(Setback::Refused(refusal))) => return Err(refusal),
                 Err(Some(setback)) => reporter.waiting(setback),
@@ -58,6 +60,7 @@ impl Client {
         };
         links.set_cluster(map.cluster());
         let client = Self::of(host, links, id, map);
+        *client.0.committed.borrow_mut() = committed;
         let this = client.clone();
         server.on_request(move |News { update }, responder| {
             this.absorb(update);
@@ -81,6 +84,7 @@ impl Client {
             links: links.clone(),
             edition: SharedCell::new(Edition::new(map)),
             changed: Signal::default(),
+            committed: SharedCell::new(Commits::new()),
         });
         let client = Rc::downgrade(&state);
         links.set_relays(move |peer| {
@@ -94,6 +98,11 @@ impl Client {
             cluster: self.map().cluster(),
             node: self.0.id,
         }
+    }
+
+    /// How far the map's leader knew the logs of this node's shards to be committed, when it joined.
+    pub fn committed(&self) -> Commits {
+        self.0.committed.borrow().clone()
     }
 
     /// The newest version that this node has seen.
@@ -275,7 +284,7 @@ async fn apply(
     oracles: &mut Vec<Address>,
     pause: &mut Duration,
     join: &Join,
-) -> Result<(NodeId, Rc<ClusterMap>), Option<Setback>> {
+) -> Result<(NodeId, Rc<ClusterMap>, Commits), Option<Setback>> {
     let mut best = None;
     for oracle in oracles.clone() {
         let reply = match links.to(&oracle).call(join, JOIN_PATIENCE).await {
@@ -288,7 +297,7 @@ async fn apply(
         oracles.splice(..0, reply.oracles);
         *pause = reply.spacing.max(*pause);
         match reply.outcome {
-            Ok(admitted) => return Ok(admitted),
+            Ok((id, map)) => return Ok((id, map, reply.committed)),
             // One oracle that has lost its disk must not make the cluster look unfounded.
             Err(Setback::NotFounded) => best = best.or(Some(Setback::NotFounded)),
             Err(Setback::NotLeader) => best = Some(Setback::NotLeader),

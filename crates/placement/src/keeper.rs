@@ -22,7 +22,7 @@ use self::door::Door;
 use self::herald::Audience;
 use self::leader::Leader;
 use self::machine::Machine;
-use self::roll::Roll;
+use self::roll::{Progress, Roll};
 use crate::edition::Edition;
 use crate::messages::{
     AskView, Divide, Heartbeat, HeartbeatReply, Join, JoinReply, LayOut, Setback, Stand, View,
@@ -47,6 +47,7 @@ struct State {
     founding: Cell<Founding>,
     leadership: RefCell<Option<Leadership>>,
     roll: RefCell<Roll>,
+    progress: RefCell<Progress>,
     door: Door,
     audience: Audience,
     /// Notified when the map changes or a heartbeat arrives.
@@ -70,6 +71,7 @@ impl Keeper {
             founding: Cell::new(Founding::Allowed),
             leadership: RefCell::default(),
             roll: RefCell::default(),
+            progress: RefCell::default(),
             door: Door::default(),
             audience: Audience::default(),
             news: Signal::default(),
@@ -172,7 +174,9 @@ impl State {
         if let Ok((id, map)) = &outcome {
             self.audience.note(*id, map.version());
         }
+        let progress = |(id, map): &(_, Rc<ClusterMap>)| self.progress.borrow().at(*id, map);
         JoinReply {
+            committed: outcome.as_ref().map(progress).unwrap_or_default(),
             oracles: self.oracles.borrow().clone(),
             spacing: self.roll.borrow().spacing(),
             outcome,
@@ -195,6 +199,7 @@ impl State {
         // Even a keeper that does not lead notes it, so that an operator can find the node with no
         // map to go by. But a node that has been removed may have a namesake by now.
         if !self.map()?.has_removed(beat.node) {
+            self.progress.borrow_mut().note(&beat.report);
             self.roll.borrow_mut().note(beat.report, self.host.now());
         }
         // A node that has missed a change of oracles may never have heard of the one that leads.

@@ -216,6 +216,7 @@ impl ClusterMap {
                 true => Founding::Allowed,
                 false => Founding::Over,
             },
+            committed: None,
         }
     }
 

@@ -1,9 +1,10 @@
 //! What nodes and operators ask of the map's keepers and of each other. All are safe to repeat.
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{Address, BootId, GroupId, NodeId, ShardId, SlotRange};
+use base::{Address, BootId, GroupId, NodeId, ShardId, SlotRange, Term};
 use replica::{Salvage, VouchError};
 use rpc::{Message, Method, Request};
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,9 @@ use crate::{ClusterMap, Membership, Refusal, Report, Standing};
 pub const PATIENCE: Duration = Duration::from_millis(600);
 /// Before it answers a [`Join`], the leader makes calls of its own.
 pub(crate) const JOIN_PATIENCE: Duration = Duration::from_secs(2);
+
+/// For each shard, the term and index of an entry that it has committed.
+pub type Commits = BTreeMap<ShardId, (Term, u64)>;
 
 /// Asks the map's leader for a place in the cluster.
 #[derive(Serialize, Deserialize)]
@@ -29,6 +33,8 @@ pub(crate) struct JoinReply {
     pub oracles: Vec<Address>,
     /// The least pause before the node asks again, which grows with the cluster.
     pub spacing: Duration,
+    /// Those of the node's shards, as far as this keeper has heard.
+    pub committed: Commits,
     pub outcome: Result<(NodeId, Rc<ClusterMap>), Setback>,
 }
 

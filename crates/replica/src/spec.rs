@@ -1,6 +1,6 @@
 //! What the owner of a group tells this crate: who its members are, and what its commands mean.
 
-use base::{Address, GroupId, NodeId};
+use base::{Address, GroupId, NodeId, Term};
 use serde::{Deserialize, Serialize};
 use storage::{Batch, DiskError, View};
 
@@ -36,6 +36,8 @@ pub struct GroupSpec {
     /// node. If the node has ever discarded the group, it is no older than the reason for that.
     pub roster: Roster,
     pub founding: Founding,
+    /// The term and index of an entry that the group was seen to have committed before this boot.
+    pub committed: Option<(Term, u64)>,
 }
 
 /// What a group's commands add up to.

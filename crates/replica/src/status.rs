@@ -51,6 +51,8 @@ pub enum Wait {
     Snapshot,
     /// Every replica is empty, though the group once held data.
     DataLost,
+    /// It is empty, and the one replica that is not lacks entries that were committed.
+    CommitsLost,
 }
 
 /// Why a node leads only those groups that no other member can.
@@ -92,7 +94,7 @@ pub enum VouchError {
     )]
     Incomplete,
     #[error(
-        "the replica's log ends before its disk was last wiped or damaged, or its group last changed members, and no voter that answers has the rest; bring back another member, or see `ledgerline recover`"
+        "the replica's log ends before a commit that the oracles know of, or before its disk was last wiped or damaged, or its group last changed members, and no voter that answers has the rest; bring back another member, or see `ledgerline recover`"
     )]
     Outdated,
 }
@@ -155,6 +157,9 @@ impl fmt::Display for Wait {
             Self::Snapshot => f.write_str("waits for a whole copy of the data from the leader"),
             Self::DataLost => {
                 f.write_str("waits because every replica is empty, though the group once held data")
+            }
+            Self::CommitsLost => {
+                f.write_str("is empty, and waits because the one copy that is left lacks commits")
             }
         }
     }

@@ -82,12 +82,14 @@ const STAGED_BUGS: &[&str] = &[
     "purge-on-the-serving-thread",
     "purge-while-a-shard-is-down",
     "queue-behind-the-next-keeper",
+    "refill-from-a-copy-that-is-behind",
     "refresh-with-lost-locks",
     "release-once-finish-is-logged",
     "relinquish-to-an-untold-heir",
     "resend-to-every-leader",
     "reserve-what-was-read",
     "restore-below-a-generation",
+    "restore-just-above-a-generation",
     "restore-to-a-rivals-version",
     "reuse-numbers-around-anothers",
     "salvage-and-await-the-lost",
@@ -123,16 +125,18 @@ const STAGED_BUGS: &[&str] = &[
     "turn-an-adder-out-of-its-row",
     "verify-only-what-is-stored",
     "verify-without-reading-at-the-commit",
+    "vouch-against-the-oracles",
     "vouch-for-a-half-refilled-disk",
     "yield-to-every-rival",
 ];
 
 /// The rare branches that need an operator who knows what is lost, a client that is no superuser, or
-/// two transactions that each define a table. A story stages each, and fails unless it is reached.
+/// two transactions that each change a table. A story stages each, and fails unless it is reached.
 const STAGED_BRANCHES: &[&str] = &[
     "replica: a last copy starts its group anew",
     "shard: a holder is evicted",
     "shard: an heir is sent its rows again",
+    "sql: a gate is taken away from its keeper",
     "txn: a wait for a table's writers is a deadlock",
 ];
 

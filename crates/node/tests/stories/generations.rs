@@ -4,7 +4,7 @@ use base::Generation;
 use futures_util::future::join;
 use placement::messages::AskReport;
 use rpc::{Label, Links, Method};
-use simhost::{Fate, Stream};
+use simhost::{Fate, Machine, Stream};
 use workload::connection::Connection;
 
 use crate::cluster::{A_WHILE, Cluster, DATA, ORACLES, everyone, integers, tell_catching};
@@ -173,37 +173,68 @@ fn a_node_with_word_of_a_generation_that_no_map_has_stops_no_timestamps() {
     });
 }
 
+/// Two oracles and the connection's coordinator are frozen with a map that no other node has seen.
+/// The last oracle restores its own, and a one is added to every row.
+async fn lose_a_generation(cluster: &Cluster<'_>) -> (Connection<Stream>, [Machine; 3]) {
+    fill(cluster).await;
+    let returning = cluster.connect_through("coordinator-2").await;
+    cluster.crash(&["oracle-3", "data-1", "data-3"]);
+    cluster.sim.sleep(A_WHILE / 5).await;
+    // Two evictions are logged, and no other node takes in the map that has them.
+    cluster.sim.network().intercept(|frame| {
+        let lost = [Method::Heartbeat, Method::MapNews, Method::Recover];
+        let is_lost = |it| matches!(it, Label::Request(method, _) if lost.contains(&method));
+        match frame.to != "coordinator-2" && rpc::labels(frame.bytes).any(is_lost) {
+            true => Fate::Lose,
+            false => Fate::Deliver,
+        }
+    });
+    let admin = cluster.admin();
+    let _either_way = (cluster.sim.host().timeout(A_WHILE, admin.recover(|_| true))).await;
+    let away = ["oracle-1", "oracle-2", "coordinator-2"].map(|it| cluster.machine(it));
+    away.iter().for_each(|it| it.pause());
+    cluster.crash(&["data-2", "coordinator-1"]);
+    cluster.sim.network().release();
+    cluster.start(&["oracle-3", "data-1", "data-2", "data-3"]);
+    cluster.sim.sleep(A_WHILE).await;
+    recover_through_the_last_oracle(cluster).await;
+    add_to_every_row(cluster).await;
+
+    (returning, away)
+}
+
 #[test]
 fn nodes_that_return_with_word_of_a_generation_whose_map_was_given_up_stop_no_timestamps() {
-    tell_catching(&["await-a-lost-generation"], async |cluster| {
-        fill(cluster).await;
-        let mut returning = cluster.connect_through("coordinator-2").await;
-        cluster.crash(&["oracle-3", "data-1", "data-3"]);
-        cluster.sim.sleep(A_WHILE / 5).await;
-        // Two evictions are logged, and no other node takes in the map that has them.
-        cluster.sim.network().intercept(|frame| {
-            let lost = [Method::Heartbeat, Method::MapNews, Method::Recover];
-            let is_lost = |it| matches!(it, Label::Request(method, _) if lost.contains(&method));
-            match frame.to != "coordinator-2" && rpc::labels(frame.bytes).any(is_lost) {
-                true => Fate::Lose,
-                false => Fate::Deliver,
-            }
-        });
-        let admin = cluster.admin();
-        let _either_way = (cluster.sim.host().timeout(A_WHILE, admin.recover(|_| true))).await;
-        let away = ["oracle-1", "oracle-2", "coordinator-2"].map(|it| cluster.machine(it));
-        away.iter().for_each(|it| it.pause());
-        cluster.crash(&["data-2", "coordinator-1"]);
-        cluster.sim.network().release();
-        cluster.start(&["oracle-3", "data-1", "data-2", "data-3"]);
-        cluster.sim.sleep(A_WHILE).await;
-        recover_through_the_last_oracle(cluster).await;
-        add_to_every_row(cluster).await;
-
+    tell_catching(&["restore-below-a-generation"], async |cluster| {
+        let (mut returning, away) = lose_a_generation(cluster).await;
         away.iter().for_each(|it| it.resume());
         cluster.sim.sleep(A_WHILE).await;
         add_to_every_row(cluster).await;
         assert_eq!(integers(&mut returning, COUNT).await, [20, 60]);
+    });
+}
+
+#[test]
+fn nor_do_they_read_old_rows_before_they_have_been_told() {
+    tell_catching(&["restore-just-above-a-generation"], async |cluster| {
+        let (mut returning, away) = lose_a_generation(cluster).await;
+        // The leads go to the one data node that their map has not evicted.
+        let evicted = ["data-1", "data-3"].map(|it| cluster.machine(it));
+        (cluster.sim.network()).isolate(&cluster.machine("oracle-3"), &evicted);
+        cluster.sim.sleep(A_WHILE / 4).await;
+        // The map's leader neither reaches them, nor hears from all of its oracles.
+        cluster.sim.network().intercept(|frame| {
+            let lost = [Method::Heartbeat, Method::MapNews, Method::View];
+            let is_lost = |it| matches!(it, Label::Request(method, _) if lost.contains(&method));
+            match rpc::labels(frame.bytes).any(is_lost) {
+                true => Fate::Lose,
+                false => Fate::Deliver,
+            }
+        });
+        isolate_two_oracles(cluster);
+        away.iter().for_each(|it| it.resume());
+        cluster.sim.sleep(A_WHILE / 10).await;
+        assert_eq!(integers(&mut returning, COUNT).await, [20, 40]);
     });
 }
 
@@ -255,7 +286,7 @@ fn of_two_sides_that_each_restored_the_map_one_serves_all_once_the_cut_heals() {
 
 #[test]
 fn so_does_one_that_restored_the_map_while_the_other_gave_up_its_data_nodes() {
-    tell_catching(&["await-a-lost-generation"], async |cluster| {
+    tell_catching(&["restore-below-a-generation"], async |cluster| {
         let first = ["oracle-1", "oracle-2", "data-1"];
         recover_on_both_sides(cluster, [&first, &["oracle-3", "data-2", "data-3"]]).await;
     });

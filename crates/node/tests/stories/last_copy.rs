@@ -145,6 +145,98 @@ fn a_replica_that_restarted_empty_is_refilled_from_the_last_copy() {
 }
 
 #[test]
+fn two_wiped_disks_refill_unasked_from_a_third_that_kept_up() {
+    tell(async |cluster| {
+        fill(cluster).await;
+        cluster.wipe(&DATA[..2]);
+        cluster.start(&DATA[..2]);
+        cluster.healthy().await;
+        assert_eq!(count(cluster).await, [20, 20]);
+    });
+}
+
+#[test]
+fn from_a_third_that_had_missed_commits_they_refill_only_on_an_order() {
+    for is_frozen in [false, true] {
+        tell_catching(
+            &["refill-from-a-copy-that-is-behind"],
+            async move |cluster| {
+                fill(cluster).await;
+                let third = cluster.machine("data-3");
+                leave_behind(cluster, "data-3", DATA);
+                match is_frozen {
+                    true => third.pause(),
+                    false => third.crash(),
+                }
+                cluster.settled().await;
+                add_to_every_row(cluster).await;
+                cluster.sim.sleep(A_WHILE / 20).await;
+                cluster.wipe(&DATA[..2]);
+                cluster.sim.network().heal();
+                cluster.start(&DATA[..2]);
+                match is_frozen {
+                    true => third.resume(),
+                    false => cluster.start(&["data-3"]),
+                }
+                let shards = cluster.settled().await.shards;
+                assert!(shards.iter().all(|it| it.group.leader.is_none()));
+                assert!(cluster.admin().vouch_for_all().await.is_err());
+
+                let plan = recover(cluster).await;
+                assert_eq!((plan.groups.len(), plan.evicted.len()), (shards.len(), 0));
+                add_to_every_row(cluster).await;
+                replace(cluster, &[]).await;
+                cluster.crash(&["data-3"]);
+                cluster.settled().await;
+                assert_eq!(count(cluster).await, [20, 40]);
+            },
+        );
+    }
+}
+
+#[test]
+fn one_of_the_two_disks_is_enough_if_it_turns_up_while_the_shard_waits() {
+    tell(async |cluster| {
+        fill(cluster).await;
+        cluster.crash(&["data-3"]);
+        cluster.settled().await;
+        add_to_every_row(cluster).await;
+        cluster.sim.sleep(A_WHILE / 20).await;
+        cluster.crash(&DATA[..2]);
+        let mislaid = cluster.machine("data-1").drive().copy();
+        cluster.wipe(&DATA[..2]);
+        cluster.start(&DATA);
+        cluster.settled().await;
+        cluster.crash(&["data-1"]);
+        cluster.machine("data-1").drive().restore(&mislaid);
+        cluster.start(&["data-1"]);
+        cluster.healthy().await;
+        assert_eq!(count(cluster).await, [20, 40]);
+    });
+}
+
+#[test]
+fn an_old_disk_is_not_vouched_for_if_the_oracles_know_better() {
+    tell_catching(&["vouch-against-the-oracles"], async |cluster| {
+        fill(cluster).await;
+        let old = cluster.machine("data-2").drive().copy();
+        cluster.crash(&["data-3"]);
+        cluster.settled().await;
+        add_to_every_row(cluster).await;
+        cluster.sim.sleep(A_WHILE / 20).await;
+        cluster.crash(&DATA[..2]);
+        cluster.machine("data-2").drive().restore(&old);
+        cluster.start(&DATA[1..]);
+        assert_eq!(advice(cluster).await, ["ledgerline recover"]);
+        assert!(cluster.admin().vouch("data-2").await.is_err());
+        assert!(cluster.admin().vouch_for_all().await.is_err());
+        cluster.start(&["data-1"]);
+        cluster.healthy().await;
+        assert_eq!(count(cluster).await, [20, 40]);
+    });
+}
+
+#[test]
 fn one_machine_of_three_is_enough_after_a_power_cut() {
     tell(async |cluster| {
         fill(cluster).await;

@@ -1,7 +1,7 @@
 //! Whether a group can have a leader again if the nodes that are down never come back.
 
 use base::{GroupId, NodeId, Term};
-use replica::{Remnant, ReplicaStatus, Role};
+use replica::{Remnant, ReplicaStatus, Role, Wait};
 
 use crate::{ClusterMap, NodeInfo, Report, Stage, Survey};
 
@@ -93,11 +93,13 @@ impl Survey {
         let is_unseated = |it: &Report| group.shard().is_none() && it.starting.is_none();
         let is_opening = |it: &Report| it.replica(group).is_none() && !is_unseated(it);
         let is_any_opening = up.iter().filter_map(|it| self.of(it)).any(is_opening);
+        let has_lost_commits =
+            (replicas.iter()).any(|(_, it)| it.waiting == Some(Wait::CommitsLost));
         let prognosis = if leader.is_some() {
             Prognosis::Led
         } else if is_any_opening || replicas.iter().any(|(_, it)| it.leader.is_some()) {
             Prognosis::Unclear
-        } else if down.is_empty() {
+        } else if down.is_empty() && !has_lost_commits {
             // With every member's answer, the restart rule finds the best copy by itself.
             Prognosis::Viable
         } else {

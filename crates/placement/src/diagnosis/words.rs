@@ -36,7 +36,7 @@ pub fn explain(members: &[Member], map: &ClusterMap) -> String {
         members.iter().filter(chosen).map(|it| it.name).collect()
     };
     let down = names(|member| member.report.is_none());
-    let lost = names(|member| member.wait() == Some(&Wait::DataLost));
+    let lost = names(|member| matches!(member.wait(), Some(Wait::DataLost | Wait::CommitsLost)));
 
     let mut text = troubles.join("; ") + ".";
     if !lost.is_empty() {
@@ -56,11 +56,11 @@ pub fn advise(finding: &Finding<'_>, is_widespread: bool, map: &ClusterMap) -> S
         _ => format!(" If {gone} are gone for good"),
     };
     match (finding.prognosis, &finding.doubted[..]) {
-        (Prognosis::LastCopy(_), _) if finding.down.is_empty() => {
-            " Run `ledgerline recover` to go on from its rows as they were at that split. \
-             That loses its commits since, and asks first."
-                .into()
-        }
+        (Prognosis::LastCopy(survivor), _) if finding.down.is_empty() => format!(
+            " Run `ledgerline recover` to go on from where the copy on {} had got to. \
+             That loses the shard's commits since, and asks first.",
+            map.node(survivor).name
+        ),
         (Prognosis::LastCopy(survivor), _) => format!(
             "{if_gone}, run `ledgerline recover` to go on from the one whole copy, on {}. \
              That may lose the latest commits, and asks first.",

@@ -1,16 +1,46 @@
-//! The nodes that a keeper has lately heard from. None of this is durable.
+//! The nodes that a keeper has lately heard from, and how far their shards have got. None of this is durable.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use base::Instant;
+use base::{Instant, NodeId};
+use replica::Role;
 
 use crate::admission::MAX_NODES;
 use crate::client::HEARTBEAT;
-use crate::{Profile, Report};
+use crate::messages::Commits;
+use crate::{ClusterMap, MAX_SHARDS, Profile, Report};
 
 /// Each node's part of the pause between heartbeats, so that a keeper hears at most 500 a second.
 const SPACING_PER_NODE: Duration = Duration::from_millis(2);
+
+/// Room for every shard, and for heirs that were abandoned.
+const MAX_MARKS: usize = 4 * MAX_SHARDS;
+
+/// The latest entry that each shard's leaders have been heard to have applied.
+#[derive(Default)]
+pub(super) struct Progress(Commits);
+
+impl Progress {
+    pub fn note(&mut self, report: &Report) {
+        // Only a leader that serves is sure to have applied an entry of the term that it names.
+        for replica in report.replicas.iter().filter(|it| it.role == Role::Leader) {
+            if let Some(shard) = replica.group.shard()
+                && (self.0.len() < MAX_MARKS || self.0.contains_key(&shard))
+            {
+                let entry = (replica.term, replica.applied);
+                let latest = self.0.entry(shard).or_insert(entry);
+                *latest = entry.max(*latest);
+            }
+        }
+    }
+
+    /// That of the shards which `node` holds.
+    pub fn at(&self, node: NodeId, map: &ClusterMap) -> Commits {
+        let held = map.groups().filter(|it| it.is_held_by(node));
+        (held.filter_map(|it| Some((it.id, *self.0.get(&it.id)?)))).collect()
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Roll(BTreeMap<Profile, (Instant, Report)>);

@@ -135,6 +135,7 @@ impl Council {
             id,
             roster,
             founding,
+            committed: None,
         }
     }
 

@@ -11,12 +11,14 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Change, ClusterMap, Standing};
-use crate::Refusal;
+use crate::{Refusal, Role};
 
 /// Far more versions than the last copy can have missed, of the map or of one shard's roster.
 const VERSIONS_LEAPT: u64 = 1_000_000;
 /// The same for nodes that joined, and for heirs.
 const IDS_LEAPT: u32 = 10_000;
+/// The most evictions that a restored map allows for having missed, since there are few generations.
+const MAX_GENERATIONS_LEAPT: usize = 16;
 /// More changes than a leader that has been deposed goes on to log.
 const MAX_LINEAGE: usize = 256;
 
@@ -40,6 +42,7 @@ impl Lineage {
 impl ClusterMap {
     /// What the last copy of the map must apply, given that this is the newest version to be found.
     /// Nodes may have `heard` of a generation whose map is lost, and would heed no oracle of an earlier one.
+    /// Those that are away may have heard of one more for each node, and must find themselves behind.
     ///
     /// The version skips to the `wall_clock` in microseconds. So if another oracle has restored the map
     /// unseen, the two share no version, and every node comes to prefer the same one.
@@ -51,7 +54,12 @@ impl ClusterMap {
     ) -> Vec<Vec<u8>> {
         let mut found = self.clone();
         if !base::planted!("restore-below-a-generation") {
-            found.count_generations_to(heard.0.into());
+            let evictable = self.members().filter(|it| it.role != Role::Coordinator);
+            let unheard = match base::planted!("restore-just-above-a-generation") {
+                true => 0,
+                false => evictable.count().min(MAX_GENERATIONS_LEAPT),
+            };
+            found.count_generations_to(usize::from(heard.max(self.generation()).0) + unheard);
         }
         let (from, to) = (Standing::Active, Standing::Evicted);
         let evictions = lost.map(|node| Change::Stand { node, from, to });
@@ -145,7 +153,7 @@ mod tests {
     use base::ClusterId;
 
     use super::*;
-    use crate::{Profile, Role};
+    use crate::Profile;
 
     fn with(mut map: ClusterMap, names: &[&str]) -> ClusterMap {
         for &name in names {

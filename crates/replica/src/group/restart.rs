@@ -26,6 +26,10 @@
 //! Nor can it speak for what was wiped. So a replica that began empty saves its floor, and after a
 //! restart the word counts only if its own log, or that of a voter which answers, has got so far.
 //! One that finds the end of its log destroyed has no such floor until all the others have answered.
+//!
+//! If two disks are wiped, the third's log is all that is reported, however far behind it is. Only
+//! someone outside the group can know better. Given such word, an empty replica goes on waiting, and
+//! two whose logs both lack a commit cannot be vouched for.
 
 use std::rc::Rc;
 
@@ -47,6 +51,8 @@ const SILENT_TICKS: u32 = 10;
 pub struct Recovery {
     /// The version of a roster that the group is known to have reached, unless it may be new.
     reached: Option<u64>,
+    /// See [`GroupSpec::committed`].
+    committed: Option<Position>,
     began_empty: bool,
     is_vouched_for: bool,
     stage: Stage,
@@ -64,6 +70,7 @@ impl Recovery {
     pub fn new(spec: &GroupSpec, last_index: u64) -> Self {
         Self {
             reached: (spec.founding == Founding::Over).then_some(spec.roster.version),
+            committed: (spec.committed).map(|(term, index)| Position { term, index }),
             began_empty: last_index == 0,
             is_vouched_for: false,
             stage: Stage::Asking,
@@ -220,6 +227,9 @@ impl Group {
     }
 
     pub(super) fn wait_for_answers(&self) -> Option<Wait> {
+        if self.is_last_copy_behind() {
+            return Some(Wait::CommitsLost);
+        }
         self.recovery.is_asking().then(|| {
             let mut nodes: Vec<_> = self.silent_witnesses().iter().map(|it| it.node).collect();
             if nodes.is_empty() {
@@ -310,6 +320,23 @@ impl Group {
         logged.map(|it| it.reached).max() >= told
     }
 
+    /// Whether all have answered, and the only log that is not empty is another's, and lacks commits.
+    fn is_last_copy_behind(&self) -> bool {
+        let may_have_forgotten = !self.recovery.is_over() && self.recovery.reached.is_some();
+        let mut logs = self
+            .reports()
+            .map(|(_, it)| it.last)
+            .filter(|it| *it > Position::ORIGIN);
+        may_have_forgotten
+            && self.last_position() == Position::ORIGIN
+            && logs
+                .next()
+                .is_some_and(|it| Some(it) < self.recovery.committed)
+            && logs.next().is_none()
+            && self.silent_witnesses().is_empty()
+            && !base::planted!("refill-from-a-copy-that-is-behind")
+    }
+
     fn weigh_reports(&mut self) {
         if self.recovery.is_over() {
             return;
@@ -322,8 +349,9 @@ impl Group {
                 self.send_question(witness.node);
             }
         }
-        let is_answered =
-            silent.is_empty() && self.is_history_in(self.latest_configurations().iter());
+        let is_answered = silent.is_empty()
+            && self.is_history_in(self.latest_configurations().iter())
+            && !self.is_last_copy_behind();
         let on_a_word = self.recovery.is_vouched_for.then(|| self.floor_on_a_word());
         let on_answers = is_answered.then(|| best_log(self.voters_reports().map(|(_, it)| it)));
         if let Some(floor) = on_a_word.flatten().or(on_answers) {
@@ -346,7 +374,12 @@ impl Group {
         let floor = best_log(reports());
         let is_made_up = floor.max(self.last_position()) >= self.log().owed()
             || base::planted!("vouch-for-a-half-refilled-disk");
-        (is_made_up && self.is_history_in(theirs.chain([&self.configuration]))).then_some(floor)
+        // Of two disks that are not old, one has every commit. One alone may just be behind.
+        let is_belied = reports().next().is_some()
+            && Some(floor.max(self.last_position())) < self.recovery.committed
+            && !base::planted!("vouch-against-the-oracles");
+        let has_history = self.is_history_in(theirs.chain([&self.configuration]));
+        (is_made_up && !is_belied && has_history).then_some(floor)
     }
 
     /// A learner's log could be the best and yet never lead, and none of it is committed alone.

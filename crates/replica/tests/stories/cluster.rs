@@ -127,6 +127,7 @@ impl Cluster {
             id: group,
             roster: self.roster(plan.reached, &plan.holders),
             founding: self.founding.get(),
+            committed: None,
         };
         let toy = Toy {
             group,

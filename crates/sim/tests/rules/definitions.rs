@@ -2,6 +2,8 @@
 
 use futures_lite::future::{or, zip};
 use node::Settings;
+use rpc::Method;
+use simhost::Fate;
 
 use crate::stage::*;
 
@@ -156,6 +158,50 @@ fn the_gate_of_a_dead_coordinator_is_taken_away_by_the_next_writer() {
         bank.within(5 * SECOND, writer.run(DEBIT)).await.unwrap();
         writer.run("COMMIT").await.unwrap();
         assert_eq!(bank.balances().await, [90, 100]);
+    });
+}
+
+#[test]
+fn a_change_fails_if_one_that_lost_its_locks_has_written_over_its_gate() {
+    tell(async |bank| {
+        let (frozen, running) = (&bank.cluster.coordinators[0], &bank.cluster.coordinators[1]);
+        let mut blocker = bank.holder("LOCK accounts").await;
+        let (mut earlier, mut keeper) = (bank.teller().await, bank.holder("SELECT 1").await);
+        earlier.run("BEGIN; SELECT 1").await.unwrap();
+        // The earlier is granted the table's definition while it is frozen, and then loses it.
+        let late = bank.stalled(SECOND, earlier.run("TRUNCATE accounts")).await;
+        frozen.pause();
+        blocker.run("ROLLBACK").await.unwrap();
+        bank.sim.sleep(5 * SECOND).await;
+
+        // The keeper commits its gate, open and then closed, and is slow to hear of the second.
+        let mut decisions = 0;
+        tap(&bank.cluster, running, move |passages| {
+            let is_decision = passages.contains(&Passage::Answered(Method::Decide));
+            decisions += usize::from(is_decision);
+            match is_decision && decisions > 1 {
+                true => Fate::Hold,
+                false => Fate::Deliver,
+            }
+        });
+        let change = bank
+            .stalled(100 * MILLISECOND, keeper.run(AT_MOST_100))
+            .await;
+        frozen.resume();
+        let late = bank.stalled(100 * MILLISECOND, late).await;
+        bank.cluster.network.release();
+        let (late, change) = zip(late, change).await;
+        assert_eq!([state(late), state(change)], ["40001", "40001"]);
+        let branch = "sql: a gate is taken away from its keeper";
+        assert!(base::probe::has_reached(branch));
+
+        // Neither has left a gate behind, nor made its change.
+        keeper.run("ROLLBACK").await.unwrap();
+        earlier.run("ROLLBACK").await.unwrap();
+        let transfer = earlier.transfer(&[(Alice, -10), (Bob, 10)]);
+        bank.within(SECOND, transfer).await.unwrap();
+        assert_eq!(state(keeper.run(AT_MOST_100).await), "23514");
+        assert_eq!(bank.balances().await, [90, 110]);
     });
 }
 

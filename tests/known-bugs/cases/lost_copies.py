@@ -1,0 +1,121 @@
+"""Several faults at once, which no node can tell from a safe case. journal/bugs/ax-losses-that-no-node-can-see.md."""
+
+import os
+import shutil
+import subprocess
+import time
+
+from rig import case, expect
+
+ORACLES = ["oracle-1", "oracle-2", "oracle-3"]
+
+
+def until_it_works(db, statement, coordinator=0, seconds=10):
+    """The statement's rows, or None if it has none or was refused throughout."""
+    deadline = time.time() + seconds
+    while time.time() < deadline:
+        session = db.session(coordinator)
+        if not session.error("SET statement_timeout = '2s'", "SELECT count(*) FROM t"):
+            return session(statement)
+        time.sleep(0.2)
+
+
+def fill(db):
+    db.session()("CREATE TABLE t (id int PRIMARY KEY, n int)", "INSERT INTO t SELECT g, 1 FROM generate_series(1, 20) g")
+    time.sleep(1)
+
+
+def commit_without_the_third(db):
+    db.kill("data-3")
+    until_it_works(db, "UPDATE t SET n = n + 1")
+
+
+def make_the_oracles_forget(db):
+    db.kill(*ORACLES)
+    for name in ORACLES:
+        db.restart(name)
+
+
+def expect_no_old_rows(db, coordinator=0):
+    rows = until_it_works(db, "SELECT sum(n) FROM t", coordinator)
+    expect(rows in (None, [(40,)]), f"the sum is {rows}, and 40 was acknowledged")
+
+
+@case("lost", control=False)
+def two_wiped_disks_do_not_refill_from_a_third_that_is_behind(db):
+    """They wait only if the map's leader remembers that the shard had got further."""
+    fill(db)
+    commit_without_the_third(db)
+    db.kill("data-1", "data-2", *ORACLES)
+    db.wipe("data-1")
+    db.wipe("data-2")
+    db.start()
+    expect_no_old_rows(db)
+
+
+@case("lost", control=False)
+def recover_loses_no_commit(db):
+    """The last copy does not have it."""
+    fill(db)
+    commit_without_the_third(db)
+    db.kill("data-1", "data-2")
+    db.restart("data-3")
+    db.command("recover", "--yes")
+    expect_no_old_rows(db)
+
+
+@case("lost", control=False)
+def vouch_refuses_an_old_disk(db):
+    """It does so only if the map's leader remembers that the shard had got further."""
+    fill(db)
+    with db.frozen("data-2"):
+        shutil.copytree(db.folder / "data-2", db.folder.parent / "old")
+    commit_without_the_third(db)
+    db.kill("data-1", "data-2")
+    make_the_oracles_forget(db)
+    db.wipe("data-2")
+    shutil.move(db.folder.parent / "old", db.folder / "data-2")
+    db.restart("data-2")
+    db.restart("data-3")
+    db.command("vouch", "--all")
+    expect_no_old_rows(db)
+
+
+@case("wrong", control=False)
+def nodes_that_recover_gave_up_give_no_old_rows(db):
+    """Their coordinator reaches no node that knows."""
+    fill(db)
+    lost = ["oracle-1", "oracle-2", "data-1", "data-2", "coordinator-2"]
+    ports = ", ".join(str(port) for node in db.nodes() if node["name"] in lost for port in node["ports"])
+    cut = f"table inet cut {{ chain in {{ type filter hook input priority 0; tcp dport {{ {ports} }} drop; }}; }}"
+    with db.frozen(*lost):
+        subprocess.run(["nft", cut], check=True)
+        time.sleep(2)
+        db.command("recover", "--yes")
+        until_it_works(db, "UPDATE t SET n = n + 1")
+        expect(until_it_works(db, "SELECT sum(n) FROM t") == [(40,)], "the setting up failed")
+        db.kill("oracle-3", "data-3", "coordinator-1")
+        subprocess.run(["nft", "delete table inet cut"], check=True)
+    expect_no_old_rows(db, coordinator=1)
+
+
+@case("hole", control=False)
+def init_from_an_old_backup_gives_the_authority_to_no_token(db):
+    """No oracle runs, and the backup has no file that says that the cluster is founded."""
+    oracles, backup = db.nodes("oracle"), db.folder.parent / "backup"
+    shutil.copytree(os.environ["LEDGERLINE_CREDENTIALS"], backup, ignore=shutil.ignore_patterns("founded"))
+    token = subprocess.run([db.binary, "token", "--credentials", backup], capture_output=True, text=True).stdout.strip()
+    db.kill(*ORACLES)
+    start = [db.binary, "start", "--role", "oracle", "--join", os.environ["LEDGERLINE_JOIN"]]
+    quiet = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
+    folders = {db.folder.parent / oracle["name"]: f"127.0.0.1:{oracle['ports'][0]}" for oracle in oracles}
+    impostors = [
+        subprocess.Popen([*start, "--dir", folder, "--listen", address], env={"LEDGERLINE_TOKEN": token}, **quiet)
+        for folder, address in folders.items()
+    ]
+    try:
+        subprocess.run([db.binary, "init", "--credentials", backup, "--wait", "5"], **quiet)
+    finally:
+        for impostor in impostors:
+            impostor.kill()
+    expect(not any((folder / "certs" / "authority.pem").exists() for folder in folders), "it was given authority.pem")

@@ -95,10 +95,12 @@ fn each_planted_bug_fails_the_story_that_is_about_it() {
             "compute-on-the-serving-thread",
             "finish-unwanted-jobs",
             "hear-of-no-generation",
+            "refill-from-a-copy-that-is-behind",
             "salvage-and-await-the-lost",
             "ship-nothing-among-pieces",
             "take-admission-on-trust",
             "testify-from-an-old-disk",
+            "vouch-against-the-oracles",
         ]
         .contains(bug)
     });

@@ -10,6 +10,12 @@ the lock, and is now [refused at its commit](c2-commit-checked-only-what-it-wrot
 
 **What was weighed.** To let the commit through would bring that wrong answer back. To have the `LOCK` wait, every coordinator would have to be asked
 for its open readers, and one that was cut off would hold the `LOCK` up or be failed all the same. That has not been built.
+Nor is it enough to let the commit through if the holder of the lock wrote nothing. An application may change a price, and then take the lock only to know that no order at the old price is still to come.
+
+**What was tried.** Every statement at READ COMMITTED took a shared lock on the definitions of the tables that it read, as in PostgreSQL (a few lines in `sql/src/catalog/admission.rs`).
+The case then passed, and so did those of the wrong answer. But a transaction of one point read took 1.6 ms where it had taken 0.5, in a debug build, and all readers of a table met at one key.
+Worse, a query then waited behind a `LOCK` or a migration, and those behind any idle reader, which [they never do](../../docs/compatibility.md) now. Three stories in `crates/sim/tests/waits/migrations.rs` hung for that.
+A transaction cannot know at its read whether it will go on to write, so the lock cannot be kept to those that need it. The change was taken out again.
 
 **Test.** `./dev known-bugs a_lock_on_a_table`.
 

@@ -9,12 +9,10 @@ So did 13 that had each overwritten 28 MB of their own rows under a savepoint. A
 copies that in one turn, and is silent for so long that the others may elect a leader without it.
 
 **Fix.** Less is left in memory. While a node's changed rows take more than 64 MiB, every transaction with more than 64 KiB of them
-spills. Journals cannot spill. So if a node holds more than 192 MiB in all when it hands over, each leader passes on the shortest
-journals, up to 32 MiB, and forgets the rest. Their transactions go on, and can commit or roll back whole.
+spills. At first a very full node forgot its longest journals as it handed over. Now [those spill too](bx-journal-forgotten-at-a-handover.md), and so do
+[small transactions, if there are thousands](bx-handover-of-many-small-transactions.md).
 
-**Test.** `spills::many_middling_transactions_leave_little_for_a_handover_to_log`;
-`spills::a_node_with_too_much_to_hand_over_forgets_the_longest_journals_and_fails_nobody`. On real processes both loads now commit, and
+**Test.** `spills::many_middling_transactions_leave_little_for_a_handover_to_log`. On real processes both loads now commit, and
 each node stops in under a second.
 
-**Cost.** Middling transactions spill sooner on a node that has many. A transaction whose journal was forgotten gets `54000` if it
-then rolls back to one of the savepoints that it had written under, as it already did at a node that was short of memory. That is [still open](bx-journal-forgotten-at-a-handover.md).
+**Cost.** Middling transactions spill sooner on a node that has many.

@@ -25,8 +25,6 @@ use crate::protocol::{Mode, Principals, Stay};
 use crate::verbs;
 use crate::versions::RowWrite;
 
-/// A node hands on all that it holds, unless that is this many times what its changed rows may take.
-const AMPLE_SHARES: usize = 3;
 /// An answer that was given this long ago, and not asked for again, has all but surely arrived.
 const ARRIVED_SWEEPS: u32 = 20;
 
@@ -66,7 +64,6 @@ impl Leader {
     /// Ends this leader's service, and leaves its successor what it needs to carry on unnoticed.
     pub fn bequeath(&self) {
         self.give_back_reserves();
-        self.shed_journals();
         self.shed_answers();
         let bequest = codec::encode(&self.bequest());
         let piece_bytes = self.node.settings.spill_bytes;
@@ -82,25 +79,6 @@ impl Leader {
             bequest_bytes: bequest.len(),
         }));
         self.end();
-    }
-
-    /// A node that copied too much in one turn would be taken for dead, and all of its transactions
-    /// would fail. Journals cannot spill, so the longest are forgotten: that fails only a later rewind.
-    fn shed_journals(&self) {
-        let settings = &self.node.settings;
-        if self.node.locked_bytes.get() <= AMPLE_SHARES * settings.max_unspilled_bytes {
-            return;
-        }
-        let mut participants = Vec::from_iter(self.locks.borrow().participants().cloned());
-        participants.sort_by_key(|it| (it.journal.borrow().content_bytes(), it.txn));
-        let mut total_bytes = 0;
-        for participant in participants {
-            let mut journal = participant.journal.borrow_mut();
-            total_bytes += journal.content_bytes();
-            if total_bytes > settings.max_note_bytes {
-                journal.forget();
-            }
-        }
     }
 
     /// The rows in a write's answer are kept only in case that was lost. If they come to much, those of

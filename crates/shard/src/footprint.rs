@@ -9,8 +9,10 @@ use value::{SqlError, SqlState};
 use crate::shards::DataNode;
 use crate::versions::RowWrite;
 
-/// A transaction no larger than this never has to make room for others.
-const SMALL_BYTES: usize = 64 << 10;
+/// A transaction no larger than this makes room for others only among very many of its like.
+pub const SMALL_BYTES: usize = 64 << 10;
+/// One no larger than this never does.
+pub const TINY_BYTES: usize = 4 << 10;
 /// Only very wide rows make a transaction this large before it has spilled.
 const WIDE_BYTES: usize = 2 << 20;
 /// About what a lock costs in memory, beyond its key and its rows.
@@ -31,6 +33,8 @@ pub fn pins_cost(count: usize, key_bytes: usize) -> usize {
 pub struct Footprint {
     bytes: Cell<usize>,
     node_bytes: OnceCell<Rc<Cell<usize>>>,
+    /// The node's total of those that are small, towards which it counts while it is.
+    small_bytes: OnceCell<Rc<Cell<usize>>>,
     /// The node's total of unspilled rows, if it counts towards that too.
     unspilled_bytes: Option<OnceCell<Rc<Cell<usize>>>>,
 }
@@ -41,6 +45,7 @@ impl Footprint {
         Self {
             bytes: Cell::default(),
             node_bytes: OnceCell::new(),
+            small_bytes: OnceCell::new(),
             unspilled_bytes: Some(OnceCell::new()),
         }
     }
@@ -56,7 +61,16 @@ impl Footprint {
             let total = total.get_or_init(|| node.unspilled_bytes.clone());
             total.update(|held| held + bytes);
         }
-        self.bytes.update(|held| held + bytes);
+        self.small_bytes.get_or_init(|| node.small_bytes.clone());
+        self.resize(self.bytes.get() + bytes);
+    }
+
+    fn resize(&self, bytes: usize) {
+        let if_small = |bytes| if bytes <= SMALL_BYTES { bytes } else { 0 };
+        let before = self.bytes.replace(bytes);
+        if let Some(total) = self.small_bytes.get() {
+            total.update(|held| held - if_small(before) + if_small(bytes));
+        }
     }
 
     pub fn is_small(&self) -> bool {
@@ -82,7 +96,8 @@ impl Footprint {
     }
 
     pub fn clear(&self) {
-        let bytes = self.bytes.take();
+        let bytes = self.bytes.get();
+        self.resize(0);
         let totals = self.unspilled_bytes.iter().chain([&self.node_bytes]);
         for total in totals.filter_map(OnceCell::get) {
             total.update(|held| held - bytes);

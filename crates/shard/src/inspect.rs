@@ -6,6 +6,7 @@ use base::{GroupId, HashMap, Key, KeySpan, SlotRange, TableId, Timestamp};
 use bytes::Bytes;
 use storage::{DiskError, Space, View};
 
+use crate::journal;
 use crate::locks;
 use crate::machine::{self, Replicated};
 use crate::spill;
@@ -69,6 +70,7 @@ pub fn is_history((space, key, value): &Record) -> bool {
         Space::State => {
             machine::decision_of(key).is_some()
                 || locks::fingerprint_of(key).is_some()
+                || journal::notes_of(key).is_some()
                 || spill::commit_in(key, value).is_some()
         }
         Space::Local => false,

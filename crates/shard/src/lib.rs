@@ -76,6 +76,7 @@ pub struct Settings {
     /// or sooner, unless it is small, while all of a node's locked rows take more than this,
     pub max_locked_bytes: usize,
     /// or its changed rows more than this. A node that is stopping must log those within seconds.
+    /// So journals spill too while all that is locked takes more, and small transactions do if they alone do.
     pub max_unspilled_bytes: usize,
     /// Beyond this much its pins are blanketed, or its journal is forgotten.
     pub max_note_bytes: usize,

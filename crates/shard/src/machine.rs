@@ -21,6 +21,7 @@ pub use self::custody::{Custody, item_kept_for};
 pub use self::estate::Estate;
 use crate::bequest::Bequest;
 use crate::history::Bounds;
+use crate::journal;
 use crate::locks::{Lot, Pins};
 use crate::protocol::Outcome;
 use crate::spill::{Spills, Undo};
@@ -36,6 +37,7 @@ const HOLDING: u8 = b's';
 const KEPT_ITEM: u8 = b'i';
 const LAST_COMMIT: u8 = b'c';
 const LEASE: u8 = b'l';
+pub const NOTES: u8 = b'n';
 const PART: u8 = b'p';
 const PIECE: u8 = b'w';
 const PURGE: u8 = b'g';
@@ -84,6 +86,8 @@ pub enum Command {
         bytes: usize,
     },
     ForgetPieces,
+    /// Followed by the notes of the [`journal::Lot`] that has this name.
+    Notes(TxnId, u64),
 }
 
 /// Finishes a part that is a committed addition, by writing the version that it comes to.
@@ -348,6 +352,10 @@ impl Replicated {
             }
             Command::Spill(txn) => self.spill(txn, &codec::decode::<Vec<_>>(command)?, batch),
             Command::Fingerprints => codec::decode::<Lot>(command)?.apply(group, batch),
+            Command::Notes(txn, name) => {
+                let key = journal::lot_key(txn, name);
+                batch.put(group, Space::State, &[&key], &[command]);
+            }
             Command::Undo(undo) => self.undo(undo, batch),
             Command::Split(step) => self.apply_step(step, batch)?,
         }

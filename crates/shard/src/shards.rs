@@ -51,6 +51,8 @@ pub struct DataNode {
     pub locked_bytes: Rc<Cell<usize>>,
     /// The part of that sum which is changed rows.
     pub unspilled_bytes: Rc<Cell<usize>>,
+    /// And the part that small transactions hold.
+    pub small_bytes: Rc<Cell<usize>>,
     pub bulk_lane: BulkLane,
     /// For transactions that are not small, but too small to have spilled. No wide row delays them here.
     pub prepare_lane: BulkLane,
@@ -88,6 +90,7 @@ impl Shards {
             graves: Graves::default(),
             locked_bytes: Rc::default(),
             unspilled_bytes: Rc::default(),
+            small_bytes: Rc::default(),
             bulk_lane: BulkLane::new(host),
             prepare_lane: BulkLane::new(host),
             wide_rows: WideRows::default(),

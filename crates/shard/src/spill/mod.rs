@@ -12,6 +12,7 @@
 //! At READ COMMITTED the version that a spill replaces may be newer than the spill's stamp.
 
 mod lane;
+mod notes;
 mod pieces;
 mod pins;
 mod sight;

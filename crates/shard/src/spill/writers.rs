@@ -6,7 +6,7 @@ use std::rc::Rc;
 use base::{HashSet, Key, TxnId, codec};
 
 use super::lane::Room;
-use crate::footprint::pins_cost;
+use crate::footprint::{SMALL_BYTES, TINY_BYTES, pins_cost};
 use crate::leader::Leader;
 use crate::machine::Command;
 use crate::participant::Participant;
@@ -46,6 +46,7 @@ impl Leader {
             Footing::Snapshot | Footing::Peek | Footing::Newest => {
                 footprint.check_room(&self.node)?;
                 self.bound_notes(participant);
+                self.spill_notes(participant, SMALL_BYTES).await?;
                 if self.must_spill_fingerprints(participant) {
                     Box::pin(self.spill_fingerprints(participant)).await?;
                 }
@@ -54,36 +55,64 @@ impl Leader {
         }
     }
 
-    fn bound_notes(&self, participant: &Rc<Participant>) {
-        let pin_bytes = {
-            let pinned = participant.pinned.borrow();
-            pins_cost(pinned.keys().len(), pinned.key_bytes())
-        };
-        let (mut journal, footprint) = (
-            participant.journal.borrow_mut(),
-            &participant.notes_footprint,
-        );
+    /// Whether the participant is one of so many small ones that a handover could not log them all.
+    pub fn must_leave_little(&self, participant: &Participant, footing: Footing) -> bool {
+        self.node.small_bytes.get() > self.node.settings.max_unspilled_bytes
+            && !matches!(footing, Footing::Blind | Footing::Standing)
+            && (participant.footprint.bytes()).max(participant.journal.borrow().bytes())
+                > TINY_BYTES
+            && !base::planted!("spill-nothing-small")
+    }
+
+    /// Is called as a write ends, and not after each change, so that it costs few rounds of the log.
+    pub async fn leave_little(
+        self: &Rc<Self>,
+        participant: &Rc<Participant>,
+    ) -> Result<(), Refusal> {
+        self.spill_notes(participant, TINY_BYTES).await?;
+        match participant.footprint.bytes() > TINY_BYTES {
+            true => self.spill_in_turn(participant).await,
+            false => Ok(()),
+        }
+    }
+
+    /// Returns what its pins take.
+    pub(super) fn count_notes(&self, participant: &Participant) -> usize {
+        let (pinned, footprint) = (participant.pinned.borrow(), &participant.notes_footprint);
+        let pin_bytes = pins_cost(pinned.keys().len(), pinned.key_bytes());
         footprint.clear();
-        footprint.grow(&self.node, pin_bytes + journal.bytes());
-        if !footprint.is_too_large(&self.node, self.node.settings.max_note_bytes) {
+        footprint.grow(&self.node, pin_bytes + participant.journal.borrow().bytes());
+        pin_bytes
+    }
+
+    fn bound_notes(&self, participant: &Rc<Participant>) {
+        let pin_bytes = self.count_notes(participant);
+        let mut journal = participant.journal.borrow_mut();
+        let room_bytes =
+            (self.node.settings.max_note_bytes).saturating_sub(journal.spilled_bytes());
+        if !(participant.notes_footprint).is_too_large(&self.node, room_bytes) {
             return;
         }
-        if pin_bytes <= journal.bytes() {
+        if pin_bytes <= journal.bytes() + journal.spilled_bytes() {
             return journal.forget();
         }
         self.locks.borrow_mut().blanket_pins(participant);
         self.count_fingerprints(participant);
     }
 
-    /// One lot gathers while the last is on its way, and no more, so a writer goes no faster than
-    /// the log.
     pub async fn spill_if_large(
         self: &Rc<Self>,
         participant: &Rc<Participant>,
     ) -> Result<(), Refusal> {
-        if !self.must_spill(participant) {
-            return Ok(());
+        match self.must_spill(participant) {
+            true => self.spill_in_turn(participant).await,
+            false => Ok(()),
         }
+    }
+
+    /// One lot gathers while the last is on its way, and no more, so a writer goes no faster than
+    /// the log.
+    async fn spill_in_turn(self: &Rc<Self>, participant: &Rc<Participant>) -> Result<(), Refusal> {
         if participant.keys.borrow().is_empty() {
             // A rewind has taken its rows back, and a spill of none could not be undone.
             participant.footprint.clear();

@@ -12,18 +12,20 @@ use storage::{Change, DiskError, Space, View};
 
 use super::parcel::Item;
 use crate::protocol::Route;
-use crate::{Settings, locks, machine, spill, versions};
+use crate::{Settings, journal, locks, machine, spill, versions};
 
 /// One parcel is on its way at a time, so this bounds the rate of writes that a copy keeps up with.
 const MAX_LOTS_IN_PARCEL: usize = 8;
 
-/// Whether the heir of `slots` needs a key. Decisions, fingerprints and the records of spills name no
-/// slot, so both halves keep them all. The rest of `Space::State` is handed on from memory, at the cut.
+/// Whether the heir of `slots` needs a key. Decisions, fingerprints, lots of notes and the records of
+/// spills name no slot, so both halves keep them all. The rest of `Space::State` is handed on from
+/// memory, at the cut.
 fn is_owed(slots: SlotRange, space: Space, key: &[u8]) -> bool {
     match versions::slot_of(space, key) {
         Some(slot) => slots.contains(slot),
         None if spill::record_of(key).is_some() => true,
         None if locks::fingerprint_of(key).is_some() => true,
+        None if journal::notes_of(key).is_some() => true,
         None => machine::decision_of(key).is_some() && !base::planted!("split-without-decisions"),
     }
 }

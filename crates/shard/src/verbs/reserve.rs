@@ -14,7 +14,7 @@ use super::claim::Claim;
 use super::write::{IfLocked, Writer};
 use crate::footprint::row_cost;
 use crate::locks::{Adder, Adding};
-use crate::protocol::{Change, Footing, OnConflict, Refusal, Written};
+use crate::protocol::{Change, Footing, OnConflict, Refusal, Savepoint, Written};
 use crate::versions::RowWrite;
 
 /// A transaction's further additions at one shard lock their rows, and so can be spilled.
@@ -112,6 +112,8 @@ impl Writer<'_> {
             leader.locks.borrow_mut().close_tally(key);
             return Err(Refusal::Conflict(key.clone()));
         }
+        // The notes on its additions are about to change.
+        while leader.recall_notes(participant, Savepoint::START)? {}
         let mut row = latest.row.clone().ok_or(Refusal::LocksLost)?;
         let (is_newer, mut locks) = (self.is_after_snapshot(&latest), leader.locks.borrow_mut());
         let mut sums = Vec::new();

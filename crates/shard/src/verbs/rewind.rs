@@ -92,7 +92,12 @@ async fn retrace(
         leader.spill_if_large(participant).await?;
         let notes = participant.journal.borrow().since(to, ROWS_IN_A_TURN);
         if notes.is_empty() {
-            return Ok(());
+            if !leader.recall_notes(participant, to)? {
+                return Ok(());
+            }
+            leader.node.host.give_way().await;
+            participant.check_writing()?;
+            continue;
         }
         leader.await_spill(participant).await?;
         let (mut count, mut unwritten) = (0, BTreeSet::new());

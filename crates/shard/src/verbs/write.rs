@@ -251,6 +251,9 @@ impl Writer<'_> {
                 participant.check_writing()?;
             }
         }
+        if leader.must_leave_little(participant, self.footing) {
+            Box::pin(leader.leave_little(participant)).await?;
+        }
         Ok(())
     }
 }

@@ -211,31 +211,116 @@ fn many_middling_transactions_leave_little_for_a_handover_to_log() {
     }
 }
 
+/// How much is sent while Bob's shard is handed over.
+async fn bytes_to_hand_over(bank: &Bank<'_>) -> usize {
+    bank.sim.sleep(SECOND).await;
+    let sent_bytes = Rc::new(Cell::new(0));
+    let counter = sent_bytes.clone();
+    bank.cluster.network.intercept(move |frame| {
+        counter.update(|bytes| bytes + frame.bytes.len());
+        Fate::Deliver
+    });
+    bank.hand_over(bank.group(Bob)).await;
+    sent_bytes.get()
+}
+
 #[test]
-fn a_node_with_too_much_to_hand_over_forgets_the_longest_journals_and_fails_nobody() {
+fn very_many_small_transactions_leave_little_for_a_handover_to_log() {
     let mut settings = Settings::default();
     settings.shard.max_unspilled_bytes = 100_000;
-    settings.shard.max_note_bytes = 500_000;
-    tell_with(settings, &[], async |bank| {
+    tell_with(settings, &["spill-nothing-small"], async |bank| {
         let table = "CREATE TABLE t (tenant bigint, id int, body text, PRIMARY KEY (tenant, id))";
         bank.teller().await.run(table).await.unwrap();
         let mut writers = Vec::new();
-        for (first, width) in [(100, 100), (200, 20_000), (300, 21_000), (400, 22_000)] {
-            let ids = format!("generate_series({first}, {first} + 19)");
-            let twice = format!(
-                "INSERT INTO t SELECT bob, {ids}, repeat('a', {width}); SAVEPOINT s; \
-                 UPDATE t SET body = '' WHERE id / 100 * 100 = {first}"
-            );
-            writers.push(bank.holder(&twice).await);
+        for id in 0..40 {
+            let mut work = format!("INSERT INTO t VALUES (bob, {id}, repeat('a', 50000))");
+            if id % 2 == 0 {
+                work += &format!("; SAVEPOINT s; UPDATE t SET body = '' WHERE id = {id}");
+            }
+            writers.push(bank.holder(&work).await);
         }
-        bank.hand_over(bank.group(Bob)).await;
-        assert_eq!(state(writers[3].run("ROLLBACK TO s").await), "54000");
-        writers[2].run("COMMIT").await.unwrap();
-        for writer in &mut writers[..2] {
-            writer.run("ROLLBACK TO s; COMMIT").await.unwrap();
+        let sent_bytes = bytes_to_hand_over(bank).await;
+        assert!(sent_bytes < 700_000, "{sent_bytes}");
+        for writer in writers.iter_mut().step_by(4) {
+            writer.run("ROLLBACK TO s").await.unwrap();
+        }
+        for writer in &mut writers {
+            writer.run("COMMIT").await.unwrap();
         }
         let counts = "SELECT count(*), count(*) FILTER (WHERE body = '') FROM t";
-        assert_eq!(writers[0].run(counts).await.unwrap().integers(), [[60, 20]]);
+        assert_eq!(writers[0].run(counts).await.unwrap().integers(), [[40, 10]]);
+    });
+}
+
+#[test]
+fn a_node_with_too_much_to_hand_over_has_spilled_its_journals_and_every_savepoint_is_kept() {
+    let mut settings = Settings::default();
+    settings.shard.max_unspilled_bytes = 100_000;
+    settings.shard.max_note_bytes = 500_000;
+    tell_with(settings, &["keep-every-note-in-memory"], async |bank| {
+        let table = "CREATE TABLE t (tenant bigint, id int, body text, PRIMARY KEY (tenant, id))";
+        bank.teller().await.run(table).await.unwrap();
+        let mut writers = Vec::new();
+        for first in [100, 200, 300, 400] {
+            let ids = format!("generate_series({first}, {first} + 19)");
+            let own = format!("WHERE id / 100 * 100 = {first}");
+            let thrice = format!(
+                "INSERT INTO t SELECT bob, {ids}, repeat('a', 11000); \
+                 SAVEPOINT outer_one; UPDATE t SET body = repeat('b', 11000) {own}; \
+                 SAVEPOINT inner_one; UPDATE t SET body = 'c' {own}"
+            );
+            writers.push(bank.holder(&thrice).await);
+        }
+        let sent_bytes = bytes_to_hand_over(bank).await;
+        assert!(sent_bytes < 1_500_000, "{sent_bytes}");
+        let ends = [
+            "ROLLBACK TO outer_one",
+            "ROLLBACK TO inner_one; ROLLBACK TO outer_one",
+            "ROLLBACK TO inner_one",
+            "RELEASE outer_one; SAVEPOINT s; DELETE FROM t WHERE id >= 400; ROLLBACK TO s",
+        ];
+        for (writer, end) in writers.iter_mut().zip(ends) {
+            writer.run(&format!("{end}; COMMIT")).await.unwrap();
+        }
+        let counts = "SELECT id / 100, ascii(body), count(*) FROM t GROUP BY 1, 2 ORDER BY 1";
+        assert_eq!(
+            writers[0].run(counts).await.unwrap().integers(),
+            [[1, 97, 20], [2, 97, 20], [3, 98, 20], [4, 99, 20]]
+        );
+    });
+}
+
+#[test]
+fn a_spilled_note_on_an_addition_follows_it_when_it_becomes_a_write() {
+    let mut settings = Settings::default();
+    settings.shard.max_unspilled_bytes = 1;
+    tell_with(settings, &[], async |bank| {
+        let schema = "ALTER TABLE accounts ALTER balance SET (reservable = true); \
+                      CREATE TABLE t (tenant bigint, id int, PRIMARY KEY (tenant, id)); \
+                      INSERT INTO t SELECT bob, generate_series(1, 100)";
+        bank.teller().await.run(schema).await.unwrap();
+        let add = "UPDATE accounts SET balance = balance + 1 WHERE id = bob";
+        let work = format!(
+            "{add}; SAVEPOINT s; {add}; SELECT FROM t FOR SHARE; \
+             UPDATE accounts SET balance = 0 WHERE id = bob; ROLLBACK TO s; COMMIT"
+        );
+        bank.holder(&work).await;
+        assert_eq!(bank.balances().await, [100, 101]);
+    });
+}
+
+#[test]
+fn a_journal_that_has_spilled_is_still_bounded() {
+    let mut settings = Settings::default();
+    settings.shard.max_unspilled_bytes = 1;
+    settings.shard.max_note_bytes = 300_000;
+    tell_with(settings, &[], async |bank| {
+        let table = "CREATE TABLE t (tenant bigint, id int, body text, PRIMARY KEY (tenant, id))";
+        bank.teller().await.run(table).await.unwrap();
+        let twice = "INSERT INTO t SELECT bob, generate_series(1, 40), repeat('a', 11000); \
+                     SAVEPOINT s; UPDATE t SET body = ''";
+        let mut writer = bank.holder(twice).await;
+        assert_eq!(state(writer.run("ROLLBACK TO s").await), "54000");
     });
 }
 

@@ -77,3 +77,29 @@ fn each_half_keeps_just_the_locks_whose_hashes_have_spilled_and_those_go_in_the_
         assert_eq!(halves.map(count_history), [0, 0]);
     });
 }
+
+#[test]
+fn each_half_takes_back_its_own_rows_by_notes_that_have_spilled_and_those_go_in_the_end() {
+    let mut settings = Settings::default();
+    settings.shard.max_unspilled_bytes = 1;
+    settings.history.retention = SECOND;
+    tell_with(settings, &[], async |bank| {
+        let (halves, mut teller) = (bank.halves(), bank.teller().await);
+        let table = "CREATE TABLE t (id int PRIMARY KEY, body text)";
+        teller.run(table).await.unwrap();
+        let twice = "INSERT INTO t SELECT generate_series(1, 300), repeat('a', 2000); \
+                     SAVEPOINT s; UPDATE t SET body = ''";
+        let mut holder = bank.holder(twice).await;
+        bank.pass_ages().await;
+        bank.split_off(halves[1]).await;
+        holder.run("ROLLBACK TO s; COMMIT").await.unwrap();
+        let sums = teller.run("SELECT count(*), sum(length(body)) FROM t");
+        assert_eq!(sums.await.unwrap().integers(), [[300, 600_000]]);
+        bank.pass_ages().await;
+        for account in halves {
+            let store = bank.leader(account).drive().inspect();
+            let records = shard::inspect::records(&*store, bank.group(account)).unwrap();
+            assert!(!records.iter().any(shard::inspect::is_history));
+        }
+    });
+}

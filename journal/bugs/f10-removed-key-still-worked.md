@@ -9,8 +9,8 @@ Status: mended
 
 **Fix.** The map records the key with which each data node and coordinator joins, and bars it when the node is removed. A node
 checks every frame's sender against that list, at both ends of a connection, and relays for nobody until it has one. No oracle
-renews a barred key, and no renewal changes a key (F11). An oracle holds the authority, so only replacing that shuts out whoever
-has its folder.
+renews a barred key, and no renewal changes a key (F11). [An oracle's key](fx-removed-oracles-key.md) is now barred too. But only replacing the authority shuts out whoever
+has a copy of that.
 
 **Test.** `security::nodes::a_removed_nodes_key_opens_no_port_and_is_not_renewed`.
 

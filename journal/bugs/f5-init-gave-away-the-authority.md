@@ -10,7 +10,7 @@ Status: mended
 **Fix.** It asks first, and enrols nobody if any oracle knows of a cluster. Since all the true oracles may be down, it also leaves
 a file `founded` in the operator's folder, and heeds that. And since the folder may be a backup from before that, a plain token that is made once the file
 exists says so, and `init` gives its holder nothing. Only the tokens that were made for the founding, which last a day, or from such a backup, can still earn the authority
-that way: with every oracle silent, nothing tells that run of `init` from the first.
+that way, and [only at every oracle's address at once](fx-init-trusted-a-lone-oracle.md).
 
 **Test.** `security::joining::init_gives_no_plain_token_the_authority_of_a_founded_cluster`.
 

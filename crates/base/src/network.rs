@@ -21,6 +21,11 @@ pub trait Network {
         Limits::default()
     }
 
+    /// Whether this process shows its peers a key.
+    fn has_key(&self) -> bool {
+        false
+    }
+
     /// Says, for the whole process, which keys are [barred](Incoming::is_barred) as of this version
     /// of the cluster map. An older version than the last is ignored.
     fn bar(&self, _version: u64, _keys: Vec<KeyId>) {}

@@ -90,22 +90,38 @@ async fn apply(
     Err(reasons.join("; "))
 }
 
-/// Gives a founding oracle its certificate and the authority, unless it has them. Returns the
-/// oracles that it names, if it was waiting.
+/// The tokens for which a founding oracle is given the authority.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Honoured {
+    OraclesTokens,
+    AllTokens,
+}
+
+impl Honoured {
+    pub fn includes(self, shown: Kind) -> bool {
+        shown == Kind::OracleJoiner || (shown == Kind::Joiner && self == Self::AllTokens)
+    }
+}
+
+/// Gives a founding oracle its certificate and the authority, if it is waiting with a token that is
+/// `honoured`. Returns what it has shown, and the oracles that it names if that is a token.
 pub async fn bootstrap(
     oracle: &Address,
     operator: &OperatorFolder,
     credentials: &Credentials,
-) -> io::Result<Vec<Address>> {
+    honoured: Honoured,
+) -> io::Result<(Kind, Vec<Address>)> {
     let exchange = async {
         let socket = sockets::dial(oracle).await?;
-        match credentials.call(socket, Purpose::Bootstrap).await? {
-            (_, Kind::Node) => Ok(Vec::new()),
-            (mut stream, _) => enrolment::bootstrap(&mut stream, operator).await,
+        let (mut stream, shown) = credentials.call(socket, Purpose::Bootstrap).await?;
+        if shown == Kind::Node {
+            return Ok((shown, Vec::new()));
         }
+        let operator = honoured.includes(shown).then_some(operator);
+        let named = enrolment::bootstrap(&mut stream, operator).await?;
+        Ok((shown, named.iter().map(|it| it.as_str().into()).collect()))
     };
-    let named = timeout(TIMEOUT, exchange).await??;
-    Ok(named.iter().map(|it| it.as_str().into()).collect())
+    timeout(TIMEOUT, exchange).await?
 }
 
 /// Renews the node's certificate whenever it is due, and takes up its files whenever they change.

@@ -187,6 +187,10 @@ impl Network for Machine {
         }
     }
 
+    fn has_key(&self) -> bool {
+        self.credentials.is_some()
+    }
+
     fn bar(&self, version: u64, keys: Vec<KeyId>) {
         if let Some(credentials) = &self.credentials {
             credentials.bar(version, keys.into_iter().map(|key| key.0).collect());

@@ -9,8 +9,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::bail;
 use base::{Address, Host};
+use host::enrolment::Honoured;
 use node::{Admin, InitError, InitOptions};
-use tls::{Credentials, Kind, OperatorFolder, TOKEN_LIFETIME, files};
+use tls::{Kind, OperatorFolder, TOKEN_LIFETIME, files};
 
 use crate::admin::Target;
 use crate::output::say;
@@ -58,14 +59,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     let wait = args.wait.map_or(wait, |it| Duration::from_secs(it.into()));
     let deadline = Instant::now() + wait;
-    if let Some(operator) = operator.clone().filter(OperatorFolder::has_authority)
-        && are_founders_awaited(&operator, &oracles)?
-    {
-        let credentials = operator.credentials()?;
-        let enrol = async move |host| {
-            enrol_founders(&host, oracles, &operator, &credentials, deadline).await
-        };
-        host::run(None, enrol)??;
+    if let Some(operator) = operator.as_ref().filter(|it| it.has_authority()) {
+        enrol_founders(operator, &oracles, deadline)?;
     }
     let options = InitOptions {
         data_nodes: args.data_nodes,
@@ -122,9 +117,39 @@ fn check_founders(operator: &OperatorFolder, oracles: &[Address]) -> anyhow::Res
     }
 }
 
-/// Whether the cluster has yet to be founded. Only until then does a plain token at an oracle's
-/// address earn the authority.
-fn are_founders_awaited(operator: &OperatorFolder, oracles: &[Address]) -> anyhow::Result<bool> {
+/// The operator's folder may be a copy from before the founding, and the true oracles only down. So a
+/// plain token earns the authority only once every oracle has answered, and none knows of a cluster.
+fn enrol_founders(
+    operator: &OperatorFolder,
+    oracles: &[Address],
+    deadline: Instant,
+) -> anyhow::Result<()> {
+    if is_founded(operator, oracles)? == Some(true) {
+        return Ok(());
+    }
+    let visit = |oracles: &[Address], honoured| {
+        let (oracles, operator) = (oracles.to_vec(), operator.clone());
+        host::run(None, async move |host| {
+            visit_founders(&host, oracles, &operator, honoured, deadline).await
+        })?
+    };
+    let found = visit(oracles, Honoured::OraclesTokens)?;
+    let showing = |kind| {
+        let found = found.iter().filter(|(_, shown)| *shown == kind);
+        Vec::from_iter(found.map(|(oracle, _)| oracle.clone()))
+    };
+    let (certified, waiting) = (showing(Kind::Node), showing(Kind::Joiner));
+    if waiting.is_empty() {
+        return Ok(());
+    }
+    if certified.is_empty() || is_founded(operator, &certified)? == Some(false) {
+        visit(&waiting, Honoured::AllTokens)?;
+    }
+    Ok(())
+}
+
+/// Whether the cluster has been founded, unless no oracle says.
+fn is_founded(operator: &OperatorFolder, oracles: &[Address]) -> anyhow::Result<Option<bool>> {
     let oracles = oracles.to_vec();
     let status = host::run(Some(operator.credentials()?), async move |host| {
         let admin = Admin::new(&host, &oracles);
@@ -143,31 +168,33 @@ fn are_founders_awaited(operator: &OperatorFolder, oracles: &[Address]) -> anyho
     })?;
     let path = operator.founded_path();
     match status {
-        Ok(status) => Ok(status.cluster.is_none() && !path.exists()),
+        Ok(status) => Ok(Some(status.cluster.is_some() || path.exists())),
         // Silence proves nothing: the true oracles may only be down.
         Err(_) if path.exists() => bail!(
             "the cluster of these credentials is already founded, though no oracle answers\n\
              hint: to found a new one with them, delete {}",
             path.display(),
         ),
-        Err(_) => Ok(true),
+        Err(_) => Ok(None),
     }
 }
 
-/// Visits each of `waiting`, and each oracle that those name, until all have certificates.
-async fn enrol_founders(
+/// Visits each of `waiting`, and each oracle that those name, until all have answered. Returns what
+/// each has shown.
+async fn visit_founders(
     host: &Host,
     mut waiting: Vec<Address>,
     operator: &OperatorFolder,
-    credentials: &Credentials,
+    honoured: Honoured,
     deadline: Instant,
-) -> anyhow::Result<()> {
-    let (mut known, mut has_enrolled_one) = (waiting.clone(), false);
+) -> anyhow::Result<Vec<(Address, Kind)>> {
+    let credentials = operator.credentials()?;
+    let (mut known, mut found) = (waiting.clone(), Vec::new());
     while !waiting.is_empty() {
         let oracle = waiting.remove(0);
-        match host::enrolment::bootstrap(&oracle, operator, credentials).await {
-            Ok(mut named) => {
-                has_enrolled_one |= !named.is_empty();
+        match host::enrolment::bootstrap(&oracle, operator, &credentials, honoured).await {
+            Ok((shown, mut named)) => {
+                found.push((oracle, shown));
                 named.retain(|it| !known.contains(it));
                 known.extend_from_slice(&named);
                 waiting.extend(named);
@@ -192,9 +219,9 @@ async fn enrol_founders(
             }
         }
     }
-    if has_enrolled_one {
+    if found.iter().any(|(_, shown)| honoured.includes(*shown)) {
         // The data nodes that are waiting for certificates must be among those that are counted.
         host.sleep(3 * host::enrolment::PAUSE).await;
     }
-    Ok(())
+    Ok(found)
 }

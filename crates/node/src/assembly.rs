@@ -135,6 +135,9 @@ impl Assembly {
         links.set_cluster(cluster);
         reporter.note_cluster(cluster);
         host.spawn(notary.clone().keep_up(links.clone(), keeper.clone()));
+        if host.network().has_key() {
+            host.spawn((notary.clone()).show_key(links.clone(), reporter.clone(), membership));
+        }
 
         let replicas = self.replicas(id, disk);
         let node = Node {

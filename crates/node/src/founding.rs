@@ -6,10 +6,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use base::{Address, ClusterId, Host, NodeId, Signal};
+use futures_util::FutureExt;
 use futures_util::future::{join_all, select};
 use placement::messages::{PATIENCE, Setback};
 use placement::{Council, Keeper, Membership, Refusal, Reporter};
-use rpc::{Links, Message, Method, Request, Server};
+use rpc::{CallError, Links, Message, Method, Request, Server};
 use serde::{Deserialize, Serialize};
 use storage::Log;
 
@@ -114,14 +115,16 @@ impl Notary {
             if let Some(charter) = &own.charter {
                 reporter.note_cluster(charter.cluster);
             }
-            heard = ask(links, others(&own, &heard).iter(), purpose).await;
+            heard = ask(links, others(&own, &heard).iter(), purpose).await?;
             match next_step(&own, &heard) {
                 Step::Proceed(charter) => return self.keep(charter).await,
-                Step::Enrol(oracles) => match placement::enrol(links, reporter, oracles).await {
-                    Ok(()) => tracing::info!("admitted as a spare oracle"),
-                    Err(Some(Setback::Refused(refusal))) => return Err(refusal.into()),
-                    Err(setback) => reporter.waiting(setback.unwrap_or(Setback::NotLeader)),
-                },
+                Step::Enrol(oracles) => {
+                    match placement::enrol(links, reporter, None, oracles).await {
+                        Ok(()) => tracing::info!("admitted as a spare oracle"),
+                        Err(Some(Setback::Refused(refusal))) => return Err(refusal.into()),
+                        Err(setback) => reporter.waiting(setback.unwrap_or(Setback::NotLeader)),
+                    }
+                }
                 Step::Refuse(refusal) => return Err(refusal.into()),
                 // The founder may have lost this charter with its disk, and be writing another on
                 // this oracle's word that it has none.
@@ -151,24 +154,37 @@ impl Notary {
         }
     }
 
+    /// Has the map record this oracle's key, so that it can be barred if the oracle is removed.
+    pub async fn show_key(self: Rc<Self>, links: Links, reporter: Reporter, own: Membership) {
+        loop {
+            let oracles = self.charter_when(|_| true).await.council.addresses();
+            match placement::enrol(&links, &reporter, Some(own), oracles).await {
+                Ok(()) | Err(Some(Setback::Refused(_))) => return,
+                Err(_) => self.host.sleep(PAUSE).await,
+            }
+        }
+    }
+
     /// Follows this oracle's own replica of the map and the other oracles' charters, for ever.
     /// A spare has no replica, and one that has lost its seat is sent no more of the log.
     pub async fn keep_up(self: Rc<Self>, links: Links, keeper: Keeper) {
         loop {
             let known = self.charter_when(|_| true).await;
             keeper.note_council(known.council.clone());
-            let from_map = pin!(learn_from_map(known.clone(), &keeper));
+            let from_map = pin!(learn_from_map(known.clone(), &keeper).map(Ok));
             let from_others = pin!(self.learn_from_others(known.clone(), &links));
             let (charter, _) = select(from_map, from_others).await.factor_first();
-            if charter != known {
-                let kept = self.keep(charter).await;
-                if let Err(StartError::Refused(Refusal::Removed)) = kept
-                    && let Some(act) = self.on_removal.take()
-                {
-                    act();
-                }
-                self.host.or_halt(kept);
+            let kept = match charter {
+                Ok(charter) if charter == known => continue,
+                Ok(charter) => self.keep(charter).await,
+                Err(refusal) => Err(refusal.into()),
+            };
+            if let Err(StartError::Refused(Refusal::Removed)) = kept
+                && let Some(act) = self.on_removal.take()
+            {
+                act();
             }
+            self.host.or_halt(kept);
         }
     }
 
@@ -177,14 +193,18 @@ impl Notary {
         self.kept.wait_for(found).await
     }
 
-    async fn learn_from_others(&self, mut charter: Charter, links: &Links) -> Charter {
+    async fn learn_from_others(
+        &self,
+        mut charter: Charter,
+        links: &Links,
+    ) -> Result<Charter, Refusal> {
         self.host.sleep(GOSSIP_PAUSE).await;
         let own = self.stance.borrow().profile.address.clone();
         let oracles = charter.council.addresses();
         let others = oracles.iter().filter(|it| **it != own);
-        let stances = ask(links, others, AskStance::ToKnow).await;
+        let stances = ask(links, others, AskStance::ToKnow).await?;
         (stances.iter().flat_map(|it| &it.charter)).for_each(|it| charter.learn(it));
-        charter
+        Ok(charter)
     }
 
     /// Fails if the charter says that this oracle has been removed.
@@ -226,14 +246,18 @@ fn others(own: &Stance, heard: &[Stance]) -> Vec<Address> {
     others
 }
 
-/// The stances of those of `oracles` that answer.
+/// The stances of those of `oracles` that answer. A removed oracle is told only that its key is barred.
 pub(crate) async fn ask(
     links: &Links,
     oracles: impl Iterator<Item = &Address>,
     purpose: AskStance,
-) -> Vec<Stance> {
+) -> Result<Vec<Stance>, Refusal> {
     let calls = oracles.map(|oracle| links.to(oracle).call(&purpose, PATIENCE));
-    join_all(calls).await.into_iter().flatten().collect()
+    let answers = join_all(calls).await;
+    match (answers.iter()).any(|it| matches!(it, Err(CallError::Barred))) {
+        true => Err(Refusal::Removed),
+        false => Ok(answers.into_iter().flatten().collect()),
+    }
 }
 
 /// Checks that `charter` is one for this oracle as it was started. Once the cluster is established

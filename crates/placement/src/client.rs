@@ -264,13 +264,15 @@ async fn superseding(
     (is_superseded && !base::planted!("join-through-the-evicted")).then_some(later)
 }
 
-/// Asks once that an oracle be admitted as a spare. Fails with the most telling answer, if any.
+/// Asks once that an oracle be admitted as a spare, or with its `membership` only that its key be
+/// recorded. Fails with the most telling answer, if any.
 pub async fn enrol(
     links: &Links,
     reporter: &Reporter,
+    membership: Option<Membership>,
     mut oracles: Vec<Address>,
 ) -> Result<(), Option<Setback>> {
-    let (report, membership) = (reporter.report(), None);
+    let report = reporter.report();
     let (join, mut pause) = (Join { report, membership }, EAGER_PAUSE);
     apply(links, &mut oracles, &mut pause, &join)
         .await

@@ -27,7 +27,7 @@ use crate::edition::Edition;
 use crate::messages::{
     AskView, Divide, Heartbeat, HeartbeatReply, Join, JoinReply, LayOut, Setback, Stand, View,
 };
-use crate::{ClusterMap, Council, Reporter, Settings, Standing};
+use crate::{ClusterMap, Council, Reporter, Role, Settings, Standing};
 
 /// The pause between looks at whether every group has started. Each reads every report.
 const ESTABLISH_PAUSE: Duration = Duration::from_millis(50);
@@ -168,10 +168,12 @@ impl State {
 
     async fn join(self: Rc<Self>, join: Join, key: Option<KeyId>) -> JoinReply {
         let outcome = async { self.leader()?.admit(&join, key).await }.await;
-        if !matches!(outcome, Err(Setback::Refused(_))) {
+        // An oracle that is a member has come only to show its key. It sends no heartbeats.
+        let is_followed = join.report.profile.role != Role::Oracle || join.membership.is_none();
+        if is_followed && !matches!(outcome, Err(Setback::Refused(_))) {
             self.roll.borrow_mut().note(join.report, self.host.now());
         }
-        if let Ok((id, map)) = &outcome {
+        if is_followed && let Ok((id, map)) = &outcome {
             self.audience.note(*id, map.version());
         }
         let progress = |(id, map): &(_, Rc<ClusterMap>)| self.progress.borrow().at(*id, map);

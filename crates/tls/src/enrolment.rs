@@ -6,8 +6,8 @@
 //! applicant shows      it applies to                  and is granted
 //! a token              an oracle                      a certificate
 //! an oracle's token    an oracle                      a certificate, and the authority
-//! any token from       `ledgerline init`, which       a certificate, and the authority
-//! before the founding  calls the founding oracles
+//! any token from       `ledgerline init`, which       a certificate, and the authority,
+//! before the founding  calls the founding oracles     once all of those have answered
 //! its certificate      an oracle                      a fresh one, for the same key and names
 //! ```
 //!
@@ -227,9 +227,10 @@ pub async fn answer(
 }
 
 /// Answers, as `ledgerline init`, a founding oracle. Returns the oracles that it was told to join.
+/// Without an `operator` it is granted nothing, and goes on waiting.
 pub async fn bootstrap(
     stream: &mut Stream<impl AsyncRead + AsyncWrite + Unpin>,
-    operator: &OperatorFolder,
+    operator: Option<&OperatorFolder>,
 ) -> io::Result<Vec<String>> {
     // The operator's folder may be a copy from before the founding, and the true oracles down.
     if stream.has_latecomer() {
@@ -237,8 +238,10 @@ pub async fn bootstrap(
         return Err(io::Error::new(ErrorKind::PermissionDenied, why));
     }
     let application: Application = receive(stream).await?;
-    let grant = grant(operator.path(), &application, NODE_LIFETIME).map_err(io::Error::other)?;
-    send(stream, &Verdict::Ok(grant)).await?;
+    if let Some(operator) = operator {
+        let grant = grant(operator.path(), &application, NODE_LIFETIME);
+        send(stream, &Verdict::Ok(grant.map_err(io::Error::other)?)).await?;
+    }
     Ok(application.as_oracle.unwrap_or_default())
 }
 

@@ -97,6 +97,7 @@ impl Admin {
     async fn muster(&self, at_least: usize) -> Result<(Vec<Address>, usize), Hitch> {
         let survey = self.survey().await?;
         let stances = founding::ask(&self.links, survey.oracles.iter(), AskStance::ToKnow).await;
+        let stances = stances.unwrap_or_default();
         let mut charters = stances.iter().flat_map(|stance| &stance.charter);
         let map = survey.map.as_ref();
         if charters.any(|it| it.established) || survey.established {

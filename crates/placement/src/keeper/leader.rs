@@ -47,7 +47,6 @@ impl Leader<'_> {
         }
         let map = self.keeper.map()?;
         let id = map.recognise(applicant)?;
-        let key = key.filter(|_| applicant.role != Role::Oracle);
         if let Some(key) = key.filter(|key| map.node(id).key != Some(*key)) {
             self.propose(&Change::Identify(id, key)).await?;
         }

@@ -75,7 +75,7 @@ pub struct NodeInfo {
     pub sql_address: Option<Address>,
     pub zone: Option<String>,
     pub standing: Standing,
-    /// The key with which it last joined. An oracle has none here, since it can make any.
+    /// The key with which it last joined.
     pub key: Option<KeyId>,
 }
 

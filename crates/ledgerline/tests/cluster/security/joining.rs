@@ -113,6 +113,23 @@ async fn init_gives_no_plain_token_the_authority_of_a_founded_cluster() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn nor_does_it_from_an_old_backup_while_the_other_oracles_are_down() {
+    let mut fleet = Fleet::found("").await;
+    for name in ["oracle-1", "oracle-2", "oracle-3"] {
+        fleet.kill(name);
+    }
+    fs::remove_file(fleet.operator().founded_path()).unwrap();
+    let folder = fleet.node("oracle-1").dir.clone();
+    fs::remove_dir_all(&folder).unwrap();
+    fleet.start("oracle-1", &fleet.token(""));
+    fleet
+        .has_logged("oracle-1", "waiting for a certificate", 1)
+        .await;
+    assert_refused(fleet.run("init --wait 2"), "gave up");
+    assert!(!folder.join("certs/authority.pem").exists());
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_oracle_that_is_removed_deletes_its_copy_of_the_authority() {
     let cluster = TestCluster::start().await;
     let folder = cluster.operator().unwrap().path().to_owned();

@@ -185,3 +185,18 @@ async fn a_removed_nodes_key_opens_no_port_and_is_not_renewed() {
     let refusal = thief.apply(&mut stream).await.unwrap_err().to_string();
     assert!(refusal.contains("has been removed"), "{refusal}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_does_that_of_a_removed_oracle() {
+    let (cluster, name) = (TestCluster::start().await, "oracle-1");
+    let folder = cluster.operator().unwrap().path().join(name);
+    let stolen = Credentials::of_node(&folder, NODE_LIFETIME).unwrap();
+    printed(cluster.command("local add --role oracle"));
+    printed(cluster.command(&format!("node remove {name}")));
+
+    for node in cluster.nodes().iter().filter(|it| it.name != name) {
+        let refusal = || call(Some(&stolen), &node.address(), AskReport).err();
+        let is_barred = || refusal().filter(|it| *it == CallError::Barred);
+        eventually("the key is barred", is_barred).await;
+    }
+}

@@ -1,0 +1,15 @@
+# Fx. `init`, run from an old backup, gives the authority to an impostor at every oracle's address
+
+Status: open
+
+**How it showed.** The true oracles are gone. One who has an unexpired token, made before the founding or from a backup of that time, waits at each address of `--join`.
+`init`, run with that backup, gives it the authority's key.
+
+**Cause.** That is just what a first founding looks like. The folder, the token, the command and all that answers are the same in both, so whatever refuses the one refuses the other.
+
+**What was tried.** [A lone impostor now gets nothing](fx-init-trusted-a-lone-oracle.md). To demand `token --oracle` of founders would close the rest, but the README, and every script
+that follows it, starts all nodes with the one token that `init` makes. To make that one an oracle's token would give the authority to any data node's machine, for a day.
+
+**Test.** `./dev known-bugs init_from`.
+
+**For users.** Never run `init` to revive a cluster, and back the operator's folder up again once the cluster is founded.

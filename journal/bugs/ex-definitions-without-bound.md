@@ -18,5 +18,5 @@ the databases that it has loaded pass the bound together, it now forgets the hea
 **Test.** `heavy::definitions_cannot_fill_the_coordinators_and_can_always_be_dropped`, `heavy::a_role_that_fills_the_catalog_puts_off_no_revocation`
 and `heavy::idle_databases_are_forgotten_only_while_their_definitions_together_pass_the_bound`.
 
-**Cost.** The bound is about 37,000 tables of 15 columns, each with a sequence and three indexes. A role that may create anything can use it
-up, and nobody in that database can then add a definition until `DROP OWNED`. A database that was forgotten is loaded again by its next statement.
+**Cost.** The bound is about 37,000 tables of 15 columns, each with a sequence and three indexes. No one role
+[can use it up](fx-one-role-took-all-room-for-definitions.md). A database that was forgotten is loaded again by its next statement.

@@ -12,6 +12,10 @@ everyone would let any role with a grant option fail the owner's migrations at w
 `privileges::a_grant_evicts_nobody_and_nor_does_a_revocation_by_a_mere_grantee` forbids. To need no lock, privileges would have to be stored
 apart from definitions, since the holder may have rewritten the definition already. That is a new format of the catalog, and was not built.
 
+Two lesser ways were weighed. To evict from one object whoever loses a right on another in the same statement lets a grantor evict anyone, by naming a table of
+its own beside it. To log the revocation in a row of its own, and apply that over whatever the holder commits, would have every reader of the catalog merge
+two lists of privileges, cascades included, where a mistake gives a right back.
+
 **Test.** `./dev known-bugs a_grantors_revocation`.
 
 **For users.** Have the object's owner or a superuser revoke instead: that evicts anyone. For a membership, `CREATEROLE` is enough.

@@ -316,6 +316,10 @@ impl Catalog {
         self.weight_bytes
     }
 
+    pub fn weights(&self) -> impl Iterator<Item = (Oid, usize)> {
+        self.weights.iter().map(|(oid, bytes)| (*oid, *bytes))
+    }
+
     pub fn weight_of(&self, oid: Oid) -> usize {
         self.weights.get(&oid).copied().unwrap_or(0)
     }

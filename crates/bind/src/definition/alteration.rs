@@ -184,6 +184,8 @@ impl Editor<'_> {
             let is_in_charge = |claim: &&Claim| match claim {
                 Claim::Object(oid) => match before.object(*oid) {
                     Some(Object::DefaultAcl(it)) => rights.acts_as(it.role),
+                    // Whoever may drop it gains nothing by failing its holders as well.
+                    Some(_) if self.disowns && after.object(*oid).is_none() => true,
                     object => {
                         (object.and_then(|it| it.owner())).is_some_and(|it| rights.acts_as(it))
                     }

@@ -53,8 +53,10 @@ impl Editor<'_> {
         let attached = self.attach_index(table.oid, index, create.name.as_deref());
         if self.excuse(create.if_not_exists, attached)?.is_none()
             && let Some(name) = &create.name
-            && let Some(Relation::Index(_, found)) = self.before().relation_in(table.schema, name)
+            && let Some(Relation::Index(of, found)) = self.before().relation_in(table.schema, name)
             && !found.is_complete()
+            // Whoever waits takes part in the build, whose errors show values from its table.
+            && self.rights().acts_as(of.owner)
         {
             self.awaited_index = Some(found.oid);
         }

@@ -370,6 +370,38 @@ fn a_role_that_fills_the_catalog_puts_off_no_revocation() {
 }
 
 #[test]
+fn one_role_leaves_the_others_room_for_their_definitions() {
+    let mut settings = node::Settings::default();
+    settings.sql.max_catalog_bytes = 1 << 20;
+    tell_with(settings, &[], async |bank| {
+        let (mut hog, mut again) = (bank.teller().await, bank.teller().await);
+        let setup = "CREATE ROLE hog; CREATE ROLE clerk; GRANT CREATE ON SCHEMA public TO PUBLIC";
+        hog.run(setup).await.unwrap();
+        let create = |name: &str, length| {
+            let long = "x".repeat(length);
+            format!("CREATE TABLE {name} (id int, body text DEFAULT '{long}')")
+        };
+        // Each of the two is within the share by itself.
+        for (teller, name) in [(&mut hog, "a"), (&mut again, "b")] {
+            teller.run("SET ROLE hog").await.unwrap();
+            let begun = format!("BEGIN; {}", create(name, 500_000));
+            teller.run(&begun).await.unwrap();
+        }
+        hog.run("COMMIT").await.unwrap();
+        assert_eq!(state(again.run("COMMIT").await), "54000");
+
+        for bit in (0..20).rev() {
+            drop(hog.run(&create(&format!("t{bit}"), 1 << bit)).await);
+        }
+        assert_eq!(state(hog.run(&create("more", 2000)).await), "54000");
+        again.run("SET ROLE clerk").await.unwrap();
+        again.run(&create("clerks", 50_000)).await.unwrap();
+        let smaller = format!("DROP TABLE a; {}", create("c", 10));
+        hog.run(&smaller).await.unwrap();
+    });
+}
+
+#[test]
 fn idle_databases_are_forgotten_only_while_their_definitions_together_pass_the_bound() {
     let mut settings = node::Settings::default();
     settings.sql.max_catalog_bytes = 1 << 20;

@@ -557,6 +557,52 @@ fn the_revocation_of_a_membership_does_not_wait_for_the_grant_of_another() {
 }
 
 #[test]
+fn nothing_that_drop_owned_drops_can_be_held_against_it() {
+    let setup = "GRANT CREATE ON SCHEMA public TO clerk; CREATE ROLE boss IN ROLE clerk; \
+        CREATE SCHEMA shop AUTHORIZATION clerk; SET ROLE clerk; \
+        CREATE TABLE own (id serial PRIMARY KEY); CREATE INDEX ON own (id); RESET ROLE; \
+        CREATE TABLE child (id int REFERENCES own); \
+        CREATE TABLE shop.stock (n int)";
+    for (role, hold) in [
+        ("ledgerline", "DROP TABLE own CASCADE"),
+        ("ledgerline", "REINDEX TABLE own"),
+        ("boss", "INSERT INTO own VALUES (1)"),
+        ("boss", "DROP TABLE shop.stock"),
+    ] {
+        tell(async |bank| {
+            let (mut clerk, mut admin) = (clerk(bank).await, bank.teller().await);
+            admin.run(setup).await.unwrap();
+            clerk.run(&format!("BEGIN; {hold}")).await.unwrap();
+            admin.run(&format!("SET ROLE {role}")).await.unwrap();
+            let dropped = admin.run("DROP OWNED BY clerk CASCADE");
+            bank.within(8 * SECOND, dropped).await.expect(hold);
+            assert!(clerk.run("COMMIT").await.is_err(), "{hold}");
+        });
+    }
+}
+
+#[test]
+fn a_role_that_names_an_index_which_another_is_building_is_told_none_of_its_keys() {
+    tell(async |bank| {
+        let (mut clerk, mut owner) = (clerk(bank).await, bank.teller().await);
+        let setup = "GRANT CREATE ON SCHEMA public TO clerk; \
+            CREATE TABLE vault (pin int); INSERT INTO vault VALUES (1234), (1234)";
+        owner.run(setup).await.unwrap();
+        clerk.run("CREATE TABLE own (n int)").await.unwrap();
+        let mut writer = bank.holder("INSERT INTO vault VALUES (1)").await;
+        let build = owner.run("CREATE UNIQUE INDEX pins ON vault (pin)");
+        let build = bank.stalled(SECOND, build).await;
+        let named = clerk.run("CREATE INDEX IF NOT EXISTS pins ON own (n)");
+        let commit = async {
+            bank.sim.sleep(SECOND).await;
+            writer.run("COMMIT").await.unwrap();
+        };
+        zip(named, commit).await.0.unwrap();
+        assert_eq!(state(build.await), "23505");
+    });
+}
+
+#[test]
 fn a_role_cannot_fend_off_its_revocation_by_closing_a_deadlock() {
     let own = "CREATE TABLE a (); CREATE TABLE b (); \
         ALTER TABLE a OWNER TO clerk; ALTER TABLE b OWNER TO clerk";

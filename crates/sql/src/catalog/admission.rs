@@ -275,6 +275,8 @@ impl Catalogs {
         if has_premises {
             let (latest, _) = self.latest(database).await?;
             draft.check_commit(&latest, txn.id())?;
+            // Many transactions may each have been within one share.
+            draft.check_shares(&latest, self.max_weight_bytes)?;
         }
         Ok(())
     }

@@ -170,7 +170,13 @@ impl<'a> Author<'a> {
     ) -> Result<(), Failure> {
         let catalogs = self.catalogs;
         let is_urgent = |oid: &Oid| alteration.urgent.contains(&Claim::Object(*oid));
-        let evicts = !alteration.urgent.is_empty() && alteration.gated.iter().all(is_urgent);
+        let (urgent, others): (Vec<_>, Vec<_>) =
+            alteration.gated.iter().copied().partition(is_urgent);
+        if !urgent.is_empty() {
+            // Their writers are waited for apart, so that only they can put off a revocation.
+            self.shut_out(committed, (&others, &[]), if_held).await?;
+        }
+        let evicts = !urgent.is_empty() || (others.is_empty() && !alteration.urgent.is_empty());
         let if_held = || match evicts {
             true => catalogs.evicting_at(deadline),
             false => if_held,
@@ -181,7 +187,28 @@ impl<'a> Author<'a> {
             (self.txn.outwait_holders(&alteration.numbered, if_held())).await?;
         }
         // Only now, for the writers that were waited for may have had to draw.
-        (self.shut_out(committed, (&alteration.restarted, &[]), if_held())).await
+        (self.shut_out(committed, (&alteration.restarted, &[]), if_held())).await?;
+        self.seize_graves(alteration, deadline).await
+    }
+
+    /// A transaction that a revocation has evicted keeps its locks at other shards until its client
+    /// ends it. If it was discarding the same storage, those include that storage's tombstone.
+    async fn seize_graves(
+        &mut self,
+        alteration: &Alteration,
+        deadline: Instant,
+    ) -> Result<(), Failure> {
+        if alteration.urgent.is_empty() {
+            return Ok(());
+        }
+        for batch in alteration.discarded.chunks(MAX_BATCH) {
+            let (mode, aim, if_held) =
+                (Mode::Update, Aim::Key, self.catalogs.evicting_at(deadline));
+            let graves = (batch.iter()).map(|id| stored::grave(*id, self.txn.catalog_epoch()).0);
+            let locks = graves.map(|key| (key, Change::Lock(Lock { mode, aim, if_held })));
+            self.txn.write(locks.collect()).await?;
+        }
+        Ok(())
     }
 
     /// From now on a change to what it has written waits for it. It waits itself for any change that
@@ -331,13 +358,19 @@ impl<'a> Author<'a> {
         let own = draft.own_mut();
         own.note_access_changes(&alteration.access_changes, *actor, before);
         own.newer_rows.extend(newer_rows.iter().copied());
+        let is_charged = !alteration.only_removes && !before.rights(actor.current).is_superuser();
         let mut growth_bytes = 0;
         for &oid in &alteration.changed {
             let (old, new) = (before.object(oid), after.object(oid));
             let object = new.as_ref().or(old.as_ref()).expect("it has changed");
             let entry = Entry::of(database, object);
             let (key, change) = entry.change_to(new.as_ref())?;
-            growth_bytes += draft.own_mut().gain.note(committed, oid, &change);
+            let gain = &mut draft.own_mut().gain;
+            let grown_bytes = gain.note(committed, oid, &change);
+            if is_charged && grown_bytes > 0 {
+                gain.charge(object);
+            }
+            growth_bytes += grown_bytes;
             changes.push((key, change));
             draft.own_mut().entries.insert(entry);
             match &new {
@@ -356,6 +389,7 @@ impl<'a> Author<'a> {
         }
         if growth_bytes > 0 && !alteration.only_removes {
             (draft.own_mut().gain).check(committed, self.catalogs.max_weight_bytes)?;
+            draft.check_shares(committed, self.catalogs.max_weight_bytes)?;
         }
         self.write(changes).await?;
         self.catalogs.rebase(database, &mut draft, self.txn).await?;

@@ -2,15 +2,34 @@
 //!
 //! Every coordinator that serves the database holds all of them, and must load them to drop any. So a definition that
 //! would take them past the bound is refused. One that drops, shrinks or revokes something never is.
+//!
+//! Nor may one role take all of that room from the others. What it owns may grow only to a multiple of what is then still
+//! free, which is the dynamic threshold of Choudhury and Hahne. A superuser's statements are held to the bound alone.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
 
 use base::effort::memory;
-use imbl::OrdMap;
-use schema::{Catalog, Oid};
+use imbl::{OrdMap, OrdSet};
+use schema::{Catalog, Object, Oid};
 use txn::Change;
 use value::{SqlError, SqlState};
 
+use super::Draft;
+
 /// About what a part of a definition takes in memory, beyond its text.
 const PART_BYTES: usize = 64;
+/// How many times the room that is still free one role's definitions may take.
+const MAX_SHARE_OF_FREE: usize = 7;
+const HINT: &str = "Drop what is not needed, or give every coordinator more --memory.";
+
+/// The role against whose share an object counts. The cluster's roles and settings have one share together.
+fn holder_of(object: &Object) -> Option<Oid> {
+    match object {
+        Object::DefaultAcl(it) => Some(it.role),
+        _ => object.owner(),
+    }
+}
 
 pub fn of_row(row: &[u8]) -> usize {
     row.len() + PART_BYTES * row.iter().filter(|byte| **byte == b'{').count()
@@ -25,6 +44,8 @@ pub struct Gain {
     own_bytes: usize,
     /// That of every version that it has made.
     made_bytes: usize,
+    /// The holders whose shares it must keep to.
+    charged: OrdSet<Option<Oid>>,
 }
 
 impl Gain {
@@ -49,6 +70,41 @@ impl Gain {
         (self.made_bytes.saturating_sub(made_before)).min(self.own_bytes)
     }
 
+    /// Notes that a role which is no superuser has made `object` heavier.
+    pub fn charge(&mut self, object: &Object) {
+        self.charged.insert(holder_of(object));
+    }
+
+    /// `outcome` gives the committed catalog with the transaction's changes.
+    fn check_shares(
+        &self,
+        committed: &Catalog,
+        outcome: impl FnOnce() -> Rc<Catalog>,
+        max_bytes: usize,
+    ) -> Result<(), SqlError> {
+        let all_bytes = committed.weight_bytes().saturating_add_signed(self.bytes);
+        let share_bytes = max_bytes
+            .saturating_sub(all_bytes)
+            .saturating_mul(MAX_SHARE_OF_FREE);
+        if self.charged.is_empty() || self.bytes <= 0 || all_bytes <= share_bytes {
+            return Ok(());
+        }
+        let (outcome, mut held) = (outcome(), BTreeMap::<_, usize>::new());
+        let others = (committed.weights()).filter(|(oid, _)| !self.weights.contains_key(oid));
+        for (oid, bytes) in others.chain(self.weights.iter().map(|(oid, it)| (*oid, *it))) {
+            if let Some(object) = outcome.object(oid) {
+                *held.entry(holder_of(&object)).or_default() += bytes;
+            }
+        }
+        if (self.charged.iter()).all(|it| held.get(it).is_none_or(|it| *it <= share_bytes)) {
+            return Ok(());
+        }
+        let message = format!(
+            "one role's definitions may take at most {MAX_SHARE_OF_FREE} times the room that its database has left"
+        );
+        Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).with_hint(HINT))
+    }
+
     pub fn check(&self, committed: &Catalog, max_bytes: usize) -> Result<(), SqlError> {
         // Many transactions may each be within the bound.
         memory::afford(self.bytes.max(0).cast_unsigned())?;
@@ -56,7 +112,18 @@ impl Gain {
             return Ok(());
         }
         let message = format!("a database's definitions may take at most {max_bytes} bytes");
-        Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
-            .with_hint("Drop what is not needed, or give every coordinator more --memory."))
+        Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).with_hint(HINT))
+    }
+}
+
+impl Draft {
+    /// Fails if, on top of `committed`, it would take some role past its share.
+    pub(super) fn check_shares(
+        &self,
+        committed: &Rc<Catalog>,
+        max_bytes: usize,
+    ) -> Result<(), SqlError> {
+        let mut gains = self.own.iter().map(|own| &own.gain);
+        gains.try_for_each(|it| it.check_shares(committed, || self.over(committed), max_bytes))
     }
 }

@@ -14,6 +14,8 @@ use base::network::{Connection, Incoming, MAX_FRAME_BYTES, Outgoing};
 use bytes::{Buf, Bytes, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 
+use crate::wide_frames::{self, Place};
+
 const HEADER_BYTES: usize = 8;
 /// What one read may bring in, unless a larger frame is arriving.
 const BUFFER_BYTES: usize = 64 << 10;
@@ -30,6 +32,8 @@ pub fn connection<S: AsyncRead + AsyncWrite + Unpin + 'static>(stream: S) -> Con
         incoming: Box::new(Reader {
             stream: stream.clone(),
             buffer: BytesMut::new(),
+            place: None,
+            taking: None,
         }),
         outgoing: Box::new(Writer {
             stream,
@@ -49,16 +53,31 @@ fn header(payload: &[u8]) -> [u8; HEADER_BYTES] {
 struct Reader<S> {
     stream: Rc<RefCell<S>>,
     buffer: BytesMut,
+    /// That of the frame which is arriving, if it is wide.
+    place: Option<Rc<Place>>,
+    taking: Option<LocalFuture<'static, Rc<Place>>>,
 }
 
 impl<S> Reader<S> {
+    /// The length of the frame that is arriving, or zero if that is not yet known.
+    fn claimed_bytes(&self) -> usize {
+        let claimed = self.buffer.first_chunk();
+        claimed.map_or(0, |it| u32::from_le_bytes(*it) as usize)
+    }
+
+    fn poll_place(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        let bytes = self.claimed_bytes();
+        if bytes > wide_frames::MIN_BYTES && self.place.is_none() {
+            let taking = (self.taking).get_or_insert_with(|| Box::pin(Place::take(bytes)));
+            self.place = Some(ready!(taking.as_mut().poll(context)));
+            self.taking = None;
+        }
+        Poll::Ready(())
+    }
+
     /// Each growth copies the buffer, so it goes to the end of a long frame in few steps.
     fn growth_bytes(&self) -> usize {
-        let claimed = self
-            .buffer
-            .first_chunk()
-            .map_or(0, |it| u32::from_le_bytes(*it));
-        let missing = (HEADER_BYTES + claimed as usize).saturating_sub(self.buffer.len());
+        let missing = (HEADER_BYTES + self.claimed_bytes()).saturating_sub(self.buffer.len());
         missing.min(MAX_GROWTH * self.buffer.len()) + BUFFER_BYTES
     }
 
@@ -73,6 +92,7 @@ impl<S> Reader<S> {
         if self.buffer.len() < HEADER_BYTES + length {
             return Ok(None);
         }
+        self.place = None;
         self.buffer.advance(HEADER_BYTES);
         let payload = self.buffer.split_to(length).freeze();
         if header(&payload) != claimed {
@@ -91,6 +111,7 @@ impl<S: AsyncRead + Unpin> Incoming for Reader<S> {
             if let Some(frame) = self.take_frame()? {
                 return Poll::Ready(Ok(frame));
             }
+            ready!(self.poll_place(context));
             // Memory follows the bytes that have come, never the length that a header claims.
             if self.buffer.capacity() - self.buffer.len() < MIN_READ_BYTES {
                 let growth_bytes = self.growth_bytes();

@@ -20,6 +20,7 @@ pub mod process;
 mod secure;
 mod sockets;
 mod turn;
+mod wide_frames;
 
 pub use cores::avoid_interrupted_core;
 pub use door::Door;

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use base::effort::{self, Fault, SLICE};
 use base::host::Pool;
-use base::network::{Connection, Listener};
+use base::network::{Connection, Listener, MAX_FRAME_BYTES};
 use base::{Address, Host, Phase};
 use bytes::Bytes;
 
@@ -50,6 +50,30 @@ fn frames_of_every_size_arrive_whole_and_in_order() {
         }
         let closed = receive(&mut far).await.unwrap_err();
         assert_eq!(closed.kind(), ErrorKind::UnexpectedEof);
+    };
+    host::run(None, story).unwrap();
+}
+
+#[test]
+fn a_wide_frame_waits_while_others_are_arriving_but_not_for_ever() {
+    let story = async |host: Host| {
+        let ((mut listener, address), began) = (listen(&host), host.now());
+        let mut stalled = Vec::new();
+        for _ in 0..3 {
+            let mut sender = TcpStream::connect(address.as_str()).unwrap();
+            let header = (MAX_FRAME_BYTES as u64).to_le_bytes();
+            sender.write_all(&header).unwrap();
+            let mut far = listener.accept().await.unwrap();
+            for _ in 0..5 {
+                let reading = host.timeout(Duration::from_millis(10), receive(&mut far));
+                assert!(reading.await.is_err());
+            }
+            stalled.push((sender, far));
+        }
+        let (mut near, mut far) = pair(&host).await;
+        host.spawn(async move { near.outgoing.send(&vec![7; 9 << 20]).await.unwrap() });
+        assert_eq!(receive(&mut far).await.unwrap().len(), 9 << 20);
+        assert!(host.now() - began >= Duration::from_secs(1));
     };
     host::run(None, story).unwrap();
 }

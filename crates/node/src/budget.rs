@@ -23,6 +23,8 @@ impl Budget {
         let spare_bytes = memory_bytes.max(Self::MIN_BYTES) - FIXED_BYTES;
         let mut settings = Settings::default();
         settings.shard.max_locked_bytes = spare_bytes / 7 * 3;
+        // Any node has room for two of the largest writes.
+        settings.shard.max_waiting_bytes = (spare_bytes / 2).max(256 << 20);
         // These are for each of a node's several replicas, and gain nothing from being larger.
         let replica = &mut settings.replica;
         replica.cache_bytes = replica.cache_bytes.min(memory_bytes / 256);

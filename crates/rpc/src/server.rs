@@ -1,5 +1,6 @@
 //! The receiving side: accepts connections and hands each parcel to its method's handler.
 
+use std::cell::Cell;
 use std::future::poll_fn;
 use std::io;
 use std::marker::PhantomData;
@@ -13,6 +14,7 @@ use base::host::Pool;
 use base::network::{Connection, Incoming, Listener};
 use base::waiting::Observer;
 use base::{Address, ClusterId, HashMap, KeyId, Phase, SharedCell};
+use bytes::Bytes;
 use futures_lite::future::or;
 use serde::Serialize;
 use tokio::sync::oneshot;
@@ -26,14 +28,17 @@ use crate::{CallError, Links, Message, Method, Request};
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 /// No body of this length takes long to decode.
 const MAX_CHEAP_BODY_BYTES: usize = 16 << 10;
+/// The bodies that wait to be decoded off the thread may take this many of the largest frames.
+const MAX_UNDECODED_FRAMES: usize = 2;
 
 /// Decodes a body and acts on it. A request comes with the way back to its caller.
-type Handler = dyn Fn(&[u8], Option<Caller>) -> Result<(), Malformed>;
+type Handler = dyn Fn(&Bytes, Option<Caller>) -> Result<(), Malformed>;
 
 #[derive(Clone)]
 pub struct Server {
     links: Links,
     handlers: Rc<SharedCell<HashMap<Method, Rc<Handler>>>>,
+    undecoded_bytes: Rc<Cell<usize>>,
 }
 
 /// The other end of one connection.
@@ -117,6 +122,7 @@ impl Server {
         let server = Self {
             links: links.clone(),
             handlers: Rc::default(),
+            undecoded_bytes: Rc::default(),
         };
         server.on_request(|Probe, responder| responder.reply(&()));
         let onward = links.clone();
@@ -145,13 +151,14 @@ impl Server {
     }
 
     /// As [`on_request`](Self::on_request), for a request that may hold a client's values. If one
-    /// proves costly to decode, that is done off the thread, and later ones may overtake it.
+    /// proves costly to decode, that is done off the thread, and later ones may overtake it. It is
+    /// refused as [overloaded](CallError::Overloaded) if too many are waiting for that.
     pub fn on_costly_request<R: Request + Send>(
         &self,
         handle: impl Fn(R, Responder<R::Reply>) + 'static,
     ) {
         let host = self.links.endpoint().host.clone();
-        let reply = PhantomData;
+        let (reply, undecoded_bytes) = (PhantomData, self.undecoded_bytes.clone());
         let handle = Rc::new(move |request, caller| handle(request, Responder { caller, reply }));
         self.on(R::METHOD, move |body, caller| {
             let Some(caller) = caller else {
@@ -164,10 +171,19 @@ impl Server {
             if let Ok(request) = decoded {
                 return request.map(|request| handle(request, caller));
             }
-            let (body, handle) = (body.to_vec(), handle.clone());
+            let length = body.len();
+            if undecoded_bytes.get() + length > MAX_UNDECODED_FRAMES * host.limits().frame_bytes {
+                caller.answer(Err::<&(), _>(CallError::Overloaded));
+                return Ok(());
+            }
+            undecoded_bytes.update(|sum| sum + length);
+            let (body, handle, undecoded_bytes) =
+                (body.clone(), handle.clone(), undecoded_bytes.clone());
             let decoding = host.compute_in(Pool::Moderate, BUDGET, move || codec::decode(&body));
             host.spawn(async move {
-                match decoding.await {
+                let decoded = decoding.await;
+                undecoded_bytes.update(|sum| sum - length);
+                match decoded {
                     Ok(Ok(request)) => handle(request, caller),
                     Err(Fault::OutOfMemory) => caller.answer(Err::<&(), _>(CallError::TooLarge)),
                     _ => caller.answer(Err::<&(), _>(CallError::Malformed)),
@@ -192,7 +208,7 @@ impl Server {
     fn on(
         &self,
         method: Method,
-        handler: impl Fn(&[u8], Option<Caller>) -> Result<(), Malformed> + 'static,
+        handler: impl Fn(&Bytes, Option<Caller>) -> Result<(), Malformed> + 'static,
     ) {
         self.handlers.borrow_mut().insert(method, Rc::new(handler));
     }
@@ -247,7 +263,7 @@ impl Server {
                     {
                         forbid(label)
                     }
-                    _ => self.deliver(parcels.cluster, label, body, peer),
+                    _ => self.deliver(parcels.cluster, label, &frame.slice_ref(body), peer),
                 };
                 if let Some(answer) = answer {
                     let _lost = peer.outbox.push(answer, &());
@@ -264,7 +280,7 @@ impl Server {
         &self,
         sender: Option<ClusterId>,
         label: Label,
-        body: &[u8],
+        body: &Bytes,
         peer: &Rc<Peer>,
     ) -> Option<Label> {
         let (method, id) = match label {

@@ -295,3 +295,41 @@ fn a_peer_that_is_gone_gets_no_detour_and_in_the_end_no_traffic() {
         assert_eq!(peers.sim.network().frames_sent(), frames);
     });
 }
+
+/// Takes more than a slice of effort to decode.
+#[derive(Serialize, Deserialize)]
+struct Riddle(#[serde(deserialize_with = "ponder")] String);
+
+fn ponder<'a, D: serde::Deserializer<'a>>(from: D) -> Result<String, D::Error> {
+    base::effort::spend(2 * base::effort::SLICE as usize);
+    String::deserialize(from)
+}
+
+impl Message for Riddle {
+    const METHOD: Method = Method::Write;
+}
+
+impl Request for Riddle {
+    type Reply = ();
+}
+
+#[test]
+fn only_so_many_bytes_wait_to_be_decoded_off_the_thread() {
+    tell(async |peers, _| {
+        let slow = peers.sim.machine("slow");
+        let server = Server::listen(&Links::new(&slow.host()), &slow.address()).unwrap();
+        server.on_costly_request(|Riddle(_), responder| responder.reply(&()));
+        slow.delay_offloaded_work(20 * SECOND);
+        let link = Links::new(&peers.caller.host()).to(&slow.address());
+        let riddle = Riddle("x".repeat(slow.host().limits().frame_bytes / 4 * 3));
+        let mut calls = Vec::new();
+        for _ in 0..3 {
+            calls.push(link.call(&riddle, 60 * SECOND));
+            peers.sim.sleep(2 * SECOND).await;
+        }
+        for expected in [Ok(()), Ok(()), Err(CallError::Overloaded)] {
+            assert_eq!(calls.remove(0).await, expected);
+        }
+        assert_eq!(link.call(&riddle, 60 * SECOND).await, Ok(()));
+    });
+}

@@ -1,4 +1,5 @@
-//! How much memory the locked rows take, for each transaction and for the node as a whole.
+//! How much memory the locked rows take, for each transaction and for the node as a whole, and
+//! how much the writes take that wait for a lock.
 
 use std::cell::{Cell, OnceCell};
 use std::rc::Rc;
@@ -15,6 +16,10 @@ pub const SMALL_BYTES: usize = 64 << 10;
 pub const TINY_BYTES: usize = 4 << 10;
 /// Only very wide rows make a transaction this large before it has spilled.
 const WIDE_BYTES: usize = 2 << 20;
+/// A write no larger than this may always wait for a lock,
+const SMALL_WRITE_BYTES: usize = 16 << 10;
+/// and one no larger than this until those that wait are half over their bound.
+const MEDIUM_WRITE_BYTES: usize = 1 << 20;
 /// About what a lock costs in memory, beyond its key and its rows.
 const LOCK_BYTES: usize = 256;
 
@@ -26,6 +31,35 @@ pub fn row_cost(key: &Key, write: &RowWrite) -> usize {
 /// About how much memory some pins take. Each key is held by its lock, and in its holder's list.
 pub fn pins_cost(count: usize, key_bytes: usize) -> usize {
     2 * (LOCK_BYTES * count + key_bytes)
+}
+
+/// A waiting write's share of its node's total, which it gives back when dropped.
+pub struct WaitingWrite<'a> {
+    node: &'a DataNode,
+    bytes: usize,
+}
+
+impl<'a> WaitingWrite<'a> {
+    /// Fails a large write if those that already wait leave it no room.
+    pub fn admit(node: &'a DataNode, bytes: usize) -> Result<Self, SqlError> {
+        let (held_bytes, limit_bytes) = (node.waiting_bytes.get(), node.settings.max_waiting_bytes);
+        let reserve_bytes = usize::from(bytes <= MEDIUM_WRITE_BYTES) * limit_bytes / 2;
+        if bytes > SMALL_WRITE_BYTES && held_bytes + bytes > limit_bytes + reserve_bytes {
+            let detail =
+                format!("The writes that wait at a data node may hold {limit_bytes} bytes.");
+            return Err(SqlError::new(SqlState::OUT_OF_MEMORY, "out of memory")
+                .with_detail(detail)
+                .with_hint("Lock the row before you write very large values to it."));
+        }
+        node.waiting_bytes.set(held_bytes + bytes);
+        Ok(Self { node, bytes })
+    }
+}
+
+impl Drop for WaitingWrite<'_> {
+    fn drop(&mut self) {
+        self.node.waiting_bytes.update(|held| held - self.bytes);
+    }
 }
 
 /// One transaction's share of its node's total, which it gives back when dropped.

@@ -78,6 +78,8 @@ pub struct Settings {
     /// or its changed rows more than this. A node that is stopping must log those within seconds.
     /// So journals spill too while all that is locked takes more, and small transactions do if they alone do.
     pub max_unspilled_bytes: usize,
+    /// A large write is refused if, with it, those that wait for locks would take more than this.
+    pub max_waiting_bytes: usize,
     /// Beyond this much its pins are blanketed, or its journal is forgotten.
     pub max_note_bytes: usize,
     /// A row takes no more additions while those that are not yet stored take this much memory.
@@ -107,6 +109,7 @@ impl Default for Settings {
             spill_bytes: 1 << 20,
             max_locked_bytes: 1 << 30,
             max_unspilled_bytes: 64 << 20,
+            max_waiting_bytes: 1 << 30,
             max_note_bytes: 32 << 20,
             max_tally_bytes: 1 << 20,
             preview_rows: 64,

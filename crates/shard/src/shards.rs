@@ -53,6 +53,8 @@ pub struct DataNode {
     pub unspilled_bytes: Rc<Cell<usize>>,
     /// And the part that small transactions hold.
     pub small_bytes: Rc<Cell<usize>>,
+    /// The size of all the writes that are waiting for a lock.
+    pub waiting_bytes: Cell<usize>,
     pub bulk_lane: BulkLane,
     /// For transactions that are not small, but too small to have spilled. No wide row delays them here.
     pub prepare_lane: BulkLane,
@@ -91,6 +93,7 @@ impl Shards {
             locked_bytes: Rc::default(),
             unspilled_bytes: Rc::default(),
             small_bytes: Rc::default(),
+            waiting_bytes: Cell::default(),
             bulk_lane: BulkLane::new(host),
             prepare_lane: BulkLane::new(host),
             wide_rows: WideRows::default(),

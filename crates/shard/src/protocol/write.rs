@@ -246,10 +246,8 @@ impl Verb for Write {
     }
 
     fn is_heavy(&self) -> bool {
-        self.changes.iter().any(|(_, change)| match change {
-            Change::Mutate(it, _) => it.size_bytes() + change.size_bytes() > HEAVY_BYTES,
-            _ => false,
-        })
+        let mut changes = self.changes.iter().map(|(_, change)| change);
+        changes.any(|it| matches!(it, Change::Mutate(..)) && it.held_bytes() > HEAVY_BYTES)
     }
 }
 
@@ -292,6 +290,14 @@ impl Change {
             | Self::Remove(row) => row.len(),
             Self::Mutate(_, parameters) => parameters.iter().map(Value::size_bytes).sum(),
             Self::Put(None) | Self::Lock(_) => 0,
+        }
+    }
+
+    /// The same with its expressions, of which each change that is sent has its own copy.
+    pub fn held_bytes(&self) -> usize {
+        match self {
+            Self::Mutate(mutation, _) => mutation.size_bytes() + self.size_bytes(),
+            _ => self.size_bytes(),
         }
     }
 }

@@ -10,6 +10,7 @@ use futures_lite::future::or;
 use value::{Action, Reservation};
 
 use super::write::{IfLocked, Writer};
+use crate::footprint::WaitingWrite;
 use crate::locks::{Adding, Held, Tally, Temper, Want};
 use crate::participant::{Participant, Stage};
 use crate::protocol::{Aim, Change, IfHeld, Mode, OnConflict, Refusal, Written};
@@ -78,7 +79,10 @@ impl Writer<'_> {
             _ => None,
         });
         let giving_up = participant.while_writing(|| self.reason_to_stop(key, change));
-        let waiting = or(async { giving_up.await? }, claim);
+        let waiting = or(async { giving_up.await? }, async {
+            let _counted = WaitingWrite::admit(&leader.node, self.request_bytes)?;
+            claim.await
+        });
         let waiting = base::waiting::announced(&leader.node.host, waiting);
         let claim = match self.lock_timeout {
             Some(_) if base::planted!("time-out-a-lock-wait-at-once") => {

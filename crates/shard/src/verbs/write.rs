@@ -38,6 +38,8 @@ pub(super) struct Writer<'a> {
     pub predecessor: Option<TxnId>,
     /// The savepoint under which its changes are noted in the journal.
     pub noted_under: Option<Savepoint>,
+    /// About how much memory the request's changes take.
+    pub request_bytes: usize,
 }
 
 pub async fn write(leader: Rc<Leader>, request: Write) -> Result<Wrote, Refusal> {
@@ -48,20 +50,17 @@ pub async fn write(leader: Rc<Leader>, request: Write) -> Result<Wrote, Refusal>
 
 pub async fn write_rows(
     leader: &Rc<Leader>,
-    request: Write,
+    mut request: Write,
     if_locked: IfLocked,
 ) -> Result<(Progress, Vec<Written>), Refusal> {
     let participant = find_or_enlist(leader, request.caller, request.footing)?;
     let progress = participant.progress_after(request.caller, 1);
     if !begin(&participant, progress) {
+        // The first copy has the same changes, and this one may wait for as long.
+        drop(request.changes);
         return Ok((progress, first_answer(&participant, progress).await?));
     }
-    participant.seniority.set(request.seniority);
-    participant.is_tentative.set(request.is_tentative);
-    participant.companions.replace(request.companions);
-    participant.principals.set(request.principals);
-    participant.evictable.replace(request.evictable);
-    (participant.is_standing).set(request.footing == Footing::Standing);
+    describe(&participant, &mut request);
     let writer = Writer {
         leader,
         participant: &participant,
@@ -74,6 +73,7 @@ pub async fn write_rows(
         lock_timeout: request.lock_timeout,
         predecessor: request.predecessor,
         noted_under: participant.journal.borrow_mut().open(request.savepoints),
+        request_bytes: request.changes.iter().map(|it| it.1.held_bytes()).sum(),
     };
     let outcome = match request.savepoints {
         Some(_) => Box::pin(writer.change_rows_under_a_savepoint(request.changes)).await,
@@ -110,6 +110,16 @@ pub async fn write_rows(
             Err(refusal)
         }
     }
+}
+
+/// Takes in what a request says of its transaction.
+fn describe(participant: &Participant, request: &mut Write) {
+    participant.seniority.set(request.seniority);
+    participant.is_tentative.set(request.is_tentative);
+    participant.companions.replace(request.companions.take());
+    participant.principals.set(request.principals);
+    participant.evictable.replace(request.evictable.take());
+    (participant.is_standing).set(request.footing == Footing::Standing);
 }
 
 pub(super) fn find_or_enlist(
@@ -210,7 +220,7 @@ impl Writer<'_> {
     async fn change_rows(&self, changes: Vec<(Key, Change)>) -> Result<(), Refusal> {
         let (leader, participant) = (self.leader, self.participant);
         let seen = self.caller.snapshot.max(participant.txn.start());
-        afford(changes.iter().map(|(_, change)| change.size_bytes()).sum())?;
+        afford(self.request_bytes)?;
         leader.lease_for(seen).await;
         let mut preview = leader.preview(&changes).await;
         participant.check_writing()?;

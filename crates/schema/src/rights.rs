@@ -1,8 +1,14 @@
 //! What one role may do under one catalog, by PostgreSQL 15's rules.
 
+use std::collections::BTreeSet;
+
 use value::{SqlError, SqlState};
 
 use crate::{Acl, Catalog, Object, Oid, Privileges, Protection, Role, Securable};
+
+/// Finding a role's groups is charged for only past this many.
+const FREE_GROUPS: usize = 16;
+const EFFORT_FOR_A_GROUP: usize = 128;
 
 /// A role, with all the roles whose privileges it has. A role that does not exist has PUBLIC's.
 pub struct Rights<'a> {
@@ -40,7 +46,7 @@ impl Catalog {
     /// `role`, and the groups that are reached by way of members that `follows` accepts.
     fn groups(&self, role: Oid, follows: impl Fn(&Role) -> bool) -> Vec<Oid> {
         let database_owner = self.cluster().database(self.database()).map(|it| it.owner);
-        let (mut reached, mut next) = (vec![role], 0);
+        let (mut reached, mut next, mut seen) = (vec![role], 0, BTreeSet::new());
         while let Some(&oid) = reached.get(next) {
             next += 1;
             let Some(member) = self.cluster().role(oid).filter(|it| follows(it)) else {
@@ -48,11 +54,12 @@ impl Catalog {
             };
             let implied = (database_owner == Some(oid)).then_some(Role::DATABASE_OWNER);
             for group in member.member_of.iter().map(|it| it.group).chain(implied) {
-                if !reached.contains(&group) {
+                if group != role && seen.insert(group) {
                     reached.push(group);
                 }
             }
         }
+        base::effort::spend(EFFORT_FOR_A_GROUP * reached.len().saturating_sub(FREE_GROUPS));
         reached
     }
 }

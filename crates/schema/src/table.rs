@@ -9,6 +9,7 @@ use crate::{Acl, Column, Constraint, ForeignKey, Index, Oid, Rule};
 
 /// Keys are held in lock tables and named in every message about a row, so they must stay small.
 pub const MAX_KEY_BYTES: usize = 8192;
+const _: () = assert!(2 * MAX_KEY_BYTES < key::MAX_BOUND_BYTES);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Table {

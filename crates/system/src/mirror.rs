@@ -84,6 +84,8 @@ impl Mirror {
 
     /// Those of the connection's current role.
     pub(crate) fn rights(&self) -> Rights<'_> {
+        // A listing may ask for each object, and a role may be in thousands of groups.
+        base::effort::pause();
         self.catalog().rights(self.namespace.actor.current)
     }
 

@@ -154,7 +154,7 @@ impl Value {
 
     /// Charges for one pass over it, before which the statement may pause.
     #[inline]
-    pub(crate) fn charge_if_wide(&self) {
+    pub fn charge_if_wide(&self) {
         if let bytes @ MIN_WIDE_BYTES.. = self.size_bytes() {
             base::effort::progress(bytes);
         }

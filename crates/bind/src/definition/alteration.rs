@@ -153,31 +153,31 @@ impl Editor<'_> {
     /// Only whoever is in charge of an object may evict all who have locked it.
     fn urgent(&self, changed: &BTreeSet<Oid>, claims: &BTreeMap<Claim, Hold>) -> BTreeSet<Claim> {
         let (before, after, rights) = (self.before(), self.catalog(), self.rights());
-        let mut urgent = BTreeSet::new();
+        let (mut urgent, mut restricts_a_role) = (BTreeSet::new(), false);
         for &oid in changed {
             if let Some(old) = before.cluster().role(oid) {
-                let is_restricted = after.cluster().role(oid).is_none_or(|new| {
+                restricts_a_role |= after.cluster().role(oid).is_none_or(|new| {
                     new.has_lost_from(old)
                         || (&new.password, new.valid_until) != (&old.password, old.valid_until)
                 });
-                if is_restricted && rights.has_attribute(|it| it.creates_roles) {
-                    let is_of_roles = |claim: &&Claim| match claim {
-                        Claim::Object(oid) => {
-                            matches!(
-                                before.object(*oid),
-                                Some(Object::Role(_) | Object::Setting(_))
-                            )
-                        }
-                        Claim::Name(..) | Claim::Gates(_) => true,
-                    };
-                    urgent.extend(claims.keys().filter(is_of_roles).cloned());
-                }
             } else if let Some(owner) = before.object(oid).and_then(|it| it.owner())
                 && AccessChange::between(before, after, oid).is_some_and(|it| it.is_revocation)
                 && rights.acts_as(owner)
             {
                 urgent.insert(Claim::Object(oid));
             }
+        }
+        if restricts_a_role && rights.has_attribute(|it| it.creates_roles) {
+            let is_of_roles = |claim: &&Claim| match claim {
+                Claim::Object(oid) => {
+                    matches!(
+                        before.object(*oid),
+                        Some(Object::Role(_) | Object::Setting(_))
+                    )
+                }
+                Claim::Name(..) | Claim::Gates(_) => true,
+            };
+            urgent.extend(claims.keys().filter(is_of_roles).cloned());
         }
         if self.disowns || !urgent.is_empty() {
             // The revocation takes effect only with the rest of its statement, as in DROP OWNED.

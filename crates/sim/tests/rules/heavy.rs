@@ -612,3 +612,119 @@ fn a_large_write_that_begins_again_still_streams() {
         assert_eq!(teller.run(count).await.unwrap().integers(), [[400]]);
     });
 }
+
+#[test]
+fn large_writes_that_wait_for_locks_have_a_bound_that_small_ones_pass() {
+    let mut settings = node::Settings::default();
+    settings.shard.max_waiting_bytes = 5_000_000;
+    tell_with(settings, &[], async |bank| {
+        let mut holder = bank.teller().await;
+        let table = "CREATE TABLE t (id bigint PRIMARY KEY, body text); INSERT INTO t VALUES (bob)";
+        holder.run(table).await.unwrap();
+        let write = |bytes: usize| async move {
+            let mut writer = bank.teller().await;
+            let update = format!("UPDATE t SET body = '{}' WHERE id = bob", "x".repeat(bytes));
+            writer.run(&update).await
+        };
+        // The second round finds that the first has given all of its room back.
+        for _ in 0..2 {
+            holder.run("BEGIN; DELETE FROM t").await.unwrap();
+            let mut waiters = Vec::new();
+            for bytes in [2_000_000, 2_000_000, 1_000_000, 1_000_000] {
+                waiters.push(bank.stalled(SECOND, write(bytes)).await);
+            }
+            let refused = bank.sim.host().timeout(SECOND, write(2_000_000)).await;
+            assert_eq!(state(refused.unwrap()), "53200");
+            holder.run("ROLLBACK").await.unwrap();
+            assert!(join_all(waiters).await.iter().all(Result::is_ok));
+        }
+    });
+}
+
+#[test]
+fn a_range_whose_end_is_longer_than_any_key_is_sent_short_and_finds_the_same_rows() {
+    tell(async |bank| {
+        let mut teller = bank.teller().await;
+        let table = "CREATE TABLE t (k text PRIMARY KEY); \
+                     INSERT INTO t VALUES ('a'), ('k'), (repeat('k', 8000)), ('kl'), ('z')";
+        teller.run(table).await.unwrap();
+        let long = value::Value::Text("k".repeat(1 << 20).into());
+        let from = std::ops::Bound::Excluded(&long);
+        let span = value::key::span(base::TableId(1), &[], from, from);
+        assert!(span.start.len() + span.end.len() < 100_000);
+        for (how, count) in [("<", 3), ("<=", 3), (">", 2), (">=", 2)] {
+            let query = format!("SELECT count(*) FROM t WHERE k {how} repeat('k', 100000)");
+            assert_eq!(teller.run(&query).await.unwrap().integers(), [[count]]);
+        }
+    });
+}
+
+#[test]
+fn the_text_of_a_huge_row_is_written_and_moved_a_slice_at_a_time() {
+    let sim = simhost::Sim::new(0);
+    let (host, longest) = (sim.host(), Cell::new(0));
+    let value = value::Value::Text("x".repeat(16 << 20).into());
+    let writing = host.contain(async {
+        let (mut out, style) = (Vec::new(), Default::default());
+        for _ in 0..4 {
+            let (ty, format) = (value::Type::Text, value::wire::Format::Text);
+            value::wire::write(&value, ty, format, &style, &mut out);
+        }
+        out
+    });
+    let mut writing = std::pin::pin!(writing);
+    let (out, effort) = sim.run(async {
+        let all = Effort::from_now();
+        let measured = std::future::poll_fn(|context| {
+            let (effort, poll) = (Effort::from_now(), writing.as_mut().poll(context));
+            longest.set(longest.get().max(effort.spent()));
+            poll
+        });
+        (measured.await.unwrap(), all.spent())
+    });
+    assert!(out == vec![b'x'; 64 << 20]);
+    assert!(effort > 64 << 20, "moving the buffer was not counted");
+    assert!(longest.get() <= 4 * SLICE, "{}", longest.get());
+}
+
+#[test]
+fn long_lists_of_privileges_heed_a_timeout_and_are_never_cut_short() {
+    let grants = |count| {
+        format!(
+            "SELECT count(*) FROM aclexplode(array_fill('=arwdDxt/ledgerline'::text, ARRAY[{count}]))"
+        )
+    };
+    let words = "SELECT has_table_privilege('accounts', repeat('select,', 200000) || 'select')";
+    tell(async |bank| {
+        let mut teller = bank.teller().await;
+        assert_eq!(teller.run(&grants(3)).await.unwrap().integers(), [[21]]);
+        assert_eq!(state(teller.run(&grants(250_000)).await), "54000");
+        bank.sim.set_computing(Computing {
+            unit_of_effort: Duration::from_nanos(1),
+            ..Default::default()
+        });
+        teller.run("SET statement_timeout = 50").await.unwrap();
+        for statement in [&grants(250_000), words] {
+            assert_eq!(state(teller.run(statement).await), "57014", "{statement}");
+        }
+    });
+}
+
+#[test]
+fn names_that_are_long_or_many_heed_a_timeout() {
+    let names = "generate_series(1, 300) g, (SELECT repeat('a', 2000000) x OFFSET 0) s";
+    for statement in [
+        &format!("SELECT count(current_setting(CASE WHEN g > 0 THEN x END, true)) FROM {names}"),
+        "SELECT array_fill(23::oid, ARRAY[500000])::regtype[] IS NULL",
+    ] {
+        tell(async |bank| {
+            let mut teller = bank.teller().await;
+            bank.sim.set_computing(Computing {
+                unit_of_effort: Duration::from_nanos(1),
+                ..Default::default()
+            });
+            teller.run("SET statement_timeout = 100").await.unwrap();
+            assert_eq!(state(teller.run(statement).await), "57014", "{statement}");
+        });
+    }
+}

@@ -94,6 +94,7 @@ impl Mirror {
         let oids = Given(oids.as_array()?.elements());
         let name = |place| self.format_type(oids.oid(place)?, None);
         let names = (0..oids.0.len()).map(|place| name(place).unwrap_or_else(|| "???".to_owned()));
+        let names = names.inspect(|_| base::effort::progress(references::EFFORT_FOR_A_NAME));
         Some(Vec::from_iter(names).join(", "))
     }
 

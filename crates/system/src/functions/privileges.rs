@@ -1,13 +1,19 @@
 //! `has_table_privilege` and its like, and how access control lists are shown.
 
+use base::effort::progress;
 use schema::{Acl, Extent, Grant, Oid, Privileges, Protection, Rights, Role, Securable};
-use value::{Guarded, SqlError, SqlState, Type, Value};
+use value::{Array, Guarded, SqlError, SqlState, Type, Value};
 
 use super::references::absent;
 use crate::Mirror;
 use crate::cell::Cell;
 use crate::class::Class;
 use crate::pg_catalog::routines;
+
+/// For reading one word of a list of privileges, or one grant.
+const EFFORT_FOR_AN_ITEM: usize = 1 << 10;
+/// `aclexplode` gives at most this many rows.
+const MAX_ACL_LINES: usize = 1 << 19;
 
 /// Some privileges, and those of them that may be granted.
 type Held = (Privileges, Privileges);
@@ -36,6 +42,7 @@ impl Mirror {
         };
         let oid = self.oid_of(guarded, object)?;
         let wanted = wanted.split(',').map(|it| it.trim().to_ascii_uppercase());
+        let wanted = wanted.inspect(|_| progress(EFFORT_FOR_AN_ITEM));
         let answer = |word: String| match guarded {
             Guarded::Role => has_role(&rights, oid, &word).map(Some),
             _ => {
@@ -154,6 +161,7 @@ impl Mirror {
             .map_or(&[][..], |it| it.elements());
         let mut lines = Vec::new();
         for item in items.iter().filter_map(Value::as_text) {
+            progress(EFFORT_FOR_AN_ITEM + item.len());
             let Grant {
                 grantor,
                 grantee,
@@ -163,13 +171,19 @@ impl Mirror {
                 let message = format!("\"{item}\" is not a grant between roles that exist");
                 SqlError::new(SqlState::INVALID_TEXT_REPRESENTATION, message)
             })?;
-            lines.extend(
-                privileges.iter_names().map(|(name, it)| {
-                    format!("{grantor} {grantee} {name} {}", options.contains(it))
-                }),
-            );
+            lines.extend(privileges.iter_names().map(|(name, it)| {
+                Value::from(format!(
+                    "{grantor} {grantee} {name} {}",
+                    options.contains(it)
+                ))
+            }));
+            if lines.len() > MAX_ACL_LINES {
+                let message =
+                    format!("a list of grants may hold at most {MAX_ACL_LINES} privileges");
+                return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+            }
         }
-        Ok(lines.value(Type::Text.array().expect("text has arrays")))
+        Ok(Array::list(Type::Text, lines)?.into())
     }
 
     /// The privileges that PostgreSQL's catalogs mean by null, for an object of this kind.

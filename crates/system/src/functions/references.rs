@@ -9,6 +9,8 @@ use crate::class::Class;
 use crate::pg_catalog::routines;
 
 const EFFORT_FOR_A_LOOKUP: usize = 2048;
+/// For showing one OID of a list by its name.
+pub(super) const EFFORT_FOR_A_NAME: usize = 256;
 
 impl Mirror {
     /// The value of type `ty`, which may be an array's, that has this OID or this name.
@@ -17,7 +19,11 @@ impl Mirror {
             Value::Integer(number) | Value::Label(Label { number, .. }) => *number,
             Value::Text(text) => self.look_up(ty, text)?.0.into(),
             Value::Array(array) => {
-                return Ok(array.map(ty, |it| self.reference(ty.scalar(), it))?.into());
+                let element = |it: &Value| {
+                    base::effort::progress(EFFORT_FOR_A_NAME);
+                    self.reference(ty.scalar(), it)
+                };
+                return Ok(array.map(ty, element)?.into());
             }
             _ => return Ok(Value::Null),
         };

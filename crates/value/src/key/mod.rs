@@ -37,6 +37,9 @@ const POSITIVE_NUMERIC: u8 = 0x32;
 const TEXT: u8 = 0x40;
 const END: u8 = 0x00;
 
+/// The ends of a span are cut short here. Every stored key is shorter, so it compares with them as before.
+pub const MAX_BOUND_BYTES: usize = 32 << 10;
+
 type Buffer = SmallVec<[u8; 64]>;
 
 /// The key of the row with these primary-key values. One with a null in it names no stored row.
@@ -75,7 +78,10 @@ pub fn span(
     lower: Bound<&Value>,
     upper: Bound<&Value>,
 ) -> KeySpan {
-    let starting_with = |next| KeySpan::prefix(table, &columns(prefix.iter().chain(next)));
+    let starting_with = |next| {
+        let bytes = columns(prefix.iter().chain(next));
+        KeySpan::prefix(table, &bytes[..bytes.len().min(MAX_BOUND_BYTES)])
+    };
     let start = match lower {
         Bound::Included(Value::Null) | Bound::Excluded(Value::Null) => starting_with(None).end,
         Bound::Included(value) => starting_with(Some(value)).start,

@@ -52,7 +52,10 @@ pub(super) fn push(value: &Value, bytes: &mut Buffer) {
         Value::Interval(it) => tagged(INTERVAL, &(it.span() ^ i128::MIN).to_be_bytes(), &[]),
         Value::Jsonb(jsonb) => {
             bytes.push(JSONB);
-            jsonb.write_key(&mut |part| super::push(&part, bytes));
+            jsonb.write_key(&mut |part| {
+                base::effort::progress(size_of::<Value>());
+                super::push(&part, bytes);
+            });
         }
         // The name follows from the number. It is here for the sake of messages.
         Value::Label(it) => tagged(

@@ -195,6 +195,11 @@ macro_rules! travels_as_parts {
     ($ty:ty, $write:ident, $read:ident) => {
         impl Serialize for $ty {
             fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                // Its parts are gathered in one step, which is too long for a slice if they are many.
+                base::effort::foresee(
+                    self.heap_bytes()
+                        .saturating_sub(base::effort::SLICE as usize),
+                );
                 serializer.serialize_bytes(&$write(self, push_to_send).0)
             }
         }
@@ -226,5 +231,11 @@ mod tests {
         let array = Value::from(Array::list(Type::Jsonb.array().unwrap(), documents).unwrap());
         let sent = effort::within(0, || codec::encode(&array)).unwrap();
         assert!(codec::decode::<Value>(&sent).unwrap().is_identical(&array));
+    }
+
+    #[test]
+    fn a_long_array_is_given_up_before_its_parts_are_gathered() {
+        let array = Array::list(Type::Integer, vec![Value::Integer(1); 1 << 20]).unwrap();
+        assert!(effort::within(effort::SLICE, || codec::encode(&array)).is_err());
     }
 }

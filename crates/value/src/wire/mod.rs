@@ -18,6 +18,11 @@ use crate::effort::BYTE;
 use crate::time::Style;
 use crate::{SqlError, SqlState, Type, Value};
 
+/// So much is copied between two pauses.
+const STRIDE_BYTES: usize = 1 << 20;
+/// A long buffer keeps this much room, so that what its owner adds between values does not move it.
+const HEADROOM_BYTES: usize = 64 << 10;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Format {
     Text,
@@ -51,8 +56,7 @@ pub fn write(value: &Value, ty: Type, format: Format, style: &Style, out: &mut V
     if let Value::Text(text) = value
         && (ty, format) != (Type::Char, Format::Binary)
     {
-        effort::progress(text.len());
-        return out.extend_from_slice(text.as_bytes());
+        return append(out, text.as_bytes());
     }
     let start = out.len();
     let owned = || {
@@ -69,7 +73,30 @@ pub fn write(value: &Value, ty: Type, format: Format, style: &Style, out: &mut V
     };
     if let Some(written) = effort::isolate(in_place, owned) {
         out.truncate(start);
-        out.extend_from_slice(&written);
+        append(out, &written);
+    }
+}
+
+/// Appends `bytes` with pauses. A row's text may take hundreds of megabytes, so moving `out` to a
+/// larger buffer needs them too.
+fn append(out: &mut Vec<u8>, bytes: &[u8]) {
+    if out.len() > STRIDE_BYTES && out.capacity() - out.len() < bytes.len() + HEADROOM_BYTES {
+        let capacity = (2 * out.capacity()).max(out.len() + bytes.len() + HEADROOM_BYTES);
+        effort::memory::note_resized(capacity, capacity);
+        let mut larger = Vec::with_capacity(capacity);
+        copy_in_strides(&mut larger, out);
+        *out = larger;
+    }
+    if bytes.len() > STRIDE_BYTES {
+        out.reserve(bytes.len() + HEADROOM_BYTES);
+    }
+    copy_in_strides(out, bytes);
+}
+
+fn copy_in_strides(out: &mut Vec<u8>, bytes: &[u8]) {
+    for stride in bytes.chunks(STRIDE_BYTES) {
+        effort::progress(stride.len());
+        out.extend_from_slice(stride);
     }
 }
 

@@ -65,6 +65,7 @@ impl Services<'_> {
         operands: &[Value],
     ) -> Result<Option<Value>, SqlError> {
         let host = &self.executor.host;
+        operands.iter().for_each(Value::charge_if_wide);
         if matches!(service, Service::StatementTime | Service::ClockTime) {
             self.caller.has_read_clock.set(true);
             self.fix_serializable_snapshot();

@@ -34,6 +34,11 @@ Hundreds of sessions at once on narrower rows have the same effect, and so have 
 `ledgerline drill hostile` has since been run only at load averages of 60 to 100, where it stopped no node and took none past 400 MiB, but
 counted 2 long waits in 26,217 statements, and 24 in 27,701. It has not been tried on a quiet machine.
 
+Sampling the processor time of each turn of the serving threads, under the drill's scripts of huge things, found [long steps at the
+coordinators](ex-long-steps-at-a-coordinator.md), which are mended. No turn of a data node took 100 ms, even in runs at load averages of over 100 whose
+bystanders waited for up to 2.2 s. So those waits were for a processor or for the shared disk. A crowd that writes 60 MB of values each
+does still make turns of up to 300 ms at both ends, where the requests are encoded and decoded.
+
 **Test.** `./dev known-bugs writers_of_wide_rows`, which now passes on some runs, and `a_crowd_of_large_commits`. For what is mended,
 `sizes::a_transfer_goes_between_the_pieces_of_a_very_wide_row` and the four stories after it, and
 `backlog::tests::large_writers_wait_for_a_flush_before_their_rows_can_make_all_pause`.

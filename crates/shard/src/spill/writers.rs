@@ -64,7 +64,7 @@ impl Leader {
             && !base::planted!("spill-nothing-small")
     }
 
-    /// Is called as a write ends, and not after each change, so that it costs few rounds of the log.
+    /// Is called as a request ends, and not after each change, so that it costs few rounds of the log.
     pub async fn leave_little(
         self: &Rc<Self>,
         participant: &Rc<Participant>,

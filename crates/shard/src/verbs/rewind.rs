@@ -93,7 +93,7 @@ async fn retrace(
         let notes = participant.journal.borrow().since(to, ROWS_IN_A_TURN);
         if notes.is_empty() {
             if !leader.recall_notes(participant, to)? {
-                return Ok(());
+                break;
             }
             leader.node.host.give_way().await;
             participant.check_writing()?;
@@ -118,6 +118,11 @@ async fn retrace(
             leader.node.host.end_of_turn(Phase::Send).await;
         }
     }
+    // The rows that it has put back are in memory again.
+    if leader.must_leave_little(participant, Footing::Newest) {
+        Box::pin(leader.leave_little(participant)).await?;
+    }
+    Ok(())
 }
 
 /// Puts one row back as it was, but for what has been spilled of a row that was not written then.

@@ -239,10 +239,12 @@ fn very_many_small_transactions_leave_little_for_a_handover_to_log() {
             }
             writers.push(bank.holder(&work).await);
         }
-        let sent_bytes = bytes_to_hand_over(bank).await;
-        assert!(sent_bytes < 700_000, "{sent_bytes}");
-        for writer in writers.iter_mut().step_by(4) {
-            writer.run("ROLLBACK TO s").await.unwrap();
+        for some in writers.chunks_mut(20) {
+            for writer in some.iter_mut().step_by(4) {
+                writer.run("ROLLBACK TO s").await.unwrap();
+            }
+            let sent_bytes = bytes_to_hand_over(bank).await;
+            assert!(sent_bytes < 700_000, "{sent_bytes}");
         }
         for writer in &mut writers {
             writer.run("COMMIT").await.unwrap();

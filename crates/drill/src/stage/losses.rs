@@ -1,9 +1,9 @@
 //! Losses that the cluster cannot get over by itself, and the one command that `status` gives for each.
 
 use anyhow::{Context, Result, ensure};
-use placement::{ClusterStatus, Role, Standing};
+use placement::{ClusterStatus, NodeState, Role, Standing};
 
-use super::{Stage, groups};
+use super::{Stage, groups, holders};
 use crate::record::{Fault, Victim};
 
 impl Stage<'_> {
@@ -22,6 +22,15 @@ impl Stage<'_> {
         {
             self.cluster.launch(node)?;
         }
+        let mut returning = holders(status);
+        returning.retain(|it| ![&oracle, &data].contains(&it));
+        // The word is given only for the nodes that run by then, and one may be slow to start.
+        self.await_status(|status| {
+            let running = status.nodes.iter().filter(|it| it.state != NodeState::Down);
+            let running = Vec::from_iter(running.map(|it| &it.name));
+            let late = returning.iter().find(|it| !running.contains(it));
+            late.map(|node| format!("{node} is not back"))
+        })?;
         self.follow_advice("vouch --all", "")?;
         self.await_commits()?;
         fault.remark = Some(format!("one command went on without {oracle} and {data}"));

@@ -13,6 +13,7 @@ of it is wanted, it is first split in place and measured. Its lead still passes 
 Far more rarely a crumb was cut from a shard whose hot row went unnoticed, since hotter rows had raised the mean, and the row went with the crumb. A shard's work is now judged against the median too.
 
 **Test.** `noise_sends_no_fat_shard_to_a_node_that_must_then_shed_many_thin_ones` holds five of the cases that failed, and `noise_cuts_no_crumb_from_a_shard_whose_hot_row_hotter_ones_hide` one more.
-The random test is as it was, and passed over 100,000 cases.
+The random test is as it was, and passed over 100,000 cases. Of 85,000 more, one failed, so a run of it fails about once in 700.
+There a crumb happened to carry off a row too mild to be noticed, and five nodes took six steps, not five, to be even again.
 
 **Cost.** Parting a fat shard takes one more wave.

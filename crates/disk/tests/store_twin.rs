@@ -5,6 +5,7 @@ use std::io::{BufRead, BufReader};
 use std::ops::ControlFlow;
 use std::path::Path;
 use std::process::{Command, Stdio};
+use std::sync::Mutex;
 use std::time::Duration;
 use std::{env, fs, thread};
 
@@ -18,7 +19,12 @@ use tempfile::TempDir;
 
 const GROUPS: [GroupId; 2] = [GroupId(255), GroupId(256)];
 
+/// Until a new process runs its program, it shares our open files, and so keeps the lock of a disk
+/// that another test has just closed. So no disk is opened while one starts.
+static STARTING: Mutex<()> = Mutex::new(());
+
 fn open(path: &Path, memory_bytes: usize) -> Disk {
+    let _none_starts = STARTING.lock();
     disk::open(&Folder::claim(path).unwrap(), memory_bytes).unwrap()
 }
 
@@ -198,10 +204,12 @@ fn run_and_kill(folder: &Path, random: &mut Rng) -> u64 {
     let mut victim = Command::new(env::current_exe().unwrap());
     victim.args(["a_killed_process", "--nocapture"]);
     victim.env(VICTIM_FOLDER, folder).stdout(Stdio::piped());
+    let starting = STARTING.lock();
     let mut victim = victim.spawn().unwrap();
     let lines = BufReader::new(victim.stdout.take().unwrap()).lines();
     let mut flushed = lines.filter_map(|line| line.ok()?.split_once("flushed ")?.1.parse().ok());
     let first = flushed.next().expect("the victim flushes");
+    drop(starting);
     thread::sleep(Duration::from_micros(random.u64(..100_000)));
     victim.kill().unwrap();
     victim.wait().unwrap();

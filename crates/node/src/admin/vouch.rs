@@ -40,6 +40,9 @@ pub enum VouchError {
 /// An operator's word for the disks of the nodes that were running when it was given.
 pub(super) struct Word {
     boots: BTreeMap<Address, BootId>,
+    /// What the surveys said meanwhile, for a node that was slow to answer. It may be of an earlier boot,
+    /// for which the node takes no word.
+    hearsay: BTreeMap<Address, BootId>,
     /// The nodes for which it has been needed.
     pub used_for: Vec<String>,
 }
@@ -87,8 +90,11 @@ impl Admin {
     /// Asks each node directly, since a survey may pass on the report of an earlier boot.
     pub(super) async fn take_word(&self) -> Result<Word, Unavailable> {
         let (mut boots, end) = (BTreeMap::new(), self.host.now() + ROLL_CALL);
+        let mut hearsay = BTreeMap::new();
         while self.host.now() < end {
             let survey = self.survey().await?;
+            let heard = survey.reports.values();
+            hearsay.extend(heard.map(|it| (it.profile.address.clone(), it.boot)));
             let addresses = survey.reports.keys().map(|it| &it.address);
             let new = addresses.filter(|it| !boots.contains_key(*it));
             let reports = join_all(new.map(|it| self.report(it))).await;
@@ -96,8 +102,11 @@ impl Admin {
             boots.extend(reports.map(|it| (it.profile.address, it.boot)));
             self.host.sleep(PAUSE).await;
         }
-        let used_for = Vec::new();
-        Ok(Word { boots, used_for })
+        Ok(Word {
+            boots,
+            hearsay,
+            used_for: Vec::new(),
+        })
     }
 
     /// Vouches wherever that lets a group elect a leader. Returns whether it did so for any new node.
@@ -109,14 +118,22 @@ impl Admin {
         let viable = findings
             .iter()
             .filter(|it| it.prognosis == Prognosis::Viable);
+        let boot_of = |address| {
+            word.boots
+                .get(address)
+                .or(word.hearsay.get(address))
+                .copied()
+        };
         let doubted: BTreeMap<_, _> = (viable.flat_map(|it| &it.doubted))
-            .filter_map(|node| Some((&node.name, (&node.address, *word.boots.get(&node.address)?))))
+            .filter_map(|node| Some((&node.name, (&node.address, boot_of(&node.address)?))))
             .collect();
         let before = word.used_for.len();
         for (name, (address, boot)) in doubted {
             match self.vouch_for_boot(name, address, boot).await {
                 Ok(_) if !word.used_for.contains(name) => word.used_for.push(name.clone()),
-                Err(restarted @ VouchError::Restarted(_)) => return Err(restarted),
+                Err(restarted @ VouchError::Restarted(_)) if word.boots.contains_key(address) => {
+                    return Err(restarted);
+                }
                 // The next survey shows whether it still waits.
                 _ => {}
             }

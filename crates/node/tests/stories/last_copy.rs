@@ -2,7 +2,7 @@
 
 use base::{GroupId, ShardId};
 use futures_util::future::join;
-use node::{RecoverError, RecoveryPlan, Refusal, SplitOrder, StartError};
+use node::{Admin, RecoverError, RecoveryPlan, Refusal, SplitOrder, StartError};
 use rpc::Method;
 
 use crate::cluster::{
@@ -381,6 +381,25 @@ fn a_node_that_is_only_just_starting_is_vouched_for_too() {
         };
         let (vouched, ()) = join(cluster.admin().vouch_for_all(), start_late).await;
         assert_eq!(vouched.unwrap().len(), 4);
+    });
+}
+
+#[test]
+fn a_running_node_that_is_slow_to_let_the_command_in_is_vouched_for_too() {
+    tell(async |cluster| {
+        fill(cluster).await;
+        cut_power_but_for_good(cluster, &["oracle-1", "data-1"]);
+        cluster.settled().await;
+        let (desk, network) = (cluster.machine("desk"), cluster.sim.network());
+        network.cut(&desk, &cluster.machine("data-2"));
+        let admin = Admin::new(&desk.host(), &[cluster.machine("oracle-2").address()]);
+        let let_in = async {
+            cluster.sim.sleep(A_WHILE / 2).await;
+            network.heal();
+        };
+        let vouching = desk.run(async move { admin.vouch_for_all().await });
+        join(vouching, let_in).await.0.unwrap();
+        assert_eq!(count(cluster).await, [20, 20]);
     });
 }
 

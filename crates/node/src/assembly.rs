@@ -3,8 +3,8 @@
 use std::rc::Rc;
 
 use base::{GroupId, Host, NodeId};
-use placement::{ClusterMap, Keeper, Membership, Reporter, Role};
-use replica::{ReplicaStatus, Replicas};
+use placement::{ClusterMap, Keeper, Membership, OracleCommits, Reporter, Role};
+use replica::{GroupSpec, ReplicaStatus, Replicas};
 use rpc::{Links, Server};
 use shard::{Router, Shards};
 use storage::Disk;
@@ -139,6 +139,8 @@ impl Assembly {
             host.spawn((notary.clone()).show_key(links.clone(), reporter.clone(), membership));
         }
 
+        let has_entries = |group| disk.log.recover(group).map(|it| !it.indexes.is_empty());
+        let may_be_wiped = !has_entries(GroupId::ORACLE)? && !has_entries(GroupId::MAP)?;
         let replicas = self.replicas(id, disk);
         let node = Node {
             notary: Some(notary.clone()),
@@ -146,28 +148,42 @@ impl Assembly {
         };
         self.host.clone().spawn(async move {
             let charter = notary.charter_when(|it| it.is_holder(id)).await;
-            self.take_seat(&charter, &replicas, &keeper);
+            let is_newcomer = charter.council.newcomers().any(|it| it.id == id);
+            let commits = match may_be_wiped && charter.established && !is_newcomer {
+                true => council::recall_commits(&self.host, &self.links, &charter).await,
+                false => OracleCommits::default(),
+            };
+            self.take_seat(&charter, commits, &replicas, &keeper);
             council::follow(notary, replicas).await;
         });
         Ok(node)
     }
 
-    fn take_seat(&self, charter: &Charter, replicas: &Replicas, keeper: &Keeper) {
+    fn take_seat(
+        &self,
+        charter: &Charter,
+        commits: OracleCommits,
+        replicas: &Replicas,
+        keeper: &Keeper,
+    ) {
         let (host, server, settings) = (&self.host, &self.server, self.config.settings.clone());
-        let group = |id| charter.council.group(id, charter.founding());
+        let group = |id, committed| GroupSpec {
+            committed,
+            ..charter.council.group(id, charter.founding())
+        };
         oracle::serve(
             host,
             replicas,
             &self.links,
             server,
-            group(GroupId::ORACLE),
+            group(GroupId::ORACLE, commits.oracle),
             settings.oracle,
         );
         shard::serve_deadlock_detector(host, server);
         shard::history::serve_reckoner(host, server, settings.history);
         keeper.open(
             replicas,
-            group(GroupId::MAP),
+            group(GroupId::MAP, commits.map),
             charter.first_map(),
             settings.placement,
         );

@@ -2,13 +2,35 @@
 //! oracles as they are replaced.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use base::{GroupId, Host};
-use placement::{ClusterMap, Council};
+use placement::{ClusterMap, Council, OracleCommits, Survey};
 use replica::Replicas;
 use rpc::Links;
 
+use crate::charter::Charter;
 use crate::founding::Notary;
+
+/// How long an empty oracle waits for another, which may only be starting, to say who the nodes are.
+const RECALL_PATIENCE: Duration = Duration::from_secs(3);
+const RECALL_PAUSE: Duration = Duration::from_millis(200);
+
+/// Asks the other nodes how far the oracles had got, for one that has lost its disk.
+pub(crate) async fn recall_commits(host: &Host, links: &Links, charter: &Charter) -> OracleCommits {
+    let (mut commits, deadline) = (OracleCommits::default(), host.now() + RECALL_PATIENCE);
+    loop {
+        let survey = Survey::take(links, &charter.council.addresses()).await.ok();
+        let reports = survey.iter().flat_map(|it| it.reports.values());
+        let ours = reports.filter(|it| it.cluster == Some(charter.cluster));
+        commits = ours.fold(commits, |all, it| all.raised_to(it.oracle_commits));
+        let map = survey.and_then(|it| it.map);
+        if map.is_some_and(|it| it.is_established()) || host.now() > deadline {
+            return commits;
+        }
+        host.sleep(RECALL_PAUSE).await;
+    }
+}
 
 /// Aims this oracle's replicas at each new roster.
 pub(crate) async fn follow(notary: Rc<Notary>, replicas: Replicas) {

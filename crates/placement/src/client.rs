@@ -218,6 +218,7 @@ impl Client {
                     _ => break,
                 };
                 spacing = reply.spacing;
+                reporter.note_oracle_commits(reply.commits);
                 if let Some(update) = reply.update {
                     self.absorb(update);
                 }

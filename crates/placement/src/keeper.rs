@@ -87,8 +87,8 @@ impl Keeper {
         server.serve(move |request| this.clone().stand(request));
         let this = state.clone();
         server.serve(move |request| this.clone().divide(request));
-        let this = state.clone();
-        server.on_request(move |beat, responder| responder.reply(&this.heartbeat(beat)));
+        let (this, own) = (state.clone(), reporter.clone());
+        server.on_request(move |beat, responder| responder.reply(&this.heartbeat(beat, &own)));
         let (this, reporter) = (state.clone(), reporter.clone());
         server.on_request(move |AskView, responder| responder.reply(&this.view(&reporter)));
         Self(state)
@@ -197,7 +197,7 @@ impl State {
         self.leader()?.divide(request).await
     }
 
-    fn heartbeat(&self, beat: Heartbeat) -> Result<HeartbeatReply, Setback> {
+    fn heartbeat(&self, beat: Heartbeat, own: &Reporter) -> Result<HeartbeatReply, Setback> {
         // Even a keeper that does not lead notes it, so that an operator can find the node with no
         // map to go by. But a node that has been removed may have a namesake by now.
         if !self.map()?.has_removed(beat.node) {
@@ -212,6 +212,7 @@ impl State {
         self.audience.note(beat.node, beat.version);
         Ok(HeartbeatReply {
             update: self.edition().update_for(beat.version),
+            commits: own.own_commits(),
             spacing: self.roll.borrow().spacing(),
         })
     }

@@ -43,7 +43,7 @@ pub use feed::Feed;
 pub use keeper::Keeper;
 pub use layout::{MAX_SHARDS, REPLICAS};
 pub use map::{ClusterMap, Council, NodeInfo, Profile, Role, ShardInfo, Split, Stage, Standing};
-pub use report::{Report, Reporter};
+pub use report::{OracleCommits, Report, Reporter};
 pub use settings::Settings;
 pub use shard_report::ShardReport;
 pub use status::{ClusterStatus, GroupStatus, NodeState, NodeStatus, ShardStatus};

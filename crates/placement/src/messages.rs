@@ -10,7 +10,7 @@ use rpc::{Message, Method, Request};
 use serde::{Deserialize, Serialize};
 
 use crate::edition::Update;
-use crate::{ClusterMap, Membership, Refusal, Report, Standing};
+use crate::{ClusterMap, Membership, OracleCommits, Refusal, Report, Standing};
 
 /// How long a caller waits for an answer. Short, so that one lost heartbeat is soon made good.
 pub const PATIENCE: Duration = Duration::from_millis(600);
@@ -73,6 +73,7 @@ pub(crate) struct Heartbeat {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct HeartbeatReply {
     pub update: Option<Update>,
+    pub commits: OracleCommits,
     /// The least pause before the next heartbeat, which grows with the cluster.
     pub spacing: Duration,
 }

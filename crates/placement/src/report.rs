@@ -4,7 +4,7 @@ use std::cell::{Cell, OnceCell, RefCell};
 use std::fmt::Display;
 use std::rc::Rc;
 
-use base::{Address, BootId, ClusterId, Generation, GroupId, Host};
+use base::{Address, BootId, ClusterId, Generation, GroupId, Host, Term};
 use replica::{ReplicaStatus, Replicas, Sickness, VouchError};
 use rpc::{LatestGeneration, Links, Outages, Server};
 use serde::{Deserialize, Serialize};
@@ -14,6 +14,23 @@ use crate::{ClusterMap, Profile, ShardReport};
 
 /// A node that is cut off from a whole cluster names only this many of its peers.
 const MAX_UNREACHABLE: usize = 16;
+
+/// For the oracle's group and the map's, the term and index of an entry that it has committed.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct OracleCommits {
+    pub oracle: Option<(Term, u64)>,
+    pub map: Option<(Term, u64)>,
+}
+
+impl OracleCommits {
+    #[must_use]
+    pub fn raised_to(self, other: Self) -> Self {
+        Self {
+            oracle: self.oracle.max(other.oracle),
+            map: self.map.max(other.map),
+        }
+    }
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
@@ -25,6 +42,8 @@ pub struct Report {
     pub map_version: u64,
     /// The latest that it has heard of, which may be later than its map's.
     pub generation: Generation,
+    /// The latest that the answers to its heartbeats have told of.
+    pub oracle_commits: OracleCommits,
     /// What the node is waiting for, until it has started.
     pub starting: Option<String>,
     pub replicas: Vec<ReplicaStatus>,
@@ -55,6 +74,7 @@ struct State {
     outages: Outages,
     generation: LatestGeneration,
     cluster: Cell<Option<ClusterId>>,
+    oracle_commits: Cell<OracleCommits>,
     map: RefCell<Option<MapSource>>,
     starting: RefCell<Option<String>>,
     replicas: OnceCell<Replicas>,
@@ -69,6 +89,7 @@ impl Reporter {
             outages: links.outages(),
             generation: links.generation().clone(),
             cluster: Cell::default(),
+            oracle_commits: Cell::default(),
             map: RefCell::default(),
             starting: RefCell::new(Some("it is starting".into())),
             replicas: OnceCell::new(),
@@ -113,6 +134,19 @@ impl Reporter {
         self.0.cluster.set(Some(cluster));
     }
 
+    pub(crate) fn note_oracle_commits(&self, heard: OracleCommits) {
+        self.0.oracle_commits.update(|it| it.raised_to(heard));
+    }
+
+    /// What this node's own replicas have applied, if it is an oracle.
+    pub(crate) fn own_commits(&self) -> OracleCommits {
+        let applied = |group| self.0.replicas.get()?.last_applied(group);
+        OracleCommits {
+            oracle: applied(GroupId::ORACLE),
+            map: applied(GroupId::MAP),
+        }
+    }
+
     /// Gives the reporter the way to the newest version of the map that this node has.
     pub fn offer_map(&self, map: impl Fn() -> Rc<ClusterMap> + 'static) {
         self.note_cluster(map().cluster());
@@ -147,6 +181,7 @@ impl Reporter {
             cluster: self.0.cluster.get(),
             map_version: self.map().map_or(0, |map| map.version()),
             generation: self.0.generation.get(),
+            oracle_commits: self.0.oracle_commits.get(),
             starting: self.0.starting.borrow().clone(),
             replicas: replicas.map(Replicas::statuses).unwrap_or_default(),
             shards: self.0.shards.borrow()(),

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use base::{GroupId, Host, NodeId, Signal};
+use base::{GroupId, Host, NodeId, Signal, Term};
 use rpc::{Links, Server};
 use storage::Disk;
 
@@ -170,6 +170,11 @@ impl Replicas {
     /// The index of the last entry that this replica has applied.
     pub fn applied(&self, group: GroupId) -> Option<u64> {
         self.with_groups(|groups| Some(groups.get(&group)?.status().applied))
+    }
+
+    /// The term and index of the last entry that this replica has applied.
+    pub fn last_applied(&self, group: GroupId) -> Option<(Term, u64)> {
+        self.with_groups(|groups| groups.get(&group)?.last_applied())
     }
 
     /// How many voters this replica, as their leader, knows to have synced the log up to `index`.

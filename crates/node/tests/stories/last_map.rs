@@ -170,6 +170,44 @@ fn an_oracle_on_an_empty_folder_counts_as_lost_if_no_two_others_can_refill_it() 
     });
 }
 
+#[test]
+fn two_wiped_oracles_refill_unasked_from_a_third_that_kept_up() {
+    tell(async |cluster| {
+        fill(cluster).await;
+        cluster.wipe(&ORACLES[..2]);
+        cluster.start(&ORACLES[..2]);
+        cluster.healthy().await;
+        assert_eq!(count(cluster).await, [20, 20]);
+    });
+}
+
+#[test]
+fn from_an_oracle_that_was_behind_they_refill_only_on_an_order_and_no_definition_is_hidden() {
+    tell_catching(&["refill-from-a-copy-that-is-behind"], async |cluster| {
+        fill(cluster).await;
+        cluster.crash(&["oracle-3"]);
+        cluster.settled().await;
+        let mut session = cluster.connect_through("coordinator-2").await;
+        let before = "CREATE TABLE before (id int)";
+        session.query(before).await.unwrap();
+        session.query("SELECT * FROM before").await.unwrap();
+        cluster.sim.sleep(A_WHILE / 10).await;
+        cluster.wipe(&ORACLES[..2]);
+        cluster.start(&ORACLES);
+        assert_eq!(cluster.settled().await.oracle.leader, None);
+
+        cluster.start(&ORACLES[..2]);
+        let plan = recover(cluster).await;
+        assert_eq!((plan.groups.len(), plan.evicted.len()), (2, 0));
+        session.query("CREATE TABLE after (id int)").await.unwrap();
+        session.query("SELECT * FROM before, after").await.unwrap();
+        replace(cluster, &[]).await;
+        cluster.crash(&["oracle-3"]);
+        cluster.settled().await;
+        assert_eq!(count(cluster).await, [20, 20]);
+    });
+}
+
 /// Gives up two oracles that still run, and that only coordinator-2 reaches.
 async fn recover_while_two_oracles_run(cluster: &Cluster<'_>) {
     cut_off_two_oracles(cluster).await;

@@ -58,7 +58,7 @@ pub fn advise(finding: &Finding<'_>, is_widespread: bool, map: &ClusterMap) -> S
     match (finding.prognosis, &finding.doubted[..]) {
         (Prognosis::LastCopy(survivor), _) if finding.down.is_empty() => format!(
             " Run `ledgerline recover` to go on from where the copy on {} had got to. \
-             That loses the shard's commits since, and asks first.",
+             That may lose what was committed since, and asks first.",
             map.node(survivor).name
         ),
         (Prognosis::LastCopy(survivor), _) => format!(

@@ -75,6 +75,7 @@ impl Watch {
                     cluster: None,
                     map_version: 0,
                     generation: base::Generation(0),
+                    oracle_commits: crate::OracleCommits::default(),
                     sickness: None,
                     unreachable: Vec::new(),
                     profile: node.profile(),

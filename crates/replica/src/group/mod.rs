@@ -202,6 +202,10 @@ impl Group {
         self.configuration.members()
     }
 
+    pub fn last_applied(&self) -> Option<(Term, u64)> {
+        self.contents.applied().map(|it| (it.term, it.index))
+    }
+
     pub fn status(&self) -> ReplicaStatus {
         let role = match &self.office {
             Some(office) if office.is_serving => Role::Leader,

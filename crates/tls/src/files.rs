@@ -4,6 +4,7 @@ use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
+use std::sync::{Mutex, PoisonError};
 
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -50,6 +51,9 @@ pub fn create_private_folder(path: &Path) -> io::Result<()> {
 
 /// Replaces a file at one stroke, durably, with one that only this user can read.
 pub fn write(path: &Path, text: &str) -> Result<(), Error> {
+    // A founding oracle may be granted two certificates at once, and its threads share a draft's name.
+    static WRITING: Mutex<()> = Mutex::new(());
+    let _turn = WRITING.lock().unwrap_or_else(PoisonError::into_inner);
     let replace = || {
         let folder = path.parent().unwrap_or(path);
         create_private_folder(folder)?;
@@ -100,4 +104,21 @@ pub(crate) fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'stati
 pub(crate) fn read_key(path: &Path) -> Result<PrivateKeyDer<'static>, Error> {
     PrivateKeyDer::from_pem_slice(read_secret(path)?.as_bytes())
         .map_err(|_| Error::malformed(path, "a private key in PEM"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn two_threads_may_replace_one_file_at_once() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = &folder.path().join(NODE.certificate);
+        std::thread::scope(|scope| {
+            for text in ["one", "other"] {
+                scope.spawn(move || (0..20).for_each(|_| write(path, text).unwrap()));
+            }
+        });
+        assert!(["one", "other"].contains(&&*read(path).unwrap()));
+    }
 }

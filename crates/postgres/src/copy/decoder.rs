@@ -18,6 +18,9 @@ enum Stage {
     Rows,
     /// The data has said that it ends here.
     Ended,
+    /// It has said so on the line of its last row. That may as well be a value that was not escaped,
+    /// so whatever follows is refused, where PostgreSQL 15 would drop it.
+    CutShort,
 }
 
 /// How lines end. As in PostgreSQL, the first line decides.
@@ -142,30 +145,41 @@ impl Decoder {
     }
 
     fn read_lines(&mut self) -> Result<bool, SqlError> {
-        while self.stage != Stage::Ended {
+        while matches!(self.stage, Stage::Header | Stage::Rows) {
             let Some(length) = self.find_line_end()? else {
                 return Ok(false);
             };
-            let line = &self.pending[..length];
+            let (line, has_end) = (&self.pending[..length], length < self.pending.len());
+            let is_csv = self.dialect.layout == Layout::Csv;
             // In CSV the end marker is such only with the end of its line, and is otherwise data.
-            let may_be_marker = self.dialect.layout != Layout::Csv || length < self.pending.len();
+            if (has_end || !is_csv) && matches!(line, b"\\." | b"\\.\r") {
+                self.stage = Stage::Ended;
+                break;
+            }
+            let last_line = text::before_marker(line).filter(|_| has_end && !is_csv);
+            let (line, is_last) = (last_line.unwrap_or(line), last_line.is_some());
+            let is_header = self.stage == Stage::Header;
             self.record.clear();
-            match self.dialect.layout {
-                _ if may_be_marker && matches!(line, b"\\." | b"\\.\r") => {
-                    self.stage = Stage::Ended
-                }
-                _ if self.stage == Stage::Header && self.dialect.header == Header::Present => {}
+            match is_csv {
+                true if is_header && self.dialect.header == Header::Present => {}
                 // For any other table an empty line has one field.
                 _ if self.columns.is_empty() && matches!(line, b"" | b"\r") => {}
-                Layout::Csv => csv::split(line, &self.dialect, &self.null_rules, &mut self.record)?,
-                _ => text::split(line, &self.dialect, &mut self.record)?,
+                true => csv::split(line, &self.dialect, &self.null_rules, &mut self.record)?,
+                false => text::split(line, &self.dialect, &mut self.record)?,
             }
             self.pending.advance(self.pending.len().min(length + 1));
-            match self.stage {
-                Stage::Header => self.accept_header()?,
-                Stage::Rows => return Ok(true),
-                Stage::Ended => {}
+            if is_header {
+                self.accept_header()?;
             }
+            if is_last {
+                self.stage = Stage::CutShort;
+            }
+            if !is_header {
+                return Ok(true);
+            }
+        }
+        if self.stage == Stage::CutShort && !self.pending.is_empty() {
+            return Err(bad_format("received copy data after EOF marker"));
         }
         // As in PostgreSQL, whatever follows the end marker is dropped.
         self.pending.clear();

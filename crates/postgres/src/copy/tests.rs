@@ -159,6 +159,30 @@ fn in_csv_an_end_marker_with_no_end_of_line_is_data() {
 }
 
 #[test]
+fn an_end_marker_may_share_the_last_line_of_text_but_no_other() {
+    assert_eq!(decode(&[], "1\ta\\.\n").unwrap(), [row(1, Some("a"))]);
+    let rows = [row(1, Some("\\.")), row(2, Some("\\"))];
+    let data = "1\t\\\\.\r\n2\t\\\\\\.\r\n";
+    assert_eq!(decode(&[], data).unwrap(), rows);
+    let header: Options = &[("header", "true")];
+    for (options, data) in [
+        (&[][..], "1\ta\\.\n2\tb\n"),
+        (&[], "1\ta\\.b\n"),
+        (&[], "1\ta\\."),
+        (header, "id\\.\n1\ta\n"),
+        (header, "id\\.note\n1\ta\n"),
+    ] {
+        let error = decode(options, data).unwrap_err();
+        assert_eq!(error.state, SqlState::BAD_COPY_FILE_FORMAT);
+    }
+}
+
+#[test]
+fn a_backslash_at_the_very_end_of_text_is_no_part_of_a_null() {
+    assert_eq!(decode(&[], "1\t\\N\\").unwrap(), [row(1, None)]);
+}
+
+#[test]
 fn malformed_rows_are_refused() {
     let binary = encode(BINARY, &[row(1, Some("a"))]);
     let cases: [(Options, &[u8]); 6] = [

@@ -23,12 +23,19 @@ pub fn find_line_end(bytes: &[u8], ends: [u8; 2], is_escaped: &mut bool) -> Opti
     })
 }
 
+/// The data before the end marker, if `line` ends with that.
+pub fn before_marker(line: &[u8]) -> Option<&[u8]> {
+    let data = (line.strip_suffix(b"\r").unwrap_or(line)).strip_suffix(b"\\.")?;
+    let backslashes = data.iter().rev().take_while(|&&byte| byte == b'\\');
+    backslashes.count().is_multiple_of(2).then_some(data)
+}
+
 pub fn split(mut line: &[u8], dialect: &Dialect, record: &mut Record) -> Result<(), SqlError> {
     loop {
         let (field, start) = (line, record.bytes.len());
         while let [byte, rest @ ..] = line
             && *byte != dialect.delimiter
-            && line != b"\r"
+            && !matches!(line, b"\r" | b"\\")
         {
             line = rest;
             match byte {

@@ -7,7 +7,8 @@ Status: mended
 **Cause.** The grammar is that of PostgreSQL 18, which reserves that word and knows that escape.
 
 **Fix.** A text that has either is spelled anew before it is parsed (`syntax/src/parse/dialect.rs`). The texts that Ledgerline writes quote the word.
+The quotes are kept apart from a `u&` before them, with which they would spell another name. A view that an earlier release made with `E'\v'` keeps its vertical tab, and is dumped with `\013`.
 
-**Test.** `tests/sql/postgres/rare_spellings.slt`.
+**Test.** `tests/sql/postgres/rare_spellings.slt`, and one in `dialect.rs`.
 
-**Cost.** Each text that is parsed is first searched for the two. `quote_ident('system_user')` has quotes, as from PostgreSQL 16 on. A view that was made with `E'\v'` now gives `v`.
+**Cost.** Each text that is parsed is first searched for the two. `quote_ident('system_user')` has quotes, as from PostgreSQL 16 on.

@@ -6,6 +6,6 @@ Status: mended
 
 **Cause.** None was recognised.
 
-**Fix.** Each is refused by name.
+**Fix.** Each is refused by name. Only making something in `pg_temp` is, so that `DROP TABLE IF EXISTS pg_temp.t` still passes.
 
 **Test.** `tests/sql/ledgerline/refusals.slt`.

@@ -14,6 +14,7 @@ pub use parse::spelling::{
     Mention, Source, Spelling, quoted_literals, spelling, stars_after, with_outputs_named,
 };
 pub use parse::{
-    MAX_NESTING, copied_bytes, is_inflated, parse, parse_expression, parse_stored, parse_type_name,
+    MAX_NESTING, as_it_was_meant, copied_bytes, is_inflated, parse, parse_expression, parse_stored,
+    parse_type_name,
 };
 pub use tokens::Census;

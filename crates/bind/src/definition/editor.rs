@@ -124,7 +124,6 @@ impl<'a> Editor<'a> {
     pub fn schema_named(&self, name: &str) -> Bound<Oid> {
         match self.catalog().schema_named(name) {
             Some(schema) => Ok(schema.oid),
-            None if name == "pg_temp" => Err(SqlError::unsupported("the temporary schema")),
             None if SYSTEM_SCHEMAS.contains(&name) => {
                 let message = format!("permission denied: \"{name}\" is a system schema");
                 refuse(SqlState::INSUFFICIENT_PRIVILEGE, message)
@@ -158,6 +157,9 @@ impl<'a> Editor<'a> {
     /// The schema in which something called `name` is to be made, which takes CREATE on it.
     pub fn home_of(&self, name: &QualifiedName) -> Bound<Oid> {
         let schema = match (&name.schema, self.names.schemas().next()) {
+            (Some(schema), _) if schema == "pg_temp" => {
+                Err(SqlError::unsupported("the temporary schema"))
+            }
             (Some(schema), _) => self.schema_named(schema),
             (None, Some(first)) => Ok(first.oid),
             (None, None) => {

@@ -1,5 +1,6 @@
 //! Brings a catalog from one moment to another, reading and parsing only what differs.
 
+use std::borrow::Cow;
 use std::rc::Rc;
 
 use base::{Key, TableId};
@@ -64,6 +65,12 @@ impl Loaded {
             let built_in = || Ok(Catalog::new(database).object(entry.oid));
             match row.map_or_else(built_in, |row| stored::decode(&row))? {
                 Some(Object::Table(table)) => catalog.put(Rc::unwrap_or_clone(table).into()),
+                Some(Object::View(mut view)) => {
+                    if let Cow::Owned(query) = syntax::as_it_was_meant(&view.query) {
+                        Rc::make_mut(&mut view).query = query;
+                    }
+                    catalog.put(Object::View(view));
+                }
                 Some(object) => catalog.put(object),
                 None => catalog.remove(entry.oid),
             }

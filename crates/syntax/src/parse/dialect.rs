@@ -12,6 +12,16 @@ use super::spelling;
 const SYSTEM_USER: &str = "system_user";
 
 pub fn respelled(text: &str) -> Cow<'_, str> {
+    respelled_with(text, "v")
+}
+
+/// A stored text has `E'\v'` only if an earlier release wrote it, to which that was a vertical tab.
+/// This is the text in a spelling that keeps its meaning, here and in a dump.
+pub fn as_it_was_meant(stored: &str) -> Cow<'_, str> {
+    respelled_with(stored, "\\013")
+}
+
+fn respelled_with<'t>(text: &'t str, for_escape: &str) -> Cow<'t, str> {
     let is_word = |word: &[u8]| word.eq_ignore_ascii_case(SYSTEM_USER.as_bytes());
     let may_have_escape = text.contains("\\v") && (text.contains("e'") || text.contains("E'"));
     if !may_have_escape && !text.as_bytes().windows(SYSTEM_USER.len()).any(is_word) {
@@ -24,13 +34,20 @@ pub fn respelled(text: &str) -> Cow<'_, str> {
         let new = match (token.token(), text.get(start..end)) {
             (Token::SystemUser, _) => format!("\"{SYSTEM_USER}\""),
             (Token::Sconst, Some(literal)) if literal.starts_with(['e', 'E']) => {
-                without_vertical_tabs(literal)
+                let parts = literal.split("\\\\");
+                Vec::from_iter(parts.map(|part| part.replace("\\v", for_escape))).join("\\\\")
             }
             _ => continue,
         };
         respelled += &text[copied..start];
-        // A blank keeps the quotes from joining those of a name beside them.
-        let gap = |other: Option<char>| if other == Some('"') { " " } else { "" };
+        // A blank keeps the quotes from joining those of a name beside them, or a `u&` before them.
+        let gap = |other| {
+            if matches!(other, Some('"' | '&')) {
+                " "
+            } else {
+                ""
+            }
+        };
         respelled += gap(respelled.chars().next_back());
         respelled += &new;
         respelled += gap(text[end..].chars().next());
@@ -39,7 +56,17 @@ pub fn respelled(text: &str) -> Cow<'_, str> {
     (respelled + &text[copied..]).into()
 }
 
-fn without_vertical_tabs(literal: &str) -> String {
-    let parts = literal.split("\\\\").map(|part| part.replace("\\v", "v"));
-    Vec::from_iter(parts).join("\\\\")
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_vertical_tab_that_an_earlier_release_stored_stays_one() {
+        let written = r"SELECT btrim(name, E' \v1\\v'), '\v'";
+        let kept = as_it_was_meant(written);
+        assert_eq!(kept, r"SELECT btrim(name, E' \0131\\v'), '\v'");
+        assert_eq!(respelled(&kept), kept);
+        let new = respelled(written);
+        assert_eq!(as_it_was_meant(&new), new);
+    }
 }

@@ -33,6 +33,7 @@ use pg_query::NodeEnum;
 use pg_query::protobuf as pg;
 use value::{SqlError, SqlState};
 
+pub use self::dialect::as_it_was_meant;
 pub use self::nesting::MAX_NESTING;
 use self::nesting::too_deep;
 use crate::ast::{SessionStatement, Statement, TypeName};

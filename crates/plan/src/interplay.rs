@@ -51,6 +51,15 @@ impl Effect {
     }
 }
 
+/// Whether `set_config` with these may change how times are shown, which any later step could see,
+/// and so could the client.
+fn may_restyle(operands: &[Expr]) -> bool {
+    let Some(Expr::Constant(Value::Text(name))) = operands.first() else {
+        return true;
+    };
+    (["TimeZone", "IntervalStyle"].iter()).any(|it| it.eq_ignore_ascii_case(name))
+}
+
 pub fn must_go_row_by_row(root: &Root, annex: &Annex) -> bool {
     let mut survey = Survey {
         annex,
@@ -135,6 +144,7 @@ impl Survey<'_> {
             match expr {
                 Expr::Apply(Operation::Service(service), operands) => {
                     own.extend(Effect::of(*service, operands));
+                    self.has_interplay |= *service == Service::SetVariable && may_restyle(operands);
                 }
                 Expr::Apply(Operation::Subquery(index), _) => {
                     let subquery = &annex.subqueries[*index];

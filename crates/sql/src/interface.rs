@@ -128,6 +128,9 @@ pub trait RowSink {
     /// The statement reads no further until this returns, and fails if it fails.
     fn rows(&mut self, rows: Vec<Vec<Value>>) -> impl Future<Output = Result<(), SqlError>>;
 
+    /// Says how to show the rows that follow, which the statement may have changed since it began.
+    fn restyle(&mut self, _: Rc<Style>) {}
+
     fn notice(&mut self, message: String);
 
     /// Leaves room for rows that the commit will bring, or fails if it cannot.

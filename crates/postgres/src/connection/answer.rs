@@ -22,6 +22,7 @@ const READ_AHEAD_BYTES: usize = 4 << 20;
 pub trait Shape {
     fn columns(&mut self, columns: &[ResultColumn], replies: &mut Replies);
     fn row(&mut self, row: &[Value], replies: &mut Replies) -> Result<(), SqlError>;
+    fn restyle(&mut self, style: Rc<Style>);
 
     /// How to write rows that will only come later, if they can be.
     fn gap(&mut self, _: LateRows) -> Option<Gap> {
@@ -100,6 +101,10 @@ impl<S: Shape> RowSink for Answer<'_, S> {
         Ok(())
     }
 
+    fn restyle(&mut self, style: Rc<Style>) {
+        self.shape.restyle(style);
+    }
+
     fn warning(&mut self, warning: &SqlError) {
         self.tell(Severity::Warning, warning);
     }
@@ -134,6 +139,10 @@ impl Shape for Encoder {
 
     fn row(&mut self, row: &[Value], replies: &mut Replies) -> Result<(), SqlError> {
         self.encode(row, replies)
+    }
+
+    fn restyle(&mut self, style: Rc<Style>) {
+        self.style = style;
     }
 }
 
@@ -201,6 +210,10 @@ impl<'a> Rows<'a> {
 }
 
 impl Shape for Rows<'_> {
+    fn restyle(&mut self, style: Rc<Style>) {
+        self.style = style;
+    }
+
     fn gap(&mut self, rows: LateRows) -> Option<Gap> {
         if !rows.are_cheap_to_show() {
             return None;

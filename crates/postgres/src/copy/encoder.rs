@@ -13,7 +13,7 @@ use crate::wire::{Bare, Direction, Formats, Replies, put_fields};
 
 pub struct Encoder {
     dialect: Dialect,
-    style: Rc<Style>,
+    pub style: Rc<Style>,
     types: Vec<Type>,
     /// Whether each column is always quoted.
     force_quote: Vec<bool>,

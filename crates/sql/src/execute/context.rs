@@ -125,6 +125,12 @@ impl<'a> Context<'a> {
         }
     }
 
+    /// Sends results, to be shown by the settings as they now stand.
+    pub async fn give(&self, sink: &mut impl RowSink, rows: Vec<Row>) -> Result<(), SqlError> {
+        sink.restyle(self.caller.variables.style());
+        sink.rows(rows).await
+    }
+
     /// The most rows to handle in one go.
     pub fn batch_rows(&self) -> usize {
         self.executor.settings.max_batch_rows

@@ -117,7 +117,7 @@ impl Executor {
             if cx.attempt().is_none() {
                 cx.refuse_if_torn().await?;
             }
-            sink.rows(taken).await?;
+            cx.give(sink, taken).await?;
         }
         cx.refuse_if_torn().await?;
         cx.hold(&mut rows.share, rows.ahead_bytes + rows.streams_bytes.get())?;

@@ -156,7 +156,7 @@ impl Context<'_> {
                 let (mut stream, mut count) = (Stream::open(query, parameters), 0);
                 while let Some(rows) = stream.next(self).await? {
                     count += rows.len() as u64;
-                    sink.rows(rows).await?;
+                    self.give(sink, rows).await?;
                 }
                 CommandTag::Select(count)
             }

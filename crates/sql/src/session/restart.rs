@@ -12,6 +12,7 @@ use std::sync::Arc;
 use syntax::ast::definition::Command;
 use syntax::ast::{Motion, Statement};
 use txn::{Isolation, TxnError};
+use value::time::Style;
 use value::{SqlError, Value, row};
 
 use super::{Cursor, Session};
@@ -38,10 +39,17 @@ struct Results {
     attempt: Rc<Attempt>,
     /// A second run may have others, if a definition has changed too.
     columns: Option<Vec<ResultColumn>>,
-    batches: Vec<Vec<Vec<Value>>>,
+    batches: Vec<Batch>,
+    /// That of the next batch.
+    style: Option<Rc<Style>>,
     charge: Charge,
     share: Charge,
     max_bytes: usize,
+}
+
+struct Batch {
+    style: Option<Rc<Style>>,
+    rows: Vec<Vec<Value>>,
 }
 
 impl Results {
@@ -170,6 +178,7 @@ impl Session {
             attempt,
             columns: None,
             batches: Vec::new(),
+            style: None,
             charge: memory.charge(),
             share: memory.share_for_holdings().charge(),
             max_bytes: memory.limit_bytes() / HOLDINGS_IN_MEMORY,
@@ -200,7 +209,10 @@ impl<S: RowSink> Holding<'_, S> {
         if let Some(columns) = &held.columns {
             self.sink.columns(columns);
         }
-        for rows in held.batches {
+        for Batch { style, rows } in held.batches {
+            if let Some(style) = style {
+                self.sink.restyle(style);
+            }
             self.sink.rows(rows).await?;
         }
         Ok(())
@@ -220,11 +232,19 @@ impl<S: RowSink> RowSink for Holding<'_, S> {
             return self.sink.rows(rows).await;
         };
         let bytes = held.charge.bytes() + rows.iter().map(|it| row::held_bytes(it)).sum::<usize>();
-        held.batches.push(rows);
+        let style = held.style.take();
+        held.batches.push(Batch { style, rows });
         let grow = |charge: &mut Charge| charge.try_set(bytes).is_ok();
         match bytes <= held.max_bytes && grow(&mut held.share) && grow(&mut held.charge) {
             true => Ok(()),
             false => self.release().await,
+        }
+    }
+
+    fn restyle(&mut self, style: Rc<Style>) {
+        match &mut self.held {
+            Some(held) => held.style = Some(style),
+            None => self.sink.restyle(style),
         }
     }
 

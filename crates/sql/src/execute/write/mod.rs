@@ -249,7 +249,7 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
         {
             let rows = mem::take(&mut self.to_return);
             let returned = Box::pin(cx.evaluate(returning, &rows, self.parameters)).await?;
-            self.sink.rows(returned).await?;
+            cx.give(self.sink, returned).await?;
         }
         Ok(())
     }

@@ -6,6 +6,8 @@ Status: mended
 
 **Cause.** The first argument was converted to be compared, and converted back to be returned.
 
-**Fix.** It is returned as it was given, unless it is volatile and so cannot be read twice.
+**Fix.** The operation takes the zone as a third operand, compares in that, and returns the first as it was given. So that is read once, and may be volatile or a set.
 
 **Test.** `tests/sql/postgres/idle_casts.slt`.
+
+**Cost.** A stored `nullif` may have three operands, which is new in format 3.

@@ -4,7 +4,7 @@
 
 use base::effort::progress;
 use syntax::ast::{Expression, Literal, SubqueryUse};
-use value::{Comparison, Expr, Operation, SqlError, Type, Value, signature};
+use value::{Expr, Operation, SqlError, Type, signature};
 
 use crate::Bound;
 use crate::coerce::{mismatch, types_of};
@@ -76,15 +76,12 @@ impl Scope<'_> {
             ty: own, modifier, ..
         } = operands[0];
         let first = operands[0].clone();
-        let (operands, common) = self.comparable(operands)?;
+        let (mut operands, common) = self.comparable(operands)?;
         // A local time that the zone's clocks skip would not come back from being made a moment.
-        if let (Some(Type::Date | Type::Timestamp), Type::TimestampTz) = (own, common)
-            && !self.has_effects(&first.expr)
-        {
-            self.inputs.count_expressions(first.expr.node_count())?;
-            let is_equal = Expr::Apply(Operation::Compare(Comparison::Equal), operands);
-            let arms = vec![is_equal, Expr::Constant(Value::Null), first.expr];
-            let expr = Expr::Apply(Operation::Case, arms);
+        if let (Some(Type::Date | Type::Timestamp), Type::TimestampTz) = (own, common) {
+            operands[0] = first.expr;
+            operands.push(Expr::time_zone());
+            let expr = Expr::Apply(Operation::NullIf, operands);
             return Ok(Typed { expr, ..first });
         }
         let value = Expr::Apply(Operation::NullIf, operands);

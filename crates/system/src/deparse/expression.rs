@@ -129,6 +129,11 @@ impl Printer<'_> {
             (Case, _) => self.case(None, operands, ty),
             (Switch, [subject, arms @ ..]) => self.case(Some(subject), arms, ty),
             (Coalesce, _) => call("COALESCE", ty),
+            (NullIf, [local, moment, _]) => {
+                let moment = self.argument(moment, Some(Type::TimestampTz));
+                let local = self.argument(local, ty);
+                Printed(format!("NULLIF({local}, {moment})"), Shape::Call)
+            }
             (NullIf, _) => call("NULLIF", ty),
             (Greatest, _) => call("GREATEST", ty),
             (Least, _) => call("LEAST", ty),

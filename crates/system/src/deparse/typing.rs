@@ -26,6 +26,7 @@ impl Printer<'_> {
                 let results = operands.iter().skip(2).step_by(2);
                 self.common_type(results.chain(operands.last()))
             }
+            NullIf if operands.len() > 2 => self.type_of(&operands[0]),
             Coalesce | Greatest | Least | NullIf => self.common_type(operands),
             Slice => self.type_of(operands.first()?),
             Subscript => self.type_of(operands.first()?)?.element(),

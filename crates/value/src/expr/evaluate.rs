@@ -242,6 +242,13 @@ fn operate(operation: Operation, values: &[Value]) -> Result<Value, SqlError> {
             Some(true) => Value::Null,
             _ => left.clone(),
         },
+        (Operation::NullIf, [local, moment, zone]) => {
+            let converted = cast(local, Type::TimestampTz, &style(zone)?)?;
+            match Comparison::Equal.test(&converted, moment)? {
+                Some(true) => Value::Null,
+                _ => local.clone(),
+            }
+        }
         (Operation::Cast(to), [value]) => cast(value, to, &Style::default())?,
         (Operation::Cast(to), [value, zone]) => cast(value, to, &style(zone)?)?,
         (Operation::Cast(to), [value, now, zone]) => {

@@ -59,6 +59,7 @@ pub enum Operation {
     /// `[subject, equal, then, equal, then, .., else]`, for a subject that must be computed once.
     Switch,
     Coalesce,
+    /// `[first, second]`, or `[local time, moment, zone]`.
     NullIf,
     Greatest,
     Least,

@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::ops::Range;
 
 use bind::algebra::{Frame, FrameEdge, FrameExclusion, FrameOffset, FrameUnit};
-use value::{SortKey, SqlError, SqlState, Value, compare_rows};
+use value::{Direction, SortKey, SqlError, SqlState, Value, compare_rows};
 
 use crate::execute::Row;
 
@@ -81,6 +81,17 @@ impl<'a> Partition<'a> {
             (None, _) => return Err(SqlError::internal("a frame is counted in whole numbers")),
             (Some(key), _) => match key.evaluate(row, self.parameters)? {
                 Value::Null => self.counted(frame.unit, side, place, 0),
+                // An infinite offset has met the opposite infinity. Every number is within that.
+                key if is_nan(&key) && !is_nan(&row[self.order[0].column]) => {
+                    let is_low =
+                        (side == Side::Start) == (self.order[0].direction == Direction::Ascending);
+                    let limit = if is_low {
+                        -f64::INFINITY
+                    } else {
+                        f64::INFINITY
+                    };
+                    self.measured(side, &limit.into())
+                }
                 key => self.measured(side, &key),
             },
         })
@@ -110,6 +121,10 @@ impl<'a> Partition<'a> {
             }
         })
     }
+}
+
+fn is_nan(value: &Value) -> bool {
+    matches!(value, Value::Double(float) if float.0.is_nan())
 }
 
 fn amount(

@@ -7,7 +7,7 @@ Advisory locks were taken in the wrong order too.
 
 **Cause.** Columns are computed as late as can be, so the outer sort sank below them.
 
-**Fix.** It stays above a column that draws from a sequence, takes an advisory lock or sets something, unless the rows are in that order already.
+**Fix.** It stays above a column or a set that draws from a sequence, takes an advisory lock or sets something, unless the rows are in that order already.
 
 **Test.** `tests/sql/postgres/drawn_once.slt`.
 

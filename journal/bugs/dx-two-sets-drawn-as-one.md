@@ -6,6 +6,6 @@ Status: mended
 
 **Cause.** Calls that are written alike share a column.
 
-**Fix.** Those that are volatile do not.
+**Fix.** Those that are volatile do not, if they are whole outputs. Calls inside outputs still do, as in PostgreSQL, so that the fields of `(f(..)).*` belong together.
 
 **Test.** `tests/sql/postgres/drawn_once.slt`.

@@ -162,7 +162,7 @@ impl Scope<'_> {
     }
 }
 
-/// Whether it would matter that a comparison of rows works `value` out more than once.
+/// Whether it would matter that `value` is worked out more than once.
 fn is_drawn(value: &Expr) -> bool {
     use Service::{ChangingVariable, ClockTime, CurrentValue, LastValue};
     value.contains(&|operation| match operation {
@@ -173,7 +173,11 @@ fn is_drawn(value: &Expr) -> bool {
 }
 
 fn field_of(record: &Typed, place: usize) -> Expr {
-    Expr::Apply(Operation::Field(place), vec![record.expr.clone()])
+    match &record.expr {
+        // Were the whole row made for each field, it would draw for the others too.
+        Expr::Apply(Operation::Record, values) if is_drawn(&record.expr) => values[place].clone(),
+        whole => Expr::Apply(Operation::Field(place), vec![whole.clone()]),
+    }
 }
 
 fn kind_of<'k>(value: &Typed, kinds: &'k [RecordKind]) -> Option<&'k RecordKind> {

@@ -26,6 +26,8 @@ impl Scope<'_> {
             return Err(SqlError::new(SqlState::TOO_MANY_ARGUMENTS, message));
         }
         self.over_groups(&|scope| {
+            // These are keys, so a subquery among them is the one that GROUP BY repeats.
+            scope.level_mut().in_aggregate = false;
             let keys = scope.bind_all(keys)?.into_iter().map(|key| key.expr);
             Ok((Deferred::Grouping(keys.collect()), Type::Integer))
         })

@@ -1,7 +1,7 @@
 //! GROUP BY: turning expressions over rows into expressions over groups.
 
 use syntax::ast::{self, ColumnName, Expression, GroupItem};
-use value::{Expr, SqlError, SqlState, Type};
+use value::{Expr, SqlError, SqlState, Type, Value};
 
 use super::groups::{Groups, Sets, check_count, product};
 use super::order::{check_ordered, output_named};
@@ -267,6 +267,10 @@ impl Scope<'_> {
     /// the same wherever else the query has an equal constant.
     fn is_constant(&self, expr: &Expr) -> bool {
         let varies = |part: &Expr| match part {
+            // The column `tableoid` is bound as its value.
+            Expr::Constant(Value::Integer(number)) => {
+                (self.level().items.iter()).any(|it| it.oid.map(i64::from) == Some(*number))
+            }
             Expr::Parameter(index) => self.inputs.is_slot(*index),
             _ => matches!(part, Expr::Column(_)),
         };

@@ -71,12 +71,14 @@ pub fn expand_sets(mut input: Relation, exprs: &mut [Expr]) -> Bound<Relation> {
     check_width(exprs.iter().map(count_sets).sum())?;
     while exprs.iter().any(holds_set) {
         let (first, mut calls) = (input.width(), Vec::new());
+        let is_innermost = |it: &Expr| returns_set(it) && !it.operands().iter().any(holds_set);
+        // As in PostgreSQL, whole outputs that draw their arguments are not one, though they are
+        // written alike. Calls inside outputs are, so the fields of `(f(..)).*` come from one call.
+        let are_whole = exprs.iter().all(|it| is_innermost(it) || !holds_set(it));
         for expr in exprs.iter_mut() {
             replace(expr, &mut |part| {
-                let is_innermost = returns_set(part) && !part.operands().iter().any(holds_set);
-                let call = is_innermost.then(|| part.clone())?;
-                // Two calls that draw their arguments are not one, though they are written alike.
-                let position = match is_volatile(&call) {
+                let call = is_innermost(part).then(|| part.clone())?;
+                let position = match are_whole && is_volatile(&call) {
                     true => {
                         calls.push(call);
                         calls.len() - 1

@@ -80,14 +80,7 @@ impl Planner {
         added: &[(Id, Expr)],
         mut demand: Demand,
     ) -> Built {
-        let is_in_order =
-            matches!(input, Tree::Sort { order, .. } if order.starts_with(&demand.order));
-        if !demand.order.is_empty() && !is_in_order && added.iter().any(|it| minds_order(&it.1)) {
-            let conditions = std::mem::take(&mut demand.conditions);
-            let unordered = Demand {
-                conditions,
-                ..Demand::of_columns(demand.columns_read())
-            };
+        if let Some(unordered) = without_order(&mut demand, input, added.iter().map(|it| &it.1)) {
             let built = self.compute(input, added, unordered);
             return self.meet(built, demand);
         }
@@ -111,7 +104,12 @@ impl Planner {
         self.meet(built, rest)
     }
 
-    pub(super) fn project_set(&mut self, set: &tree::ProjectSet, demand: Demand) -> Built {
+    pub(super) fn project_set(&mut self, set: &tree::ProjectSet, mut demand: Demand) -> Built {
+        let calls = set.calls.iter().map(|it| &it.call);
+        if let Some(unordered) = without_order(&mut demand, &set.input, calls) {
+            let built = self.project_set(set, unordered);
+            return self.meet(built, demand);
+        }
         let is_below = |id| !set.added.contains(&id);
         let (mut below, rest) = demand.split(|it| reads_only(it, &is_below).then(|| it.clone()));
         below.columns.retain(|&id| is_below(id));
@@ -175,6 +173,20 @@ impl Planner {
         let built = self.built(operator, input.layout, input.estimate.limited(&need));
         self.meet(built, demand)
     }
+}
+
+/// If the order of `demand` must not reach what `exprs` read from `input`, takes from it a demand
+/// for the same rows in any order.
+fn without_order<'e>(
+    demand: &mut Demand,
+    input: &Tree,
+    mut exprs: impl Iterator<Item = &'e Expr>,
+) -> Option<Demand> {
+    let is_in_order = matches!(input, Tree::Sort { order, .. } if order.starts_with(&demand.order));
+    (!demand.order.is_empty() && !is_in_order && exprs.any(minds_order)).then(|| Demand {
+        conditions: std::mem::take(&mut demand.conditions),
+        ..Demand::of_columns(demand.columns_read())
+    })
 }
 
 /// Whether the order of its calls shows, in the numbers that it draws or the locks that it takes.

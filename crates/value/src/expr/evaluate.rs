@@ -238,16 +238,10 @@ fn operate(operation: Operation, values: &[Value]) -> Result<Value, SqlError> {
             let differ = Comparison::NotEqual.test(left, right)?;
             differ.unwrap_or(left.is_null() != right.is_null()).into()
         }
-        (Operation::NullIf, [left, right]) => match Comparison::Equal.test(left, right)? {
-            Some(true) => Value::Null,
-            _ => left.clone(),
-        },
+        (Operation::NullIf, [value, other]) => unless_equal(value, value, other)?,
         (Operation::NullIf, [local, moment, zone]) => {
             let converted = cast(local, Type::TimestampTz, &style(zone)?)?;
-            match Comparison::Equal.test(&converted, moment)? {
-                Some(true) => Value::Null,
-                _ => local.clone(),
-            }
+            unless_equal(local, &converted, moment)?
         }
         (Operation::Cast(to), [value]) => cast(value, to, &Style::default())?,
         (Operation::Cast(to), [value, zone]) => cast(value, to, &style(zone)?)?,
@@ -288,6 +282,13 @@ fn operate(operation: Operation, values: &[Value]) -> Result<Value, SqlError> {
         }
         (Operation::Field(index), [Value::Record(record)]) => record.values().column(index)?,
         _ => return Err(SqlError::ill_typed()),
+    })
+}
+
+fn unless_equal(value: &Value, left: &Value, right: &Value) -> Result<Value, SqlError> {
+    Ok(match Comparison::Equal.test(left, right)? {
+        Some(true) => Value::Null,
+        _ => value.clone(),
     })
 }
 

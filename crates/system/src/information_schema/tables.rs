@@ -57,7 +57,7 @@ pub const RELATIONS: &[Definition] = &[
             bits(it.ty).map(|_| 2).or((it.ty == Type::Numeric).then_some(10)),
         numeric_scale int4 = it.ty.is_integer().then_some(0).or(digits(&it).map(|(_, it)| it)),
         datetime_precision int4 = second_digits(&it),
-        interval_type varchar, interval_precision int4,
+        interval_type varchar = interval_fields(&it), interval_precision int4,
         character_set_catalog name, character_set_schema name, character_set_name name,
         collation_catalog name = collation(&it).and(mirror.database()),
         collation_schema name = collation(&it).map(|_| "pg_catalog"),
@@ -210,6 +210,12 @@ fn bits(ty: Type) -> Option<i32> {
 fn digits(attribute: &Attribute<'_>) -> Option<(i32, i32)> {
     let modifier = attribute.modifier.filter(|_| attribute.ty == Type::Numeric);
     Some(modifier?.precision())
+}
+
+fn interval_fields(attribute: &Attribute<'_>) -> Option<String> {
+    let declared =
+        (attribute.ty == Type::Interval).then(|| attribute.ty.display(attribute.modifier))?;
+    Some(declared.strip_prefix("interval ")?.to_ascii_uppercase())
 }
 
 /// How many digits of a second are kept.

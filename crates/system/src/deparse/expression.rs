@@ -129,11 +129,7 @@ impl Printer<'_> {
             (Case, _) => self.case(None, operands, ty),
             (Switch, [subject, arms @ ..]) => self.case(Some(subject), arms, ty),
             (Coalesce, _) => call("COALESCE", ty),
-            (NullIf, [local, moment, _]) => {
-                let moment = self.argument(moment, Some(Type::TimestampTz));
-                let local = self.argument(local, ty);
-                Printed(format!("NULLIF({local}, {moment})"), Shape::Call)
-            }
+            (NullIf, [local, moment, _]) => self.local_null_if(local, moment, ty),
             (NullIf, _) => call("NULLIF", ty),
             (Greatest, _) => call("GREATEST", ty),
             (Least, _) => call("LEAST", ty),
@@ -165,6 +161,12 @@ impl Printer<'_> {
                 None => call(&format!("{operation:?}"), None),
             },
         }
+    }
+
+    fn local_null_if(&self, local: &Expr, moment: &Expr, ty: Option<Type>) -> Printed {
+        let local = self.argument(local, ty);
+        let moment = self.argument(moment, Some(Type::TimestampTz));
+        Printed(format!("NULLIF({local}, {moment})"), Shape::Call)
     }
 
     /// `wanted` gives the type of the operand at each place.

@@ -9,6 +9,7 @@ new lines that reused a key, and a mix of both committed.
 
 **Fix.** An insert that takes a deleted row's key leaves a marker too, which its shard writes with it
 (`shard/src/verbs/identity.rs`). A writer whose snapshot is older than the marker passes the key over, as in PostgreSQL.
+A locking clause that is meant to give all the rows that match [then begins again](bx-deleted-and-inserted-elsewhere.md).
 
 **Test.** `later_rows::a_row_that_was_deleted_and_inserted_again_is_another_row`, and its two neighbours.
 

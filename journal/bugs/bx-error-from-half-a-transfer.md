@@ -7,9 +7,9 @@ A locking join divided by zero in the same way. PostgreSQL does so too, but no s
 
 **Cause.** A statement asked whether it had [seen part of a commit](bx-key-share-in-a-join.md) only once it had run to its end.
 
-**Fix.** It also asks after an error of class 21, 22, 23 or 44, and begins again if so (`sql/src/execute/judged.rs`). All the rows of a round of changes that has failed count as judged.
-A statement that cannot begin again, or has done so eight times, keeps its error.
+**Fix.** It also asks after an error of class 21, 22, 23 or 44, and begins again if so (`sql/src/execute/judged.rs`). One that cannot, such as a cursor, gets `40001`, as it would have without the error.
+All the rows of a round of changes that has failed count as judged, but that is only a suspicion: so not for a statement that cannot begin again, or has done so eight times.
 
-**Test.** `torn_reads::nor_does_any_fail_for_half_of_one`.
+**Test.** `torn_reads::nor_does_any_fail_for_half_of_one`; `torn_reads::a_cursor_gets_a_conflict_in_place_of_an_error_from_half_of_a_transfer`.
 
 **Cost.** Such an error takes two more round trips, in a statement at READ COMMITTED that both reads and locks.

@@ -7,8 +7,8 @@
 //! Nor is the read torn if all the columns that it used of the rest are as they were, since it then
 //! shows just what it would have with a snapshot at the last of those commits.
 //!
-//! The snapshot also chooses which rows are locked. So a locking clause may show a commit's change to
-//! one row, and leave a *gap* where that commit inserted another, or made it match.
+//! The snapshot also chooses which rows are locked. So a locking clause may show that a commit changed
+//! or deleted one row, and leave a *gap* where that commit inserted another, or made it match.
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,6 +19,7 @@ use std::rc::Rc;
 use base::{Key, SharedCell, TableId, Timestamp};
 use bytes::Bytes;
 use futures_util::future::try_join;
+use shard::protocol::replacement_marker;
 use value::{Padding, Selection, SqlError, row};
 
 use crate::notes::Notes;
@@ -28,6 +29,8 @@ use crate::{Reader, TxnError};
 const MAX_UNDATED: usize = 4096;
 /// With newer versions of more bytes than this, a gap is suspected without a look at them.
 const MAX_NEWER_BYTES: usize = 64 << 10;
+/// So it is if more keys than this would have to be read, to tell which rows have been deleted.
+const MAX_PROBED: usize = 1024;
 /// If the keys of the rows that were read and have changed take more than this, none is looked at.
 const MAX_CHANGED_BYTES: usize = 4 << 20;
 /// How many of those rows are compared at a time. Each may be very wide.
@@ -61,6 +64,8 @@ struct State {
     /// The first of the newer versions that any lock has met, and the size of them all.
     newer: Vec<(Key, Bytes)>,
     newer_bytes: usize,
+    /// The keys at which a lock has found no row.
+    missing: Notes,
     spans_searched: usize,
     /// Any change counts, to a row of a store that is not here, such as an index.
     uses: BTreeMap<TableId, Use>,
@@ -111,6 +116,7 @@ impl MixedRead {
         let state = self.state.borrow();
         let notes = [
             &state.checked,
+            &state.missing,
             &self.unchecked.borrow(),
             &self.searched.borrow(),
         ];
@@ -152,10 +158,19 @@ impl MixedRead {
         }
     }
 
+    /// For a key at which a lock has found no row.
+    pub fn note_missing(&self, key: &Key) {
+        self.state.borrow_mut().missing.add_key(key);
+    }
+
+    pub async fn may_have_gaps(&self) -> Result<bool, TxnError> {
+        Ok(self.may_have_gaps_beside_newer().await? || self.may_have_gaps_beside_gone().await?)
+    }
+
     /// Whether a commit that has given a locked row other values has also changed anything where
     /// rows were looked for. If there were several searches, that may be only the same row, which
     /// another of them could now want.
-    pub async fn may_have_gaps(&self) -> Result<bool, TxnError> {
+    async fn may_have_gaps_beside_newer(&self) -> Result<bool, TxnError> {
         let newer_bytes = self.state.borrow().newer_bytes;
         if newer_bytes == 0 || self.searched.borrow().is_empty() {
             return Ok(false);
@@ -186,6 +201,56 @@ impl MixedRead {
             others.for_each(|key| searched.add_key(key));
         }
         self.has_changed(searched, &commits).await
+    }
+
+    /// Whether a commit that has deleted a row which was to be locked has also put another at its key,
+    /// or done more than delete where rows were looked for.
+    async fn may_have_gaps_beside_gone(&self) -> Result<bool, TxnError> {
+        let missing = self.state.borrow().missing.clone();
+        // To ask after a lone key would slow every lock on a row that has never been there.
+        if missing.is_empty() || self.searched.borrow().is_at_most_one_key() {
+            return Ok(false);
+        }
+        let (snapshot, now) = (self.reader.snapshot(), self.reader.now().await?);
+        let changed = self.changed_among(missing, Timestamp(snapshot.0 + 1)..=now);
+        let Some(changed) = changed.await?.filter(|it| it.len() <= MAX_PROBED) else {
+            return Ok(true);
+        };
+        let gone = self.with_rows(&changed, snapshot).await?;
+        if gone.is_empty() {
+            return Ok(false);
+        }
+        let commits = self.reader.commits_to(gone.clone(), now).await?;
+        let (Some(&first), Some(&last)) = (commits.first(), commits.last()) else {
+            return Ok(true);
+        };
+        let mut searched = self.searched.borrow().clone();
+        (gone.iter()).for_each(|key| searched.add_key(&replacement_marker(key)));
+        let Some(mut others) = self.changed_among(searched, first..=last).await? else {
+            return Ok(true);
+        };
+        let mut judged = BTreeSet::from_iter(gone);
+        judged.extend(self.state.borrow().newer.iter().map(|it| it.0.clone()));
+        others.retain(|key| !judged.contains(key));
+        // The entries of those rows have gone from any index that was searched.
+        if others.len() <= MAX_PROBED {
+            let old = self.with_rows(&others, snapshot).await?;
+            let kept = BTreeSet::from_iter(self.with_rows(&old, last).await?);
+            judged.extend(old.into_iter().filter(|key| !kept.contains(key)));
+        }
+        let mut suspects = Notes::default();
+        (others.iter().filter(|key| !judged.contains(*key))).for_each(|key| suspects.add_key(key));
+        self.has_changed(suspects, &commits).await
+    }
+
+    /// Those of `keys` that have rows at `timestamp`.
+    async fn with_rows(&self, keys: &[Key], timestamp: Timestamp) -> Result<Vec<Key>, TxnError> {
+        let (reader, mut found) = (self.reader.later(timestamp), Vec::new());
+        for keys in keys.chunks(ROWS_COMPARED_AT_ONCE) {
+            let rows = keys.iter().zip(reader.get(keys).await?);
+            found.extend(rows.filter_map(|(key, row)| row.map(|_| key.clone())));
+        }
+        Ok(found)
     }
 
     /// For rows of which a version newer than the snapshot may have been judged.

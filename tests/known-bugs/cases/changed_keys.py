@@ -43,3 +43,14 @@ def a_locking_query_that_sets_a_sequence_shows_all_of_a_transfer(db):
     """Nor can this."""
     db.session()("CREATE SEQUENCE s")
     half_locked(db, f"{SUM} AND setval('s', b.id) > 0 FOR UPDATE OF a")
+
+
+@case("wrong", control=False)
+def a_locking_cursor_at_read_committed_leaves_out_no_account_that_a_transfer_opened(db):
+    """It keeps to the rows of its snapshot, as in PostgreSQL. journal/bugs/bx-rows-left-out-of-a-locking-read.md."""
+    holder, waiter = db.session(0), db.session(1)
+    holder("CREATE TABLE t (id int PRIMARY KEY, n int)", "INSERT INTO t VALUES (1, 100), (2, 100)")
+    holder(READ_COMMITTED, "DELETE FROM t WHERE id = 1", "INSERT INTO t VALUES (3, 100)")
+    fetched = waiting(waiter, READ_COMMITTED, "DECLARE c CURSOR FOR SELECT n FROM t FOR SHARE", "FETCH ALL FROM c")
+    holder("COMMIT")
+    expect(fetched.result() == [(100,), (100,)], f"the cursor gave {fetched.result()}")

@@ -77,7 +77,11 @@ fn a_row_that_was_deleted_and_inserted_again_is_another_row() {
             "UPDATE t SET n = n + 1 WHERE o = 1 AND id IN (2, 4)",
             "UPDATE 1",
         ),
-        ("SELECT id FROM t WHERE id < 5 ORDER BY id FOR UPDATE", "2"),
+        // Without its limit, this would begin again, and show both.
+        (
+            "SELECT id FROM t WHERE id < 5 ORDER BY id LIMIT 9 FOR UPDATE",
+            "2",
+        ),
     ];
     for spill_bytes in [1, Settings::default().shard.spill_bytes] {
         for (replacement, (sql, answer)) in replacements.iter().zip(seekers) {

@@ -140,6 +140,57 @@ fn one_that_finds_an_account_closed_sees_where_its_money_went() {
 }
 
 #[test]
+fn an_insert_that_may_do_nothing_sees_all_of_the_commit_that_decided_that() {
+    let closing = "DELETE FROM t WHERE id = 1; UPDATE other SET n = 100";
+    let opening = "INSERT INTO t VALUES (3, 10, 0, 'c'); UPDATE other SET n = -10";
+    for arbiter in ["(id)", "(name)", ""] {
+        let rest = format!("ON CONFLICT {arbiter} DO NOTHING RETURNING n");
+        let reopen = format!("INSERT INTO t SELECT 1, n, 0, 'a' FROM other {rest}");
+        let open = format!("WITH new AS (INSERT INTO t VALUES (3, 7, 0, 'c') {rest}) TABLE new");
+        let find = format!("{open} UNION ALL SELECT n FROM t WHERE name = 'c'");
+        let audit = format!("{open} UNION ALL SELECT n FROM other");
+        for (change, sql, answer) in [
+            (closing, reopen, "100"),
+            (opening, find, "10"),
+            (opening, audit, "-10"),
+        ] {
+            tell(SCHEMA, async |pair| {
+                pair.first(&format!("BEGIN; {change}")).await;
+                pair.second("BEGIN; SELECT 1").await;
+                assert_eq!(pair.waiting(&sql, "COMMIT").await, answer, "{sql}");
+            });
+        }
+    }
+}
+
+/// It locks no such row, and so could lose that race every time.
+#[test]
+fn but_it_does_not_begin_again_for_a_change_to_the_row_in_its_way() {
+    tell(SCHEMA, async |pair| {
+        pair.first("BEGIN; UPDATE t SET n = 90 WHERE id = 1").await;
+        pair.second("BEGIN; SELECT 1").await;
+        let find = "WITH new AS (INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING RETURNING n) \
+                    TABLE new UNION ALL SELECT n FROM t WHERE id = 1";
+        assert_eq!(pair.waiting(find, "COMMIT").await, "100");
+    });
+}
+
+#[test]
+fn a_cursor_gets_a_conflict_in_place_of_an_error_from_half_of_a_transfer() {
+    let debit = "UPDATE t SET n = 90 WHERE id = 1";
+    for (change, answer) in [(TRANSFER, "40001"), (debit, "22012")] {
+        tell(SCHEMA, async |pair| {
+            pair.first(HOLD).await;
+            let declare = "BEGIN; DECLARE c CURSOR FOR SELECT 10 / (a.n + b.n - 190) \
+                           FROM t a, t b WHERE a.id = 1 AND b.id = 2 FOR UPDATE OF a";
+            pair.second(declare).await;
+            let change = format!("{change}; COMMIT");
+            assert_eq!(pair.waiting("FETCH c", &change).await, answer);
+        });
+    }
+}
+
+#[test]
 fn one_that_begins_again_has_the_currval_that_it_began_with() {
     tell(SCHEMA, async |pair| {
         pair.first("CREATE SEQUENCE s").await;
@@ -206,6 +257,27 @@ fn a_locking_query_leaves_out_no_account_that_the_transfer_opened_or_made_match(
     }
 }
 
+#[test]
+fn nor_one_that_was_opened_in_place_of_one_that_it_finds_closed() {
+    for chosen in [
+        "true FOR SHARE",
+        "true FOR KEY SHARE",
+        "id IN (1, 2, 3) FOR UPDATE",
+        "name IN ('a', 'b', 'c') FOR UPDATE",
+    ] {
+        for opened in ["3, 100, 0, 'c'", "1, 100, 0, 'a'"] {
+            tell(SCHEMA, async |pair| {
+                pair.first(HOLD).await;
+                pair.second("BEGIN; SELECT 1").await;
+                let audit = format!("SELECT sum(n) FROM (SELECT n FROM t WHERE {chosen}) t");
+                let transfer =
+                    format!("DELETE FROM t WHERE id = 1; INSERT INTO t VALUES ({opened}); COMMIT");
+                assert_eq!(pair.waiting(&audit, &transfer).await, "200", "{audit}");
+            });
+        }
+    }
+}
+
 /// To begin again would give up its place in the queue, and draw a second number.
 #[test]
 fn it_does_not_begin_again_for_changes_to_its_own_rows() {
@@ -217,6 +289,22 @@ fn it_does_not_begin_again_for_changes_to_its_own_rows() {
         let transfer = format!("{TRANSFER}; COMMIT");
         assert_eq!(pair.waiting(audit, &transfer).await, "90 1 110 2");
     });
+}
+
+#[test]
+fn nor_for_one_that_was_only_deleted() {
+    for chosen in ["true", "id IN (1, 2, 3)", "name IN ('a', 'b', 'c')"] {
+        tell(SCHEMA, async |pair| {
+            pair.first("CREATE SEQUENCE s").await;
+            pair.first(HOLD).await;
+            pair.second("BEGIN; SELECT 1").await;
+            let audit = format!(
+                "SELECT n, nextval('s') FROM (SELECT n FROM t WHERE {chosen} FOR UPDATE) t"
+            );
+            let closing = "DELETE FROM t WHERE id = 1; COMMIT";
+            assert_eq!(pair.waiting(&audit, closing).await, "100 1", "{audit}");
+        });
+    }
 }
 
 #[test]

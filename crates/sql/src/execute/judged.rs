@@ -236,7 +236,7 @@ impl Context<'_> {
         }
     }
 
-    /// For the keys at which an upsert has found no row to update. One may have gone since the snapshot.
+    /// For the keys at which an upsert has found no row in its way. One may have gone since the snapshot.
     pub(super) async fn note_vacant(&self, keys: Vec<Key>) -> Result<(), Failure> {
         if let Some(mixed) = self.run.mixed.as_ref().filter(|_| self.minds_gaps()) {
             Box::pin(mixed.note_judged(keys)).await?;
@@ -244,9 +244,21 @@ impl Context<'_> {
         Ok(self.count_notes()?)
     }
 
+    /// For the keys at which an upsert has done nothing. A row may have come there since the snapshot.
+    /// As with any row that a change passes over, nothing comes of that unless the change is in WITH.
+    pub(super) async fn note_occupied(&self, keys: Vec<Key>) -> Result<(), Failure> {
+        let counts = !keys.is_empty() && self.run.annex.has_writes() && self.minds_gaps();
+        if let Some(mixed) = self.run.mixed.as_ref().filter(|_| counts) {
+            let rows = self.run.reader.get(&keys).await?;
+            let new = keys.into_iter().zip(rows).filter(|(_, row)| row.is_none());
+            mixed.note_judged(new.map(|(key, _)| key).collect()).await?;
+        }
+        Ok(self.count_notes()?)
+    }
+
     /// For a round of changes that has failed, perhaps for the newest version of any of its rows.
     pub(super) async fn note_failed(&self, judging: Judging, failure: &Failure) {
-        let attempt = self.attempt().filter(|_| self.may_blame_a_tear(failure));
+        let attempt = (self.attempt()).filter(|it| it.minds_gaps() && may_come_of_a_tear(failure));
         let Some((mixed, attempt)) = self.run.mixed.as_ref().zip(attempt) else {
             return;
         };
@@ -284,8 +296,10 @@ impl Context<'_> {
         let mut judged = Vec::new();
         let minds_passed_rows = self.run.annex.has_writes() && self.minds_gaps();
         for ((key, lock), answer) in answered() {
-            if let Written::LockedNewer(row) = answer {
-                mixed.note_newer(key, row);
+            match answer {
+                Written::LockedNewer(row) => mixed.note_newer(key, row),
+                Written::Unmatched if lock.aim == Aim::Row => mixed.note_missing(key),
+                _ => {}
             }
             match (answer, lock.mode) {
                 (Written::Locked(_), Mode::KeyShare) => mixed.note_shared(key),
@@ -321,7 +335,7 @@ impl Context<'_> {
 
     /// Puts a conflict in place of an error that may have come of values which never stood together.
     pub(super) async fn blame_a_tear<T>(&self, outcome: Result<T, Failure>) -> Result<T, Failure> {
-        if (outcome.as_ref()).is_err_and(|it| self.may_blame_a_tear(it))
+        if (outcome.as_ref()).is_err_and(may_come_of_a_tear)
             && let Err(torn) = Box::pin(self.refuse_if_torn()).await
             && torn.cause == Cause::Conflict
         {
@@ -329,12 +343,11 @@ impl Context<'_> {
         }
         outcome
     }
+}
 
-    /// The classes are those of cardinality, data, constraints and views' check options.
-    fn may_blame_a_tear(&self, failure: &Failure) -> bool {
-        let class = &failure.error.state.code()[..2];
-        matches!(class, "21" | "22" | "23" | "44") && self.minds_gaps()
-    }
+/// The classes are those of cardinality, data, constraints and views' check options.
+fn may_come_of_a_tear(failure: &Failure) -> bool {
+    matches!(&failure.error.state.code()[..2], "21" | "22" | "23" | "44")
 }
 
 /// `None` if the statement makes nothing of the row that `change` finds.

@@ -107,10 +107,11 @@ impl Level {
 
     /// Takes in a value of the level around this one.
     pub(super) fn admit(&mut self, value: Expr, inputs: &mut Inputs) -> Expr {
-        match value {
-            Expr::Constant(_) => return value,
-            Expr::Parameter(_) if self.boundary == Boundary::Open => return value,
-            _ => {}
+        // A closed level captures even the constant `tableoid`, of which grouping may make a null.
+        if matches!(value, Expr::Parameter(_) | Expr::Constant(_))
+            && self.boundary == Boundary::Open
+        {
+            return value;
         }
         if let Some(known) = self.captures.iter().find(|known| known.value == value) {
             return Expr::Parameter(known.slot);

@@ -1,7 +1,7 @@
 //! GROUP BY: turning expressions over rows into expressions over groups.
 
 use syntax::ast::{self, ColumnName, Expression, GroupItem};
-use value::{Expr, SqlError, SqlState, Type, Value};
+use value::{Expr, Operation, SqlError, SqlState, Type, Value};
 
 use super::groups::{Groups, Sets, check_count, product};
 use super::order::{check_ordered, output_named};
@@ -271,6 +271,8 @@ impl Scope<'_> {
             Expr::Constant(Value::Integer(number)) => {
                 (self.level().items.iter()).any(|it| it.oid.map(i64::from) == Some(*number))
             }
+            // So is the whole row of a table with no columns.
+            Expr::Apply(Operation::Record, parts) => parts.len() == 1,
             Expr::Parameter(index) => self.inputs.is_slot(*index),
             _ => matches!(part, Expr::Column(_)),
         };

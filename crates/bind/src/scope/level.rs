@@ -108,9 +108,7 @@ impl Level {
     /// Takes in a value of the level around this one.
     pub(super) fn admit(&mut self, value: Expr, inputs: &mut Inputs) -> Expr {
         // A closed level captures even the constant `tableoid`, of which grouping may make a null.
-        if matches!(value, Expr::Parameter(_) | Expr::Constant(_))
-            && self.boundary == Boundary::Open
-        {
+        if self.boundary == Boundary::Open && !value.reads_columns() {
             return value;
         }
         if let Some(known) = self.captures.iter().find(|known| known.value == value) {

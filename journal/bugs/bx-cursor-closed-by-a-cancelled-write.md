@@ -6,11 +6,18 @@ Status: open
 After `ROLLBACK TO`, `FETCH` gave `34000`. An error under a savepoint is to undo only what came since. No wrong answer is given.
 
 **Cause.** A cursor must show no later write. If its table had been written before, the shards cannot tell the two apart, so the later write first reads the rest of the
-cursor's rows (`sql/src/session/cursors.rs`). A stream that fails or is dropped in the middle of a step cannot go on, so the cursor is closed.
+cursor's rows (`sql/src/session/cursors.rs`). A stream that fails or is dropped in the middle of a step cannot go on, so the cursor was closed.
 
-**What was tried.** Nothing was built. To shield the reading from a cancel would let a slow cursor put that off without bound. Either the reading would have to outlive its statement,
+**What is mended.** The cancelled write has written nothing, so the query can be run again as of the same snapshot (`sql/src/execute/replay.rs`). The cursor keeps hashes of the rows that it has given,
+and a second run gives nothing until it has passed over all of those. If it cannot find one, the cursor is closed.
+
+**What is left.** A cursor is still closed if it locks rows, calls a volatile function other than `pg_sleep`, has given more than 4,096 rows before that write, or gives other rows when it is run again. So is one
+whose reading fails with an error, and [one that has locked ahead](bx-cursor-gave-rows-that-a-rollback-unlocked.md) under a savepoint that is rolled back to.
+To finish the step before heeding a cancel would put that off without bound. Either the reading would have to outlive its statement,
 though it borrows the transaction that `ROLLBACK TO` needs, or shards would have to keep a transaction's earlier versions of its own rows.
 
-**Test.** `./dev known-bugs a_cursor_outlives`.
+**Test.** `cursors::a_cursor_outlives_writes_that_are_cancelled_and_gives_each_row_once` and the one after it. `./dev known-bugs a_locking_cursor_outlives` shows what is left.
+
+**Cost.** A cursor over a table that its transaction has written hashes its first 4,096 rows.
 
 **For users.** Declare the cursor before the transaction first writes its table, or `WITH HOLD`. On `34000`, run the transaction again.

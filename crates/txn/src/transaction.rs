@@ -183,6 +183,11 @@ impl Transaction {
         self.progress.iter().next().is_none()
     }
 
+    /// A count that rises whenever it locks or changes anything.
+    pub fn write_requests(&self) -> u64 {
+        (self.progress.iter().map(|(_, it)| u64::from(it.writes))).sum()
+    }
+
     pub fn reader(&self) -> Reader {
         Reader {
             shared: self.shared.clone(),

@@ -4,11 +4,12 @@ from rig import case, expect
 
 
 @case("promise")
-def a_cursor_outlives_a_write_that_times_out_under_a_later_savepoint(db):
+def a_locking_cursor_outlives_a_write_that_times_out_under_a_later_savepoint(db):
     """The write first reads the rest of the cursor's rows, and what is stopped midway cannot go on."""
     session = db.session()
     session("CREATE TABLE t (id int PRIMARY KEY, n int)", "INSERT INTO t SELECT generate_series(1, 20), 0")
-    session("BEGIN", "UPDATE t SET n = 1 WHERE id = 1", "DECLARE c CURSOR FOR SELECT id, pg_sleep(0.1) FROM t")
+    query = "SELECT id FROM t WHERE pg_sleep(0.1) IS NOT NULL FOR UPDATE"
+    session("BEGIN", "UPDATE t SET n = 1 WHERE id = 1", f"DECLARE c CURSOR FOR {query}")
     session.error("SAVEPOINT s", "SET LOCAL statement_timeout = 300", "UPDATE t SET n = 2 WHERE id = 1")
     error = session.error("ROLLBACK TO s", "FETCH ALL FROM c")
     expect(error is None, f"the cursor gave {error}")

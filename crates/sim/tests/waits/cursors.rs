@@ -1,8 +1,8 @@
-//! A cursor that locks rows, while its own transaction changes them.
+//! A cursor, above all one that locks rows, while its own transaction changes them.
 
 use node::Settings;
 
-use crate::pair::{tell, tell_with};
+use crate::pair::{Pair, tell, tell_with};
 
 const TABLE: &str = "CREATE TABLE t (id int PRIMARY KEY, n int)";
 const ROWS: &str = "INSERT INTO t SELECT g, 0 FROM generate_series(1, 4) g";
@@ -63,6 +63,84 @@ fn a_cursor_that_had_to_lock_ahead_never_gives_a_row_that_has_since_changed() {
         assert_eq!(pair.first("FETCH c").await, "3 0 2");
         assert_eq!(pair.first("FETCH c").await, "0A000");
     });
+}
+
+#[test]
+fn nor_one_whose_lock_a_rollback_has_released() {
+    let queries = [
+        "SELECT id, (SELECT count(*) FROM t u WHERE u.id < t.id) FROM t ORDER BY id FOR UPDATE",
+        "SELECT id, id - 1 FROM (SELECT id FROM t ORDER BY id) s WHERE pg_try_advisory_xact_lock(id)",
+    ];
+    let endings = [
+        ("SAVEPOINT s; UPDATE t SET n = 1 WHERE id = 1", "34000"),
+        ("UPDATE t SET n = 1 WHERE id = 1; SAVEPOINT s", "2 1"),
+    ];
+    for query in queries {
+        for (write, answer) in endings {
+            tell(TABLE, async |pair| {
+                let opening = format!("BEGIN; {ROWS}; DECLARE c CURSOR FOR {query}; FETCH c");
+                assert_eq!(pair.first(&opening).await, "1 0");
+                pair.first(write).await;
+                pair.first("UPDATE t SET n = 2 WHERE id = 1; ROLLBACK TO s")
+                    .await;
+                assert_eq!(pair.first("FETCH c").await, answer, "{query}: {write}");
+            });
+        }
+    }
+}
+
+/// Has a write time out while it reads the rest of a slow cursor's rows.
+async fn cancel_a_write(pair: &mut Pair<'_>) {
+    let write = "SAVEPOINT s; SET LOCAL statement_timeout = 150; UPDATE t SET n = 9";
+    assert_eq!(pair.first(write).await, "57014");
+    pair.first("ROLLBACK TO s").await;
+}
+
+#[test]
+fn a_cursor_outlives_writes_that_are_cancelled_and_gives_each_row_once() {
+    let rows = "INSERT INTO t SELECT g, g % 3 FROM generate_series(1, 12) g";
+    for order in ["", "ORDER BY id"] {
+        tell(TABLE, async |pair| {
+            let query = format!("SELECT n, pg_sleep(0.1) FROM t {order}");
+            pair.first(&format!("BEGIN; {rows}; DECLARE c CURSOR FOR {query}"))
+                .await;
+            let mut fetched = Vec::new();
+            for _ in 0..3 {
+                cancel_a_write(pair).await;
+                fetched.push(pair.first("FETCH 2 c").await);
+            }
+            cancel_a_write(pair).await;
+            assert_eq!(pair.first("UPDATE t SET n = 7").await, "UPDATE 12");
+            fetched.push(pair.first("FETCH ALL c").await);
+            let mut digits = Vec::from_iter(fetched.concat().chars().filter(char::is_ascii_digit));
+            let expected = match order {
+                "" => {
+                    digits.sort_unstable();
+                    "000011112222"
+                }
+                _ => "120120120120",
+            };
+            assert_eq!(String::from_iter(digits), expected);
+        });
+    }
+}
+
+#[test]
+fn but_not_if_a_second_run_would_give_other_rows_or_do_anything_twice() {
+    for column in ["statement_timestamp()", "pg_advisory_lock(id)"] {
+        for next in ["SELECT 1", "UPDATE t SET n = 1 RETURNING 1"] {
+            tell(TABLE, async |pair| {
+                let query = format!("SELECT id, {column}, pg_sleep(0.1) FROM t");
+                pair.first(&format!(
+                    "BEGIN; {ROWS}; DECLARE c CURSOR FOR {query}; FETCH c"
+                ))
+                .await;
+                cancel_a_write(pair).await;
+                assert!(pair.first(next).await.starts_with('1'), "{column}");
+                assert_eq!(pair.first("FETCH c").await, "34000", "{column}: {next}");
+            });
+        }
+    }
 }
 
 #[test]

@@ -14,9 +14,10 @@ use base::Key;
 use plan::{Node, Plan};
 use schema::Table;
 use txn::{OwnWrites, Transaction};
-use value::{SqlError, row};
+use value::{SqlError, SqlState, row};
 
 use super::memory::Share;
+use super::replay::{Repeats, Replay};
 use super::watch::Watch;
 use super::{Context, Executor, Parameters, Row, Run, Stream};
 use crate::authorization::Planned;
@@ -38,6 +39,10 @@ struct Rows {
     /// What the streams themselves have read ahead.
     streams_bytes: Rc<Cell<usize>>,
     share: Share,
+    /// Present while it could begin again: until all its rows are read ahead, at the latest.
+    replay: Option<Replay>,
+    /// What had been fetched, if it has begun again.
+    repeats: Repeats,
 }
 
 /// All the rows of a query, which need no transaction any more.
@@ -64,6 +69,18 @@ impl Reading {
                 && self.run.reader.own_writes_to(id) == OwnWrites::Seen
         })
     }
+
+    /// One that can take its place, so long as nothing that it would see is written meanwhile.
+    pub fn stand_in(&self) -> Option<Self> {
+        let (replay, mut run) = (self.rows.replay.as_ref()?, self.run.again());
+        let rows = Rows {
+            replay: Some(replay.clone()),
+            repeats: replay.repeats(),
+            ..Rows::new(&replay.query, &mut run)
+        };
+        let permit = self.permit.clone();
+        Some(Self { run, permit, rows })
+    }
 }
 
 impl Executor {
@@ -79,14 +96,10 @@ impl Executor {
             let tables = plan.annex.locked.iter().map(|it| it.id).collect();
             run.kept.watch = Some(caller.watches.borrow_mut().start(tables));
         }
-        let rows = Rows {
-            stream: Stream::open(query, parameters),
-            ahead: VecDeque::new(),
-            locked_ahead: VecDeque::new(),
-            ahead_bytes: 0,
-            streams_bytes: run.kept.ahead_bytes.insert(Rc::default()).clone(),
-            share: Share::default(),
-        };
+        let mut rows = Rows::new(query, &mut run);
+        if (plan.annex.read.iter()).any(|id| run.reader.own_writes_to(*id) == OwnWrites::Seen) {
+            rows.replay = Replay::of(&plan.annex, query);
+        }
         let mut reading = Reading {
             run,
             permit: plan.permit.clone(),
@@ -113,6 +126,7 @@ impl Executor {
             && let Some(taken) = cx.blame_a_tear(rows.take(&cx, wanted - sent).await).await?
         {
             sent += taken.len() as u64;
+            rows.replay = rows.replay.take().and_then(|it| it.after(&taken));
             // One that may begin again first takes all of its locks, so as to know which they are.
             if cx.attempt().is_none() {
                 cx.refuse_if_torn().await?;
@@ -146,6 +160,8 @@ impl Executor {
         txn: &mut Transaction,
     ) -> Result<(), Failure> {
         let Reading { run, rows, .. } = reading;
+        // A second run would show the write that is to come.
+        rows.replay = None;
         let cx = Context::new(self, caller, run, txn);
         if rows.stream.read_up_to_lock(&cx).await? {
             return Ok(());
@@ -163,6 +179,7 @@ impl Executor {
         txn: &mut Transaction,
     ) -> Result<(), Failure> {
         let cx = Context::new(self, caller, run, txn);
+        rows.catch_up(&cx).await?;
         while let Some(more) = cx.blame_a_tear(rows.stream.next(&cx).await).await? {
             rows.ahead_bytes += size_bytes(&more);
             rows.ahead.extend(more);
@@ -173,7 +190,36 @@ impl Executor {
 }
 
 impl Rows {
+    fn new(query: &Node, run: &mut Run) -> Self {
+        Self {
+            stream: Stream::open(query, &run.parameters),
+            ahead: VecDeque::new(),
+            locked_ahead: VecDeque::new(),
+            ahead_bytes: 0,
+            streams_bytes: run.kept.ahead_bytes.insert(Rc::default()).clone(),
+            share: Share::default(),
+            replay: None,
+            repeats: Repeats::default(),
+        }
+    }
+
+    /// Reads on until a second run has shown all that the first one gave.
+    async fn catch_up(&mut self, cx: &Context<'_>) -> Result<(), Failure> {
+        while self.repeats.len() > 0 {
+            let Some(mut more) = self.stream.take(cx, self.repeats.len()).await? else {
+                let message = "the cursor has been closed";
+                return Err(SqlError::new(SqlState::INVALID_CURSOR_NAME, message).into());
+            };
+            more.retain(|row| !self.repeats.strike(row));
+            self.ahead_bytes += size_bytes(&more);
+            self.ahead.extend(more);
+            cx.hold(&mut self.share, self.ahead_bytes)?;
+        }
+        Ok(())
+    }
+
     async fn take(&mut self, cx: &Context<'_>, wanted: u64) -> Result<Option<Vec<Row>>, Failure> {
+        self.catch_up(cx).await?;
         let wanted = wanted.min(cx.batch_rows() as u64) as usize;
         if self.ahead.is_empty() {
             return self.stream.take(cx, wanted).await;

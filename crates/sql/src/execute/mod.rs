@@ -9,6 +9,7 @@ mod gather;
 mod judged;
 mod kept;
 mod memory;
+mod replay;
 mod services;
 mod stream;
 mod subquery;

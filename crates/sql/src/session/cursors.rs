@@ -10,7 +10,7 @@ use value::{SqlError, SqlState, Value};
 
 use super::{Block, Session};
 use crate::engine::Admitted;
-use crate::execute::{Held, Reading};
+use crate::execute::{Held, Reading, SavepointNumber};
 use crate::interface::Nowhere;
 use crate::{Failure, Invocation, Origin, Prepared, ResultColumn, RowSink};
 use syntax::ast::{Declare, Motion, Statement};
@@ -26,6 +26,8 @@ pub struct Cursor {
     /// The row that it is on, counted from 1, or would be if it had not run off the end.
     position: Cell<u64>,
     is_on_a_row: Cell<bool>,
+    /// The last savepoint that had been set when it took locks for rows that it read ahead.
+    locked_under: Cell<Option<SavepointNumber>>,
     /// Keeps it in `pg_cursors`.
     _listing: Option<Rc<OpenCursor>>,
 }
@@ -43,6 +45,15 @@ impl Cursors {
     pub fn close_all(&mut self) {
         for cursor in self.0.drain(..).filter_map(|cursor| cursor.upgrade()) {
             cursor.rows.take();
+        }
+    }
+
+    /// Closes those whose unfetched rows lose their locks by a rollback to `savepoint`.
+    pub fn go_back_to(&self, savepoint: SavepointNumber) {
+        for cursor in self.0.iter().filter_map(Weak::upgrade) {
+            if cursor.locked_under.get() >= Some(savepoint) {
+                cursor.rows.take();
+            }
         }
     }
 
@@ -166,6 +177,7 @@ impl Session {
             parameter_bytes: plan.1.iter().map(Value::size_bytes).sum(),
             position: Cell::default(),
             is_on_a_row: Cell::default(),
+            locked_under: Cell::default(),
             _listing: declare.map(|declare| self.list(declare)),
         });
         self.cursors.0.retain(|other| other.strong_count() > 0);
@@ -246,6 +258,7 @@ impl Session {
 
     /// Sees to it that no cursor will show what `statement` is about to write.
     pub(super) async fn shield_cursors(&mut self, prepared: &Prepared) -> Result<(), Failure> {
+        let savepoint = self.last_savepoint();
         let (Some(txn), Some(_)) = (&mut self.transaction, prepared.statement().writes()) else {
             return Ok(());
         };
@@ -261,7 +274,20 @@ impl Session {
                 && !base::planted!("show-a-cursor-later-writes")
             {
                 base::rare!("sql: a cursor is read to its end before its table is written");
-                (executor.read_ahead(reading, &self.caller, txn)).await?;
+                // It is left there if this statement is cancelled.
+                let stand_in = reading.stand_in().map(Box::new);
+                cursor.rows.set(stand_in.map(Rows::Streaming));
+                let requests = txn.write_requests();
+                let outcome = executor.read_ahead(reading, &self.caller, txn).await;
+                cursor.rows.take();
+                match outcome {
+                    // It had begun again and found other rows, which is no fault of the write's.
+                    Err(it) if it.error.state == SqlState::INVALID_CURSOR_NAME => continue,
+                    outcome => outcome?,
+                }
+                if txn.write_requests() != requests {
+                    cursor.locked_under.set(Some(savepoint));
+                }
             }
             cursor.rows.set(Some(rows));
         }

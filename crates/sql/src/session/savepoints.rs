@@ -191,6 +191,7 @@ impl Session {
         self.caller.variables.go_back_to(&stack[depth].variables);
         self.caller.deferred = stack[depth].deferred.clone().into();
         (self.caller.watches.get_mut()).go_back_to(stack[depth].number);
+        self.cursors.go_back_to(stack[depth].number);
         self.caller.draft.get_mut().go_back_to(&stack[depth].draft);
     }
 

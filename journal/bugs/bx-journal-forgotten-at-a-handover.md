@@ -12,7 +12,10 @@ from `ROLLBACK TO`. A rolling restart is to fail no transaction. No wrong answer
 of more than 64 KiB logs its oldest notes in lots, and every replica stores each lot under a name that was drawn at random. A bequest carries only the names, and a split
 copies the lots to the heir. A rollback reads them back, newest first. A handover forgets no journal any more.
 
-**Test.** `spills::a_node_with_too_much_to_hand_over_has_spilled_its_journals_and_every_savepoint_is_kept`, and the two after it;
+At first, notes that had been read back and were not undone stayed in memory, uncounted. That was the rest of a lot, or a whole journal if a write failed on a row to which
+its transaction had added. A rollback now ends by counting them, and spills them again if the node is still full.
+
+**Test.** `spills::a_node_with_too_much_to_hand_over_has_spilled_its_journals_and_every_savepoint_is_kept`, and the three after it;
 `splits::locks::each_half_takes_back_its_own_rows_by_notes_that_have_spilled_and_those_go_in_the_end`. On real processes the eight now roll back and commit.
 
 **Cost.** At so full a node, a large write under a savepoint waits for a round of the log for each 128 KiB of notes, and the stores keep those until some time after

@@ -77,7 +77,7 @@ impl Leader {
     }
 
     /// Returns what its pins take.
-    pub(super) fn count_notes(&self, participant: &Participant) -> usize {
+    pub fn count_notes(&self, participant: &Participant) -> usize {
         let (pinned, footprint) = (participant.pinned.borrow(), &participant.notes_footprint);
         let pin_bytes = pins_cost(pinned.keys().len(), pinned.key_bytes());
         footprint.clear();

@@ -10,7 +10,7 @@ use base::{Key, Phase};
 use value::{SqlError, SqlState};
 
 use super::write::{ROWS_IN_A_TURN, begin, find_or_enlist, first_answer};
-use crate::footprint::row_cost;
+use crate::footprint::{SMALL_BYTES, row_cost};
 use crate::journal::{Note, Way};
 use crate::leader::Leader;
 use crate::locks::{Held, Temper, Want};
@@ -118,6 +118,9 @@ async fn retrace(
             leader.node.host.end_of_turn(Phase::Send).await;
         }
     }
+    // Older notes may have been read back with these, or by a write that then failed.
+    leader.count_notes(participant);
+    leader.spill_notes(participant, SMALL_BYTES).await?;
     // The rows that it has put back are in memory again.
     if leader.must_leave_little(participant, Footing::Newest) {
         Box::pin(leader.leave_little(participant)).await?;

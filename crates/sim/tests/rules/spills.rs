@@ -312,6 +312,30 @@ fn a_spilled_note_on_an_addition_follows_it_when_it_becomes_a_write() {
 }
 
 #[test]
+fn notes_that_were_read_back_for_a_write_that_failed_spill_again() {
+    let mut settings = Settings::default();
+    settings.shard.max_unspilled_bytes = 100_000;
+    tell_with(settings, &[], async |bank| {
+        let schema = "ALTER TABLE accounts ALTER balance SET (reservable = true); \
+                      CREATE TABLE t (tenant bigint, id int, body text, PRIMARY KEY (tenant, id))";
+        bank.teller().await.run(schema).await.unwrap();
+        let work = "UPDATE accounts SET balance = balance + 1 WHERE id = bob; \
+                    INSERT INTO t SELECT bob, generate_series(1, 100), repeat('a', 11000); \
+                    SAVEPOINT outer_one; UPDATE t SET body = ''; SAVEPOINT inner_one";
+        let mut writer = bank.holder(work).await;
+        let failing = "UPDATE accounts SET balance = 1 / (balance - 101) WHERE id = bob";
+        assert_eq!(state(writer.run(failing).await), "22012");
+        writer.run("ROLLBACK TO inner_one").await.unwrap();
+        let sent_bytes = bytes_to_hand_over(bank).await;
+        assert!(sent_bytes < 700_000, "{sent_bytes}");
+        writer.run("ROLLBACK TO outer_one; COMMIT").await.unwrap();
+        let sum = writer.run("SELECT sum(length(body)) FROM t").await;
+        assert_eq!(sum.unwrap().integers(), [[1_100_000]]);
+        assert_eq!(bank.balances().await, [100, 101]);
+    });
+}
+
+#[test]
 fn a_journal_that_has_spilled_is_still_bounded() {
     let mut settings = Settings::default();
     settings.shard.max_unspilled_bytes = 1;

@@ -26,5 +26,6 @@ The ends of a range are cut short at 32 KiB, which changes no comparison with a 
 thread before its parts are gathered. A row's text is copied a megabyte at a time (`value/src/wire/mod.rs`).
 
 **Test.** `heavy::long_lists_of_privileges_heed_a_timeout_and_are_never_cut_short`, `heavy::a_range_whose_end_is_longer_than_any_key_is_sent_short_and_finds_the_same_rows`,
-`heavy::the_text_of_a_huge_row_is_written_and_moved_a_slice_at_a_time`, `heavy::names_that_are_long_or_many_heed_a_timeout` and `rare::tests::a_long_array_is_given_up_before_its_parts_are_gathered`. The two searches of
-roles and the key of a `jsonb` were only timed.
+`heavy::the_text_of_a_huge_row_is_written_and_moved_a_slice_at_a_time`, `heavy::names_that_are_long_or_many_heed_a_timeout`, `rare::tests::a_long_array_is_given_up_before_its_parts_are_gathered`,
+`heavy::finding_the_groups_of_a_role_that_has_thousands_heeds_a_timeout`, `heavy::dropping_twice_as_many_roles_takes_about_twice_the_effort` and
+`heavy::making_the_key_of_a_long_document_is_paid_for_part_by_part`. They count effort, so they see only work that is charged for.

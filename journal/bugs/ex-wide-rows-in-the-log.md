@@ -39,7 +39,11 @@ coordinators](ex-long-steps-at-a-coordinator.md), which are mended. No turn of a
 bystanders waited for up to 2.2 s. So those waits were for a processor or for the shared disk. A crowd that writes 60 MB of values each
 does still make turns of up to 300 ms at both ends, where the requests are encoded and decoded.
 
-**Test.** `./dev known-bugs writers_of_wide_rows`, which now passes on some runs, and `a_crowd_of_large_commits`. For what is mended,
+Hundreds of costly statements that reach one coordinator's thread in the same instant also hold up its other sessions. Each is parsed there if it is
+under 8 KiB, and has a slice for planning before it gives way, so one turn takes the sum of them all. With 500 that were nested 490 deep, that was 0.6 s in a release
+build and up to 1.6 s in a debug one. Ending it needs a budget for a turn's first slices, which every short statement would have to pass. That was not tried.
+
+**Test.** `./dev known-bugs writers_of_wide_rows`, which now passes on some runs, `a_crowd_of_large_commits` and `a_crowd_of_deep_statements`. For what is mended,
 `sizes::a_transfer_goes_between_the_pieces_of_a_very_wide_row` and the four stories after it, and
 `backlog::tests::large_writers_wait_for_a_flush_before_their_rows_can_make_all_pause`.
 
@@ -47,3 +51,4 @@ does still make turns of up to 300 ms at both ends, where the requests are encod
 twice as long. A store's buffers may hold up to 100 MiB more, for the default `--memory`.
 
 **For users.** If other writers must never wait 250 ms, keep rows under 4 MB: store a larger value in several rows.
+Give sessions that send hundreds of complex statements at once a coordinator of their own.

@@ -37,3 +37,17 @@ def a_crowd_of_large_commits_holds_up_nobody(db):
             bystander("UPDATE small SET n = n + 1")
             waits.append(time.monotonic() - began)
     expect(max(waits) < 0.25, f"a writer of other rows waited {max(waits):.2f} s")
+
+
+@case("promise", control=False)
+def a_crowd_of_deep_statements_holds_up_nobody(db):
+    """Each statement that arrives has a slice before it gives way, however many come at once. journal/bugs/ex-wide-rows-in-the-log.md."""
+    bystander, sessions = db.session(), [db.session().connection.pgconn for _ in range(500)]
+    with db.frozen("coordinator-1"):
+        for number, session in enumerate(sessions):
+            session.send_query(f"SELECT {'(SELECT ' * 90}{'abs(' * 400}1{')' * 490} AS c{number}".encode())
+            session.flush()
+    began = time.monotonic()
+    bystander("SELECT 1")
+    waited = time.monotonic() - began
+    expect(waited < 0.25, f"a session that wants no rows waited {waited:.2f} s")

@@ -13,6 +13,10 @@ use super::editor::Editor;
 use super::expression::columns_read;
 use super::work::Work;
 
+/// A pass over a statement's claims is charged for only past this many.
+const FREE_CLAIMS: usize = 256;
+const EFFORT_FOR_A_CLAIM: usize = 128;
+
 pub struct Alteration {
     /// As it is to be.
     pub catalog: Rc<Catalog>,
@@ -177,6 +181,7 @@ impl Editor<'_> {
                 }
                 Claim::Name(..) | Claim::Gates(_) => true,
             };
+            base::effort::spend(EFFORT_FOR_A_CLAIM * claims.len().saturating_sub(FREE_CLAIMS));
             urgent.extend(claims.keys().filter(is_of_roles).cloned());
         }
         if self.disowns || !urgent.is_empty() {

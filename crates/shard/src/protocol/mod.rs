@@ -46,6 +46,12 @@ pub trait Verb: Serialize + DeserializeOwned + 'static {
         false
     }
 
+    /// Whether it takes so long to send that it goes by another connection. Other transactions'
+    /// requests, and the [`KeepAlive`]s on which their locks depend, must not wait behind it.
+    fn is_wide(&self) -> bool {
+        self.is_heavy()
+    }
+
     /// Whether it waits for its link to have little else to send.
     fn is_bulky(&self, _: Limits) -> bool {
         false
@@ -57,7 +63,8 @@ pub trait Verb: Serialize + DeserializeOwned + 'static {
     }
 }
 
-/// A request is [heavy](Verb::is_heavy) if its expressions and parameters take more than this.
+/// A request is [heavy](Verb::is_heavy) if its expressions and parameters take more than this, and
+/// [wide](Verb::is_wide) if all of it does.
 const HEAVY_BYTES: usize = 4 << 20;
 
 /// A shard, and all the slots that the caller takes it to hold.
@@ -313,6 +320,11 @@ impl Verb for Fused {
     /// With the latest timestamp, as for a [`Prepare`].
     type Answer = (Vec<Written>, Timestamp);
     const METHOD: Method = Method::Fused;
+
+    fn is_wide(&self) -> bool {
+        let sizes = self.changes.iter().map(|(_, change)| change.size_bytes());
+        sizes.sum::<usize>() > HEAVY_BYTES
+    }
 
     fn is_bulky(&self, limits: Limits) -> bool {
         write::are_bulky(&self.changes, limits)

@@ -245,6 +245,11 @@ impl Verb for Write {
         are_bulky(&self.changes, limits)
     }
 
+    fn is_wide(&self) -> bool {
+        let sizes = self.changes.iter().map(|(_, change)| change.held_bytes());
+        sizes.sum::<usize>() > HEAVY_BYTES
+    }
+
     fn is_heavy(&self) -> bool {
         let mut changes = self.changes.iter().map(|(_, change)| change);
         changes.any(|it| matches!(it, Change::Mutate(..)) && it.held_bytes() > HEAVY_BYTES)

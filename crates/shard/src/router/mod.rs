@@ -129,11 +129,14 @@ impl Router {
     pub async fn call<V: Verb>(&self, request: &ToShard<V>) -> Result<V::Answer, Refusal> {
         let (host, route) = (&self.0.host, request.route);
         let (mut deadline, mut lost) = (None, None);
+        let is_wide = request.verb.is_wide();
         while let Some(link) = self.guess(route.shard) {
-            if request.verb.is_bulky(host.limits()) {
-                Box::pin(link.await_room()).await;
+            let apart = is_wide.then(|| self.link_beside(&link));
+            let way = apart.as_ref().unwrap_or(&link);
+            if is_wide || request.verb.is_bulky(host.limits()) {
+                Box::pin(way.await_room()).await;
             }
-            match link.call(request, V::PATIENCE).await {
+            match way.call(request, V::PATIENCE).await {
                 Ok(Err(Refusal::NotLeader(hint))) => self.redirect(route.shard, &link, hint),
                 Ok(Err(Refusal::Ceded(heirs))) => {
                     self.learn(&heirs);
@@ -160,6 +163,8 @@ impl Router {
                         return Err(suspected_of_harm().into());
                     }
                 }
+                // Only its own connection is held up, as by others' wide requests.
+                Err(CallError::Silent) if is_wide && !self.has_died(&link).await => {}
                 Err(CallError::Silent) if request.verb.is_heavy() => {
                     self.redirect(route.shard, &link, None);
                     if lost.get_or_insert_with(|| link.address().clone()) != link.address() {
@@ -178,6 +183,17 @@ impl Router {
         }
         base::rare!("shard: no leader within a caller's patience");
         Err(Refusal::NotLeader(None))
+    }
+
+    /// The way to the same node for a [wide](Verb::is_wide) request. It is often slow to answer, so
+    /// only `link` can tell that it needs a detour.
+    fn link_beside(&self, link: &Link) -> Link {
+        link.probe();
+        let apart = self.0.links.bulk_to(link.address());
+        match link.is_down() {
+            true => apart,
+            false => apart.direct(),
+        }
     }
 
     /// A broken connection may only be an old one, to a process that lost its power long ago.

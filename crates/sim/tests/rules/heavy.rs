@@ -723,8 +723,125 @@ fn names_that_are_long_or_many_heed_a_timeout() {
                 unit_of_effort: Duration::from_nanos(1),
                 ..Default::default()
             });
-            teller.run("SET statement_timeout = 100").await.unwrap();
+            teller.run("SET statement_timeout = 200").await.unwrap();
+            // Only the names take long.
+            let unnamed = "SELECT array_fill(23::oid, ARRAY[500000])::bigint[] IS NULL";
+            teller.run(unnamed).await.unwrap();
             assert_eq!(state(teller.run(statement).await), "57014", "{statement}");
         });
     }
+}
+
+/// An update of Bob's account that takes 5 MB to send.
+fn wide_update() -> String {
+    let long = "x".repeat(5_000_000);
+    format!(
+        "UPDATE accounts SET balance = balance + 1 WHERE id = bob AND balance::text <> '{long}'"
+    )
+}
+
+/// From now on, whatever follows a wide frame on its connection waits with it, as it does on a real
+/// one whose receiver has many such frames to read.
+fn jam_behind_wide_frames(bank: &Bank) {
+    let mut jammed = Vec::new();
+    bank.cluster.network.intercept(move |frame| {
+        if frame.bytes.len() > 4 << 20 {
+            jammed.push(frame.connection);
+        }
+        match jammed.contains(&frame.connection) {
+            true => Fate::Hold,
+            false => Fate::Deliver,
+        }
+    });
+}
+
+#[test]
+fn a_wide_write_that_is_slow_to_arrive_costs_nobody_a_lock_and_is_not_blamed_for_a_death() {
+    tell(async |bank| {
+        let (mut writer, mut bystander) = (bank.teller().await, bank.teller().await);
+        let before = bank.balances().await;
+        let mut holder = bank.teller().await;
+        let lock = "BEGIN; SELECT FROM accounts WHERE id = bob FOR UPDATE";
+        holder.run(lock).await.unwrap();
+        jam_behind_wide_frames(bank);
+        let update = wide_update();
+        let reads = async {
+            loop {
+                bank.within(100 * MILLISECOND, bystander.balances()).await;
+                bank.sim.sleep(50 * MILLISECOND).await;
+            }
+        };
+        let writing = bank.stalled(3 * SECOND, or(writer.run(&update), reads));
+        let writing = writing.await;
+        bank.cluster.network.release();
+        holder.add(Bob, 10).await.unwrap();
+        holder.run("COMMIT").await.unwrap();
+        writing.await.unwrap();
+        assert_eq!(bank.balances().await, [before[0], before[1] + 11]);
+    });
+}
+
+#[test]
+fn a_wide_request_goes_round_a_link_that_is_cut() {
+    let scan = "SELECT FROM accounts WHERE balance::text <> (SELECT repeat('x', 5000000))";
+    for statement in [&wide_update(), scan] {
+        tell(async |bank| {
+            let mut teller = bank.teller().await;
+            teller.run(statement).await.unwrap();
+            bank.settled().await;
+            (bank.cluster.network).cut(&bank.cluster.coordinators[0], &bank.leader(Bob));
+            let answer = bank.within(2 * SECOND, teller.run(statement)).await;
+            answer.unwrap();
+        });
+    }
+}
+
+#[test]
+fn finding_the_groups_of_a_role_that_has_thousands_heeds_a_timeout() {
+    tell(async |bank| {
+        let mut teller = bank.teller().await;
+        let groups = Vec::from_iter((0..1000).map(|it| format!("group_{it}")));
+        let roles = String::from_iter(groups.iter().map(|it| format!("CREATE ROLE {it};")));
+        teller.run(&roles).await.unwrap();
+        let member = format!("CREATE ROLE member IN ROLE {}", groups.join(", "));
+        teller.run(&member).await.unwrap();
+        let count = |rows| {
+            format!(
+                "SELECT count(*) FROM generate_series(1, {rows}) g \
+                 WHERE pg_has_role(CASE WHEN g > 0 THEN 'member' END, 'group_999', 'usage')"
+            )
+        };
+        assert_eq!(teller.run(&count(3)).await.unwrap().integers(), [[3]]);
+        bank.sim.set_computing(Computing {
+            unit_of_effort: Duration::from_nanos(1),
+            ..Default::default()
+        });
+        teller.run("SET statement_timeout = 100").await.unwrap();
+        assert_eq!(state(teller.run(&count(2000)).await), "57014");
+    });
+}
+
+#[test]
+fn making_the_key_of_a_long_document_is_paid_for_part_by_part() {
+    let document = format!("[{}]", list("null", 100_000));
+    let document = value::Value::from(document.parse::<value::json::Jsonb>().unwrap());
+    let effort = Effort::from_now();
+    value::key::slot(&document);
+    assert!(effort.spent() >= (document.size_bytes() + 100_000 * size_of::<value::Value>()) as u64);
+}
+
+#[test]
+fn dropping_twice_as_many_roles_takes_about_twice_the_effort() {
+    tell(async |bank| {
+        let (mut teller, mut efforts) = (bank.teller().await, Vec::new());
+        for count in [1000, 2000] {
+            let names = Vec::from_iter((0..count).map(|it| format!("role_{it}")));
+            let roles = String::from_iter(names.iter().map(|it| format!("CREATE ROLE {it};")));
+            teller.run(&roles).await.unwrap();
+            let (dropping, effort) = (format!("DROP ROLE {}", names.join(",")), Effort::from_now());
+            teller.run(&dropping).await.unwrap();
+            efforts.push(effort.spent());
+        }
+        assert!(efforts[1] < 3 * efforts[0], "{efforts:?}");
+    });
 }

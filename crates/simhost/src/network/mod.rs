@@ -53,6 +53,8 @@ impl Default for Conditions {
 pub struct Frame<'a> {
     pub from: &'a str,
     pub to: &'a str,
+    /// The same for all that one end of a connection sends, and for nothing else.
+    pub connection: usize,
     pub bytes: &'a [u8],
 }
 
@@ -210,7 +212,12 @@ impl Network {
         let (from, to) = packet.route();
         let (from, to) = (&*from.name, &*to.name);
         let fate = match &mut *self.0.interceptor.borrow_mut() {
-            Some(decide) => decide(&Frame { from, to, bytes }),
+            Some(decide) => decide(&Frame {
+                from,
+                to,
+                connection: socket.number,
+                bytes,
+            }),
             None => Fate::Deliver,
         };
         match fate {

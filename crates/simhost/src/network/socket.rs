@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::rc::Rc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
@@ -94,6 +95,7 @@ impl Packet {
 }
 
 pub(crate) struct Socket {
+    pub number: usize,
     inbox: Rc<Inbox>,
     peer: Rc<Inbox>,
 }
@@ -106,7 +108,13 @@ impl Socket {
 
     fn new(inbox: &Rc<Inbox>, peer: &Rc<Inbox>) -> Rc<Self> {
         let (inbox, peer) = (inbox.clone(), peer.clone());
-        let socket = Rc::new(Self { inbox, peer });
+        static MADE: AtomicUsize = AtomicUsize::new(0);
+        let number = MADE.fetch_add(1, Relaxed);
+        let socket = Rc::new(Self {
+            number,
+            inbox,
+            peer,
+        });
         let mut sockets = socket.inbox.owner.sockets.borrow_mut();
         sockets.retain(|socket| socket.strong_count() > 0);
         sockets.push(Rc::downgrade(&socket));

@@ -2,6 +2,7 @@
 
 mod cursors;
 mod databases;
+mod dumps;
 mod later_rows;
 mod migrations;
 mod moved_rows;

@@ -444,7 +444,8 @@ impl Catalogs {
         assert!(settled.alteration.work.is_empty(), "it involves no rows");
         author.store(&settled).await?;
         sponsor.shield.raise();
-        self.commit(database, draft.take(), txn).await?;
+        let committed = self.commit(database, draft.take(), txn).await?;
+        sponsor.last_commit.update(|last| committed.or(last));
         Ok(settled)
     }
 }

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::Signal;
+use base::{Signal, Timestamp};
 use txn::{SessionLocks, Transaction};
 
 use super::Catalogs;
@@ -17,6 +17,8 @@ pub struct Sponsor {
     /// So that a deadlock which passes through them is found.
     pub locks: SessionLocks,
     pub shield: Shield,
+    /// The timestamp of the last definition that was committed on its behalf.
+    pub last_commit: Rc<Cell<Option<Timestamp>>>,
 }
 
 /// Holds back a cancel, a timeout or a lack of memory, while its error could be untrue: the statement

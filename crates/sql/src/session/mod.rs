@@ -367,11 +367,10 @@ impl Session {
     ) -> Result<CommandTag, Failure> {
         self.guess.check(None)?;
         (self.transaction, self.predecessor) = (None, None);
-        (self
-            .engine
-            .executor()
-            .define_apart(definition, &self.caller, sink))
-        .await
+        let executor = self.engine.executor();
+        let committed = (executor.define_apart(definition, &self.caller, sink)).await?;
+        self.caller.last_commit = committed.or(self.caller.last_commit);
+        Ok(CommandTag::Plain(definition.tag))
     }
 
     /// Starts a COPY FROM, and lends it the transaction into which it is to flush.

@@ -84,3 +84,17 @@ fn an_empty_line_is_a_row_of_a_table_with_no_columns() {
         assert_eq!(replies, format!("{answer}, idle"));
     }
 }
+
+#[test]
+fn a_prepared_copy_gives_the_columns_that_its_table_has_when_it_runs() {
+    let server = Server::shared();
+    let mut client = server.with_accounts("widened_copy");
+    client.run("DELETE FROM widened_copy WHERE id > 1");
+    let copy = "COPY widened_copy TO STDOUT CSV HEADER";
+    client.parse("s", copy).sync().replies();
+    client.run("ALTER TABLE widened_copy ADD note text DEFAULT 'new'");
+    assert_eq!(
+        client.bind("", "s", &[]).execute("", 0).sync().outcomes(),
+        "copy out, id,balance,note, 1,100,new, copy done, COPY 1, idle"
+    );
+}

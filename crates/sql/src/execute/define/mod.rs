@@ -6,9 +6,11 @@ mod work;
 
 use std::rc::Rc;
 
+use base::Timestamp;
 use bind::definition::Step;
-use schema::Table;
-use syntax::ast::definition::{Behavior, Command, Definition, Kind};
+use schema::{Relation, Table};
+use syntax::ast::Access;
+use syntax::ast::definition::{Behavior, Command, Definition, Kind, TableLock};
 use txn::{CatalogEpoch, IfHeld, Transaction};
 use value::{SqlError, SqlState};
 
@@ -24,8 +26,10 @@ impl Executor {
         txn: &mut Transaction,
         sink: &mut impl RowSink,
     ) -> Result<CommandTag, Failure> {
+        let narrowed = (self.without_bygone_tables(&definition.command, caller, txn)).await?;
+        let command = narrowed.as_ref().unwrap_or(&definition.command);
         let mut author = Author::new(&self.catalogs, caller.database_oid, &caller.draft, txn);
-        let request = request(Step::Run(&definition.command), caller);
+        let request = request(Step::Run(command), caller);
         let mut settled = author.settle(&request).await?;
         refuse_if_checks_are_pending(definition, &settled, caller)?;
         if let Some(index) = settled.alteration.awaited_index {
@@ -52,6 +56,30 @@ impl Executor {
         Ok(CommandTag::Plain(definition.tag))
     }
 
+    /// `pg_dump` locks each table that it will read. One that only an imported snapshot still shows
+    /// has nothing left to lock, and a transaction that only reads needs no lock to read it.
+    async fn without_bygone_tables(
+        &self,
+        command: &Command,
+        caller: &Caller,
+        txn: &Transaction,
+    ) -> Result<Option<Command>, Failure> {
+        let reads_the_past =
+            txn.has_imported_snapshot() && caller.variables.access() == Access::ReadOnly;
+        let mut lock = match command {
+            Command::Lock(it) if it.mode == TableLock::AccessShare && reads_the_past => it.clone(),
+            _ => return Ok(None),
+        };
+        let then = self.names(caller, txn).await?;
+        let now = caller.names_in(self.catalogs.latest(caller.database_oid).await?.0);
+        lock.tables.retain(|it| {
+            let [then, now] =
+                [&then, &now].map(|names| names.relation(it.schema.as_deref(), &it.name));
+            now.is_some() || !matches!(then, Some(Relation::Table(_) | Relation::View(_)))
+        });
+        Ok(Some(Command::Lock(lock)))
+    }
+
     /// At a shard that has gone on from its last copy, a counter with no row may have lost it, and so
     /// leaps. Once there may be such a shard, each new counter is therefore given its row.
     async fn store_origins(&self, settled: &Settled, txn: &Transaction) -> Result<(), Failure> {
@@ -69,13 +97,14 @@ impl Executor {
         Ok(())
     }
 
-    /// Runs one that commits by itself, outside any transaction of the session's.
+    /// Runs one that commits by itself, outside any transaction of the session's. Returns the
+    /// timestamp of its last commit, if it has made any.
     pub async fn define_apart(
         &self,
         definition: &Definition,
         caller: &Caller,
         sink: &mut impl RowSink,
-    ) -> Result<CommandTag, Failure> {
+    ) -> Result<Option<Timestamp>, Failure> {
         let (mut database, mut _vacancy) = (caller.database_oid, None);
         let (catalog, _) = self.catalogs.latest(database).await?;
         caller.variables.actor().check(&catalog)?;
@@ -103,6 +132,7 @@ impl Executor {
             lock_timeout: caller.variables.timeouts().lock,
             locks: caller.locks.clone(),
             shield: caller.shield.clone(),
+            last_commit: Rc::default(),
         };
         let mut settled = loop {
             let settled = (self.catalogs.alter_apart(database, &request, &sponsor)).await?;
@@ -111,7 +141,7 @@ impl Executor {
             }
         };
         (settled.alteration.notices.drain(..)).for_each(|it| sink.notice(it));
-        Ok(CommandTag::Plain(definition.tag))
+        Ok(sponsor.last_commit.get())
     }
 }
 

@@ -4,7 +4,7 @@ use std::rc::{Rc, Weak};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use schema::{Catalog, Oid, Privileges, Sequence};
-use syntax::ast::SetScope;
+use syntax::ast::{Access, SetScope};
 use system::{Mirror, Positions, Relation, Rows, Source};
 use value::sequence::Position;
 use value::{Field, Record, SqlError, SqlState, Value};
@@ -118,14 +118,21 @@ impl Context<'_> {
             .await
     }
 
-    /// One that another has altered since the snapshot has gone on with a new counter.
+    /// One that another has altered since the snapshot has gone on with a new counter. But whoever
+    /// only reads, and sees the rows that its table has since lost to a truncation, is shown the
+    /// counter that numbered those. A dump would otherwise restore a sequence that repeats them.
     async fn position_now(
         &self,
         known: &Rc<Sequence>,
         latest: &Catalog,
     ) -> Result<Position, Failure> {
         let is_own = self.caller.draft.borrow().is_changing(known.oid);
-        let newest = latest.sequence(known.oid).filter(|_| !is_own);
+        let is_with_old_rows = self.caller.variables.access() == Access::ReadOnly
+            && known.owned_by.is_some_and(|owner| {
+                let storage = |catalog: &Catalog| catalog.table(owner.table).map(|it| it.id);
+                storage(&self.run.catalog) != storage(latest)
+            });
+        let newest = (latest.sequence(known.oid)).filter(|_| !is_own && !is_with_old_rows);
         self.executor.position_of(newest.unwrap_or(known)).await
     }
 

@@ -1,4 +1,6 @@
-//! What `pg_dump` asks of a snapshot that is older than a change of definitions.
+//! What `pg_dump` and other importers ask of a snapshot that is older than some change.
+
+use std::time::Duration;
 
 use crate::pair::tell;
 
@@ -78,5 +80,21 @@ fn the_last_commit_includes_a_definition_that_commits_by_itself() {
             assert_eq!(pair.second(valid).await, indexes, "{change}");
             pair.second("COMMIT").await;
         }
+    });
+}
+
+#[test]
+fn an_importer_that_conflicts_at_its_commit_is_told_at_once() {
+    tell(SCHEMA, async |pair| {
+        let then = pair.first(LAST_COMMIT).await;
+        pair.first("UPDATE shop.t SET n = 1").await;
+        let whole = format!(
+            "BEGIN ISOLATION LEVEL SERIALIZABLE; SET TRANSACTION SNAPSHOT '{then}'; \
+             INSERT INTO shop.t (n) SELECT sum(n) FROM shop.t; COMMIT"
+        );
+        let host = pair.cluster.host();
+        let sent = host.now();
+        assert_eq!(pair.second(&whole).await, "40001");
+        assert!(host.now() - sent < Duration::from_secs(1));
     });
 }

@@ -78,6 +78,8 @@ pub struct Session {
     predecessor: Option<Transaction>,
     /// The first run of a transaction that is about to be run again, for whatever cause.
     first_run: Option<TxnId>,
+    /// Whether a rerun of the block would have the same snapshot, and so meet the same conflict.
+    has_imported_snapshot: bool,
     /// Raised while its client wants the running statement cancelled.
     is_cancelled: Arc<AtomicBool>,
     /// Keeps its database from being dropped.
@@ -148,6 +150,7 @@ impl Session {
             guess: Guess::Allowed,
             predecessor: None,
             first_run: None,
+            has_imported_snapshot: false,
             is_cancelled: Arc::default(),
             _occupant: occupant,
         })
@@ -235,7 +238,7 @@ impl Session {
     /// Whether running the transaction again could help, and would do nothing twice.
     pub fn may_rerun(&self, cause: Cause) -> bool {
         let is_hopeless = match cause {
-            Cause::Conflict => self.has_imported_snapshot(),
+            Cause::Conflict => self.has_imported_snapshot,
             // The session's locks may be part of it, and would be again.
             Cause::Deadlock => self.caller.locks.guard_commits(),
             _ => false,
@@ -396,6 +399,7 @@ impl Session {
             self.state.block = Block::Implicit;
             self.caller.variables.open_block();
             self.caller.has_lasting_effect.set(false);
+            self.has_imported_snapshot = false;
             self.caller.block_time = self.engine.wall_time();
         }
     }

@@ -65,11 +65,6 @@ impl Session {
         }
     }
 
-    /// Whether a rerun would have the same snapshot, and so meet the same conflict.
-    pub(super) fn has_imported_snapshot(&self) -> bool {
-        (self.transaction.as_ref()).is_some_and(Transaction::has_imported_snapshot)
-    }
-
     pub(super) async fn import_snapshot(&mut self, name: &str) -> Result<(), Failure> {
         if self.transaction.is_some() || self.state.savepoints.len() > 0 {
             let message = "SET TRANSACTION SNAPSHOT must be called before any query";
@@ -93,6 +88,7 @@ impl Session {
         }
         self.caller.clearance.get_mut().expire();
         self.adopt(transaction).import_snapshot(snapshot);
+        self.has_imported_snapshot = true;
         Ok(())
     }
 }

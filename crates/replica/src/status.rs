@@ -26,6 +26,8 @@ pub struct ReplicaStatus {
     pub is_unproven: bool,
     /// It can help to elect a leader, at least once it is vouched for.
     pub can_vote: bool,
+    /// It has restarted, and knows of commits that neither it nor any voter that answers has.
+    pub misses_commits: bool,
     /// Present if it has a whole copy and knows no leader.
     pub remnant: Option<Remnant>,
     /// Why the replica does not yet play its full part.

@@ -87,6 +87,7 @@ const STAGED_BUGS: &[&str] = &[
     "refresh-with-lost-locks",
     "release-once-finish-is-logged",
     "relinquish-to-an-untold-heir",
+    "remember-an-undone-commit",
     "resend-to-every-leader",
     "reserve-what-was-read",
     "restore-below-a-generation",

@@ -228,10 +228,42 @@ fn an_old_disk_is_not_vouched_for_if_the_oracles_know_better() {
         cluster.machine("data-2").drive().restore(&old);
         cluster.start(&DATA[1..]);
         assert_eq!(advice(cluster).await, ["ledgerline recover"]);
+        for shard in cluster.settled().await.shards {
+            let why = shard.group.waiting.unwrap();
+            assert!(why.contains("save the disk of data-1"), "{why}");
+            assert!(why.contains("loses those commits for good"), "{why}");
+        }
         assert!(cluster.admin().vouch("data-2").await.is_err());
         assert!(cluster.admin().vouch_for_all().await.is_err());
         cluster.start(&["data-1"]);
         cluster.healthy().await;
+        assert_eq!(count(cluster).await, [20, 40]);
+    });
+}
+
+#[test]
+fn the_oracles_forget_commits_that_were_undone_by_putting_every_disk_back() {
+    tell_catching(&["remember-an-undone-commit"], async |cluster| {
+        fill(cluster).await;
+        cluster.crash(&DATA);
+        let copies = DATA.map(|name| cluster.machine(name).drive().copy());
+        // Each start begins a term.
+        for _ in 0..5 {
+            cluster.start(&DATA);
+            cluster.healthy().await;
+        }
+        cluster.crash(&DATA);
+        for (name, copy) in DATA.iter().zip(&copies) {
+            cluster.machine(name).drive().restore(copy);
+        }
+        cluster.start(&DATA);
+        cluster.sim.sleep(2 * A_WHILE).await;
+        add_to_every_row(cluster).await;
+
+        (DATA.iter()).for_each(|name| cluster.machine(name).cut_power());
+        cluster.start(&DATA[1..]);
+        assert_eq!(advice(cluster).await, ["ledgerline vouch --all"]);
+        cluster.admin().vouch_for_all().await.unwrap();
         assert_eq!(count(cluster).await, [20, 40]);
     });
 }

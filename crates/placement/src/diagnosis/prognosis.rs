@@ -27,6 +27,8 @@ pub struct Finding<'a> {
     pub down: Vec<&'a NodeInfo>,
     /// The members that wait to be shown that their disks are not old, and can be vouched for.
     pub doubted: Vec<&'a NodeInfo>,
+    /// Whether the copies that are left are known to lack commits.
+    pub misses_commits: bool,
     /// The highest that any member reports.
     pub term: Term,
 }
@@ -86,6 +88,7 @@ impl Survey {
                 prognosis: Prognosis::LastCopy(leader.id),
                 down: Vec::new(),
                 doubted: Vec::new(),
+                misses_commits: false,
                 term,
             };
         }
@@ -121,6 +124,7 @@ impl Survey {
             prognosis,
             doubted: doubted.map(|(node, _)| *node).collect(),
             down,
+            misses_commits: replicas.iter().any(|(_, it)| it.misses_commits),
             term: term.unwrap_or(Term(0)),
         }
     }

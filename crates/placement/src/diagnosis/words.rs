@@ -61,6 +61,12 @@ pub fn advise(finding: &Finding<'_>, is_widespread: bool, map: &ClusterMap) -> S
              That may lose what was committed since, and asks first.",
             map.node(survivor).name
         ),
+        (Prognosis::LastCopy(survivor), _) if finding.misses_commits => format!(
+            " Every copy that is running lacks commits, so do all that you can to save the disk of {gone}.\
+             {if_gone}, `ledgerline recover` goes on from the copy on {}. \
+             That loses those commits for good, and asks first.",
+            map.node(survivor).name
+        ),
         (Prognosis::LastCopy(survivor), _) => format!(
             "{if_gone}, run `ledgerline recover` to go on from the one whole copy, on {}. \
              That may lose the latest commits, and asks first.",

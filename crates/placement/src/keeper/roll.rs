@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use base::{Instant, NodeId};
+use base::{Instant, NodeId, ShardId, Term};
 use replica::Role;
 
 use crate::admission::MAX_NODES;
@@ -17,9 +17,30 @@ const SPACING_PER_NODE: Duration = Duration::from_millis(2);
 /// Room for every shard, and for heirs that were abandoned.
 const MAX_MARKS: usize = 4 * MAX_SHARDS;
 
+/// Far more heartbeats than a leader sends between being deposed and finding out.
+const MAX_DENIALS: u32 = 60;
+
 /// The latest entry that each shard's leaders have been heard to have applied.
 #[derive(Default)]
-pub(super) struct Progress(Commits);
+pub(super) struct Progress(BTreeMap<ShardId, Mark>);
+
+struct Mark {
+    entry: (Term, u64),
+    /// How many reports in a row have named an earlier entry.
+    denials: u32,
+}
+
+impl Mark {
+    /// A shard whose disks were all put back from copies goes on without the entry. To remember that
+    /// one for ever would make its sound copies look old.
+    fn note(&mut self, entry: (Term, u64)) {
+        let is_gone = self.denials >= MAX_DENIALS && !base::planted!("remember-an-undone-commit");
+        match entry >= self.entry || is_gone {
+            true => *self = Self { entry, denials: 0 },
+            false => self.denials += 1,
+        }
+    }
+}
 
 impl Progress {
     pub fn note(&mut self, report: &Report) {
@@ -29,8 +50,8 @@ impl Progress {
                 && (self.0.len() < MAX_MARKS || self.0.contains_key(&shard))
             {
                 let entry = (replica.term, replica.applied);
-                let latest = self.0.entry(shard).or_insert(entry);
-                *latest = entry.max(*latest);
+                let first = Mark { entry, denials: 0 };
+                self.0.entry(shard).or_insert(first).note(entry);
             }
         }
     }
@@ -38,7 +59,7 @@ impl Progress {
     /// That of the shards which `node` holds.
     pub fn at(&self, node: NodeId, map: &ClusterMap) -> Commits {
         let held = map.groups().filter(|it| it.is_held_by(node));
-        (held.filter_map(|it| Some((it.id, *self.0.get(&it.id)?)))).collect()
+        (held.filter_map(|it| Some((it.id, self.0.get(&it.id)?.entry)))).collect()
     }
 }
 

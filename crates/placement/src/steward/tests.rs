@@ -48,6 +48,7 @@ impl Watch {
                     synced: 0,
                     is_unproven: false,
                     can_vote: true,
+                    misses_commits: false,
                     remnant: None,
                     group: shard.id.into(),
                     role: match shard.replicas[0] == node.id {

@@ -226,6 +226,7 @@ impl Group {
             roster: committed.reached,
             is_unproven: self.recovery.is_unproven(),
             can_vote: self.doubt_beyond_vouching().is_none(),
+            misses_commits: self.misses_commits(),
             remnant: self.remnant(),
             waiting: self
                 .wait_for_answers()

@@ -337,6 +337,14 @@ impl Group {
             && !base::planted!("refill-from-a-copy-that-is-behind")
     }
 
+    /// Whether another voter answers, and no log that does, nor this one, has an entry that was committed.
+    /// Of two disks that are not old, one has every commit. One alone may just be behind.
+    pub(super) fn misses_commits(&self) -> bool {
+        let best = self.answering_voters().map(|it| it.last).max();
+        !self.recovery.is_over()
+            && best.is_some_and(|it| Some(it.max(self.last_position())) < self.recovery.committed)
+    }
+
     fn weigh_reports(&mut self) {
         if self.recovery.is_over() {
             return;
@@ -367,19 +375,18 @@ impl Group {
     /// The best log of the voters that still answer. There is no floor unless one of their logs, or
     /// this replica's own, goes past every point at which it can have been discarded or wiped.
     fn floor_on_a_word(&self) -> Option<Position> {
-        let answers = |node| self.peers[&node].unanswered_ticks < SILENT_TICKS;
-        let reports =
-            || (self.voters_reports()).filter_map(|(node, it)| answers(node).then_some(it));
-        let theirs = reports().map(|it| &it.configuration);
-        let floor = best_log(reports());
+        let theirs = self.answering_voters().map(|it| &it.configuration);
+        let floor = best_log(self.answering_voters());
         let is_made_up = floor.max(self.last_position()) >= self.log().owed()
             || base::planted!("vouch-for-a-half-refilled-disk");
-        // Of two disks that are not old, one has every commit. One alone may just be behind.
-        let is_belied = reports().next().is_some()
-            && Some(floor.max(self.last_position())) < self.recovery.committed
-            && !base::planted!("vouch-against-the-oracles");
+        let is_belied = self.misses_commits() && !base::planted!("vouch-against-the-oracles");
         let has_history = self.is_history_in(theirs.chain([&self.configuration]));
         (is_made_up && !is_belied && has_history).then_some(floor)
+    }
+
+    fn answering_voters(&self) -> impl Iterator<Item = &Report> {
+        let answers = |node| self.peers[&node].unanswered_ticks < SILENT_TICKS;
+        (self.voters_reports()).filter_map(move |(node, it)| answers(node).then_some(it))
     }
 
     /// A learner's log could be the best and yet never lead, and none of it is committed alone.

@@ -19,8 +19,13 @@ fn members(cluster: &Cluster, group: GroupId) -> [Member; 3] {
     holders.try_into().ok().unwrap()
 }
 
-/// After time enough for many elections, the group has no leader, and its status says why.
-async fn expect_wait(sim: &Sim, cluster: &Cluster, group: GroupId, [gone, back]: [&Member; 2]) {
+/// After time enough for many elections, the group has no leader. Returns its status, which says why.
+async fn expect_wait(
+    sim: &Sim,
+    cluster: &Cluster,
+    group: GroupId,
+    [gone, back]: [&Member; 2],
+) -> String {
     sim.sleep(5 * SECOND).await;
     let mut status = cluster.admin().status().await.unwrap();
     let status = match group {
@@ -33,7 +38,12 @@ async fn expect_wait(sim: &Sim, cluster: &Cluster, group: GroupId, [gone, back]:
         why.contains(&format!("{back} restarted, and waits for {gone}")),
         "{why}"
     );
-    assert!(why.contains(&format!("`ledgerline vouch {back}`")), "{why}");
+    assert!(why.contains(&format!("Bring back {gone}.")), "{why}");
+    why
+}
+
+fn offers_a_word(why: &str, member: &Member) -> bool {
+    why.contains(&format!("`ledgerline vouch {}`", member.name()))
 }
 
 /// Only the leader and one follower save some writes. The follower then forgets them, and the
@@ -54,7 +64,14 @@ async fn restore_an_old_disk(sim: &Sim, trial: &Trial<'_>, group: GroupId) {
     cluster.isolate(&holder);
     cluster.network.cut(&holder, &cluster.outside);
     forgetful.start();
-    expect_wait(sim, cluster, group, [&holder, &forgetful]).await;
+    let why = expect_wait(sim, cluster, group, [&holder, &forgetful]).await;
+    // If a heartbeat has told the oracles of a shard's writes, they know that a word would be false.
+    if group.shard().is_some() && why.contains("Every copy that is running lacks commits") {
+        assert!(!offers_a_word(&why, &forgetful), "{why}");
+        assert!(cluster.admin().vouch(forgetful.name()).await.is_err());
+    } else {
+        assert!(offers_a_word(&why, &forgetful), "{why}");
+    }
 }
 
 /// The leader is gone, and a follower restarts with a sound disk, which only an operator can know.
@@ -63,7 +80,8 @@ async fn vouch_for_a_disk(sim: &Sim, trial: &Trial<'_>, group: GroupId) {
     let [gone, restarted, _] = members(cluster, group);
     gone.cut_power();
     restarted.start();
-    expect_wait(sim, cluster, group, [&gone, &restarted]).await;
+    let why = expect_wait(sim, cluster, group, [&gone, &restarted]).await;
+    assert!(offers_a_word(&why, &restarted), "{why}");
     cluster.admin().vouch(restarted.name()).await.unwrap();
     trial.write_every_row(0).await;
 }

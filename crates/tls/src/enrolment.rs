@@ -17,7 +17,7 @@
 use std::io::{self, ErrorKind};
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
-use std::sync::LazyLock;
+use std::sync::{LazyLock, Mutex, PoisonError};
 use std::time::Duration;
 
 use futures_util::FutureExt;
@@ -154,6 +154,9 @@ impl Applicant {
     }
 
     fn application(&self) -> Result<Application, Error> {
+        // A founding oracle applies to `init` and to the other oracles at once, and must make one key.
+        static MAKING: Mutex<()> = Mutex::new(());
+        let _turn = MAKING.lock().unwrap_or_else(PoisonError::into_inner);
         let path = self.folder.join(files::NODE.key);
         let key = match files::if_present(files::read_secret(&path))? {
             Some(text) => KeyPair::from_pem(&text)?,
@@ -294,5 +297,35 @@ pub fn fuzz(input: &[u8]) {
     drop(receive::<Verdict>(&mut &*input).now_or_never());
     if let Some(Ok(application)) = receive(&mut &*input).now_or_never() {
         drop(certify(&AUTHORITY, &application, NODE_LIFETIME));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Barrier;
+    use std::thread;
+
+    use super::*;
+
+    #[test]
+    fn two_first_applications_at_once_are_for_one_key() {
+        for _ in 0..20 {
+            let folder = tempfile::tempdir().unwrap();
+            let applicant = Applicant {
+                folder: folder.path().into(),
+                name: "oracle-1".into(),
+                hosts: Vec::new(),
+                as_oracle: Some(Vec::new()),
+            };
+            let start = Barrier::new(2);
+            let apply = || {
+                start.wait();
+                applicant.application().unwrap().public_key
+            };
+            thread::scope(|scope| {
+                let other = scope.spawn(apply);
+                assert_eq!(apply(), other.join().unwrap());
+            });
+        }
     }
 }

@@ -14,7 +14,7 @@ use futures_util::future::try_join_all;
 use oracle::{CatalogEpoch, Stamp};
 use shard::protocol::{
     Aim, Attest, Caller, Change, Footing, KeepAlive, OnConflict, Outcome, Principals, Reach,
-    Refusal, Route, ToShard, Write, Written, Wrote,
+    Refusal, Route, ToShard, Verb, Write, Written, Wrote,
 };
 
 use smallvec::SmallVec;
@@ -387,7 +387,7 @@ impl Transaction {
                 .map(|it| self.to_write(snapshot, it))
                 .collect();
             let shards = writes.iter().map(|write| write.route.shard);
-            let _trip = self.meter.leave_for(shards);
+            let (_trip, sent) = (self.meter.leave_for(shards), self.shared.host.now());
             match try_join_all(writes.iter().map(|write| self.send(write))).await {
                 Err(Refusal::Ceded(_)) => {}
                 answers => {
@@ -399,7 +399,11 @@ impl Transaction {
                 }
             }
             base::rare!("txn: a write is dealt again after a split");
-            let changes = in_order(writes.into_iter().map(|write| write.verb.changes), &order);
+            let waited = self.shared.host.now() - sent;
+            let left = |ToShard { verb, .. }: ToShard<Write>| {
+                verb.after_waiting(waited).unwrap_or(verb).changes
+            };
+            let changes = in_order(writes.into_iter().map(left), &order);
             (shares, order) = deal(router, changes, slot);
         }
     }

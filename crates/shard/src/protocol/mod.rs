@@ -61,6 +61,11 @@ pub trait Verb: Serialize + DeserializeOwned + 'static {
     fn wants_receipt(&self, _: Limits) -> bool {
         false
     }
+
+    /// What to send in its place once it has waited for so long, if that differs.
+    fn after_waiting(&self, _: Duration) -> Option<Self> {
+        None
+    }
 }
 
 /// A request is [heavy](Verb::is_heavy) if its expressions and parameters take more than this, and

@@ -13,7 +13,7 @@ use super::{Caller, HEAVY_BYTES, Progress, Verb};
 
 /// Locks rows and changes them, one after another, in the leader's memory. It stops early if the
 /// rows that it sends back fill a page. The changes that it does not answer have not been made.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Write {
     pub caller: Caller,
     pub footing: Footing,
@@ -253,6 +253,22 @@ impl Verb for Write {
     fn is_heavy(&self) -> bool {
         let mut changes = self.changes.iter().map(|(_, change)| change);
         changes.any(|it| matches!(it, Change::Mutate(..)) && it.held_bytes() > HEAVY_BYTES)
+    }
+
+    /// Each leader counts the wait before an eviction from when the request reaches it.
+    fn after_waiting(&self, waited: Duration) -> Option<Self> {
+        let evicts =
+            |it: &Change| matches!(it, Change::Lock(lock) if lock.if_held.evicts_after().is_some());
+        let mut write = (self.changes.iter().any(|it| evicts(&it.1))).then(|| self.clone())?;
+        let waited_millis = u16::try_from(waited.as_millis()).unwrap_or(u16::MAX);
+        for (_, change) in &mut write.changes {
+            if let Change::Lock(lock) = change
+                && let IfHeld::Evict { after_millis } = &mut lock.if_held
+            {
+                *after_millis = after_millis.saturating_sub(waited_millis);
+            }
+        }
+        Some(write)
     }
 }
 

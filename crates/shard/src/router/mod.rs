@@ -128,7 +128,7 @@ impl Router {
     /// After [`Refusal::Ceded`] this router has narrower routes for the request's slots.
     pub async fn call<V: Verb>(&self, request: &ToShard<V>) -> Result<V::Answer, Refusal> {
         let (host, route) = (&self.0.host, request.route);
-        let (mut deadline, mut lost) = (None, None);
+        let (began, mut deadline, mut lost, mut revised) = (host.now(), None, None, None);
         let is_wide = request.verb.is_wide();
         while let Some(link) = self.guess(route.shard) {
             let apart = is_wide.then(|| self.link_beside(&link));
@@ -136,7 +136,8 @@ impl Router {
             if is_wide || request.verb.is_bulky(host.limits()) {
                 Box::pin(way.await_room()).await;
             }
-            match way.call(request, V::PATIENCE).await {
+            let copy = revised.as_deref().unwrap_or(request);
+            match way.call(copy, V::PATIENCE).await {
                 Ok(Err(Refusal::NotLeader(hint))) => self.redirect(route.shard, &link, hint),
                 Ok(Err(Refusal::Ceded(heirs))) => {
                     self.learn(&heirs);
@@ -180,6 +181,8 @@ impl Router {
                 }
                 Some(_) => break,
             }
+            let verb = request.verb.after_waiting(host.now() - began);
+            revised = verb.map(|verb| Box::new(ToShard { route, verb }));
         }
         base::rare!("shard: no leader within a caller's patience");
         Err(Refusal::NotLeader(None))

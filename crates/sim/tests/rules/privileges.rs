@@ -6,7 +6,9 @@ use std::future::pending;
 use std::pin::pin;
 
 use futures_lite::future::zip;
+use node::SplitOrder;
 use shard::protocol::{Prepare, Verb};
+use sim::Layout;
 use simhost::Fate;
 
 use crate::stage::*;
@@ -577,6 +579,35 @@ fn nothing_that_drop_owned_drops_can_be_held_against_it() {
             let dropped = admin.run("DROP OWNED BY clerk CASCADE");
             bank.within(8 * SECOND, dropped).await.expect(hold);
             assert!(clerk.run("COMMIT").await.is_err(), "{hold}");
+        });
+    }
+}
+
+#[test]
+fn a_revocation_does_not_begin_its_wait_again_after_a_handover_or_a_split() {
+    let places = 0..Layout::default().shards;
+    for (place, splits) in places.flat_map(|it| [(it, false), (it, true)]) {
+        tell(async |bank| {
+            let (mut clerk, mut owner) = (clerk(bank).await, bank.teller().await);
+            clerk.run("BEGIN; LOCK accounts").await.unwrap();
+            let order = SplitOrder {
+                shard: bank.cluster.shards[place].id,
+                at: None,
+                onto: Vec::new(),
+            };
+            let upset = async {
+                bank.sim.sleep(3 * SECOND).await;
+                match splits {
+                    true => _ = bank.cluster.admin().split(&order).await.unwrap(),
+                    false => drop(bank.hand_over(order.shard.into()).await),
+                }
+            };
+            let revocation = async {
+                let waiting = bank.stalled(9 * SECOND / 2, owner.run(REVOCATIONS[0]));
+                bank.within(3 * SECOND / 2, waiting.await).await.unwrap();
+            };
+            zip(revocation, upset).await;
+            assert!(clerk.run("COMMIT").await.is_err());
         });
     }
 }

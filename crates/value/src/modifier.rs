@@ -71,8 +71,8 @@ impl Modifier {
                 .fit(&numeric)?
                 .into(),
             // The fields say what a bare number counts, so they must be at hand when it is read.
-            Value::Text(text) if ty == Type::Interval => {
-                self.fit_time(&self.parse_interval(&text)?.into())?
+            Value::Text(text) if ty.scalar() == Type::Interval => {
+                self.fit(ty, self.parse_intervals(ty, &text)?, place)?
             }
             Value::Text(text) if text.len() <= self.length() => Value::Text(text),
             Value::Text(text) => self.cut(ty, &text, place)?.into(),

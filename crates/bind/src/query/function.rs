@@ -96,7 +96,7 @@ impl Scope<'_> {
         let (ty, modifier) = self.type_named(ty)?;
         self.need_type(ty);
         let input = Expr::Column(source).member_as_input(name, ty);
-        let mut expr = match (ty, modifier) {
+        let mut expr = match (ty.scalar(), modifier) {
             // Fitting reads it, since the fields say what a bare number counts.
             (Type::Interval, Some(_)) => input,
             _ => self.convert(Typed::new(input, Type::Text), ty)?,

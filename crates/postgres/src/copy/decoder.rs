@@ -3,7 +3,7 @@
 use bytes::{Buf, BytesMut};
 use sql::ResultColumn;
 use value::time::Style;
-use value::{SqlError, SqlState, Type, Value, wire};
+use value::{SqlError, SqlState, Value, wire};
 
 use super::csv::{NullRule, Quoting};
 use super::dialect::{Header, Layout};
@@ -267,12 +267,8 @@ impl Decoder {
         }
         let mut values = Vec::with_capacity(count);
         for (field, column) in self.record.fields().zip(&self.columns) {
-            let read = |bytes| match (column.ty, column.modifier, self.dialect.format()) {
-                (Type::Interval, Some(fields), wire::Format::Text) => {
-                    fields.parse_interval(wire::utf8(bytes)?).map(Value::from)
-                }
-                (ty, _, format) => wire::read(ty, format, bytes, &self.style),
-            };
+            let (ty, format) = (column.ty, self.dialect.format());
+            let read = |bytes| wire::read_for(ty, column.modifier, format, bytes, &self.style);
             values.push(field.map_or(Ok(Value::Null), read).map_err(|error| {
                 let (table, column) = (&self.table, &column.name);
                 error.with_context(format!("COPY {table}, line {line}, column {column}"))

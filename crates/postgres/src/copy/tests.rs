@@ -1,7 +1,7 @@
 use proptest::prelude::*;
 use sql::ResultColumn;
 use sql::ast::{CopyOption, CopyOptionValue};
-use value::{SqlError, SqlState, Type, Value};
+use value::{Modifier, SqlError, SqlState, Type, Value};
 
 use super::decoder::Decoder;
 use super::{Dialect, Encoder};
@@ -180,6 +180,21 @@ fn an_end_marker_may_share_the_last_line_of_text_but_no_other() {
 #[test]
 fn a_backslash_at_the_very_end_of_text_is_no_part_of_a_null() {
     assert_eq!(decode(&[], "1\t\\N\\").unwrap(), [row(1, None)]);
+}
+
+#[test]
+fn a_bare_number_in_an_array_counts_the_last_field_of_its_interval() {
+    const HOUR: i32 = 1 << 10;
+    let ty = Type::Interval.array().unwrap();
+    let column = ResultColumn {
+        modifier: Modifier::new(ty, &[HOUR]).unwrap(),
+        ..ResultColumn::new("waits", ty)
+    };
+    let dialect = dialect(&[], Direction::In).unwrap();
+    let mut decoder = Decoder::new(dialect, Default::default(), "terms", &[column]).unwrap();
+    decoder.push(b"{5,NULL}\n");
+    let row = decoder.next_row().unwrap().unwrap();
+    assert_eq!(row.values[0].to_string(), "{05:00:00,NULL}");
 }
 
 #[test]

@@ -43,10 +43,14 @@ impl Printer<'_> {
     /// What is stored in a column of type `ty`, less the casts that storing it implies.
     pub fn assigned(&self, expression: &Expr, ty: Type) -> String {
         let is_implied = |from| coercion(from, ty).is_some_and(|it| it <= Coercion::Assignment);
+        let type_of = |operand: &Expr| match operand {
+            Expr::Constant(Value::Text(_)) => Some(Type::Text),
+            _ => self.type_of(operand),
+        };
         match expression {
             Expr::Apply(Operation::Fit(..), operands) => self.assigned(&operands[0], ty),
             Expr::Apply(Operation::Cast(to), operands)
-                if *to == ty && self.type_of(&operands[0]).is_some_and(is_implied) =>
+                if *to == ty && type_of(&operands[0]).is_some_and(is_implied) =>
             {
                 self.argument(&operands[0], None)
             }

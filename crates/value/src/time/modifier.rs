@@ -3,7 +3,7 @@
 
 use super::unit::Unit;
 use super::{Interval, input, out_of_range, round_micros};
-use crate::{Modifier, SqlError, Type, Value};
+use crate::{Array, Modifier, SqlError, Type, Value};
 
 /// Places of a second. More may be asked for, but there are none.
 const MAX_DIGITS: i32 = 6;
@@ -68,6 +68,15 @@ impl Modifier {
     /// Reads an interval whose fields say what a bare number counts: `INTERVAL '3' DAY`.
     pub fn parse_interval(self, text: &str) -> Result<Interval, SqlError> {
         input::parse_interval(text, self.fields())
+    }
+
+    /// Likewise, where `ty` is that of an interval or of an array of them.
+    pub(crate) fn parse_intervals(self, ty: Type, text: &str) -> Result<Value, SqlError> {
+        let one = |text: &str| self.parse_interval(text).map(Value::from);
+        match ty {
+            Type::Interval => one(text),
+            _ => Array::parse(ty, text, &one).map(Value::from),
+        }
     }
 
     pub(crate) fn fit_time(self, value: &Value) -> Result<Value, SqlError> {

@@ -16,7 +16,7 @@ pub use self::input::parse_in;
 pub(crate) use self::input::{byte_of_char, char_of_byte, given_char};
 use crate::effort::BYTE;
 use crate::time::Style;
-use crate::{SqlError, SqlState, Type, Value};
+use crate::{Modifier, SqlError, SqlState, Type, Value};
 
 /// So much is copied between two pauses.
 const STRIDE_BYTES: usize = 1 << 20;
@@ -31,11 +31,24 @@ pub enum Format {
 
 /// Reads a parameter, a literal or a field of `COPY` that is not null. It may [pause](effort::pause).
 pub fn read(ty: Type, format: Format, bytes: &[u8], style: &Style) -> Result<Value, SqlError> {
+    read_for(ty, None, format, bytes, style)
+}
+
+/// Likewise for a column, whose modifier may say what a bare number counts in an interval.
+pub fn read_for(
+    ty: Type,
+    modifier: Option<Modifier>,
+    format: Format,
+    bytes: &[u8],
+    style: &Style,
+) -> Result<Value, SqlError> {
+    let fields = modifier.filter(|_| ty.scalar() == Type::Interval);
     let read = move |bytes: &[u8], style: &Style| {
         effort::spend(BYTE * (size_of::<Value>() + bytes.len()));
-        match format {
-            Format::Text => parse_in(ty, utf8(bytes)?, style),
-            Format::Binary => binary::read(ty, bytes),
+        match (format, fields) {
+            (Format::Text, Some(fields)) => fields.parse_intervals(ty, utf8(bytes)?),
+            (Format::Text, None) => parse_in(ty, utf8(bytes)?, style),
+            (Format::Binary, _) => binary::read(ty, bytes),
         }
     };
     let owned = || {

@@ -13,7 +13,12 @@ of it is wanted, it is first split in place and measured. Its lead still passes 
 Far more rarely a crumb was cut from a shard whose hot row went unnoticed, since hotter rows had raised the mean, and the row went with the crumb. A shard's work is now judged against the median too.
 
 **Test.** `noise_sends_no_fat_shard_to_a_node_that_must_then_shed_many_thin_ones` holds five of the cases that failed, and `noise_cuts_no_crumb_from_a_shard_whose_hot_row_hotter_ones_hide` one more.
-The random test is as it was, and passed over 100,000 cases. Of 85,000 more, one failed, so a run of it fails about once in 700.
-There a crumb happened to carry off a row too mild to be noticed, and five nodes took six steps, not five, to be even again.
+
+**The random test's bound was also wrong.** It allowed one step for each node, and still failed in some 6 to 10 cases of a million. Each of the 17 that were looked at ended more even than it began.
+One step does not always do for a node that noise tips over the edge: a hot row must first be found, by up to five splits in place, and a node that was stuck far from its share may at last be rid of a lump.
+The balancer remembers nothing, so some load always lies at such an edge. To ignore small changes instead would let nodes rest further than 12% from their shares.
+
+So with hot rows and fat values that test now also allows those splits, and one more step for each 12% of a share that is gained in evenness. That is looser: of ten random cases in which the balancer as it was
+before this fix broke the old bound, seven break the new. The six fixed cases, and the random test without large lumps, keep the old one. `a_lump_may_take_several_steps_to_find_or_to_pass_on` holds three that need the new.
 
 **Cost.** Parting a fat shard takes one more wave.

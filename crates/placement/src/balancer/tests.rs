@@ -9,10 +9,12 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 
 use self::world::{BYTES, Cost, World, share};
+use super::level::TOLERANCE;
 use crate::map::Change;
 use crate::{NodeInfo, REPLICAS, Standing};
 
 const EVEN: f64 = 0.15;
+const SPLITS_PER_HUNT: usize = 5;
 
 fn assert_even(world: &World) {
     let (work, data) = world.unevenness();
@@ -241,17 +243,36 @@ fn live_through(world: &mut World, events: Vec<(Event, bool)>) {
     world.settle();
 }
 
-/// Noise may yet tip a node that was left at the edge of the tolerance, but only once.
-fn assert_stays_still(world: &mut World) {
-    let (mut cost, nodes) = (Cost::default(), world.active().len());
+/// What noise provokes in a settled cluster, which must be wholly still once the noise stops.
+/// Returns that cost, and how much more even it has left the nodes, in all.
+fn endure_noise(world: &mut World) -> (Cost, f64) {
+    let (mut cost, before) = (Cost::default(), world.total_unevenness());
     for _ in 0..60 {
         world.begin(&mut cost);
         world.finish();
     }
-    assert!(cost.moves + cost.splits <= nodes, "{cost:?}");
+    let gain = before - world.total_unevenness();
     world.noise = 0.0;
     world.settle();
     assert_eq!(world.plan(), []);
+    (cost, gain)
+}
+
+/// Noise may yet tip a node that was left at the edge of the tolerance, but only once.
+fn assert_stays_still(world: &mut World) {
+    let (cost, _) = endure_noise(world);
+    assert!(cost.moves + cost.splits <= world.active().len(), "{cost:?}");
+}
+
+/// Around a hot row or a fat value, one step may not do for a node that is tipped. The lump must first
+/// be found, by splits in place. And noise may let a node that was stuck far from its share be rid of
+/// it at last, so one more step is allowed for each tolerance that is gained in evenness.
+fn assert_moves_only_to_some_purpose(world: &mut World) {
+    let (cost, gain) = endure_noise(world);
+    let lumps = world.hot.len() + world.fat.len();
+    let hunts = cost.splits_in_place.min(SPLITS_PER_HUNT * lumps);
+    let allowed = world.active().len() + hunts + (gain / TOLERANCE).round() as usize;
+    assert!(cost.moves + cost.splits <= allowed, "{cost:?}, {gain}");
 }
 
 fn assert_copies_are_safe(world: &World) {
@@ -286,11 +307,21 @@ fn end_apart_and_still(
     hot: Vec<(Slot, f64)>,
     fat: Vec<(Slot, f64)>,
 ) {
+    assert_stays_still(&mut end_apart(places, shards, events, hot, fat));
+}
+
+fn end_apart(
+    places: &[(u32, u32)],
+    shards: usize,
+    events: Vec<(Event, bool)>,
+    hot: Vec<(Slot, f64)>,
+    fat: Vec<(Slot, f64)>,
+) -> World {
     let mut world = World::on(places, shards);
     (world.hot, world.fat, world.noise) = (hot, fat, 0.02);
     live_through(&mut world, events);
     assert_copies_are_safe(&world);
-    assert_stays_still(&mut world);
+    world
 }
 
 /// Random cases that once failed.
@@ -319,6 +350,24 @@ fn noise_sends_no_fat_shard_to_a_node_that_must_then_shed_many_thin_ones() {
         vec![(Slot(1050224491), 0.09929394314418384), (Slot(251102170), 0.2464665133455102)]);
 }
 
+/// Random cases that take more steps than there are nodes, and end more even for it.
+#[test]
+#[rustfmt::skip]
+fn a_lump_may_take_several_steps_to_find_or_to_pass_on() {
+    let check = |places: &[_], shards, hot, fat| {
+        assert_moves_only_to_some_purpose(&mut end_apart(places, shards, vec![], hot, fat));
+    };
+    check(&[(2, 0), (1, 0), (1, 0), (3, 0), (1, 0)], 5,
+        vec![(Slot(3350069595), 0.044570824784639536), (Slot(0), 0.07301562417183005)],
+        vec![(Slot(429496730), 0.19241178532705727), (Slot(1717986918), 0.10870708092978568), (Slot(858993459), 0.17026576833656362)]);
+    check(&[(3, 1), (3, 2), (1, 1), (0, 1), (0, 2), (2, 2)], 32,
+        vec![(Slot(3206429577), 0.11406816831704075), (Slot(3161116095), 0.16702771337619604)],
+        vec![]);
+    check(&[(2, 0), (1, 2), (2, 0), (0, 0)], 1,
+        vec![(Slot(510540164), 0.2542696486288106), (Slot(1187144278), 0.19583653148676794)],
+        vec![(Slot(2173489857), 0.0680570306333851), (Slot(4142731134), 0.21160359436722234)]);
+}
+
 proptest! {
     #[test]
     fn whatever_happens_it_ends_even_and_stays_still(
@@ -344,6 +393,6 @@ proptest! {
         hot in vec((any::<u32>().prop_map(Slot), 0.0..0.3), 0..4),
         fat in vec((any::<u32>().prop_map(Slot), 0.0..0.3), 0..4),
     ) {
-        end_apart_and_still(&places, shards, events, hot, fat);
+        assert_moves_only_to_some_purpose(&mut end_apart(&places, shards, events, hot, fat));
     }
 }

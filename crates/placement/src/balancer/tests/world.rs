@@ -19,6 +19,8 @@ pub const BYTES: f64 = 3e10;
 pub struct Cost {
     pub waves: usize,
     pub splits: usize,
+    /// Those of the splits that leave both halves where they were.
+    pub splits_in_place: usize,
     pub moves: usize,
     /// As a part of one copy of all the data.
     pub copied: f64,
@@ -113,9 +115,13 @@ impl World {
         for change in &changes {
             let (replicas, slots, copies) = match change {
                 Change::Split {
-                    slots, replicas, ..
+                    source,
+                    slots,
+                    replicas,
                 } => {
                     cost.splits += 1;
+                    let source = self.map.shard(*source).unwrap();
+                    cost.splits_in_place += usize::from(source.replicas == *replicas);
                     (replicas, *slots, replicas.len())
                 }
                 Change::Move {
@@ -168,17 +174,27 @@ impl World {
 
     /// How far the worst node is from its share of the requests, and of the bytes.
     pub fn unevenness(&self) -> (f64, f64) {
-        let worst = |peaks: &[(Slot, f64)], copies: usize| {
-            let nodes = self.active();
-            let distance = |node: &&NodeInfo| {
-                let held = self.map.shards().iter();
-                let held = held.filter(|it| it.replicas[..copies].contains(&node.id));
-                let sum: f64 = held.map(|it| share(it.slots, peaks)).sum();
-                (sum * nodes.len() as f64 / copies as f64 - 1.0).abs()
-            };
-            nodes.iter().map(distance).fold(0.0, f64::max)
-        };
+        let worst = |peaks, copies| self.distances(peaks, copies).fold(0.0, f64::max);
         (worst(&self.hot, 1), worst(&self.fat, 3))
+    }
+
+    /// The same, added up over every node and both measures.
+    pub fn total_unevenness(&self) -> f64 {
+        (self
+            .distances(&self.hot, 1)
+            .chain(self.distances(&self.fat, 3)))
+        .sum()
+    }
+
+    fn distances(&self, peaks: &[(Slot, f64)], copies: usize) -> impl Iterator<Item = f64> {
+        let nodes = self.active();
+        let count = nodes.len() as f64;
+        nodes.into_iter().map(move |node| {
+            let held = self.map.shards().iter();
+            let held = held.filter(|it| it.replicas[..copies].contains(&node.id));
+            let sum: f64 = held.map(|it| share(it.slots, peaks)).sum();
+            (sum * count / copies as f64 - 1.0).abs()
+        })
     }
 
     pub fn held_by(&self, node: NodeId) -> impl Iterator<Item = &ShardInfo> {

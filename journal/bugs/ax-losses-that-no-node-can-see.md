@@ -2,7 +2,7 @@
 
 Status: open
 
-Each has a case in `tests/known-bugs/cases/lost_copies.py`.
+Each has a case in `tests/known-bugs/cases/lost_copies.py`, or for `init` in `founding.py`.
 
 **Two wiped disks and a third that is behind.** The shard [waits for `recover`](ax-two-wiped-disks.md) if the map's leader knows that it had got further. That leader does not know of
 the last half second before the loss, and knows nothing if it has restarted, or taken the lead, since. For [the oracles' own two groups](ax-two-wiped-oracles.md) the other nodes keep that note, until they restart.

@@ -1,6 +1,5 @@
 """Several faults at once, which no node can tell from a safe case. journal/bugs/ax-losses-that-no-node-can-see.md."""
 
-import os
 import shutil
 import subprocess
 import time
@@ -97,25 +96,3 @@ def nodes_that_recover_gave_up_give_no_old_rows(db):
         db.kill("oracle-3", "data-3", "coordinator-1")
         subprocess.run(["nft", "delete table inet cut"], check=True)
     expect_no_old_rows(db, coordinator=1)
-
-
-@case("hole", control=False)
-def init_from_an_old_backup_gives_the_authority_to_no_token(db):
-    """No oracle runs, and the backup has no file that says that the cluster is founded."""
-    oracles, backup = db.nodes("oracle"), db.folder.parent / "backup"
-    shutil.copytree(os.environ["LEDGERLINE_CREDENTIALS"], backup, ignore=shutil.ignore_patterns("founded"))
-    token = subprocess.run([db.binary, "token", "--credentials", backup], capture_output=True, text=True).stdout.strip()
-    db.kill(*ORACLES)
-    start = [db.binary, "start", "--role", "oracle", "--join", os.environ["LEDGERLINE_JOIN"]]
-    quiet = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
-    folders = {db.folder.parent / oracle["name"]: f"127.0.0.1:{oracle['ports'][0]}" for oracle in oracles}
-    impostors = [
-        subprocess.Popen([*start, "--dir", folder, "--listen", address], env={"LEDGERLINE_TOKEN": token}, **quiet)
-        for folder, address in folders.items()
-    ]
-    try:
-        subprocess.run([db.binary, "init", "--credentials", backup, "--wait", "5"], **quiet)
-    finally:
-        for impostor in impostors:
-            impostor.kill()
-    expect(not any((folder / "certs" / "authority.pem").exists() for folder in folders), "it was given authority.pem")

@@ -144,6 +144,43 @@ fn but_not_if_a_second_run_would_give_other_rows_or_do_anything_twice() {
 }
 
 #[test]
+fn nor_if_it_would_go_by_a_setting_that_has_changed() {
+    tell(TABLE, async |pair| {
+        let query = "SELECT id, pg_sleep(0.1) FROM t \
+                     WHERE id >= current_setting('my.least')::int ORDER BY id";
+        let opening = format!("BEGIN; {ROWS}; SET my.least = 2; DECLARE c CURSOR FOR {query}");
+        pair.first(&opening).await;
+        assert!(pair.first("FETCH c").await.starts_with('2'));
+        pair.first("SET my.least = 1").await;
+        cancel_a_write(pair).await;
+        assert_eq!(pair.first("FETCH c").await, "34000");
+    });
+}
+
+#[test]
+fn a_second_run_that_picks_other_rows_gives_none_out_of_order() {
+    let rows = "INSERT INTO t SELECT g, 0 FROM generate_series(1, 24) g";
+    tell(TABLE, async |pair| {
+        let mut lasted = 0;
+        for count in (4..20).cycle().take(64) {
+            let query = format!(
+                "SELECT id, pg_sleep(0.1) FROM (SELECT id FROM t LIMIT {count}) s ORDER BY id"
+            );
+            pair.first(&format!("BEGIN; {rows}; DECLARE c CURSOR FOR {query}"))
+                .await;
+            let id = |row: String| row.trim().parse::<u32>().unwrap();
+            let first = id(pair.first("FETCH c").await);
+            cancel_a_write(pair).await;
+            let second = id(pair.first("FETCH c").await);
+            assert!(first < second, "{first} came before {second}");
+            lasted += u32::from(second != 34000);
+            pair.first("ROLLBACK").await;
+        }
+        assert!(lasted > 0);
+    });
+}
+
+#[test]
 fn a_cursor_that_shares_keys_goes_on_past_a_large_update_of_other_columns() {
     let schema = format!("{TABLE}; {ROWS}; CREATE INDEX ON t (n)");
     let mut settings = Settings::default();

@@ -133,6 +133,8 @@ impl Executor {
             }
             cx.give(sink, taken).await?;
         }
+        // It has said that it has no more, whatever a second run might find.
+        rows.replay.take_if(|_| sent < wanted);
         cx.refuse_if_torn().await?;
         cx.hold(&mut rows.share, rows.ahead_bytes + rows.streams_bytes.get())?;
         run.send_notices(sink);
@@ -206,11 +208,11 @@ impl Rows {
     /// Reads on until a second run has shown all that the first one gave.
     async fn catch_up(&mut self, cx: &Context<'_>) -> Result<(), Failure> {
         while self.repeats.len() > 0 {
-            let Some(mut more) = self.stream.take(cx, self.repeats.len()).await? else {
+            let rows = self.stream.take(cx, self.repeats.len()).await?;
+            let Some(more) = rows.and_then(|it| self.repeats.strike(it)) else {
                 let message = "the cursor has been closed";
                 return Err(SqlError::new(SqlState::INVALID_CURSOR_NAME, message).into());
             };
-            more.retain(|row| !self.repeats.strike(row));
             self.ahead_bytes += size_bytes(&more);
             self.ahead.extend(more);
             cx.hold(&mut self.share, self.ahead_bytes)?;

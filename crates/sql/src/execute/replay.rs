@@ -5,8 +5,9 @@
 
 use std::hash::{DefaultHasher, Hasher};
 
-use plan::{Annex, CommonBody, Node};
-use value::{Operation, Service, Volatility, row};
+use base::HashSet;
+use plan::{Annex, CommonBody, Node, Operator};
+use value::{Operation, Output, Selection, Service, row};
 
 use super::Row;
 
@@ -16,24 +17,44 @@ const MAX_GIVEN_ROWS: usize = 4096;
 #[derive(Clone)]
 pub struct Replay {
     pub query: Node,
+    /// Whether every run has the same rows, so that only those which its order leaves level can
+    /// change places. Otherwise a new row might belong before one that has been given.
+    has_fixed_rows: bool,
     /// The hashes of the rows that have been fetched.
     given: Vec<u64>,
 }
 
-/// The rows that a second run has yet to pass over, by their hashes, in order.
+/// The rows that a second run has yet to pass over.
 #[derive(Default)]
-pub struct Repeats(Vec<u64>);
+pub struct Repeats {
+    /// Sorted if they may come in any order, and otherwise with the next one last.
+    hashes: Vec<u64>,
+    in_any_order: bool,
+}
 
 impl Replay {
-    /// `None` if the query locks or changes anything.
+    /// `None` if the query locks or changes anything, or asks what may have changed by a second run.
     pub fn of(annex: &Annex, query: &Node) -> Option<Self> {
-        let is_harmless = annex.locked.is_empty()
-            && bears_repeating(query)
-            && annex.subqueries.iter().all(|it| bears_repeating(&it.node))
-            && (annex.common_tables.iter())
-                .all(|it| matches!(&it.body, CommonBody::Query(node) if bears_repeating(node)));
-        is_harmless.then(|| Self {
+        let mut nodes = Vec::from_iter(annex.subqueries.iter().map(|it| &it.node).chain([query]));
+        for table in &annex.common_tables {
+            match &table.body {
+                CommonBody::Query(node) => nodes.push(node),
+                CommonBody::Write(_) => return None,
+            }
+        }
+        // A subquery may show the order of its rows, as an array does.
+        let (mut has_fixed_rows, mut seen) = (annex.subqueries.is_empty(), HashSet::default());
+        while let Some(node) = nodes.pop() {
+            if !bears_repeating(&node.operator) {
+                return None;
+            }
+            has_fixed_rows &= ignores_arrival(&node.operator);
+            let inputs = node.operator.inputs().into_iter();
+            nodes.extend(inputs.filter(|it| seen.insert(it.identity())));
+        }
+        annex.locked.is_empty().then(|| Self {
             query: query.clone(),
+            has_fixed_rows,
             given: Vec::new(),
         })
     }
@@ -47,33 +68,67 @@ impl Replay {
     }
 
     pub fn repeats(&self) -> Repeats {
-        let mut hashes = self.given.clone();
-        hashes.sort_unstable();
-        Repeats(hashes)
+        let (mut hashes, in_any_order) = (self.given.clone(), self.has_fixed_rows);
+        match in_any_order {
+            true => hashes.sort_unstable(),
+            false => hashes.reverse(),
+        }
+        Repeats {
+            hashes,
+            in_any_order,
+        }
     }
 }
 
 impl Repeats {
     pub fn len(&self) -> usize {
-        self.0.len()
+        self.hashes.len()
     }
 
-    /// Strikes `row` off, if it is one of them, and says whether it was.
-    pub fn strike(&mut self, row: &Row) -> bool {
-        let place = self.0.binary_search(&hash(row));
-        place.map(|place| self.0.remove(place)).is_ok()
+    /// Strikes off those of `rows` that are among them, and returns the others. `None` if one is out of place.
+    pub fn strike(&mut self, rows: Vec<Row>) -> Option<Vec<Row>> {
+        let mut others = Vec::new();
+        for row in rows {
+            if !self.in_any_order {
+                self.hashes.pop_if(|it| *it == hash(&row))?;
+            } else if let Ok(place) = self.hashes.binary_search(&hash(&row)) {
+                self.hashes.remove(place);
+            } else {
+                others.push(row);
+            }
+        }
+        Some(others)
     }
 }
 
-fn bears_repeating(node: &Node) -> bool {
+/// Settings, roles, the statement's time and system relations all change within a transaction.
+fn bears_repeating(operator: &Operator) -> bool {
     let counts = |operation| match operation {
-        Operation::Service(Service::Sleep) => false,
-        Operation::Service(service) => service.volatility() == Volatility::Volatile,
+        Operation::Service(service) => !matches!(service, Service::Sleep | Service::Now),
         _ => false,
     };
-    !node.has_effects
-        || !node.operator.exprs().iter().any(|it| it.contains(&counts))
-            && node.operator.inputs().into_iter().all(bears_repeating)
+    !matches!(operator, Operator::System(_))
+        && !operator.exprs().iter().any(|it| it.contains(&counts))
+}
+
+/// Whether it makes the same rows, in whatever order its own arrive.
+fn ignores_arrival(operator: &Operator) -> bool {
+    let takes_all = |it: &Selection| matches!(it.output, Output::Rows { limit: None, .. });
+    match operator {
+        Operator::Read(it) => takes_all(&it.selection),
+        Operator::Fetch(it) => takes_all(&it.selection),
+        Operator::Sort(it) => takes_all(&it.selection),
+        Operator::Choice(_)
+        | Operator::Probe(_)
+        | Operator::Values(_)
+        | Operator::Filter(_)
+        | Operator::Project(_)
+        | Operator::ProjectSet(_)
+        | Operator::HashJoin(_)
+        | Operator::LookupJoin(_)
+        | Operator::Append(_) => true,
+        _ => false,
+    }
 }
 
 fn hash(row: &Row) -> u64 {

@@ -20,8 +20,8 @@ its silence counts against a node only if the ordinary one is silent too (`shard
 | before, in two runs | 15 of 72 | 8.07 s | lost its lock |
 | after, in three | 0 of 303 | 0.51 s | committed |
 
-**Test.** `heavy::a_wide_write_that_is_slow_to_arrive_costs_nobody_a_lock_and_is_not_blamed_for_a_death`, and
-`heavy::a_wide_request_goes_round_a_link_that_is_cut`.
+**Test.** `heavy::a_wide_write_that_is_slow_to_arrive_costs_nobody_a_lock_and_is_not_blamed_for_a_death`,
+`heavy::a_wide_request_goes_round_a_link_that_is_cut` and `heavy::a_wide_write_that_its_rollback_overtakes_changes_nothing`.
 
 **Cost.** A second connection from a coordinator's thread to each data node that it has sent such a request, and a measuring of every
 write's expressions before it is sent. A rollback may now overtake such a write, whose rows are then free only once the shard has given it up, after 1.2 s.

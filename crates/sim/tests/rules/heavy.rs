@@ -782,6 +782,33 @@ fn a_wide_write_that_is_slow_to_arrive_costs_nobody_a_lock_and_is_not_blamed_for
 }
 
 #[test]
+fn a_wide_write_that_its_rollback_overtakes_changes_nothing() {
+    let after = "UPDATE accounts SET balance = balance + 10 WHERE id = bob";
+    for first in ["SELECT 1", "SELECT FROM accounts WHERE id = bob FOR UPDATE"] {
+        for (before_it_arrives, since) in [
+            ("ROLLBACK TO s".to_owned(), format!("{after}; COMMIT")),
+            (format!("ROLLBACK TO s; {after}"), "COMMIT".to_owned()),
+            (format!("ROLLBACK TO s; {after}; COMMIT"), "SELECT 1".into()),
+            ("ROLLBACK".to_owned(), after.to_owned()),
+        ] {
+            tell(async |bank| {
+                let opening = format!("{first}; SAVEPOINT s; SET LOCAL statement_timeout = 200");
+                let mut writer = bank.holder(&opening).await;
+                jam_behind_wide_frames(bank);
+                assert_eq!(state(writer.run(&wide_update()).await), "57014");
+                let overtaking = writer.run(&before_it_arrives);
+                bank.within(100 * MILLISECOND, overtaking).await.unwrap();
+                bank.cluster.network.release();
+                bank.sim.sleep(100 * MILLISECOND).await;
+                bank.within(2 * SECOND, writer.run(&since)).await.unwrap();
+                bank.sim.sleep(3 * SECOND).await;
+                assert_eq!(bank.balances().await, [100, 110]);
+            });
+        }
+    }
+}
+
+#[test]
 fn a_wide_request_goes_round_a_link_that_is_cut() {
     let scan = "SELECT FROM accounts WHERE balance::text <> (SELECT repeat('x', 5000000))";
     for statement in [&wide_update(), scan] {

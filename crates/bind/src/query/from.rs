@@ -206,8 +206,9 @@ impl Scope<'_> {
         relation
     }
 
-    pub fn add_item(&mut self, item: Item, relation: &Relation) {
+    pub fn add_item(&mut self, mut item: Item, relation: &Relation) {
         let level = self.level_mut();
+        item.repeats = level.items.iter().filter(|it| it.oid == item.oid).count();
         level.items.push(item);
         level.width += relation.width();
     }

@@ -1,7 +1,7 @@
 //! The names that FROM gives to its row.
 
 use syntax::ast::QualifiedName;
-use value::{Expr, SqlError, SqlState, Type};
+use value::{Expr, Operation, SqlError, SqlState, Type, Value};
 
 use super::Typed;
 use crate::{Bound, ResultColumn};
@@ -23,6 +23,8 @@ pub struct Item {
     pub needs_qualifier: bool,
     /// The value of the hidden column `tableoid`.
     pub oid: Option<u32>,
+    /// How many earlier items of its level have that value too.
+    pub repeats: usize,
     /// Null just when an outer join has put nulls in place of its row.
     pub witness: Option<Expr>,
     /// A function with one column, whose whole row is that column's value.
@@ -61,16 +63,18 @@ impl Item {
     /// One that `*` leaves out.
     pub fn hidden_column(&self, name: &str) -> Option<ItemColumn> {
         let oid = self.oid.filter(|_| name == "tableoid")?;
+        // Each is spelled in its own way, or a grouping set would make nulls of all or of none.
+        let mut operands = vec![Expr::Constant(Value::Null); self.repeats + 1];
+        operands.push(Expr::Constant(i64::from(oid).into()));
         Some(ItemColumn {
             description: ResultColumn::new(name, Type::Oid),
-            value: self.unless_absent(Expr::Constant(i64::from(oid).into())),
+            value: self.unless_absent(Expr::Apply(Operation::Coalesce, operands)),
             source: None,
         })
     }
 
     /// `value`, or null where an outer join found no row of this item.
     pub fn unless_absent(&self, value: Expr) -> Expr {
-        use value::{Operation, Value};
         let Some(witness) = self.witness.clone() else {
             return value;
         };

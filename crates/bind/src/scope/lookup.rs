@@ -149,6 +149,8 @@ impl Scope<'_> {
             let error = SqlError::unsupported(format!("a table's whole row in {place}"));
             return Err(error.with_hint("Name its columns."));
         }
+        // It may have no column by which to tell whose aggregate reads it.
+        self.levels[depth].references += 1;
         let mut row = self.at_level(depth, |scope| {
             let mut row = match scope.item(table)?.1 {
                 item if item.is_scalar => return Ok(scope.star(Some(table))?.remove(0).0),

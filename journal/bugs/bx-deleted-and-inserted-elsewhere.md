@@ -13,6 +13,6 @@ Without that last rule, workers that each took all the jobs of a queue began aga
 
 **Test.** `torn_reads::nor_one_that_was_opened_in_place_of_one_that_it_finds_closed`; `torn_reads::nor_for_one_that_was_only_deleted`.
 
-**Cost.** At READ COMMITTED, a locking clause that finds a row missing takes two more round trips, unless it names just one primary key.
-If one has been deleted, it takes a few more for every eight such rows. Beside writers that keep both deleting and inserting its rows, it may run nine times.
+**Cost.** At READ COMMITTED, a locking clause that finds a row missing takes two more round trips.
+If one has been deleted, it takes a few more for every eight such rows. Beside writers that keep both deleting and inserting its rows, it may [run many times](bx-short-after-eight-races.md).
 Two workers that each took all the jobs of a busy queue, with no `LIMIT`, got 160 turns in place of 400, and still kept up. `LIMIT` and `SKIP LOCKED` cost nothing more.

@@ -15,12 +15,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::ops::RangeInclusive;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use base::{Key, SharedCell, TableId, Timestamp};
 use bytes::Bytes;
 use futures_util::future::try_join;
 use shard::protocol::replacement_marker;
-use value::{Padding, Selection, SqlError, row};
+use value::{Padding, Selection, SqlError, Value, row};
 
 use crate::notes::Notes;
 use crate::{Reader, TxnError};
@@ -64,8 +65,12 @@ struct State {
     /// The first of the newer versions that any lock has met, and the size of them all.
     newer: Vec<(Key, Bytes)>,
     newer_bytes: usize,
+    /// The keys of them all.
+    renewed: Notes,
     /// The keys at which a lock has found no row.
     missing: Notes,
+    /// What was asked of each table's rows where they were searched. `None` if it was not always the same.
+    wishes: BTreeMap<TableId, Option<Wish>>,
     spans_searched: usize,
     /// Any change counts, to a row of a store that is not here, such as an index.
     uses: BTreeMap<TableId, Use>,
@@ -94,6 +99,21 @@ impl Use {
     }
 }
 
+#[derive(PartialEq)]
+struct Wish {
+    selection: Arc<Selection>,
+    parameters: Arc<[Value]>,
+}
+
+impl Wish {
+    fn is_met_by(&self, row: &Bytes) -> Result<bool, SqlError> {
+        let Some(filter) = &self.selection.filter else {
+            return Ok(true);
+        };
+        filter.holds(&*self.selection.padding.fill(row)?, &self.parameters)
+    }
+}
+
 impl MixedRead {
     pub fn new(reader: &Reader) -> Self {
         let noting = || {
@@ -116,6 +136,7 @@ impl MixedRead {
         let state = self.state.borrow();
         let notes = [
             &state.checked,
+            &state.renewed,
             &state.missing,
             &self.unchecked.borrow(),
             &self.searched.borrow(),
@@ -150,8 +171,20 @@ impl MixedRead {
         self.state.borrow_mut().spans_searched += 1;
     }
 
+    /// For each selection that such a search runs over the rows of a table.
+    pub fn note_wish(&self, table: TableId, selection: &Arc<Selection>, parameters: &Arc<[Value]>) {
+        let wish = Wish {
+            selection: selection.clone(),
+            parameters: parameters.clone(),
+        };
+        let wishes = &mut self.state.borrow_mut().wishes;
+        let is_alike = (wishes.get(&table)).is_none_or(|it| it.as_ref() == Some(&wish));
+        wishes.insert(table, is_alike.then_some(wish));
+    }
+
     pub fn note_newer(&self, key: &Key, row: &Bytes) {
         let state = &mut *self.state.borrow_mut();
+        state.renewed.add_key(key);
         state.newer_bytes += key.as_bytes().len() + row.len();
         if state.newer_bytes <= MAX_NEWER_BYTES {
             state.newer.push((key.clone(), row.clone()));
@@ -165,6 +198,64 @@ impl MixedRead {
 
     pub async fn may_have_gaps(&self) -> Result<bool, TxnError> {
         Ok(self.may_have_gaps_beside_newer().await? || self.may_have_gaps_beside_gone().await?)
+    }
+
+    /// Whether a commit that changed or deleted one of its rows has left another, which a search would
+    /// have chosen. That takes longer to tell than whether one may have.
+    pub async fn has_gap(&self) -> Result<bool, TxnError> {
+        if !self.may_have_gaps().await? {
+            return Ok(false);
+        }
+        let renewed = self.state.borrow().renewed.clone();
+        let missing = self.state.borrow().missing.clone();
+        let mut met = renewed.clone();
+        met.absorb(missing.clone());
+        let Some(met) = met.into_reads(self.reader.snapshot()) else {
+            return Ok(false);
+        };
+        let (router, now) = (&self.reader.shared.router, self.reader.now().await?);
+        let commits = router.commits(self.reader.txn, &met, now, drop).await?;
+        let (Some(&first), Some(&last)) = (commits.first(), commits.last()) else {
+            return Ok(false);
+        };
+        let searched = self.searched.borrow().clone();
+        let Some(mut changed) = self.changed_among(searched, first..=last).await? else {
+            return Ok(true);
+        };
+        changed.retain(|key| !renewed.covers(key));
+        let (vacated, others): (Vec<_>, _) = changed.into_iter().partition(|it| missing.covers(it));
+        if self.would_choose_any(&vacated, last).await? {
+            return Ok(true);
+        }
+        let mut suspects = Notes::default();
+        others.iter().for_each(|key| suspects.add_key(key));
+        for commit in commits {
+            match self
+                .changed_among(suspects.clone(), commit..=commit)
+                .await?
+            {
+                Some(keys) if !self.would_choose_any(&keys, commit).await? => {}
+                _ => return Ok(true),
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether any of `keys` has a row at `timestamp` that is as a search wanted.
+    async fn would_choose_any(&self, keys: &[Key], timestamp: Timestamp) -> Result<bool, TxnError> {
+        let reader = self.reader.later(timestamp);
+        for keys in keys.chunks(ROWS_COMPARED_AT_ONCE) {
+            let rows = reader.get(keys).await?;
+            let wishes = &self.state.borrow().wishes;
+            let is_wanted = |(key, row): (&Key, Option<Bytes>)| {
+                let wish = wishes.get(&key.table()).and_then(Option::as_ref);
+                row.is_some_and(|row| wish.is_none_or(|it| it.is_met_by(&row).unwrap_or(true)))
+            };
+            if keys.iter().zip(rows).any(is_wanted) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Whether a commit that has given a locked row other values has also changed anything where
@@ -207,8 +298,7 @@ impl MixedRead {
     /// or done more than delete where rows were looked for.
     async fn may_have_gaps_beside_gone(&self) -> Result<bool, TxnError> {
         let missing = self.state.borrow().missing.clone();
-        // To ask after a lone key would slow every lock on a row that has never been there.
-        if missing.is_empty() || self.searched.borrow().is_at_most_one_key() {
+        if missing.is_empty() || self.searched.borrow().is_empty() {
             return Ok(false);
         }
         let (snapshot, now) = (self.reader.snapshot(), self.reader.now().await?);

@@ -71,17 +71,10 @@ impl Notes {
         (self.tables.values()).all(|it| !it.is_whole && it.keys.is_empty() && it.spans.is_empty())
     }
 
-    pub fn is_at_most_one_key(&self) -> bool {
-        (self.tables.values()).all(|it| !it.is_whole && it.spans.is_empty()) && self.keys() <= 1
-    }
-
-    fn keys(&self) -> usize {
-        self.tables.values().map(|it| it.keys.len()).sum()
-    }
-
     /// About how much memory they take, in trees whose nodes are half empty.
     pub fn size_bytes(&self) -> usize {
-        self.bytes + self.keys() * 2 * size_of::<Key>()
+        let keys: usize = self.tables.values().map(|it| it.keys.len()).sum();
+        self.bytes + keys * 2 * size_of::<Key>()
     }
 
     pub fn covers(&self, key: &Key) -> bool {

@@ -77,14 +77,21 @@ fn a_row_that_was_deleted_and_inserted_again_is_another_row() {
             "UPDATE t SET n = n + 1 WHERE o = 1 AND id IN (2, 4)",
             "UPDATE 1",
         ),
-        // Without its limit, this would begin again, and show both.
         (
             "SELECT id FROM t WHERE id < 5 ORDER BY id LIMIT 9 FOR UPDATE",
             "2",
         ),
+        // This one is meant to give all the rows, so it begins again. PostgreSQL leaves out the 4.
+        (
+            "SELECT id FROM t WHERE id < 5 ORDER BY id FOR UPDATE",
+            "2 4",
+        ),
     ];
     for spill_bytes in [1, Settings::default().shard.spill_bytes] {
-        for (replacement, (sql, answer)) in replacements.iter().zip(seekers) {
+        for (replacement, (sql, answer)) in replacements
+            .iter()
+            .flat_map(|it| seekers.map(|seeker| (it, seeker)))
+        {
             let mut settings = Settings::default();
             settings.shard.spill_bytes = spill_bytes;
             tell_with(settings, SCHEMA, async |pair| {

@@ -85,7 +85,7 @@ async fn run_promptly(cluster: &Cluster, client: &mut Client, sql: &str) -> Stri
 }
 
 /// Its SQLSTATE, or else its values, or else its tag.
-async fn run(client: &mut Client, sql: &str) -> String {
+pub async fn run(client: &mut Client, sql: &str) -> String {
     match client.execute(sql).await {
         Err(failure) => failure.state().unwrap().to_owned(),
         Ok(reply) if reply.rows.is_empty() => reply.tag,

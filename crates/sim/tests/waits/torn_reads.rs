@@ -6,7 +6,7 @@ use std::cell::Cell;
 use futures_lite::future::zip;
 use node::Settings;
 
-use crate::pair::{tell, tell_with};
+use crate::pair::{run, tell, tell_with};
 
 const SCHEMA: &str = "CREATE TABLE t (id int PRIMARY KEY, n int, total int, name text UNIQUE); \
                       CREATE TABLE other (id int PRIMARY KEY, n int); \
@@ -364,6 +364,94 @@ fn a_hot_row_starves_none_of_them() {
             zip(auditor, zip(writer(), writer())).await;
         });
     }
+}
+
+/// It is so slow that some of [`outrun`]'s commits always come between its snapshot and its locks.
+fn slow_sum(chosen: &str) -> String {
+    format!(
+        "SELECT sum(n) FROM (SELECT n FROM t \
+         WHERE {chosen} AND (SELECT pg_sleep(0.2)) IS NOT NULL ORDER BY id FOR SHARE) t"
+    )
+}
+
+/// The answer to `audit`, beside a client that makes up to `rounds` commits on end.
+/// Each does what `change` gives for its number, from 1 up.
+fn outrun(audit: &str, rounds: i64, change: impl Fn(i64) -> String) -> String {
+    let mut answer = String::new();
+    tell(SCHEMA, async |pair| {
+        let (cluster, is_over) = (pair.cluster, Cell::new(false));
+        let begin = "BEGIN ISOLATION LEVEL READ COMMITTED";
+        let writer = async {
+            let mut client = cluster.connect(0).await.unwrap();
+            for round in (1..=rounds).take_while(|_| !is_over.get()) {
+                let sql = format!("{begin}; {}; SELECT pg_sleep(0.08); COMMIT", change(round));
+                client.execute(&sql).await.unwrap();
+            }
+        };
+        let auditor = async {
+            let mut client = cluster.connect(1).await.unwrap();
+            run(&mut client, &format!("{begin}; SELECT 1")).await;
+            answer = run(&mut client, audit).await;
+            is_over.set(true);
+            run(&mut client, "ROLLBACK").await;
+        };
+        zip(auditor, writer).await;
+    });
+    answer
+}
+
+#[test]
+fn a_locking_audit_that_keeps_losing_to_new_rows_is_never_short() {
+    let reopen = |round: i64| {
+        let (old, new) = (2 - round, 1 - round);
+        format!("DELETE FROM t WHERE id = {old}; INSERT INTO t VALUES ({new}, 100, 0)")
+    };
+    let sum = slow_sum("total = 0");
+    let stored = format!("INSERT INTO other SELECT 2, ({sum}) RETURNING n");
+    for audit in [&sum, &stored] {
+        assert_eq!(outrun(audit, 100, reopen), "200", "{audit}");
+    }
+    assert_eq!(outrun(&sum, i64::MAX, reopen), "40001");
+}
+
+/// It cannot get ahead of a writer that moves on to the next row, but it comes to hold them all.
+#[test]
+fn it_wins_against_rows_that_keep_coming_to_match() {
+    let pass_on = |round: i64| {
+        let (from, to) = (10 + (round - 1) % 100, 10 + round % 100);
+        let first = "UPDATE t SET n = 0 WHERE id = 1; \
+                     INSERT INTO t SELECT g, 100, 1 FROM generate_series(10, 109) g;";
+        format!(
+            "{} UPDATE t SET total = 0 WHERE id = {to}; UPDATE t SET total = 1 WHERE id = {from}",
+            if round == 1 { first } else { "" }
+        )
+    };
+    assert_eq!(outrun(&slow_sum("total = 0"), i64::MAX, pass_on), "200");
+}
+
+#[test]
+fn and_against_rows_that_keep_taking_the_same_key() {
+    let replace = |_| "DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (1, 100)".to_owned();
+    for (chosen, sum) in [("true", "200"), ("id = 1", "100")] {
+        assert_eq!(
+            outrun(&slow_sum(chosen), i64::MAX, replace),
+            sum,
+            "{chosen}"
+        );
+    }
+}
+
+/// Each commit only looks as if it left a gap: the job that it takes was new, and its receipt is not wanted.
+#[test]
+fn nor_does_it_fail_for_new_rows_that_it_does_not_want() {
+    let take = |round: i64| {
+        let (job, next, receipt) = (2 - round, 1 - round, 10 + round);
+        format!(
+            "INSERT INTO t VALUES ({next}, 0, 0); COMMIT; BEGIN; DELETE FROM t WHERE id = {job}; \
+             INSERT INTO t VALUES ({receipt}, 0, 1)"
+        )
+    };
+    assert_eq!(outrun(&slow_sum("total = 0"), i64::MAX, take), "100");
 }
 
 /// Each takes the advisory lock and then the row, so none may be told of a deadlock.

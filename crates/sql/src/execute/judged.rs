@@ -2,35 +2,44 @@
 //!
 //! If it has thereby seen [part of a commit](txn::MixedRead), it meets a conflict, and so begins
 //! again if it can. It could lose that race at a hot row every time. So a statement that has lost
-//! twice takes the locks of its last attempt before it takes its next snapshot.
+//! twice takes the locks of its last attempt before it takes its next snapshot. No lock keeps a new row
+//! from coming, so one that keeps finding gaps fails in the end.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::mem;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use base::Key;
-use plan::Purpose;
+use plan::{Plan, Purpose, Root};
 use schema::Table;
-use txn::{Aim, Change, IfHeld, Lock, Mode, Reader, Transaction, TxnError, Written};
+use txn::{Aim, Change, IfHeld, Lock, MixedRead, Mode, Reader, Transaction, TxnError, Written};
 use value::{Action, Selection, SqlError};
 
-use super::Context;
+use super::{Context, Parameters};
 use crate::{Caller, Cause, Charge, Failure};
 
-/// A gap is only ever suspected, so it fails no statement. After this, rows that its snapshot does not
-/// choose are left out, as in PostgreSQL.
+/// After this a statement begins again only for a gap that has been found, and not for one that is
+/// merely suspected.
 const MAX_RESTARTS_FOR_GAPS: usize = 8;
 /// Nor is a statement taken back for one after more changes than this, unless it is the first of its
 /// transaction to lock anything. Its shards might have no room to note them all.
 const MAX_CHANGES_FOR_GAPS: usize = 50_000;
+/// A statement with a gap fails, once the runs after those have locked more rows than this between them.
+const MAX_LATE_CHANGES: usize = 200_000;
 
 /// One run of a statement that can begin again.
 #[derive(Default)]
 pub struct Attempt {
     restarts: usize,
     is_first_to_lock: bool,
+    only_locks: bool,
     changes: Cell<usize>,
+    /// Those of the earlier runs that minded only gaps which they found.
+    late_changes: usize,
+    /// Whether it has failed for such a gap, and for nothing else.
+    has_found_gap: Cell<bool>,
     /// Absent if its locks are not noted.
     taken: Option<RefCell<Taken>>,
     /// How often it has taken each lock for its session.
@@ -62,8 +71,9 @@ impl Caller {
 }
 
 impl Attempt {
-    pub fn first(txn: &Transaction) -> Self {
+    pub fn first(plan: &Plan, txn: &Transaction) -> Self {
         Self {
+            only_locks: matches!(plan.root, Root::Query(_)) && !plan.annex.has_writes(),
             is_first_to_lock: txn.has_locked_nothing(),
             ..Self::default()
         }
@@ -75,6 +85,11 @@ impl Attempt {
         Self {
             restarts: self.restarts + 1,
             is_first_to_lock: self.is_first_to_lock,
+            only_locks: self.only_locks,
+            late_changes: match self.restarts < MAX_RESTARTS_FOR_GAPS {
+                true => 0,
+                false => self.late_changes + self.changes.get(),
+            },
             taken: Some(Taken { rounds, charge }.into()),
             ..Self::default()
         }
@@ -87,6 +102,20 @@ impl Attempt {
 
     pub fn is_final(&self) -> bool {
         self.is_final.get()
+    }
+
+    /// Whether the next run starts with all of its locks. A writer that it has once got ahead of then
+    /// stays behind it.
+    pub fn keeps_locks(&self) -> bool {
+        self.only_locks && self.has_found_gap.get()
+    }
+
+    /// `depth` is that of the savepoint at which its statement began.
+    pub async fn take_back(&self, txn: &mut Transaction, depth: usize) -> Result<(), TxnError> {
+        match self.keeps_locks() {
+            true => Ok(()),
+            false => txn.roll_back_to(depth).await,
+        }
     }
 
     pub async fn release_session_locks(&self, caller: &Caller) -> Result<(), TxnError> {
@@ -113,8 +142,11 @@ impl Attempt {
     }
 
     fn minds_gaps(&self) -> bool {
-        self.restarts < MAX_RESTARTS_FOR_GAPS
-            && (self.is_first_to_lock || self.changes.get() <= MAX_CHANGES_FOR_GAPS)
+        self.restarts < MAX_RESTARTS_FOR_GAPS && self.is_easy_to_take_back()
+    }
+
+    fn is_easy_to_take_back(&self) -> bool {
+        self.is_first_to_lock || self.changes.get() <= MAX_CHANGES_FOR_GAPS
     }
 
     fn note(&self, order: Order, locks: impl Iterator<Item = (Key, Change)>) {
@@ -163,9 +195,17 @@ impl Context<'_> {
     }
 
     /// For each scan of a table's own rows, before it reads any.
-    pub(super) fn note_use(&self, purpose: Purpose, table: &Table, selection: &Selection) {
-        if let (Some(mixed), Purpose::Read) = (&self.run.mixed, purpose) {
-            mixed.note_use(table.id, selection);
+    pub(super) fn note_use(
+        &self,
+        purpose: Purpose,
+        table: &Table,
+        selection: &Arc<Selection>,
+        parameters: &Parameters,
+    ) {
+        match (&self.run.mixed, purpose) {
+            (Some(mixed), Purpose::Read) => mixed.note_use(table.id, selection),
+            (Some(mixed), Purpose::LockAll) => mixed.note_wish(table.id, selection, parameters),
+            _ => {}
         }
     }
 
@@ -284,7 +324,11 @@ impl Context<'_> {
         };
         if let Some(attempt) = self.attempt() {
             attempt.changes.update(|count| count + answers.len());
-            let held = answered().filter(|(_, it)| it.has_changed_row() || it.has_pinned_row());
+            // Another row may have taken the key of one that is missing, and may do so every time.
+            let held = answered().filter(|((_, lock), it)| match it {
+                Written::Unmatched => lock.aim == Aim::Row,
+                _ => it.has_changed_row() || it.has_pinned_row(),
+            });
             attempt.note(
                 order,
                 held.map(|((key, lock), _)| (key.clone(), again(*lock))),
@@ -323,14 +367,25 @@ impl Context<'_> {
         let Some(mixed) = &self.run.mixed else {
             return Ok(());
         };
-        let minds_gaps = self.minds_gaps();
-        let is_torn = async {
-            Ok::<_, TxnError>(minds_gaps && mixed.may_have_gaps().await? || mixed.is_torn().await?)
-        };
+        let is_torn =
+            async { Ok::<_, TxnError>(self.leaves_gap(mixed).await? || mixed.is_torn().await?) };
         match Box::pin(is_torn).await? && !base::planted!("show-part-of-a-commit") {
             true => Err(Failure::torn_read()),
             false => Ok(self.count_notes()?),
         }
+    }
+
+    async fn leaves_gap(&self, mixed: &MixedRead) -> Result<bool, TxnError> {
+        let Some(attempt) = self.attempt().filter(|it| it.is_easy_to_take_back()) else {
+            return Ok(false);
+        };
+        if attempt.minds_gaps() {
+            return mixed.may_have_gaps().await;
+        }
+        let has_gap = mixed.has_gap().await?;
+        attempt.has_found_gap.set(has_gap);
+        (attempt.is_final).set(has_gap && attempt.late_changes > MAX_LATE_CHANGES);
+        Ok(has_gap)
     }
 
     /// Puts a conflict in place of an error that may have come of values which never stood together.
@@ -339,6 +394,7 @@ impl Context<'_> {
             && let Err(torn) = Box::pin(self.refuse_if_torn()).await
             && torn.cause == Cause::Conflict
         {
+            self.attempt().inspect(|it| it.has_found_gap.set(false));
             return Err(torn);
         }
         outcome

@@ -121,7 +121,7 @@ impl Session {
         let (draft, depth) = (caller.draft.borrow().clone(), txn.savepoints());
         let (sequences, tables) = (caller.sequences.borrow().clone(), txn.tables_written());
         txn.set_savepoint();
-        let attempt = Attempt::first(txn);
+        let attempt = Attempt::first(&plan.0, txn);
         sink.held = Some(self.hold_results(attempt));
         let mut outcome = run(self, plan, &mut sink).await;
         // A lock that is taken again may be unwanted or out of order, and so the cause of a deadlock.
@@ -136,7 +136,7 @@ impl Session {
             let Some(Results { attempt, .. }) = sink.held.take_if(Results::can_be_undone) else {
                 break;
             };
-            if let Err(error) = txn.roll_back_to(depth).await {
+            if let Err(error) = attempt.take_back(txn, depth).await {
                 // Unless it had only changed too much to be taken back, the race is not why it fails.
                 if !matches!(error, TxnError::Sql(_)) {
                     outcome = Err(error.into());
@@ -152,7 +152,7 @@ impl Session {
             self.caller.watches.get_mut().go_back_to(number);
             let charge = self.engine.executor().memory.charge();
             sink.held = Some(self.hold_results(attempt.next(charge)));
-            has_retaken = is_conflict && attempt.has_noted_locks();
+            has_retaken = attempt.keeps_locks() || is_conflict && attempt.has_noted_locks();
             let again = async {
                 let txn = self.transaction.as_mut().expect("it has a snapshot");
                 attempt.release_session_locks(&self.caller).await?;

@@ -90,7 +90,7 @@ impl Reading {
         }
         self.parameters = cx.bind(&read.hoisted, &self.parameters).await?;
         if read.access.storage == read.table.id {
-            cx.note_use(read.purpose, &read.table, &read.selection);
+            cx.note_use(read.purpose, &read.table, &read.selection, &self.parameters);
         }
         let mut reach = read.access.reach(&self.parameters)?;
         if read.direction == Some(Direction::Descending) {
@@ -212,7 +212,12 @@ impl Source for Fetching {
         let fetch = &self.fetch;
         if !std::mem::replace(&mut self.is_bound, true) {
             self.parameters = cx.bind(&fetch.hoisted, &self.parameters).await?;
-            cx.note_use(fetch.purpose, &fetch.table, &fetch.selection);
+            cx.note_use(
+                fetch.purpose,
+                &fetch.table,
+                &fetch.selection,
+                &self.parameters,
+            );
         }
         let key = |values: &Row| key::encode(fetch.table.id, &values[..fetch.table.key.len()]);
         let keys: Vec<_> = keys.iter().map(key).collect();

@@ -78,6 +78,15 @@ impl Progression {
         (position, run.map_or(0, Run::count_left))
     }
 
+    /// Whichever of two positions is further on.
+    pub fn further(self, one: Position, other: Position) -> Position {
+        let sign = i128::from(self.increment.signum());
+        std::cmp::max_by_key(one, other, |position| match *position {
+            Position::Before(next) => (sign * i128::from(next), false),
+            Position::After(last) => (sign * i128::from(last), true),
+        })
+    }
+
     /// The position past the numbers that may have been given from `position`, unknown to this copy.
     pub fn leap(self, position: Position) -> Position {
         let (_, left) = self.look_ahead(position, MAX_LEAP * LEAP_DIVISOR);

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use futures_lite::future::zip;
+
 use crate::pair::tell;
 
 const SCHEMA: &str = "CREATE SCHEMA shop; CREATE TABLE shop.t (id serial PRIMARY KEY, n int); \
@@ -32,11 +34,44 @@ fn rows_from_before_a_truncation_come_with_the_sequence_that_numbered_them() {
 }
 
 #[test]
+fn a_sequence_does_not_go_back_for_a_reader_of_rows_that_have_gone() {
+    for change in [
+        "TRUNCATE shop.t",
+        "ALTER SEQUENCE shop.t_id_seq OWNED BY NONE; DROP TABLE shop.t",
+    ] {
+        tell(SCHEMA, async |pair| {
+            pair.second(&format!("{BEGIN}; SELECT 1")).await;
+            pair.first("ALTER SEQUENCE shop.t_id_seq AS bigint").await;
+            pair.first("INSERT INTO shop.t (n) VALUES (0), (0)").await;
+            let last = "SELECT last_value FROM shop.t_id_seq";
+            assert_eq!(pair.second(last).await, "5");
+            pair.first(change).await;
+            assert_eq!(pair.second(last).await, "5", "{change}");
+        });
+    }
+}
+
+#[test]
+fn a_falling_sequence_is_also_shown_past_the_rows_that_it_numbered() {
+    let schema = "CREATE TABLE t (id int GENERATED ALWAYS AS IDENTITY (INCREMENT -1), n int); \
+                  INSERT INTO t (n) VALUES (0)";
+    tell(schema, async |pair| {
+        pair.second(&format!("{BEGIN}; SELECT 1")).await;
+        pair.first("TRUNCATE t RESTART IDENTITY").await;
+        let position = "SELECT last_value, is_called FROM t_id_seq";
+        assert_eq!(pair.second(position).await, "-1 t");
+        pair.first("INSERT INTO t (n) VALUES (0), (0)").await;
+        assert_eq!(pair.second(position).await, "-2 t");
+    });
+}
+
+#[test]
 fn a_table_that_has_gone_since_an_imported_snapshot_can_be_dumped() {
     for change in [
         "DROP TABLE shop.t",
         "DROP SCHEMA shop CASCADE",
         "ALTER TABLE shop.t RENAME TO u",
+        "DROP TABLE shop.t; CREATE SEQUENCE shop.t",
     ] {
         tell(SCHEMA, async |pair| {
             let begin = as_of(&pair.first(LAST_COMMIT).await);
@@ -49,6 +84,23 @@ fn a_table_that_has_gone_since_an_imported_snapshot_can_be_dumped() {
             assert_eq!(pair.second(never_was).await, "42P01");
         });
     }
+}
+
+#[test]
+fn an_importer_needs_no_right_to_the_table_that_has_taken_a_name() {
+    tell(SCHEMA, async |pair| {
+        let grants = "CREATE ROLE clerk; GRANT USAGE ON SCHEMA shop TO clerk; \
+                      GRANT SELECT ON shop.t TO clerk";
+        pair.first(grants).await;
+        let begin = as_of(&pair.first(LAST_COMMIT).await);
+        let swap = "ALTER TABLE shop.t RENAME TO u; CREATE TABLE shop.t (secret text)";
+        pair.first(swap).await;
+        pair.second("SET ROLE clerk").await;
+        pair.second(&begin).await;
+        let lock = "LOCK shop.t IN ACCESS SHARE MODE";
+        assert_eq!(pair.second(lock).await, "LOCK TABLE");
+        assert_eq!(pair.second("SELECT count(*) FROM shop.t").await, "3");
+    });
 }
 
 #[test]
@@ -78,6 +130,28 @@ fn the_last_commit_includes_a_definition_that_commits_by_itself() {
             let valid = "SELECT count(*) FROM pg_index \
                          WHERE indrelid = 'shop.t'::regclass AND indisvalid AND NOT indisprimary";
             assert_eq!(pair.second(valid).await, indexes, "{change}");
+            pair.second("COMMIT").await;
+        }
+    });
+}
+
+#[test]
+fn the_last_commit_includes_an_index_that_another_has_finished() {
+    tell(SCHEMA, async |pair| {
+        let cluster = pair.cluster;
+        let build = async |coordinator| {
+            let mut client = cluster.connect(coordinator).await.unwrap();
+            let insert = "INSERT INTO shop.t (n) VALUES (0)";
+            client.execute(insert).await.unwrap();
+            let create = "CREATE INDEX IF NOT EXISTS by_n ON shop.t (n)";
+            client.execute(create).await.unwrap();
+            let mut reply = client.execute(LAST_COMMIT).await.unwrap();
+            reply.rows.remove(0).remove(0).unwrap()
+        };
+        for last_commit in <[_; 2]>::from(zip(build(0), build(1)).await) {
+            pair.second(&as_of(&last_commit)).await;
+            let valid = "SELECT indisvalid FROM pg_index WHERE indexrelid = 'shop.by_n'::regclass";
+            assert_eq!(pair.second(valid).await, "t");
             pair.second("COMMIT").await;
         }
     });

@@ -13,7 +13,7 @@ use std::future::pending;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{Key, KeySpan, TableId};
+use base::{Key, KeySpan, TableId, Timestamp};
 use bind::definition::Step;
 use futures_lite::future::or;
 use schema::{Catalog, Index, IndexState, Oid, Relation, SearchPath, Table};
@@ -320,7 +320,8 @@ impl Catalogs {
             _ => 0,
         };
         if earlier < MAX_ADOPTIONS || base::planted!("adopt-for-ever") {
-            return self.note(vec![build.count_adoptions(earlier + 1)]).await;
+            self.note(vec![build.count_adoptions(earlier + 1)]).await?;
+            return Ok(());
         }
         tracing::warn!(
             index = build.index.0,
@@ -343,7 +344,9 @@ impl Catalogs {
             ended => {
                 sponsor.shield.raise();
                 let removal = (build.key("build"), Change::Put(None));
-                self.note(vec![removal, build.forget_adoptions()]).await?;
+                let noted = self.note(vec![removal, build.forget_adoptions()]).await?;
+                // This follows the last step, which another coordinator may have taken.
+                sponsor.last_commit.update(|last| noted.or(last));
                 return Ok(ended.map_or(Progress::Void, |_| Progress::Complete));
             }
         };
@@ -433,12 +436,9 @@ impl Catalogs {
         self.alter_apart(database, &request, sponsor).await
     }
 
-    async fn note(&self, changes: Vec<(Key, Change)>) -> Result<(), Failure> {
+    async fn note(&self, changes: Vec<(Key, Change)>) -> Result<Option<Timestamp>, Failure> {
         let mut txn = self.coordinator.begin().await?;
         txn.write(changes).await?;
-        txn.commit()
-            .await
-            .map(drop)
-            .map_err(Failure::of_side_effect)
+        txn.commit().await.map_err(Failure::of_side_effect)
     }
 }

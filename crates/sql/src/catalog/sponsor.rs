@@ -17,7 +17,7 @@ pub struct Sponsor {
     /// So that a deadlock which passes through them is found.
     pub locks: SessionLocks,
     pub shield: Shield,
-    /// The timestamp of the last definition that was committed on its behalf.
+    /// The timestamp of the last step of a definition that was committed on its behalf.
     pub last_commit: Rc<Cell<Option<Timestamp>>>,
 }
 

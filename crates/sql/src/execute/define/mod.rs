@@ -56,8 +56,8 @@ impl Executor {
         Ok(CommandTag::Plain(definition.tag))
     }
 
-    /// `pg_dump` locks each table that it will read. One that only an imported snapshot still shows
-    /// has nothing left to lock, and a transaction that only reads needs no lock to read it.
+    /// `pg_dump` locks each table that it will read. One that has its name only in an imported snapshot
+    /// cannot be locked by it, and a transaction that only reads needs no lock to read it.
     async fn without_bygone_tables(
         &self,
         command: &Command,
@@ -75,7 +75,12 @@ impl Executor {
         lock.tables.retain(|it| {
             let [then, now] =
                 [&then, &now].map(|names| names.relation(it.schema.as_deref(), &it.name));
-            now.is_some() || !matches!(then, Some(Relation::Table(_) | Relation::View(_)))
+            match then {
+                Some(then @ (Relation::Table(_) | Relation::View(_))) => {
+                    now.is_some_and(|now| now.oid() == then.oid())
+                }
+                _ => true,
+            }
         });
         Ok(Some(Command::Lock(lock)))
     }

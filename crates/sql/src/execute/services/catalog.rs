@@ -120,7 +120,8 @@ impl Context<'_> {
 
     /// One that another has altered since the snapshot has gone on with a new counter. But whoever
     /// only reads, and sees the rows that its table has since lost to a truncation, is shown the
-    /// counter that numbered those. A dump would otherwise restore a sequence that repeats them.
+    /// counter that numbered those, if it is further on. A dump would otherwise restore a sequence
+    /// that repeats them.
     async fn position_now(
         &self,
         known: &Rc<Sequence>,
@@ -132,8 +133,14 @@ impl Context<'_> {
                 let storage = |catalog: &Catalog| catalog.table(owner.table).map(|it| it.id);
                 storage(&self.run.catalog) != storage(latest)
             });
-        let newest = (latest.sequence(known.oid)).filter(|_| !is_own && !is_with_old_rows);
-        self.executor.position_of(newest.unwrap_or(known)).await
+        let newest = (latest.sequence(known.oid)).filter(|_| !is_own);
+        let newest = newest.unwrap_or(known);
+        let position = self.executor.position_of(newest).await?;
+        if !is_with_old_rows || newest.id == known.id {
+            return Ok(position);
+        }
+        let old = self.executor.position_of(known).await?;
+        Ok(known.progression().further(old, position))
     }
 
     pub(super) async fn sequence_rows(&self, calls: &[Row]) -> Result<Vec<Value>, Failure> {

@@ -5,7 +5,7 @@ Status: open
 Each has a case in `tests/known-bugs/cases/lost_copies.py`, or for `init` in `founding.py`.
 
 **Two wiped disks and a third that is behind.** The shard [waits for `recover`](ax-two-wiped-disks.md) if the map's leader knows that it had got further. That leader does not know of
-the last half second before the loss, and knows nothing if it has restarted, or taken the lead, since. For [the oracles' own two groups](ax-two-wiped-oracles.md) the other nodes keep that note, until they restart.
+the last half second before the loss, and knows nothing if it has restarted, or taken the lead, since. An empty replica that waits keeps the note only in memory, so it too forgets if it is restarted after that. For [the oracles' own two groups](ax-two-wiped-oracles.md) the other nodes keep that note, until they restart.
 In those cases every disk and memory that is left is just as it would be had the third copy kept up, and then the two must refill by themselves (promise 61).
 To wait after every double loss would close this, and would stop that. A note in the map's log would outlive a restart, but the last half second could be covered only if every commit
 waited for the oracles' disks, or for all three copies, and then one dead node would stop a shard (promise 54).

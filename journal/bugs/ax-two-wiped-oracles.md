@@ -10,6 +10,9 @@ been created gave `42P01`, `status` showed a shard on nodes that it had left, an
 **Fix.** The answer to each heartbeat says what that oracle has applied of its two logs, and every node remembers the latest. An oracle whose logs are empty asks the nodes before it takes its seat
 (`node/src/council.rs`), and then waits just as a shard's replica does. `recover` restores the newest map and leaps the epoch, and evicts nobody.
 
+Once an oracle had been replaced, two empty ones never refilled, even from a third that had kept up: they wanted two charters, or three equal `--join` lists.
+One charter is now enough if every oracle that it names has answered (`node/src/charter.rs`; `last_map::so_do_they_once_an_oracle_has_been_replaced`).
+
 It goes unnoticed if [no node that heard of the later entries still runs](ax-losses-that-no-node-can-see.md).
 
 **Test.** `last_map::from_an_oracle_that_was_behind_they_refill_only_on_an_order_and_no_definition_is_hidden` in `node`, with the planted bug `refill-from-a-copy-that-is-behind`, and the story before it.

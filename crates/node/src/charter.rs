@@ -110,7 +110,7 @@ pub(crate) fn next_step(own: &Stance, others: &[Stance]) -> Step {
         return Step::Proceed(merged(ours, &theirs));
     }
     if own.charter.is_none()
-        && let Some(step) = step_into_running_cluster(&own.profile, &theirs)
+        && let Some(step) = step_into_running_cluster(&own.profile, others, &theirs)
     {
         return step;
     }
@@ -154,10 +154,20 @@ pub(crate) fn charter_of_a_survivor(own: &Stance, others: &[Stance]) -> Option<C
 }
 
 /// Two oracles must agree on the cluster, and none dissent. Any other that `--join` names may have
-/// been replaced long ago, so it is not waited for. One is enough if it has had to go on alone.
-fn step_into_running_cluster(own: &Profile, theirs: &[&Charter]) -> Option<Step> {
+/// been replaced long ago, so it is not waited for. One is enough if it has had to go on alone, or
+/// if it counts `own` among the oracles, and all the rest have answered that they are empty too.
+fn step_into_running_cluster(
+    own: &Profile,
+    others: &[Stance],
+    theirs: &[&Charter],
+) -> Option<Step> {
     let charter = merged(theirs.first()?, theirs);
-    let is_agreed = (theirs.len() > 1 || charter.council.is_short())
+    let has_answered = |oracle: &Address| {
+        *oracle == own.address || others.iter().any(|it| it.profile.address == *oracle)
+    };
+    let is_the_last = charter.council.recognise(own, None).is_ok()
+        && charter.council.addresses().iter().all(has_answered);
+    let is_agreed = (theirs.len() > 1 || charter.council.is_short() || is_the_last)
         && theirs.iter().all(|it| it.cluster == charter.cluster);
     (is_agreed && charter.established).then(|| match charter.council.recognise(own, None) {
         Ok(_) => Step::Copy(charter),

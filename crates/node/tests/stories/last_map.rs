@@ -182,6 +182,25 @@ fn two_wiped_oracles_refill_unasked_from_a_third_that_kept_up() {
 }
 
 #[test]
+fn so_do_they_once_an_oracle_has_been_replaced() {
+    tell(async |cluster| {
+        fill(cluster).await;
+        cluster.start(&["oracle-4"]);
+        cluster.healthy().await;
+        let admin = cluster.admin();
+        admin
+            .remove("oracle-1", node::Spread::Keep, |_| {})
+            .await
+            .unwrap();
+        cluster.settled().await;
+        cluster.wipe(&["oracle-2", "oracle-4"]);
+        cluster.start(&["oracle-2", "oracle-4"]);
+        cluster.healthy().await;
+        assert_eq!(count(cluster).await, [20, 20]);
+    });
+}
+
+#[test]
 fn from_an_oracle_that_was_behind_they_refill_only_on_an_order_and_no_definition_is_hidden() {
     tell_catching(&["refill-from-a-copy-that-is-behind"], async |cluster| {
         fill(cluster).await;

@@ -14,7 +14,8 @@ with a write perhaps half done at one shard, waiting at a second, and lost on it
 The journal was chosen, on paper. SAVEPOINT and RELEASE send nothing. A shard notes nothing under a
 savepoint that was set before the transaction came there, since going back is then letting go of all.
 Otherwise it keeps up to 32 MiB, and beyond that forgets: the transaction can still commit, and only a
-rollback to such a savepoint fails, with 54000.
+rollback to such a savepoint fails, with 54000. At a node that holds much, the notes now
+[spill to the store](bugs/bx-journal-forgotten-at-a-handover.md), so that a handover forgets none.
 
 A rewind takes the number after next among the transaction's requests. So the one write that may be
 outstanding is a stale duplicate whenever it comes, and the coordinator need not learn its fate.

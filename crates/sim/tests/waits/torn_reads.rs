@@ -2,6 +2,7 @@
 //! rows too. Accounts 1 and 2 always hold 200.
 
 use std::cell::Cell;
+use std::time::Duration;
 
 use futures_lite::future::zip;
 use node::Settings;
@@ -481,6 +482,43 @@ fn one_that_begins_again_takes_its_advisory_lock_before_its_rows() {
             pair.second("ROLLBACK").await;
         };
         zip(auditor, zip(writer(), writer())).await;
+    });
+}
+
+/// Each in turn could take the hot row again, and then wait for the key that the other has inserted.
+#[test]
+fn two_that_insert_one_key_do_not_give_way_to_each_other_for_ever() {
+    tell(SCHEMA, async |pair| {
+        let (cluster, is_over) = (pair.cluster, Cell::new(false));
+        let (host, begin) = (cluster.host(), "BEGIN ISOLATION LEVEL READ COMMITTED");
+        let writer = async || {
+            let mut client = cluster.connect(0).await.unwrap();
+            let transfer = format!("{begin}; SELECT 1; {TRANSFER}; SELECT pg_sleep(0.01); COMMIT");
+            while !is_over.get() {
+                client.execute(&transfer).await.unwrap();
+            }
+        };
+        let request = async |key: usize| {
+            let mut client = cluster.connect(key % 2).await.unwrap();
+            let sql = format!(
+                "WITH new AS (INSERT INTO other VALUES ({key}) ON CONFLICT DO NOTHING RETURNING id) \
+                 UPDATE t SET total = n + (SELECT n FROM t WHERE id = 2) \
+                 WHERE id = 1 AND EXISTS (TABLE new)"
+            );
+            for step in [begin, "SELECT pg_sleep(0.1)", &sql, "COMMIT"] {
+                client.execute(step).await.unwrap();
+            }
+        };
+        let requests = async {
+            for key in 2..22 {
+                let start = host.now();
+                zip(request(key), zip(request(key), request(key))).await;
+                assert!(host.now() < start + Duration::from_secs(3), "{key}");
+            }
+            is_over.set(true);
+        };
+        zip(requests, zip(writer(), writer())).await;
+        assert_eq!(pair.first("SELECT sum(total) FROM t").await, "200");
     });
 }
 

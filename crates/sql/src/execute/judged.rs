@@ -18,7 +18,7 @@ use txn::{Aim, Change, IfHeld, Lock, MixedRead, Mode, Reader, Transaction, TxnEr
 use value::{Action, Selection, SqlError};
 
 use super::{Context, Parameters};
-use crate::{Caller, Cause, Charge, Failure};
+use crate::{Caller, Cause, Charge, Failure, Memory};
 
 /// After this a statement begins again only for a gap that has been found, and not for one that is
 /// merely suspected.
@@ -79,9 +79,9 @@ impl Attempt {
         }
     }
 
-    /// The one after this. It notes its locks, as far as `charge` can grow.
-    pub fn next(&self, charge: Charge) -> Self {
-        let rounds = Vec::new();
+    /// The one after this. It notes its locks, as far as `memory` allows.
+    pub fn next(&self, memory: &Memory) -> Self {
+        let (rounds, charge) = (Vec::new(), memory.charge());
         Self {
             restarts: self.restarts + 1,
             is_first_to_lock: self.is_first_to_lock,

@@ -8,6 +8,7 @@
 
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use syntax::ast::definition::Command;
 use syntax::ast::{Motion, Statement};
@@ -24,6 +25,9 @@ use crate::{
 
 /// Past this the client gets the conflict.
 const MAX_RESTARTS: usize = 256;
+/// One that has given way in a deadlock stands back for about this long. Otherwise its rival, which
+/// may have to begin again too, could find it in the way once more, and the two take turns for ever.
+const PAUSE_AFTER_GIVING_WAY: Duration = Duration::from_millis(200);
 /// A statement sends its rows on, and so cannot begin again, once they take this fraction of the
 /// memory for its coordinator's clients, or once that, or all holdings' share of it, has run short.
 const HOLDINGS_IN_MEMORY: usize = 16;
@@ -150,8 +154,7 @@ impl Session {
             self.caller.deferred = deferred.clone().into();
             self.caller.draft.get_mut().go_back_to(&draft);
             self.caller.watches.get_mut().go_back_to(number);
-            let charge = self.engine.executor().memory.charge();
-            sink.held = Some(self.hold_results(attempt.next(charge)));
+            sink.held = Some(self.hold_results(attempt.next(&self.engine.executor().memory)));
             has_retaken = attempt.keeps_locks() || is_conflict && attempt.has_noted_locks();
             let again = async {
                 let txn = self.transaction.as_mut().expect("it has a snapshot");
@@ -160,6 +163,7 @@ impl Session {
                     attempt.retake_locks(txn).await?;
                 }
                 txn.forget_tables_after(tables);
+                self.stand_back_if(!is_conflict).await;
                 self.take_snapshot().await?;
                 let plan = self.admitted_plan(statement, parameters).await?;
                 run(self, plan, &mut sink).await
@@ -169,6 +173,13 @@ impl Session {
         let txn = self.transaction.as_mut().expect("it has a snapshot");
         txn.release_savepoint(depth);
         sink.conclude(outcome).await
+    }
+
+    async fn stand_back_if(&self, has_given_way: bool) {
+        if has_given_way {
+            let host = self.engine.host();
+            host.sleep(host.jitter(PAUSE_AFTER_GIVING_WAY)).await;
+        }
     }
 
     fn hold_results(&mut self, attempt: Attempt) -> Results {

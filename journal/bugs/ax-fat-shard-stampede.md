@@ -20,5 +20,6 @@ The balancer remembers nothing, so some load always lies at such an edge. To ign
 
 So with hot rows and fat values that test now also allows those splits, and one more step for each 12% of a share that is gained in evenness. That is looser: of ten random cases in which the balancer as it was
 before this fix broke the old bound, seven break the new. The six fixed cases, and the random test without large lumps, keep the old one. `a_lump_may_take_several_steps_to_find_or_to_pass_on` holds three that need the new.
+To make up for that, the test draws twice as many cases, and `as_a_rule_noise_costs_no_more_than_a_step_for_each_node` holds 256 more, always the same, to the old bound.
 
 **Cost.** Parting a fat shard takes one more wave.

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use base::{NodeId, Slot};
 use proptest::collection::vec;
 use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
 
 use self::world::{BYTES, Cost, World, share};
 use super::level::TOLERANCE;
@@ -15,6 +16,11 @@ use crate::{NodeInfo, REPLICAS, Standing};
 
 const EVEN: f64 = 0.15;
 const SPLITS_PER_HUNT: usize = 5;
+
+/// Slots that each have some part of all the requests, or of all the bytes.
+type Lumps = Vec<(Slot, f64)>;
+/// The nodes' places, how many shards there are at first, what happens, the hot rows and the fat values.
+type Setting = (Vec<(u32, u32)>, usize, Vec<(Event, bool)>, Lumps, Lumps);
 
 fn assert_even(world: &World) {
     let (work, data) = world.unevenness();
@@ -383,16 +389,40 @@ proptest! {
         assert_copies_are_safe(&world);
         assert_stays_still(&mut world);
     }
+}
 
+prop_compose! {
     /// Here evenness may be out of reach: a lone node in its zone must hold every shard.
-    #[test]
-    fn on_any_machines_and_under_any_load_copies_end_apart_and_stay_still(
+    fn any_machines_and_load()(
         places in vec((0..4_u32, 0..3_u32), 3..24),
         shards in 1..40_usize,
         events in events(4, 3),
         hot in vec((any::<u32>().prop_map(Slot), 0.0..0.3), 0..4),
         fat in vec((any::<u32>().prop_map(Slot), 0.0..0.3), 0..4),
+    ) -> Setting {
+        (places, shards, events, hot, fat)
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(2 * ProptestConfig::default().cases))]
+
+    #[test]
+    fn on_any_machines_and_under_any_load_copies_end_apart_and_stay_still(
+        (places, shards, events, hot, fat) in any_machines_and_load(),
     ) {
         assert_moves_only_to_some_purpose(&mut end_apart(&places, shards, events, hot, fat));
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(0), ..ProptestConfig::default() })]
+
+    /// All but a few cases in a million keep the tighter bound, so these always must.
+    #[test]
+    fn as_a_rule_noise_costs_no_more_than_a_step_for_each_node(
+        (places, shards, events, hot, fat) in any_machines_and_load(),
+    ) {
+        end_apart_and_still(&places, shards, events, hot, fat);
     }
 }

@@ -5,10 +5,16 @@ Status: open
 Each has a case in `tests/known-bugs/cases/lost_copies.py`, or for `init` in `founding.py`.
 
 **Two wiped disks and a third that is behind.** The shard [waits for `recover`](ax-two-wiped-disks.md) if the map's leader knows that it had got further. That leader does not know of
-the last half second before the loss, and knows nothing if it has restarted, or taken the lead, since. An empty replica that waits keeps the note only in memory, so it too forgets if it is restarted after that. For [the oracles' own two groups](ax-two-wiped-oracles.md) the other nodes keep that note, until they restart.
+the last half second before the loss, and knows nothing if it has restarted, or taken the lead, since. For [the oracles' own two groups](ax-two-wiped-oracles.md) the other nodes keep that note, until they restart.
 In those cases every disk and memory that is left is just as it would be had the third copy kept up, and then the two must refill by themselves (promise 61).
 To wait after every double loss would close this, and would stop that. A note in the map's log would outlive a restart, but the last half second could be covered only if every commit
 waited for the oracles' disks, or for all three copies, and then one dead node would stop a shard (promise 54).
+
+**A shard that waits can forget why.** A replica keeps the note only in memory. If the oracles restart, or change leader, and the waiting nodes are restarted after that,
+the shard goes on from the copy that is behind. This one could be mended, by saving the note with the replica's log. That has not been tried.
+
+**An old disk in place of a wiped one.** If one of the two disks, or both, come back as old copies, the shard goes on in silence even though the map's leader knows better:
+only an empty replica heeds the note, and only if just one log is left.
 
 **`vouch` for an old disk.** It is refused on the same evidence, and with the same gaps. After a power cut there is none, and `vouch --all` must then accept disks that look just like old ones (promise 68).
 [Damage to the last 250 ms of a log](ax-log-that-lost-its-end.md) looks like a torn write.
@@ -20,4 +26,4 @@ waited for the oracles' disks, or for all three copies, and then one dead node w
 **`init` from an old backup.** That backup, with no oracle running, is just what the first `init` sees.
 
 **For users.** If two of a shard's disks are lost and the third node was not running and up to date at the time, look for the disks before you start either node on an empty folder,
-and check balances afterwards. Vouch only for disks that were never put back from a copy. Switch lost machines off before `recover`. Never run `init` to revive a cluster.
+and check balances afterwards. While a shard waits for lost commits, restart none of its nodes but to put a disk back. Vouch only for disks that were never put back from a copy. Switch lost machines off before `recover`. Never run `init` to revive a cluster.

@@ -53,7 +53,7 @@ pub enum Wait {
     Snapshot,
     /// Every replica is empty, though the group once held data.
     DataLost,
-    /// It is empty, and the one replica that is not lacks entries that were committed.
+    /// All have answered, and none has all the entries that were committed.
     CommitsLost,
 }
 
@@ -160,9 +160,7 @@ impl fmt::Display for Wait {
             Self::DataLost => {
                 f.write_str("waits because every replica is empty, though the group once held data")
             }
-            Self::CommitsLost => {
-                f.write_str("is empty, and waits because the one copy that is left lacks commits")
-            }
+            Self::CommitsLost => f.write_str("waits because every copy that is left lacks commits"),
         }
     }
 }

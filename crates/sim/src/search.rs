@@ -49,6 +49,7 @@ const STAGED_BUGS: &[&str] = &[
     "go-back-to-a-split-unasked",
     "go-by-an-evicted-draft",
     "go-by-the-count-of-the-news",
+    "go-on-from-old-disks",
     "hear-of-no-generation",
     "heed-a-void-grave",
     "heed-an-earlier-attempt",

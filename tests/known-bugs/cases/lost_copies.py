@@ -53,23 +53,6 @@ def two_wiped_disks_do_not_refill_from_a_third_that_is_behind(db):
 
 
 @case("lost", control=False)
-def a_wiped_disk_and_an_old_one_do_not_go_on_with_a_third_that_is_behind(db):
-    """The map's leader knows that the shard had got further."""
-    fill(db)
-    with db.frozen("data-2"):
-        shutil.copytree(db.folder / "data-2", db.folder.parent / "old")
-    commit_without_the_third(db)
-    time.sleep(2)
-    db.kill("data-1", "data-2")
-    db.wipe("data-1")
-    db.wipe("data-2")
-    shutil.move(db.folder.parent / "old", db.folder / "data-2")
-    for name in ["data-1", "data-2", "data-3"]:
-        db.restart(name)
-    expect_no_old_rows(db)
-
-
-@case("lost", control=False)
 def a_shard_that_waits_for_lost_commits_still_waits_after_restarts(db):
     """Only the memories of the map's leader and of the two empty nodes hold the reason."""
     fill(db)

@@ -195,6 +195,46 @@ fn from_a_third_that_had_missed_commits_they_refill_only_on_an_order() {
 }
 
 #[test]
+fn old_disks_that_all_lack_a_commit_go_on_only_on_an_order() {
+    for (wiped, spoilt) in [(1, 2), (0, 2), (0, 3)] {
+        tell_catching(&["go-on-from-old-disks"], async move |cluster| {
+            let (wiped, old) = DATA[..spoilt].split_at(wiped);
+            fill(cluster).await;
+            let copies = Vec::from_iter(old.iter().map(|it| cluster.machine(it).drive().copy()));
+            add_to_every_row(cluster).await;
+            cluster.sim.sleep(A_WHILE / 20).await;
+            cluster.crash(&["data-3"]);
+            cluster.settled().await;
+            add_to_every_row(cluster).await;
+            cluster.sim.sleep(A_WHILE / 20).await;
+            cluster.crash(&DATA[..2]);
+            cluster.wipe(wiped);
+            for (name, copy) in old.iter().zip(&copies) {
+                cluster.machine(name).drive().restore(copy);
+            }
+            cluster.start(&DATA);
+            for shard in cluster.settled().await.shards {
+                assert_eq!(shard.group.leader, None);
+                let why = shard.group.waiting.unwrap();
+                assert!(why.contains("lacks commits"), "{why}");
+            }
+            assert!(cluster.admin().vouch_for_all().await.is_err());
+
+            assert!(recover(cluster).await.evicted.is_empty());
+            let best = if old.contains(&"data-3") { 20 } else { 40 };
+            assert_eq!(count(cluster).await, [20, best]);
+            add_to_every_row(cluster).await;
+            replace(cluster, &[]).await;
+            cluster.start(&DATA);
+            cluster.healthy().await;
+            cluster.crash(&["data-3"]);
+            cluster.settled().await;
+            assert_eq!(count(cluster).await, [20, best + 20]);
+        });
+    }
+}
+
+#[test]
 fn one_of_the_two_disks_is_enough_if_it_turns_up_while_the_shard_waits() {
     tell(async |cluster| {
         fill(cluster).await;
@@ -256,8 +296,18 @@ fn the_oracles_forget_commits_that_were_undone_by_putting_every_disk_back() {
         for (name, copy) in DATA.iter().zip(&copies) {
             cluster.machine(name).drive().restore(copy);
         }
-        cluster.start(&DATA);
+        // Together they would wait for `recover`. One alone may just be behind, so a word is taken.
+        for name in &DATA[1..] {
+            cluster.start(&[name]);
+            cluster.settled().await;
+            let _still_without_a_leader = cluster.admin().vouch(name).await;
+            cluster.sim.sleep(A_WHILE / 20).await;
+            cluster.machine(name).pause();
+        }
+        (DATA[1..].iter()).for_each(|name| cluster.machine(name).resume());
         cluster.sim.sleep(2 * A_WHILE).await;
+        cluster.start(&DATA[..1]);
+        cluster.healthy().await;
         add_to_every_row(cluster).await;
 
         (DATA.iter()).for_each(|name| cluster.machine(name).cut_power());

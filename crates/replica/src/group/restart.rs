@@ -27,9 +27,9 @@
 //! restart the word counts only if its own log, or that of a voter which answers, has got so far.
 //! One that finds the end of its log destroyed has no such floor until all the others have answered.
 //!
-//! If two disks are wiped, the third's log is all that is reported, however far behind it is. Only
-//! someone outside the group can know better. Given such word, an empty replica goes on waiting, and
-//! two whose logs both lack a commit cannot be vouched for.
+//! If two disks are wiped or old, the best log that is reported may be far behind. Only someone
+//! outside the group can know better. Given such word, a replica goes on waiting though all have
+//! answered, and two whose logs both lack a commit cannot be vouched for.
 
 use std::rc::Rc;
 
@@ -89,6 +89,11 @@ impl Recovery {
     /// Whether a word would tell it anything new.
     pub fn is_unproven(&self) -> bool {
         !self.is_over() && !self.is_vouched_for
+    }
+
+    /// The latest term in which the group is known to have committed.
+    pub fn known_term(&self) -> Term {
+        self.committed.map_or(Term(0), |it| it.term)
     }
 
     pub fn may_vote_for(&self, last: Position) -> bool {
@@ -227,7 +232,7 @@ impl Group {
     }
 
     pub(super) fn wait_for_answers(&self) -> Option<Wait> {
-        if self.is_last_copy_behind() {
+        if self.is_every_copy_behind() {
             return Some(Wait::CommitsLost);
         }
         self.recovery.is_asking().then(|| {
@@ -320,19 +325,20 @@ impl Group {
         logged.map(|it| it.reached).max() >= told
     }
 
-    /// Whether all have answered, and the only log that is not empty is another's, and lacks commits.
-    fn is_last_copy_behind(&self) -> bool {
+    /// Whether all have answered, and some log is not empty, but none has an entry that was committed.
+    ///
+    /// Of the oracles, only an empty one is told of such an entry. Two that have logs go on without it,
+    /// so it would wait in vain.
+    fn is_every_copy_behind(&self) -> bool {
         let may_have_forgotten = !self.recovery.is_over() && self.recovery.reached.is_some();
-        let mut logs = self
-            .reports()
-            .map(|(_, it)| it.last)
-            .filter(|it| *it > Position::ORIGIN);
+        let own = self.last_position();
+        let logs = || self.reports().map(|(_, it)| it.last).chain([own]);
+        let copies = logs().filter(|it| *it > Position::ORIGIN).count();
+        let are_all_told = self.id.shard().is_some() && !base::planted!("go-on-from-old-disks");
         may_have_forgotten
-            && self.last_position() == Position::ORIGIN
-            && logs
-                .next()
-                .is_some_and(|it| Some(it) < self.recovery.committed)
-            && logs.next().is_none()
+            && copies > 0
+            && (are_all_told || copies == 1 && own == Position::ORIGIN)
+            && logs().max() < self.recovery.committed
             && self.silent_witnesses().is_empty()
             && !base::planted!("refill-from-a-copy-that-is-behind")
     }
@@ -359,7 +365,7 @@ impl Group {
         }
         let is_answered = silent.is_empty()
             && self.is_history_in(self.latest_configurations().iter())
-            && !self.is_last_copy_behind();
+            && !self.is_every_copy_behind();
         let on_a_word = self.recovery.is_vouched_for.then(|| self.floor_on_a_word());
         let on_answers = is_answered.then(|| best_log(self.voters_reports().map(|(_, it)| it)));
         if let Some(floor) = on_a_word.flatten().or(on_answers) {

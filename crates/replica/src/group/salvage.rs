@@ -63,7 +63,9 @@ impl Group {
 
     /// Returns whether the order is taken, now or earlier. From now on no peer is heeded until the leap.
     pub fn salvage(&mut self, order: Salvage) -> bool {
-        let term = order.seen_term.0.saturating_add(TERMS_LEAPT);
+        // The copy may predate an earlier leap, and must not seem to lack commits after this one.
+        let latest = order.seen_term.max(self.recovery.known_term());
+        let term = latest.0.saturating_add(TERMS_LEAPT);
         if self.raft.term >= term {
             return true;
         }

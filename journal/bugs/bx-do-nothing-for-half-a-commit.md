@@ -14,3 +14,4 @@ A row that was merely updated does not, since nothing locks it. Nor does any out
 **Test.** `torn_reads::an_insert_that_may_do_nothing_sees_all_of_the_commit_that_decided_that`, and the next.
 
 **Cost.** At READ COMMITTED, such a statement that also reads rows takes two more round trips if it inserts, and in `WITH` one more if it does not.
+Beside clients that kept deleting their keys, a bulk insert of this kind and a pipelined get-or-create ran about ten times more slowly.

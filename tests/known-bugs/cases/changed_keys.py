@@ -1,6 +1,6 @@
 """READ COMMITTED statements that cannot begin again: journal/bugs/bx-too-late-to-begin-again.md."""
 
-from rig import case, expect, waiting
+from rig import beside, case, expect, waiting
 
 READ_COMMITTED = "BEGIN ISOLATION LEVEL READ COMMITTED"
 
@@ -54,3 +54,16 @@ def a_locking_cursor_at_read_committed_leaves_out_no_account_that_a_transfer_ope
     fetched = waiting(waiter, READ_COMMITTED, "DECLARE c CURSOR FOR SELECT n FROM t FOR SHARE", "FETCH ALL FROM c")
     holder("COMMIT")
     expect(fetched.result() == [(100,), (100,)], f"the cursor gave {fetched.result()}")
+
+
+@case("wrong", control=False)
+def a_locking_query_that_always_loses_to_new_rows_leaves_none_out(db):
+    """After 64 races it keeps to the rows of its snapshot. journal/bugs/bx-rows-left-out-of-a-locking-read.md."""
+    writer, auditor = db.session(0), db.session(1)
+    writer("CREATE TABLE t (id int PRIMARY KEY, n int)", "INSERT INTO t VALUES (0, 100), (1, 100)")
+    slow = "SELECT n FROM t WHERE (SELECT pg_sleep(0.2)) IS NOT NULL ORDER BY id FOR SHARE"
+    audit, last = beside(auditor, READ_COMMITTED, f"SELECT sum(n) FROM ({slow}) t; COMMIT"), 1
+    while not audit.done():
+        writer(f"{READ_COMMITTED}; DELETE FROM t WHERE id = {last}; INSERT INTO t VALUES ({last + 1}, 100); COMMIT")
+        last += 1
+    expect(audit.result() == [(200,)], f"the sum was {audit.result()}")

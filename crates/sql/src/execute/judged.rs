@@ -3,7 +3,7 @@
 //! If it has thereby seen [part of a commit](txn::MixedRead), it meets a conflict, and so begins
 //! again if it can. It could lose that race at a hot row every time. So a statement that has lost
 //! twice takes the locks of its last attempt before it takes its next snapshot. No lock keeps a new row
-//! from coming, so one that keeps finding gaps fails in the end.
+//! from coming, so one that keeps finding gaps settles for the rows of its snapshot in the end.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -26,8 +26,11 @@ const MAX_RESTARTS_FOR_GAPS: usize = 8;
 /// Nor is a statement taken back for one after more changes than this, unless it is the first of its
 /// transaction to lock anything. Its shards might have no room to note them all.
 const MAX_CHANGES_FOR_GAPS: usize = 50_000;
-/// A statement with a gap fails, once the runs after those have locked more rows than this between them.
-const MAX_LATE_CHANGES: usize = 200_000;
+/// After this it leaves out the rows that its snapshot does not choose, as PostgreSQL does. It could
+/// otherwise starve, and hold up the writers of its rows meanwhile.
+const MAX_RESTARTS_FOR_FOUND_GAPS: usize = 64;
+/// It also does once the runs that mind only such gaps have locked more rows than this between them.
+const MAX_LATE_CHANGES: usize = 20_000;
 
 /// One run of a statement that can begin again.
 #[derive(Default)]
@@ -143,6 +146,11 @@ impl Attempt {
 
     fn minds_gaps(&self) -> bool {
         self.restarts < MAX_RESTARTS_FOR_GAPS && self.is_easy_to_take_back()
+    }
+
+    fn minds_found_gaps(&self) -> bool {
+        self.restarts < MAX_RESTARTS_FOR_FOUND_GAPS
+            && self.late_changes + self.changes.get() <= MAX_LATE_CHANGES
     }
 
     fn is_easy_to_take_back(&self) -> bool {
@@ -382,9 +390,8 @@ impl Context<'_> {
         if attempt.minds_gaps() {
             return mixed.may_have_gaps().await;
         }
-        let has_gap = mixed.has_gap().await?;
+        let has_gap = attempt.minds_found_gaps() && mixed.has_gap().await?;
         attempt.has_found_gap.set(has_gap);
-        (attempt.is_final).set(has_gap && attempt.late_changes > MAX_LATE_CHANGES);
         Ok(has_gap)
     }
 

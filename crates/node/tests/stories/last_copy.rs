@@ -235,6 +235,25 @@ fn old_disks_that_all_lack_a_commit_go_on_only_on_an_order() {
 }
 
 #[test]
+fn a_last_copy_that_is_still_alone_can_be_recovered_again_from_an_old_disk() {
+    tell(async |cluster| {
+        fill(cluster).await;
+        cluster.crash(&DATA[..2]);
+        recover(cluster).await;
+        add_to_every_row(cluster).await;
+        let old = cluster.machine("data-3").drive().copy();
+        add_to_every_row(cluster).await;
+        cluster.sim.sleep(A_WHILE / 20).await;
+        cluster.crash(&["data-3"]);
+        cluster.machine("data-3").drive().restore(&old);
+        cluster.start(&["data-3"]);
+        recover(cluster).await;
+        assert_eq!(count(cluster).await, [20, 40]);
+        replace(cluster, &["data-4", "data-5"]).await;
+    });
+}
+
+#[test]
 fn one_of_the_two_disks_is_enough_if_it_turns_up_while_the_shard_waits() {
     tell(async |cluster| {
         fill(cluster).await;

@@ -344,9 +344,11 @@ impl Group {
     }
 
     /// Whether another voter answers, and no log that does, nor this one, has an entry that was committed.
-    /// Of two disks that are not old, one has every commit. One alone may just be behind.
+    /// Of two disks that are not old, one has every commit. One alone may just be behind, unless it is
+    /// the only voter.
     pub(super) fn misses_commits(&self) -> bool {
         let best = self.answering_voters().map(|it| it.last).max();
+        let best = best.or(self.is_every_copy_behind().then_some(Position::ORIGIN));
         !self.recovery.is_over()
             && best.is_some_and(|it| Some(it.max(self.last_position())) < self.recovery.committed)
     }

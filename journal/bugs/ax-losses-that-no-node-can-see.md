@@ -10,9 +10,6 @@ In those cases every disk and memory that is left is just as it would be had the
 To wait after every double loss would close this, and would stop that. A note in the map's log would outlive a restart, but the last half second could be covered only if every commit
 waited for the oracles' disks, or for all three copies, and then one dead node would stop a shard (promise 54).
 
-**A shard that waits can forget why.** A replica keeps the note only in memory. If the oracles restart, or change leader, and the waiting nodes are restarted after that,
-the shard goes on from the copy that is behind. This one could be mended, by saving the note with the replica's log. That has not been tried.
-
 **`vouch` for an old disk.** It is refused on the same evidence, and with the same gaps, and only while a second copy answers. After a power cut there is none, and `vouch --all` must then accept disks that look just like old ones (promise 68).
 [Damage to the last 250 ms of a log](ax-log-that-lost-its-end.md) looks like a torn write.
 
@@ -23,4 +20,4 @@ the shard goes on from the copy that is behind. This one could be mended, by sav
 **`init` from an old backup.** That backup, with no oracle running, is just what the first `init` sees.
 
 **For users.** If two of a shard's disks are lost and the third node was not running and up to date at the time, look for the disks before you start either node on an empty folder,
-and check balances afterwards. While a shard waits for lost commits, restart none of its nodes but to put a disk back. Vouch only for disks that were never put back from a copy. Switch lost machines off before `recover`. Never run `init` to revive a cluster.
+and check balances afterwards. Vouch only for disks that were never put back from a copy. Switch lost machines off before `recover`. Never run `init` to revive a cluster.

@@ -19,5 +19,5 @@ The note has [the same gaps as before](ax-losses-that-no-node-can-see.md).
 and `last_copy::a_last_copy_that_is_still_alone_can_be_recovered_again_from_an_old_disk`.
 
 **Cost.** Such a shard is unavailable until an operator acts. That includes one whose three disks were put back on purpose while the oracles ran.
-If two copies that lack the commit go on all the same, because each was vouched for alone or started after the oracles had forgotten, a third that has the note may wait
-until it is restarted, half a minute or more later.
+If two copies that lack the commit go on all the same, because each was vouched for alone or started after the oracles had forgotten, a third that has the note [joins them
+some 10 s later](ax-shard-forgot-why-it-waited.md).

@@ -82,6 +82,8 @@ impl GroupId {
     pub const NODE: Self = Self(0);
     pub const ORACLE: Self = Self(1);
     pub const MAP: Self = Self(2);
+    /// Not a Raft group: the corner of the log where a node notes how far the shards had got.
+    pub const COMMITS: Self = Self(3);
     const FIRST_SHARD: u32 = 16;
 
     /// The shard that this group holds, if it holds one.

@@ -10,6 +10,7 @@ use shard::{Router, Shards};
 use storage::Disk;
 
 use crate::charter::{Charter, Stance};
+use crate::commits::SavedCommits;
 use crate::follower::{Follower, SavedMap};
 use crate::founding::Notary;
 use crate::identity::{Identity, claim_store};
@@ -207,6 +208,8 @@ impl Assembly {
         self.await_map(&placement, |map| !map.shards().is_empty())
             .await;
         saved.advance(placement.map()).await?;
+        let committed = SavedCommits::load(disk.log.clone())?;
+        committed.raise_to(placement.committed()).await?;
 
         let id = membership.node;
         let store = disk.store.clone();
@@ -222,7 +225,7 @@ impl Assembly {
         let shards = Shards::start(host, &replicas, store, server, router, oracle, settings);
         let reported = shards.clone();
         reporter.report_shards(move || reported.reports());
-        Follower::start(host, placement.clone(), saved, &replicas, shards);
+        Follower::start(host, placement.clone(), saved, committed, &replicas, shards);
         Ok(Node {
             placement: Some(placement),
             ..self.started(id, Some(replicas))

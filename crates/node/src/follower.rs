@@ -8,13 +8,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use base::{Host, NodeId, ShardId};
-use placement::messages::Commits;
 use placement::{ClusterMap, ShardInfo, Stage};
 use replica::{GroupSpec, Replicas};
 use shard::Shards;
 use storage::Log;
 
 use crate::StartError;
+use crate::commits::SavedCommits;
 use crate::identity::Identity;
 
 /// Only a leader acts on a split, and the lead may come to this node at any time.
@@ -53,7 +53,7 @@ pub(crate) struct Follower {
     id: NodeId,
     replicas: Replicas,
     shards: Shards,
-    committed: Commits,
+    committed: Rc<SavedCommits>,
 }
 
 impl Follower {
@@ -62,6 +62,7 @@ impl Follower {
         host: &Host,
         placement: placement::Client,
         mut saved: SavedMap,
+        committed: SavedCommits,
         replicas: &Replicas,
         shards: Shards,
     ) {
@@ -69,9 +70,12 @@ impl Follower {
             id: placement.membership().node,
             replicas: replicas.clone(),
             shards,
-            committed: placement.committed(),
+            committed: Rc::new(committed),
         };
         this.follow(&saved.get());
+        host.spawn(
+            (this.committed.clone()).drop_as_replicas_recover(host.clone(), replicas.clone()),
+        );
         let own_host = host.clone();
         host.spawn(async move {
             loop {
@@ -104,7 +108,7 @@ impl Follower {
 
     fn spec(&self, map: &ClusterMap, shard: &ShardInfo) -> GroupSpec {
         GroupSpec {
-            committed: self.committed.get(&shard.id).copied(),
+            committed: self.committed.of(shard.id),
             ..map.shard_group(shard)
         }
     }

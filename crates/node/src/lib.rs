@@ -15,6 +15,7 @@ mod admin;
 mod assembly;
 mod budget;
 mod charter;
+mod commits;
 mod config;
 mod council;
 mod cutoff;

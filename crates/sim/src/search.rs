@@ -45,6 +45,7 @@ const STAGED_BUGS: &[&str] = &[
     "forget-a-short-journal",
     "forget-the-age-of-spares",
     "forget-what-came-before-a-definition",
+    "forget-why-a-shard-waits",
     "found-an-heir-afresh",
     "go-back-to-a-split-unasked",
     "go-by-an-evicted-draft",
@@ -56,6 +57,7 @@ const STAGED_BUGS: &[&str] = &[
     "hold-back-to-the-end",
     "hold-by-any-reckoners-terms",
     "join-through-the-evicted",
+    "keep-a-spent-note",
     "keep-an-earlier-leaders-pieces",
     "keep-every-note-in-memory",
     "keep-the-snapshots-privileges",
@@ -131,6 +133,7 @@ const STAGED_BUGS: &[&str] = &[
     "verify-without-reading-at-the-commit",
     "vouch-against-the-oracles",
     "vouch-for-a-half-refilled-disk",
+    "wait-beside-a-leader",
     "yield-to-every-rival",
 ];
 

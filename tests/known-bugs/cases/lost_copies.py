@@ -53,24 +53,6 @@ def two_wiped_disks_do_not_refill_from_a_third_that_is_behind(db):
 
 
 @case("lost", control=False)
-def a_shard_that_waits_for_lost_commits_still_waits_after_restarts(db):
-    """Only the memories of the map's leader and of the three data nodes hold the reason."""
-    fill(db)
-    commit_without_the_third(db)
-    time.sleep(2)
-    db.kill("data-1", "data-2")
-    db.wipe("data-1")
-    db.wipe("data-2")
-    for name in ["data-1", "data-2", "data-3"]:
-        db.restart(name)
-    expect(until_it_works(db, "SELECT sum(n) FROM t", seconds=3) is None, "the setting up failed")
-    make_the_oracles_forget(db)
-    for name in ["data-1", "data-2", "data-3"]:
-        db.restart(name)
-    expect_no_old_rows(db)
-
-
-@case("lost", control=False)
 def recover_loses_no_commit(db):
     """The last copy does not have it."""
     fill(db)

@@ -4,6 +4,8 @@ use base::{GroupId, ShardId};
 use futures_util::future::join;
 use node::{Admin, RecoverError, RecoveryPlan, Refusal, SplitOrder, StartError};
 use rpc::Method;
+use simhost::DiskImage;
+use storage::{Durability, LogChange};
 
 use crate::cluster::{
     A_WHILE, Cluster, DATA, ORACLES, everyone, has_leaders, integers, tell, tell_catching,
@@ -271,6 +273,100 @@ fn one_of_the_two_disks_is_enough_if_it_turns_up_while_the_shard_waits() {
         cluster.start(&["data-1"]);
         cluster.healthy().await;
         assert_eq!(count(cluster).await, [20, 40]);
+    });
+}
+
+/// Leaves data-3 behind and wipes the others. Returns the disk that data-1 had.
+async fn lose_commits(cluster: &Cluster<'_>) -> DiskImage {
+    fill(cluster).await;
+    cluster.crash(&["data-3"]);
+    cluster.settled().await;
+    add_to_every_row(cluster).await;
+    cluster.sim.sleep(A_WHILE / 20).await;
+    cluster.crash(&DATA[..2]);
+    let mislaid = cluster.machine("data-1").drive().copy();
+    cluster.wipe(&DATA[..2]);
+    mislaid
+}
+
+/// Leaves the oracles with no note of the shards, in memory or on disk.
+async fn make_the_oracles_forget(cluster: &Cluster<'_>) {
+    cluster.crash(&ORACLES);
+    for name in ORACLES {
+        let machine = cluster.machine(name);
+        machine.restart();
+        let removal = vec![(GroupId::COMMITS, LogChange::Remove)];
+        let log = machine.disk().log;
+        let removed = machine.run(async move { log.write(removal, Durability::Synced).await });
+        removed.await.unwrap();
+    }
+    cluster.start(&ORACLES);
+}
+
+async fn assert_shards_wait(cluster: &Cluster<'_>) {
+    for shard in cluster.settled().await.shards {
+        assert_eq!(shard.group.leader, None);
+        let why = shard.group.waiting.unwrap();
+        assert!(why.contains("lacks commits"), "{why}");
+    }
+}
+
+#[test]
+fn a_shard_that_waits_for_lost_commits_still_waits_after_restarts() {
+    for is_disk_found in [false, true] {
+        tell_catching(&["forget-why-a-shard-waits"], async move |cluster| {
+            let mislaid = lose_commits(cluster).await;
+            cluster.start(&DATA);
+            assert_shards_wait(cluster).await;
+            make_the_oracles_forget(cluster).await;
+            (DATA.iter()).for_each(|name| cluster.machine(name).cut_power());
+            cluster.start(&DATA);
+            assert_shards_wait(cluster).await;
+
+            if is_disk_found {
+                cluster.crash(&["data-1"]);
+                cluster.machine("data-1").drive().restore(&mislaid);
+                cluster.start(&["data-1"]);
+            } else {
+                recover(cluster).await;
+            }
+            replace(cluster, &[]).await;
+            cluster.start(&everyone());
+            cluster.healthy().await;
+            let sum = if is_disk_found { 40 } else { 20 };
+            assert_eq!(count(cluster).await, [20, sum]);
+        });
+    }
+}
+
+#[test]
+fn a_replica_stops_waiting_for_lost_commits_once_the_others_have_gone_on_without_them() {
+    let bugs = ["wait-beside-a-leader", "keep-a-spent-note"];
+    tell_catching(&bugs, async |cluster| {
+        fill(cluster).await;
+        cluster.crash(&["data-3"]);
+        // So that the lost entry's term is not soon reached again.
+        let old = cluster.machine("data-3").drive().copy();
+        for _ in 0..8 {
+            cluster.start(&DATA);
+            cluster.healthy().await;
+        }
+        cluster.sim.sleep(A_WHILE / 20).await;
+        cluster.crash(&DATA);
+        cluster.wipe(&DATA[..2]);
+        cluster.machine("data-3").drive().restore(&old);
+        cluster.start(&["data-1"]);
+        cluster.settled().await;
+        make_the_oracles_forget(cluster).await;
+        cluster.start(&DATA[1..]);
+        replace(cluster, &[]).await;
+
+        // With its note, data-1 would not help the others to a leader.
+        cluster.crash(&DATA);
+        cluster.start(&DATA[..2]);
+        assert_eq!(advice(cluster).await, ["ledgerline vouch --all"]);
+        cluster.admin().vouch_for_all().await.unwrap();
+        assert_eq!(count(cluster).await, [20, 20]);
     });
 }
 

@@ -37,7 +37,7 @@ use crate::configuration::Configuration;
 use crate::context::Context;
 use crate::discard;
 use crate::log::GroupLog;
-use crate::message::{Body, Envelope, Position};
+use crate::message::{Body, Envelope, Message, Position};
 use crate::peer::Peer;
 use crate::{GroupSpec, Member, ReplicaStatus, Role, Roster, StateMachine, Wait};
 
@@ -144,6 +144,11 @@ impl Group {
             return;
         };
         known.quiet_ticks = 0;
+        if let Body::Ticketed(.., Message::Heartbeat { .. })
+        | Body::Lesson(.., Message::Heartbeat { .. }) = envelope.body
+        {
+            self.note_heartbeat();
+        }
         match envelope.body {
             Body::Question(boot, nonce, _) => self.answer(peer, boot, nonce),
             Body::Answer(answer) => self.take_answer(peer, answer),

@@ -29,7 +29,8 @@
 //!
 //! If two disks are wiped or old, the best log that is reported may be far behind. Only someone
 //! outside the group can know better. Given such word, a replica goes on waiting though all have
-//! answered, and two whose logs both lack a commit cannot be vouched for.
+//! answered, and two whose logs both lack a commit cannot be vouched for. If the others go on all the
+//! same, not having been told, there is nothing left to wait for, and it joins them.
 
 use std::rc::Rc;
 
@@ -47,12 +48,16 @@ const LEADERLESS_TICKS: u32 = 10;
 const UNANSWERED_TICKS: u32 = 2;
 /// A peer that has answered once is silent again when a question has waited this long.
 const SILENT_TICKS: u32 = 10;
+/// Far more heartbeats than a leader sends once it has no majority.
+const MAX_HEARTBEATS_IGNORED: u32 = 100;
 
 pub struct Recovery {
     /// The version of a roster that the group is known to have reached, unless it may be new.
     reached: Option<u64>,
     /// See [`GroupSpec::committed`].
     committed: Option<Position>,
+    /// How many heartbeats have come from leaders while no log that answered had that entry.
+    heartbeats_ignored: u32,
     began_empty: bool,
     is_vouched_for: bool,
     stage: Stage,
@@ -71,6 +76,7 @@ impl Recovery {
         Self {
             reached: (spec.founding == Founding::Over).then_some(spec.roster.version),
             committed: (spec.committed).map(|(term, index)| Position { term, index }),
+            heartbeats_ignored: 0,
             began_empty: last_index == 0,
             is_vouched_for: false,
             stage: Stage::Asking,
@@ -181,6 +187,19 @@ impl Group {
             return false;
         }
         true
+    }
+
+    /// A leader that lasts has a majority, so what that lacks is lost for good.
+    pub(super) fn note_heartbeat(&mut self) {
+        if !self.misses_commits() || base::planted!("wait-beside-a-leader") {
+            return;
+        }
+        self.recovery.heartbeats_ignored += 1;
+        if self.recovery.heartbeats_ignored >= MAX_HEARTBEATS_IGNORED {
+            tracing::warn!(group = %self.id, "the other replicas have gone on without some commits");
+            self.recovery.committed = None;
+            self.weigh_reports();
+        }
     }
 
     /// Only a log and a term that are synced count, so that recovery is never undone by a crash.
@@ -347,10 +366,12 @@ impl Group {
     /// Of two disks that are not old, one has every commit. One alone may just be behind, unless it is
     /// the only voter.
     pub(super) fn misses_commits(&self) -> bool {
+        if self.recovery.is_over() {
+            return false;
+        }
         let best = self.answering_voters().map(|it| it.last).max();
         let best = best.or(self.is_every_copy_behind().then_some(Position::ORIGIN));
-        !self.recovery.is_over()
-            && best.is_some_and(|it| Some(it.max(self.last_position())) < self.recovery.committed)
+        best.is_some_and(|it| Some(it.max(self.last_position())) < self.recovery.committed)
     }
 
     fn weigh_reports(&mut self) {

@@ -6,6 +6,6 @@ Status: mended
 
 **Cause.** Only a single interval was read with its column's modifier. See [D21](d21-bare-number-as-interval.md).
 
-**Fix.** The elements of an array are too. A literal array is still read without it, as in PostgreSQL.
+**Fix.** The elements of an array are too, as in `ARRAY['5']::interval hour[]`. A literal array is still read without it, as in PostgreSQL.
 
 **Test.** `copy::tests::a_bare_number_in_an_array_counts_the_last_field_of_its_interval`, and `tests/sql/postgres/readings.slt`.

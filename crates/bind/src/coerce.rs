@@ -9,6 +9,16 @@ use crate::{Bound, TimeLiterals};
 use schema::Column;
 use syntax::ast::{Expression, Literal, TypeName};
 
+/// Reads a literal that is to be an interval, whose fields say what a bare number counts.
+pub fn read_by_fields(typed: Typed, to: Type, modifier: Option<Modifier>) -> Bound<Typed> {
+    Ok(match (typed.ty, &typed.expr, to, modifier) {
+        (None, Expr::Constant(Value::Text(text)), Type::Interval, Some(fields)) => {
+            Typed::new(Expr::Constant(fields.parse_interval(text)?.into()), to)
+        }
+        _ => typed,
+    })
+}
+
 pub fn fit(expr: Expr, ty: Type, modifier: Option<Modifier>) -> Expr {
     match modifier {
         Some(modifier) => Expr::Apply(Operation::Fit(ty, modifier), vec![expr]),
@@ -165,7 +175,9 @@ impl Scope<'_> {
         let (to, modifier) = self.type_named(name)?;
         self.need_type(to);
         let typed = match (expression, to, modifier) {
-            (Expression::Array(elements), Type::Array(_), _) => self.array(elements, Some(to))?,
+            (Expression::Array(elements), Type::Array(_), _) => {
+                self.array(elements, Some((to, modifier)))?
+            }
             (Expression::Literal(Literal::String(text)), Type::Interval, Some(fields)) => {
                 Typed::new(Expr::Constant(fields.parse_interval(text)?.into()), to)
             }
@@ -243,15 +255,7 @@ impl Scope<'_> {
         let Column {
             name, ty, modifier, ..
         } = column;
-        if let (None, Expr::Constant(Value::Text(text)), Type::Interval, Some(fields)) =
-            (typed.ty, &typed.expr, ty, modifier)
-        {
-            return Ok(fit(
-                Expr::Constant(fields.parse_interval(text)?.into()),
-                *ty,
-                *modifier,
-            ));
-        }
+        let typed = read_by_fields(typed, *ty, *modifier)?;
         let expr = self.convert_for_storage(typed, *ty, |from| {
             mismatch(format!(
                 "column \"{name}\" is of type {ty} but expression is of type {from}"

@@ -3,15 +3,19 @@
 use schema::Column;
 use syntax::ast::{Expression, Quantifier, Subscript};
 use value::signature::{self, array_of};
-use value::{Array, Expr, Field, Operation, SqlError, SqlState, Test, Type};
+use value::{Array, Expr, Field, Modifier, Operation, SqlError, SqlState, Test, Type};
 
-use crate::coerce::{common_modifier, mismatch, types_of};
+use crate::coerce::{common_modifier, mismatch, read_by_fields, types_of};
 use crate::scope::{Scope, Typed};
 use crate::{Bound, ResultColumn};
 
 impl Scope<'_> {
     /// `ARRAY[..]`. `wanted` is the type to which it is being cast, if it is.
-    pub fn array(&mut self, elements: &[Expression], wanted: Option<Type>) -> Bound<Typed> {
+    pub fn array(
+        &mut self,
+        elements: &[Expression],
+        wanted: Option<(Type, Option<Modifier>)>,
+    ) -> Bound<Typed> {
         let elements = elements.iter().map(|element| match element {
             Expression::Array(row) => self.array(row, wanted),
             _ => self.bind(element),
@@ -21,8 +25,8 @@ impl Scope<'_> {
             .iter()
             .any(|it| matches!(it.ty, Some(Type::Array(_))));
         let part = match wanted {
-            Some(wanted) if are_rows => wanted,
-            Some(wanted) => wanted.scalar(),
+            Some((wanted, _)) if are_rows => wanted,
+            Some((wanted, _)) => wanted.scalar(),
             None if elements.is_empty() => {
                 let error = SqlError::new(
                     SqlState::INDETERMINATE_DATATYPE,
@@ -35,9 +39,9 @@ impl Scope<'_> {
             None => signature::common_type("ARRAY", &types_of(&elements))?,
         };
         let modifier = common_modifier(&elements, part);
-        let operands = elements
-            .into_iter()
-            .map(|element| self.convert_explicitly(element, part));
+        let fields = wanted.and_then(|(_, modifier)| modifier);
+        let operands = (elements.into_iter())
+            .map(|element| self.convert_explicitly(read_by_fields(element, part, fields)?, part));
         let operands = operands.collect::<Bound<_>>()?;
         let ty = if are_rows { part } else { array_of(part)? };
         let operation = if are_rows {

@@ -207,8 +207,9 @@ impl Scope<'_> {
     }
 
     pub fn add_item(&mut self, mut item: Item, relation: &Relation) {
+        let earlier = self.levels.iter().flat_map(|level| &level.items);
+        item.repeats = earlier.filter(|it| it.shares_a_constant(&item)).count();
         let level = self.level_mut();
-        item.repeats = level.items.iter().filter(|it| it.oid == item.oid).count();
         level.items.push(item);
         level.width += relation.width();
     }

@@ -23,7 +23,7 @@ pub struct Item {
     pub needs_qualifier: bool,
     /// The value of the hidden column `tableoid`.
     pub oid: Option<u32>,
-    /// How many earlier items of its level have that value too.
+    /// How many earlier items, of any level, [share a constant](Self::shares_a_constant) with it.
     pub repeats: usize,
     /// Null just when an outer join has put nulls in place of its row.
     pub witness: Option<Expr>,
@@ -63,14 +63,25 @@ impl Item {
     /// One that `*` leaves out.
     pub fn hidden_column(&self, name: &str) -> Option<ItemColumn> {
         let oid = self.oid.filter(|_| name == "tableoid")?;
-        // Each is spelled in its own way, or a grouping set would make nulls of all or of none.
-        let mut operands = vec![Expr::Constant(Value::Null); self.repeats + 1];
-        operands.push(Expr::Constant(i64::from(oid).into()));
+        let value = self.spell_apart(Expr::Constant(i64::from(oid).into()));
         Some(ItemColumn {
             description: ResultColumn::new(name, Type::Oid),
-            value: self.unless_absent(Expr::Apply(Operation::Coalesce, operands)),
+            value: self.unless_absent(value),
             source: None,
         })
+    }
+
+    /// Whether both have the same `tableoid`, or the same whole row for want of columns.
+    pub fn shares_a_constant(&self, other: &Self) -> bool {
+        self.oid.is_some() && self.oid == other.oid
+            || self.columns.is_empty() && other.columns.is_empty()
+    }
+
+    /// Each item spells such a constant in its own way, or a grouping set would make nulls of all or of none.
+    pub fn spell_apart(&self, constant: Expr) -> Expr {
+        let mut operands = vec![Expr::Constant(Value::Null); self.repeats + 1];
+        operands.push(constant);
+        Expr::Apply(Operation::Coalesce, operands)
     }
 
     /// `value`, or null where an outer join found no row of this item.

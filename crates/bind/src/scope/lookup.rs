@@ -157,7 +157,11 @@ impl Scope<'_> {
                 item if item.row_type.is_some() => scope.row_of_relation(table)?,
                 _ => scope.star(Some(table)).map(|it| scope.record(it))?,
             };
-            row.expr = scope.item(table)?.1.unless_absent(row.expr);
+            let (_, item) = scope.item(table)?;
+            if item.columns.is_empty() {
+                row.expr = item.spell_apart(row.expr);
+            }
+            row.expr = item.unless_absent(row.expr);
             Ok::<_, SqlError>(row)
         })?;
         row.expr = self.carry(depth, row.expr);

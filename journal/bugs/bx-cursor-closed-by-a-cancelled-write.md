@@ -13,13 +13,14 @@ and a second run gives nothing until it has passed over all of those. If it cann
 
 At first a second run could give rows that belonged before those already given: `5, 1, 2, 3, 4, 6` under `ORDER BY`. It did so if a setting in its condition had been changed, or if an unordered `LIMIT` picked other rows.
 So a query that asks anything of its session is not run again. One whose rows may depend on the order in which shards answer, as with a limit, a group or a subquery, must begin with the very rows that it gave, in their order.
+A cursor that has said that it has no more rows is not touched by a write at all.
 
 **What is left.** A cursor is still closed if it locks rows, calls a volatile function other than `pg_sleep`, depends on a setting (such as the time zone), a role, a system relation or the statement's time, has given more than 4,096 rows before that write, or gives other rows when it is run again. So is one
 whose reading fails with an error, and [one that has locked ahead](bx-cursor-gave-rows-that-a-rollback-unlocked.md) under a savepoint that is rolled back to.
 To finish the step before heeding a cancel would put that off without bound. Either the reading would have to outlive its statement,
 though it borrows the transaction that `ROLLBACK TO` needs, or shards would have to keep a transaction's earlier versions of its own rows.
 
-**Test.** `cursors::a_cursor_outlives_writes_that_are_cancelled_and_gives_each_row_once` and the three after it. `./dev known-bugs a_locking_cursor_outlives` shows what is left.
+**Test.** `cursors::a_cursor_outlives_writes_that_are_cancelled_and_gives_each_row_once` and the four after it. `./dev known-bugs a_locking_cursor_outlives` shows what is left.
 
 **Cost.** A cursor over a table that its transaction has written hashes its first 4,096 rows.
 

@@ -1,5 +1,6 @@
 //! A cursor, above all one that locks rows, while its own transaction changes them.
 
+use base::probe;
 use node::Settings;
 
 use crate::pair::{Pair, tell, tell_with};
@@ -178,6 +179,23 @@ fn a_second_run_that_picks_other_rows_gives_none_out_of_order() {
         }
         assert!(lasted > 0);
     });
+}
+
+/// Reading ahead is where a cancel would close it, or have it run again and perhaps find more rows.
+#[test]
+fn a_write_leaves_alone_a_cursor_that_has_said_that_it_has_no_more() {
+    let branch = "sql: a cursor is read to its end before its table is written";
+    for (count, has_ended) in [("ALL", true), ("5", true), ("4", false), ("0", false)] {
+        tell(TABLE, async |pair| {
+            let opening = format!("BEGIN; {ROWS}; DECLARE c CURSOR FOR SELECT id FROM t");
+            pair.first(&format!("{opening}; MOVE {count} c")).await;
+            probe::take_rare_counts();
+            pair.first("INSERT INTO t VALUES (5, 5)").await;
+            assert_eq!(probe::has_reached(branch), !has_ended, "{count}");
+            let left = if count == "0" { "MOVE 4" } else { "MOVE 0" };
+            assert_eq!(pair.first("MOVE ALL c").await, left, "{count}");
+        });
+    }
 }
 
 #[test]

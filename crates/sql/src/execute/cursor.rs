@@ -43,6 +43,8 @@ struct Rows {
     replay: Option<Replay>,
     /// What had been fetched, if it has begun again.
     repeats: Repeats,
+    /// It has said that it has no more, whatever a second run might find.
+    has_ended: bool,
 }
 
 /// All the rows of a query, which need no transaction any more.
@@ -64,10 +66,11 @@ impl Held {
 impl Reading {
     pub fn would_see_writes_to(&self, table: &Table) -> bool {
         let mut stores = table.all_indexes().map(|index| index.id).chain([table.id]);
-        stores.any(|id| {
+        let is_seen = |id| {
             self.run.annex.read.contains(&id)
                 && self.run.reader.own_writes_to(id) == OwnWrites::Seen
-        })
+        };
+        !self.rows.has_ended && stores.any(is_seen)
     }
 
     /// One that can take its place, so long as nothing that it would see is written meanwhile.
@@ -133,8 +136,7 @@ impl Executor {
             }
             cx.give(sink, taken).await?;
         }
-        // It has said that it has no more, whatever a second run might find.
-        rows.replay.take_if(|_| sent < wanted);
+        rows.has_ended |= sent < wanted;
         cx.refuse_if_torn().await?;
         cx.hold(&mut rows.share, rows.ahead_bytes + rows.streams_bytes.get())?;
         run.send_notices(sink);
@@ -202,6 +204,7 @@ impl Rows {
             share: Share::default(),
             replay: None,
             repeats: Repeats::default(),
+            has_ended: false,
         }
     }
 

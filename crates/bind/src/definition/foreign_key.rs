@@ -127,8 +127,11 @@ pub fn check_types(child: &Table, parent: &Table, key: &ForeignKey) -> Bound<()>
     for (&own, &other) in key.columns.iter().zip(&key.parent_columns) {
         let (own, other) = (&child.columns[own], &parent.columns[other]);
         let (from, to) = (own.ty, other.ty);
+        // A varchar has the operators of a text. A cast to an array of names would cut its elements.
+        let compared = if to == Type::Varchar { Type::Text } else { to };
+        let cuts = from != to && to.element() == Some(Type::Name);
         let converts = (from.is_integer() && to.is_integer())
-            || coercion(from, to) == Some(Coercion::Implicit);
+            || (coercion(from, compared) == Some(Coercion::Implicit) && !cuts);
         if converts && Expr::Column(0).cast(from, to).is_pure() {
             continue;
         }

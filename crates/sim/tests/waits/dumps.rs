@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures_lite::future::zip;
 
-use crate::pair::tell;
+use crate::pair::{run, tell};
 
 const SCHEMA: &str = "CREATE SCHEMA shop; CREATE TABLE shop.t (id serial PRIMARY KEY, n int); \
                       INSERT INTO shop.t (n) VALUES (0), (0), (0)";
@@ -28,6 +28,23 @@ fn rows_from_before_a_truncation_come_with_the_sequence_that_numbered_them() {
             assert_eq!(pair.second("SELECT max(id) FROM shop.t").await, "3");
             let position = "SELECT last_value, is_called FROM shop.t_id_seq";
             assert_eq!(pair.second(position).await, "3 t");
+            assert_eq!(pair.first(position).await, "1 f");
+        });
+    }
+}
+
+#[test]
+fn a_sequence_that_no_table_owns_is_also_shown_past_the_rows_that_it_numbered() {
+    let schema = "CREATE SEQUENCE s; CREATE TABLE t (id int DEFAULT nextval('s'), n int); \
+                  INSERT INTO t (n) VALUES (0), (0), (0)";
+    for change in ["TRUNCATE t", "DROP TABLE t"] {
+        tell(schema, async |pair| {
+            pair.second(&format!("{BEGIN}; SELECT 1")).await;
+            pair.first(change).await;
+            pair.first("ALTER SEQUENCE s RESTART").await;
+            assert_eq!(pair.second("SELECT max(id) FROM t").await, "3");
+            let position = "SELECT last_value, is_called FROM s";
+            assert_eq!(pair.second(position).await, "3 t", "{change}");
             assert_eq!(pair.first(position).await, "1 f");
         });
     }
@@ -154,6 +171,32 @@ fn the_last_commit_includes_an_index_that_another_has_finished() {
             assert_eq!(pair.second(valid).await, "t");
             pair.second("COMMIT").await;
         }
+    });
+}
+
+#[test]
+fn the_last_commit_includes_an_index_that_was_finished_as_its_statement_timed_out() {
+    tell(SCHEMA, async |pair| {
+        let (cluster, mut successes) = (pair.cluster, 0);
+        let create = "CREATE INDEX IF NOT EXISTS by_n ON shop.t (n)";
+        for millis in (1..=100).flat_map(|millis| [millis; 3]) {
+            let mut founder = cluster.connect(0).await.unwrap();
+            let mut helper = cluster.connect(1).await.unwrap();
+            let timeout = format!("SET statement_timeout = {millis}");
+            founder.execute(&timeout).await.unwrap();
+            let (answer, _) = zip(run(&mut founder, create), run(&mut helper, create)).await;
+            let last_commit = run(&mut founder, LAST_COMMIT).await;
+            if answer == "CREATE INDEX" && !["null", "57014"].contains(&&*last_commit) {
+                successes += 1;
+                pair.second(&as_of(&last_commit)).await;
+                let valid = "SELECT indisvalid FROM pg_index \
+                             WHERE indexrelid = 'shop.by_n'::regclass";
+                assert_eq!(pair.second(valid).await, "t", "{timeout}");
+                pair.second("COMMIT").await;
+            }
+            pair.first("DROP INDEX IF EXISTS shop.by_n").await;
+        }
+        assert!(successes > 0);
     });
 }
 

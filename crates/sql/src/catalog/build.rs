@@ -158,7 +158,7 @@ impl Catalogs {
             Failure::unfinished_build(name.unwrap_or_default())
         };
         let Some(ending) = or(stopped, building).await else {
-            let built = self.give_up(build, unless_ended).await;
+            let built = self.give_up(build, unless_ended, sponsor).await;
             if built.ok_or_else(unfinished)? == Built::Wholly {
                 return Ok(Built::Wholly);
             }
@@ -178,7 +178,7 @@ impl Catalogs {
             unless_ended.iter().for_each(Leftover::note_committed);
             return Err(unfinished());
         }
-        let built = self.give_up(build, unless_ended).await;
+        let built = self.give_up(build, unless_ended, sponsor).await;
         match built.ok_or_else(unfinished)? {
             Built::Wholly => Ok(Built::Wholly),
             Built::InVain => Err(failure),
@@ -187,31 +187,49 @@ impl Catalogs {
 
     /// Removes a founder's index, unless another has finished it. If that cannot be done promptly,
     /// it is left to `unless_ended` or to an adopter. Returns `None` if it may yet be finished.
-    async fn give_up(&self, build: Build, unless_ended: Option<Leftover>) -> Option<Built> {
+    async fn give_up(
+        &self,
+        build: Build,
+        unless_ended: Option<Leftover>,
+        sponsor: &Sponsor,
+    ) -> Option<Built> {
         let Some(unless_ended) = unless_ended else {
             return Some(Built::InVain);
         };
         let nobody = Sponsor::default();
-        let removal = self.step(build.database, Step::Abandon(build.index), &nobody);
-        let Ok(Ok(settled)) = self.host.timeout(REMOVAL_TIMEOUT, removal).await else {
+        let removal = async {
+            let settled = (self.step(build.database, Step::Abandon(build.index), &nobody)).await?;
+            match settled.alteration.catalog.relation(build.index) {
+                Some(_) => self.found_finished(sponsor).await,
+                None => Ok(Built::InVain),
+            }
+        };
+        let Ok(Ok(built)) = self.host.timeout(REMOVAL_TIMEOUT, removal).await else {
             base::rare!("sql: an index that cannot be removed at once is disowned");
-            let disowning = self.host.timeout(DISOWNING_TIMEOUT, self.disown(build));
+            let disowning = self
+                .host
+                .timeout(DISOWNING_TIMEOUT, self.disown(build, sponsor));
             return disowning.await.ok()?.ok();
         };
         unless_ended.note_committed();
-        Some(match settled.alteration.catalog.relation(build.index) {
-            Some(_) => Built::Wholly,
-            None => Built::InVain,
-        })
+        Some(built)
+    }
+
+    /// Another has committed the last step, at a timestamp that only it knows. Any later one includes it.
+    async fn found_finished(&self, sponsor: &Sponsor) -> Result<Built, Failure> {
+        sponsor.last_commit.set(Some(self.coordinator.now().await?));
+        Ok(Built::Wholly)
     }
 
     /// Uses up a build's adoptions, so that an adopter removes the index even if this coordinator
     /// dies. That needs no lock on the table.
-    async fn disown(&self, build: Build) -> Result<Built, Failure> {
+    async fn disown(&self, build: Build, sponsor: &Sponsor) -> Result<Built, Failure> {
         let mut txn = self.coordinator.begin().await?;
         txn.write(vec![build.lock(IfHeld::Wait)]).await?;
         match self.latest(build.database).await?.0.relation(build.index) {
-            Some(Relation::Index(_, index)) if index.is_complete() => return Ok(Built::Wholly),
+            Some(Relation::Index(_, index)) if index.is_complete() => {
+                return self.found_finished(sponsor).await;
+            }
             Some(_) => {}
             None => return Ok(Built::InVain),
         }

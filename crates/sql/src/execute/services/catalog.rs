@@ -2,8 +2,9 @@
 
 use std::rc::{Rc, Weak};
 
+use bind::definition::depended_on;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use schema::{Catalog, Oid, Privileges, Sequence};
+use schema::{Catalog, Object, Oid, Privileges, Sequence, Table};
 use syntax::ast::{Access, SetScope};
 use system::{Mirror, Positions, Relation, Rows, Source};
 use value::sequence::Position;
@@ -119,7 +120,7 @@ impl Context<'_> {
     }
 
     /// One that another has altered since the snapshot has gone on with a new counter. But whoever
-    /// only reads, and sees the rows that its table has since lost to a truncation, is shown the
+    /// only reads, and sees the rows that a table has since lost to a truncation, is shown the
     /// counter that numbered those, if it is further on. A dump would otherwise restore a sequence
     /// that repeats them.
     async fn position_now(
@@ -128,19 +129,28 @@ impl Context<'_> {
         latest: &Catalog,
     ) -> Result<Position, Failure> {
         let is_own = self.caller.draft.borrow().is_changing(known.oid);
-        let is_with_old_rows = self.caller.variables.access() == Access::ReadOnly
-            && known.owned_by.is_some_and(|owner| {
-                let storage = |catalog: &Catalog| catalog.table(owner.table).map(|it| it.id);
-                storage(&self.run.catalog) != storage(latest)
-            });
         let newest = (latest.sequence(known.oid)).filter(|_| !is_own);
         let newest = newest.unwrap_or(known);
         let position = self.executor.position_of(newest).await?;
-        if !is_with_old_rows || newest.id == known.id {
+        if newest.id == known.id || !self.sees_lost_rows_of(known, latest) {
             return Ok(position);
         }
         let old = self.executor.position_of(known).await?;
         Ok(known.progression().further(old, position))
+    }
+
+    /// Whether it only reads, and a table that owns or draws from `sequence` has left the storage
+    /// that it sees.
+    fn sees_lost_rows_of(&self, sequence: &Sequence, latest: &Catalog) -> bool {
+        let catalog = &self.run.catalog;
+        let has_moved =
+            |then: &&Rc<Table>| latest.table(then.oid).is_none_or(|it| it.id != then.id);
+        let is_numbered = |table: &Rc<Table>| {
+            sequence.owned_by.is_some_and(|it| it.table == table.oid)
+                || depended_on(catalog, &Object::Table(table.clone())).contains(&sequence.oid)
+        };
+        self.caller.variables.access() == Access::ReadOnly
+            && catalog.tables().filter(has_moved).any(is_numbered)
     }
 
     pub(super) async fn sequence_rows(&self, calls: &[Row]) -> Result<Vec<Value>, Failure> {

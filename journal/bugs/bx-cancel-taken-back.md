@@ -10,7 +10,7 @@ that lost a race late and was run again. A whole transaction that was waiting fo
 Each run had a timer of its own. A blind commit cannot be dropped, and knew nothing of cancels.
 
 **Fix.** A cancel or a timeout that is taken back stops the first statement of the next run (`postgres/src/connection/rerun.rs`). Each statement at which a run has failed has only the rest of its
-time in all later runs. A blind commit that is still waiting to prepare looks for a cancel every 50 ms, and gives up as it does when it runs out of patience (`txn/src/blind/commit.rs`).
+time in all later runs. A blind commit that is still waiting to prepare [is woken by a cancel](bx-cancel-heeded-late.md), and gives up as it does when it runs out of patience (`txn/src/blind/commit.rs`).
 
 **Test.** `containment::a_cancel_or_a_timeout_stops_a_transaction_that_arrived_whole`, with the planted bug `take-back-a-cancel`;
 `containment::a_whole_transaction_that_waits_for_a_row_heeds_a_cancel`; `containment::a_statement_that_is_run_again_is_given_no_more_time`;

@@ -16,6 +16,7 @@ use futures_lite::future::or;
 use futures_util::task::AtomicWaker;
 use sql::{Block, Engine, Login, Session, Severity};
 use tokio::io::{AsyncRead, AsyncWrite};
+use txn::CancelFlag;
 use value::{SqlError, SqlState};
 
 use crate::admission::Admission;
@@ -222,7 +223,7 @@ impl Seats {
         let bystander = taken.values().next();
         let bystander = bystander.filter(|_| base::planted!("cancel-a-bystander"));
         if let Some(cancellation) = bystander.or(taken.get(&key)) {
-            cancellation.is_requested.store(true, Ordering::SeqCst);
+            cancellation.request.raise();
             cancellation.waiter.wake();
         }
     }
@@ -251,7 +252,7 @@ pub struct Seat {
 /// One waker is enough: only the connection's own task ever waits.
 #[derive(Default)]
 struct Cancellation {
-    is_requested: Arc<AtomicBool>,
+    request: Arc<CancelFlag>,
     login: Option<Login>,
     /// Its login has been revoked. All that it runs is cancelled, and it is then dismissed.
     is_expelled: AtomicBool,
@@ -261,15 +262,12 @@ struct Cancellation {
 impl Seat {
     /// Forgets a request that came while there was nothing to cancel.
     pub fn ignore_cancellation(&self) {
-        self.cancellation
-            .is_requested
-            .store(false, Ordering::Relaxed);
+        self.cancellation.request.lower();
         self.unreported.take();
     }
 
-    /// Is raised from when the client asks to cancel until a statement heeds that.
-    pub fn cancel_flag(&self) -> Arc<AtomicBool> {
-        self.cancellation.is_requested.clone()
+    pub fn cancel_flag(&self) -> Arc<CancelFlag> {
+        self.cancellation.request.clone()
     }
 
     /// Has the next statement of this batch stop with `error`, of which the client has not been told.
@@ -278,7 +276,7 @@ impl Seat {
     }
 
     pub fn is_cancelled(&self) -> bool {
-        self.cancellation.is_requested.load(Ordering::SeqCst)
+        self.cancellation.request.is_raised()
             || self.is_expelled()
             || self.unreported.borrow().is_some()
     }
@@ -333,7 +331,7 @@ impl Seat {
             if let Some(error) = self.unreported.take() {
                 return Poll::Ready(error);
             }
-            if self.cancellation.is_requested.swap(false, Ordering::SeqCst) {
+            if self.cancellation.request.lower() {
                 let message = "canceling statement due to user request";
                 return Poll::Ready(SqlError::new(SqlState::QUERY_CANCELED, message));
             }

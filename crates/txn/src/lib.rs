@@ -17,6 +17,7 @@
 //! Nothing here is durable. This crate knows nothing of SQL or tables, and never reruns anything.
 
 mod blind;
+mod cancel;
 mod commit;
 mod coordinator;
 mod deal;
@@ -42,6 +43,7 @@ mod traffic;
 mod transaction;
 
 pub use blind::{Blind, BlindCommit, BlindError, Patience, Upserts};
+pub use cancel::CancelFlag;
 pub use coordinator::Coordinator;
 pub use desk::Desk;
 pub use error::{Interruption, TxnError};

@@ -305,6 +305,23 @@ fn a_whole_transaction_that_waits_for_a_row_heeds_a_cancel() {
 }
 
 #[test]
+fn it_heeds_that_at_once_whenever_it_comes() {
+    const WRITE: &str = "UPDATE accounts SET balance = 7 WHERE id = bob";
+    for delay_ms in [5, 20, 60, 110, 425] {
+        tell(async |bank| {
+            let mut teller = bank.teller().await;
+            teller.run(WRITE).await.unwrap();
+            let _holder = bank.holder(WRITE).await;
+            let cancel = teller.client.canceller();
+            let waiting = teller.run(WRITE);
+            let waiting = bank.stalled(delay_ms * MILLISECOND, waiting).await;
+            cancel(bank.cluster.dial(0).unwrap()).await;
+            assert_eq!(state(bank.within(10 * MILLISECOND, waiting).await), "57014");
+        });
+    }
+}
+
+#[test]
 fn a_statement_that_is_run_again_is_given_no_more_time() {
     tell(async |bank| {
         let debit = |name| format!("UPDATE accounts SET balance = balance - 1 WHERE id = {name}");

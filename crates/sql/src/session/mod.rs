@@ -18,12 +18,11 @@ mod statements;
 
 use std::rc::Rc;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use base::TxnId;
 use bytes::Bytes;
-use txn::{Isolation, Patience, Transaction};
+use txn::{CancelFlag, Isolation, Patience, Transaction};
 use value::time::Style;
 use value::{SqlError, SqlState, Value};
 
@@ -80,8 +79,7 @@ pub struct Session {
     first_run: Option<TxnId>,
     /// Whether a rerun of the block would have the same snapshot, and so meet the same conflict.
     has_imported_snapshot: bool,
-    /// Raised while its client wants the running statement cancelled.
-    is_cancelled: Arc<AtomicBool>,
+    cancel: Arc<CancelFlag>,
     /// Keeps its database from being dropped.
     _occupant: Option<Rc<Occupant>>,
 }
@@ -151,7 +149,7 @@ impl Session {
             predecessor: None,
             first_run: None,
             has_imported_snapshot: false,
-            is_cancelled: Arc::default(),
+            cancel: Arc::default(),
             _occupant: occupant,
         })
     }
@@ -163,8 +161,8 @@ impl Session {
     }
 
     /// Gives it the flag by which a blind commit learns of a cancel, since that must not be dropped.
-    pub fn set_cancel_flag(&mut self, is_cancelled: Arc<AtomicBool>) {
-        self.is_cancelled = is_cancelled;
+    pub fn set_cancel_flag(&mut self, cancel: Arc<CancelFlag>) {
+        self.cancel = cancel;
     }
 
     pub fn set_encrypted(&mut self) -> Result<(), SqlError> {
@@ -507,7 +505,7 @@ impl Session {
         let shortest = timeouts.statement.into_iter().chain(timeouts.lock).min();
         Patience {
             at_most: shortest.map(|timeout| timeout / 4),
-            is_cancelled: self.is_cancelled.clone(),
+            cancel: self.cancel.clone(),
         }
     }
 

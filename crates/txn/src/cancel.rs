@@ -1,0 +1,57 @@
+//! A client's request to cancel, as a blind commit learns of it. That may run on another thread, and
+//! cannot be dropped as a statement can.
+
+use std::pin::Pin;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::{Context, Poll};
+
+use futures_util::task::AtomicWaker;
+
+/// Is raised, from any thread, when a client asks to cancel, until a statement heeds that.
+#[derive(Default)]
+pub struct CancelFlag {
+    is_raised: AtomicBool,
+    /// One is enough: a session has one commit at a time.
+    waiter: AtomicWaker,
+}
+
+impl CancelFlag {
+    pub fn raise(&self) {
+        self.is_raised.store(true, Ordering::SeqCst);
+        self.waiter.wake();
+    }
+
+    /// Returns whether it was raised.
+    pub fn lower(&self) -> bool {
+        self.is_raised.swap(false, Ordering::SeqCst)
+    }
+
+    pub fn is_raised(&self) -> bool {
+        self.is_raised.load(Ordering::SeqCst)
+    }
+
+    pub(crate) fn raised(&self) -> impl Future<Output = ()> {
+        Raised(self)
+    }
+}
+
+struct Raised<'a>(&'a CancelFlag);
+
+impl Future for Raised<'_> {
+    type Output = ();
+
+    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<()> {
+        self.0.waiter.register(context.waker());
+        match self.0.is_raised() {
+            true => Poll::Ready(()),
+            false => Poll::Pending,
+        }
+    }
+}
+
+impl Drop for Raised<'_> {
+    /// A waker would keep its task's memory for as long as the session stayed idle.
+    fn drop(&mut self) {
+        self.0.waiter.take();
+    }
+}

@@ -14,7 +14,7 @@ transactions had a small interpreter of their own, which knew two kinds of state
 | Commit blind, then run the statements again over the shards' answers | any `RETURNING` expression | an error in the second run would come after the commit |
 | **Run the ordinary executor in a transaction that sends nothing** | one executor; removes code | only what cannot fail may be put off |
 
-We built only the third. A *speculative* transaction answers each write as if it had succeeded, and gathers the changes (`txn/src/blind.rs`). The
+We built only the third. A *speculative* transaction answers each write as if it had succeeded, and gathers the changes (`txn/src/blind/mod.rs`). The
 shards are then sent them all, and refuse unless each does succeed. So a guard that fails, or an id that is a repeat, loses the bet, and the
 transaction runs in the ordinary way with nothing shown. Steps of a `WITH` that depend on one another by `EXISTS` cost no more hops, since the
 bet is that each yields its row.

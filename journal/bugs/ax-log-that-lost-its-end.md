@@ -12,7 +12,7 @@ shorter than that says so in each group's record. Such a replica refills as usua
 Nor can one whose store has rows and whose log has no record of the group. `status` then names `recover`, which says that commits may be lost.
 
 After a power cut that file may lack the last quarter of a second of writing. Damage to just those writes, on top of the power cut and of the loss of another
-disk, is still taken for a torn tail. To rule it out would take a second sync for every commit.
+disk, is [still taken for a torn tail](ax-damage-that-looks-torn.md). To rule it out would take a second sync for every commit.
 
 **Test.** `a_log_that_has_lost_its_end_and_all_the_seals_there_says_so_until_each_record_is_set`, in `disk`;
 `disks::a_log_that_is_known_to_have_lost_its_end_is_not_vouched_for_until_it_has_caught_up`, in `replica`.

@@ -8,7 +8,7 @@ Status: mended
 minute for time gone by.
 
 **Fix.** A reckoner compares the first timestamp that it hears with its own wall clock, and counts any lead as a leap (`shard/src/history/leaps.rs`). The check no longer allows an early `72000` after `recover`.
-It still does after wall clocks are set forward while the oracles restart, which no node can tell from an outage of that length.
+It [still does](ax-clocks-set-forward-age-history.md) after wall clocks are set forward while the oracles restart, which no node can tell from an outage of that length.
 
 **Test.** `clocks::the_leap_of_an_oracle_that_restarts_and_is_recovered_ages_no_snapshot`, with the planted bug `miss-a-leap-before-the-start`.
 

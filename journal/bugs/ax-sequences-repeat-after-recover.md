@@ -17,6 +17,5 @@ names members that were given up then, so it leaps once more for each member bey
 **Test.** `lost_definitions::no_sequence_repeats_a_number_that_its_last_copy_had_missed_and_new_ones_skip_none`, with the planted bug `salvage-without-counting`;
 `last_copy::a_copy_from_before_an_earlier_recovery_repeats_no_number_that_was_given_after_it`, with `leap-once-for-all-losses`.
 
-**Cost.** Nobody can tell that a last copy missed nothing, so one that was up to date skips as many. A copy that missed more draws than a leap still repeats
-some, and no leap can prevent that: the copy is the same whether it missed one draw or every number that was left, so only to exhaust the sequence would be safe. A much longer
+**Cost.** Nobody can tell that a last copy missed nothing, so one that was up to date [skips as many](ax-what-a-needless-leap-costs.md). A copy that missed more draws than a leap [still repeats some](ax-sequence-that-outran-its-leap.md), and no leap can prevent that: the copy is the same whether it missed one draw or every number that was left, so only to exhaust the sequence would be safe. A much longer
 leap for `bigint` would be as bad for the many `integer` columns that take their defaults from one. A sequence's row has a third column once it has leapt, and its answer has one field fewer.

@@ -20,7 +20,7 @@ whose reading fails with an error, and [one that has locked ahead](bx-cursor-gav
 To finish the step before heeding a cancel would put that off without bound. Either the reading would have to outlive its statement,
 though it borrows the transaction that `ROLLBACK TO` needs, or shards would have to keep a transaction's earlier versions of its own rows.
 
-**Test.** `cursors::a_cursor_outlives_writes_that_are_cancelled_and_gives_each_row_once` and the four after it. `./dev known-bugs a_locking_cursor_outlives` shows what is left.
+**Test.** `cursors::a_cursor_outlives_writes_that_are_cancelled_and_gives_each_row_once` and the four after it. `./dev known-bugs a_locking_cursor_outlives` shows what is left, with a cancel and without.
 
 **Cost.** A cursor over a table that its transaction has written hashes its first 4,096 rows.
 

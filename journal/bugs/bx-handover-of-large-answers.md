@@ -11,4 +11,4 @@ sum, and a handover logged them all. So it took too long, as [that of a full nod
 
 **Test.** `spills::a_handover_leaves_out_large_answers_that_were_given_long_ago` and `a_write_whose_answer_was_left_out_is_not_made_again`. On real processes all 30 now commit.
 
-**Cost.** If such an answer had been lost on its way as well, its transaction gets `40001`. A bequest has one more variant, which is part of version 3 of the protocol.
+**Cost.** If such an answer had been lost on its way as well, its transaction [gets `40001`](bx-lost-answer-at-a-handover.md). A bequest has one more variant, which is part of version 3 of the protocol.

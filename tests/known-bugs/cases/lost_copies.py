@@ -96,3 +96,50 @@ def nodes_that_recover_gave_up_give_no_old_rows(db):
         db.kill("oracle-3", "data-3", "coordinator-1")
         subprocess.run(["nft", "delete table inet cut"], check=True)
     expect_no_old_rows(db, coordinator=1)
+
+
+@case("lost", control=False)
+def vouch_refuses_a_log_that_lost_its_last_synced_writes(db):
+    """The power cut takes the latest of the note in SYNCED, and the damage takes the writes that it told of.
+    journal/bugs/ax-damage-that-looks-torn.md."""
+    fill(db)
+    log, before = db.folder / "data-2" / "log", db.folder.parent / "log"
+    with db.frozen("data-2"):
+        shutil.copytree(log, before)
+    commit_without_the_third(db)
+    db.kill("data-1", "data-2", *ORACLES)
+    shutil.rmtree(log)
+    shutil.move(before, log)
+    for name in [*ORACLES, "data-2", "data-3"]:
+        db.restart(name)
+    db.command("vouch", "--all")
+    expect_no_old_rows(db)
+
+
+def recover_from_the_third(db):
+    db.kill("data-1", "data-2")
+    db.restart("data-3")
+    db.command("recover", "--yes")
+
+
+@case("wrong", control=False)
+def a_sequence_repeats_no_number_after_recover(db):
+    """Promise 37. The last copy has missed more than an eighth of them. journal/bugs/ax-sequence-that-outran-its-leap.md."""
+    db.session()("CREATE SEQUENCE s AS smallint", "SELECT nextval('s')")
+    fill(db)
+    commit_without_the_third(db)
+    [(last,)] = db.session()("SELECT max(nextval('s')) FROM generate_series(1, 10000)")
+    recover_from_the_third(db)
+    [(drawn,)] = until_it_works(db, "SELECT nextval('s')")
+    expect(drawn > last, f"it gave {drawn} after {last}")
+
+
+@case("promise", control=False)
+def a_sequence_skips_few_numbers_after_recover_from_a_copy_that_kept_up(db):
+    """Promises 38 and 69. journal/bugs/ax-what-a-needless-leap-costs.md."""
+    db.session()("CREATE SEQUENCE s", "SELECT nextval('s')")
+    fill(db)
+    time.sleep(2)
+    recover_from_the_third(db)
+    [(drawn,)] = until_it_works(db, "SELECT nextval('s')")
+    expect(drawn <= 1 + 1025, f"it gave {drawn} after 1")

@@ -7,6 +7,7 @@ mod format;
 mod founding;
 mod generations;
 mod joining;
+mod known_bugs;
 mod last_copy;
 mod last_map;
 mod last_of_a_split;

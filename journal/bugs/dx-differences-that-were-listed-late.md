@@ -1,0 +1,20 @@
+# DX. Some rare SQL differs from PostgreSQL 15 in ways that were not listed when the promise was made
+
+Status: open
+
+**How it showed.** Promise 45 allows only the differences that [compatibility.md](../../docs/compatibility.md) listed at `d6066e1`, and has whatever is missing refused with `0A000`. Comparing with PostgreSQL has found more since.
+They were added to that page, which mends none of them. `git diff d6066e1 -- docs/compatibility.md` shows them all, among the rewordings. They are of three kinds.
+
+- **Another error, or a needless one.** `[[:<:]]` in a regular expression; `GROUPING` of a volatile subquery; an `ON CONFLICT` whose `WHERE` is stricter than its index's; a write through a view that locks; a level that is set after
+  `SET CONSTRAINTS`; a strong `LOCK` in a read-only transaction; an error from a row beyond the `LIMIT`; a deadlock between a change of key and `FOR KEY SHARE`.
+- **No error where PostgreSQL gives one.** `0x10`; changing a table under one's own cursor.
+- **Another result.** A locking clause gives the rows that its own statement has changed, as they were; rows are shown in the zones that their statement set for each; `to_date` with a picture that is ambiguous;
+  the names of some unnamed indexes; the default of an `interval hour` whose type is widened.
+
+**Cause.** Each has its own: a later grammar, another engine for regular expressions, no matching of subqueries or proving of conditions, and work that is done ahead or in batches.
+
+**What was tried.** The differences that gave a wrong answer to ordinary SQL are mended, and have [files of their own](README.md). These were not attempted: each is rare, and most give a clear error.
+
+**Test.** `./dev known-bugs sql_gives` tries those of the first two kinds that one session can show at once.
+
+**For users.** Read "Differs" in compatibility.md before moving an application, and run its tests against Ledgerline.

@@ -24,27 +24,34 @@ fn tell_small(bugs: &[&'static str], story: impl AsyncFn(&Bank, &mut Teller)) {
 }
 
 fn tell_small_with(
-    mut settings: Settings,
+    settings: Settings,
     bugs: &[&'static str],
+    story: impl AsyncFn(&Bank, &mut Teller),
+) {
+    prove(bugs, |bug| run_small(settings.clone(), bug, &story));
+}
+
+fn run_small(
+    mut settings: Settings,
+    bug: Option<&'static str>,
     story: impl AsyncFn(&Bank, &mut Teller),
 ) {
     settings.replica.max_entry_bytes = 1000;
     settings.replica.snapshot_chunk_bytes = 1000;
     settings.shard.spill_bytes = 2000;
     settings.shard.page_bytes = 1000;
-    prove(bugs, |bug| {
-        let sim = Sim::new(0);
-        sim.network().set_limits(Limits {
-            frame_bytes: 64 << 10,
-            piece_bytes: 2000,
-        });
-        sim.run(async {
-            let bank = Bank::open(&sim, settings.clone()).await;
-            let mut teller = bank.teller().await;
-            teller.run(TABLES).await.unwrap();
-            probe::plant(bug);
-            story(&bank, &mut teller).await;
-        });
+    let sim = Sim::new(0);
+    sim.network().set_limits(Limits {
+        frame_bytes: 64 << 10,
+        piece_bytes: 2000,
+    });
+    probe::plant(None);
+    sim.run(async {
+        let bank = Bank::open(&sim, settings).await;
+        let mut teller = bank.teller().await;
+        teller.run(TABLES).await.unwrap();
+        probe::plant(bug);
+        story(&bank, &mut teller).await;
     });
 }
 
@@ -240,28 +247,35 @@ fn a_leader_among_the_pieces_of_a_row_sends_a_snapshot_to_the_one_follower_that_
     settings.replica.flush_every_bytes = 1;
     settings.replica.log_tail_bytes = 100;
     let bugs = ["ship-nothing-among-pieces", "save-among-pieces"];
-    tell_small_with(settings, &bugs, async |bank, teller| {
-        let (mut writer, leader) = (bank.teller().await, bank.leader(Bob));
-        let mut followers = bank.cluster.holders(bank.group(Bob));
-        followers.retain(|it| it.name() != leader.name());
-        bank.cluster
-            .network
-            .isolate(&followers[0], [&*leader, &*followers[1]]);
-        bank.sim.sleep(3 * SECOND).await;
-        writer.run(FILL).await.unwrap();
-        bank.sim.sleep(3 * SECOND).await;
-        bank.slow_down_disks(20 * MILLISECOND);
-        writer.run("BEGIN").await.unwrap();
-        let widening = bank.stalled(250 * MILLISECOND, writer.run(WIDEN)).await;
-        followers[1].crash();
-        bank.cluster.network.heal();
-        let _either_way = bank.within(20 * SECOND, widening).await;
-        writer.run("COMMIT").await.unwrap();
-        let again = WIDEN.replace("'b'", "'c'");
-        bank.within(20 * SECOND, teller.run(&again)).await.unwrap();
-        followers[1].start();
-        bank.within(20 * SECOND, bank.cluster.caught_up()).await;
-        assert_eq!(count(teller, "wide WHERE left(body, 1) = 'c'").await, 1);
+    // The latest crash is near the end of the row, and may by chance leave no piece to the snapshot.
+    prove(&bugs, |bug| {
+        for crash_ms in [250, 200, 150] {
+            run_small(settings.clone(), bug, async |bank, teller| {
+                let (mut writer, leader) = (bank.teller().await, bank.leader(Bob));
+                let mut followers = bank.cluster.holders(bank.group(Bob));
+                followers.retain(|it| it.name() != leader.name());
+                bank.cluster
+                    .network
+                    .isolate(&followers[0], [&*leader, &*followers[1]]);
+                bank.sim.sleep(3 * SECOND).await;
+                writer.run(FILL).await.unwrap();
+                bank.sim.sleep(3 * SECOND).await;
+                bank.slow_down_disks(20 * MILLISECOND);
+                writer.run("BEGIN").await.unwrap();
+                let widening = bank
+                    .stalled(crash_ms * MILLISECOND, writer.run(WIDEN))
+                    .await;
+                followers[1].crash();
+                bank.cluster.network.heal();
+                let _either_way = bank.within(20 * SECOND, widening).await;
+                writer.run("COMMIT").await.unwrap();
+                let again = WIDEN.replace("'b'", "'c'");
+                bank.within(20 * SECOND, teller.run(&again)).await.unwrap();
+                followers[1].start();
+                bank.within(20 * SECOND, bank.cluster.caught_up()).await;
+                assert_eq!(count(teller, "wide WHERE left(body, 1) = 'c'").await, 1);
+            });
+        }
     });
 }
 

@@ -91,6 +91,10 @@ fn referenced<'a>(parent: &'a Table, names: &[String]) -> Bound<(Vec<usize>, &'a
         return Ok((index.columns().unwrap_or_default(), index));
     }
     let columns = positions(parent, names)?;
+    if (1..columns.len()).any(|place| columns[..place].contains(&columns[place])) {
+        let message = "foreign key referenced-columns list must not contain duplicates";
+        return refuse(SqlState::INVALID_FOREIGN_KEY, message);
+    }
     let sorted = |mut columns: Vec<usize>| {
         columns.sort();
         columns

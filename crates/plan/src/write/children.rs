@@ -51,7 +51,8 @@ fn assignments(departure: &Departure, parent: &[Expr]) -> Vec<Assignment> {
         let named = &key.set_on_delete;
         departure.successor.is_none() && !named.is_empty() && !named.contains(column)
     };
-    let set = (key.columns.iter().enumerate()).filter(|(_, column)| !is_spared(column));
+    let set = (key.columns.iter().enumerate())
+        .filter(|(place, column)| !is_spared(column) && !key.columns[..*place].contains(column));
     let assignment = |(place, &position): (usize, &usize)| {
         let column = &child.columns[position];
         let value = match departure.action() {

@@ -95,6 +95,18 @@ impl Reference {
         (self.parent.indexes.iter()).find(|it| it.oid == self.key.parent_index)
     }
 
+    /// Whether a child that is given its parent's new values could keep its old ones: its column
+    /// rounds them back, or stands for two of the parent's.
+    pub fn may_leave_a_child_behind(&self) -> bool {
+        let (own, its) = (&self.key.columns, &self.key.parent_columns);
+        own.iter().zip(its).enumerate().any(|(place, (at, its))| {
+            let (to, from) = (&self.child.columns[*at], &self.parent.columns[*its]);
+            let holds_all = (to.ty.is_integer() && from.ty.is_integer())
+                || (to.ty == from.ty && to.modifier.is_none_or(|it| Some(it) == from.modifier));
+            !holds_all || own[..place].contains(at)
+        })
+    }
+
     /// The parent that a child row needs, if it needs one.
     pub fn link_from(self: &Rc<Self>, child: &[Value]) -> Result<Option<Link>, SqlError> {
         let values = self.referring.iter().map(|it| it.evaluate(child, &[]));

@@ -71,7 +71,12 @@ impl Context<'_> {
                     self.refuse_children(&links().collect::<Vec<_>>()).await?;
                 }
                 // All at once, lest a child follow its parent to a key that a later one has left.
-                (ReferentialAction::Cascade, Some(_)) => self.carry_out(alike).await?,
+                (ReferentialAction::Cascade, Some(_)) => {
+                    self.carry_out(alike).await?;
+                    if alike[0].link.reference.may_leave_a_child_behind() {
+                        self.doubt(links())?;
+                    }
+                }
                 (action, _) => {
                     for some in alike.chunks(MAX_PARENTS) {
                         self.carry_out(some).await?;

@@ -131,8 +131,12 @@ impl Value {
             _ if self != other => false,
             (Self::Label(left), Self::Label(right)) => left.name == right.name,
             (Self::Padded(left), Self::Padded(right)) => left.0 == right.0,
-            (Self::Numeric(_) | Self::Real(_) | Self::Double(_), _)
-            | (Self::Interval(_) | Self::Jsonb(_), _) => self.to_string() == other.to_string(),
+            (Self::Real(left) | Self::Double(left), Self::Real(right) | Self::Double(right)) => {
+                left.0.to_bits() == right.0.to_bits()
+            }
+            (Self::Numeric(_) | Self::Interval(_) | Self::Jsonb(_), _) => {
+                self.to_string() == other.to_string()
+            }
             _ => true,
         }
     }

@@ -4,12 +4,19 @@ use value::{SqlError, SqlState, Type, Value};
 
 use super::identity::IdentityChange;
 use super::{Block, SavepointNumber, Session};
-use crate::variables::{self, DEFAULT_ISOLATION, DEFAULT_READ_ONLY, ISOLATION, Moment, READ_ONLY};
+use crate::variables::{
+    self, DEFAULT_DEFERRABLE, DEFAULT_ISOLATION, DEFAULT_READ_ONLY, DEFERRABLE, ISOLATION, Moment,
+    READ_ONLY,
+};
 use crate::{CommandTag, Failure, ResultColumn, RowSink};
 use syntax::ast::{Discard, Sequel, SessionStatement, SetScope, TransactionMode};
 
-const THIS_BLOCK: [&str; 2] = [ISOLATION.name, READ_ONLY.name];
-const LATER_BLOCKS: [&str; 2] = [DEFAULT_ISOLATION.name, DEFAULT_READ_ONLY.name];
+const THIS_BLOCK: [&str; 3] = [ISOLATION.name, READ_ONLY.name, DEFERRABLE.name];
+const LATER_BLOCKS: [&str; 3] = [
+    DEFAULT_ISOLATION.name,
+    DEFAULT_READ_ONLY.name,
+    DEFAULT_DEFERRABLE.name,
+];
 
 /// How a session statement ended.
 pub struct Completion {
@@ -104,8 +111,13 @@ impl Session {
         let variables = &self.caller.variables;
         let (level, access) = (variables.isolation(), variables.access());
         let is_named = variables.named_isolation().is_some();
+        let deferrable = variables.deferrable().map(|it| match it {
+            true => TransactionMode::Deferrable,
+            false => TransactionMode::NotDeferrable,
+        });
         self.open_implicit_block();
         let mut modes = vec![TransactionMode::Access(access)];
+        modes.extend(deferrable);
         if is_named || level != self.caller.variables.isolation() {
             modes.push(TransactionMode::Isolation(level));
         }
@@ -179,7 +191,7 @@ impl Session {
     fn set_modes(
         &mut self,
         modes: &[TransactionMode],
-        [isolation, read_only]: [&str; 2],
+        [isolation, read_only, deferrable]: [&str; 3],
     ) -> Result<(), SqlError> {
         modes.iter().try_for_each(|mode| match mode {
             TransactionMode::Isolation(level) => {
@@ -190,8 +202,10 @@ impl Session {
                 Some(variables::read_only_text(*access)),
                 SetScope::Session,
             ),
-            // Every snapshot is safe from the start: a transaction that only reads never fails.
-            TransactionMode::Deferrable | TransactionMode::NotDeferrable => Ok(()),
+            TransactionMode::Deferrable | TransactionMode::NotDeferrable => {
+                let text = variables::on_or_off(matches!(mode, TransactionMode::Deferrable));
+                self.set(deferrable, Some(text), SetScope::Session)
+            }
         })
     }
 

@@ -17,7 +17,9 @@ use value::time::{IntervalStyle, Style};
 use value::{SqlError, SqlState};
 
 pub use identity::Identity;
-pub use table::{DEFAULT_ISOLATION, DEFAULT_READ_ONLY, ISOLATION, READ_ONLY};
+pub use table::{
+    DEFAULT_DEFERRABLE, DEFAULT_ISOLATION, DEFAULT_READ_ONLY, DEFERRABLE, ISOLATION, READ_ONLY,
+};
 
 use crate::POSTGRES_VERSION;
 use rule::Rule;
@@ -85,7 +87,7 @@ impl Values {
         values.set(table::TIME_ZONE.name, table::TIME_ZONE.default)?;
         for (name, text) in parameters {
             let (name, text) = accept(name, text)?;
-            if name == READ_ONLY.name || name == ISOLATION.name {
+            if [READ_ONLY.name, ISOLATION.name, DEFERRABLE.name].contains(&&*name) {
                 let feature = format!("setting \"{name}\" at login");
                 let hint = format!("Set default_{name}.");
                 return Err(SqlError::unsupported(feature).with_hint(hint));
@@ -168,6 +170,8 @@ pub struct Variables {
     access: Cell<Access>,
     isolation: Cell<IsolationLevel>,
     is_isolation_named: Cell<bool>,
+    /// `None` unless the block has set it.
+    is_deferrable: Cell<Option<bool>>,
 }
 
 impl Variables {
@@ -181,6 +185,7 @@ impl Variables {
             access: Access::ReadWrite.into(),
             isolation: IsolationLevel::RepeatableRead.into(),
             is_isolation_named: Cell::default(),
+            is_deferrable: Cell::default(),
         }
     }
 
@@ -237,6 +242,13 @@ impl Variables {
         }
         if variable.name == ISOLATION.name {
             return self.isolation().name().to_owned();
+        }
+        if variable.name == DEFERRABLE.name {
+            let default = self.committed.get(&DEFAULT_DEFERRABLE);
+            return self
+                .deferrable()
+                .map_or(default, |it| on_or_off(it))
+                .to_owned();
         }
         self.get(variable).to_owned()
     }
@@ -298,6 +310,11 @@ impl Variables {
         (self.current.borrow().modes).map_or(IsolationLevel::RepeatableRead, |(_, level)| level)
     }
 
+    /// Whether the open block is deferrable, if its client has said.
+    pub fn deferrable(&self) -> Option<bool> {
+        self.is_deferrable.get()
+    }
+
     pub fn timeouts(&self) -> Timeouts {
         self.current.borrow().timeouts
     }
@@ -333,6 +350,10 @@ impl Variables {
         }
         if name == ISOLATION.name {
             return self.set_isolation(rule::isolation(&text), moment);
+        }
+        if name == DEFERRABLE.name {
+            (self.is_deferrable).set((!is_reset).then(|| text == on_or_off(true)));
+            return Ok(());
         }
         let set_in = |values: &mut Rc<Values>| {
             let values = Rc::make_mut(values);
@@ -402,6 +423,7 @@ impl Variables {
     pub fn open_block(&mut self) {
         self.access.set(self.default_access());
         self.isolation.set(self.default_isolation());
+        self.is_deferrable.set(None);
         (self.is_isolation_named).set(self.current.get_mut().is_isolation_named);
     }
 
@@ -485,8 +507,9 @@ pub fn join(name: &str, items: &[String]) -> String {
 }
 
 pub fn read_only_text(access: Access) -> &'static str {
-    match access {
-        Access::ReadOnly => "on",
-        Access::ReadWrite => "off",
-    }
+    on_or_off(access == Access::ReadOnly)
+}
+
+pub fn on_or_off(is_on: bool) -> &'static str {
+    if is_on { "on" } else { "off" }
 }

@@ -33,6 +33,10 @@ pub const IDLE_IN_TRANSACTION_TIMEOUT: Variable =
 pub const READ_ONLY: Variable = variable("transaction_read_only", "off", Rule::Boolean);
 pub const DEFAULT_READ_ONLY: Variable =
     variable("default_transaction_read_only", "off", Rule::Boolean);
+/// Also belongs to the block. It changes nothing, since a transaction that only reads never fails.
+pub const DEFERRABLE: Variable = variable("transaction_deferrable", "off", Rule::Boolean);
+pub const DEFAULT_DEFERRABLE: Variable =
+    variable("default_transaction_deferrable", "off", Rule::Boolean);
 /// Also belongs to the block.
 pub const ISOLATION: Variable =
     variable("transaction_isolation", "repeatable read", Rule::Isolation);
@@ -119,10 +123,11 @@ static UNREPORTED: &[Variable] = &[
 /// These govern only what Ledgerline does not have, so every value is honoured. Dumps set them.
 static MOOT: &[Variable] = &[
     variable("check_function_bodies", "on", Rule::Boolean),
-    variable("default_transaction_deferrable", "off", Rule::Boolean),
+    DEFAULT_DEFERRABLE,
     variable("escape_string_warning", "on", Rule::Boolean),
     variable("row_security", "on", Rule::Boolean),
     variable("synchronize_seqscans", "on", Rule::Boolean),
+    DEFERRABLE,
     variable("xmlbinary", "base64", Rule::OneOf(&["base64", "hex"])),
     variable(
         "xmloption",
@@ -187,7 +192,6 @@ const TUNING: &[&str] = &[
     "_libraries",
     "constraint_exclusion",
     "text_search",
-    "transaction_deferrable",
     "enable_",
     "max_",
     "_size",

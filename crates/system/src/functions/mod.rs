@@ -32,11 +32,7 @@ impl Mirror {
     fn describe(&self, inquiry: Inquiry, given: Given<'_>) -> Option<Value> {
         let (oid, layout) = (given.oid(0), given.layout());
         Some(match inquiry {
-            Inquiry::FormatType => {
-                let name = self.format_type(oid?, given.integer(1));
-                name.unwrap_or_else(|| if oid == Some(Oid(0)) { "-" } else { "???" }.to_owned())
-                    .into()
-            }
+            Inquiry::FormatType => self.shown_type(oid?, given.integer(1)).into(),
             Inquiry::TypeList => self.type_list(given.0.first()?)?.into(),
             Inquiry::TypeOf => {
                 let ty = given.0.last()?.as_array()?.elements().first()?;
@@ -92,10 +88,17 @@ impl Mirror {
 
     fn type_list(&self, oids: &Value) -> Option<String> {
         let oids = Given(oids.as_array()?.elements());
-        let name = |place| self.format_type(oids.oid(place)?, None);
-        let names = (0..oids.0.len()).map(|place| name(place).unwrap_or_else(|| "???".to_owned()));
+        let names = (0..oids.0.len())
+            .filter_map(|place| oids.oid(place))
+            .map(|oid| self.shown_type(oid, None));
         let names = names.inspect(|_| base::effort::progress(references::EFFORT_FOR_A_NAME));
         Some(Vec::from_iter(names).join(", "))
+    }
+
+    /// A type's name, or what stands for one that there is not.
+    fn shown_type(&self, oid: Oid, modifier: Option<i64>) -> String {
+        let name = self.format_type(oid, modifier);
+        name.unwrap_or_else(|| if oid == Oid(0) { "-" } else { "???" }.to_owned())
     }
 
     /// An index's definition, or else its column with this number.

@@ -8,7 +8,7 @@ use jiff::tz::{self, AmbiguousOffset, TimeZone, TimeZoneDatabase};
 use super::backzone::{self, Era};
 use super::calendar::CYCLE_DAYS;
 use super::{DAY, Interval, SECOND, Timestamp};
-use crate::{SqlError, SqlState};
+use crate::{SqlError, SqlState, Type, Value, wire};
 
 static DATABASE: LazyLock<TimeZoneDatabase> = LazyLock::new(TimeZoneDatabase::bundled);
 
@@ -78,6 +78,15 @@ impl Offset {
         let sign = if text.starts_with('-') { -1 } else { 1 };
         parts.next().is_none().then_some(Self(sign * seconds))
     }
+
+    /// An interval of less than a week, in which a bare number counts seconds.
+    fn from_interval_text(text: &str) -> Option<Self> {
+        let Value::Interval(east) = wire::parse(Type::Interval, text).ok()? else {
+            return None;
+        };
+        let fits = (east.months, east.days) == (0, 0) && east.micros / (7 * DAY) == 0;
+        fits.then_some(Self(east.micros / SECOND))
+    }
 }
 
 /// `+01`, `+05:30` or `-04:56:02`. The alternate form always has the minutes.
@@ -127,7 +136,7 @@ impl Zone {
             .get(..8)
             .filter(|it| it.eq_ignore_ascii_case("interval"));
         let east = match quoted {
-            Some(_) => Offset::from_clock(setting[8..].trim().trim_matches('\'')),
+            Some(_) => Offset::from_interval_text(setting[8..].trim().trim_matches('\'')),
             None => (setting.parse::<f64>().ok())
                 .filter(|hours| hours.abs() < 168.0)
                 .map(|hours| Offset((hours * 3600.0) as i64)),

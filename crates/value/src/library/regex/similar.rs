@@ -7,19 +7,28 @@ use crate::{SqlError, SqlState};
 pub(super) fn to_regex(pattern: &str, escape: &str) -> Answer<String> {
     let escape = like::escape_character(escape)?;
     let (mut regex, mut characters) = ("^(?:".to_owned(), pattern.chars());
-    let (mut quotes, mut is_in_brackets) = ([r"){1,1}?(", r"){1,1}(?:"].into_iter(), false);
+    let mut quotes = [r"){1,1}?(", r"){1,1}(?:"].into_iter();
+    // How many brackets are open, as two are in `[[:digit:]]`, and where the outermost opened.
+    let (mut brackets, mut opened_at) = (0_usize, 0);
     while let Some(character) = characters.next() {
         match character {
             _ if Some(character) == escape => match characters.next() {
-                Some('"') if !is_in_brackets => {
-                    regex += quotes.next().ok_or_else(too_many_quotes)?
-                }
+                Some('"') if brackets == 0 => regex += quotes.next().ok_or_else(too_many_quotes)?,
                 Some(escaped) => regex.extend(['\\', escaped]),
                 None => {}
             },
             '\\' => regex += r"\\",
-            _ if is_in_brackets || character == '[' => {
-                is_in_brackets = character != ']' || regex.ends_with(['[', ':']);
+            '[' => {
+                if brackets == 0 {
+                    opened_at = regex.len();
+                }
+                brackets += 1;
+                regex.push(character);
+            }
+            _ if brackets > 0 => {
+                // A bracket that would close an empty list is a member of it.
+                let is_empty = matches!(&regex[opened_at..], "[" | "[^");
+                brackets -= usize::from(character == ']' && !is_empty);
                 regex.push(character);
             }
             '%' => regex += ".*",

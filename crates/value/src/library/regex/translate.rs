@@ -16,6 +16,8 @@ use crate::{SqlError, SqlState};
 const MAX_PATTERN_BYTES: usize = 32 << 10;
 const EFFORT_FOR_A_BYTE: usize = 128;
 const MAX_REPEATS: u32 = 255;
+const WORD_START: &str = r"(?-u:\b{start})";
+const WORD_END: &str = r"(?-u:\b{end})";
 const CLASSES: [&str; 14] = [
     "alnum", "alpha", "ascii", "blank", "cntrl", "digit", "graph", "lower", "print", "punct",
     "space", "upper", "word", "xdigit",
@@ -144,6 +146,16 @@ enum Escape {
     Character(char),
     Class(&'static str),
     Constraint(&'static str),
+    BackReference(u32),
+}
+
+/// Passes over the white space and the comments of an expanded pattern.
+fn skip_blanks(rest: &mut Peekable<Chars<'_>>, flags: Flags) {
+    while flags.ignores_blanks
+        && let Some(blank) = rest.next_if(|it| is_space(*it) || *it == '#')
+    {
+        while blank == '#' && rest.next_if(|it| *it != '\n').is_some() {}
+    }
 }
 
 impl Translator<'_> {
@@ -165,6 +177,9 @@ impl Translator<'_> {
         let (mut passed, outer_rivals) = (self.groups, self.rivals.len());
         loop {
             self.skip_blanks();
+            if self.takes_bound() {
+                return Err(invalid("quantifier operand invalid"));
+            }
             match self.rest.next_if(|it| *it != ')') {
                 None => break,
                 Some('|') => {
@@ -184,19 +199,31 @@ impl Translator<'_> {
     }
 
     fn skip_blanks(&mut self) {
-        while self.flags.ignores_blanks
-            && let Some(blank) = self.rest.next_if(|it| is_space(*it) || *it == '#')
-        {
-            while blank == '#' && self.rest.next_if(|it| *it != '\n').is_some() {}
+        skip_blanks(&mut self.rest, self.flags);
+    }
+
+    fn takes_all(&mut self, wanted: &str) -> bool {
+        let mut rest = self.rest.clone();
+        let is_there = wanted.chars().all(|it| rest.next() == Some(it));
+        if is_there {
+            self.rest = rest;
         }
+        is_there
+    }
+
+    /// Takes the brace that opens a bound, if one comes next. Any other brace is a literal.
+    fn takes_bound(&mut self) -> bool {
+        let mut rest = self.rest.clone();
+        if rest.next() != Some('{') {
+            return false;
+        }
+        skip_blanks(&mut rest, self.flags);
+        rest.peek().is_some_and(char::is_ascii_digit) && self.takes('{')
     }
 
     fn atom(&mut self, first: char, depth: usize) -> Answer<Piece> {
-        let is_bound = first == '{' && self.rest.peek().is_some_and(char::is_ascii_digit);
         match first {
-            _ if is_bound || matches!(first, '*' | '+' | '?') => {
-                return Err(invalid("quantifier operand invalid"));
-            }
+            '*' | '+' | '?' => return Err(invalid("quantifier operand invalid")),
             '(' => return self.group(depth),
             '^' | '$' => {
                 let mode = if self.flags.anchors_at_newline {
@@ -212,33 +239,39 @@ impl Translator<'_> {
             } else {
                 "(?s:.)"
             }),
+            '[' if self.takes_all("[:<:]]") => return Ok(self.constraint(WORD_START)),
+            '[' if self.takes_all("[:>:]]") => return Ok(self.constraint(WORD_END)),
             '[' => self.brackets()?,
-            '\\' if self.rest.peek().is_some_and(|it| matches!(it, '1'..='9')) => {
-                let to = self.number(10, 1);
-                let has_ended = |it: &u32| *it <= self.groups && !self.open_groups.contains(it);
-                let to = to.filter(|it| has_ended(it) && !self.is_in_lookaround);
-                // It can never match, and PostgreSQL may then miss a match of the other branch.
-                if to.is_some_and(|it| self.rivals.contains(&it)) {
-                    let feature = "a back reference to a group in another alternative";
-                    return Err(SqlError::unsupported(feature));
-                }
-                let to = to.ok_or_else(|| invalid("invalid backreference number"))?;
-                let ignores_case = self.flags.ignores_case;
-                let groups = [Group::Demand(to), Group::BackReference { to, ignores_case }];
-                self.output.groups.extend(groups);
-                self.emit(r"()((?-u:\xff))");
-            }
             '\\' => match self.escape()? {
                 Escape::Character(character) => self.literal(character),
                 Escape::Class(class) => self.emit(&format!("[{class}]")),
-                Escape::Constraint(constraint) => {
-                    self.emit(constraint);
-                    return Ok(Piece::Constraint);
-                }
+                Escape::Constraint(constraint) => return Ok(self.constraint(constraint)),
+                Escape::BackReference(to) => self.back_reference(to)?,
             },
             _ => self.literal(first),
         }
         Ok(Piece::Atom)
+    }
+
+    fn constraint(&mut self, constraint: &str) -> Piece {
+        self.emit(constraint);
+        Piece::Constraint
+    }
+
+    fn back_reference(&mut self, to: u32) -> Answer<()> {
+        if to > self.groups || self.open_groups.contains(&to) || self.is_in_lookaround {
+            return Err(invalid("invalid backreference number"));
+        }
+        // It can never match, and PostgreSQL may then miss a match of the other branch.
+        if self.rivals.contains(&to) {
+            let feature = "a back reference to a group in another alternative";
+            return Err(SqlError::unsupported(feature));
+        }
+        let ignores_case = self.flags.ignores_case;
+        let groups = [Group::Demand(to), Group::BackReference { to, ignores_case }];
+        self.output.groups.extend(groups);
+        self.emit(r"()((?-u:\xff))");
+        Ok(())
     }
 
     fn group(&mut self, depth: usize) -> Answer<Piece> {
@@ -294,24 +327,13 @@ impl Translator<'_> {
     }
 
     fn quantifier(&mut self) -> Answer<()> {
-        let is_bound = self
-            .rest
-            .clone()
-            .nth(1)
-            .is_some_and(|it| it.is_ascii_digit());
-        match self
-            .rest
-            .next_if(|it| matches!(it, '*' | '+' | '?') || (*it == '{' && is_bound))
-        {
+        let bound = self.takes_bound().then_some('{');
+        match bound.or_else(|| self.rest.next_if(|it| matches!(it, '*' | '+' | '?'))) {
             None => return Ok(()),
             Some('{') => {
-                let least = self.number(10, 4).unwrap_or(0);
+                let least = self.count().unwrap_or(0);
                 let is_exact = !self.takes(',');
-                let most = if is_exact {
-                    Some(least)
-                } else {
-                    self.number(10, 4)
-                };
+                let most = if is_exact { Some(least) } else { self.count() };
                 if self.rest.peek().is_none() {
                     return Err(invalid("braces {} not balanced"));
                 }
@@ -332,6 +354,32 @@ impl Translator<'_> {
         Ok(())
     }
 
+    /// A number in a bound, with any blanks around its digits.
+    fn count(&mut self) -> Option<u32> {
+        let digits = std::iter::from_fn(|| {
+            self.skip_blanks();
+            self.rest.next_if(char::is_ascii_digit)
+        });
+        let add = |count: Option<u32>, digit: char| {
+            Some((count.unwrap_or(0) * 10 + digit.to_digit(10)?).min(MAX_REPEATS + 1))
+        };
+        digits.fold(None, add)
+    }
+
+    /// One digit is a back reference, and so are several that number a group. Others are octal.
+    fn numbered_escape(&mut self) -> Option<Escape> {
+        let (start, may_refer) = (self.rest.clone(), self.rest.peek() != Some(&'0'));
+        if let Some(to) = self.number(10, 8).filter(|_| may_refer)
+            && (to < 10 || to <= self.groups)
+        {
+            return Some(Escape::BackReference(to));
+        }
+        self.rest = start;
+        // The code must fit in a byte.
+        let most_digits = if self.rest.peek() < Some(&'4') { 3 } else { 2 };
+        char::from_u32(self.number(8, most_digits)?).map(Escape::Character)
+    }
+
     fn number(&mut self, radix: u32, most_digits: usize) -> Option<u32> {
         let digits = std::iter::from_fn(|| self.rest.next_if(|it| it.is_digit(radix)));
         u32::from_str_radix(&digits.take(most_digits).collect::<String>(), radix).ok()
@@ -344,6 +392,9 @@ impl Translator<'_> {
                 .map(Escape::Character)
                 .ok_or_else(bad)
         };
+        if self.rest.peek().is_some_and(char::is_ascii_digit) {
+            return self.numbered_escape().ok_or_else(bad);
+        }
         let letter = self.rest.next().ok_or_else(bad)?;
         Ok(match letter {
             'd' => Escape::Class("[:digit:]"),
@@ -354,13 +405,12 @@ impl Translator<'_> {
             'W' => Escape::Class("[:^word:]"),
             'A' => Escape::Constraint(r"\A"),
             'Z' => Escape::Constraint(r"\z"),
-            'm' => Escape::Constraint(r"(?-u:\b{start})"),
-            'M' => Escape::Constraint(r"(?-u:\b{end})"),
+            'm' => Escape::Constraint(WORD_START),
+            'M' => Escape::Constraint(WORD_END),
             'y' => Escape::Constraint(r"(?-u:\b)"),
             'Y' => Escape::Constraint(r"(?-u:\B)"),
             'x' | 'U' => coded(self.number(16, 8))?,
             'u' => coded(self.number(16, 4))?,
-            '0' => coded(self.number(8, 2).or(Some(0)))?,
             'c' => coded(self.rest.next().map(|it| u32::from(it) & 0x1f))?,
             _ if letter.is_ascii_alphanumeric() => {
                 let mut controls = "abBefnrtv"
@@ -438,7 +488,9 @@ impl Translator<'_> {
             '\\' => match self.escape()? {
                 Escape::Character(character) => return Ok(Some(character)),
                 Escape::Class(class) => self.emit(class),
-                Escape::Constraint(_) => return Err(invalid("invalid escape \\ sequence")),
+                Escape::Constraint(_) | Escape::BackReference(_) => {
+                    return Err(invalid("invalid escape \\ sequence"));
+                }
             },
             character => return Ok(Some(character)),
         }

@@ -40,7 +40,7 @@ row, the batch's calls are answered together, and the row is replayed with the a
 
 ## Locks in order
 
-Writes go to all their shards at once. `ORDER BY id FOR UPDATE` cannot: it is how applications avoid
+Writes go to all their shards at once, but for [a few rows at READ COMMITTED](bugs/bx-deadlock-within-one-statement.md). `ORDER BY id FOR UPDATE` cannot: it is how applications avoid
 deadlocks. It takes a round trip for each change of shard. Locking everything at once and falling back
 would need a way to give locks back.
 

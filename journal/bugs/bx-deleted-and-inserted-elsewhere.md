@@ -15,4 +15,4 @@ Without that last rule, workers that each took all the jobs of a queue began aga
 
 **Cost.** At READ COMMITTED, a locking clause that finds a row missing takes two more round trips.
 If one has been deleted, it takes a few more for every eight such rows. Beside writers that keep both deleting and inserting its rows, it may [run many times](bx-short-after-eight-races.md).
-Two workers that each took all the jobs of a busy queue, with no `LIMIT`, got 160 turns in place of 400, and still kept up. `LIMIT` and `SKIP LOCKED` cost nothing more.
+Two workers that each took all the jobs of a busy queue, with no `LIMIT`, got 160 turns in place of 400, and still kept up. `SKIP LOCKED` costs nothing more, and nor does a `LIMIT` [that is reached](bx-limit-that-is-not-reached.md).

@@ -18,7 +18,7 @@ Reads that only choose the rows, as in `WHERE id IN (SELECT ...)`, do not count 
 A statement that [cannot begin again](bx-too-late-to-begin-again.md) gets `40001`.
 
 The snapshot also chooses which rows are locked, so a plain `FOR SHARE` showed a debit and left out the account that the same transfer had opened, or had made match.
-A locking clause with no `LIMIT` and no `SKIP LOCKED` now also begins again, if a commit that gave one of its rows other values, or [deleted it](bx-deleted-and-inserted-elsewhere.md), changed anything else where it had searched.
+A locking clause that reaches no `LIMIT` and has no `SKIP LOCKED` now also begins again, if a commit that gave one of its rows other values, or [deleted it](bx-deleted-and-inserted-elsewhere.md), changed anything else where it had searched.
 That is only a suspicion, so after eight runs [the gap must be found](bx-short-after-eight-races.md). A cursor, and a statement that may be too large to take back, keep to the rows of their snapshot, as in PostgreSQL.
 So does every `UPDATE` and `DELETE` ([B9](b9-later-rows.md)): the snapshot chooses the rows, and the newest version of each is judged. What that can still show is a [known issue](bx-rows-left-out-of-a-locking-read.md).
 

@@ -17,6 +17,7 @@ Nor, in 70 s, did one that locked a queue of 5,000 jobs beside its workers. So i
 
 **Test.** `torn_reads::a_locking_audit_outlasts_many_races_with_new_rows_and_never_starves`, and the next three.
 
-**Cost.** At READ COMMITTED, a lock on one key that has no row takes two more round trips. Beside writers that keep giving its rows new keys, a locking clause with no `LIMIT` may run 65 times, or
+**Cost.** At READ COMMITTED, a lock on one key that has no row takes two more round trips. Beside writers that keep giving its rows new keys, a locking clause that reaches no `LIMIT` may run 65 times, or
 until its later runs have locked 20,000 rows, and holds up those writers meanwhile. Beside six that never paused, an audit took up to 1.6 s, where a short one had taken 0.5 s.
+One that locked 5,000 jobs in order, beside four workers that kept adding more, took 45 s on a very busy machine, where a single run had taken up to 2.6 s.
 A condition that an index entry or a join decides is not tried on the new row, so such a row counts as a gap.

@@ -98,10 +98,13 @@ pub struct Read {
 pub enum Purpose {
     /// It uses them as they are.
     Read,
-    /// It changes them, or locks some of them, and judges each as it then is.
+    /// It changes them, or locks those that are free, and judges each as it then is.
     Judge,
     /// The same, for a locking clause that is meant to give all the rows that match.
     LockAll,
+    /// The same, for one that may stop early, as under a LIMIT. If it runs out of rows first, it was
+    /// meant to give them all.
+    LockSome,
 }
 
 /// Runs a selection over the rows of a table whose keys the input gives, in that order.
@@ -300,6 +303,8 @@ pub struct Lock {
     pub uses_only_its_targets: bool,
     /// Whether the statement has said in what order to lock.
     pub is_ordered: bool,
+    /// Whether any of its rows are found for [`Purpose::LockSome`].
+    pub may_stop_early: bool,
 }
 
 pub struct LockTarget {

@@ -46,6 +46,10 @@ pub struct MixedRead {
     searcher: Reader,
     /// Where a locking clause has looked for its rows.
     searched: Rc<SharedCell<Notes>>,
+    /// Notes what it reads in `sampled`.
+    sampler: Reader,
+    /// The same, for a clause that may stop early, until it runs out of rows.
+    sampled: Rc<SharedCell<Notes>>,
     state: SharedCell<State>,
 }
 
@@ -122,11 +126,14 @@ impl MixedRead {
             (reader, notes)
         };
         let ((reader, unchecked), (searcher, searched)) = (noting(), noting());
+        let (sampler, sampled) = noting();
         Self {
             reader,
             unchecked,
             searcher,
             searched,
+            sampler,
+            sampled,
             state: SharedCell::default(),
         }
     }
@@ -140,6 +147,7 @@ impl MixedRead {
             &state.missing,
             &self.unchecked.borrow(),
             &self.searched.borrow(),
+            &self.sampled.borrow(),
         ];
         notes.into_iter().map(Notes::size_bytes).sum::<usize>()
             + state.undated_bytes
@@ -166,7 +174,17 @@ impl MixedRead {
         &self.searcher
     }
 
-    /// For each scan that is made with that.
+    /// For one that stops once enough of its rows have been locked.
+    pub fn sampler(&self) -> &Reader {
+        &self.sampler
+    }
+
+    /// For such a search that has not found enough, and so has locked all that it found.
+    pub fn note_run_out(&self) {
+        self.searched.borrow_mut().absorb(self.sampled.take());
+    }
+
+    /// For each scan that is made with either.
     pub fn note_search(&self) {
         self.state.borrow_mut().spans_searched += 1;
     }

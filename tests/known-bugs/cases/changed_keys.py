@@ -67,3 +67,46 @@ def a_locking_query_that_always_loses_to_new_rows_leaves_none_out(db):
         writer(f"{READ_COMMITTED}; DELETE FROM t WHERE id = {last}; INSERT INTO t VALUES ({last + 1}, 100); COMMIT")
         last += 1
     expect(audit.result() == [(200,)], f"the sum was {audit.result()}")
+
+
+def beside_a_reopening(db, statement):
+    """What `statement` gives, when it waits for a commit that closes the first account and opens one before it."""
+    holder, waiter = db.session(0), db.session(1)
+    holder("CREATE TABLE t (id int PRIMARY KEY, n int)", "INSERT INTO t VALUES (1, 100), (2, 100), (3, 0)")
+    holder(READ_COMMITTED, "DELETE FROM t WHERE id = 1", "INSERT INTO t VALUES (0, 100)")
+    waiter(READ_COMMITTED, "SELECT 1")
+    answer = waiting(waiter, statement)
+    holder("COMMIT")
+    expect(sum(n for (n,) in answer.result()) == 200, f"it gave {answer.result()}")
+
+
+@case("wrong", control=False)
+def a_locking_update_at_read_committed_leaves_out_no_account_that_a_transfer_opened(db):
+    """It keeps to the rows of its snapshot, as in PostgreSQL. journal/bugs/bx-rows-left-out-of-a-locking-read.md."""
+    beside_a_reopening(db, "UPDATE t SET n = n RETURNING n")
+
+
+@case("wrong", control=False)
+def a_locking_delete_at_read_committed_leaves_out_no_account_that_a_transfer_opened(db):
+    """So does this."""
+    beside_a_reopening(db, "DELETE FROM t RETURNING n")
+
+
+@case("wrong", control=False)
+def a_locking_query_that_reaches_its_limit_leaves_out_no_account_that_a_transfer_opened(db):
+    """And this, which gives accounts 2 and 3. They were never the first two."""
+    beside_a_reopening(db, "SELECT n FROM t ORDER BY id LIMIT 2 FOR UPDATE")
+
+
+@case("wrong", control=False)
+def a_locking_query_that_skips_locked_rows_leaves_out_no_account_that_a_transfer_opened(db):
+    """And this, though nothing is locked by the time that it gets to its rows."""
+    holder, waiter = db.session(0), db.session(1)
+    holder("CREATE TABLE t (id int PRIMARY KEY, n int)", "INSERT INTO t VALUES (1, 100), (2, 100)")
+    holder(READ_COMMITTED, "SELECT pg_advisory_xact_lock(1)")
+    holder("UPDATE t SET n = 90 WHERE id = 1", "INSERT INTO t VALUES (3, 10)")
+    waiter(READ_COMMITTED, "SELECT 1")
+    held_up = "(SELECT pg_advisory_xact_lock(1)) IS NOT NULL"
+    answer = waiting(waiter, f"SELECT n FROM t WHERE {held_up} FOR UPDATE SKIP LOCKED")
+    holder("COMMIT")
+    expect(sum(n for (n,) in answer.result()) == 200, f"it gave {answer.result()}")

@@ -17,11 +17,12 @@ impl Planner {
     /// The conditions of a demand sink below the lock, so that no row is locked only to be dropped.
     pub(super) fn lock(&mut self, lock: &tree::Lock, mut demand: Demand) -> Built {
         for (target, columns) in &lock.targets {
-            let wants_all = matches!(demand.need, Need::All) && target.wait != LockWait::SkipLocked;
-            self.purposes.entry(columns[0]).or_insert(match wants_all {
-                true => Purpose::LockAll,
-                false => Purpose::Judge,
-            });
+            let purpose = match (target.wait, &demand.need) {
+                (LockWait::SkipLocked, _) => Purpose::Judge,
+                (_, Need::All) => Purpose::LockAll,
+                _ => Purpose::LockSome,
+            };
+            self.purposes.entry(columns[0]).or_insert(purpose);
             if self.annex.locked.iter().all(|it| it.id != target.table.id) {
                 self.annex.locked.push(target.table.clone());
             }
@@ -110,6 +111,8 @@ impl Planner {
             recheck_keys: rekeyed.map(|it| place(&it, &layout)),
             uses_only_its_targets: used.is_subset(&locked_columns(lock)),
             is_ordered: lock.is_ordered,
+            may_stop_early: (lock.targets.iter())
+                .any(|(_, columns)| self.purposes[&columns[0]] == Purpose::LockSome),
         };
         self.built(operator, layout, input.estimate.costing(KEY_COST))
     }

@@ -78,10 +78,14 @@ fn a_row_that_was_deleted_and_inserted_again_is_another_row() {
             "UPDATE 1",
         ),
         (
-            "SELECT id FROM t WHERE id < 5 ORDER BY id LIMIT 9 FOR UPDATE",
-            "2",
+            "SELECT id FROM t WHERE id < 7 ORDER BY id LIMIT 2 FOR UPDATE",
+            "2 6",
         ),
-        // This one is meant to give all the rows, so it begins again. PostgreSQL leaves out the 4.
+        // These are meant to give all the rows, so they begin again. PostgreSQL leaves out the 4.
+        (
+            "SELECT id FROM t WHERE id < 5 ORDER BY id LIMIT 9 FOR UPDATE",
+            "2 4",
+        ),
         (
             "SELECT id FROM t WHERE id < 5 ORDER BY id FOR UPDATE",
             "2 4",

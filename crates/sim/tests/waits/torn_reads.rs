@@ -279,6 +279,52 @@ fn nor_one_that_was_opened_in_place_of_one_that_it_finds_closed() {
     }
 }
 
+/// Some ORMs put a LIMIT on every query for one row.
+#[test]
+fn nor_does_one_whose_limit_is_not_reached() {
+    let sum = |chosen| format!("SELECT sum(n) FROM (SELECT n FROM t WHERE {chosen}) t");
+    let reopen = |row| format!("DELETE FROM t WHERE id = 1; INSERT INTO t VALUES ({row})");
+    let (elsewhere, in_place) = (reopen("3, 100, 0, 'c'"), reopen("1, 100, 0, 'a'"));
+    let opening = "UPDATE t SET n = 90 WHERE id = 1; INSERT INTO t VALUES (3, 10, 0)".to_owned();
+    let exists = "SELECT EXISTS (SELECT FROM t WHERE id = 1 FOR UPDATE)".to_owned();
+    for (audit, change, answer) in [
+        (sum("true LIMIT 9 FOR SHARE"), &elsewhere, "200"),
+        (sum("true LIMIT 9 FOR KEY SHARE"), &elsewhere, "200"),
+        (sum("true ORDER BY n LIMIT 9 FOR SHARE"), &opening, "200"),
+        (sum("true ORDER BY id LIMIT 2 FOR SHARE"), &elsewhere, "200"),
+        (sum("id IN (1, 2, 3) LIMIT 9 FOR UPDATE"), &opening, "200"),
+        (sum("name < 'd' LIMIT 21 FOR UPDATE"), &elsewhere, "200"),
+        (sum("id = 1 LIMIT 1 FOR UPDATE"), &in_place, "100"),
+        (sum("name = 'a' LIMIT 1 FOR UPDATE"), &in_place, "100"),
+        (exists, &in_place, "t"),
+    ] {
+        tell(SCHEMA, async |pair| {
+            pair.first(HOLD).await;
+            pair.second("BEGIN; SELECT 1").await;
+            let change = format!("{change}; COMMIT");
+            assert_eq!(pair.waiting(&audit, &change).await, answer, "{audit}");
+        });
+    }
+}
+
+/// It would otherwise lose its turn whenever a rival replaced a job with its successor.
+#[test]
+fn a_worker_that_has_got_its_job_does_not_begin_again() {
+    let job = "SELECT id FROM t ORDER BY id LIMIT 1 FOR UPDATE";
+    for claim in [
+        format!("SELECT id, nextval('s') FROM ({job}) t"),
+        format!("DELETE FROM t WHERE id IN ({job}) RETURNING id, nextval('s')"),
+    ] {
+        tell(SCHEMA, async |pair| {
+            pair.first("CREATE SEQUENCE s").await;
+            pair.first(HOLD).await;
+            pair.second("BEGIN; SELECT 1").await;
+            let done = "DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (3, 100); COMMIT";
+            assert_eq!(pair.waiting(&claim, done).await, "2 1", "{claim}");
+        });
+    }
+}
+
 /// To begin again would give up its place in the queue, and draw a second number.
 #[test]
 fn it_does_not_begin_again_for_changes_to_its_own_rows() {

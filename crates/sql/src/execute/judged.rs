@@ -12,7 +12,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use base::Key;
-use plan::{Plan, Purpose, Root};
+use plan::{Operator, Plan, Purpose, Root};
 use schema::Table;
 use txn::{Aim, Change, IfHeld, Lock, MixedRead, Mode, Reader, Transaction, TxnError, Written};
 use value::{Action, Selection, SqlError};
@@ -186,7 +186,7 @@ impl Context<'_> {
 
     /// What the scan of one span is to read with.
     pub(super) fn scanner(&self, purpose: Purpose) -> &Reader {
-        if let (Some(mixed), Purpose::LockAll) = (&self.run.mixed, purpose) {
+        if let (Some(mixed), Purpose::LockAll | Purpose::LockSome) = (&self.run.mixed, purpose) {
             mixed.note_search();
         }
         self.reader(purpose)
@@ -198,7 +198,20 @@ impl Context<'_> {
         match (&self.run.mixed, purpose) {
             (Some(mixed), Purpose::Read) if may_tear() => mixed.reader(),
             (Some(mixed), Purpose::LockAll) if self.attempt().is_some() => mixed.searcher(),
+            (Some(mixed), Purpose::LockSome) if self.attempt().is_some() => mixed.sampler(),
             _ => &self.run.reader,
+        }
+    }
+
+    /// For an operator that has been asked for more rows than it has.
+    pub(super) fn note_run_out(&self, operator: &Operator) {
+        let might_have_stopped = match operator {
+            Operator::Lock(lock) => lock.may_stop_early,
+            Operator::Read(read) => read.lock.is_some() && read.purpose == Purpose::LockSome,
+            _ => false,
+        };
+        if let Some(mixed) = self.run.mixed.as_ref().filter(|_| might_have_stopped) {
+            mixed.note_run_out();
         }
     }
 
@@ -212,7 +225,9 @@ impl Context<'_> {
     ) {
         match (&self.run.mixed, purpose) {
             (Some(mixed), Purpose::Read) => mixed.note_use(table.id, selection),
-            (Some(mixed), Purpose::LockAll) => mixed.note_wish(table.id, selection, parameters),
+            (Some(mixed), Purpose::LockAll | Purpose::LockSome) => {
+                mixed.note_wish(table.id, selection, parameters)
+            }
             _ => {}
         }
     }
@@ -414,7 +429,7 @@ fn may_come_of_a_tear(failure: &Failure) -> bool {
 }
 
 /// `None` if the statement makes nothing of the row that `change` finds.
-fn lock_of(change: &Change) -> Option<Lock> {
+pub(super) fn lock_of(change: &Change) -> Option<Lock> {
     let (aim, if_held) = (Aim::NewestRow, IfHeld::Wait);
     let mode = match change {
         Change::Mutate(it, _) if it.is_reservable() => return None,

@@ -21,7 +21,7 @@ use std::rc::Rc;
 
 use plan::{Batch, Effects, IfMoved, Method, Write};
 use schema::Table;
-use txn::{OwnWrites, TxnError, Written};
+use txn::{Change, Isolation, Mode, OwnWrites, TxnError, Written};
 use value::row;
 
 pub use aftermath::Aftermath;
@@ -31,9 +31,12 @@ pub use late::LateRows;
 pub use load::Loader;
 
 use self::pace::Pace;
-use super::judged::Order;
+use super::judged::{Order, lock_of};
 use super::{Context, Parameters, Row, Stream};
 use crate::{CommandTag, Failure, RowSink};
+
+/// More rows than this are changed at all their shards at once, since each could take a round trip.
+const MAX_CHANGES_IN_TURN: usize = 8;
 
 impl Context<'_> {
     /// Runs one of a statement's writes. What it leaves is seen to when the statement finishes.
@@ -106,7 +109,7 @@ impl Context<'_> {
         let watched = self.caller.watches.borrow().keys_among(&changes);
         let judging = self.judging(&changes);
         let noted = self.keys_to_note(table, &changes);
-        let written = self.txn().await.write(changes).await;
+        let written = self.make(changes).await;
         let written = match written.map_err(|error| self.failure_in(table, error)) {
             Ok(written) => written,
             Err(failure) => {
@@ -120,6 +123,30 @@ impl Context<'_> {
             Box::pin(self.note_judged(judging, Order::AtOnce, &written)).await?;
         }
         Ok(written)
+    }
+
+    /// At READ COMMITTED a few rows are locked in turn: those of an UPDATE or a DELETE by key, and others
+    /// as they were given. Applications that make both legs of a transfer in one statement count on that.
+    async fn make(&self, changes: plan::Changes) -> Result<Vec<Written>, TxnError> {
+        let mut txn = self.txn().await;
+        let locks = |it: &Change| lock_of(it).is_some_and(|lock| lock.mode > Mode::KeyShare);
+        let is_in_turn = (2..=MAX_CHANGES_IN_TURN).contains(&changes.len())
+            && txn.isolation() == Isolation::ReadCommitted
+            && !txn.is_speculative()
+            && changes.iter().all(|(_, change)| locks(change));
+        if !is_in_turn {
+            return txn.write(changes).await;
+        }
+        let mut turns = Vec::from_iter(changes.into_iter().enumerate());
+        if matches!(turns[0], (_, (_, Change::Mutate(..)))) {
+            turns.sort_by(|(_, (one, _)), (_, (other, _))| one.cmp(other));
+        }
+        let (places, changes): (Vec<_>, _) = turns.into_iter().unzip();
+        let reader = txn.reader();
+        let written = Box::pin(txn.write_in_order(&reader, changes)).await?;
+        let mut written = Vec::from_iter(places.into_iter().zip(written));
+        written.sort_by_key(|(place, _)| *place);
+        Ok(written.into_iter().map(|(_, it)| it).collect())
     }
 
     /// Fails if a row that the statement may still want has moved to another key.

@@ -61,7 +61,7 @@ async fn meet_init(
     if caller.purpose != Purpose::Bootstrap || applicant.as_oracle.is_none() {
         return Ok(None);
     }
-    applicant.apply(&mut stream).await.map(Some)
+    applicant.apply_to_init(&mut stream).await.map(Some)
 }
 
 /// Asks each oracle in turn, and then more patiently those that were slow. Fails with what each has said.

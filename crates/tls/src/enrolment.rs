@@ -76,6 +76,10 @@ struct Grant {
 /// A grant, or the reason for refusing one.
 type Verdict = Result<Grant, String>;
 
+/// A founding oracle's word that its grant is on its disk.
+#[derive(Serialize, Deserialize)]
+struct Kept;
+
 impl Applicant {
     /// Spells `hosts` as a certificate does. A loopback address brings `localhost` with it.
     pub fn hosts_of<'a>(hosts: impl IntoIterator<Item = &'a str>) -> Vec<String> {
@@ -133,6 +137,17 @@ impl Applicant {
         let verdict: Verdict = receive(stream).await?;
         let grant = verdict.map_err(|why| io::Error::new(ErrorKind::PermissionDenied, why))?;
         self.keep(&grant).map_err(io::Error::other)
+    }
+
+    /// The same, to `ledgerline init`, which comes back until it hears that its grant has been kept.
+    pub async fn apply_to_init(
+        &self,
+        stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    ) -> io::Result<()> {
+        self.apply(stream).await?;
+        // If this is lost, the certificate itself will show it.
+        drop(send(stream, &Kept).await);
+        Ok(())
     }
 
     /// Issues its certificate here and now, from the authority in the folder `source`.
@@ -244,6 +259,8 @@ pub async fn bootstrap(
     if let Some(operator) = operator {
         let grant = grant(operator.path(), &application, NODE_LIFETIME);
         send(stream, &Verdict::Ok(grant.map_err(io::Error::other)?)).await?;
+        let unconfirmed = |_| io::Error::other("it has not kept its certificate, and logs why");
+        receive::<Kept>(stream).await.map_err(unconfirmed)?;
     }
     Ok(application.as_oracle.unwrap_or_default())
 }

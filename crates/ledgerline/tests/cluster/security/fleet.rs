@@ -29,20 +29,28 @@ impl Fleet {
     /// As the README does it, with `flags` for every node. `data-4` is left for later.
     pub async fn found(flags: &str) -> Self {
         let mut fleet = Self::plan().await;
-        let log = File::create(fleet.plan.dir().join("logs/init.log")).unwrap();
-        let mut init = fleet.command("init --data-nodes 3 --wait 120");
-        let init = init.stdout(log).spawn().unwrap();
-        fleet.running.insert("init".into(), init);
+        fleet.begin_init();
         let token = fleet.operator().path().join("token");
         eventually("there is a token", || token.exists().then_some(())).await;
         for name in fleet.founders() {
             fleet.start(&name, &format!("--token-file {} {flags}", token.display()));
         }
-        let init = fleet.running.get_mut("init").unwrap();
-        assert!(init.wait().unwrap().success());
+        fleet.await_init();
         fleet.serving("coordinator-1").await;
         fleet.serving("coordinator-2").await;
         fleet
+    }
+
+    pub fn begin_init(&mut self) {
+        let log = File::create(self.plan.dir().join("logs/init.log")).unwrap();
+        let mut init = self.command("init --data-nodes 3 --wait 120");
+        let init = init.stdout(log).spawn().unwrap();
+        self.running.insert("init".into(), init);
+    }
+
+    pub fn await_init(&mut self) {
+        let init = self.running.get_mut("init").unwrap();
+        assert!(init.wait().unwrap().success());
     }
 
     pub fn founders(&self) -> Vec<String> {

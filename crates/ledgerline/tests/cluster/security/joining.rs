@@ -130,6 +130,26 @@ async fn nor_does_it_from_an_old_backup_while_the_other_oracles_are_down() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn init_comes_back_to_an_oracle_that_could_not_keep_its_grant() {
+    let mut fleet = Fleet::plan().await;
+    printed(fleet.run("init --secrets-only"));
+    let token = fleet.token("");
+    for name in fleet.founders() {
+        fleet.start(&name, &token);
+    }
+    fleet
+        .has_logged("oracle-1", "waiting for a certificate", 1)
+        .await;
+    let certs = fleet.node("oracle-1").dir.join("certs");
+    let obstacle = certs.join(files::VERIFIER);
+    fs::create_dir_all(&obstacle).unwrap();
+    fleet.begin_init();
+    fleet.has_logged("oracle-1", files::VERIFIER, 1).await;
+    fs::remove_dir(obstacle).unwrap();
+    fleet.await_init();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_oracle_that_is_removed_deletes_its_copy_of_the_authority() {
     let cluster = TestCluster::start().await;
     let folder = cluster.operator().unwrap().path().to_owned();

@@ -38,6 +38,14 @@ impl Actor {
         }
     }
 
+    /// The same as [`check`](Self::check), for a session of `database`, whichever `catalog` is of.
+    pub fn check_in(self, database: Oid, catalog: &Catalog) -> Result<(), SqlError> {
+        match database == catalog.database() {
+            true => self.check(catalog),
+            false => self.check(&catalog.cluster_only(database)),
+        }
+    }
+
     /// Fails unless a new session could log in and take these roles.
     pub fn check(self, catalog: &Catalog) -> Result<(), SqlError> {
         let role = |oid| {

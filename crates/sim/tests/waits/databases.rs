@@ -45,6 +45,21 @@ fn a_dead_coordinators_sessions_keep_no_database() {
 }
 
 #[test]
+fn an_owner_may_drop_a_database_that_it_has_closed_to_all_and_a_stranger_may_not() {
+    tell(SCHEMA, async |pair| {
+        let closing = "CREATE USER ann; CREATE USER eve; ALTER DATABASE shop OWNER TO ann; \
+            REVOKE CONNECT ON DATABASE shop FROM PUBLIC, ann";
+        let mut admin = pair.cluster.connect(0).await.unwrap();
+        admin.execute(closing).await.unwrap();
+        let mut eve = pair.cluster.log_in(1, "eve", "ledgerline").await.unwrap();
+        assert_eq!(eve.execute(DROP).await.unwrap_err().state(), Some("42501"));
+        let mut ann = pair.cluster.log_in(1, "ann", "ledgerline").await.unwrap();
+        ann.execute(DROP).await.unwrap();
+        assert_eq!(pair.first(DROP).await, "3D000");
+    });
+}
+
+#[test]
 fn force_drops_a_database_that_is_in_use() {
     tell(SCHEMA, async |pair| {
         let mut session = pair.cluster.connect_to(1, "shop").await.unwrap();

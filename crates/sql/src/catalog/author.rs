@@ -29,6 +29,8 @@ const REVOCATION_PATIENCE: Duration = Duration::from_secs(5);
 pub struct Request<'a> {
     pub step: Step<'a>,
     pub actor: Actor,
+    /// The database that the session is connected to. DROP DATABASE changes another's catalog.
+    pub connected_to: Oid,
     pub path: SearchPath,
     pub zone: Zone,
     /// What the literal `'now'` means in it, for good.
@@ -63,6 +65,7 @@ pub struct Settled {
     /// What `before` is, without the transaction's own changes.
     committed: Rc<Catalog>,
     actor: Actor,
+    connected_to: Oid,
     /// The tables whose rewrites will copy rows that the snapshot does not show.
     newer_rows: Vec<Oid>,
 }
@@ -100,7 +103,7 @@ impl<'a> Author<'a> {
             let names = request.names_in(draft.still_over(&committed, self.txn).await?);
             stored::check_exists(&names.catalog)?;
             // It may have waited for a lock since its statement was allowed to begin.
-            request.actor.check(&names.catalog)?;
+            (request.actor).check_in(request.connected_to, &names.catalog)?;
             let other_databases = self.catalogs.others(request.step, &names.catalog).await?;
             let define_from = |first_free| {
                 let circumstances = Circumstances {
@@ -146,6 +149,7 @@ impl<'a> Author<'a> {
                 alteration,
                 committed,
                 actor: request.actor,
+                connected_to: request.connected_to,
                 newer_rows,
             });
         }
@@ -341,7 +345,7 @@ impl<'a> Author<'a> {
             alteration,
             committed,
             actor,
-            newer_rows,
+            ..
         } = settled;
         let (database, after) = (self.database, &alteration.catalog);
         if alteration.changed.is_empty() {
@@ -354,10 +358,10 @@ impl<'a> Author<'a> {
             .map(|id| stored::grave(id, self.txn.catalog_epoch()))
             .collect();
         let mut draft = self.draft.borrow().clone();
-        draft.note_definition(*actor, committed, before, alteration);
+        draft.note_definition(*actor, settled.connected_to, committed, before, alteration);
         let own = draft.own_mut();
         own.note_access_changes(&alteration.access_changes, *actor, before);
-        own.newer_rows.extend(newer_rows.iter().copied());
+        own.newer_rows.extend(settled.newer_rows.iter().copied());
         let is_charged = !alteration.only_removes && !before.rights(actor.current).is_superuser();
         let mut growth_bytes = 0;
         for &oid in &alteration.changed {

@@ -445,6 +445,7 @@ impl Catalogs {
         let request = Request {
             step,
             actor: schema::Actor::default(),
+            connected_to: database,
             path: SearchPath::default(),
             zone: Zone::UTC,
             now: None,

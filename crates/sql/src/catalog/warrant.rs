@@ -20,6 +20,7 @@ use crate::Failure;
 #[derive(Clone)]
 pub struct Warrant {
     actor: Actor,
+    connected_to: Oid,
     /// The session's roles and their groups, as they were committed then. A definition locks the
     /// objects whose owners and privileges it goes by, but not these.
     roles: Rc<[Rc<Role>]>,
@@ -35,7 +36,7 @@ impl Warrant {
         // The first catalog is at hand, and it costs time to make the second.
         check_permits(&self.permits, outcome)
             .or_else(|_| check_permits(&self.permits, &overlay(latest, &self.objects)))?;
-        Actor::new(self.actor.login).check(latest)?;
+        Actor::new(self.actor.login).check_in(self.connected_to, latest)?;
         let is_demoted = |then: &Rc<Role>| {
             (latest.cluster().role(then.oid)).is_none_or(|now| now.has_lost_from(then))
         };
@@ -59,6 +60,7 @@ impl Draft {
     pub(super) fn note_definition(
         &mut self,
         actor: Actor,
+        connected_to: Oid,
         committed: &Catalog,
         seen: &Catalog,
         alteration: &Alteration,
@@ -80,6 +82,7 @@ impl Draft {
         let own = self.own_mut();
         own.warrants.push_back(Warrant {
             actor,
+            connected_to,
             places: (places.into_iter().filter_map(|it| committed.object(it))).collect(),
             roles: (roles.filter_map(|it| committed.cluster().role(it).cloned())).collect(),
             permits: permits.into_iter().collect(),

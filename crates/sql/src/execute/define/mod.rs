@@ -184,6 +184,7 @@ fn request<'a>(step: Step<'a>, caller: &'a Caller) -> Request<'a> {
     Request {
         step,
         actor: caller.variables.actor(),
+        connected_to: caller.database_oid,
         path: caller.variables.search_path().into(),
         zone: caller.variables.style().zone.clone(),
         now: Some(caller.block_time),

@@ -12,6 +12,7 @@ been created gave `42P01`, `status` showed a shard on nodes that it had left, an
 
 Once an oracle had been replaced, two empty ones never refilled, even from a third that had kept up: they wanted two charters, or three equal `--join` lists.
 One charter is now enough if every oracle that it names has answered (`node/src/charter.rs`; `last_map::so_do_they_once_an_oracle_has_been_replaced`).
+If the third has another cluster's folder, the two take up that cluster, whose oracles serve none of this one's nodes. No row is harmed, and the right folder puts it right (the story after that one).
 
 It goes unnoticed if [no node that heard of the later entries still runs](ax-losses-that-no-node-can-see.md).
 

@@ -6,7 +6,7 @@ use base::ShardId;
 use node::{RecoverError, Refusal, SplitOrder, Spread, StartError};
 use rpc::Method;
 
-use crate::cluster::{A_WHILE, Cluster, DATA, ORACLES, integers, tell, tell_catching};
+use crate::cluster::{A_WHILE, Cluster, DATA, ORACLES, everyone, integers, tell, tell_catching};
 use crate::last_copy::{COUNT, add_to_every_row, count, fill, recover, replace};
 use crate::last_of_a_split::lose_every;
 use crate::oracles::{add_spare, admin, remove, through};
@@ -196,6 +196,45 @@ fn so_do_they_once_an_oracle_has_been_replaced() {
         cluster.wipe(&["oracle-2", "oracle-4"]);
         cluster.start(&["oracle-2", "oracle-4"]);
         cluster.healthy().await;
+        assert_eq!(count(cluster).await, [20, 20]);
+    });
+}
+
+#[test]
+fn if_the_third_has_another_clusters_folder_they_serve_none_of_our_nodes_and_harm_no_row() {
+    const EMPTY: [&str; 2] = ["oracle-2", "oracle-4"];
+    tell(async |cluster| {
+        let fill_and_replace_an_oracle = async || {
+            fill(cluster).await;
+            cluster.start(&["oracle-4"]);
+            cluster.healthy().await;
+            let admin = cluster.admin();
+            (admin.remove("oracle-1", Spread::Keep, |_| {}).await).unwrap();
+            cluster.settled().await;
+        };
+        let third = cluster.machine("oracle-3");
+        fill_and_replace_an_oracle().await;
+        let foreign = third.drive().copy();
+        cluster.wipe(&[&everyone()[..], &["oracle-4"]].concat());
+        fill_and_replace_an_oracle().await;
+        let mut connection = cluster.connect().await;
+        cluster.crash(&["oracle-3"]);
+        let own = third.drive().copy();
+
+        let start_the_oracles_with = |folder| {
+            cluster.wipe(&EMPTY);
+            cluster.crash(&["oracle-3"]);
+            third.drive().restore(folder);
+            cluster.start(&[&EMPTY[..], &["oracle-3"]].concat());
+        };
+        start_the_oracles_with(&foreign);
+        cluster.settled().await;
+        let (host, deletion) = (cluster.sim.host(), connection.query("DELETE FROM t"));
+        assert!(!matches!(host.timeout(A_WHILE, deletion).await, Ok(Ok(_))));
+
+        cluster.crash(&["coordinator-1"]);
+        start_the_oracles_with(&own);
+        cluster.sim.sleep(A_WHILE).await;
         assert_eq!(count(cluster).await, [20, 20]);
     });
 }

@@ -10,11 +10,20 @@ third, and waits for as long. The promise is that no lock puts a revocation off 
 **What was tried.** Such a revocation now [evicts the roles that lose the right](fx-grantors-revocation-put-off.md). To let it evict
 everyone would let any role with a grant option fail the owner's migrations at will, which
 `privileges::a_grant_evicts_nobody_and_nor_does_a_revocation_by_a_mere_grantee` forbids. To need no lock, privileges would have to be stored
-apart from definitions, since the holder may have rewritten the definition already. That is a new format of the catalog, and was not built.
+apart from definitions, since the holder may have rewritten the definition already, as even `LOCK` does.
 
-Two lesser ways were weighed. To evict from one object whoever loses a right on another in the same statement lets a grantor evict anyone, by naming a table of
-its own beside it. To log the revocation in a row of its own, and apply that over whatever the holder commits, would have every reader of the catalog merge
-two lists of privileges, cascades included, where a mistake gives a right back.
+The smallest form of that was built, in some fifty lines, and taken out again. A grantor's `REVOKE` locked nothing of its object, and stored what it took
+in a new kind of catalog row. Every catalog subtracted such rows from whichever version of the object it had, and the next `GRANT` folded them in.
+The case above then passed, the bystander committed, the right stayed gone, and it could be granted again. But:
+
+- **It let a right outlive its revocation.** `clerk` passes a privilege on to `friend` in an open transaction. The grantor's `REVOKE ... FROM clerk CASCADE` cannot see that,
+  and no longer waits for it. Both commit, and `friend` goes on reading the table by a grant from a role that has no option. The object's lock is what orders a cascade
+  with the grants that it must reach. Without it each commit of a definition would have to work the cascades out afresh, where a mistake gives a right back.
+- It did nothing for a membership, which needs the same again for roles: an admin's `REVOKE` still waited for another admin's open `GRANT` to that member.
+- The new kind of row is a new stored format.
+
+A wait is a lesser harm than the first of those. One more way was weighed: to evict from one object whoever loses a right on another in the same statement.
+That lets a grantor evict anyone, by naming a table of its own beside it.
 
 **Test.** `./dev known-bugs a_grantors_revocation`.
 

@@ -10,6 +10,10 @@ Status: open
 **What was tried.** [A lone impostor now gets nothing](fx-init-trusted-a-lone-oracle.md). To demand `token --oracle` of founders would close the rest, but the README, and every script
 that follows it, starts all nodes with the one token that `init` makes. To make that one an oracle's token would give the authority to any data node's machine, for a day.
 
+To refuse plain tokens once the authority is a day old would spare only the older backups, and would refuse whoever runs `init --secrets-only` some days before the machines
+are ready. A note of the founding outside the operator's folder is lost with the machine, which is when a backup is used. And no node can be asked: the true oracles are gone,
+and the folder names no others.
+
 **Test.** `./dev known-bugs init_from`.
 
 **For users.** Never run `init` to revive a cluster, and back the operator's folder up again once the cluster is founded.

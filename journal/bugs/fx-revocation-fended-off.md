@@ -15,4 +15,4 @@ the patience that its earlier runs have left (`sql/src/catalog/author.rs`).
 `nor_as_an_owner_by_evicting_it_with_a_revocation_of_its_own`, in the simulator.
 
 **Cost.** In such a deadlock it is the holder that fails, with `40001`, though it is the older. Two promises meet here: that the youngest
-fails, and that no lock puts a revocation off. The second prevails, since otherwise a role could keep its rights.
+fails, and that no lock puts a revocation off. The second prevails, since otherwise a role could keep its rights. That is [a known issue](fx-youngest-revocation-wins.md).

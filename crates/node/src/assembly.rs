@@ -131,6 +131,8 @@ impl Assembly {
         };
         let notary = Notary::serve(host, server, disk.log.clone(), stance, known)?;
         let keeper = Keeper::serve(host, links, server, reporter, config.oracles());
+        let saved = SavedCommits::load(disk.log.clone())?;
+        keeper.recall_progress(saved.all());
         let membership @ Membership { cluster, node: id } = notary.settle(links, reporter).await?;
         claim_store(&*disk.store, membership)?;
         links.set_cluster(cluster);
@@ -155,6 +157,7 @@ impl Assembly {
                 false => OracleCommits::default(),
             };
             self.take_seat(&charter, commits, &replicas, &keeper);
+            (self.host).spawn(saved.follow(self.host.clone(), keeper, replicas.clone()));
             council::follow(notary, replicas).await;
         });
         Ok(node)

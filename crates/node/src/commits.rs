@@ -1,13 +1,15 @@
-//! Keeps on a node's disk what it has been told of how far the shards had got.
+//! Keeps on a node's disk what it knows of how far the shards had got.
 //!
-//! Such a note is all that shows two old or wiped disks for what they are, and whoever gave it may
-//! forget. An earlier version passes over the record, as it does any that is not a shard's.
+//! Such a note is all that shows two old or wiped disks for what they are. An oracle keeps one of every
+//! shard, and a data node those that it was given when it joined, since the oracles may lose theirs.
+//! An earlier version passes over the record, as it does any that is not a shard's.
 
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
 use base::{GroupId, Host, ShardId, Term, codec};
+use placement::Keeper;
 use placement::messages::Commits;
 use replica::Replicas;
 use storage::{DiskError, Durability, Log, LogChange};
@@ -39,7 +41,7 @@ impl SavedCommits {
 
     /// Keeps the later entry of each shard.
     pub async fn raise_to(&self, told: Commits) -> Result<(), DiskError> {
-        let mut commits = self.commits.borrow().clone();
+        let mut commits = self.all();
         for (shard, entry) in told {
             let known = commits.entry(shard).or_insert(entry);
             *known = entry.max(*known);
@@ -53,9 +55,22 @@ impl SavedCommits {
             host.sleep(REVIEW_PAUSE).await;
             let mut waiting = replicas.statuses();
             waiting.retain(|it| it.waiting.is_some());
-            let mut commits = self.commits.borrow().clone();
+            let mut commits = self.all();
             commits.retain(|shard, _| waiting.iter().any(|it| it.group.shard() == Some(*shard)));
             host.or_halt(self.replace(commits).await);
+        }
+    }
+
+    pub fn all(&self) -> Commits {
+        self.commits.borrow().clone()
+    }
+
+    /// Saves what an oracle's `keeper`, whose replica is open, hears from now on.
+    pub async fn follow(self, host: Host, keeper: Keeper, replicas: Replicas) {
+        while let Some(commits) = keeper.next_progress(&replicas).await {
+            if !base::planted!("note-commits-only-in-memory") {
+                host.or_halt(self.replace(commits).await);
+            }
         }
     }
 

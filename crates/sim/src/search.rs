@@ -77,6 +77,8 @@ const STAGED_BUGS: &[&str] = &[
     "name-only-one-keeper",
     "never-rest-the-lane",
     "never-wait-longer-for-an-heir",
+    "note-commits-only-as-leader",
+    "note-commits-only-in-memory",
     "outlive-a-generation",
     "overlook-a-sessions-locks",
     "overtake-the-queue",

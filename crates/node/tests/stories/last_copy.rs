@@ -282,7 +282,7 @@ async fn lose_commits(cluster: &Cluster<'_>) -> DiskImage {
     cluster.crash(&["data-3"]);
     cluster.settled().await;
     add_to_every_row(cluster).await;
-    cluster.sim.sleep(A_WHILE / 20).await;
+    cluster.sim.sleep(A_WHILE / 10).await;
     cluster.crash(&DATA[..2]);
     let mislaid = cluster.machine("data-1").drive().copy();
     cluster.wipe(&DATA[..2]);
@@ -309,6 +309,29 @@ async fn assert_shards_wait(cluster: &Cluster<'_>) {
         let why = shard.group.waiting.unwrap();
         assert!(why.contains("lacks commits"), "{why}");
     }
+}
+
+#[test]
+fn the_oracles_know_of_lost_commits_after_they_have_all_restarted() {
+    tell_catching(&["note-commits-only-in-memory"], async |cluster| {
+        lose_commits(cluster).await;
+        (ORACLES.iter()).for_each(|name| cluster.machine(name).cut_power());
+        cluster.start(&everyone());
+        assert_shards_wait(cluster).await;
+        recover(cluster).await;
+        assert_eq!(count(cluster).await, [20, 20]);
+    });
+}
+
+#[test]
+fn so_does_the_next_leader_of_the_map() {
+    tell_catching(&["note-commits-only-as-leader"], async |cluster| {
+        lose_commits(cluster).await;
+        let leader = cluster.admin().status().await.unwrap().map.leader.unwrap();
+        cluster.crash(&[&leader]);
+        cluster.start(&DATA);
+        assert_shards_wait(cluster).await;
+    });
 }
 
 #[test]

@@ -1,14 +1,15 @@
-//! The nodes that a keeper has lately heard from, and how far their shards have got. None of this is durable.
+//! The nodes that a keeper has lately heard from, and how far their shards have got. The node saves the latter.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use base::{Instant, NodeId, ShardId, Term};
-use replica::Role;
+use base::{GroupId, Instant, NodeId, ShardId, Term};
+use replica::{Replicas, Role};
 
+use super::Keeper;
 use crate::admission::MAX_NODES;
 use crate::client::HEARTBEAT;
-use crate::messages::Commits;
+use crate::messages::{AskView, Commits, PATIENCE};
 use crate::{ClusterMap, MAX_SHARDS, Profile, Report};
 
 /// Each node's part of the pause between heartbeats, so that a keeper hears at most 500 a second.
@@ -43,6 +44,17 @@ impl Mark {
 }
 
 impl Progress {
+    pub fn recall(&mut self, saved: Commits) {
+        for (shard, entry) in saved {
+            self.0.entry(shard).or_insert(Mark { entry, denials: 0 });
+        }
+    }
+
+    pub fn worth_saving(&self, map: &ClusterMap) -> Commits {
+        let marks = self.0.iter().filter(|(id, _)| !map.has_abandoned(**id));
+        marks.map(|(id, mark)| (*id, mark.entry)).collect()
+    }
+
     pub fn note(&mut self, report: &Report) {
         // Only a leader that serves is sure to have applied an entry of the term that it names.
         for replica in report.replicas.iter().filter(|it| it.role == Role::Leader) {
@@ -60,6 +72,36 @@ impl Progress {
     pub fn at(&self, node: NodeId, map: &ClusterMap) -> Commits {
         let held = map.groups().filter(|it| it.is_held_by(node));
         (held.filter_map(|it| Some((it.id, self.0.get(&it.id)?.entry)))).collect()
+    }
+}
+
+impl Keeper {
+    /// Takes in what an earlier boot knew, before any node is heard.
+    pub fn recall_progress(&self, saved: Commits) {
+        self.0.progress.borrow_mut().recall(saved);
+    }
+
+    /// Waits for a round of heartbeats, and says how far the shards are then known to have got. A keeper
+    /// that does not lead is sent none, so it asks the leader what that has heard.
+    pub async fn next_progress(&self, replicas: &Replicas) -> Option<Commits> {
+        let (state, map) = (&self.0, self.0.map().ok()?);
+        let period = SPACING_PER_NODE * map.members().count() as u32;
+        state.host.sleep(period.max(HEARTBEAT)).await;
+        let follows = state.leader().is_err() && !base::planted!("note-commits-only-as-leader");
+        let leader = replicas.leader(GroupId::MAP).filter(|_| follows);
+        if let Some(leader) = leader.and_then(|id| map.find_node(id))
+            && let Ok(view) = state
+                .links
+                .to(&leader.address)
+                .call(&AskView, PATIENCE)
+                .await
+        {
+            let reports = view.reports.iter().map(|(_, it)| it);
+            for report in reports.filter(|it| it.cluster == Some(map.cluster())) {
+                state.progress.borrow_mut().note(report);
+            }
+        }
+        Some(state.progress.borrow().worth_saving(&map))
     }
 }
 

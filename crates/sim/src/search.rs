@@ -135,6 +135,7 @@ const STAGED_BUGS: &[&str] = &[
     "verify-without-reading-at-the-commit",
     "vouch-against-the-oracles",
     "vouch-for-a-half-refilled-disk",
+    "vouch-the-note-away",
     "wait-beside-a-leader",
     "yield-to-every-rival",
 ];

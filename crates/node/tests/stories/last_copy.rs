@@ -289,18 +289,25 @@ async fn lose_commits(cluster: &Cluster<'_>) -> DiskImage {
     mislaid
 }
 
-/// Leaves the oracles with no note of the shards, in memory or on disk.
-async fn make_the_oracles_forget(cluster: &Cluster<'_>) {
-    cluster.crash(&ORACLES);
+/// Restarts the oracles with `change` made to their notes of the shards. Returns the note that one had.
+async fn change_the_oracles_notes(cluster: &Cluster<'_>, change: LogChange) -> LogChange {
+    let mut before = None;
     for name in ORACLES {
         let machine = cluster.machine(name);
         machine.restart();
-        let removal = vec![(GroupId::COMMITS, LogChange::Remove)];
-        let log = machine.disk().log;
-        let removed = machine.run(async move { log.write(removal, Durability::Synced).await });
-        removed.await.unwrap();
+        let (log, changes) = (machine.disk().log, vec![(GroupId::COMMITS, change.clone())]);
+        before = log.recover(GroupId::COMMITS).unwrap().record;
+        let written = machine.run(async move { log.write(changes, Durability::Synced).await });
+        written.await.unwrap();
+        machine.crash();
     }
     cluster.start(&ORACLES);
+    before.map_or(LogChange::Remove, LogChange::SetRecord)
+}
+
+async fn make_the_oracles_forget(cluster: &Cluster<'_>) -> LogChange {
+    cluster.crash(&ORACLES);
+    change_the_oracles_notes(cluster, LogChange::Remove).await
 }
 
 async fn assert_shards_wait(cluster: &Cluster<'_>) {
@@ -420,6 +427,40 @@ fn an_old_disk_is_not_vouched_for_if_the_oracles_know_better() {
 }
 
 #[test]
+fn two_disks_that_lack_a_commit_elect_no_leader_though_each_is_vouched_for_alone() {
+    for is_disk_found in [false, true] {
+        tell_catching(&["vouch-the-note-away"], async move |cluster| {
+            fill(cluster).await;
+            let old = cluster.machine("data-2").drive().copy();
+            cluster.crash(&["data-3"]);
+            cluster.settled().await;
+            add_to_every_row(cluster).await;
+            cluster.sim.sleep(A_WHILE / 20).await;
+            cluster.crash(&DATA[..2]);
+            cluster.machine("data-2").drive().restore(&old);
+            for name in &DATA[1..] {
+                cluster.start(&[name]);
+                cluster.settled().await;
+                cluster.admin().vouch(name).await.unwrap();
+                cluster.sim.sleep(A_WHILE / 20).await;
+                cluster.machine(name).pause();
+            }
+            (DATA[1..].iter()).for_each(|name| cluster.machine(name).resume());
+            assert_shards_wait(cluster).await;
+            if is_disk_found {
+                cluster.start(&["data-1"]);
+                cluster.healthy().await;
+            } else {
+                recover(cluster).await;
+                replace(cluster, &["data-4"]).await;
+            }
+            let sum = if is_disk_found { 40 } else { 20 };
+            assert_eq!(count(cluster).await, [20, sum]);
+        });
+    }
+}
+
+#[test]
 fn the_oracles_forget_commits_that_were_undone_by_putting_every_disk_back() {
     tell_catching(&["remember-an-undone-commit"], async |cluster| {
         fill(cluster).await;
@@ -430,22 +471,18 @@ fn the_oracles_forget_commits_that_were_undone_by_putting_every_disk_back() {
             cluster.start(&DATA);
             cluster.healthy().await;
         }
+        cluster.sim.sleep(A_WHILE / 10).await;
         cluster.crash(&DATA);
         for (name, copy) in DATA.iter().zip(&copies) {
             cluster.machine(name).drive().restore(copy);
         }
-        // Together they would wait for `recover`. One alone may just be behind, so a word is taken.
-        for name in &DATA[1..] {
-            cluster.start(&[name]);
-            cluster.settled().await;
-            let _still_without_a_leader = cluster.admin().vouch(name).await;
-            cluster.sim.sleep(A_WHILE / 20).await;
-            cluster.machine(name).pause();
-        }
-        (DATA[1..].iter()).for_each(|name| cluster.machine(name).resume());
-        cluster.sim.sleep(2 * A_WHILE).await;
-        cluster.start(&DATA[..1]);
+        // As if those that knew were away while the shards went on.
+        let notes = make_the_oracles_forget(cluster).await;
+        cluster.start(&DATA);
         cluster.healthy().await;
+        cluster.crash(&ORACLES);
+        change_the_oracles_notes(cluster, notes).await;
+        cluster.sim.sleep(2 * A_WHILE).await;
         add_to_every_row(cluster).await;
 
         (DATA.iter()).for_each(|name| cluster.machine(name).cut_power());

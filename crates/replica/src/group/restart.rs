@@ -29,8 +29,9 @@
 //!
 //! If two disks are wiped or old, the best log that is reported may be far behind. Only someone
 //! outside the group can know better. Given such word, a replica goes on waiting though all have
-//! answered, and two whose logs both lack a commit cannot be vouched for. If the others go on all the
-//! same, not having been told, there is nothing left to wait for, and it joins them.
+//! answered, and two whose logs both lack a commit cannot be vouched for. One that is vouched for alone
+//! takes that commit as its floor. If the others go on all the same, not having been told, there is
+//! nothing left to wait for, and it joins them.
 
 use std::rc::Rc;
 
@@ -390,8 +391,11 @@ impl Group {
             && self.is_history_in(self.latest_configurations().iter())
             && !self.is_every_copy_behind();
         let on_a_word = self.recovery.is_vouched_for.then(|| self.floor_on_a_word());
+        // This disk may be old, or just behind. Either way no leader may lack what was committed.
+        let known = (self.recovery.committed).filter(|_| !base::planted!("vouch-the-note-away"));
+        let on_a_word = (on_a_word.flatten()).map(|floor| known.map_or(floor, |it| it.max(floor)));
         let on_answers = is_answered.then(|| best_log(self.voters_reports().map(|(_, it)| it)));
-        if let Some(floor) = on_a_word.flatten().or(on_answers) {
+        if let Some(floor) = on_a_word.or(on_answers) {
             self.adopt_reported_term();
             tracing::debug!(group = %self.id, ?floor, term = self.raft.term, "has a floor");
             self.recovery.stage = Stage::Behind { floor };

@@ -102,6 +102,7 @@ fn each_planted_bug_fails_the_story_that_is_about_it() {
             "take-admission-on-trust",
             "testify-from-an-old-disk",
             "vouch-against-the-oracles",
+            "vouch-the-note-away",
             "wait-beside-a-leader",
         ]
         .contains(bug)

@@ -19,6 +19,7 @@ use crate::{
 /// One member of a group, as far as it could be heard.
 struct Member<'a> {
     name: &'a str,
+    is_evicted: bool,
     report: Option<&'a Report>,
     replica: Option<&'a ReplicaStatus>,
 }
@@ -198,6 +199,7 @@ impl Survey {
     ) -> GroupStatus {
         let members = nodes.map(|node| Member {
             name: &node.name,
+            is_evicted: node.standing == Standing::Evicted,
             report: self.of(node),
             replica: self.of(node).and_then(|report| report.replica(id)),
         });

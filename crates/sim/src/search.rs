@@ -63,6 +63,7 @@ const STAGED_BUGS: &[&str] = &[
     "keep-the-snapshots-privileges",
     "keep-to-an-evicted-leader",
     "keep-to-an-evicted-primary",
+    "leap-short-of-the-note",
     "miss-a-leap-before-the-start",
     "move-an-exported-snapshot",
     "leap-once-for-all-losses",

@@ -249,9 +249,40 @@ fn a_last_copy_that_is_still_alone_can_be_recovered_again_from_an_old_disk() {
         cluster.crash(&["data-3"]);
         cluster.machine("data-3").drive().restore(&old);
         cluster.start(&["data-3"]);
+        for shard in cluster.settled().await.shards {
+            let why = shard.group.waiting.unwrap();
+            assert!(why.contains("data-1 was evicted"), "{why}");
+            assert!(
+                !why.contains("Bring back") && !why.contains("save"),
+                "{why}"
+            );
+        }
         recover(cluster).await;
         assert_eq!(count(cluster).await, [20, 40]);
         replace(cluster, &["data-4", "data-5"]).await;
+    });
+}
+
+#[test]
+fn a_copy_from_before_an_earlier_recovery_does_not_seem_to_lack_commits_after_its_own() {
+    tell_catching(&["leap-short-of-the-note"], async |cluster| {
+        fill(cluster).await;
+        let old = cluster.machine("data-3").drive().copy();
+        cluster.crash(&DATA[..2]);
+        recover(cluster).await;
+        // Each start begins a term.
+        for _ in 0..8 {
+            cluster.start(&["data-3"]);
+            cluster.settled().await;
+        }
+        cluster.crash(&["data-3"]);
+        cluster.machine("data-3").drive().restore(&old);
+        cluster.start(&["data-3"]);
+        recover(cluster).await;
+        // The oracles still have their note of the history that was given up.
+        cluster.start(&["data-3"]);
+        assert!(has_leaders(&cluster.settled().await));
+        assert_eq!(count(cluster).await, [20, 20]);
     });
 }
 

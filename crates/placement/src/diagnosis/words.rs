@@ -4,7 +4,7 @@ use base::{NodeId, SlotRange};
 use replica::Wait;
 
 use super::{Finding, Member, Prognosis};
-use crate::{ClusterMap, ShardInfo, Split, Stage};
+use crate::{ClusterMap, ShardInfo, Split, Stage, Standing};
 
 pub const STRANDED: &str = "the disks that had its rows are lost, and the copy that is left dates from \
                             before a split gave it any.";
@@ -16,6 +16,9 @@ impl Member<'_> {
 
     fn trouble(&self, map: &ClusterMap) -> Option<String> {
         let name = self.name;
+        if self.is_evicted {
+            return Some(format!("{name} was evicted"));
+        }
         let Some(report) = self.report else {
             return Some(format!("{name} is down or out of reach"));
         };
@@ -35,7 +38,7 @@ pub fn explain(members: &[Member], map: &ClusterMap) -> String {
     let names = |chosen: fn(&&Member) -> bool| -> Vec<_> {
         members.iter().filter(chosen).map(|it| it.name).collect()
     };
-    let down = names(|member| member.report.is_none());
+    let down = names(|member| member.report.is_none() && !member.is_evicted);
     let lost = names(|member| matches!(member.wait(), Some(Wait::DataLost | Wait::CommitsLost)));
 
     let mut text = troubles.join("; ") + ".";
@@ -50,13 +53,24 @@ pub fn explain(members: &[Member], map: &ClusterMap) -> String {
 
 /// What to do if the members that are down stay so. `is_widespread` says that several nodes wait.
 pub fn advise(finding: &Finding<'_>, is_widespread: bool, map: &ClusterMap) -> String {
-    let gone = list(finding.down.iter().map(|it| it.name.as_str()));
-    let if_gone = match finding.down.len() {
+    // An evicted node is refused if it comes back, so nothing is to be hoped of it.
+    let down = finding
+        .down
+        .iter()
+        .filter(|it| it.standing != Standing::Evicted);
+    let down = Vec::from_iter(down.map(|it| it.name.as_str()));
+    let gone = list(down.iter().copied());
+    let if_gone = match down.len() {
+        0 => String::new(),
         1 => format!(" If {gone} is gone for good"),
         _ => format!(" If {gone} are gone for good"),
     };
+    let if_sure = match down.len() {
+        0 => " If you are sure".into(),
+        _ => format!("{if_gone}, and you are sure"),
+    };
     match (finding.prognosis, &finding.doubted[..]) {
-        (Prognosis::LastCopy(survivor), _) if finding.down.is_empty() => format!(
+        (Prognosis::LastCopy(survivor), _) if down.is_empty() => format!(
             " Run `ledgerline recover` to go on from where the copy on {} had got to. \
              That may lose what was committed since, and asks first.",
             map.node(survivor).name
@@ -73,12 +87,12 @@ pub fn advise(finding: &Finding<'_>, is_widespread: bool, map: &ClusterMap) -> S
             map.node(survivor).name
         ),
         (Prognosis::Viable, [only]) if !is_widespread => format!(
-            "{if_gone}, and you are sure that the disk of {0} is not an old copy, \
+            "{if_sure} that the disk of {0} is not an old copy, \
              run `ledgerline vouch {0}`.",
             only.name
         ),
         (Prognosis::Viable, [_, ..]) => format!(
-            "{if_gone}, and you are sure that no running node's disk is an old copy, \
+            "{if_sure} that no running node's disk is an old copy, \
              run `ledgerline vouch --all`."
         ),
         _ => String::new(),

@@ -64,7 +64,10 @@ impl Group {
     /// Returns whether the order is taken, now or earlier. From now on no peer is heeded until the leap.
     pub fn salvage(&mut self, order: Salvage) -> bool {
         // The copy may predate an earlier leap, and must not seem to lack commits after this one.
-        let latest = order.seen_term.max(self.recovery.known_term());
+        let latest = match base::planted!("leap-short-of-the-note") {
+            true => order.seen_term,
+            false => order.seen_term.max(self.recovery.known_term()),
+        };
         let term = latest.0.saturating_add(TERMS_LEAPT);
         if self.raft.term >= term {
             return true;

@@ -96,6 +96,7 @@ fn each_planted_bug_fails_the_story_that_is_about_it() {
             "finish-unwanted-jobs",
             "go-on-from-old-disks",
             "hear-of-no-generation",
+            "leap-short-of-the-note",
             "refill-from-a-copy-that-is-behind",
             "salvage-and-await-the-lost",
             "ship-nothing-among-pieces",

@@ -153,8 +153,9 @@ impl Assembly {
             let charter = notary.charter_when(|it| it.is_holder(id)).await;
             let is_newcomer = charter.council.newcomers().any(|it| it.id == id);
             let commits = match may_be_wiped && charter.established && !is_newcomer {
-                true => council::recall_commits(&self.host, &self.links, &charter).await,
-                false => OracleCommits::default(),
+                true => Some(council::recall_commits(&self.host, &self.links, &charter).await),
+                false if may_be_wiped || !charter.established => Some(OracleCommits::default()),
+                false => None,
             };
             self.take_seat(&charter, commits, &replicas, &keeper);
             (self.host).spawn(saved.follow(self.host.clone(), keeper, replicas.clone()));
@@ -163,16 +164,19 @@ impl Assembly {
         Ok(node)
     }
 
+    /// Without `commits`, it seeks them once the replicas are open.
     fn take_seat(
         &self,
         charter: &Charter,
-        commits: OracleCommits,
+        commits: Option<OracleCommits>,
         replicas: &Replicas,
         keeper: &Keeper,
     ) {
         let (host, server, settings) = (&self.host, &self.server, self.config.settings.clone());
+        let (awaits_word, commits) = (commits.is_none(), commits.unwrap_or_default());
         let group = |id, committed| GroupSpec {
             committed,
+            awaits_word,
             ..charter.council.group(id, charter.founding())
         };
         oracle::serve(
@@ -191,6 +195,15 @@ impl Assembly {
             charter.first_map(),
             settings.placement,
         );
+        if awaits_word {
+            let (links, charter) = (self.links.clone(), charter.clone());
+            host.spawn(council::tell_commits(
+                host.clone(),
+                links,
+                charter,
+                replicas.clone(),
+            ));
+        }
     }
 
     async fn data(self, disk: Disk, identity: Option<Identity>) -> Result<Node, StartError> {

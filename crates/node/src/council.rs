@@ -18,7 +18,24 @@ const RECALL_PAUSE: Duration = Duration::from_millis(200);
 
 /// Asks the other nodes how far the oracles had got, for one that has lost its disk.
 pub(crate) async fn recall_commits(host: &Host, links: &Links, charter: &Charter) -> OracleCommits {
-    let (mut commits, deadline) = (OracleCommits::default(), host.now() + RECALL_PATIENCE);
+    recall_within(RECALL_PATIENCE, host, links, charter).await
+}
+
+/// The same for one whose disk may be old. Its replicas are open, so its own map says who the nodes are.
+/// If that was never flushed, those that run make themselves known by their heartbeats.
+pub(crate) async fn tell_commits(host: Host, links: Links, charter: Charter, replicas: Replicas) {
+    let commits = recall_within(RECALL_PAUSE * 2, &host, &links, &charter).await;
+    replicas.tell_committed(GroupId::ORACLE, commits.oracle);
+    replicas.tell_committed(GroupId::MAP, commits.map);
+}
+
+async fn recall_within(
+    patience: Duration,
+    host: &Host,
+    links: &Links,
+    charter: &Charter,
+) -> OracleCommits {
+    let (mut commits, deadline) = (OracleCommits::default(), host.now() + patience);
     loop {
         let survey = Survey::take(links, &charter.council.addresses()).await.ok();
         let reports = survey.iter().flat_map(|it| it.reports.values());

@@ -217,6 +217,7 @@ impl ClusterMap {
                 false => Founding::Over,
             },
             committed: None,
+            awaits_word: false,
         }
     }
 

@@ -243,6 +243,12 @@ impl Replicas {
         Ok(())
     }
 
+    /// Gives a replica the word that it [awaits](GroupSpec::awaits_word).
+    pub fn tell_committed(&self, group: GroupId, entry: Option<(Term, u64)>) {
+        self.context.agenda.add(group);
+        self.with_groups(|groups| groups.get_mut(&group).map(|it| it.tell_committed(entry)));
+    }
+
     /// The other members of this node's groups, each once.
     pub fn neighbours(&self) -> Vec<Member> {
         let mut members: Vec<_> =

@@ -38,6 +38,9 @@ pub struct GroupSpec {
     pub founding: Founding,
     /// The term and index of an entry that the group was seen to have committed before this boot.
     pub committed: Option<(Term, u64)>,
+    /// Such an entry is still being sought, and will be [told](crate::Replicas::tell_committed).
+    /// The replica answers others meanwhile, but takes no part, for a few seconds at most.
+    pub awaits_word: bool,
 }
 
 /// What a group's commands add up to.

@@ -266,6 +266,42 @@ fn from_an_oracle_that_was_behind_they_refill_only_on_an_order_and_no_definition
     });
 }
 
+#[test]
+fn oracles_on_old_disks_that_all_lack_a_commit_go_on_only_on_an_order() {
+    for (wiped, spoilt) in [(1, 2), (0, 2), (0, 3)] {
+        tell_catching(&["go-on-from-old-disks"], async move |cluster| {
+            let (wiped, old) = ORACLES[..spoilt].split_at(wiped);
+            fill(cluster).await;
+            let copies = Vec::from_iter(old.iter().map(|it| cluster.machine(it).drive().copy()));
+            cluster.crash(&["oracle-3"]);
+            cluster.settled().await;
+            let mut session = cluster.connect_through("coordinator-2").await;
+            let before = "CREATE TABLE before (id int)";
+            session.query(before).await.unwrap();
+            session.query("SELECT * FROM before").await.unwrap();
+            cluster.sim.sleep(A_WHILE / 10).await;
+            cluster.crash(&ORACLES);
+            cluster.wipe(wiped);
+            for (name, copy) in old.iter().zip(&copies) {
+                cluster.machine(name).drive().restore(copy);
+            }
+            cluster.start(&ORACLES);
+            assert_eq!(cluster.settled().await.oracle.leader, None);
+
+            let plan = recover(cluster).await;
+            assert_eq!((plan.groups.len(), plan.evicted.len()), (2, 0));
+            session.query("CREATE TABLE after (id int)").await.unwrap();
+            session.query("SELECT * FROM before, after").await.unwrap();
+            replace(cluster, &[]).await;
+            cluster.start(&ORACLES);
+            cluster.healthy().await;
+            cluster.crash(&["oracle-3"]);
+            cluster.settled().await;
+            assert_eq!(count(cluster).await, [20, 20]);
+        });
+    }
+}
+
 /// Gives up two oracles that still run, and that only coordinator-2 reaches.
 async fn recover_while_two_oracles_run(cluster: &Cluster<'_>) {
     cut_off_two_oracles(cluster).await;

@@ -136,6 +136,7 @@ impl Council {
             roster,
             founding,
             committed: None,
+            awaits_word: false,
         }
     }
 

@@ -33,6 +33,7 @@
 //! takes that commit as its floor. If the others go on all the same, not having been told, there is
 //! nothing left to wait for, and it joins them.
 
+use std::mem;
 use std::rc::Rc;
 
 use base::{BootId, NodeId, Term};
@@ -51,12 +52,16 @@ const UNANSWERED_TICKS: u32 = 2;
 const SILENT_TICKS: u32 = 10;
 /// Far more heartbeats than a leader sends once it has no majority.
 const MAX_HEARTBEATS_IGNORED: u32 = 100;
+/// See [`GroupSpec::awaits_word`].
+const WORD_TICKS: u32 = 20;
 
 pub struct Recovery {
     /// The version of a roster that the group is known to have reached, unless it may be new.
     reached: Option<u64>,
     /// See [`GroupSpec::committed`].
     committed: Option<Position>,
+    /// How much longer it waits to be told of such an entry.
+    word_ticks: u32,
     /// How many heartbeats have come from leaders while no log that answered had that entry.
     heartbeats_ignored: u32,
     began_empty: bool,
@@ -77,6 +82,7 @@ impl Recovery {
         Self {
             reached: (spec.founding == Founding::Over).then_some(spec.roster.version),
             committed: (spec.committed).map(|(term, index)| Position { term, index }),
+            word_ticks: if spec.awaits_word { WORD_TICKS } else { 0 },
             heartbeats_ignored: 0,
             began_empty: last_index == 0,
             is_vouched_for: false,
@@ -122,6 +128,11 @@ impl Group {
     }
 
     pub(super) fn tick_recovery(&mut self) {
+        match self.recovery.word_ticks {
+            0 => {}
+            1 => self.tell_committed(None),
+            _ => self.recovery.word_ticks -= 1,
+        }
         let is_stuck = self.recovery.is_asking() || self.leader().is_none();
         let patience = if self.recovery.is_asking() {
             UNANSWERED_TICKS
@@ -144,6 +155,23 @@ impl Group {
         if self.recovery.is_vouched_for {
             self.weigh_reports();
         }
+    }
+
+    pub fn tell_committed(&mut self, entry: Option<(Term, u64)>) {
+        if mem::take(&mut self.recovery.word_ticks) == 0 {
+            return;
+        }
+        self.recovery.committed = entry.map(|(term, index)| Position { term, index });
+        // The entry may be later than the answers so far.
+        let best = best_log(self.reports().map(|(_, it)| it)).max(self.last_position());
+        if Some(best) < self.recovery.committed {
+            for peer in self.peers.values_mut() {
+                peer.report = None;
+                peer.raise_question(&self.context.host);
+            }
+            self.send_questions();
+        }
+        self.weigh_reports();
     }
 
     /// Even a replica that is asking answers, or a whole group could never restart.
@@ -261,10 +289,10 @@ impl Group {
                 let silent = self.peers.iter().filter(|(_, peer)| peer.report.is_none());
                 nodes.extend(silent.map(|(node, _)| node));
             }
-            if nodes.is_empty() {
-                Wait::DataLost
-            } else {
-                Wait::Answers(nodes)
+            match (nodes.is_empty(), self.recovery.word_ticks) {
+                (true, 0) => Wait::DataLost,
+                (true, _) => Wait::CatchingUp,
+                (false, _) => Wait::Answers(nodes),
             }
         })
     }
@@ -346,18 +374,13 @@ impl Group {
     }
 
     /// Whether all have answered, and some log is not empty, but none has an entry that was committed.
-    ///
-    /// Of the oracles, only an empty one is told of such an entry. Two that have logs go on without it,
-    /// so it would wait in vain.
     fn is_every_copy_behind(&self) -> bool {
         let may_have_forgotten = !self.recovery.is_over() && self.recovery.reached.is_some();
         let own = self.last_position();
         let logs = || self.reports().map(|(_, it)| it.last).chain([own]);
-        let copies = logs().filter(|it| *it > Position::ORIGIN).count();
-        let are_all_told = self.id.shard().is_some() && !base::planted!("go-on-from-old-disks");
         may_have_forgotten
-            && copies > 0
-            && (are_all_told || copies == 1 && own == Position::ORIGIN)
+            && logs().any(|it| it > Position::ORIGIN)
+            && (own == Position::ORIGIN || !base::planted!("go-on-from-old-disks"))
             && logs().max() < self.recovery.committed
             && self.silent_witnesses().is_empty()
             && !base::planted!("refill-from-a-copy-that-is-behind")
@@ -386,6 +409,9 @@ impl Group {
                 self.add_peer(witness);
                 self.send_question(witness.node);
             }
+        }
+        if self.recovery.word_ticks > 0 {
+            return;
         }
         let is_answered = silent.is_empty()
             && self.is_history_in(self.latest_configurations().iter())

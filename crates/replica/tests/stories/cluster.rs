@@ -128,6 +128,7 @@ impl Cluster {
             roster: self.roster(plan.reached, &plan.holders),
             founding: self.founding.get(),
             committed: None,
+            awaits_word: false,
         };
         let toy = Toy {
             group,

@@ -4,13 +4,15 @@ Status: open
 
 Each has a case in `tests/known-bugs/cases/lost_copies.py`, or for `init` in `founding.py`.
 
-**Two wiped or [old](ax-old-disks-that-all-lack-a-commit.md) disks and a third that is behind.** The shard [waits for `recover`](ax-two-wiped-disks.md) if the map's leader knows that it had got further. That leader does not know of
-the last half second before the loss, and knows nothing if it has restarted, or taken the lead, since. For [the oracles' own two groups](ax-two-wiped-oracles.md) the other nodes keep that note, until they restart, and it stops only two empty oracles, not one with an old disk.
-In those cases every disk and memory that is left is just as it would be had the third copy kept up, and then the two must refill by themselves (promise 61).
-To wait after every double loss would close this, and would stop that. A note in the map's log would outlive a restart, but the last half second could be covered only if every commit
+**Two wiped or [old](ax-old-disks-that-all-lack-a-commit.md) disks and a third that is behind.** The shard [waits for `recover`](ax-two-wiped-disks.md) if the map's leader knows that it had got further.
+[Each oracle saves that note](ax-oracles-forgot-how-far-shards-had-got.md), but it lacks the last second before the loss, and whatever happened while that oracle was down or before it lost its disk.
+Oracles could pass whole notes on, but that takes a new message, and a note that is no longer true would go round for ever.
+For [the oracles' own two groups](ax-oracles-on-old-disks.md) the other nodes keep the note, until they restart. To save it would add a sync to every data node's log twice a second.
+Without a note, every disk and memory that is left is just as it would be had the third copy kept up, and then the two must refill by themselves (promise 61).
+To wait after every double loss would close this, and would stop that. The last second could be covered only if every commit
 waited for the oracles' disks, or for all three copies, and then one dead node would stop a shard (promise 54).
 
-**`vouch` for an old disk.** It is refused on the same evidence, and with the same gaps, and only while a second copy answers. After a power cut there is none, and `vouch --all` must then accept disks that look just like old ones (promise 68).
+**`vouch` for an old disk.** It is refused, or [elects no leader](ax-vouched-for-one-at-a-time.md), on the same evidence, and with the same gaps. Without that evidence `vouch --all` must accept disks that look just like old ones (promise 68).
 [Damage to the last 250 ms of a log](ax-log-that-lost-its-end.md) looks like a torn write.
 
 **`recover` from a copy that was behind.** The commits are on no disk that is left. To refuse would keep the rest of the shard's rows from their owner too, so it says what may be lost, and asks.

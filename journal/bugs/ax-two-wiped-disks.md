@@ -15,7 +15,7 @@ without those commits and without a word. In the same way `vouch` accepted a dis
 The entry was committed, so no sound pair of copies can lack it: only a loss that is certain causes a wait, and two disks still refill unasked from a third that kept up.
 It is compared by term first, since a leader that was frozen can log as many entries of its own when it wakes.
 
-[Old disks wait likewise](ax-old-disks-that-all-lack-a-commit.md). But if two are each vouched for alone, the shard goes on without the entry. Remembering it would then have `vouch` refuse sound disks, so it is forgotten once
+[Old disks wait likewise](ax-old-disks-that-all-lack-a-commit.md). But if two are given no note, the shard goes on without the entry. Remembering it would then have `vouch` refuse sound disks, so it is forgotten once
 the shard's leader has named an earlier one in 60 heartbeats in a row.
 
 What the map's leader has not heard, or has forgotten, [can still be lost](ax-losses-that-no-node-can-see.md).

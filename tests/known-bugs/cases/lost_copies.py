@@ -29,10 +29,25 @@ def commit_without_the_third(db):
     until_it_works(db, "UPDATE t SET n = n + 1")
 
 
-def make_the_oracles_forget(db):
-    db.kill(*ORACLES)
-    for name in ORACLES:
-        db.restart(name)
+def copy_folders(db, *names):
+    with db.frozen(*names):
+        for name in names:
+            shutil.copytree(db.folder / name, db.folder.parent / f"old-{name}")
+
+
+def put_back(db, *names):
+    for name in names:
+        db.wipe(name)
+        shutil.move(db.folder.parent / f"old-{name}", db.folder / name)
+
+
+def commit_unknown_to_the_oracles(db):
+    """Ends with every node down. The oracles' notes lack the last second's commits. To be sure of such a
+    commit whatever the timing, their folders are put back as they were just before it."""
+    copy_folders(db, *ORACLES)
+    commit_without_the_third(db)
+    db.kill("data-1", "data-2", *ORACLES, "coordinator-1", "coordinator-2")
+    put_back(db, *ORACLES)
 
 
 def expect_no_old_rows(db, coordinator=0):
@@ -42,10 +57,9 @@ def expect_no_old_rows(db, coordinator=0):
 
 @case("lost", control=False)
 def two_wiped_disks_do_not_refill_from_a_third_that_is_behind(db):
-    """They wait only if the map's leader remembers that the shard had got further."""
+    """They wait only if the oracles have noted that the shard had got further."""
     fill(db)
-    commit_without_the_third(db)
-    db.kill("data-1", "data-2", *ORACLES)
+    commit_unknown_to_the_oracles(db)
     db.wipe("data-1")
     db.wipe("data-2")
     db.start()
@@ -65,17 +79,13 @@ def recover_loses_no_commit(db):
 
 @case("lost", control=False)
 def vouch_refuses_an_old_disk(db):
-    """It does so only if the map's leader remembers that the shard had got further."""
+    """It does so only if the oracles have noted that the shard had got further."""
     fill(db)
-    with db.frozen("data-2"):
-        shutil.copytree(db.folder / "data-2", db.folder.parent / "old")
-    commit_without_the_third(db)
-    db.kill("data-1", "data-2")
-    make_the_oracles_forget(db)
-    db.wipe("data-2")
-    shutil.move(db.folder.parent / "old", db.folder / "data-2")
-    db.restart("data-2")
-    db.restart("data-3")
+    copy_folders(db, "data-2")
+    commit_unknown_to_the_oracles(db)
+    put_back(db, "data-2")
+    for name in [*ORACLES, "data-2", "data-3", "coordinator-1"]:
+        db.restart(name)
     db.command("vouch", "--all")
     expect_no_old_rows(db)
 

@@ -336,7 +336,7 @@ async fn change_the_oracles_notes(cluster: &Cluster<'_>, change: LogChange) -> L
     before.map_or(LogChange::Remove, LogChange::SetRecord)
 }
 
-async fn make_the_oracles_forget(cluster: &Cluster<'_>) -> LogChange {
+pub async fn make_the_oracles_forget(cluster: &Cluster<'_>) -> LogChange {
     cluster.crash(&ORACLES);
     change_the_oracles_notes(cluster, LogChange::Remove).await
 }

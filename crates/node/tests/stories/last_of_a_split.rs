@@ -10,8 +10,10 @@ use rpc::{Label, Method};
 use simhost::Fate;
 use workload::connection::{Connection, Login};
 
-use crate::cluster::{A_WHILE, Cluster, DATA, ORACLES, integers, tell, tell_catching};
-use crate::last_copy::{add_to_every_row, count, fill, leave_behind, recover, replace};
+use crate::cluster::{A_WHILE, Cluster, DATA, integers, tell, tell_catching};
+use crate::last_copy::{
+    add_to_every_row, count, fill, leave_behind, make_the_oracles_forget, recover, replace,
+};
 
 const HEIRS: [&str; 3] = ["data-4", "data-5", "data-6"];
 
@@ -151,14 +153,16 @@ fn so_is_one_whose_last_copy_is_empty_even_by_a_source_that_missed_the_split_too
     }
 }
 
-/// Oracles that are `restarted` forget how far the heir had got.
-async fn wipe_two_disks_of_an_heir(cluster: &Cluster<'_>, restarted: &[&str]) {
+/// The oracles may have forgotten how far the heir had got.
+async fn wipe_two_disks_of_an_heir(cluster: &Cluster<'_>, is_forgotten: bool) {
     start(cluster).await;
     let heir = split_without_one(cluster, HEIRS).await;
     let next = split_onto(cluster, heir, DATA).await;
     cluster.admin().await_heir(next).await.unwrap();
     cluster.wipe(&HEIRS[..2]);
-    cluster.start(restarted);
+    if is_forgotten {
+        make_the_oracles_forget(cluster).await;
+    }
     cluster.start(&HEIRS);
     cluster.settled().await;
     let refused = cluster.admin().recover(|_| false).await;
@@ -174,9 +178,9 @@ async fn wipe_two_disks_of_an_heir(cluster: &Cluster<'_>, restarted: &[&str]) {
 
 #[test]
 fn an_heir_whose_two_disks_are_wiped_goes_back_to_its_split_only_on_an_order() {
-    tell(async |cluster| wipe_two_disks_of_an_heir(cluster, &[]).await);
+    tell(async |cluster| wipe_two_disks_of_an_heir(cluster, false).await);
     tell_catching(&["go-back-to-a-split-unasked"], async |cluster| {
-        wipe_two_disks_of_an_heir(cluster, &ORACLES).await;
+        wipe_two_disks_of_an_heir(cluster, true).await;
     });
 }
 

@@ -65,10 +65,13 @@ async fn restore_an_old_disk(sim: &Sim, trial: &Trial<'_>, group: GroupId) {
     cluster.network.cut(&holder, &cluster.outside);
     forgetful.start();
     let why = expect_wait(sim, cluster, group, [&holder, &forgetful]).await;
-    // If a heartbeat has told the oracles of a shard's writes, they know that a word would be false.
-    if group.shard().is_some() && why.contains("Every copy that is running lacks commits") {
+    // If heartbeats have spread word of those writes, it is known that the operator's would be false.
+    if why.contains("Every copy that is running lacks commits") {
         assert!(!offers_a_word(&why, &forgetful), "{why}");
-        assert!(cluster.admin().vouch(forgetful.name()).await.is_err());
+        // An oracle takes the word for its copy of the map, which may lack nothing.
+        let taken = cluster.admin().vouch(forgetful.name()).await;
+        assert!(taken.is_err() || group == GroupId::ORACLE);
+        assert!(forgetful.replica(group).unwrap().is_unproven);
     } else {
         assert!(offers_a_word(&why, &forgetful), "{why}");
     }

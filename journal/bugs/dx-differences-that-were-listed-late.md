@@ -5,7 +5,7 @@ Status: open
 **How it showed.** Promise 45 allows only the differences that [compatibility.md](../../docs/compatibility.md) listed at `d6066e1`, and has whatever is missing refused with `0A000`. Comparing with PostgreSQL has found more since.
 They were added to that page, which mends none of them. `git diff d6066e1 -- docs/compatibility.md` shows them all, among the rewordings. They are of three kinds.
 
-- **Another error, or a needless one.** `[[:<:]]` in a regular expression; `GROUPING` of a volatile subquery; an `ON CONFLICT` whose `WHERE` is stricter than its index's; a write through a view that locks; a level that is set after
+- **Another error, or a needless one.** `(?#...)` in a regular expression; `GROUPING` of a volatile subquery; an `ON CONFLICT` whose `WHERE` is stricter than its index's; a write through a view that locks; a level that is set after
   `SET CONSTRAINTS`; a strong `LOCK` in a read-only transaction; an error from a row beyond the `LIMIT`; a deadlock between a change of key and `FOR KEY SHARE`.
 - **No error where PostgreSQL gives one.** `0x10`; changing a table under one's own cursor.
 - **Another result.** A locking clause gives the rows that its own statement has changed, as they were; rows are shown in the zones that their statement set for each; `to_date` with a picture that is ambiguous;

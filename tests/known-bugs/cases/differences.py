@@ -7,7 +7,7 @@ TABLE = "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1)
 # The statements, and the rows of the last, or the SQLSTATE at which they stop.
 DIFFERENCES = {
     "a hexadecimal number": (["SELECT 0x10"], "42601"),
-    "a word's boundary in brackets": (["SELECT 'a b' ~ '[[:<:]]b'"], [(True,)]),
+    "a comment in a regular expression": (["SELECT 'ab' ~ 'a(?#and)b'"], [(True,)]),
     "GROUPING of a volatile subquery": (["SELECT GROUPING((SELECT random())) FROM t GROUP BY (SELECT random())"], [(0,)]),
     "a stricter condition in ON CONFLICT": (
         ["CREATE UNIQUE INDEX ON t (n) WHERE n > 0", "INSERT INTO t VALUES (3, 1) ON CONFLICT (n) WHERE n > 5 DO NOTHING RETURNING n"],

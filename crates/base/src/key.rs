@@ -66,6 +66,14 @@ impl Key {
         &self.0
     }
 
+    /// The memory that it takes beyond its own size. A short key takes none.
+    pub fn heap_bytes(&self) -> usize {
+        match self.0.spilled() {
+            true => self.0.capacity(),
+            false => 0,
+        }
+    }
+
     pub fn table(&self) -> TableId {
         let bytes = self.0.first_chunk().expect("a key starts with its table");
         TableId(u64::from_be_bytes(*bytes))

@@ -75,6 +75,38 @@ async fn the_huge_plans_of_short_statements_are_not_all_kept() {
 }
 
 #[tokio::test]
+async fn the_deferred_checks_of_small_statements_are_counted_together() {
+    let (cluster, client) = start_small().await;
+    let keys = "REFERENCES p DEFERRABLE INITIALLY DEFERRED ".repeat(14);
+    let setup = format!("CREATE TABLE p (k text PRIMARY KEY); CREATE TABLE c (k text {keys})");
+    client.batch_execute(&setup).await.unwrap();
+    // Each puts off 58 KB, half of it in keys. All together put off 350 MB, and no session over 45.
+    let inserts = "INSERT INTO c VALUES (repeat('k', 2000));".repeat(750);
+    let script = format!("BEGIN; {inserts}");
+    let sessions = join_all((0..8).map(|_| cluster.connect(0))).await;
+    let outcomes = join_all(sessions.iter().map(|it| it.batch_execute(&script))).await;
+    let mut errors = outcomes.iter().filter_map(|it| it.as_ref().err());
+    assert!(errors.any(|error| state(error) == "53200"), "{outcomes:?}");
+    assert_serves_a_bystander(&cluster).await;
+}
+
+#[tokio::test]
+async fn the_definitions_that_a_transaction_has_replaced_but_keeps_are_counted() {
+    let (cluster, client) = start_small().await;
+    let columns = Vec::from_iter((0..1500).map(|it| format!("c{it} int"))).join(", ");
+    let create = format!("CREATE TABLE broad ({columns})");
+    client.batch_execute(&create).await.unwrap();
+    let round = "ALTER TABLE broad ALTER c0 SET DEFAULT 1; UPDATE t SET n = 1 WHERE id = 1; \
+                 ALTER TABLE broad ALTER c0 DROP DEFAULT; UPDATE t SET n = 0 WHERE id = 1;";
+    let script = format!("BEGIN; {}", round.repeat(600));
+    let error = client.batch_execute(&script).await.unwrap_err();
+    assert_eq!(state(&error), "53200");
+    assert_serves_a_bystander(&cluster).await;
+    let migration = format!("ROLLBACK; BEGIN; {} COMMIT", round.repeat(10));
+    client.batch_execute(&migration).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_data_node_keeps_only_so_many_answers_with_a_wide_row() {
     let (cluster, client) = start_small().await;
     let setup = "CREATE TABLE wide (id int PRIMARY KEY, body text); \

@@ -196,7 +196,7 @@ impl Link {
     }
 
     pub fn size_bytes(&self) -> usize {
-        size_of::<Self>() + row::held_bytes(&self.values)
+        size_of::<Self>() + row::held_bytes(&self.values) + self.parent_key.heap_bytes()
     }
 }
 

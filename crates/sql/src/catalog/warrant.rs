@@ -80,6 +80,7 @@ impl Draft {
         });
         let places = BTreeSet::from_iter(schemas.chain([seen.database()]));
         let own = self.own_mut();
+        own.gain.note_warrant();
         own.warrants.push_back(Warrant {
             actor,
             connected_to,

@@ -44,6 +44,10 @@ pub struct Gain {
     own_bytes: usize,
     /// That of every version that it has made.
     made_bytes: usize,
+    /// The weights of the present versions that a warrant has too.
+    warranted: OrdMap<Oid, usize>,
+    /// That of the versions which it has replaced, and its warrants keep.
+    replaced_bytes: usize,
     /// The holders whose shares it must keep to.
     charged: OrdSet<Option<Oid>>,
 }
@@ -61,7 +65,13 @@ impl Gain {
         let growth_bytes = new.cast_signed() - old.cast_signed();
         self.bytes += growth_bytes;
         self.made_bytes += new;
+        self.replaced_bytes += self.warranted.remove(&oid).unwrap_or(0);
         growth_bytes
+    }
+
+    /// Notes that a warrant keeps its definitions as they now are.
+    pub fn note_warrant(&mut self) {
+        self.warranted = self.weights.clone();
     }
 
     /// At most so much of its definitions was not yet there when it was `earlier`.
@@ -117,6 +127,11 @@ impl Gain {
 }
 
 impl Draft {
+    /// About how much memory its warrants take, in definitions that it has since replaced.
+    pub fn replaced_bytes(&self) -> usize {
+        (self.own.as_ref()).map_or(0, |own| own.gain.replaced_bytes)
+    }
+
     /// Fails if, on top of `committed`, it would take some role past its share.
     pub(super) fn check_shares(
         &self,

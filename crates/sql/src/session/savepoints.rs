@@ -70,9 +70,12 @@ impl Savepoints {
 }
 
 impl Session {
-    /// About how much memory its variables and savepoints take. Its connection is charged for that.
+    /// About how much memory its variables, savepoints and replaced definitions take. Its connection
+    /// is charged for that.
     pub fn held_bytes(&self) -> usize {
-        self.caller.variables.bytes_apart_from(None) + self.state.savepoints.held_bytes()
+        self.caller.variables.bytes_apart_from(None)
+            + self.state.savepoints.held_bytes()
+            + self.caller.draft.borrow().replaced_bytes()
     }
 
     /// A rollback to this one, or to any before it, closes the portals that are opened now.

@@ -14,7 +14,7 @@ use value::SqlError;
 
 use crate::execute::memory::Share;
 use crate::execute::{Context, Executor, Parameters, Run};
-use crate::{Caller, CommandTag, Failure};
+use crate::{Caller, Charge, CommandTag, Failure};
 
 /// Cheap to clone, for a savepoint.
 #[derive(Clone, Default)]
@@ -32,7 +32,8 @@ struct State {
 /// What one statement put off.
 struct Lot {
     links: Vec<Link>,
-    _share: Share,
+    /// Not a [`Share`], which overlooks small amounts: a transaction has any number of lots.
+    _charge: Charge,
 }
 
 impl Deferred {
@@ -122,16 +123,18 @@ impl Context<'_> {
     pub(super) fn defer(&self, links: Vec<Link>) -> Result<Vec<Link>, SqlError> {
         let mut deferred = self.caller.deferred.borrow_mut();
         let puts_off = |link: &Link| deferred.puts_off(&link.reference);
-        let (later, now): (Vec<_>, Vec<_>) = links.into_iter().partition(puts_off);
+        let (mut later, now): (Vec<_>, Vec<_>) = links.into_iter().partition(puts_off);
         if !later.is_empty() {
-            let (state, mut share) = (deferred.state(), Share::default());
-            let bytes = later.iter().map(Link::size_bytes).sum();
+            let (state, mut charge) = (deferred.state(), self.executor.memory.charge());
+            later.shrink_to_fit();
+            let bytes = size_of::<Lot>() + later.iter().map(Link::size_bytes).sum::<usize>();
             state.bytes += bytes;
-            self.hold(&mut share, state.bytes)?;
-            self.hold(&mut share, bytes)?;
+            // There must be room for the copy of them all that is made to check them.
+            self.hold(&mut Share::default(), state.bytes)?;
+            charge.set(bytes);
             state.lots.push(Rc::new(Lot {
                 links: later,
-                _share: share,
+                _charge: charge,
             }));
         }
         Ok(now)

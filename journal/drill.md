@@ -103,6 +103,17 @@ the machine overloaded, nine of its 17,938 reads beside a lost coordinator took 
 found that a loop of CREATE and DROP TABLE slows hot rows several times over, most likely because every
 schema change sends the blind transactions in flight down the ordinary path.
 
+## Again, at `47e81b5a`
+
+One whole `ledgerline drill --require-targets`, of 45 faults by seed 240259523, at low priority on 32 cores with load averages of 70 to 125.
+Every promise was kept, over 927,551 postings. **It missed two targets, and so failed:**
+
+- With a coordinator killed, the longest read took 242 ms, where 100 is the target. With one frozen it took 97, and with one cut off 76.
+- Under the overload, 1,131 requests had no answer, [as before on a busy machine](bugs/ex-overload-missed-its-targets.md). There was no election.
+
+The machine could not keep up the rate that it had measured at the start: around the three slow nodes, p99 was 40 s and more even before the fault.
+So this run says nothing of those targets. It has not been repeated on a quiet machine.
+
 ## Changes to the cluster
 
 `--schedule changes` restarts every node in turn, adds, drains and loses data nodes, replaces an oracle,

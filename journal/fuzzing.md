@@ -62,6 +62,20 @@ A small sample of such repetition is among the tests, for stack overflows and me
 - Messages between nodes are decoded, but not handed to a running node. A peer with a certificate can still lie.
 - Statements are planned, but not run.
 
+## Statements that are run
+
+At `47e81b5a`, generated statements were also sent to real clusters, of release and debug builds, by throwaway scripts.
+
+| what | how many |
+|---|---|
+| functions, operators and casts at the edges of each type; the statements of `tests/sql`, mutated; binary parameters and `COPY`, mutated | 2.9 million |
+| random protocol messages, cursors, savepoints, cancels and definitions, by up to eight sessions on the same rows, some while data nodes restarted | 380,000 |
+| functions with arguments of megabytes, watching the processor time after a timeout | about 6,000 |
+| deep or doubling chains of views, `WITH` queries, expressions, values and cascades | about 100 shapes |
+
+None brought a panic, an `XX000`, a dead node or a hang. Repeating one small statement in an open transaction, in some twenty shapes, found two that
+took memory unseen: [deferred checks](bugs/ex-small-deferred-checks.md) and [replaced definitions](bugs/ex-replaced-definitions-kept.md).
+
 ## Licences and advisories
 
 `cargo-deny` checks both. Unoptimised it compiled in 50 s on four cores, so `./dev` installs it that way, under `.cargo/tools`. To see the

@@ -2,6 +2,10 @@
 //!
 //! [`rare!`](crate::rare) marks a branch that the faults ought to reach.
 //! [`planted!`](crate::planted) marks a bug that the checks ought to catch.
+//!
+//! Every planted bug is off by default, since it breaks a promise on purpose. All that it gains is
+//! proof that a test can fail, so only a story or a seeded search should switch one on.
+//! journal/simulator.md records how many seeds it took to catch them.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;

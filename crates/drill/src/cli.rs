@@ -63,6 +63,9 @@ struct Drill {
 
 #[derive(Debug, clap::Args)]
 struct Judging {
+    // It catches a recovery that has become slower, which is no gain to measure. It is off because
+    // a busy machine misses the targets with sound code. Turn it on when nothing else runs on the
+    // machine. See journal/drill.md.
     /// Fail also if a recovery misses its target. That depends on the machine; the promises do not
     #[arg(long)]
     require_targets: bool,

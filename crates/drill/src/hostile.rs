@@ -42,6 +42,9 @@ pub struct Args {
     /// Stop after this long, even if statements are left
     #[arg(long)]
     seconds: Option<u32>,
+    // It lets the attack run beside faults without being blamed for them, which is no gain to
+    // measure. It is off because it overlooks the stalls and deaths that the attack is there to
+    // find. Turn it on only while something else harms the cluster. See journal/hostile-client.md.
     /// Something else is causing faults, so fail only for internal errors and wrong answers
     #[arg(long, requires = "addresses")]
     beside_faults: bool,

@@ -22,6 +22,9 @@ pub struct Target {
     pub dir: Option<PathBuf>,
     #[command(flatten)]
     credentials: FolderArgs,
+    // It lets a command reach a cluster that has no certificates, and has no gain of its own to
+    // measure. It is off because the command could not tell the cluster from an impostor. Turn it
+    // on only if the nodes were started with it. See journal/transport-security.md.
     /// Use no credentials and no encryption, for a cluster that was started so
     #[arg(long, env = "LEDGERLINE_CLUSTER_IS_INSECURE")]
     insecure: bool,
@@ -70,9 +73,14 @@ fn explain(error: anyhow::Error, credentials: Option<&Credentials>) -> anyhow::E
 pub struct StatusArgs {
     #[command(flatten)]
     target: Target,
+    // It gives output that a script can parse. It is off because people read tables more easily.
+    // Turn it on in scripts. The gain was not measured, and no journal entry covers it.
     /// Print JSON
     #[arg(long)]
     json: bool,
+    // It shows the rows that a large cluster's summary leaves out. It is off because they would
+    // bury what needs attention. Turn it on to look for one node or shard. The gain was not
+    // measured, and no journal entry covers it.
     /// List every node and shard, however many there are
     #[arg(long)]
     all: bool,
@@ -123,6 +131,10 @@ pub struct VouchArgs {
     /// The node, as `ledgerline status` names it
     #[arg(required_unless_present = "all")]
     name: Option<String>,
+    // It makes one command of what took four, in an order that nothing told. The time saved was not
+    // measured. It is off because vouching for a disk that was put back can lose commits, and this
+    // vouches for them all. Turn it on after a power cut from which a machine did not return, if no
+    // disk was replaced or put back. See journal/last-copy.md.
     /// Every node that is running now, as after a power cut from which one machine did not return
     #[arg(long, conflicts_with = "name")]
     all: bool,

@@ -38,6 +38,12 @@ pub struct Args {
     /// For oracles: how long the certificates that they issue last [default: 90 days]
     #[arg(long, value_name = "TIME", env = "LEDGERLINE_CERTIFICATE_LIFETIME", value_parser = period::parse)]
     certificate_lifetime: Option<Duration>,
+    // It saves handing out tokens and passwords, and some CPU. In a debug build on a busy machine,
+    // a pipelined transfer cost the nodes 178 to 183 µs in place of 200, one sent a statement at a
+    // time cost no less, and an idle connection took 7.1 KiB in place of 11.2. The gain in
+    // throughput was not measured. It is off because anyone who reaches a port could then read and
+    // change every row. Turn it on only for tests, on a network that nobody else reaches. See
+    // journal/transport-security.md.
     /// Use no certificates, passwords or encryption: whoever reaches a port may do anything
     #[arg(long)]
     insecure: bool,

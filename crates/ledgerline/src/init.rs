@@ -38,6 +38,9 @@ pub struct Args {
     /// How long to wait for the nodes [default: 60, or a day if it has just made the token]
     #[arg(long, value_name = "SECONDS")]
     wait: Option<u32>,
+    // It yields the token without waiting for nodes. The gain was not measured. It is off because
+    // it founds nothing, so `init` must be run again. Turn it on in a script that starts the nodes
+    // itself, or to replace the authority. See journal/transport-security.md.
     /// Only make the secrets. Run it again without this, once the nodes have been started
     #[arg(long)]
     secrets_only: bool,

@@ -32,6 +32,8 @@ pub enum Command {
     Status {
         #[command(flatten)]
         place: Place,
+        // It gives output that a script can parse. It is off because people read tables more
+        // easily. Turn it on in scripts. The gain was not measured, and no journal entry covers it.
         /// Print JSON
         #[arg(long)]
         json: bool,
@@ -69,6 +71,10 @@ pub struct StartArgs {
     /// The first coordinator's SQL port. The others' follow it [default: 5433]
     #[arg(long, value_name = "P")]
     port: Option<u16>,
+    // It saves passwords, and about a tenth of the nodes' CPU for a pipelined transfer (178 to 183
+    // µs in place of 200, in a debug build). It is off because every user of the machine could then
+    // read and change every row. Turn it on for a throwaway cluster, or to time the cost of TLS.
+    // See journal/transport-security.md.
     /// Use no certificates, passwords or encryption, so that anyone on this machine may do anything
     #[arg(long)]
     insecure: bool,

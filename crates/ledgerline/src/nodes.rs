@@ -16,6 +16,8 @@ pub enum Command {
     List {
         #[command(flatten)]
         target: Target,
+        // It gives output that a script can parse. It is off because people read tables more
+        // easily. Turn it on in scripts. The gain was not measured, and no journal entry covers it.
         /// Print JSON
         #[arg(long)]
         json: bool,
@@ -38,6 +40,9 @@ pub enum Command {
     Drain {
         #[command(flatten)]
         leaver: Leaver,
+        // It frees the caller while the copies move. It is off because a command that has returned
+        // is taken to mean that the node is empty. Turn it on if something else watches `status`
+        // before the node is stopped. The gain was not measured, and no journal entry covers it.
         /// Return once the drain has begun
         #[arg(long)]
         no_wait: bool,
@@ -63,6 +68,10 @@ pub struct Named {
 pub struct Leaver {
     #[command(flatten)]
     node: Named,
+    // It lets a node leave when too few machines or zones would remain. It is off because one
+    // failure could then take two of a shard's three copies. Turn it on to shrink a test cluster,
+    // or while a lost zone cannot be replaced. The gain was not measured, and no journal entry
+    // covers it.
     /// Go on even if copies of a shard must then share a machine or a zone
     #[arg(long)]
     force: bool,

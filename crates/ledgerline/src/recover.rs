@@ -23,6 +23,9 @@ The map will be the newest that any running node has, in memory or on its disk."
 pub struct Args {
     #[command(flatten)]
     target: Target,
+    // It lets `recover` run with nobody at a terminal. The gain was not measured. It is off because
+    // `recover` can lose commits and cannot be undone. Turn it on only in a script that has made
+    // sure that the lost machines are switched off. See journal/last-copy.md.
     /// Do not ask for confirmation
     #[arg(long)]
     yes: bool,

@@ -13,6 +13,9 @@ use crate::period;
 pub struct Args {
     #[command(flatten)]
     target: Target,
+    // It lets a new oracle join, which is no gain to measure. It is off because whoever holds such
+    // a token can obtain the authority's key. Turn it on only to add or replace an oracle. See
+    // journal/transport-security.md.
     /// Let it admit oracles too. An oracle is given the authority's key
     #[arg(long)]
     oracle: bool,

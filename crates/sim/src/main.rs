@@ -36,6 +36,8 @@ struct Options {
     /// Replay this one seed
     #[arg(long, conflicts_with_all = ["seeds", "seconds", "from", "planted"])]
     seed: Option<u64>,
+    // It shows how a seed came to fail. It is off because the events bury the verdict. Turn it on
+    // to study a failed seed. The gain was not measured. See journal/simulator.md.
     /// Print every event of the replay
     #[arg(long, requires = "seed")]
     trace: bool,
@@ -45,9 +47,15 @@ struct Options {
     /// Run this sideshow beside every seed
     #[arg(long, value_name = "NAME", value_parser = bill)]
     sideshow: Option<Bill>,
+    // It shows whether the checks catch one bug, which is no gain to measure. It is off because it
+    // breaks the database on purpose. Turn it on after adding a planted bug. See
+    // journal/simulator.md.
     /// Switch on one planted bug; a search then succeeds if it is caught
     #[arg(long, value_name = "NAME", value_parser = plantable)]
     plant: Option<&'static str>,
+    // It shows whether the checks still catch every planted bug. It is off because it then looks
+    // for no real one. Turn it on after changing the faults or the checks. journal/simulator.md
+    // records how many seeds each took.
     /// Switch on each planted bug in turn, and show how soon it is caught
     #[arg(long, conflicts_with = "plant")]
     planted: bool,

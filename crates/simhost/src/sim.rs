@@ -45,6 +45,8 @@ impl Sim {
             tracing: RefCell::default(),
         };
         sim.machine("observer");
+        // This shows how a story came to fail. It is off because the events bury the verdict. Set
+        // it to study one failed story. The gain was not measured. See journal/simulator.md.
         if std::env::var_os("SIM_TRACE").is_some() {
             sim.print_trace();
         }

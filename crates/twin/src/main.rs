@@ -33,6 +33,9 @@ struct Args {
     /// How many differences to show, the shortest queries first
     #[arg(long, default_value_t = 10)]
     show: usize,
+    // It yields a script with which to study a difference by hand. It is off because nothing is
+    // then compared. Turn it on with the seed of a round that failed. The gain was not measured.
+    // See journal/queries.md.
     /// Run nothing, but print the first round as a script for psql
     #[arg(long)]
     print: bool,

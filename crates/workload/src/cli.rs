@@ -91,6 +91,8 @@ pub struct Database {
 
 #[derive(Debug, clap::Args)]
 pub struct Output {
+    // It gives output that a script can parse. It is off because people read tables more easily.
+    // Turn it on in scripts. The gain was not measured, and no journal entry covers it.
     /// Print the result as JSON, and move its text form to standard error
     #[arg(long)]
     json: bool,

@@ -133,6 +133,9 @@ fn this_build_reads_the_disks_that_it_writes() {
         PINNED_NODES.map(describe).concat()
     });
     read_back(&text, |_| true);
+    // This saves writing the pinned encodings by hand; the gain was not measured. It is off because
+    // the test would then accept any change of format. Set it only after changing a format on
+    // purpose. See journal/bugs/a4-folder-of-an-earlier-version.md.
     if std::env::var_os("REPIN").is_some() {
         fs::write(PINNED, text).unwrap();
     }

@@ -24,15 +24,24 @@ pub const USER: Variable = variable("session_authorization", "", Rule::User);
 pub const ROLE: Variable = variable("role", "none", Rule::User);
 pub const IS_SUPERUSER: Variable = variable("is_superuser", "off", Rule::Fact);
 pub const SEARCH_PATH: Variable = variable("search_path", "\"$user\", public", Rule::Names);
+// The next four bound how long a client waits, or keeps its locks or its connection idle. The gain
+// was not measured. They are off, as in PostgreSQL, because any bound would fail some honest slow
+// client. Set them where a late answer is worse than an error, or where clients may hang in a
+// transaction. See journal/overload.md and journal/definitions.md.
 pub const STATEMENT_TIMEOUT: Variable = variable("statement_timeout", "0", Rule::Span);
 pub const LOCK_TIMEOUT: Variable = variable("lock_timeout", "0", Rule::Span);
 pub const IDLE_SESSION_TIMEOUT: Variable = variable("idle_session_timeout", "0", Rule::Span);
 pub const IDLE_IN_TRANSACTION_TIMEOUT: Variable =
     variable("idle_in_transaction_session_timeout", "0", Rule::Span);
+// This and its default refuse a write that was sent by mistake. They are off, as in PostgreSQL,
+// because most clients write. Turn them on for audits and reports. The gain was not measured, and
+// no journal entry covers it.
 /// Belongs to the transaction block, so it is kept apart from the others.
 pub const READ_ONLY: Variable = variable("transaction_read_only", "off", Rule::Boolean);
 pub const DEFAULT_READ_ONLY: Variable =
     variable("default_transaction_read_only", "off", Rule::Boolean);
+// This and its default gain nothing, so there is no reason to turn them on, and no figure or
+// journal entry. They are off because they are in PostgreSQL.
 /// Also belongs to the block. It changes nothing, since a transaction that only reads never fails.
 pub const DEFERRABLE: Variable = variable("transaction_deferrable", "off", Rule::Boolean);
 pub const DEFAULT_DEFERRABLE: Variable =
@@ -75,6 +84,8 @@ pub static REPORTED: &[Variable] = &[
     variable("standard_conforming_strings", "on", Rule::Fixed),
 ];
 
+// Those that are off here, and `in_hot_standby` and `is_superuser` above, are no switches, but for
+// the timeouts and `transaction_read_only`: a client cannot turn them on.
 static UNREPORTED: &[Variable] = &[
     variable("array_nulls", "on", Rule::Fixed),
     variable("bytea_output", "hex", Rule::Only(&["hex"])),
@@ -136,6 +147,8 @@ static MOOT: &[Variable] = &[
     ),
 ];
 
+// Those that are off, such as `jit`, gain nothing if they are turned on. They name what Ledgerline
+// does not have, so there is no figure or journal entry.
 /// Advice to PostgreSQL's planner and executor. No answer depends on it, so it is kept and not used.
 static ADVICE: &[Variable] = &[
     variable("cursor_tuple_fraction", "0.1", Rule::Weight),

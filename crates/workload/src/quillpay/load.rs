@@ -29,6 +29,9 @@ pub struct LoadOptions {
     #[arg(long, default_value_t = 1_000_000)]
     #[arg(value_parser = clap::value_parser!(i64).range(2..=MAX_ACCOUNTS))]
     pub accounts: i64,
+    // It saves dropping the tables by hand. It is off because it destroys any tables of these
+    // names. Turn it on to load a test cluster again. The gain was not measured, and no journal
+    // entry covers it.
     /// First drop the tables bank, runs, accounts, transfers, cash and entries, with all their rows
     #[arg(long)]
     pub replace: bool,

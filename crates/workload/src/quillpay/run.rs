@@ -31,6 +31,9 @@ pub struct RunOptions {
     /// How long to run [default: until interrupted]
     #[arg(long, value_parser = value_parser!(u32).range(1..))]
     pub seconds: Option<u32>,
+    // An open loop counts the waits that a closed one hides by sending less, which is no gain to
+    // measure. It is off because the right rate depends on the cluster. Set it to measure latency
+    // at a given load. See journal/workload.md.
     /// Start this many transfers a second, however the database is coping: an open loop
     /// [default: a closed loop, in which each client sends as fast as it is answered]
     #[arg(long, value_parser = value_parser!(u64).range(1..=MAX_RATE))]

@@ -27,6 +27,9 @@ impl Server {
     }
 
     fn start() -> Self {
+        // This shows that the transcripts are PostgreSQL's too, which is no gain to measure. It is
+        // off because Ledgerline is then not tested. Set it after writing a transcript. See
+        // journal/client-protocol.md.
         if let Ok(address) = std::env::var("PROTOCOL_TWIN") {
             return Self {
                 address,

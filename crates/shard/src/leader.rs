@@ -20,6 +20,7 @@ use crate::meter::Meter;
 use crate::owners::Owners;
 use crate::participant::{Participant, Stage};
 use crate::protocol::{Caller, Heir, Mode, Outcome, Progress, Refusal, replacement_marker};
+use crate::refusals::Refusals;
 use crate::seat::Seat;
 use crate::shards::DataNode;
 use crate::spill::{Spills, UnderWay};
@@ -43,6 +44,7 @@ pub struct Leader {
     pub undecided: Undecided,
     pub arrivals: RefCell<Arrivals>,
     pub finished: Ended,
+    pub refusals: Refusals,
     pub owners: Owners,
     pub sequences: RefCell<HashMap<Key, Rc<OpenSequence>>>,
     pub checked_spans: CheckedSpans,
@@ -79,6 +81,7 @@ impl Leader {
             undecided: Undecided::above(state.lease),
             arrivals: Arrivals::above(state.lease).into(),
             finished: Ended::default(),
+            refusals: Refusals::default(),
             owners: Owners::after(state.last_commit),
             sequences: RefCell::default(),
             checked_spans: CheckedSpans::default(),

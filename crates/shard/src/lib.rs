@@ -46,6 +46,7 @@ mod page_turns;
 mod participant;
 mod preview;
 pub mod protocol;
+mod refusals;
 mod router;
 mod seat;
 mod shards;

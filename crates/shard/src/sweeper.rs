@@ -27,6 +27,7 @@ impl Leader {
             if sweep % GENERATION_SWEEPS == 0 {
                 self.arrivals.borrow_mut().age();
                 self.checked_spans.expire(self.node.host.now());
+                self.refusals.expire(self.node.host.now());
             }
             let participants: Vec<_> = self.locks.borrow().participants().cloned().collect();
             for participant in &participants {

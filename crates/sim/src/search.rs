@@ -45,6 +45,7 @@ const STAGED_BUGS: &[&str] = &[
     "forget-a-short-journal",
     "forget-the-age-of-spares",
     "forget-what-came-before-a-definition",
+    "forget-why-a-request-was-refused",
     "forget-why-a-shard-waits",
     "found-an-heir-afresh",
     "go-back-to-a-split-unasked",

@@ -14,6 +14,7 @@ use crate::protocol::{Finish, Mode, Outcome, Refusal};
 
 pub async fn finish(leader: Rc<Leader>, Finish { txn, outcome }: Finish) {
     leader.finished.note(txn);
+    leader.refusals.forget(txn);
     let Some(participant) = leader.locks.borrow().participant(txn).cloned() else {
         return;
     };

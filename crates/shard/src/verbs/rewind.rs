@@ -25,13 +25,14 @@ pub async fn rewind(
     if to == Savepoint::START {
         leader.leadership.confirm().await?;
     }
-    let participant = find_or_enlist(&leader, caller, Footing::Newest)?;
     // The number between is that of a write which may have been cut short, or may be yet to come.
     let step = if base::planted!("rewind-as-the-next-write") {
         1
     } else {
         2
     };
+    let participant = find_or_enlist(&leader, caller, Footing::Newest)
+        .map_err(|lost| leader.refusals.recall(caller, step).unwrap_or(lost))?;
     let progress = participant.progress_after(caller, step);
     if !begin(&participant, progress) {
         return first_answer(&participant, progress).await.map(|_| progress);
@@ -40,6 +41,7 @@ pub async fn rewind(
     participant.turned_away.take();
     participant.changed.notify();
     if let Err(refusal) = go_back(&leader, &participant, to).await {
+        (leader.refusals).note(caller, progress, &refusal, leader.node.host.now());
         (leader.locks.borrow_mut()).dismiss(&participant, refusal.clone());
         return Err(refusal);
     }

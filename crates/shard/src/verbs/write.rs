@@ -53,7 +53,8 @@ pub async fn write_rows(
     mut request: Write,
     if_locked: IfLocked,
 ) -> Result<(Progress, Vec<Written>), Refusal> {
-    let participant = find_or_enlist(leader, request.caller, request.footing)?;
+    let participant = find_or_enlist(leader, request.caller, request.footing)
+        .map_err(|lost| leader.refusals.recall(request.caller, 1).unwrap_or(lost))?;
     let progress = participant.progress_after(request.caller, 1);
     if !begin(&participant, progress) {
         // The first copy has the same changes, and this one may wait for as long.
@@ -106,6 +107,7 @@ pub async fn write_rows(
             Err(conflict)
         }
         Err(refusal) => {
+            (leader.refusals).note(request.caller, progress, &refusal, leader.node.host.now());
             (leader.locks.borrow_mut()).dismiss(&participant, refusal.clone());
             Err(refusal)
         }

@@ -184,6 +184,24 @@ fn a_transaction_that_has_changed_too_much_to_go_back_is_told_so_and_commits_not
 }
 
 #[test]
+fn it_is_told_so_though_its_rollback_is_sent_again() {
+    let mut settings = Settings::default();
+    settings.shard.max_note_bytes = 1;
+    let bugs = ["forget-why-a-request-was-refused"];
+    tell_with(settings, &bugs, async |bank| {
+        let more = "INSERT INTO accounts SELECT n, 0 FROM generate_series(1000, 1200) n";
+        let twice = format!("{more}; {ADD_TO_ALL}; SAVEPOINT s; {ADD_TO_ALL}");
+        let (cluster, mut writer) = (&bank.cluster, bank.holder(&twice).await);
+        let answer = Passage::Answered(Method::Rewind);
+        divert(cluster, &cluster.coordinators[1], answer, Fate::Lose);
+        let rollback = writer.run("ROLLBACK TO s");
+        let rollback = bank.stalled(50 * MILLISECOND, rollback).await;
+        cluster.network.release();
+        assert_eq!(state(rollback.await), "54000");
+    });
+}
+
+#[test]
 fn a_commit_that_is_cancelled_before_its_deferred_checks_begin_ends_its_block() {
     tell(async |bank| {
         let (cluster, mut teller) = (&bank.cluster, bank.teller().await);

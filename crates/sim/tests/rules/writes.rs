@@ -1,9 +1,13 @@
 //! Locks, conflicts, and writes that arrive twice or late.
 
 use futures_lite::future::{or, zip};
+use rpc::Method;
 use shard::protocol::{Outcome, Refusal};
+use simhost::Fate;
 
-use crate::stage::{Alice, Bob, Carol, MILLISECOND, SECOND, state, tell, tell_catching};
+use crate::stage::{
+    Alice, Bob, Carol, MILLISECOND, Passage, SECOND, divert, state, tell, tell_catching,
+};
 
 #[test]
 fn a_write_that_arrives_twice_is_made_once() {
@@ -15,6 +19,23 @@ fn a_write_that_arrives_twice_is_made_once() {
         credit.prepare(Bob).await.unwrap();
         credit.commit().await;
         assert_eq!(bank.balances().await, [100, 110]);
+    });
+}
+
+/// A write that waits is sent again every two seconds, and then the first copy's answer is ignored.
+#[test]
+fn a_write_that_is_refused_just_as_it_is_sent_again_fails_for_its_true_reason() {
+    tell_catching(&["forget-why-a-request-was-refused"], async |bank| {
+        let (cluster, mut teller) = (&bank.cluster, bank.teller().await);
+        let _holder = bank.holder("DELETE FROM accounts WHERE id = bob").await;
+        teller.run("BEGIN; SET lock_timeout = 2200").await.unwrap();
+        teller.add(Carol, 1).await.unwrap();
+        let write = bank.stalled(SECOND, teller.add(Bob, 1)).await;
+        let copy = Passage::Sent(Method::Write);
+        divert(cluster, &cluster.coordinators[0], copy, Fate::Hold);
+        let write = bank.stalled(1250 * MILLISECOND, write).await;
+        cluster.network.release();
+        assert_eq!(state(write.await), "55P03");
     });
 }
 

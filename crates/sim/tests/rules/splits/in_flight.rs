@@ -8,7 +8,7 @@ use simhost::Fate;
 
 use super::name;
 use crate::stage::{
-    Alice, Bob, MILLISECOND, Passage, SECOND, divert, tap, tell, tell_catching, tell_with,
+    Alice, Bob, MILLISECOND, Passage, SECOND, divert, state, tap, tell, tell_catching, tell_with,
 };
 
 const TOTAL: &str = "SELECT sum(balance)::bigint, count(*) FROM accounts";
@@ -108,6 +108,31 @@ fn the_half_that_an_unanswered_write_did_not_touch_may_as_well_be_asked_for_anyt
             });
         }
     }
+}
+
+/// The coordinator hears first of the split, and asks both shards again.
+#[test]
+fn a_write_that_one_shard_refuses_as_another_splits_fails_for_its_true_reason() {
+    tell_catching(&["forget-why-a-request-was-refused"], async |bank| {
+        let (cluster, mut teller) = (&bank.cluster, bank.teller().await);
+        let deletion = "DELETE FROM accounts WHERE id = bob";
+        teller.run(deletion).await.unwrap();
+        teller.run("BEGIN").await.unwrap();
+        teller.add(Alice, 1).await.unwrap();
+        (bank.split_until(Bob, (Method::Inherit, 0), Fate::Deliver)).await;
+
+        let (refuser, coordinator) = (bank.leader(Alice), cluster.coordinators[0].clone());
+        cluster.network.intercept(move |frame| {
+            match frame.from == refuser.name() && frame.to == coordinator.name() {
+                true => Fate::Hold,
+                false => Fate::Deliver,
+            }
+        });
+        let insert = teller.run("INSERT INTO accounts VALUES (alice, 0), (bob, 0)");
+        let insert = bank.stalled(20 * MILLISECOND, insert).await;
+        cluster.network.release();
+        assert_eq!(state(insert.await), "23505");
+    });
 }
 
 #[test]

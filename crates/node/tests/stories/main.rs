@@ -2,6 +2,7 @@
 
 mod clocks;
 mod cluster;
+mod cold_copies;
 mod disks;
 mod format;
 mod founding;

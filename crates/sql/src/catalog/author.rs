@@ -98,7 +98,7 @@ impl<'a> Author<'a> {
         let (catalogs, salt) = (self.catalogs, self.catalogs.salt());
         let deadline = self.end_of_patience();
         for _ in 0..MAX_ROUNDS {
-            let (committed, _) = self.catalogs.latest(self.database).await?;
+            let (committed, epoch) = self.catalogs.latest(self.database).await?;
             let draft = self.draft.borrow().clone();
             let names = request.names_in(draft.still_over(&committed, self.txn).await?);
             stored::check_exists(&names.catalog)?;
@@ -129,7 +129,8 @@ impl<'a> Author<'a> {
                 continue;
             }
             if let count @ 1.. = alteration.next_free.0 - Oids::TRIAL.0 {
-                alteration = define_from(catalogs.oids.take(count, &catalogs.coordinator).await?)?;
+                let first_free = catalogs.oids.take(count, epoch, &catalogs.coordinator);
+                alteration = define_from(first_free.await?)?;
             }
             if !alteration.changed.is_empty() || !alteration.gated.is_empty() {
                 self.draft.borrow().check_admitted(&committed)?;

@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use base::TableId;
 use schema::Oid;
-use txn::{Coordinator, Counter};
+use txn::{CatalogEpoch, Coordinator, Counter};
 use value::sequence::{Position, Progression};
 use value::{SqlError, SqlState, Value, key};
 
@@ -13,21 +13,27 @@ use crate::Failure;
 /// Those that a coordinator has not used when it stops are never used.
 const BLOCK: u32 = 256 * Oid::STEP;
 
-/// The unused part of a block.
+/// The unused part of a block, and the epoch in which it was last used.
 #[derive(Default)]
-pub struct Oids(Cell<(u32, u32)>);
+pub struct Oids(Cell<(u32, u32, CatalogEpoch)>);
 
 impl Oids {
     /// No object has any from here on, so a definition can be tried with them to see how many it needs.
     pub const TRIAL: Oid = Oid(0xF000_0000);
 
-    /// The first of `count` in a row that nobody else is given.
-    pub async fn take(&self, count: u32, coordinator: &Coordinator) -> Result<Oid, Failure> {
-        let (mut first, mut end) = self.0.get();
-        if end - first < count {
+    /// The first of `count` in a row that nobody else is given. After a recovery the counter may
+    /// have forgotten a block, so none outlives a leap of the `epoch`.
+    pub async fn take(
+        &self,
+        count: u32,
+        epoch: CatalogEpoch,
+        coordinator: &Coordinator,
+    ) -> Result<Oid, Failure> {
+        let (mut first, mut end, used_in) = self.0.get();
+        if end - first < count || epoch.has_leapt_since(used_in) {
             (first, end) = Self::draw_block(BLOCK.max(count), coordinator).await?;
         }
-        self.0.set((first + count, end));
+        self.0.set((first + count, end, epoch));
         Ok(Oid(first))
     }
 

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use base::HashMap;
 use bind::definition::Hold;
 use schema::{Catalog, Extent, Need, Needs, Oid, Permit, Privileges, Sequence, Use};
-use txn::Counter;
+use txn::{CatalogEpoch, Counter};
 use value::sequence::{Position, Run};
 use value::{Label, SqlError, SqlState, Value, key};
 
@@ -21,8 +21,9 @@ use crate::execute::{Context, Executor, Row};
 pub struct Sequences {
     current: HashMap<Oid, i64>,
     last: Option<Oid>,
-    /// Numbers that were drawn ahead, under this definition.
-    cached: HashMap<Oid, (Rc<Sequence>, Run)>,
+    /// Numbers that were drawn ahead, under this definition. They are void once the epoch has leapt,
+    /// since a recovery may have taken the counter back to before them.
+    cached: HashMap<Oid, (Rc<Sequence>, CatalogEpoch, Run)>,
 }
 
 impl Context<'_> {
@@ -30,15 +31,17 @@ impl Context<'_> {
     /// new counter, which goes on from where the old one stood once its gate was closed. So a number
     /// counts only if that is known not to have happened before it was drawn.
     pub(super) async fn next_values(&self, calls: &[Row]) -> Result<Vec<Value>, Failure> {
-        let mut catalog = self.run.catalog.clone();
+        let (mut catalog, coordinator) = (self.run.catalog.clone(), &self.executor.coordinator);
         loop {
             let known = Services {
                 catalog: &catalog,
                 ..self.services()
             };
+            let epoch = coordinator.likely_catalog();
             let values = known.next_values(calls).await;
             let latest = self.newest_catalog(calls).await?;
-            if known.has_sequences_of(&latest, calls) {
+            let has_leapt = coordinator.likely_catalog().has_leapt_since(epoch);
+            if known.has_sequences_of(&latest, calls) && !has_leapt {
                 return values;
             }
             catalog = latest;
@@ -159,7 +162,10 @@ impl Services<'_> {
         self.caller.refuse_if_read_only("nextval()")?;
         let end = values.len() + count;
         let cached = self.remembered().cached.remove(&sequence.oid);
-        let mut run = cached.and_then(|(then, run)| (then == *sequence).then_some(run));
+        let epoch = self.executor.coordinator.likely_catalog();
+        let mut run = cached.and_then(|(then, used_in, run)| {
+            (then == *sequence && !epoch.has_leapt_since(used_in)).then_some(run)
+        });
         loop {
             for number in run.iter_mut().flatten().take(end - values.len()) {
                 values.push(number.into());
@@ -169,7 +175,7 @@ impl Services<'_> {
             }
             let lacking = (end - values.len()) as u64;
             if lacking == 0 {
-                let rest = run.map(|run| (sequence.oid, (sequence.clone(), run)));
+                let rest = run.map(|run| (sequence.oid, (sequence.clone(), epoch, run)));
                 self.remembered().cached.extend(rest);
                 return Ok(());
             }

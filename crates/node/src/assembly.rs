@@ -14,6 +14,7 @@ use crate::commits::SavedCommits;
 use crate::follower::{Follower, SavedMap};
 use crate::founding::Notary;
 use crate::identity::{Identity, claim_store};
+use crate::old_copies::OldCopies;
 use crate::{Config, Front, StartError, council, cutoff, stop};
 
 /// A running node. It runs for as long as its host does, whether or not this is kept.
@@ -239,9 +240,26 @@ impl Assembly {
         ));
         let settings = config.settings.shard.clone();
         let shards = Shards::start(host, &replicas, store, server, router, oracle, settings);
-        let reported = shards.clone();
-        reporter.report_shards(move || reported.reports());
-        Follower::start(host, placement.clone(), saved, committed, &replicas, shards);
+        let old_copies = OldCopies::find(&replicas, &saved.get(), id);
+        let (open, unopened) = (shards.clone(), old_copies.clone());
+        reporter.report_shards(move || [open.reports(), unopened.reports()].concat());
+        Follower::start(
+            host,
+            placement.clone(),
+            saved,
+            committed,
+            &replicas,
+            shards,
+            old_copies.clone(),
+        );
+        if !old_copies.reports().is_empty() {
+            host.spawn(old_copies.discard_once_served(
+                host.clone(),
+                links.clone(),
+                placement.clone(),
+                replicas.clone(),
+            ));
+        }
         Ok(Node {
             placement: Some(placement),
             ..self.started(id, Some(replicas))

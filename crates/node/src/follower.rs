@@ -16,6 +16,7 @@ use storage::Log;
 use crate::StartError;
 use crate::commits::SavedCommits;
 use crate::identity::Identity;
+use crate::old_copies::OldCopies;
 
 /// Only a leader acts on a split, and the lead may come to this node at any time.
 const REMINDER: Duration = Duration::from_millis(100);
@@ -43,7 +44,7 @@ impl SavedMap {
         Ok(self.identity.save(&*self.log).await?)
     }
 
-    fn get(&self) -> Rc<ClusterMap> {
+    pub fn get(&self) -> Rc<ClusterMap> {
         let map = self.identity.map.clone();
         map.expect("a node saves the map with which it joins")
     }
@@ -54,6 +55,7 @@ pub(crate) struct Follower {
     replicas: Replicas,
     shards: Shards,
     committed: Rc<SavedCommits>,
+    old_copies: OldCopies,
 }
 
 impl Follower {
@@ -65,12 +67,14 @@ impl Follower {
         committed: SavedCommits,
         replicas: &Replicas,
         shards: Shards,
+        old_copies: OldCopies,
     ) {
         let this = Self {
             id: placement.membership().node,
             replicas: replicas.clone(),
             shards,
             committed: Rc::new(committed),
+            old_copies,
         };
         this.follow(&saved.get());
         host.spawn(
@@ -96,6 +100,7 @@ impl Follower {
     fn follow(&self, map: &ClusterMap) {
         self.discard_the_unwanted(map);
         for shard in map.shards().iter().filter(|it| it.is_held_by(self.id)) {
+            self.old_copies.forget(shard.id);
             let is_first = map.has_laid_out(shard.id) || base::planted!("found-an-heir-afresh");
             (self.shards).open(self.spec(map, shard), is_first.then_some(shard.slots));
             self.replicas.aim(shard.id.into(), map.roster(shard));
@@ -116,10 +121,10 @@ impl Follower {
     /// The map may be older than an open replica's log. So that is told which roster the group has
     /// reached without it, and stays if it has logged a later one. The first map, which finds no
     /// replica open, is newer than the disk: its leader confirmed it after this node started, and it
-    /// succeeds the one that gave this node its replicas.
+    /// succeeds the one that gave this node its replicas. Even so, it is no reason to erase [`OldCopies`].
     fn discard_the_unwanted(&self, map: &ClusterMap) {
         for group in self.replicas.held() {
-            let Some(id) = group.shard() else {
+            let Some(id) = group.shard().filter(|id| !self.old_copies.has(*id)) else {
                 continue;
             };
             match map.group_of(id) {
@@ -132,27 +137,30 @@ impl Follower {
         }
     }
 
-    /// A source's last copy may have missed the end of a split that the map takes to be over.
-    /// Returns whether that could be so.
-    fn press_ended_split(&self, source: ShardId, heir: &ShardInfo) -> bool {
+    /// A source's last copy may have missed the ends of splits that the map takes to be over. They are
+    /// made again in the order in which they were made, so the oldest descendant whose slots it still
+    /// holds is given all from its own first slot on. Returns whether that could be so.
+    fn press_ended_splits(&self, map: &ClusterMap, source: ShardId) -> bool {
         if base::planted!("take-a-split-for-over") {
             return false;
         }
-        let may_be_unceded = self.shards.may_hold(source, heir.slots.first);
-        if may_be_unceded {
-            self.shards.cede(source, heir);
-        }
-        may_be_unceded
+        let unceded = (map.descendants_of(source))
+            .take_while(|it| self.shards.may_hold(source, it.slots.first));
+        let Some((oldest, top)) = unceded.clone().min_by_key(|it| it.id).zip(unceded.last()) else {
+            return false;
+        };
+        let mut heir = oldest.clone();
+        heir.slots.last = top.slots.last;
+        self.shards.cede(source, &heir);
+        true
     }
 
     /// Returns whether any of this node's shards is being split.
     fn press_splits(&self, map: &ClusterMap) -> bool {
         let is_here = |source| map.shard(source).is_some_and(|it| it.is_held_by(self.id));
         let mut is_any = false;
-        for pair in map.shards().windows(2) {
-            if pair[0].is_held_by(self.id) && !map.has_laid_out(pair[1].id) {
-                is_any |= self.press_ended_split(pair[0].id, &pair[1]);
-            }
+        for shard in map.shards().iter().filter(|it| it.is_held_by(self.id)) {
+            is_any |= self.press_ended_splits(map, shard.id);
         }
         for split in map.splits().iter().filter(|split| is_here(split.source)) {
             is_any = true;

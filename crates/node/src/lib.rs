@@ -24,6 +24,7 @@ mod founding;
 mod front;
 pub mod fuzz;
 mod identity;
+mod old_copies;
 mod stop;
 
 pub use admin::{

@@ -72,8 +72,25 @@ impl Survey {
         for finding in &findings {
             if let Some(why) = waiting.get_mut(&finding.group) {
                 why.push_str(&advise(finding, is_widespread, map));
+                why.push_str(&words::offer_old_copies(
+                    &self.drained_keepers(map, finding),
+                ));
             }
         }
+    }
+
+    /// The nodes with an old copy of a shard, to which the map cannot move it back since they are
+    /// drained. They matter only if no holder has a copy.
+    fn drained_keepers<'a>(&self, map: &'a ClusterMap, finding: &Finding<'_>) -> Vec<&'a str> {
+        let mut replicas = (self.reports.values()).filter_map(|it| it.replica(finding.group));
+        let has_copy = replicas.any(|it| it.established || it.remnant.is_some());
+        let shard = finding.group.shard().filter(|_| !has_copy);
+        let keeps = |node: &&NodeInfo| {
+            node.standing == Standing::Draining
+                && (self.of(node).zip(shard)).is_some_and(|(it, id)| it.keeps_old_copy(id))
+        };
+        let keepers = map.nodes_of(Role::Data).filter(keeps);
+        keepers.map(|it| it.name.as_str()).collect()
     }
 
     fn status_before_founding(&self) -> ClusterStatus {

@@ -179,6 +179,16 @@ impl ClusterMap {
         id < self.first_heir
     }
 
+    /// The shards whose slots were once those of `source`, in slot order. They lie just above it, and are younger.
+    pub fn descendants_of(&self, source: ShardId) -> impl Iterator<Item = &ShardInfo> + Clone {
+        let above = self
+            .shards
+            .iter()
+            .skip_while(move |it| it.id != source)
+            .skip(1);
+        above.take_while(move |it| it.id > source && !self.has_laid_out(it.id))
+    }
+
     /// Whether nothing is moving or splitting.
     pub fn is_still(&self) -> bool {
         self.splits.is_empty() && !self.shards.iter().any(ShardInfo::is_moving)

@@ -4,7 +4,7 @@ use std::cell::{Cell, OnceCell, RefCell};
 use std::fmt::Display;
 use std::rc::Rc;
 
-use base::{Address, BootId, ClusterId, Generation, GroupId, Host, Term};
+use base::{Address, BootId, ClusterId, Generation, GroupId, Host, ShardId, Term};
 use replica::{ReplicaStatus, Replicas, Sickness, VouchError};
 use rpc::{LatestGeneration, Links, Outages, Server};
 use serde::{Deserialize, Serialize};
@@ -56,6 +56,24 @@ pub struct Report {
 impl Report {
     pub fn replica(&self, group: GroupId) -> Option<&ReplicaStatus> {
         self.replicas.iter().find(|replica| replica.group == group)
+    }
+
+    /// Whether it leads `shard`, and has its rows.
+    pub fn serves(&self, shard: ShardId) -> bool {
+        (self.replica(shard.into())).is_some_and(|it| it.role == replica::Role::Leader)
+            && (self.shards.iter()).any(|it| it.shard == shard && it.slots.is_some())
+    }
+
+    /// Whether its copy of `shard` is outdated, and cannot say which slots it holds. Its store may have been
+    /// left unflushed, and with no leader it applies none of its log.
+    pub fn has_unread_copy(&self, shard: ShardId) -> bool {
+        (self.replica(shard.into())).is_some_and(|it| it.remnant.is_some() && !it.can_vote)
+            && (self.shards.iter()).any(|it| it.shard == shard && it.slots.is_none())
+    }
+
+    /// Whether it has an [unopened](ShardReport::unopened) copy of `shard`.
+    pub(crate) fn keeps_old_copy(&self, shard: ShardId) -> bool {
+        self.replica(shard.into()).is_none() && self.shards.iter().any(|it| it.shard == shard)
     }
 
     pub(crate) fn leads_stranded_heir(&self, group: GroupId) -> bool {

@@ -27,9 +27,24 @@ pub struct ShardReport {
 }
 
 impl ShardReport {
-    /// Whether it has kept the rows that it ceded to `heir`, or could still cede them.
+    /// That of a copy which a node keeps on its disk, though the shard has left it.
+    pub fn unopened(shard: ShardId) -> Self {
+        Self {
+            shard,
+            slots: None,
+            last_heir: None,
+            wards: Vec::new(),
+            is_stranded: false,
+            bytes: 0,
+            last_used: Timestamp::ZERO,
+            requests_per_second: None,
+        }
+    }
+
+    /// Whether it has kept the rows that it ceded to `heir`, or could still cede them, if only by way of
+    /// the earlier heirs that it has missed too.
     pub fn has_rows_for(&self, heir: &ShardInfo) -> bool {
-        let ends_with = |it: SlotRange| it.first < heir.slots.first && it.last == heir.slots.last;
-        self.wards.contains(&heir.id) || self.slots.is_some_and(ends_with)
+        let covers = |it: SlotRange| it.first < heir.slots.first && heir.slots.last <= it.last;
+        self.wards.contains(&heir.id) || self.slots.is_some_and(covers)
     }
 }

@@ -18,7 +18,7 @@ use self::gauge::Gauge;
 pub(crate) use self::hearing::Hearing;
 use crate::balancer::Load;
 use crate::map::Change;
-use crate::{ClusterMap, NodeInfo, Role, Settings, Split, Stage, Standing};
+use crate::{ClusterMap, NodeInfo, REPLICAS, Role, Settings, ShardInfo, Split, Stage, Standing};
 
 /// If more than one in this many nodes are silent, and more than one, the likely cause is a
 /// partition or a power cut. That will end by itself, and copying all they hold would swamp the rest.
@@ -53,6 +53,11 @@ impl Steward {
             roster: shard.roster,
         }));
         changes.extend(map.splits().iter().filter_map(|it| advance(map, it, heard)));
+        changes.extend(
+            map.shards()
+                .iter()
+                .filter_map(|it| move_back(map, it, heard)),
+        );
         changes
     }
 
@@ -100,6 +105,20 @@ fn succeed(map: &ClusterMap, node: &NodeInfo) -> Option<Change> {
     }
     let is_holder = map.council().is_holder(node) || map.groups().any(|it| it.is_held_by(node));
     (!is_holder).then_some(Change::Stand { node, from, to })
+}
+
+/// Aims a shard at the nodes that have its only copies, so that they open them and `recover` finds them.
+/// Those logs lack the roster that was reached, so they elect nobody, and the holders keep what they have.
+fn move_back(map: &ClusterMap, shard: &ShardInfo, heard: &Hearing) -> Option<Change> {
+    let is_fit = |id: &NodeId| !shard.is_held_by(*id) && map.node(*id).standing == Standing::Active;
+    let keepers = heard.old_copies_needed_by(shard)?.iter().copied();
+    let keepers = Vec::from_iter(keepers.filter(is_fit));
+    let replicas = keepers.iter().chain(&shard.replicas).copied();
+    (!keepers.is_empty()).then(|| Change::Move {
+        shard: shard.id,
+        roster: shard.roster,
+        replicas: replicas.take(REPLICAS).collect(),
+    })
 }
 
 /// A split's next stage, if it is time for it.

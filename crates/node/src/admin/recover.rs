@@ -62,6 +62,13 @@ pub enum RecoverError {
     )]
     Unborn(ShardId),
     #[error(
+        "the last copy of shard {0} dates from before a split, and to go on it would have to drop the \
+         only rows of shard {1} that any running node has\n\
+         hint: start the nodes of shard {1}, on empty folders if their disks are lost, and run this again. \
+         If they are running, put back every data node's folder from the same moment"
+    )]
+    Unclaimed(ShardId, ShardId),
+    #[error(
         "the last copy of the cluster map may have missed a move or a split, and no node that would \
          know of it answers\n\
          hint: start {0}. If the disks of all of them are lost, start one on an empty folder"
@@ -153,9 +160,10 @@ impl Admin {
         for &(finding, survivor) in &scene.last_copies {
             let commands = match finding.group.shard() {
                 Some(shard) => {
-                    match scene.commands_for_shard(shard, scene.losses(finding, survivor)) {
-                        Some(commands) => commands,
-                        None => continue,
+                    let losses = scene.losses(finding, survivor);
+                    match scene.commands_for_shard(shard, losses) {
+                        Some(commands) if scene.unclaimed(shard, survivor).is_none() => commands,
+                        _ => continue,
                     }
                 }
                 None if finding.group == GroupId::MAP && survey.best_informed().is_none() => {
@@ -387,6 +395,15 @@ impl<'a> Scene<'a> {
     /// The copy may have missed a split. If so, it must let go of the slots that another shard now serves.
     /// But it keeps them for an heir that has not inherited, so this is `None` until that is known.
     fn commands_for_shard(&self, id: ShardId, losses: usize) -> Option<Vec<Vec<u8>>> {
+        Some(shard::salvage_commands(
+            self.map,
+            self.next_holder(id)?,
+            losses,
+        ))
+    }
+
+    /// The nearest shard above `id` that has inherited, if there is one. `None` until that is known.
+    fn next_holder(&self, id: ShardId) -> Option<Option<&'a ShardInfo>> {
         let own = self
             .map
             .group_of(id)
@@ -399,10 +416,25 @@ impl<'a> Scene<'a> {
         above.sort_by_key(|it| it.slots.first);
         for next in above {
             if self.has_inherited(next)? {
-                return Some(shard::salvage_commands(self.map, Some(next), losses));
+                return Some(Some(next));
             }
         }
-        Some(shard::salvage_commands(self.map, None, losses))
+        Some(None)
+    }
+
+    /// A shard whose rows the copy of `id` on `survivor` would let go of, though no running node holds its slots.
+    fn unclaimed(&self, id: ShardId, survivor: &NodeInfo) -> Option<ShardId> {
+        let report = self.survey.of(survivor)?;
+        let held = report.shards.iter().find(|it| it.shard == id)?.slots;
+        let may_hold = |slot| held.map_or(report.has_unread_copy(id), |it| it.contains(slot));
+        let cut = self.next_holder(id)??.slots.first;
+        let is_dropped = |it: &&ShardInfo| cut <= it.slots.first && may_hold(it.slots.first);
+        let mut dropped = self
+            .map
+            .descendants_of(id)
+            .filter(is_dropped)
+            .map(|it| it.id);
+        dropped.find(|it| !self.has_slots(*it) && !base::planted!("relinquish-to-an-untold-heir"))
     }
 
     /// Only a leader is sure to have applied its whole log, so an heir is recovered before its source.
@@ -449,7 +481,15 @@ impl<'a> Scene<'a> {
                 .stray()
                 .filter(|_| is_late && self.is_last_copy(GroupId::ORACLE));
             let stray = stray.map(|it| RecoverError::Stray(it.name.clone()));
-            return stray.or_else(|| self.obstacle(agreed)).map(Err);
+            let mut overdue = self.last_copies.iter().filter(|_| is_late);
+            let unclaimed = overdue.find_map(|(finding, survivor)| {
+                let source = finding.group.shard()?;
+                Some(RecoverError::Unclaimed(
+                    source,
+                    self.unclaimed(source, survivor)?,
+                ))
+            });
+            return (stray.or(unclaimed).or_else(|| self.obstacle(agreed))).map(Err);
         }
         if agreed.groups.is_empty() {
             return Some(Err(RecoverError::NothingLost));

@@ -1,10 +1,14 @@
 //! Folders are copied while all is stopped, and put back after the cluster has gone on.
 
+use base::ShardId;
+use node::{InitOptions, RecoverError, SplitOrder, Spread};
 use simhost::{DiskImage, Stream};
 use workload::connection::Connection;
 
 use crate::cluster::{A_WHILE, Cluster, DATA, ORACLES, integers, tell};
-use crate::last_copy::{fill, recover};
+use crate::last_copy::{add_to_every_row, count, fill, recover};
+
+const OTHERS: [&str; 3] = ["data-4", "data-5", "data-6"];
 
 pub struct Copies(Vec<(&'static str, DiskImage)>);
 
@@ -73,5 +77,132 @@ fn nor_does_its_session_give_a_number_that_it_had_cached() {
         let ten = "SELECT max(nextval('s')) FROM generate_series(1, 10)";
         assert_eq!(integers(&mut new, ten).await, [10]);
         assert!(integers(&mut old, DRAW).await > [10]);
+    });
+}
+
+/// One shard, with twenty rows, and three nodes to spare. Returns the nodes that hold it, and the rest.
+async fn fill_one_shard(cluster: &Cluster<'_>) -> (Vec<&'static str>, Vec<&'static str>) {
+    let data = [DATA, OTHERS].concat();
+    cluster.start(&ORACLES);
+    cluster.start(&data);
+    cluster.start(&["coordinator-1"]);
+    cluster.sim.sleep(A_WHILE / 10).await;
+    let options = InitOptions {
+        shards: Some(1),
+        patience: A_WHILE,
+        ..InitOptions::default()
+    };
+    let status = cluster.admin().init(options).await.unwrap();
+    let fill = "CREATE TABLE t (id int PRIMARY KEY, n int); \
+                INSERT INTO t SELECT id, 1 FROM generate_series(1, 20) id";
+    run(&mut cluster.connect().await, fill).await;
+    let holders = &status.shards[0].group.replicas;
+    (data.into_iter()).partition(|name| holders.iter().any(|it| it == name))
+}
+
+async fn drain(cluster: &Cluster<'_>, names: &[&str]) {
+    for name in names {
+        let admin = cluster.admin();
+        let drain = admin.drain(name, Spread::Keep).await.unwrap();
+        drain.finish(|_| {}).await.unwrap();
+    }
+}
+
+fn has_copy(cluster: &Cluster<'_>, name: &str) -> bool {
+    let groups = cluster.machine(name).disk().log.groups();
+    groups.contains(&ShardId(0).into())
+}
+
+#[test]
+fn copies_of_a_shard_that_has_since_left_them_all_are_kept_and_it_goes_on_from_them() {
+    for restored in [&[DATA, OTHERS][..], &[DATA, OTHERS, ORACLES]] {
+        tell(async |cluster| {
+            let (holders, _) = fill_one_shard(cluster).await;
+            let copies = Copies::take(cluster, &restored.concat()).await;
+            drain(cluster, &holders).await;
+            copies.put_back(cluster).await;
+            if restored.contains(&ORACLES) {
+                cluster.settled().await;
+                assert!(cluster.admin().recover(|_| true).await.is_err());
+            }
+            let status = cluster.settled().await;
+            assert!(holders.iter().all(|name| has_copy(cluster, name)));
+            let why = status.shards[0].group.waiting.as_ref().unwrap();
+            assert!(why.contains("`ledgerline node undrain"), "{why}");
+
+            cluster.admin().undrain(holders[0]).await.unwrap();
+            recover(cluster).await;
+            add_to_every_row(cluster).await;
+            assert_eq!(count(cluster).await, [20, 40]);
+            cluster.settled().await;
+            assert!(!holders[1..].iter().any(|name| has_copy(cluster, name)));
+        });
+    }
+}
+
+#[test]
+fn a_shard_that_has_since_left_some_of_its_copies_goes_on_too() {
+    for moved in [1, 2] {
+        tell(async |cluster| {
+            let (holders, _) = fill_one_shard(cluster).await;
+            let copies = Copies::take(cluster, &[DATA, OTHERS].concat()).await;
+            drain(cluster, &holders[..moved]).await;
+            copies.put_back(cluster).await;
+            recover(cluster).await;
+            add_to_every_row(cluster).await;
+            assert_eq!(count(cluster).await, [20, 40]);
+            cluster.healthy().await;
+        });
+    }
+}
+
+async fn split(cluster: &Cluster<'_>, shard: ShardId, onto: [&str; 3]) -> ShardId {
+    let (at, onto) = (None, onto.map(str::to_owned).into());
+    let admin = cluster.admin();
+    let heir = admin.split(&SplitOrder { shard, at, onto }).await.unwrap();
+    admin.await_heir(heir).await.unwrap();
+    cluster.sim.sleep(A_WHILE / 10).await;
+    heir
+}
+
+#[test]
+fn a_shard_that_has_split_since_the_copies_were_made_gives_each_heir_its_rows_again() {
+    for restored in [&[DATA][..], &[DATA, ORACLES]] {
+        for is_nested in [false, true] {
+            tell(async |cluster| {
+                fill(cluster).await;
+                let copies = Copies::take(cluster, &restored.concat()).await;
+                let heir = split(cluster, ShardId(0), DATA).await;
+                if is_nested {
+                    split(cluster, ShardId(0), DATA).await;
+                    split(cluster, heir, DATA).await;
+                }
+                copies.put_back(cluster).await;
+                recover(cluster).await;
+                add_to_every_row(cluster).await;
+                assert_eq!(count(cluster).await, [20, 40]);
+            });
+        }
+    }
+}
+
+#[test]
+fn it_keeps_the_rows_of_an_heir_whose_nodes_are_down() {
+    tell(async |cluster| {
+        fill(cluster).await;
+        let copies = Copies::take(cluster, &DATA).await;
+        cluster.start(&OTHERS);
+        cluster.sim.sleep(A_WHILE / 10).await;
+        let heir = split(cluster, ShardId(0), OTHERS).await;
+        cluster.wipe(&OTHERS);
+        copies.put_back(cluster).await;
+        cluster.settled().await;
+        let refused = cluster.admin().recover(|_| true).await;
+        assert_eq!(refused, Err(RecoverError::Unclaimed(ShardId(0), heir)));
+        (DATA.iter()).for_each(|name| cluster.machine(name).drive().compact());
+
+        cluster.start(&OTHERS);
+        recover(cluster).await;
+        assert_eq!(count(cluster).await, [20, 20]);
     });
 }

@@ -60,8 +60,12 @@ impl Survey {
         let Some(heir) = group.shard().and_then(|id| map.group_of(id)) else {
             return false;
         };
-        let mut shards = self.reports.values().flat_map(|it| &it.shards);
-        shards.any(|it| it.has_rows_for(heir))
+        let is_ancestor = |id| map.descendants_of(id).any(|it| it.id == heir.id);
+        self.reports.values().any(|report| {
+            report.shards.iter().any(|it| {
+                it.has_rows_for(heir) || report.has_unread_copy(it.shard) && is_ancestor(it.shard)
+            })
+        })
     }
 
     fn finding<'a>(
@@ -98,11 +102,16 @@ impl Survey {
         let is_any_opening = up.iter().filter_map(|it| self.of(it)).any(is_opening);
         let has_lost_commits =
             (replicas.iter()).any(|(_, it)| it.waiting == Some(Wait::CommitsLost));
+        let statuses = Vec::from_iter(replicas.iter().map(|(_, it)| *it));
+        let shard = group.shard().and_then(|id| map.group_of(id));
+        let has_rows = statuses.iter().any(|it| it.remnant.is_some());
+        let needs_an_order = shard.is_some_and(|it| it.has_outrun_its_disks(&statuses))
+            && (has_rows || self.has_rows_for(map, group));
         let prognosis = if leader.is_some() {
             Prognosis::Led
         } else if is_any_opening || replicas.iter().any(|(_, it)| it.leader.is_some()) {
             Prognosis::Unclear
-        } else if down.is_empty() && !has_lost_commits {
+        } else if down.is_empty() && !has_lost_commits && !needs_an_order {
             // With every member's answer, the restart rule finds the best copy by itself.
             Prognosis::Viable
         } else {

@@ -99,6 +99,17 @@ pub fn advise(finding: &Finding<'_>, is_widespread: bool, map: &ClusterMap) -> S
     }
 }
 
+pub fn offer_old_copies(keepers: &[&str]) -> String {
+    let Some(first) = keepers.first() else {
+        return String::new();
+    };
+    format!(
+        " A copy from before the shard moved is kept on {}. To go on from that, \
+         run `ledgerline node undrain {first}`, and then `ledgerline recover`.",
+        list(keepers.iter().copied())
+    )
+}
+
 /// What a replica waits for, with nodes by name.
 pub fn describe(wait: &Wait, map: &ClusterMap) -> String {
     let Wait::Answers(awaited) = wait else {

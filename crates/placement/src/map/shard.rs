@@ -3,6 +3,7 @@
 //! These are aims. The truth about a shard's members and slots is in its own log.
 
 use base::{NodeId, ShardId, SlotRange};
+use replica::{ReplicaStatus, Wait};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +43,18 @@ impl ShardInfo {
 
     pub fn is_held_by(&self, node: NodeId) -> bool {
         self.holders().any(|holder| holder == node)
+    }
+
+    /// Whether every holder's disk is empty, or dates from before the shard last moved, given their
+    /// `replicas`. None can vote, and none waits for another holder, so no time will bring a leader.
+    pub(crate) fn has_outrun_its_disks(&self, replicas: &[&ReplicaStatus]) -> bool {
+        let waits_in_vain = |replica: &ReplicaStatus| match &replica.waiting {
+            Some(Wait::DataLost) => true,
+            Some(Wait::Answers(nodes)) => !nodes.iter().any(|it| self.is_held_by(*it)),
+            _ => false,
+        };
+        replicas.len() == self.holders().count()
+            && (replicas.iter()).all(|it| !it.can_vote && waits_in_vain(it))
     }
 
     /// Sets a new aim, whether or not the last was reached.

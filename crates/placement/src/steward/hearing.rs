@@ -12,6 +12,8 @@ use crate::{ClusterMap, Report, Role, ShardInfo, ShardReport, Split};
 pub(crate) struct Hearing<'a> {
     pub up: BTreeSet<NodeId>,
     shards: BTreeMap<ShardId, Vec<(&'a ReplicaStatus, &'a ShardReport)>>,
+    /// The nodes that keep an unopened copy of each shard.
+    old_copies: BTreeMap<ShardId, Vec<NodeId>>,
 }
 
 impl<'a> Hearing<'a> {
@@ -20,6 +22,7 @@ impl<'a> Hearing<'a> {
         let by_name = started.map(|it| ((&it.profile.name, &it.profile.address), it));
         let by_name: BTreeMap<_, _> = by_name.collect();
         let (mut up, mut shards) = (BTreeSet::new(), BTreeMap::<_, Vec<_>>::new());
+        let mut old_copies = BTreeMap::<_, Vec<_>>::new();
         for node in map.nodes_of(Role::Data) {
             let Some(&report) = by_name.get(&(&node.name, &node.address)) else {
                 continue;
@@ -29,9 +32,16 @@ impl<'a> Hearing<'a> {
                 let replica = report.replica(shard.shard.into());
                 let words = shards.entry(shard.shard).or_default();
                 words.extend(replica.map(|replica| (replica, shard)));
+                if replica.is_none() {
+                    old_copies.entry(shard.shard).or_default().push(node.id);
+                }
             }
         }
-        Self { up, shards }
+        Self {
+            up,
+            shards,
+            old_copies,
+        }
     }
 
     pub fn is_led(&self, shard: ShardId) -> bool {
@@ -52,6 +62,13 @@ impl<'a> Hearing<'a> {
     pub fn has_reached(&self, shard: &ShardInfo) -> bool {
         let mut words = self.words(shard.id).iter();
         words.any(|(replica, _)| replica.roster == shard.roster)
+    }
+
+    /// The nodes that keep a copy of `shard` from before it left them, if its holders have none as new.
+    pub fn old_copies_needed_by(&self, shard: &ShardInfo) -> Option<&[NodeId]> {
+        let keepers = self.old_copies.get(&shard.id)?;
+        let replicas = Vec::from_iter(self.words(shard.id).iter().map(|(it, _)| *it));
+        shard.has_outrun_its_disks(&replicas).then_some(keepers)
     }
 
     pub fn has_ceded(&self, split: &Split) -> bool {

@@ -1,0 +1,72 @@
+//! The replicas that a data node finds on its disk as it starts, of shards that have since left it.
+//!
+//! The map says that others once had such a shard, and not that they still do: if every disk was put
+//! back from a backup, these are its only copies. So each stays as it is, unopened, until the shard
+//! is seen to be served. Meanwhile the node reports it, so that the map can move the shard back.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use base::{Host, NodeId, ShardId};
+use futures_util::future::join_all;
+use placement::messages::{AskReport, PATIENCE};
+use placement::{ClusterMap, ShardInfo, ShardReport};
+use replica::Replicas;
+use rpc::Links;
+
+/// The pause between rounds of questions to the shards' holders.
+const REVIEW_PAUSE: Duration = Duration::from_secs(1);
+
+#[derive(Clone)]
+pub(crate) struct OldCopies(Rc<RefCell<BTreeSet<ShardId>>>);
+
+impl OldCopies {
+    /// No replica may be open yet.
+    pub fn find(replicas: &Replicas, map: &ClusterMap, node: NodeId) -> Self {
+        let on_disk = replicas.held().into_iter().filter_map(|it| it.shard());
+        let has_left = |id: &ShardId| map.group_of(*id).is_some_and(|it| !it.is_held_by(node));
+        Self(Rc::new(RefCell::new(on_disk.filter(has_left).collect())))
+    }
+
+    pub fn has(&self, shard: ShardId) -> bool {
+        self.0.borrow().contains(&shard)
+    }
+
+    /// Returns whether it was one of them.
+    pub fn forget(&self, shard: ShardId) -> bool {
+        self.0.borrow_mut().remove(&shard)
+    }
+
+    pub fn reports(&self) -> Vec<ShardReport> {
+        Vec::from_iter(self.0.borrow().iter().copied().map(ShardReport::unopened))
+    }
+
+    pub async fn discard_once_served(
+        self,
+        host: Host,
+        links: Links,
+        placement: placement::Client,
+        replicas: Replicas,
+    ) {
+        while !self.0.borrow().is_empty() {
+            let (map, node) = (placement.map(), placement.membership().node);
+            let elsewhere = map.groups().filter(|it| !it.is_held_by(node));
+            for shard in elsewhere.filter(|it| self.has(it.id)) {
+                // The node may have been given the shard again meanwhile, and have opened it.
+                if is_served(&links, &map, shard).await && self.forget(shard.id) {
+                    replicas.discard(shard.id.into(), shard.reached);
+                }
+            }
+            host.sleep(REVIEW_PAUSE).await;
+        }
+    }
+}
+
+async fn is_served(links: &Links, map: &ClusterMap, shard: &ShardInfo) -> bool {
+    let ask = |id| links.to(&map.node(id).address).call(&AskReport, PATIENCE);
+    let answers = join_all(shard.holders().map(ask)).await;
+    let mut reports = answers.into_iter().flatten();
+    reports.any(|it| it.cluster == Some(map.cluster()) && it.serves(shard.id))
+}
